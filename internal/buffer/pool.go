@@ -42,7 +42,9 @@ func (p *Pool) Get(n int) []byte {
 	if len(s.slices) == 0 {
 		p.giveWay(size)
 		p.mu.Unlock()
-		return make([]byte, n, size)
+		b := make([]byte, size)
+		PreferHugePages(b)
+		return b[:n]
 	}
 	b := p.pop(s)
 	p.mu.Unlock()

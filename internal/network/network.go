@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -114,7 +115,11 @@ func (n *Network) listen(address string, clients tls.ClientAuthType, protocols .
 
 // Listen opens a plain listener, and words its failure for an operator.
 func Listen(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	var config net.ListenConfig
+	if IsLoopback(address) {
+		config.Control = func(_, _ string, conn syscall.RawConn) error { return skipPacing(conn) }
+	}
+	listener, err := config.Listen(context.Background(), "tcp", address)
 	if failure, ok := errors.AsType[*net.OpError](err); ok {
 		return nil, fmt.Errorf("cannot listen on %s: %w", address, failure.Err)
 	}

@@ -8,13 +8,15 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"mayfly/internal/network"
 )
 
 const relayBuffer = 256 << 10
 
 // Relay is a load.Store that shows the machine's limit for two hops over loopback: an origin
 // sends objects from memory, and a relay passes them on, with no HTTP, checksum or lookup.
-// Both run inside this process. It serves only whole objects.
+// Both run inside this process, on sockets tuned as a gateway's are. It serves only whole objects.
 type Relay struct {
 	origin, front net.Listener
 	splice        bool
@@ -25,11 +27,11 @@ type Relay struct {
 // StartRelay starts a relay that copies through a buffer of its own, as any proxy must that
 // looks at the bytes; or, with splice, one that leaves them in the kernel.
 func StartRelay(splice bool) (*Relay, error) {
-	origin, err := net.Listen("tcp", "127.0.0.1:0")
+	origin, err := network.Listen("127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	front, err := net.Listen("tcp", "127.0.0.1:0")
+	front, err := network.Listen("127.0.0.1:0")
 	if err != nil {
 		return nil, errors.Join(err, origin.Close())
 	}

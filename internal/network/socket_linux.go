@@ -13,3 +13,12 @@ func choosePortLate(_, _ string, conn syscall.RawConn) error {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) // optional
 	})
 }
+
+// skipPacing gives a loopback socket, and those that it accepts, the simplest
+// congestion control. There is no network to congest, and BBR would still pace
+// each packet on a timer.
+func skipPacing(conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // optional
+	})
+}

@@ -5,3 +5,5 @@ package network
 import "syscall"
 
 func choosePortLate(_, _ string, _ syscall.RawConn) error { return nil }
+
+func skipPacing(syscall.RawConn) error { return nil }

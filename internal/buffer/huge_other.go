@@ -1,0 +1,6 @@
+//go:build !linux
+
+package buffer
+
+// PreferHugePages does nothing here.
+func PreferHugePages([]byte) {}
