@@ -82,11 +82,8 @@ func (f *filler) fill(ctx context.Context, order wire.Fill, m *memory) wire.Stat
 // data reads a data chunk, which is one range of one segment.
 func (f *filler) data(ctx context.Context, order wire.Fill, dst []byte) error {
 	s, column := order.Chunk.Stripe, int(order.Chunk.Column)
-	segments, i := s.Segments(), 0
-	for segments[i].To <= column {
-		i++
-	}
-	body, err := f.get(ctx, order.URLs[i], (column-segments[i].From)*len(dst), len(dst))
+	segment, offset := s.FindColumn(column)
+	body, err := f.get(ctx, order.URLs[segment], offset, len(dst))
 	if err != nil {
 		return err
 	}

@@ -113,13 +113,24 @@ func (s Stripe) Segments() []Segment {
 	segments := make([]Segment, min(k, ceilDiv(int(s.Size), segmentSize)))
 	for i := range segments {
 		segments[i] = Segment{
-			Key:  fmt.Sprintf("%02x/%s-%d", s.ID.Hash()>>56, s.ID, i),
+			Key:  s.ID.segmentKey(i),
 			From: i * k / len(segments),
 			To:   (i + 1) * k / len(segments),
 		}
 	}
 	return segments
 }
+
+// FindColumn returns which of the Segments holds a data column, and where in it.
+func (s Stripe) FindColumn(column int) (segment, offset int) {
+	segments := s.Segments()
+	for segments[segment].To <= column {
+		segment++
+	}
+	return segment, (column - segments[segment].From) * s.ChunkSize()
+}
+
+func (id ID) segmentKey(n int) string { return fmt.Sprintf("%02x/%s-%d", id.Hash()>>56, id, n) }
 
 // ParseSegmentKey returns the stripe that a bucket key belongs to, or false if
 // the key is not a segment's.
@@ -137,5 +148,5 @@ func ParseSegmentKey(key string) (ID, bool) {
 		return ID{}, false
 	}
 	id := ID{Content: content, Attempt: attempt, Index: uint32(i)}
-	return id, key == fmt.Sprintf("%02x/%s-%d", id.Hash()>>56, id, n)
+	return id, key == id.segmentKey(int(n))
 }

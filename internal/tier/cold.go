@@ -34,12 +34,9 @@ func (f *fetcher) readBucket(column, from, end int) {
 // streamColumn makes one request. It returns the first piece that it did not
 // deliver, and whether another request is worth making.
 func (f *fetcher) streamColumn(column, next, end int) (_ int, again bool, err error) {
-	segments, n := f.stripe.Segments(), 0
-	for segments[n].To <= column {
-		n++
-	}
+	segment, chunk := f.stripe.FindColumn(column)
 	offset, length := stripe.Span{Stripe: f.stripe, From: f.wanted[next].span.From, To: f.wanted[end-1].span.To}.InChunk()
-	body, err := f.cfg.Bucket.GetRange(f.ctx, segments[n].Key, int64((column-segments[n].From)*f.stripe.ChunkSize()+offset), int64(length))
+	body, err := f.cfg.Bucket.GetRange(f.ctx, f.stripe.Segments()[segment].Key, int64(chunk+offset), int64(length))
 	if err != nil {
 		return next, false, err // the bucket's own wrapper has retried already
 	}
