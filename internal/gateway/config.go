@@ -77,8 +77,9 @@ type FunctionFlags struct {
 type TuningFlags struct {
 	MinInstances   int           `default:"0" help:"Instances kept warm even when idle."`
 	Stripe         Code          `default:"10+4" help:"Data and parity chunks in a stripe."`
+	SpareParity    uint8         `default:"4" help:"More parity chunks for the first stripe of a new object, so that its reads begin sooner. They take 5 % of the fleet at most."`
 	ChunkSize      bytesize.Size `default:"1MiB" help:"Most object bytes in a chunk. Uploads of many stripes get larger ones, up to 4MiB."`
-	BulkWindow     bytesize.Size `default:"160MiB" help:"Bytes on their way from instances beyond which long reads wait for short ones. About 50 ms of the gateway's link."`
+	BulkWindow     bytesize.Size `default:"160MiB" help:"Bytes on their way from instances beyond which the long reads of one object wait; all objects together get twice that. About 50 ms of the gateway's link."`
 	Linger         time.Duration `default:"1ms" help:"How long an instance stays awake, and billed, after its last call."`
 	Window         time.Duration `default:"60m" help:"How long data stays in memory after its last use."`
 	WindowSpan     time.Duration `default:"10m" help:"Width of one age group of instances."`
@@ -138,7 +139,7 @@ func (c Config) fleet() pool.Fleet {
 	t := c.Tuning
 	f := pool.Fleet{
 		MinInstances: t.MinInstances, MaxInstances: c.Functions.MaxInstances, InstanceMemory: int64(c.Functions.InstanceMemory),
-		Data: t.Stripe.Data, Parity: t.Stripe.Parity, TimeScale: t.TimeScale,
+		Data: t.Stripe.Data, Parity: t.Stripe.Parity, Spare: int(t.SpareParity), TimeScale: t.TimeScale,
 		Window: t.Window, Span: t.WindowSpan, RecoveryReads: t.RecoveryReads, RecoverySource: t.RecoverySource,
 	}
 	if slots, columns := f.MaxInstances/f.Shards(), f.Data+f.Parity; 0 < slots && slots < columns {

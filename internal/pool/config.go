@@ -21,12 +21,13 @@ const (
 )
 
 // Fleet is the settings of all shards together. Every gateway must have the same
-// MaxInstances. Zero fields after Parity take their defaults.
+// MaxInstances. Zero fields after Spare take their defaults.
 type Fleet struct {
 	MinInstances, MaxInstances int
 	InstanceMemory             int64
-	// Data and Parity are the columns of a full stripe.
-	Data, Parity int
+	// Data and Parity are the columns of a full stripe. The first stripe of a new
+	// object gets Spare more.
+	Data, Parity, Spare int
 	// TimeScale speeds up the window and keep-warm calls, as it does the platform.
 	TimeScale float64
 	// Window is how long data stays after its last use, and Span the width of one
@@ -79,8 +80,9 @@ func (f Fleet) Shard(shard int) Config {
 		Floor:    part(min(f.MinInstances, f.MaxInstances)),
 		Capacity: wire.Capacity(f.InstanceMemory),
 		Parity:   f.Parity,
+		Spare:    f.Spare,
 		// Where there are many shards, they already keep an object's stripes apart.
-		BaseWidth: min(3*columns, max(columns+2, 12*columns/n)),
+		BaseWidth: min(3*columns, max(columns+max(2, f.Spare), 12*columns/n)),
 		Window:    scaled(window),
 		Span:      scaled(min(window, cmp.Or(f.Span, DefaultSpan))),
 		// The platform reclaims an instance after 8 to 12 idle minutes. A large fleet is
@@ -98,7 +100,7 @@ type Config struct {
 	Shard, Shards int
 	Slots, Floor  int   // the most and the fewest instances
 	Capacity      int64 // expected of an instance; each reports its own
-	Parity        int
+	Parity, Spare int
 	BaseWidth     int // young instances of a shard in use, however lightly
 
 	Window, Span time.Duration
@@ -113,10 +115,13 @@ type Config struct {
 	RecoverySource Source
 }
 
+// narrow is the number of data columns below which full parity would be mostly waste.
+const narrow = 4
+
 // columns is the width of a stripe at full redundancy.
 func (c *Config) columns(s stripe.Stripe) int {
 	parity := c.Parity
-	if s.Data < 4 {
+	if s.Data < narrow {
 		parity = min(parity, 2)
 	}
 	return max(int(s.Data), min(int(s.Data)+parity, c.Slots))

@@ -28,6 +28,8 @@ type entry struct {
 	extra               uint8
 	heatUntil, hotUntil time.Duration
 
+	spare int32 // columns beyond full redundancy that it has been given
+
 	// hearsay is set while the stripe is known only from inventories: it may be the
 	// remains of something that an earlier owner evicted.
 	hearsay bool
@@ -193,6 +195,9 @@ func (p *Pool) newEntry(s stripe.Stripe) *entry {
 func (p *Pool) addCopy(e *entry, column uint8, in *instance, stored bool) {
 	e.copies = append(e.copies, chunkCopy{on: in, since: p.now, column: column, stored: stored})
 	in.used += e.size
+	if int(column) >= p.cfg.columns(e.stripe) {
+		p.noteSpare(e)
+	}
 	// A drop that has not left yet must not undo this.
 	if len(in.drops) > 0 {
 		id := e.chunk(column).ID()

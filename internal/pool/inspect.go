@@ -128,7 +128,7 @@ func (p *Pool) Stat(now time.Duration, s stripe.Stripe) StripeState {
 	if e == nil || e.queue == ghosts {
 		return state
 	}
-	state.Columns, state.Idle = e.stored(), now-e.lastUse
+	state.Columns, state.Idle = min(e.stored(), state.Full), now-e.lastUse
 	if e.queue == pins {
 		state.PinnedFor = max(0, e.pinnedUntil-now)
 	}

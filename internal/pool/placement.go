@@ -45,6 +45,9 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patien
 		p.repairAfter(e, topUpDelay)
 		return nil, false
 	}
+	if why == tier.Written && len(e.copies) == 0 {
+		columns = append(columns, p.spareColumns(s, len(open)-len(columns))...)
+	}
 	chosen := p.deal(open, len(columns))
 	e.copies = slices.Grow(e.copies, len(chosen))
 	targets = make([]tier.Target, len(chosen))

@@ -45,7 +45,8 @@ type Pool struct {
 	queues  [queueCount]queue
 	puts    []awaited // oldest first
 	hot     []*entry  // stripes that want extra copies
-	pinned  int64     // bytes
+	spares  spares
+	pinned  int64 // bytes
 	// inheritedUse stands in for the last use of stripes learned from inventories.
 	inheritedUse time.Duration
 
@@ -131,6 +132,7 @@ func (p *Pool) Tick(now time.Duration) {
 	p.unpin()
 	p.expire()
 	p.cool()
+	p.shedSpares()
 	p.age()
 	p.resize()
 	p.probeDue()

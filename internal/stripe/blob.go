@@ -58,7 +58,7 @@ func (s Shape) StripeSize() int64 { return int64(s.Data) * int64(s.Rows) * MaxCe
 // Blob is one attempt at one PUT or part. Its bytes never change.
 type Blob struct {
 	Content ContentID
-	Attempt uint64
+	Attempt uint64 // random, but it ends in 16 bits of part number; a PUT is part 1
 	Size    int64
 	Shape   Shape
 }
@@ -66,8 +66,8 @@ type Blob struct {
 // NewBlob starts a fresh attempt at some of a content's bytes.
 func NewBlob(content ContentID, size int64, shape Shape) Blob {
 	var attempt [8]byte
-	rand.Read(attempt[:])
-	return Blob{Content: content, Attempt: binary.BigEndian.Uint64(attempt[:]), Size: size, Shape: shape}
+	rand.Read(attempt[:6])
+	return Blob{Content: content, Attempt: binary.BigEndian.Uint64(attempt[:]) | 1, Size: size, Shape: shape}
 }
 
 // Stripes is the number of stripes in the blob.
@@ -111,6 +111,9 @@ type ID struct {
 }
 
 func (id ID) String() string { return fmt.Sprintf("%s/%016x/%d", id.Content, id.Attempt, id.Index) }
+
+// First reports whether the stripe is likely to be the start of an object.
+func (id ID) First() bool { return id.Index == 0 && uint16(id.Attempt) == 1 }
 
 // Hash spreads stripes evenly over shards and bucket prefixes.
 func (id ID) Hash() uint64 {
