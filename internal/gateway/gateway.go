@@ -121,9 +121,13 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	invoker, err := link.NewLambda(ctx, lambdas, c.Functions.FunctionPrefix)
+	if err != nil {
+		return err
+	}
 	g.hub = link.New(link.Config{
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
-		Invoker: link.NewLambda(lambdas, c.Functions.FunctionPrefix), Gateways: g.linkAddresses, Linger: c.Tuning.Linger, Log: g.log,
+		Invoker: invoker, Gateways: g.linkAddresses, Linger: c.Tuning.Linger, Log: g.log,
 	})
 	g.keeper = keeper.New(keeper.Config{
 		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Log: g.log,

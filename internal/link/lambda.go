@@ -1,12 +1,19 @@
 package link
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 
@@ -26,36 +33,81 @@ type Invoker interface {
 	Invoke(ctx context.Context, w wire.Wake) (wire.Woke, error)
 }
 
-// Lambda invokes through the AWS SDK.
+// Lambda invokes over HTTP, with the credentials, endpoint, transport and signer of
+// an SDK client. It leaves out the client's own Invoke, which builds a stack of
+// middleware for each call, and a GB of reads takes a thousand calls.
 type Lambda struct {
-	clients []*lambda.Client
-	prefix  string
+	endpoints []endpoint
+	prefix    string
+	signer    *v4.Signer
 }
+
+type endpoint struct {
+	lambda.Options
+	functions string // the URL under which they are
+}
+
+// maxAnswer is far more than the function or the platform ever says.
+const maxAnswer = 64 << 10
 
 // NewLambda returns an invoker that spreads slots over the clients, which every
 // gateway must list in the same order.
-func NewLambda(clients []*lambda.Client, prefix string) *Lambda {
-	return &Lambda{clients: clients, prefix: prefix}
+func NewLambda(ctx context.Context, clients []*lambda.Client, prefix string) (*Lambda, error) {
+	l := &Lambda{prefix: prefix, signer: v4.NewSigner()}
+	for _, client := range clients {
+		o := client.Options()
+		found, err := o.EndpointResolverV2.ResolveEndpoint(ctx, lambda.EndpointParameters{
+			Region: &o.Region, Endpoint: o.BaseEndpoint,
+			UseFIPS:      new(o.EndpointOptions.UseFIPSEndpoint == aws.FIPSEndpointStateEnabled),
+			UseDualStack: new(o.EndpointOptions.UseDualStackEndpoint == aws.DualStackEndpointStateEnabled),
+		})
+		if err != nil {
+			return nil, fmt.Errorf("finding Lambda's endpoint: %w", err)
+		}
+		l.endpoints = append(l.endpoints, endpoint{o, found.URI.JoinPath("2015-03-31/functions").String() + "/"})
+	}
+	return l, nil
 }
 
 // Invoke implements Invoker.
 func (l *Lambda) Invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err error) {
-	payload, err := json.Marshal(w)
+	response, err := l.post(ctx, w)
 	if err != nil {
-		return woke, err
+		return woke, fmt.Errorf("%w: %v", ErrPlatform, err)
 	}
-	slot := w.Instance.Slot
-	out, err := l.clients[int(slot)%len(l.clients)].Invoke(ctx,
-		&lambda.InvokeInput{FunctionName: aws.String(slot.Function(l.prefix)), Payload: payload},
-		func(o *lambda.Options) { o.Retryer = aws.NopRetryer{} })
-	throttle, throttled := errors.AsType[*types.TooManyRequestsException](err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
 	switch {
-	case throttled && throttle.Reason == types.ThrottleReasonReservedFunctionConcurrentInvocationLimitExceeded:
-		return woke, ErrBusy
 	case err != nil:
 		return woke, fmt.Errorf("%w: %v", ErrPlatform, err)
-	case out.FunctionError != nil || json.Unmarshal(out.Payload, &woke) != nil:
-		return woke, fmt.Errorf("%w: %.200s", ErrExited, out.Payload)
+	case response.StatusCode == http.StatusTooManyRequests && bytes.Contains(answer, []byte(types.ThrottleReasonReservedFunctionConcurrentInvocationLimitExceeded)):
+		return woke, ErrBusy
+	case response.StatusCode != http.StatusOK:
+		return woke, fmt.Errorf("%w: %s: %.200s", ErrPlatform, response.Status, answer)
+	case response.Header.Get("X-Amz-Function-Error") != "" || json.Unmarshal(answer, &woke) != nil:
+		return woke, fmt.Errorf("%w: %.200s", ErrExited, answer)
 	}
 	return woke, nil
+}
+
+func (l *Lambda) post(ctx context.Context, w wire.Wake) (*http.Response, error) {
+	slot := w.Instance.Slot
+	e := &l.endpoints[int(slot)%len(l.endpoints)]
+	payload, err := json.Marshal(w)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.functions+slot.Function(l.prefix)+"/invocations", bytes.NewReader(payload))
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := e.Credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hash := sha256.Sum256(payload)
+	if err := l.signer.SignHTTP(ctx, credentials, request, hex.EncodeToString(hash[:]), "lambda", e.Region, time.Now()); err != nil {
+		return nil, err
+	}
+	return e.HTTPClient.Do(request)
 }
