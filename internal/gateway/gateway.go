@@ -53,6 +53,7 @@ type gateway struct {
 	tier   *tier.Tier
 
 	// buildStore
+	kv        *etcdkv.KV
 	catalog   *catalog.Catalog
 	commits   *commitlog.Log
 	store     *store.Store
@@ -148,7 +149,8 @@ func (g *gateway) linkAddresses() (addresses []string) {
 
 // buildStore puts names and order on top of the data path.
 func (g *gateway) buildStore() {
-	g.catalog = catalog.New(etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix))
+	g.kv = etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix)
+	g.catalog = catalog.New(g.kv)
 	g.commits = commitlog.New(commitlog.Config{
 		Catalog: g.catalog, Bucket: g.bucket, Peers: commitlog.Gateways{Roster: g.roster, Client: g.peerClient},
 		OnRelease: g.tier.Forget, Log: g.log,

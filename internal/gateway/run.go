@@ -57,6 +57,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.hub.Serve(ctx, l.link) })
 	parts.Go(func() error { return g.keeper.Run(ctx, g.tier) })
 	parts.Go(func() error { return g.commits.Run(ctx) })
+	parts.Go(func() error { g.store.Follow(ctx, g.kv); return nil })
 	parts.Go(func() error { return g.collector.Run(ctx) })
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx) })

@@ -23,6 +23,8 @@ import (
 // the socket. A hang-up cancels c.ctx, which stops the stream even while it is
 // waiting for data.
 func (c *call) getObject() error {
+	stopPrefetch := c.prefetch()
+	defer stopPrefetch()
 	reading, err := c.resolve(c.bucket, c.key, acl.Read)
 	if err != nil {
 		return err
@@ -34,9 +36,8 @@ func (c *call) getObject() error {
 	if done || err != nil {
 		return err
 	}
-	// htslib reads a header or a region and hangs up, with or without a range.
-	skim := part.openEnded || strings.Contains(c.header("User-Agent"), "htslib")
-	stream, err := reading.Open(c.ctx, part.offset, part.length, skim)
+	stream, err := reading.Open(c.ctx, part.offset, part.length, c.skims(part))
+	stopPrefetch()
 	if err != nil {
 		return err
 	}
@@ -44,6 +45,24 @@ func (c *call) getObject() error {
 	c.beginObject(v, part)
 	c.sendBody(stream, part.length)
 	return nil
+}
+
+// skims reports whether the client will probably hang up early. htslib does so after
+// a header or a region, with or without a range.
+func (c *call) skims(part span) bool {
+	return part.openEnded || strings.Contains(c.header("User-Agent"), "htslib")
+}
+
+// prefetch starts waking instances while the catalog is asked, unless the caller
+// may be refused or may want no bytes. stop may be called more than once.
+func (c *call) prefetch() (stop func()) {
+	unsure := c.query.Has("partNumber") || c.header("If-None-Match") != "" || c.header("If-Modified-Since") != ""
+	if guess, ok := c.store.Guess(c.bucketName, c.key); ok && !unsure && c.controls(c.bucket) {
+		if part, err := parseRange(c.header("Range"), guess.Size); err == nil {
+			return guess.Prefetch(part.offset, part.length, c.skims(part))
+		}
+	}
+	return func() {}
 }
 
 func (c *call) sendBody(stream store.Stream, length int64) {

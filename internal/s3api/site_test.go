@@ -29,6 +29,7 @@ import (
 type site struct {
 	t     testing.TB
 	store *store.Store
+	other *store.Store // on the same catalog, as another gateway is
 	kv    *countingKV
 	tier  *hookedTier
 }
@@ -52,9 +53,10 @@ type opener func(ctx context.Context, skim bool) (store.Stream, error)
 
 type hookedTier struct {
 	store.Tier
-	writes     atomic.Int64
-	writeError atomic.Pointer[error]
-	open       atomic.Pointer[opener]
+	writes                  atomic.Int64
+	prefetches, prefetching atomic.Int64
+	writeError              atomic.Pointer[error]
+	open                    atomic.Pointer[opener]
 }
 
 func (h *hookedTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
@@ -63,6 +65,12 @@ func (h *hookedTier) Write(ctx context.Context, blob stripe.Blob, client string,
 		return *err
 	}
 	return h.Tier.Write(ctx, blob, client, body)
+}
+
+func (h *hookedTier) Prefetch([]stripe.Blob, int64, int64, bool) (stop func()) {
+	h.prefetches.Add(1)
+	h.prefetching.Add(1)
+	return sync.OnceFunc(func() { h.prefetching.Add(-1) })
 }
 
 func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (store.Stream, error) {
@@ -74,7 +82,7 @@ func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, leng
 
 func newSite(t testing.TB) *site {
 	rig := storetest.New(t)
-	s := &site{t: t, kv: &countingKV{KV: rig.KV}, tier: &hookedTier{Tier: storetest.Tier{Bucket: rig.Backing}}}
+	s := &site{t: t, other: rig.Store, kv: &countingKV{KV: rig.KV}, tier: &hookedTier{Tier: storetest.Tier{Bucket: rig.Backing}}}
 	s.store = store.New(store.Config{Catalog: catalog.New(s.kv), Log: rig.Log, Tier: s.tier})
 	return s
 }

@@ -23,6 +23,7 @@ func (s *Store) Get(ctx context.Context, b object.BucketRef, key string) (*Readi
 	if err != nil {
 		return nil, err
 	}
+	s.guesses.learn(name{b.Name, key}, found.Version)
 	if found.Version == nil {
 		return nil, object.ErrNoSuchKey
 	}

@@ -27,6 +27,8 @@ type Tier interface {
 	Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (Stream, error)
+	// Prefetch starts on bytes that Open will probably be asked for, and returns at once.
+	Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (stop func())
 	// Forget is a hint that blobs will not be read.
 	Forget(blobs []stripe.Blob)
 }
@@ -44,12 +46,13 @@ type Config struct {
 	Tier    Tier
 }
 
-// Store is safe for concurrent use, and holds no state that outlives a request.
+// Store is safe for concurrent use, and no answer rests on state that outlives a request.
 type Store struct {
 	catalog *catalog.Catalog
 	log     *commitlog.Log
 	tier    Tier
 	pins    *pins
+	guesses guesses
 }
 
 // New returns a Store.

@@ -28,7 +28,7 @@ var errCorrupt = errors.New("chunk failed its checksum")
 // fetch gets a job's pieces from whichever columns come first, and finishes
 // every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
-	leave, err := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk)
+	leave, err := t.lane.enter(ctx, j.pieces[0].span.Stripe.ID.Content, sizeOf(j.pieces), d.bulk)
 	left := j.pieces
 	for try := 0; try < fetchTries && len(left) > 0 && ctx.Err() == nil; try++ {
 		holders := t.locate(ctx, left[0].span.Stripe, d.peek)

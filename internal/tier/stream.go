@@ -80,14 +80,30 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 	if t.pieces.crowded() {
 		return nil, ErrBusy
 	}
-	s := &Stream{tier: t, ctx: ctx, blobs: blobs, skim: skim, start: offset, given: offset, fetched: offset, end: offset + length}
-	s.class = t.classOf(length)
+	s := t.newStream(ctx, blobs, offset, length, skim)
 	t.streams[s.class].Add(1)
 	if _, err := s.next(0); err != nil && err != io.EOF {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+// Prefetch starts on the first pieces of a range, if there is room, and holds them
+// until stop, for a Stream to share. A long read would not notice the gain.
+func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (stop func()) {
+	s := t.newStream(context.Background(), blobs, offset, length, skim)
+	if s.class != long || skim {
+		_ = s.topUp(min(s.reach(), 2*t.cfg.Shape.StripeSize()), false) // only waiting can fail
+	}
+	return func() { s.shed(0) }
+}
+
+func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) *Stream {
+	return &Stream{
+		tier: t, ctx: ctx, blobs: blobs, skim: skim, class: t.classOf(length),
+		start: offset, given: offset, fetched: offset, end: offset + length,
+	}
 }
 
 // WriteTo writes the rest of the range to w, straight from the columns. Cells are
@@ -163,7 +179,7 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 	if s.given == s.end {
 		return nil, io.EOF
 	}
-	if err := s.topUp(); err != nil {
+	if err := s.topUp(s.reach(), true); err != nil {
 		return nil, err
 	}
 	head := s.window[0]
@@ -187,16 +203,18 @@ func (s *Stream) advance(n int) {
 // reach is how far ahead of the reader to fetch: what it will take in the time
 // that a fetch needs, within its share of the gateway's memory.
 func (s *Stream) reach() int64 {
-	reach := min(readAhead, s.tier.pieces.budget/2/max(1, s.tier.streams[s.class].Load()))
+	whole, budget := s.tier.cfg.Shape.StripeSize(), s.tier.pieces.budget
+	share := budget / 2 / max(1, s.tier.streams[s.class].Load())
+	appetite := int64(readAhead)
+	if s.paceSeconds > 0 {
+		appetite = int64(min(s.paceBytes/s.paceSeconds*lead.Seconds(), readAhead))
+	}
+	reach := min(readAhead, share, max(appetite, whole))
 	// Smaller fetches wake instances more often. For a crowd of readers that would
 	// add work just when there is too much, so they take turns at whole stripes,
 	// unless they are slow enough to sit on them.
-	whole, taken := s.tier.cfg.Shape.StripeSize(), float64(readAhead)
-	if s.paceSeconds > 0 {
-		taken = s.paceBytes / s.paceSeconds * lead.Seconds()
-	}
-	if reach = min(reach, max(int64(min(taken, readAhead)), whole)); taken > float64(whole)/8 {
-		reach = max(reach, min(whole, s.tier.pieces.budget/16))
+	if appetite > whole/8 {
+		reach = max(reach, min(whole, budget/16))
 	}
 	if s.skim {
 		reach = min(reach, firstSkim+s.given-s.start)
@@ -204,9 +222,9 @@ func (s *Stream) reach() int64 {
 	return reach
 }
 
-// topUp fetches as far ahead as the stream may, a stripe at a time if it can.
-func (s *Stream) topUp() error {
-	reach := s.reach()
+// topUp fetches up to reach ahead, a stripe at a time if it can. With wait, it waits
+// for room rather than leave the window empty.
+func (s *Stream) topUp(reach int64, wait bool) error {
 	if used, _ := s.tier.pieces.usage(); used > s.tier.pieces.budget/2 && s.fetched-s.given > 4*reach {
 		s.shed(reach) // it turned out slow, and others need the room
 	}
@@ -217,7 +235,8 @@ func (s *Stream) topUp() error {
 		if len(s.window) > 0 && at+int64(to)-s.given > reach {
 			return nil
 		}
-		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), demand{wait: len(s.window) == 0, bulk: s.class == long && int64(to-from) > s.tier.cfg.Shape.StripeSize()/2})
+		bulk := s.class == long && int64(to-from) > s.tier.cfg.Shape.StripeSize()/2
+		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), demand{wait: wait && len(s.window) == 0, bulk: bulk})
 		if pieces == nil {
 			return err
 		}

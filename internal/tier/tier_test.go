@@ -132,6 +132,22 @@ func TestAnAbandonedSkimFetchesLittle(t *testing.T) {
 	}
 }
 
+func TestAReadSharesAPrefetchOfItsOwnBlobsOnly(t *testing.T) {
+	r := newRig(t, usual(), 2_000_000, 2_000_000)
+	for guess, fetches := range []int64{1, 2} {
+		before := r.directory.lookups.Load()
+		stop := r.Prefetch(r.blobs[guess:], 0, 2_000_000, false)
+		r.eventually("the prefetch begins", func() bool { return r.directory.lookups.Load() > before })
+		r.must(r.read(0, 2_000_000))
+		stop()
+		stop()
+		r.settle()
+		if got := r.directory.lookups.Load() - before; got != fetches {
+			t.Fatalf("after a guess of blob %d, a read of blob 0 took %d fetches", guess, got)
+		}
+	}
+}
+
 func TestAWriteFailsIfAnyOfItsSegmentsDoes(t *testing.T) {
 	for _, fault := range []backingtest.Fault{backingtest.Fail, backingtest.LoseReply, backingtest.Throttle} {
 		for n := 1; n <= 3; n++ {

@@ -86,6 +86,9 @@ func (t Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int6
 	return stream{bytes.NewReader(slices.Concat(parts...)[offset:][:length])}, nil
 }
 
+// Prefetch implements store.Tier.
+func (Tier) Prefetch([]stripe.Blob, int64, int64, bool) func() { return func() {} }
+
 // Forget implements store.Tier.
 func (Tier) Forget([]stripe.Blob) {}
 

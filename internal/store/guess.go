@@ -1,0 +1,87 @@
+package store
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	"mayfly/internal/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// guessMemory is roughly the bytes that guesses take: enough for 20,000 objects of
+// 24 parts at the least.
+const guessMemory = 48 << 20
+
+// Guess is what a key held when this gateway last heard. It cannot be read from:
+// it only starts fetches, which a Reading shares if it wants the same blobs.
+type Guess struct {
+	Size  int64
+	blobs []stripe.Blob
+	tier  Tier
+}
+
+// Guess returns at once what a Get of the key will probably find, if that has
+// bytes to fetch.
+func (s *Store) Guess(bucket, key string) (g Guess, ok bool) {
+	g, ok = s.guesses.get(name{bucket, key})
+	g.tier = s.tier
+	return g, ok
+}
+
+// Prefetch starts on the first bytes of a range. Call stop once the real read has
+// begun, or will not.
+func (g Guess) Prefetch(offset, length int64, skim bool) (stop func()) {
+	return g.tier.Prefetch(g.blobs, offset, length, skim)
+}
+
+// Follow learns of other gateways' writes until ctx ends, so that even the first
+// read of an object has a guess.
+func (s *Store) Follow(ctx context.Context, feed catalog.Feed) {
+	catalog.Follow(ctx, feed, func(bucket, key string, v *object.Version) { s.guesses.learn(name{bucket, key}, v) })
+}
+
+type name struct{ bucket, key string }
+
+// guesses forgets the older half whenever the newer is full.
+type guesses struct {
+	mu           sync.Mutex
+	newer, older map[name]Guess
+	bytes        int // in newer
+}
+
+func (gs *guesses) get(n name) (Guess, bool) {
+	gs.mu.Lock()
+	defer gs.mu.Unlock()
+	g, ok := gs.newer[n]
+	if !ok {
+		g, ok = gs.older[n]
+	}
+	return g, ok
+}
+
+// learn takes nil for a key that is absent.
+func (gs *guesses) learn(n name, v *object.Version) {
+	gs.mu.Lock()
+	defer gs.mu.Unlock()
+	if old, ok := gs.newer[n]; ok {
+		gs.bytes -= weigh(n, old.blobs)
+	}
+	delete(gs.newer, n)
+	delete(gs.older, n)
+	if v == nil || len(v.Blobs) == 0 {
+		return
+	}
+	if gs.newer == nil || gs.bytes > guessMemory/2 {
+		gs.newer, gs.older, gs.bytes = map[name]Guess{}, gs.newer, 0
+	}
+	// The name may be part of a much longer string, such as a whole request line.
+	gs.newer[name{strings.Clone(n.bucket), strings.Clone(n.key)}] = Guess{Size: v.Size, blobs: v.Blobs}
+	gs.bytes += weigh(n, v.Blobs)
+}
+
+func weigh(n name, blobs []stripe.Blob) int {
+	const perKey, perBlob = 160, 40
+	return perKey + len(n.bucket) + len(n.key) + perBlob*len(blobs)
+}
