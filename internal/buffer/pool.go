@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"sync"
 	"time"
+
+	"mayfly/internal/trial"
 )
 
 const (
@@ -43,7 +45,9 @@ func (p *Pool) Get(n int) []byte {
 		p.giveWay(size)
 		p.mu.Unlock()
 		b := make([]byte, size)
-		PreferHugePages(b)
+		if !trial.On("smallpages") {
+			PreferHugePages(b)
+		}
 		return b[:n]
 	}
 	b := p.pop(s)

@@ -201,7 +201,9 @@ func (f *fetcher) ask(i, column int) {
 	span := f.wanted[i].span
 	want := wire.Range{Chunk: stripe.ChunkID{Stripe: f.stripe.ID, Column: uint8(column)}}
 	want.Offset, want.Length = span.InChunk()
+	asked := time.Now()
 	f.sessions[column].Get(want, func(b []byte, err error) {
+		f.lane.answered(time.Since(asked))
 		if err == nil && column < int(f.stripe.Data) && !span.Verify(column, b) {
 			err = errCorrupt
 		}

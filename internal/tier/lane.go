@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"mayfly/internal/stripe"
+	"mayfly/internal/trial"
 )
 
 // lane keeps long reads from crowding out short ones. Left alone, one read of 2 GB
@@ -21,6 +23,7 @@ type lane struct {
 	bulk, short int64 // being fetched
 	byContent   map[stripe.ContentID]int64
 	waiting     []*turn
+	answer      time.Duration // a moving average of how long instances take
 }
 
 type turn struct {
@@ -30,6 +33,12 @@ type turn struct {
 }
 
 func newLane(width int64) *lane { return &lane{width: width, byContent: map[stripe.ContentID]int64{}} }
+
+func (l *lane) answered(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.answer += (min(took, 30*time.Millisecond) - l.answer) / 256
+}
 
 // enter waits for a fetch's turn. leave may be called more than once, and must be
 // called even after an error.
@@ -66,10 +75,18 @@ func (l *lane) update(change func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	change()
+	total := 2 * l.width
+	if trial.On("adaptive") && l.answer > 4*time.Millisecond {
+		r := float64(4*time.Millisecond) / float64(l.answer)
+		total = int64(float64(total) * max(r*r, 0.25))
+	}
+	if trial.On("onelane") {
+		total = l.width
+	}
 	// Short reads can take half a width at most, so that long ones always move.
 	short, full := min(l.short, l.width/2), false
 	l.waiting = slices.DeleteFunc(l.waiting, func(t *turn) bool {
-		full = full || l.bulk > 0 && l.bulk+short+t.size > 2*l.width
+		full = full || l.bulk > 0 && l.bulk+short+t.size > total
 		if own := l.byContent[t.content]; full || own > 0 && own+short+t.size > l.width {
 			return false
 		}

@@ -1,0 +1,10 @@
+// Package trial switches on designs that are being measured against the default.
+package trial
+
+import (
+	"os"
+	"strings"
+)
+
+// On reports whether MAYFLY_TRIAL names the design.
+func On(design string) bool { return strings.Contains(os.Getenv("MAYFLY_TRIAL"), design) }
