@@ -6,5 +6,5 @@ import (
 	"strings"
 )
 
-// On reports whether MAYFLY_TRIAL names the design.
-func On(design string) bool { return strings.Contains(os.Getenv("MAYFLY_TRIAL"), design) }
+// On reports whether TRIAL names the design.
+func On(design string) bool { return strings.Contains(os.Getenv("TRIAL"), design) }
