@@ -2,7 +2,7 @@
 // objects against one that is nearly empty.
 //
 // The objects come from a generated checkpoint. Their records are real, but
-// their segments do not exist, so they can be looked up and listed, not read.
+// their segments are absent or empty, so they can be looked up and listed, not read.
 package fullcatalog
 
 import (
@@ -40,6 +40,8 @@ type Command struct {
 	Duration time.Duration `default:"5s" help:"How long one turn of load lasts."`
 	Rounds   int           `default:"6" help:"Turns of load for each cluster."`
 	Up       []string      `help:"A flag for the cluster, such as --up=--gateways=4. Repeatable." sep:"none"`
+	Segments int           `default:"0" help:"About this many of the objects' segments are put in the bucket, empty, for garbage passes to list."`
+	Cluster  string        `placeholder:"DIR" help:"Fill and load the running cluster that DIR/cluster.json describes, and compare nothing. All its objects are lost."`
 	Scratch  string        `default:"/dev/shm" help:"Where to make the clusters' directories, which are removed at the end."`
 }
 
@@ -47,6 +49,9 @@ type Command struct {
 func (c Command) Run(ctx context.Context) error {
 	if c.Objects < few || c.Parts < 1 || c.Lookups < 1 || c.Commits < 1 || c.Rounds < 1 {
 		return fmt.Errorf("--objects must be at least %d, and every other number at least 1", few)
+	}
+	if c.Cluster != "" {
+		return c.loadRunning(ctx)
 	}
 	dir, err := os.MkdirTemp(c.Scratch, "mayfly-full-catalog-")
 	if err != nil {
@@ -81,10 +86,47 @@ func compare(ctx context.Context, empty, full *site) {
 	}
 }
 
+// loadRunning takes two runs: the first writes the checkpoint, and the second, once
+// the members have been restarted and have loaded it, measures.
+func (c Command) loadRunning(ctx context.Context) error {
+	description, err := labapi.ReadCluster(c.Cluster)
+	if err != nil {
+		return err
+	}
+	s := &site{Command: c}
+	defer s.close()
+	if err := s.connect(ctx, description); err != nil {
+		return err
+	}
+	head, err := s.catalog.Head(ctx)
+	if err != nil {
+		return err
+	}
+	if head.Objects < int64(c.Objects) {
+		defer fmt.Println("Now restart all the catalog's members at once, and run this again.")
+		return timed("checkpoint", func() error { return s.seed(ctx, c.Objects) })
+	}
+	whole := s.streams(ctx)
+	for round := range c.Rounds {
+		streams := s.streams(ctx)
+		runTogether(ctx, streams, len(s.clients), c.Duration)
+		fmt.Printf("round %d, p99:", round)
+		for i, st := range streams {
+			whole[i].add(st)
+			fmt.Printf("  %s %v", st.name, st.quantile(.99))
+		}
+		fmt.Println()
+	}
+	for _, st := range whole {
+		fmt.Printf("%s, %d a second: %v\n", st.name, st.rate, st)
+	}
+	return s.printUsage(ctx)
+}
+
 // site is a running cluster, as an operator and as a client see it.
 type site struct {
 	Command
-	*harness.Cluster
+	lab     *harness.Cluster // nil if someone else runs the cluster
 	etcd    *etcdclient.Client
 	kv      catalog.KV
 	catalog *catalog.Catalog
@@ -93,17 +135,21 @@ type site struct {
 }
 
 func (s *site) open(ctx context.Context, dir string) (err error) {
-	if s.Cluster, err = harness.Start(ctx, dir, s.Up...); err != nil {
+	if s.lab, err = harness.Start(ctx, dir, s.Up...); err != nil {
 		return err
 	}
-	if s.etcd, err = etcdclient.New(etcdclient.Config{Endpoints: s.Etcd}); err != nil {
+	return s.connect(ctx, s.lab.Cluster)
+}
+
+func (s *site) connect(ctx context.Context, c labapi.Cluster) (err error) {
+	if s.etcd, err = etcdclient.New(etcdclient.Config{Endpoints: c.Etcd}); err != nil {
 		return err
 	}
 	s.kv = etcdkv.New(s.etcd.Client, etcdkv.DefaultPrefix)
-	s.catalog, s.clients = catalog.New(s.kv), newClients(s.Cluster.Cluster)
+	s.catalog, s.clients = catalog.New(s.kv), newClients(c)
 	s.bucket = backing.WithRetry(backing.NewS3(backing.Config{
-		Endpoint: s.Backing.Endpoint, Region: s.Region, Bucket: s.Backing.Bucket,
-		Credentials: credentials.NewStaticCredentialsProvider(s.Backing.AccessKey, s.Backing.SecretKey, ""),
+		Endpoint: c.Backing.Endpoint, Region: c.Region, Bucket: c.Backing.Bucket,
+		Credentials: credentials.NewStaticCredentialsProvider(c.Backing.AccessKey, c.Backing.SecretKey, ""),
 	}))
 	return s.clients.createBucket(ctx)
 }
@@ -112,8 +158,8 @@ func (s *site) close() {
 	if s.etcd != nil {
 		s.etcd.Close()
 	}
-	if s.Cluster != nil {
-		s.Stop()
+	if s.lab != nil {
+		s.lab.Stop()
 	}
 }
 
@@ -126,6 +172,10 @@ func (s *site) fill(ctx context.Context) error {
 	if err := timed("rebuild from the bucket", func() error { return s.wipe(ctx) }); err != nil {
 		return err
 	}
+	return s.printUsage(ctx)
+}
+
+func (s *site) printUsage(ctx context.Context) error {
 	used, _, err := s.kv.Usage(ctx)
 	fmt.Printf("  %-30s %.2f GB\n", "a member's database", float64(used)/1e9)
 	return err
@@ -133,10 +183,10 @@ func (s *site) fill(ctx context.Context) error {
 
 // wipe empties every member's disk, and waits until every gateway serves again.
 func (s *site) wipe(ctx context.Context) error {
-	if _, err := s.API.Inject(ctx, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All}); err != nil {
+	if _, err := s.lab.API.Inject(ctx, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All}); err != nil {
 		return err
 	}
-	if err := s.API.Heal(ctx); err != nil {
+	if err := s.lab.API.Heal(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Minute)

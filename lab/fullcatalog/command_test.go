@@ -10,7 +10,7 @@ import (
 
 func TestAGeneratedCheckpointIsServedAsRealObjects(t *testing.T) {
 	t.Setenv(harness.BinVariable, labtest.Bin(t))
-	s := &site{Command: Command{Objects: 5000, Parts: 24, Lookups: 50, Commits: 20}}
+	s := &site{Command: Command{Objects: 5000, Parts: 24, Lookups: 50, Commits: 20, Segments: 100}}
 	defer s.close()
 	if err := s.open(t.Context(), t.TempDir()); err != nil {
 		t.Fatal(err)

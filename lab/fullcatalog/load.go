@@ -1,7 +1,9 @@
 package fullcatalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -13,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"mayfly/lab/labapi"
 )
@@ -39,6 +42,9 @@ func newClients(c labapi.Cluster) (all clients) {
 
 func (c clients) createBucket(ctx context.Context) error {
 	_, err := c[0].CreateBucket(ctx, &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
+	if errors.As(err, new(*types.BucketAlreadyOwnedByYou)) {
+		return nil
+	}
 	return err
 }
 
@@ -119,6 +125,12 @@ func (s *stream) record(wait time.Duration, err error) {
 	if s.waits = append(s.waits, wait); err != nil {
 		s.failed, s.lastErr = s.failed+1, err
 	}
+}
+
+func (s *stream) add(round *stream) {
+	s.waits = append(s.waits, round.waits...)
+	s.failed, s.lastErr = s.failed+round.failed, cmp.Or(round.lastErr, s.lastErr)
+	slices.Sort(s.waits)
 }
 
 func (s *stream) quantile(q float64) time.Duration {

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/catalog"
 	"mayfly/internal/commitlog"
 	"mayfly/internal/object"
@@ -34,13 +36,31 @@ func (s *site) seed(ctx context.Context, objects int) error {
 	}
 	now := snapshot.Head
 	at := catalog.Position{Number: now.Number + 100, Stamp: now.Stamp + uint64(objects), Objects: int64(objects), Bytes: int64(objects) * objectSize}
-	return commitlog.WriteCheckpoint(ctx, s.bucket, at, func(_ context.Context, visit func(catalog.Pair) error) error {
+	var segments []string
+	err = commitlog.WriteCheckpoint(ctx, s.bucket, at, func(_ context.Context, visit func(catalog.Pair) error) error {
 		err := visit(catalog.BucketRecord(bucket))
 		for i := 0; i < objects && err == nil; i++ {
-			err = visit(catalog.VersionRecord(bucketName, s.version(keyOf(i), now.Stamp+uint64(i))))
+			v := s.version(keyOf(i), now.Stamp+uint64(i))
+			for j := 0; j < len(v.Blobs) && len(segments) < s.Segments; j++ {
+				segments = append(segments, v.Blobs[j].SegmentKeys()...)
+			}
+			err = visit(catalog.VersionRecord(bucketName, v))
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return s.putEmpty(ctx, segments)
+}
+
+func (s *site) putEmpty(ctx context.Context, keys []string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxInFlight)
+	for _, key := range keys {
+		group.Go(func() error { return s.bucket.Put(ctx, key) })
+	}
+	return group.Wait()
 }
 
 func (s *site) version(key string, stamp uint64) object.Version {
