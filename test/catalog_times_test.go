@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/lab/harness"
@@ -56,14 +54,7 @@ func TestGarbageTimes(t *testing.T) {
 	data := randomBytes(8000)
 	fill(t, c, *catalogObjects, data)
 	began := time.Now()
-	for i := 0; i < *catalogObjects; i += 1000 {
-		var keys types.Delete
-		for j := range 1000 {
-			keys.Objects = append(keys.Objects, types.ObjectIdentifier{Key: new(sampleKey(i + j))})
-		}
-		_, err := gateway(c, 1).DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: new(bucket), Delete: &keys})
-		must(t, err)
-	}
+	deleteSamples(t, c, 0, *catalogObjects)
 	t.Logf("deleted them in %v", time.Since(began).Round(100*time.Millisecond))
 	awaitAudit(t, c, tidy)
 	t.Logf("the last segment was gone %v after the first delete", time.Since(began).Round(100*time.Millisecond))
