@@ -4,9 +4,9 @@
 // etcd's own client spreads calls over every member whose socket is open, a
 // paused one included, and lets a write hang for seconds over a change of
 // leader. This one probes each member with a linearizable read, sends
-// everything to one member that passes, and breaks off the calls in flight
-// when it moves on. Reads are then repeated until the caller's deadline. A
-// write is never repeated: it fails with codes.Unavailable, its fate unknown.
+// all but bulk scans to one member that passes, and breaks off the calls in
+// flight when it moves on. Reads are then repeated until the caller's deadline.
+// A write is never repeated: it fails with codes.Unavailable, its fate unknown.
 //
 // Which member is asked affects only how long an answer takes.
 package etcdclient

@@ -24,6 +24,8 @@ const (
 	// probeTimeout is generous, so that a catalog that is slow as a whole is
 	// still used. Leaving one slow member for another does not wait for it.
 	probeTimeout = 3 * time.Second
+	// streamWindow bounds how far a member runs ahead of a scan that will hang up.
+	streamWindow = 512 << 10
 )
 
 // endpoint is one member's client address.
@@ -73,6 +75,8 @@ func (e endpoint) connect() (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(streamWindow),
+		grpc.WithStaticConnWindowSize(16 * streamWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	}
 	if e.dial != nil {

@@ -59,6 +59,24 @@ type router struct {
 	current *route // nil while no member is usable
 	latest  proof  // of the current route
 	found   chan struct{}
+	spare   proof // of another member, for streams that go Aside
+}
+
+type asideKey struct{}
+
+// Aside marks a context whose streams are bulk. They go to a member other than the
+// one in use, if one is keeping up, and so stay out of the way of lookups. They are
+// not broken off if that member stops, so the context needs a deadline.
+func Aside(ctx context.Context) context.Context { return context.WithValue(ctx, asideKey{}, true) }
+
+// aside returns the spare member's connection, or else that of the route.
+func (r *router) aside(via *route) *grpc.ClientConn {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.spare.conn == nil || r.latest.supersedes(r.spare) || r.spare.cluster != r.latest.cluster {
+		return via.conn
+	}
+	return r.spare.conn
 }
 
 func newRouter(closed context.Context) *router {
@@ -77,7 +95,13 @@ func (r *router) passed(p proof) {
 		r.latest.asked = p.asked
 		return
 	default:
+		if p.conn == r.spare.conn || r.spare.conn == nil || p.supersedes(r.spare) {
+			r.spare = p
+		}
 		return
+	}
+	if p.conn == r.spare.conn {
+		r.spare = proof{}
 	}
 	ended, end := context.WithCancel(r.closed)
 	r.current, r.latest = &route{conn: p.conn, ended: ended, end: end}, p
@@ -87,6 +111,9 @@ func (r *router) passed(p proof) {
 func (r *router) drop(conn *grpc.ClientConn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.spare.conn == conn {
+		r.spare = proof{}
+	}
 	if r.current != nil && r.current.conn == conn {
 		r.current.end()
 		r.current, r.found = nil, make(chan struct{})
@@ -129,15 +156,19 @@ func (r *router) Invoke(ctx context.Context, method string, request, reply any, 
 	}
 }
 
-// NewStream opens a watch or a lease renewal. When the route ends the stream
+// NewStream opens a scan, a watch or a lease renewal. When the route ends the stream
 // fails as Unavailable, upon which etcd's client resumes it.
 func (r *router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	via, err := r.await(ctx)
 	if err != nil {
 		return nil, err
 	}
+	conn := via.conn
+	if ctx.Value(asideKey{}) != nil {
+		conn = r.aside(via)
+	}
 	streamCtx, release := via.bind(ctx)
-	inner, err := via.conn.NewStream(streamCtx, desc, method)
+	inner, err := conn.NewStream(streamCtx, desc, method)
 	if err != nil {
 		release()
 		sleep.For(ctx, retryPause)

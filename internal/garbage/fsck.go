@@ -72,7 +72,7 @@ func Audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cut
 	if err := before.Blobs(ctx, func(b stripe.Blob) error { books.of(attemptOf(b)).namedBefore = true; return nil }); err != nil {
 		return Report{}, err
 	}
-	err = walkSegments(ctx, bucket, func(a catalog.Attempt, e backing.Entry) error {
+	err = walkSegments(ctx, bucket, segmentRanges, func(a catalog.Attempt, e backing.Entry) error {
 		books.of(a).found(e, cutoff)
 		return nil
 	})

@@ -21,6 +21,10 @@ import (
 const (
 	// maxSuspects bounds the segments that one sweep holds, and deletes.
 	maxSuspects = 200_000
+	// segmentRanges is the hex digits that a segment's key can start with. A sweep lists
+	// few at once: all of them take cores, on the gateway that every commit passes.
+	segmentRanges = 16
+	sweepListings = 4
 	// Younger segments mostly belong to writes that are about to commit.
 	orphanAge      = time.Minute
 	leastOrphanAge = 2 * time.Second // at any time scale
@@ -67,7 +71,8 @@ func (c *Collector) sweep(ctx context.Context) error {
 }
 
 func (c *Collector) findSuspects(ctx context.Context) (suspects, error) {
-	cutoff := time.Now().Add(-c.scaled(orphanAge, leastOrphanAge))
+	began := time.Now()
+	cutoff := began.Add(-c.scaled(orphanAge, leastOrphanAge))
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -78,9 +83,10 @@ func (c *Collector) findSuspects(ctx context.Context) (suspects, error) {
 		return nil, err
 	}
 
+	scanned, listed := time.Now(), 0
 	found, segments, enough := suspects{}, 0, errors.New("enough for one sweep")
-	err = walkSegments(ctx, c.cfg.Bucket, func(a catalog.Attempt, e backing.Entry) error {
-		if e.Modified.After(cutoff) || named.mayHave(a) {
+	err = walkSegments(ctx, c.cfg.Bucket, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
+		if listed++; e.Modified.After(cutoff) || named.mayHave(a) {
 			return nil
 		}
 		found[a] = append(found[a], e.Key)
@@ -91,6 +97,10 @@ func (c *Collector) findSuspects(ctx context.Context) (suspects, error) {
 	})
 	if errors.Is(err, enough) {
 		err = nil
+	}
+	if err == nil && rest(time.Since(began)) > 0 {
+		c.cfg.Logger.Info("looked for orphans", "objects", snapshot.Head.Objects, "scanning", scanned.Sub(began),
+			"segments", listed, "listing", time.Since(scanned), "suspects", len(found))
 	}
 	return found, err
 }
@@ -115,10 +125,11 @@ func (c *Collector) acquit(ctx context.Context, found suspects) error {
 }
 
 // walkSegments visits every segment in the bucket, in no order, one at a time.
-func walkSegments(ctx context.Context, bucket backing.Bucket, visit func(catalog.Attempt, backing.Entry) error) error {
+func walkSegments(ctx context.Context, bucket backing.Bucket, listings int, visit func(catalog.Attempt, backing.Entry) error) error {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	for digit := range 16 {
+	group.SetLimit(listings)
+	for digit := range segmentRanges {
 		group.Go(func() error {
 			return backing.Walk(ctx, bucket, fmt.Sprintf("%x", digit), "", func(e backing.Entry) error {
 				id, ok := stripe.ParseSegmentKey(e.Key)

@@ -38,9 +38,11 @@ const (
 	electionTicks = 12
 
 	// history is how long a scan at one revision may take.
-	history         = 5 * time.Minute
-	maxTxnOps       = 1 << 16
-	maxRequestBytes = 10 << 20
+	history   = 5 * time.Minute
+	maxTxnOps = 1 << 16
+	// maxRequestBytes is also the size at which etcd cuts a scan's replies, and
+	// several of those are read for nothing at the end of each page.
+	maxRequestBytes = 2 << 20
 	// maxLearners leaves room for requests that outlived their sender.
 	maxLearners = 16
 

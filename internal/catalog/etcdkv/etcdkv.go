@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"mayfly/internal/catalog"
+	"mayfly/internal/etcdclient"
 	"mayfly/internal/object"
 )
 
@@ -39,7 +40,8 @@ const (
 	// etcd allows 128 operations in a transaction and its parents together.
 	nestedWidth   = 64
 	parallelGets  = 8
-	maxScanBytes  = 8 << 20
+	maxScanBytes  = 16 << 20
+	bulkLimit     = 10_000  // keys; no client waits for a longer page
 	olderEtcdRoom = 2 << 30 // the default quota, for an etcd that does not report its own
 )
 
@@ -126,6 +128,9 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 
 // Scan implements catalog.KV.
 func (kv *KV) Scan(ctx context.Context, revision int64, r catalog.Range, limit int) (pairs []catalog.Pair, more bool, err error) {
+	if limit > bulkLimit {
+		ctx = etcdclient.Aside(ctx)
+	}
 	var found []*mvccpb.KeyValue
 	err = persist(ctx, limit<<4, func(ctx context.Context) (err error) {
 		if !kv.noStreams.Load() {

@@ -1,0 +1,36 @@
+package etcdclient
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+func TestBulkScansGoToAnotherMemberThatKeepsUp(t *testing.T) {
+	r, start := newRouter(t.Context()), time.Now()
+	members := []*grpc.ClientConn{{}, {}, {}}
+	pass := func(member int, cluster uint64, at time.Duration) {
+		r.passed(proof{conn: members[member], cluster: cluster, asked: start.Add(at)})
+	}
+	expect := func(when string, member int) {
+		t.Helper()
+		if r.aside(r.current) != members[member] {
+			t.Errorf("%s, a scan does not go to member %d", when, member)
+		}
+	}
+	pass(0, 1, 0)
+	expect("with one member", 0)
+	pass(1, 1, 0)
+	pass(2, 1, time.Millisecond)
+	expect("with three", 1)
+	pass(0, 1, 2*lagLimit)
+	expect("with the others silent", 0)
+	pass(2, 1, 2*lagLimit)
+	expect("with one of them back", 2)
+	r.drop(members[2])
+	expect("with that one gone", 0)
+	pass(1, 1, 2*lagLimit)
+	pass(0, 2, 2*lagLimit+1)
+	expect("in a new catalog", 0)
+}
