@@ -10,6 +10,10 @@ const (
 	// usersShare is the most of the allowance that users' misses can take. Recovery
 	// keeps the rest, because it is what ends the misses.
 	usersShare = 0.75
+	// planned is the part of the allowance that is shared out. The rest covers shards
+	// that have not heard of each other yet, and restores that fall back on the bucket.
+	planned = 0.9
+	step    = 25 * time.Millisecond
 )
 
 // budget is this shard's part of the fleet's allowance of bucket reads for
@@ -22,10 +26,32 @@ type budget struct {
 	owed    float64 // users' reads, to be paid out of future tokens
 	at      time.Duration
 	nextCut time.Duration
+	recent  lastSecond
+}
+
+// lastSecond counts requests in steps of time, enough of them to cover any second.
+type lastSecond struct {
+	steps [time.Second/step + 1]int
+	at    int // the number of the current step
+	total int
+}
+
+func (l *lastSecond) advance(now time.Duration) {
+	to := int(now / step)
+	for l.at = max(l.at, to-len(l.steps)); l.at < to; {
+		l.at++
+		oldest := &l.steps[l.at%len(l.steps)]
+		l.total, *oldest = l.total-*oldest, 0
+	}
+}
+
+func (l *lastSecond) add(requests int) {
+	l.steps[l.at%len(l.steps)] += requests
+	l.total += requests
 }
 
 func newBudget(cfg Config) budget {
-	return budget{fleet: cfg.RecoveryReads, sharers: cfg.Shards, factor: 1}
+	return budget{fleet: planned * cfg.RecoveryReads, sharers: cfg.Shards, factor: 1}
 }
 
 // Share tells the pool how many shards, itself included, are drawing on the
@@ -45,10 +71,16 @@ func (b *budget) advance(now time.Duration) {
 
 func (b *budget) has(now time.Duration, requests int) bool {
 	b.advance(now)
-	return b.tokens >= min(float64(requests), minBurst)
+	// What was saved up may bring requests forward, but not add to a second's share.
+	b.recent.advance(now)
+	fits := b.recent.total == 0 || float64(b.recent.total+requests) <= b.fleet/float64(b.sharers)
+	return fits && b.tokens >= min(float64(requests), minBurst)
 }
 
-func (b *budget) spend(requests int) { b.tokens -= float64(requests) }
+func (b *budget) spend(requests int) {
+	b.tokens -= float64(requests)
+	b.recent.add(requests)
+}
 
 // yield counts requests that a user makes because memory missed.
 func (b *budget) yield(now time.Duration, requests int) {
