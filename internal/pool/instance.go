@@ -49,6 +49,7 @@ type instance struct {
 	capacity, used int64
 	drops          []stripe.ChunkID // held, but already counted as free
 	fills          int              // under way
+	filling        int              // bytes that those fills read
 	round          uint32           // it has had its turn in every earlier round
 
 	young    bool

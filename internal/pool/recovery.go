@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// fillsPerInstance hides the bucket's latency without taking much of an
-	// instance's memory.
-	fillsPerInstance = 3
+	// fillsPerInstance hides the bucket's latency. An instance that has fillBytes on
+	// their way gets no more, so that the work goes to those whose links are free.
+	fillsPerInstance = 6
+	fillBytes        = 16 << 20
 	// maxRestores bounds the stripes that a gateway holds for this shard at once.
 	// Restores that only relieve the budget get half.
 	maxRestores = 8
@@ -198,12 +199,20 @@ func fillRequests(e *entry, columns []uint8) (n int) {
 	return n
 }
 
+func bytesToFill(c stripe.Chunk) int {
+	if c.IsParity() {
+		return c.Stripe.ChunkSize() * int(c.Stripe.Data)
+	}
+	return c.Stripe.ChunkSize()
+}
+
 func (p *Pool) fill(e *entry, columns []uint8, open []*instance) bool {
-	open = slices.DeleteFunc(open, func(in *instance) bool { return in.fills >= fillsPerInstance })
+	open = slices.DeleteFunc(open, func(in *instance) bool { return in.fills >= fillsPerInstance || in.filling >= fillBytes })
 	for i, in := range p.deal(open, len(columns)) {
 		p.addCopy(e, columns[i], in, false)
 		p.budget.spend(fillRequests(e, columns[i:i+1]))
 		in.fills++
+		in.filling += bytesToFill(e.chunk(columns[i]))
 		p.backlog.fills++
 		p.do(Action{Kind: Fill, Instance: in.id, Chunk: e.chunk(columns[i]), Drop: in.takeDrops()})
 	}
@@ -221,6 +230,7 @@ func (p *Pool) filled(a Action, r Result) {
 		return
 	}
 	in.fills--
+	in.filling -= bytesToFill(a.Chunk)
 	switch r.Outcome {
 	case OK:
 		p.counters.Filled++
