@@ -24,6 +24,7 @@ type Command struct {
 	Duration time.Duration `default:"24h" help:"How much of the day to play."`
 	Steady   bool          `help:"Hold the peak all the time, with no references, scan or storm, as a benchmark does."`
 	ReadLag  time.Duration `default:"150s" help:"Median time from a write to each read of it."`
+	PartSize bytesize.Size `default:"0" help:"Objects are uploaded in parts of this size, as the AWS CLI does with 8MiB. 0 is one PUT each."`
 	Churn    float64       `default:"3.5" help:"Percentage of instances that the platform kills in an hour."`
 	Storm    float64       `default:"8" help:"Percentage killed within a minute, once as traffic returns and once at each peak."`
 

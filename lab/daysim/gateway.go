@@ -1,6 +1,7 @@
 package daysim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,27 +15,50 @@ const (
 	// overhead is a request's catalog read, directory call and HTTP.
 	overhead = 3 * time.Millisecond
 	// streamRate is one client connection, and uploadRate one writer, in bytes a second.
-	streamRate = 1.4e9
-	uploadRate = 400e6
-	// readAhead is in stripes.
-	readAhead     = 12
+	streamRate    = 1.4e9
+	uploadRate    = 400e6
+	readAhead     = 128 << 20
+	enoughStripes = 16
+	pieceSize     = 16 * dataColumns * stripe.MaxCell
 	late          = 100 * time.Millisecond
 	coldStartWait = 1500 * time.Millisecond
 )
 
-// write stores a blob, and calls done once it is acknowledged.
-func (w *world) write(b stripe.Blob, done func()) {
-	w.meter.written += b.Size
+// object is the stripes of all its parts.
+type object struct {
+	size    int64
+	stripes []stripe.Stripe
+}
+
+// newObject shapes each part as Tier.NewBlob does: a long one gets larger chunks.
+func (w *world) newObject(size int64) object {
+	o, part := object{size: size}, cmp.Or(int64(w.PartSize), size)
+	for left := size; left > 0; left -= part {
+		w.blobs++
+		b := stripe.Blob{Attempt: w.blobs, Size: min(part, left), Shape: stripe.Shape{Data: dataColumns, Rows: 64}}
+		for 2*b.Shape.Rows <= stripe.MaxRows && b.Size >= 2*enoughStripes*b.Shape.StripeSize() {
+			b.Shape.Rows *= 2
+		}
+		for i := range b.Stripes() {
+			o.stripes = append(o.stripes, b.Stripe(i))
+		}
+	}
+	return o
+}
+
+// write stores an object, and calls done once it is acknowledged.
+func (w *world) write(o object, done func()) {
+	w.meter.written += o.size
 	var next func(i int)
 	next = func(i int) {
-		s := b.Stripe(i)
+		s := o.stripes[i]
 		w.meter.puts.add(w.now, len(s.Segments()))
 		w.distribute(s, tier.Written, w.now+coldStartWait, func() {
-			if i == b.Stripes()-1 {
+			if i == len(o.stripes)-1 {
 				w.after(w.bucketDelay()+w.bucketDelay(), done) // its segments, then its commit
 			}
 		})
-		if i+1 < b.Stripes() {
+		if i+1 < len(o.stripes) {
 			w.after(transfer(s.Size, uploadRate), func() { next(i + 1) })
 		}
 	}
@@ -71,24 +95,28 @@ func (w *world) distribute(s stripe.Stripe, why tier.Reason, patientUntil time.D
 	})
 }
 
-// read streams a blob to one client.
-func (w *world) read(b stripe.Blob, kind readKind) {
-	start, waits := w.now, w.meter.waitsOf(b.Size, kind, w.period())
+// read streams an object to one client.
+func (w *world) read(o object, kind readKind) {
+	start, waits := w.now, w.meter.waitsOf(o.size, kind, w.period())
 	var (
-		delivered [readAhead]time.Duration // when each recent stripe reached the client
+		window    = max(1, readAhead/int(o.stripes[0].Size))
+		delivered = make([]time.Duration, window) // when each recent stripe reached the client
 		last      time.Duration
 		i         int
 		next      func()
 	)
 	next = func() {
-		s := b.Stripe(i)
+		s := o.stripes[i]
 		arrived, fromBucket := w.fetch(s, false)
 		w.meter.read[kind] += int64(s.Size)
 		w.meter.missed[kind] += int64(s.Size) * int64(fromBucket) / int64(s.Data)
-		last = max(last, arrived) + transfer(s.Size, streamRate)
-		delivered[i%readAhead] = last
-		if i++; i < b.Stripes() {
-			w.at(delivered[i%readAhead], next)
+		// The client starts on a stripe when its first piece is there.
+		piece := min(pieceSize, int(s.Size))
+		first := arrived - transfer((int(s.Size)-piece)/int(s.Data), instanceRate)
+		last = max(max(last, first)+transfer(s.Size, streamRate), arrived+transfer(piece, streamRate))
+		delivered[i%window] = last
+		if i++; i < len(o.stripes) {
+			w.at(delivered[i%window], next)
 		} else if waits != nil {
 			_ = waits.RecordValue(min(last-start, longestWait).Microseconds())
 		}

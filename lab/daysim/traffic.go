@@ -4,8 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
-
-	"mayfly/internal/stripe"
 )
 
 // Larkspur's day. The totals are theirs: 60 TB written, and at the peaks 6 GB/s
@@ -79,35 +77,30 @@ func (w *world) startTraffic() {
 	if w.Steady {
 		return
 	}
-	shared := make([]stripe.Blob, max(2, int(references*w.Scale)))
+	shared := make([]object, max(2, int(references*w.Scale)))
 	for i := range shared {
-		shared[i] = w.newBlob(referenceSize)
+		shared[i] = w.newObject(referenceSize)
 	}
 	popularity := rand.NewZipf(w.rng, 1.01, 1, uint64(len(shared)-1))
 	w.following(referenceReads/referenceSize, func() { w.read(shared[popularity.Uint64()], referenceRead) })
 	for t := -scanLength / 2; t < scanLength/2; t += transfer(int64(100e6), scanRate*w.Scale) {
-		w.at(afternoonPeak+t, func() { w.read(w.newBlob(100e6), scanRead) })
+		w.at(afternoonPeak+t, func() { w.read(w.newObject(100e6), scanRead) })
 	}
 }
 
 // stage writes an object and schedules its reads. Nothing is ever deleted, so the
 // pool gets no hint of what has gone cold.
 func (w *world) stage(size int64) {
-	b, mean := w.newBlob(size), readsPerWrite
+	o, mean := w.newObject(size), readsPerWrite
 	if w.Steady {
 		mean *= steadyReadFactor
 	}
-	w.write(b, func() {
+	w.write(o, func() {
 		// One read for certain, and a Poisson number more.
 		for t := 0.0; t < mean-1; t += w.rng.ExpFloat64() {
-			w.after(w.logNormal(w.ReadLag, 1), func() { w.read(b, stageRead) })
+			w.after(w.logNormal(w.ReadLag, 1), func() { w.read(o, stageRead) })
 		}
 	})
-}
-
-func (w *world) newBlob(size int64) stripe.Blob {
-	w.objects++
-	return stripe.Blob{Attempt: w.objects, Size: size, Shape: stripe.Shape{Data: dataColumns, Rows: 64}}
 }
 
 // following runs f at random, so many times a second at the peak and less at other times.

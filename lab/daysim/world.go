@@ -11,7 +11,10 @@ import (
 
 const (
 	dataColumns = 10
-	tickEvery   = 500 * time.Millisecond
+	// flagLasts is how long a shard still counts as recovering: a second, and one tick
+	// because that is how often it is looked at.
+	flagLasts = time.Second + tickEvery
+	tickEvery = 500 * time.Millisecond
 )
 
 // world is everything that is simulated. This file is the part that package keeper
@@ -22,9 +25,10 @@ type world struct {
 	rng        *rand.Rand
 	fleet      pool.Fleet
 	pools      []*pool.Pool
-	instances  []instance // by slot
+	flagged    map[*pool.Pool]time.Duration // until
+	instances  []instance                   // by slot
 	boots      wire.Boot
-	objects    uint64
+	blobs      uint64
 	stormUntil time.Duration
 	meter      *meter
 }
@@ -34,6 +38,7 @@ func newWorld(c *Command) *world {
 		MaxInstances: c.MaxInstances, InstanceMemory: int64(c.InstanceMemory), Data: dataColumns, Parity: c.Parity,
 		Window: c.Window, RecoverySource: c.RecoverySource,
 	}}
+	w.flagged = map[*pool.Pool]time.Duration{}
 	w.instances = make([]instance, w.fleet.Shards()*wire.SlotsPerShard)
 	for shard := range w.fleet.Shards() {
 		cfg := w.fleet.Shard(shard)
@@ -48,11 +53,14 @@ func (w *world) tick() {
 	recovering := 0
 	for _, p := range w.pools {
 		if p.Recovering() {
+			w.flagged[p] = w.now + flagLasts
+		}
+		if w.now < w.flagged[p] {
 			recovering++
 		}
 	}
 	for _, p := range w.pools {
-		if p.Recovering() {
+		if w.now < w.flagged[p] {
 			p.Share(recovering)
 		} else {
 			p.Share(len(w.pools))
