@@ -15,6 +15,10 @@ import (
 // Each running invocation holds a connection, so a busy gateway has thousands.
 const idleInvokeConnections = 4096
 
+// idleInvokeLifetime is the SDK's own. It outlasts a lull, after which a crowd of
+// reads would otherwise dial a connection for each instance that it wakes.
+const idleInvokeLifetime = 90 * time.Second
+
 // LambdaClients returns a client for each endpoint, or one for AWS itself. They
 // set no deadline: an invocation is silent for as long as it runs.
 func (f FunctionFlags) LambdaClients(ctx context.Context, region string, dial func(context.Context, string, string) (net.Conn, error)) ([]*lambda.Client, error) {
@@ -25,7 +29,7 @@ func (f FunctionFlags) LambdaClients(ctx context.Context, region string, dial fu
 	found.HTTPClient = &http.Client{Transport: &http.Transport{
 		DialContext:         dial,
 		MaxIdleConnsPerHost: idleInvokeConnections,
-		IdleConnTimeout:     15 * time.Second,
+		IdleConnTimeout:     idleInvokeLifetime,
 		TLSHandshakeTimeout: 5 * time.Second,
 		DisableCompression:  true,
 	}}
