@@ -200,8 +200,9 @@ func (in *Injector) Storm(ctx context.Context, kills int, lull time.Duration) er
 		from := in.Recorder.Now()
 		s.wait(time.Minute)
 		in.Recorder.EndPhase(history.Phase{Kind: history.Calm, From: from})
+		// Taken afterwards, the time would leave out the clients who woke before we did.
+		from = in.Recorder.Now() + lull
 		in.Load.Lull(ctx, lull)
-		from = in.Recorder.Now()
 		fmt.Fprintf(in.Progress, "%7.1fs storm\n", from.Seconds())
 		s.start(labapi.Fault{Role: labapi.RoleInstance, Action: labapi.Duplicate, Count: (kills + 3) / 4, OverS: 30})
 		s.suffer(labapi.Fault{Role: labapi.RoleInstance, Action: labapi.Kill, Count: kills, OverS: 60}, time.Minute)
