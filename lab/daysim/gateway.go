@@ -33,9 +33,9 @@ type object struct {
 // newObject shapes each part as Tier.NewBlob does: a long one gets larger chunks.
 func (w *world) newObject(size int64) object {
 	o, part := object{size: size}, cmp.Or(int64(w.PartSize), size)
-	for left := size; left > 0; left -= part {
-		w.blobs++
-		b := stripe.Blob{Attempt: w.blobs, Size: min(part, left), Shape: stripe.Shape{Data: dataColumns, Rows: 64}}
+	w.objects++
+	for left, number := size, uint64(1); left > 0; left, number = left-part, number+1 {
+		b := stripe.Blob{Attempt: w.objects<<16 | number, Size: min(part, left), Shape: stripe.Shape{Data: dataColumns, Rows: 64}}
 		for 2*b.Shape.Rows <= stripe.MaxRows && b.Size >= 2*enoughStripes*b.Shape.StripeSize() {
 			b.Shape.Rows *= 2
 		}

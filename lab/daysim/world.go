@@ -28,14 +28,14 @@ type world struct {
 	flagged    map[*pool.Pool]time.Duration // until
 	instances  []instance                   // by slot
 	boots      wire.Boot
-	blobs      uint64
+	objects    uint64
 	stormUntil time.Duration
 	meter      *meter
 }
 
 func newWorld(c *Command) *world {
 	w := &world{Command: c, rng: rand.New(rand.NewPCG(c.Seed, 0)), meter: newMeter(), fleet: pool.Fleet{
-		MaxInstances: c.MaxInstances, InstanceMemory: int64(c.InstanceMemory), Data: dataColumns, Parity: c.Parity,
+		MaxInstances: c.MaxInstances, InstanceMemory: int64(c.InstanceMemory), Data: dataColumns, Parity: c.Parity, Spare: c.SpareParity,
 		Window: c.Window, RecoverySource: c.RecoverySource,
 	}}
 	w.flagged = map[*pool.Pool]time.Duration{}
