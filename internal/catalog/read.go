@@ -162,7 +162,7 @@ func (s *Snapshot) Blobs(ctx context.Context, visit func(stripe.Blob) error) err
 		}
 		return nil
 	}
-	err := visitAll(ctx, s, versionKeys, codeVersion, func(v object.Version) error { return all(v.Blobs) })
+	err := visitAll(ctx, s, versionKeys, skimVersion, func(v object.Version) error { return all(v.Blobs) })
 	if err == nil {
 		err = visitAll(ctx, s, partKeys, codePart, func(p object.Part) error { return all(BlobsOf(p)) })
 	}

@@ -85,6 +85,17 @@ func codeDigest(c *coder, d *object.Digest) {
 }
 
 func codeVersion(c *coder, v *object.Version) {
+	codeUpToParts(c, v)
+	codeCompletedParts(c, v.Checksum.Algorithm, v.Blobs, &v.Parts)
+}
+
+// skimVersion reads a version but for its parts, which are most of the work.
+func skimVersion(c *coder, v *object.Version) {
+	codeUpToParts(c, v)
+	c.buf = nil
+}
+
+func codeUpToParts(c *coder, v *object.Version) {
 	c.fixed(v.Content[:]) // first, for contentOf
 	number(c, &v.Stamp)
 	number(c, &v.Size)
@@ -93,7 +104,6 @@ func codeVersion(c *coder, v *object.Version) {
 	codeAttributes(c, &v.Attributes)
 	c.bytes(&v.Inline)
 	codeBlobs(c, v.Content, &v.Blobs)
-	codeCompletedParts(c, v.Checksum.Algorithm, v.Blobs, &v.Parts)
 }
 
 // contentOf reads a version record's content without decoding the rest.

@@ -157,10 +157,13 @@ func newBlobFilter(blobs int64) *blobFilter {
 	return &blobFilter{maphash.MakeSeed(), make([]uint64, min(max(blobs/blobsPerWord, leastWords), mostWords))}
 }
 
-// bits picks a word, and three bits in it.
+// bits picks a word, and three bits in it. Neighbouring parts of an object get
+// neighbouring words, because cache misses were half of a scan's time.
 func (f *blobFilter) bits(a catalog.Attempt) (word *uint64, mask uint64) {
 	h := maphash.Comparable(f.seed, a)
-	return &f.words[(h>>18)%uint64(len(f.words))], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63)
+	const near = 16 // words, for 32 parts
+	group := maphash.Comparable(f.seed, catalog.Attempt{Content: a.Content, Attempt: uint64(uint16(a.Attempt) / 32)})
+	return &f.words[group%uint64(len(f.words)-near)+(h>>18)%near], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63)
 }
 
 func (f *blobFilter) add(a catalog.Attempt) {
