@@ -24,12 +24,14 @@ type Command struct {
 	Duration time.Duration `default:"24h" help:"How much of the day to play."`
 	Steady   bool          `help:"Hold the peak all the time, with no references, scan or storm, as a benchmark does."`
 	ReadLag  time.Duration `default:"150s" help:"Median time from a write to each read of it."`
+	PartSize bytesize.Size `default:"0" help:"Objects are uploaded in parts of this size, as the AWS CLI does with 8MiB. 0 is one PUT each."`
 	Churn    float64       `default:"3.5" help:"Percentage of instances that the platform kills in an hour."`
 	Storm    float64       `default:"8" help:"Percentage killed within a minute, once as traffic returns and once at each peak."`
 
 	MaxInstances   int           `default:"5000" help:"Most instances."`
 	InstanceMemory bytesize.Size `default:"1536MiB" help:"Memory of one instance."`
 	Parity         int           `default:"4" help:"Parity columns beside the 10 of data."`
+	SpareParity    int           `default:"4" help:"More parity columns for the first stripe of a new object."`
 	Window         time.Duration `default:"60m" help:"How long data stays after its last use."`
 	TrialShare     float64       `default:"0.1" help:"Share of a full pool for data read only once. 0, with an endless window, is plain LRU."`
 	RecoverySource pool.Source   `default:"both" enum:"both,bucket,parity" help:"Where lost chunks come from: both, bucket or parity."`
