@@ -6,8 +6,6 @@ import (
 	"math/bits"
 	"sync"
 	"time"
-
-	"mayfly/internal/trial"
 )
 
 const (
@@ -44,11 +42,7 @@ func (p *Pool) Get(n int) []byte {
 	if len(s.slices) == 0 {
 		p.giveWay(size)
 		p.mu.Unlock()
-		b := make([]byte, size)
-		if !trial.On("smallpages") {
-			PreferHugePages(b)
-		}
-		return b[:n]
+		return make([]byte, n, size)
 	}
 	b := p.pop(s)
 	p.mu.Unlock()

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package buffer
-
-// PreferHugePages does nothing here.
-func PreferHugePages([]byte) {}
