@@ -235,8 +235,11 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		if len(s.window) > 0 && at+int64(to)-s.given > reach {
 			return nil
 		}
-		bulk := s.class == long && int64(to-from) > s.tier.cfg.Shape.StripeSize()/2
-		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), demand{wait: wait && len(s.window) == 0, bulk: bulk})
+		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), demand{
+			wait:  wait && len(s.window) == 0,
+			bulk:  s.class == long && int64(to-from) > s.tier.cfg.Shape.StripeSize()/2,
+			slack: s.slack(),
+		})
 		if pieces == nil {
 			return err
 		}
@@ -247,6 +250,14 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		s.fetched = at + int64(to)
 	}
 	return nil
+}
+
+// slack is how long the window will keep the client busy.
+func (s *Stream) slack() time.Duration {
+	if s.paceBytes == 0 {
+		return 0
+	}
+	return time.Duration(float64(s.fetched-s.given) * s.paceSeconds / s.paceBytes * float64(time.Second))
 }
 
 // bite decides where a fetch of bytes [from, end) of a stripe stops, and how many
