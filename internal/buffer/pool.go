@@ -12,7 +12,7 @@ const (
 	smallest = 12 // log2 of the smallest class
 	steps    = 2  // log2 of the classes between one power of two and the next
 	// keep is how long a slice may lie unused before it goes to the collector.
-	keep = time.Minute
+	keep = 20 * time.Second
 )
 
 // Pool recycles slices by size class. Fresh memory costs a page fault every

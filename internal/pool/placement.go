@@ -6,7 +6,6 @@ import (
 
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier"
-	"mayfly/internal/trial"
 )
 
 const (
@@ -149,11 +148,6 @@ func (p *Pool) makeRoom(e *entry, open []*instance, need int) []*instance {
 // together, share few instances.
 func (p *Pool) deal(open []*instance, n int) []*instance {
 	n = min(n, len(open))
-	if trial.On("groups") {
-		if group := p.nextGroup(open, n); group != nil {
-			return group
-		}
-	}
 	for picked := 0; picked < n; {
 		fresh := picked
 		for i := picked; i < len(open); i++ {
@@ -175,21 +169,6 @@ func (p *Pool) deal(open []*instance, n int) []*instance {
 		in.young = true
 	}
 	return open[:n]
-}
-
-// nextGroup takes the fixed groups of 14 neighbouring slots in turn.
-func (p *Pool) nextGroup(open []*instance, n int) []*instance {
-	const width = 14
-	for range p.cfg.Slots / width {
-		p.round++
-		group := slices.DeleteFunc(slices.Clone(open), func(in *instance) bool {
-			return in.id.Slot.Index()/width != int(p.round)%(p.cfg.Slots/width)
-		})
-		if len(group) >= n {
-			return group[:n]
-		}
-	}
-	return nil
 }
 
 // evictFor evicts the stripe that is worth least, unless that is e itself.

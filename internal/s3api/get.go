@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -18,7 +17,6 @@ import (
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"
-	"mayfly/internal/trial"
 )
 
 // getObject is the main job: one catalog read, then bytes from the stream to
@@ -59,11 +57,8 @@ func (c *call) skims(part span) bool {
 // may be refused or may want no bytes. stop may be called more than once.
 func (c *call) prefetch() (stop func()) {
 	unsure := c.query.Has("partNumber") || c.header("If-None-Match") != "" || c.header("If-Modified-Since") != ""
-	if guess, ok := c.store.Guess(c.bucketName, c.key); ok && !unsure && !trial.On("noguess") && c.controls(c.bucket) {
+	if guess, ok := c.store.Guess(c.bucketName, c.key); ok && !unsure && c.controls(c.bucket) {
 		if part, err := parseRange(c.header("Range"), guess.Size); err == nil {
-			if trial.On("range") && part.partial && part.offset == 0 {
-				guess.Rouse(45 * time.Millisecond) // until the second wave of ranges
-			}
 			return guess.Prefetch(part.offset, part.length, c.skims(part))
 		}
 	}
@@ -115,9 +110,6 @@ func (b *watchedBody) WriteBuffers(buffers *net.Buffers) (int64, error) {
 }
 
 func (c *call) headObject() error {
-	if guess, ok := c.store.Guess(c.bucketName, c.key); ok && trial.On("head") && c.controls(c.bucket) {
-		guess.Rouse(20 * time.Millisecond)
-	}
 	v, err := c.lookUp(acl.Read)
 	if err != nil {
 		return err

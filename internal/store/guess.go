@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 	"sync"
-	"time"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
@@ -35,13 +34,6 @@ func (s *Store) Guess(bucket, key string) (g Guess, ok bool) {
 // begun, or will not.
 func (g Guess) Prefetch(offset, length int64, skim bool) (stop func()) {
 	return g.tier.Prefetch(g.blobs, offset, length, skim)
-}
-
-// Rouse wakes the holders of the object's start, and keeps them awake for d.
-func (g Guess) Rouse(d time.Duration) {
-	if t, ok := g.tier.(MemoryTier); ok {
-		t.Rouse(g.blobs, g.Size, d)
-	}
 }
 
 // Follow learns of other gateways' writes until ctx ends, so that even the first

@@ -11,7 +11,6 @@ import (
 	"mayfly/internal/link"
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier/race"
-	"mayfly/internal/trial"
 	"mayfly/internal/wire"
 )
 
@@ -19,8 +18,6 @@ const (
 	locateTimeout = 250 * time.Millisecond
 	minPatience   = 100 * time.Millisecond
 	maxPatience   = time.Second
-	// maxLeisure is what nearly every wake-up takes at most.
-	maxLeisure = 60 * time.Millisecond
 	// fetchTries is how often a job starts over. The second try finds what the
 	// directory has learnt since the first.
 	fetchTries = 2
@@ -31,8 +28,7 @@ var errCorrupt = errors.New("chunk failed its checksum")
 // fetch gets a job's pieces from whichever columns come first, and finishes
 // every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
-	wanted := time.Now().Add(d.slack)
-	leave, err := t.lane.enter(ctx, j.pieces[0].span.Stripe.ID.Content, sizeOf(j.pieces), d.bulk)
+	leave, err := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk)
 	left := j.pieces
 	for try := 0; try < fetchTries && len(left) > 0 && ctx.Err() == nil; try++ {
 		holders := t.locate(ctx, left[0].span.Stripe, d.peek)
@@ -42,7 +38,7 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 				break
 			}
 		}
-		left, err = t.newFetcher(ctx, left, holders, t.timing(time.Until(wanted)), leave).run()
+		left, err = t.newFetcher(ctx, left, holders, leave).run()
 	}
 	leave()
 	for _, p := range left {
@@ -50,19 +46,10 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	}
 }
 
-// timing paces a fetch whose bytes are wanted after slack. Parity costs invocations and
-// decoding, so it waits for as long as it could still come in time. The bucket waits
-// longer when all instances are slow: then it is the gateway that is overloaded, and
-// hedging would add to that.
-func (t *Tier) timing(slack time.Duration) race.Timing {
-	fetch := 5 * time.Duration(t.usualWake.Load())
-	if trial.On("hurry") {
-		slack = 0
-	}
-	if trial.On("lazy") {
-		slack = time.Hour
-	}
-	return race.Timing{Leisure: min(max(0, slack-fetch), maxLeisure), Patience: min(max(minPatience, fetch), maxPatience)}
+// patience is how long to wait for instances before racing the bucket. When all of
+// them are slow it is the gateway that is overloaded, and hedging would add to that.
+func (t *Tier) patience() time.Duration {
+	return min(max(minPatience, 5*time.Duration(t.usualWake.Load())), maxPatience)
 }
 
 // locate returns a stripe's holders. No answer is the same as no holders.
@@ -97,7 +84,7 @@ type fetcher struct {
 	err      error
 }
 
-func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder, timing race.Timing, leaveLane func()) *fetcher {
+func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder, leaveLane func()) *fetcher {
 	s := pieces[0].span.Stripe
 	width := int(s.Data) + stripe.MaxParity
 	f := &fetcher{
@@ -114,7 +101,7 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder
 			f.holders[h.Column], held = h, held.With(int(h.Column))
 		}
 	}
-	f.race = race.New(time.Now(), int(s.Data), len(pieces), held, timing)
+	f.race = race.New(time.Now(), int(s.Data), len(pieces), held, t.patience())
 	return f
 }
 
@@ -214,9 +201,7 @@ func (f *fetcher) ask(i, column int) {
 	span := f.wanted[i].span
 	want := wire.Range{Chunk: stripe.ChunkID{Stripe: f.stripe.ID, Column: uint8(column)}}
 	want.Offset, want.Length = span.InChunk()
-	asked := time.Now()
 	f.sessions[column].Get(want, func(b []byte, err error) {
-		f.lane.answered(time.Since(asked))
 		if err == nil && column < int(f.stripe.Data) && !span.Verify(column, b) {
 			err = errCorrupt
 		}

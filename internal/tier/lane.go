@@ -4,10 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
-
-	"mayfly/internal/stripe"
-	"mayfly/internal/trial"
 )
 
 // lane keeps long reads from crowding out short ones. Left alone, one read of 2 GB
@@ -15,39 +11,38 @@ import (
 // p99 of everyone else. So their fetches wait, in order, while too many bytes are
 // being fetched. They wait before waking anyone, so the wait is not billed.
 //
-// One object may have the lane's width, and all of them together twice that.
+// A second long read makes the lane twice as wide, and a third does not. Two meet
+// too seldom to set a p99, and would otherwise each take twice as long.
 type lane struct {
-	width int64
+	width int64 // for one read
 
 	mu          sync.Mutex
 	bulk, short int64 // being fetched
-	byContent   map[stripe.ContentID]int64
+	earned      int64 // the width that the reads under way bring
 	waiting     []*turn
-	answer      time.Duration // a moving average of how long instances take
 }
 
 type turn struct {
-	content stripe.ContentID
 	size    int64
 	granted chan struct{}
 }
 
-func newLane(width int64) *lane { return &lane{width: width, byContent: map[stripe.ContentID]int64{}} }
-
-func (l *lane) answered(took time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.answer += (min(took, 30*time.Millisecond) - l.answer) / 256
+// open counts a long stream until it is closed. One that is a tenth of its object is
+// taken for a tenth of a read.
+func (l *lane) open(length, objectSize int64) (close func()) {
+	share := int64(float64(l.width) * float64(length) / float64(objectSize))
+	l.update(func() { l.earned += share })
+	return func() { l.update(func() { l.earned -= share }) }
 }
 
 // enter waits for a fetch's turn. leave may be called more than once, and must be
 // called even after an error.
-func (l *lane) enter(ctx context.Context, content stripe.ContentID, size int64, bulk bool) (leave func(), err error) {
+func (l *lane) enter(ctx context.Context, size int64, bulk bool) (leave func(), err error) {
 	if !bulk {
 		l.update(func() { l.short += size })
 		return sync.OnceFunc(func() { l.update(func() { l.short -= size }) }), nil
 	}
-	t := &turn{content: content, size: size, granted: make(chan struct{})}
+	t := &turn{size: size, granted: make(chan struct{})}
 	l.update(func() { l.waiting = append(l.waiting, t) })
 	select {
 	case <-t.granted:
@@ -58,40 +53,21 @@ func (l *lane) enter(ctx context.Context, content stripe.ContentID, size int64, 
 			if i := slices.Index(l.waiting, t); i >= 0 {
 				l.waiting = slices.Delete(l.waiting, i, i+1)
 			} else {
-				l.use(content, -size)
+				l.bulk -= size
 			}
 		})
 	}), ctx.Err()
-}
-
-func (l *lane) use(content stripe.ContentID, bytes int64) {
-	l.bulk += bytes
-	if l.byContent[content] += bytes; l.byContent[content] == 0 {
-		delete(l.byContent, content)
-	}
 }
 
 func (l *lane) update(change func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	change()
-	total := 2 * l.width
-	if trial.On("adaptive") && l.answer > 4*time.Millisecond {
-		r := float64(4*time.Millisecond) / float64(l.answer)
-		total = int64(float64(total) * max(r*r, 0.25))
+	width := min(max(l.width, l.earned), 2*l.width)
+	// Short reads can take half of one width at most, so that long ones always move.
+	for len(l.waiting) > 0 && (l.bulk == 0 || l.bulk+min(l.short, l.width/2)+l.waiting[0].size <= width) {
+		l.bulk += l.waiting[0].size
+		close(l.waiting[0].granted)
+		l.waiting = l.waiting[1:]
 	}
-	if trial.On("onelane") {
-		total = l.width
-	}
-	// Short reads can take half a width at most, so that long ones always move.
-	short, full := min(l.short, l.width/2), false
-	l.waiting = slices.DeleteFunc(l.waiting, func(t *turn) bool {
-		full = full || l.bulk > 0 && l.bulk+short+t.size > total
-		if own := l.byContent[t.content]; full || own > 0 && own+short+t.size > l.width {
-			return false
-		}
-		l.use(t.content, t.size)
-		close(t.granted)
-		return true
-	})
 }

@@ -64,10 +64,9 @@ type job struct {
 
 // demand is how much a reader needs some pieces.
 type demand struct {
-	wait  bool          // it cannot go on without them; otherwise they are read-ahead
-	bulk  bool          // it is a long read, and lets short ones go first
-	slack time.Duration // until its client will want them, if that is known
-	peek  bool          // it is not a client, so this is not a use of the stripe
+	wait bool // it cannot go on without them; otherwise they are read-ahead
+	bulk bool // it is a long read, and lets short ones go first
+	peek bool // it is not a client, so this is not a use of the stripe
 }
 
 // pieceTable holds all pieces, within a budget for readers and another for the cache.

@@ -44,6 +44,7 @@ type Stream struct {
 	// How long the reader has taken over what it was given lately.
 	paceBytes, paceSeconds float64
 	closed                 bool
+	closeLane              func() // set if it is long
 }
 
 // class sorts streams by length. Each class shares read-ahead among its own, so that
@@ -82,6 +83,13 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 	}
 	s := t.newStream(ctx, blobs, offset, length, skim)
 	t.streams[s.class].Add(1)
+	if s.class == long {
+		var size int64
+		for _, b := range blobs {
+			size += b.Size
+		}
+		s.closeLane = t.lane.open(length, size)
+	}
 	if _, err := s.next(0); err != nil && err != io.EOF {
 		s.Close()
 		return nil, err
@@ -170,6 +178,9 @@ func (s *Stream) Close() error {
 		s.shed(0)
 		s.end = s.given
 		s.tier.streams[s.class].Add(-1)
+		if s.class == long {
+			s.closeLane()
+		}
 	}
 	return nil
 }
@@ -235,11 +246,8 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		if len(s.window) > 0 && at+int64(to)-s.given > reach {
 			return nil
 		}
-		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), demand{
-			wait:  wait && len(s.window) == 0,
-			bulk:  s.class == long && int64(to-from) > s.tier.cfg.Shape.StripeSize()/2,
-			slack: s.slack(),
-		})
+		bulk := s.class == long && int64(to-from) > s.tier.cfg.Shape.StripeSize()/2
+		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), demand{wait: wait && len(s.window) == 0, bulk: bulk})
 		if pieces == nil {
 			return err
 		}
@@ -250,14 +258,6 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		s.fetched = at + int64(to)
 	}
 	return nil
-}
-
-// slack is how long the window will keep the client busy.
-func (s *Stream) slack() time.Duration {
-	if s.paceBytes == 0 {
-		return 0
-	}
-	return time.Duration(float64(s.fetched-s.given) * s.paceSeconds / s.paceBytes * float64(time.Second))
 }
 
 // bite decides where a fetch of bytes [from, end) of a stripe stops, and how many

@@ -37,8 +37,8 @@ type Config struct {
 	// keep bytes between requests.
 	MemoryLimit int64
 	CacheSize   int64
-	// BulkWindow is how many bytes may be on their way from instances before the long
-	// reads of one object wait.
+	// BulkWindow is how many bytes may be on their way from instances before a long
+	// read waits for short ones.
 	BulkWindow int64
 	Log        *slog.Logger
 }
@@ -49,7 +49,7 @@ type Tier struct {
 	coder   stripe.Coder
 	buffers *buffer.Pool
 	pieces  *pieceTable
-	lane    *lane
+	lane    lane
 	uploads *admission.Gate
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
@@ -88,7 +88,7 @@ func New(cfg Config) *Tier {
 	buffers := cfg.Hub.Buffers()
 	buffers.Limit = memory * 35 / 100
 	return &Tier{
-		cfg: cfg, buffers: buffers, lane: newLane(cfg.BulkWindow),
+		cfg: cfg, buffers: buffers, lane: lane{width: cfg.BulkWindow},
 		pieces:    newPieceTable(buffers, memory*35/100, cfg.CacheSize),
 		uploads:   admission.NewGate(memory * 20 / 100),
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),

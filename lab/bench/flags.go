@@ -33,7 +33,6 @@ type workloadFlags struct {
 	Zipf      *float64       `help:"Exponent of popularity over recency; 0 is uniform."`
 	Streams   []int          `placeholder:"N" help:"Read in so many ranges at once. Several values share the reads, as in 1,10."`
 	Clients   int            `help:"Close the loop: so many clients work flat out."`
-	Pace      bytesize.Size  `help:"Bytes a second that one stream takes at most, as a slower client would." placeholder:"SIZE"`
 	PartSize  bytesize.Size  `placeholder:"SIZE" help:"Write in parts of this size."`
 	Seed      uint64         `default:"1" help:"Seed of the schedule."`
 }
@@ -107,9 +106,6 @@ func (w workloadFlags) change(plan *load.Plan) error {
 	}
 	if len(w.Streams) > 0 {
 		plan.Shapes = inStreams(w.Streams...)
-	}
-	for i := range plan.Shapes {
-		plan.Shapes[i].Pace = cmp.Or(float64(w.Pace), plan.Shapes[i].Pace)
 	}
 	if len(w.Mix) > 0 {
 		plan.Mix = nil

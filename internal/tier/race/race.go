@@ -58,9 +58,6 @@ type Race struct {
 	progress time.Time
 	patience time.Duration
 	late     bool
-
-	leisure   time.Duration // zero once parity has been called on
-	assembled time.Time     // the last piece, or the start
 }
 
 type piece struct {
@@ -70,24 +67,11 @@ type piece struct {
 
 func (p *piece) open() bool { return !p.assembling && !p.done }
 
-// Timing says how long a race waits before it tries harder.
-type Timing struct {
-	// Leisure is how long the data columns may go without completing a piece before
-	// the holders of parity are woken too. A reader who is waiting has none.
-	Leisure time.Duration
-	// Patience is how long instances may deliver nothing before the bucket joins.
-	Patience time.Duration
+// New starts a race for pieces that each need that many columns. The bucket joins
+// it once instances have delivered nothing for patience.
+func New(now time.Time, need, pieces int, held Columns, patience time.Duration) *Race {
+	return &Race{need: need, pieces: make([]piece, pieces), live: held, start: now, progress: now, patience: patience}
 }
-
-// New starts a race for pieces that each need that many columns.
-func New(now time.Time, need, pieces int, held Columns, t Timing) *Race {
-	return &Race{
-		need: need, pieces: make([]piece, pieces), live: held,
-		start: now, progress: now, assembled: now, patience: t.Patience, leisure: t.Leisure,
-	}
-}
-
-func (r *Race) data() Columns { return 1<<r.need - 1 }
 
 // Step returns what to do now.
 func (r *Race) Step(now time.Time) (actions []Action) {
@@ -97,12 +81,9 @@ func (r *Race) Step(now time.Time) (actions []Action) {
 	}
 	for i := range r.pieces {
 		if p := &r.pieces[i]; p.open() && p.have.count() >= r.need {
-			p.assembling, r.assembled = true, now
+			p.assembling = true
 			actions = append(actions, Action{Kind: Assemble, Piece: i})
 		}
-	}
-	if r.data()&^r.live != 0 || !now.Before(r.assembled.Add(r.leisure)) {
-		r.leisure = 0
 	}
 	return r.useBucket(r.useInstances(now, actions))
 }
@@ -111,11 +92,7 @@ func (r *Race) Step(now time.Time) (actions []Action) {
 // one the earliest piece that is short of columns. So the first to wake, and the
 // least busy, send the most, and no column is sent for nothing.
 func (r *Race) useInstances(now time.Time, actions []Action) []Action {
-	wanted := r.live
-	if r.leisure > 0 {
-		wanted = r.data()
-	}
-	for column := range wanted.all() {
+	for column := range r.live.all() {
 		useful, idle := false, r.awake.has(column)
 		for _, p := range r.pieces {
 			useful = useful || p.open() && !p.have.has(column)
@@ -164,7 +141,7 @@ func (r *Race) useBucket(actions []Action) []Action {
 	if r.broken {
 		return actions
 	}
-	data, first := r.data(), len(actions)
+	data, first := Columns(1)<<r.need-1, len(actions)
 	for i := range r.pieces {
 		p := &r.pieces[i]
 		expected := p.have | p.bucket
@@ -203,7 +180,6 @@ func (r *Race) Deadline(now time.Time) time.Time {
 			deadline = t
 		}
 	}
-	consider(r.assembled.Add(r.leisure))
 	for column := range r.awake.all() {
 		consider(r.start.Add(headStart))
 		consider(r.askedAt[column].Add(overdue))
@@ -262,5 +238,5 @@ func (r *Race) Assembled(piece int) { r.pieces[piece].assembling, r.pieces[piece
 // Spoilt reports that a piece's parity was wrong, and has been thrown away.
 func (r *Race) Spoilt(piece int) {
 	p := &r.pieces[piece]
-	p.assembling, p.have = false, p.have&r.data()
+	p.assembling, p.have = false, p.have&(1<<r.need-1)
 }

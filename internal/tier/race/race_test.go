@@ -30,7 +30,7 @@ type world struct {
 	fates  []fate
 	broken bool
 
-	awake, woken            Columns
+	awake                   Columns
 	assembled, sent, bucket int
 }
 
@@ -44,9 +44,6 @@ func (w *world) after(least, most int, run func()) {
 }
 
 func (w *world) perform(a Action) {
-	if a.Kind == Wake {
-		w.woken = w.woken.With(a.Column)
-	}
 	switch fate := w.fates[a.Column]; {
 	case a.Kind == Wake && fate == dead, a.Kind == Ask && fate == dies:
 		w.after(1, 300, func() { w.race.Lost(a.Column) })
@@ -72,7 +69,7 @@ func (w *world) perform(a Action) {
 	}
 }
 
-func play(t *testing.T, draw *rand.Rand, need, pieces int, fates []fate, broken bool, leisure time.Duration) *world {
+func play(t *testing.T, draw *rand.Rand, need, pieces int, fates []fate, broken bool) *world {
 	w := &world{t: t, draw: draw, now: time.Unix(1, 0), fates: fates, broken: broken}
 	var held Columns
 	for column, fate := range fates {
@@ -80,7 +77,7 @@ func play(t *testing.T, draw *rand.Rand, need, pieces int, fates []fate, broken 
 			held = held.With(column)
 		}
 	}
-	w.race = New(w.now, need, pieces, held, Timing{Leisure: leisure, Patience: 100 * time.Millisecond})
+	w.race = New(w.now, need, pieces, held, 100*time.Millisecond)
 	for limit := w.now.Add(2 * time.Second); ; {
 		for _, a := range w.race.Step(w.now) {
 			w.perform(a)
@@ -113,17 +110,15 @@ func TestEveryPieceArrivesIfTheBucketOrEnoughHoldersWork(t *testing.T) {
 				working++
 			}
 		}
-		for _, leisure := range []time.Duration{0, 60 * time.Millisecond} {
-			if w := play(t, draw, need, pieces, holders, working >= need, leisure); w.assembled != pieces {
-				t.Fatalf("seed %d, leisure %v: %d of %d pieces", seed, leisure, w.assembled, pieces)
-			}
+		if w := play(t, draw, need, pieces, holders, working >= need); w.assembled != pieces {
+			t.Fatalf("seed %d: %d of %d pieces", seed, w.assembled, pieces)
 		}
 	}
 }
 
 func TestHealthyHoldersSendNothingTwiceAndTheBucketIsLeftAlone(t *testing.T) {
 	for seed := range uint64(500) {
-		if w := play(t, rand.New(rand.NewPCG(seed, 0)), 10, 4, make([]fate, 14), false, 0); w.sent != 40 || w.bucket != 0 {
+		if w := play(t, rand.New(rand.NewPCG(seed, 0)), 10, 4, make([]fate, 14), false); w.sent != 40 || w.bucket != 0 {
 			t.Fatalf("seed %d: %d columns from instances, %d requests to the bucket", seed, w.sent, w.bucket)
 		}
 	}
@@ -131,21 +126,7 @@ func TestHealthyHoldersSendNothingTwiceAndTheBucketIsLeftAlone(t *testing.T) {
 
 func TestTheBucketSuppliesOnlyWhatParityCannot(t *testing.T) {
 	holders := slices.Concat(slices.Repeat([]fate{absent}, 5), make([]fate, 9))
-	if w := play(t, rand.New(rand.NewPCG(1, 0)), 10, 4, holders, false, 0); w.bucket != 1 || w.assembled != 4 {
+	if w := play(t, rand.New(rand.NewPCG(1, 0)), 10, 4, holders, false); w.bucket != 1 || w.assembled != 4 {
 		t.Fatalf("%d requests to the bucket, %d pieces", w.bucket, w.assembled)
-	}
-}
-
-func TestAtLeisureParityIsWokenOnlyForTrouble(t *testing.T) {
-	for trouble := range fates {
-		holders, want := make([]fate, 14), 14
-		if holders[3] = trouble; trouble == healthy {
-			want = 10
-		} else if trouble == absent {
-			want = 13
-		}
-		if w := play(t, rand.New(rand.NewPCG(1, 0)), 10, 4, holders, true, 60*time.Millisecond); w.woken.count() != want || w.assembled != 4 {
-			t.Errorf("fate %d: woke %d holders, and got %d pieces", trouble, w.woken.count(), w.assembled)
-		}
 	}
 }
