@@ -7,14 +7,15 @@ import (
 	"mayfly/internal/object"
 )
 
-// Feed tells of changes to a KV. It may be late, and may miss any of them.
+// Feed tells of the values written to a KV, and of no deletes. It may be late,
+// and may miss any of them.
 type Feed interface {
-	// Watch passes on changes to a range until ctx ends.
+	// Watch passes on writes to a range until ctx ends.
 	Watch(ctx context.Context, r Range, changed func(Pair))
 }
 
-// Follow passes on keys' new versions, and nil for a delete, until ctx ends. They
-// are rumours: no answer may rest on them.
+// Follow passes on keys' new versions until ctx ends. They are rumours: no answer may
+// rest on them.
 func Follow(ctx context.Context, feed Feed, changed func(bucket, key string, v *object.Version)) {
 	feed.Watch(ctx, under(versionKeys), func(p Pair) {
 		bucket, key, _ := strings.Cut(p.Key[len(versionKeys):], "/")

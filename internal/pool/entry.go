@@ -195,7 +195,7 @@ func (p *Pool) newEntry(s stripe.Stripe) *entry {
 func (p *Pool) addCopy(e *entry, column uint8, in *instance, stored bool) {
 	e.copies = append(e.copies, chunkCopy{on: in, since: p.now, column: column, stored: stored})
 	in.used += e.size
-	if int(column) >= p.cfg.columns(e.stripe) {
+	if p.isSpare(e, column) {
 		p.noteSpare(e)
 	}
 	// A drop that has not left yet must not undo this.

@@ -28,6 +28,8 @@ func (p *Pool) spareColumns(s stripe.Stripe, room int) (columns []uint8) {
 	return columns
 }
 
+func (p *Pool) isSpare(e *entry, column uint8) bool { return int(column) >= p.cfg.columns(e.stripe) }
+
 // noteSpare counts a spare column of e.
 func (p *Pool) noteSpare(e *entry) {
 	if e.spare == 0 {
@@ -44,6 +46,6 @@ func (p *Pool) shedSpares() {
 		e := s.entries[0]
 		s.entries[0], s.entries = nil, s.entries[1:]
 		s.bytes, e.spare = s.bytes-int64(e.spare)*e.size, 0
-		p.dropCopies(e, func(c chunkCopy) bool { return int(c.column) >= p.cfg.columns(e.stripe) })
+		p.dropCopies(e, func(c chunkCopy) bool { return p.isSpare(e, c.column) })
 	}
 }

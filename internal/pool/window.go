@@ -185,7 +185,7 @@ func (p *Pool) cool() {
 }
 
 // trim drops stored copies beyond the number wanted, and those on retiring
-// instances once they have been replaced.
+// instances once they have been replaced, or will not be.
 func (p *Pool) trim(e *entry) {
 	var kept [stripe.MaxData + stripe.MaxParity]uint8
 	p.dropCopies(e, func(c chunkCopy) bool {
@@ -195,5 +195,5 @@ func (p *Pool) trim(e *entry) {
 		kept[c.column]++
 		return kept[c.column] > e.extra+1
 	})
-	p.dropCopies(e, func(c chunkCopy) bool { return c.on.retiring && kept[c.column] > 0 })
+	p.dropCopies(e, func(c chunkCopy) bool { return c.on.retiring && (kept[c.column] > 0 || p.isSpare(e, c.column)) })
 }

@@ -33,7 +33,8 @@ func (kv *KV) watchAWhile(ctx context.Context, r catalog.Range, changed func(cat
 	ctx, cancel := context.WithTimeout(ctx, watchLife)
 	defer cancel()
 	since, bytes := time.Now(), 0
-	for news := range kv.client.Watch(ctx, kv.prefix+r.From, clientv3.WithRange(kv.prefix+r.To)) {
+	// Without deletes: clearing a whole catalog is one revision, and so would be one message.
+	for news := range kv.client.Watch(ctx, kv.prefix+r.From, clientv3.WithRange(kv.prefix+r.To), clientv3.WithFilterDelete()) {
 		if time.Since(since) > time.Second {
 			since, bytes = time.Now(), 0
 		}

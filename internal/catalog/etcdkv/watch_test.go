@@ -8,7 +8,7 @@ import (
 	"mayfly/internal/catalog"
 )
 
-func TestAWatchTellsOfChangesUntilItIsFlooded(t *testing.T) {
+func TestAWatchTellsOfWritesUntilItIsFlooded(t *testing.T) {
 	kv := defaultEtcd(t)
 	heard := make(chan catalog.Pair, 10_000)
 	ctx, stop := context.WithCancel(t.Context())
@@ -21,7 +21,7 @@ func TestAWatchTellsOfChangesUntilItIsFlooded(t *testing.T) {
 		for p := range heard {
 			if p.Key == key && len(p.Value) == size {
 				return
-			} else if p.Key[0] != 'o' {
+			} else if p.Key[0] != 'o' || len(p.Value) == 0 {
 				t.Fatalf("heard of %q", p.Key)
 			}
 		}
@@ -31,8 +31,6 @@ func TestAWatchTellsOfChangesUntilItIsFlooded(t *testing.T) {
 	}
 	write("x", []byte("v"))
 	write("o1", nil)
-	await("o1", 0)
-
 	write("o2", make([]byte, 1<<20))
 	await("o2", 1<<20)
 	for range 10 {
