@@ -21,6 +21,8 @@ const (
 type budget struct {
 	fleet   float64 // requests a second
 	sharers int
+	fewer   int // sharers from fewerAt on, if not zero
+	fewerAt time.Duration
 	factor  float64 // of the share; below 1 after a SlowDown
 	tokens  float64
 	owed    float64 // users' reads, to be paid out of future tokens
@@ -56,11 +58,26 @@ func newBudget(cfg Config) budget {
 
 // Share tells the pool how many shards, itself included, are drawing on the
 // fleet's recovery budget. Until it is told, it assumes that all are.
-func (p *Pool) Share(shards int) { p.budget.sharers = max(1, shards) }
+//
+// A smaller share holds at once. A larger one waits a second, for what the others
+// have spent of it to pass, unless there are no others.
+func (p *Pool) Share(shards int) {
+	switch b := &p.budget; {
+	case shards <= 1 || shards >= b.sharers:
+		b.sharers, b.fewer = max(1, shards), 0
+	case b.fewer == 0:
+		b.fewer, b.fewerAt = shards, p.now+time.Second
+	default:
+		b.fewer = shards
+	}
+}
 
 func (b *budget) rate() float64 { return b.fleet / float64(b.sharers) * b.factor }
 
 func (b *budget) advance(now time.Duration) {
+	if b.fewer > 0 && now >= b.fewerAt {
+		b.sharers, b.fewer = b.fewer, 0
+	}
 	elapsed := (now - b.at).Seconds()
 	earned := elapsed * b.rate()
 	paid := min(b.owed, earned*usersShare)
