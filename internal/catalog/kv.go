@@ -24,6 +24,10 @@ type KV interface {
 	Usage(ctx context.Context) (used, quota int64, err error)
 }
 
+// BulkScan is the limit beyond which a Scan is upkeep that no client waits for. It
+// may take seconds longer while a member fails.
+const BulkScan = 10_000
+
 // AtomicGet is the most keys that KV.Get reads at a single revision.
 const AtomicGet = 128
 

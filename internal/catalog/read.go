@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 
 	"mayfly/internal/object"
@@ -132,7 +133,12 @@ func (s *Snapshot) Parts(ctx context.Context, u object.Upload, after, limit int)
 
 // Buckets visits every bucket, by name.
 func (s *Snapshot) Buckets(ctx context.Context, visit func(object.Bucket) error) error {
-	return visitAll(ctx, s, bucketKeys, codeBucket, visit)
+	// A client may be waiting, so this is no bulk scan.
+	buckets, err := collect(ctx, s, under(bucketKeys), math.MaxInt, codeBucket)
+	for i := 0; i < len(buckets) && err == nil; i++ {
+		err = visit(buckets[i])
+	}
+	return err
 }
 
 // Uploads visits a bucket's open uploads.

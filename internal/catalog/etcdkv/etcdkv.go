@@ -41,7 +41,6 @@ const (
 	nestedWidth   = 64
 	parallelGets  = 8
 	maxScanBytes  = 16 << 20
-	bulkLimit     = 10_000  // keys; no client waits for a longer page
 	olderEtcdRoom = 2 << 30 // the default quota, for an etcd that does not report its own
 )
 
@@ -128,7 +127,7 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 
 // Scan implements catalog.KV.
 func (kv *KV) Scan(ctx context.Context, revision int64, r catalog.Range, limit int) (pairs []catalog.Pair, more bool, err error) {
-	if limit > bulkLimit {
+	if limit > catalog.BulkScan {
 		ctx = etcdclient.Aside(ctx)
 	}
 	var found []*mvccpb.KeyValue
