@@ -46,10 +46,14 @@ with other work, so these are upper bounds.
 | 100,000, then 12 s of 1,000 commits a second | 3.4 s | 180 |
 | 10,000,000 | 135 to 152 s | 80 to 260 |
 
-Writing the checkpoint of ten million objects took 56 s.
+Writing the checkpoint of ten million objects took 56 s, and 82 s under 5,000 lookups and 1,000 commits a second.
+
+With each member on a quiet machine of 4 cores, ten million took 109 and 113 s. The log's tail adds to that: 146 and
+197 s with 600,000 commits in it, and 232 s with 1.2 million. The longest tail is about twice that, so allow six
+minutes (extrapolated).
 
 ## The limit
 
-A checkpoint is read at one revision, and the members keep five minutes of history. At the rate above
-that is about 50 million objects, well beyond the quota. An outside etcd must keep as much. If it does
+A checkpoint is read at one revision, and the members keep five minutes of history. Under load
+that is about 35 million objects, twice what the quota holds. An outside etcd must keep as much. If it does
 not, checkpoints fail with a warning and the log grows; nothing is lost.

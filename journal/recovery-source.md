@@ -27,30 +27,25 @@ users.
 | both | 5 | 1.7 to 3.2 s, median 2.5 | 5.2 GB in 2,200 GETs | 280 to 410 GB-s | 80 to 160 |
 | both | 5 | 2.5 to 3.4 s, median 3.2 | 5.2 GB in 2,200 GETs | 360 to 460 GB-s | 230 to 440 |
 
-**The 2 s was met in one run of thirteen.** Every run shared the machine with several times more work than it has
-processors, and none was made on a quiet one.
+Those runs shared the machine with several times more work than it has processors.
 
 The 5.2 GB would take 0.6 s on the links of the 114 instances that share it. Four fifths of it is for the 400
 parity chunks, which is the price of not storing parity in the bucket. The loss itself, with no reader and
 no closed socket, was known after 0.5 to 17.5 s: each instance is probed every 10 to 20 s (less often above
 20 shards), and one death has all others of its shard probed within a second.
 
-### Again, and with large chunks
+### Dealing fills by bytes
 
-Later runs had the bucket in `/dev/shm`, on a machine that was still crowded. Large objects by then had chunks of 4 MiB,
-which `-bench Recovery/large` measures. All read 4.5 to 5.6 GB from the bucket.
+A parity chunk of 4 MiB takes 0.56 s of an instance's link, and when fills are dealt by count some instance draws three.
+Each way had three runs of six kills, in turns, on a quiet machine of 8 cores.
 
-| an instance is given | 1 MiB chunks, s | load average | 4 MiB chunks, s | load average |
+| an instance is given | 1 MiB chunks: median (range), s | within 2 s | 4 MiB chunks | within 2 s |
 | --- | --- | --- | --- | --- |
-| **3 fills at a time, as now** | 2.39, 2.16, 2.15 | 90 to 167 | 3.32, 2.83, 3.06 | 190 to 268 |
-| 6 fills | 2.00, 2.40, 1.90, 1.98 | 80 to 153 | | |
-| 6 fills, and none once 16 MiB are on their way | 2.24, 2.55, 2.49, 1.81 | 135 to 198 | 1.80, 1.77, 1.80 | 93 to 139 |
+| 3 fills at a time | 2.08 (1.76 to 2.21) | 4 of 18 | 2.20 (1.59 to 3.67) | 6 of 18 |
+| **6, and none once 16 MiB are on their way** | 1.88 (1.69 to 2.21) | 15 of 18 | 1.73 (1.38 to 4.82) | 12 of 17 |
 
-**The 2 s is still missed.** With small chunks the three cannot be told apart through the noise. With large ones, counting
-bytes looks like a real gain, though its load was lower. A parity chunk of 4 MiB takes 0.56 s of an instance's link, and
-fills are dealt by count, so some instance draws three. The third row is a few lines in `Pool.fill`, with a parity chunk
-weighing its whole stripe. It was not kept: it meets the goal for only one size, and came too late for the soak. It is the
-first thing to try on a quiet machine.
+**The 2 s is met at the median, and missed in a quarter of the kills.** One kill is left out, because the benchmark saw only one
+chunk lost. The next was the slowest, and made 3,132 GETs where 1,250 were due, so it probably timed more than its own loss.
 
 ## Chosen: both
 
@@ -70,8 +65,18 @@ with both (`mayfly-lab simulate --scale 0.2 --max-instances 1000 --recovery-sour
 3,000 requests a second for the fleet, a little over half of one prefix's limit. Users' misses are paid out of
 it, up to three quarters, and SlowDown halves it. An even split would give each of 40 shards 75 a second,
 and a single loss would take 30 s. So a shard with a backlog raises a flag in etcd, and the budget is split among
-the flags. Until its own flag has been counted a shard keeps to the even split. Counts lag by a quarter of a
-second and each shard may save up as much, so it is not exact: the busiest simulated second had 3,660.
+the flags. Until its own flag has been counted a shard keeps to the even split.
+
+The first version had 3,660 in the busiest simulated second, and 3,741 in a later run. Each step below was run on the
+simulated day at 50 % churn, its hardest case.
+
+| | busiest second |
+| --- | --- |
+| what a shard has saved up may not add to its share of any one second | 3,960 |
+| a tenth of the budget is kept back, and the model holds a flag for a second, as the keeper does | 2,807 to 3,787, by seed |
+| **a share that grows waits a second**, for what the others spent of it to pass | 2,738 to 2,756 |
+
+It is still no proof, since counts lag by a quarter of a second. A lone shard does not wait, so one loss is rebuilt as fast.
 
 ## The storm
 

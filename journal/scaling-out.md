@@ -62,20 +62,21 @@ was not tried.
 
 ## The storm on 5,000 misses its goal
 
-The first pair of runs gave a ratio of p99s of 0.6 and the second 2.4, so six more pairs were run, half in each order,
-and all are reported. The last two pairs had the later read path, and gave 2.7 and 0.9.
+The first eight pairs of runs gave a ratio of p99s of 1.7, with 5,000 instances anywhere from 92 to 312 ms. The tail is
+the crowd that ends the lull: about 350 reads and the writes beside them, within a few milliseconds, on 8 cores that also
+run the clients, the stand-ins and the instances.
 
-In 13 runs of 16, over two thirds of the slowest 1 % of reads began in the first second. Over 200 reads arrive within 100 ms
-there, on 8 cores that also run the clients, the stand-ins and the instances. In the pair that was looked at closely,
-that second took 930 invocations on 200 instances and 1,930 on 5,000: in a small fleet a reader often finds its
-instance woken by another. The two lowest figures for 5,000 flatter it, because most of the crowd had arrived before the
-measured minute began.
+**The checker counted that crowd by luck.** It began the storm's minute when it woke itself, among 400 clients waking
+too, and so left out between 6 and 316 of those reads. The minute now begins where the lull ends.
 
-Not fixed. A wide fleet is what keeps readers from queueing behind each other at Larkspur's rate, and on Lambda the
-instances' share of that work has cores of its own. Whether that closes the gap has not been measured.
+| guess | what was found |
+| --- | --- |
+| connections to Invoke had timed out, after 15 s | True, and they now last 90 s, which on AWS also saves a handshake each. Here, crowd included, p99 was 236 to 403 ms before and 197 to 282 after, in four runs each: too close to call. |
+| the gateways' collectors, with 10,000 stacks to scan | Not among the costs that a profile of the crowd shows. |
+| it is the processors | They are about 90 % busy for half a second. Gateways take 1.5 core-seconds of that in both fleets, and instances 1.3 against 0.7. HEADs, which wake nothing, are slowed nearly as much as GETs. |
 
-## The full catalog on a quiet machine
+In a small fleet a reader often finds its instance woken by another: one pair had 930 invocations in that second against
+1,930. With cheaper invocations and the whole crowd counted (`4f0314f`), eight more pairs gave 1.6.
 
-Three million objects at the full rate gave HEAD a p99 of 210 ms against 21 ms when empty. A second run, to trace the
-members' collectors, gave 23 against 120. In it, a full member spent about 100 ms marking its 1.5 GB of heap every 5 s
-under load. That grows with the catalog, and is the first thing to look at; but it cannot explain the second run.
+Not fixed. Dealing chunks to fewer of the 5,000 would close the gap, but a wide fleet is what keeps readers from queueing
+behind each other at Larkspur's rate. On Lambda the instances have cores of their own; whether that is enough has not been measured.
