@@ -20,7 +20,13 @@ const (
 	// An appender that loses this many streaks in a row interrupts its rival, and
 	// one that is interrupted stands back for a turn.
 	maxLosses = 2
-	turn      = 200 * time.Millisecond
+	firstTurn = 200 * time.Millisecond
+	// Most rivalries end at once. In one that lasts, a turn must outlast the rival's
+	// round of reading the log, losing and interrupting, or it would often miss it.
+	turn         = 500 * time.Millisecond
+	rivalryLasts = 5 * time.Second
+	// reach is how far a rival's claims run ahead of the catalog when ours lands.
+	reach = 200 * time.Millisecond
 )
 
 // appender turns queued requests into entries.
@@ -33,7 +39,9 @@ const (
 type appender struct {
 	Config
 	queue
-	interruptedAt uint64 // the number of the last void entry that it wrote
+	interruptedAt uint64    // the number of the last void entry that it wrote
+	wonAt         time.Time // when it last ended a streak that won
+	stoodBackAt   time.Time
 }
 
 func newAppender(cfg Config) *appender {
@@ -55,20 +63,20 @@ func (a *appender) run(ctx context.Context) {
 func (a *appender) drain(ctx context.Context) {
 	backoff, losses := firstBackoff, 0
 	for surprised := false; ctx.Err() == nil; surprised = true {
-		p := pipeline{depth: a.Depth}
+		p, began := pipeline{depth: a.Depth}, time.Now()
 		err := a.streak(ctx, &p, surprised)
 		a.abandon(&p)
 		if p.won {
-			backoff, losses = firstBackoff, 0
+			backoff, losses, a.wonAt = firstBackoff, 0, time.Now()
 		}
 		switch {
 		case err == nil:
 			return
-		case contended(err) && p.won:
-			sleep.For(ctx, turn)
+		case contended(err) && time.Since(a.wonAt) < turn:
+			a.standBack(ctx)
 		case contended(err):
 			if losses++; losses >= maxLosses {
-				a.interrupt(ctx)
+				a.interrupt(ctx, p.from, began)
 			}
 			sleep.For(ctx, jitter(firstBackoff))
 		default:
@@ -81,16 +89,29 @@ func (a *appender) drain(ctx context.Context) {
 	}
 }
 
+func (a *appender) standBack(ctx context.Context) {
+	pause := firstTurn
+	if time.Since(a.stoodBackAt) < rivalryLasts {
+		pause = turn
+	}
+	// It has had its turn, so the next loss is no reason to stand back again.
+	a.stoodBackAt, a.wonAt = time.Now(), time.Time{}
+	sleep.For(ctx, pause)
+}
+
 // interrupt asks a busy rival for a turn. Its streak claims numbers sooner than
 // anyone can learn that they are next, so when two gateways cannot reach each
 // other, one would starve. A void entry just beyond the rival's reach ends its streak.
-func (a *appender) interrupt(ctx context.Context) {
+// The log has moved from the entry numbered from, since that time.
+func (a *appender) interrupt(ctx context.Context, from uint64, since time.Time) {
 	head, err := a.Catalog.Head(ctx)
 	if err != nil || head.Number < a.interruptedAt || a.idle() {
 		return
 	}
-	// The rival has up to Depth entries out, and sends as many again while this one travels.
-	void := catalog.Entry{Number: head.Number + 2*uint64(a.Depth) + 1, Previous: catalog.Hash{1}}
+	// The rival has some entries out, and sends as many again while this one travels.
+	// A slow one would take seconds to get as far as a fast one.
+	out := (head.Number - min(from, head.Number)) * uint64(reach) / uint64(time.Since(since)+1)
+	void := catalog.Entry{Number: head.Number + min(out+2, 2*uint64(a.Depth)+1), Previous: catalog.Hash{1}}
 	if claim(ctx, a.Bucket, void.Number, void.Seal()) == nil {
 		a.interruptedAt = void.Number
 	}
@@ -118,7 +139,8 @@ type pipeline struct {
 	head    catalog.Head
 	flights []*flight // consecutive, from head.Number+1
 	depth   int
-	won     bool // some entry of the streak has been applied
+	from    uint64 // the head's number when it began, until it wins
+	won     bool   // some entry of the streak has been applied
 }
 
 // streak returns nil once the queue is empty and all its entries are applied.
@@ -127,7 +149,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 	if err != nil {
 		return err
 	}
-	p.head = snapshot.Head
+	p.head, p.from = snapshot.Head, snapshot.Head.Number
 	if surprised {
 		p.depth = 1 // until it wins a number: entries sent after a lost one are void
 		if p.head, err = a.catchUp(ctx, p.head); err != nil {

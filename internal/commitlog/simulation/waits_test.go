@@ -184,3 +184,22 @@ func TestASlowAppenderFailsNoCommit(t *testing.T) {
 		}
 	}
 }
+
+// A gateway that cannot reach the others appends by itself for as long as that
+// lasts, so the two appenders must take turns.
+func TestRivalAppendersStallNobodyForLong(t *testing.T) {
+	for _, rate := range []int{30, 60, 150, 500} {
+		w := load(t, commitlog.Config{}, rate, 12000/rate, 0, func(w *world) {
+			w.inject(func(p *process, call string, dice *rand.Rand) fault {
+				if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
+					return loseRequest
+				}
+				time.Sleep(between(dice, 0, 10*time.Millisecond)) // separate, busy machines
+				return none
+			})
+		})
+		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 2500*time.Millisecond { // the rest of 3 s is for segments
+			t.Errorf("%d a second: too slow", rate)
+		}
+	}
+}
