@@ -48,7 +48,7 @@ catalog make that safe. The longest wait of any commit, simulated (`-run Stalls`
 | --- | --- |
 | killed | 0.3 s |
 | paused | 1.4 s |
-| cut from one gateway only | 1.2 s |
+| cut from one gateway only | 1.5 s |
 | cut from the bucket only | 2.1 s |
 | cut from the catalog only | 2.5 s |
 | stalled, like everyone, by a 1.2 s election | 1.3 s |
@@ -58,7 +58,21 @@ Two guesses were wrong.
 **"Two appenders will share the log."** They do not. A pipeline claims numbers before anyone else can
 learn that they are next. With one gateway cut from the appender, 105 of 2,400 commits starved until
 they failed. Now the loser writes a void entry just beyond the winner's reach, which ends its streak,
-and the winner stands back for 200 ms. None fails.
+and the winner stands back for 200 ms.
+
+That held for 6 s at 200 commits a second, which was all that had been tried. On separate machines, a one-way cut of
+15 s stalled the healthy gateways for 3.3 s. The void entry lay 25 numbers ahead, which a slow winner takes seconds to
+reach, and the loser often missed so short a turn. Now the distance follows the winner's pace, and in a rivalry that
+lasts a turn is 500 ms. The longest of 12,000 commits, simulated (`-run Rival`):
+
+| commits a second | 30 | 60 | 150 | 500 |
+| --- | --- | --- | --- | --- |
+| before | 5.6 s | **70 failed** | 3.6 s | 3.0 s |
+| turns of 500 ms alone | 5.6 s | **21 failed** | 2.4 s | 1.8 s |
+| the distance alone | 3.7 s | 4.6 s | 4.2 s | **33 failed** |
+| **both** | 2.2 s | 2.3 s | 2.1 s | 1.7 s |
+
+The first turn stays short, or taking over from an appender that lost the catalog would cost 2.8 s.
 
 **"One second of silence means a dead appender."** An election in etcd stalls it for about that long,
 so everyone took over at once, at the worst moment: a 1.2 s election cost commits up to 2.1 s. Now a
