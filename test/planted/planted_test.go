@@ -57,6 +57,12 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a stale catalog read, from one member's own copy", bug{"internal/catalog/etcdkv/etcdkv.go",
 			"clientv3.OpGet(kv.prefix + key)", "clientv3.OpGet(kv.prefix+key, clientv3.WithSerializable())"},
 			"--only=alone", validate.RuleNoMajority},
+		{"reading the blobs of a guess", bug{"internal/store/read.go",
+			"s.guesses.learn(", `if g, ok := s.Guess(b.Name, key); ok && found.Version != nil && g.Size >= found.Version.Size {
+				found.Version.Blobs = g.blobs
+			}
+			s.guesses.learn(`},
+			"--only=instances-kill", validate.RuleRightBytes},
 		{"collecting a segment under a running read", bug{"internal/garbage/collect.go",
 			"return used[b.Content]", "return false"},
 			"--only=instances-kill --duration=50s", validate.RuleReadsSucceed},
