@@ -21,6 +21,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [stripe-shape-and-linger](stripe-shape-and-linger.md) | How wide is a stripe, and how long does an instance stay awake? |
 | [waking-instances](waking-instances.md) | How does a gateway reach an instance that sleeps and cannot listen? |
 | [read-path](read-path.md) | What made reads faster, and what did not? |
+| [before-the-first-byte](before-the-first-byte.md) | Can the wake-up and the lookup be hidden? |
 | [admission-control](admission-control.md) | What happens when the bucket is slower than the writers? |
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
 | [gateway-resident-memory](gateway-resident-memory.md) | How does a gateway move 2 GB in under 512 MB? |

@@ -86,19 +86,40 @@ Since then 1,500 clients flat out get 7.0 GB/s, 99 % from memory.
 Ten ranges of a cold 10 MB object made a hundred requests, and took 2.5 times a direct read. They now
 share one fetch of the stripe, which the refill needs anyway.
 
-## Not done
+## When processors are short
 
-- **The catalog round trip** stays. Concurrent lookups share one, but starting the fetch on a guessed version
-  was not built: it could hide about 1 ms of 34.
-- **Zero-copy sending.** `sendfile` would help the shared-reference case, but a page handed to the kernel
-  cannot be reused until the client has it, and nothing says when that is.
+All of the above was tuned on runs of under a minute. Two runs of 402 s at `dc7a36f` had the same medians and tails two to four
+times as long (10 MB: 101 and 135; 2 GB in one stream: 3,452 and 5,179), while the machine's host was short of processors. On a quiet
+host the same code gave 53 over 150 s. Held to 12 cores with `taskset`, it gave 187. So it was the processor, and the following
+went after that. None of it changed the picture: the whole lab still takes 7 CPU-seconds per GB, two fifths of them in the gateway.
 
-## What the long runs showed
+| tried | result | kept |
+| --- | --- | --- |
+| Reno for loopback listeners. The kernel's default here is BBR, which paces even there. | One stream went from 1.7 to 2.3 GB/s, and 100 MB from 89 to 78. The relay that we compare with got it too, and gained more. | yes: it helps a gateway on its client's machine, and nothing else |
+| Invoke with the SDK's signer, without its middleware (`f2aa819`) | Half the processor time in the calling goroutine; about 4 % of a gateway | yes |
+| Huge pages for buffers (`26b7411`) | No gain. While the heap grew, the gateway stalled: 100 MB p99 451, against 100 without, and 325 and 185 in two other runs. For instances' memory it added a tenth to their processor time. | no |
+| Sending with `vmsplice` or `sendfile`, in a small program of its own | 2.1 to 2.8 GB/s for one stream, against 2.4 to 2.9 with `writev`. The copy only moves to the reader, who finds the bytes cold. | no |
+| Chunks of 2 MiB for 100 MB | 28 % fewer calls and 7 % less processor, but 56 for 50 in ten ranges | no |
+| `GOMAXPROCS=8` | A tenth off the gateway, and nothing off the wait | no |
+| Leaving parity asleep while the client has enough to read (`12784d8`) | For clients taking 300 MB/s, 6 % fewer calls and 2 % off the bill. Flat out, nothing; never waking it, 5 %. | no |
+| Narrowing the lane when answers slow down (`TRIAL=hurry,adaptive` at `12784d8`) | On 16 cores, 10 MB p99 57, 54, 52 against 58, 62, 53; in a noisier pair, 98 against 89. Its threshold was the lab's 4 ms, which a real network would pass all the time. | no |
 
-All of the above was tuned on runs of under a minute. The two runs of 402 s that came last had the same medians and tails
-two to four times as long ([docs/performance.md](../docs/performance.md)). The machine's host was short of processors in
-both. So the work made the tail good when there is processor time to spare, and did not make it robust when there is not. The
-next things to try: narrow the lane by itself when wake-ups slow down, and count 100 MB reads into it.
+Huge pages were the instructive one: they had won in the small program, and the damage showed only with the cache on, which the
+main benchmark turns off.
 
-Writes on the machine's own disk stall for a second or two. The guess was that freeing gigabytes at once blocked the
-stand-in's syncs. Pacing that changed nothing, and was dropped; the worst stalls come in the first minute, as the disk fills.
+## Two long reads at once (`eb305f6`)
+
+The lane's width was tuned on runs too short for two 2 GB reads to meet. In a long run they do, and each then takes up to twice
+as long, which decides the maximum. A width for each object (`f191e90`) missed half the cases, since both readers often want the
+same new object. Now each long stream brings the part of a width that it is of its object, up to two widths in all. With 70 % of
+the bytes in 2 GB objects, that took their median from 1,229 to 982 in one stream and from 767 to 681 in ten, and left the 10 MB p99 at
+39 (one run of 40 s each).
+
+## Writes
+
+Writes on the machine's own disk stalled for a second or two in the runs at `dc7a36f`. The guess was that freeing gigabytes at once
+blocked the stand-in's syncs. Pacing that changed nothing, and was dropped.
+
+A multipart upload is slower than a direct one, because each part waits for the bucket twice: for its segments, then for its entry in
+the log. Sending both at once was considered and not built. An entry could then name segments that never arrive, and displace an earlier
+attempt at that part which had been acknowledged.

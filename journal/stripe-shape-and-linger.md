@@ -39,18 +39,33 @@ it would still have 16 stripes at twice that, and so on up to 4 MiB.
 Time awake buys little. A p99 improves only if over 99 % of reads find their holders awake, and the budget of 50
 GB-seconds per GB keeps 41 instances of 200 awake. The default is 1 ms, which covers back-to-back fetches.
 
-Waking on a HEAD was built (`--trial-wake-on-head` in `99317f6`) and removed without a measurement. It can save
-only the client's own gap between HEAD and GET, and would cost 14 invocations for every HEAD, most of which no
-GET follows. Waking on a first range was not built.
+Waking on a HEAD or on a first range is in [before-the-first-byte.md](before-the-first-byte.md).
 
 ## Fixed groups or free placement
 
-Only free placement was built. With fixed groups of 14, a lost instance has one successor, which needs 17 s to
-fill, and two large objects in one group share 1 GB/s. See [recovery-source.md](recovery-source.md).
+`TRIAL=hurry,groups` at `12784d8` (removed in `eb305f6`) gives each stripe to the next of the fixed groups of 14 neighbouring
+slots. Only placement was built that way, not recovery. The main job for 55 s on 32 cores, as median / p99:
+
+| | 10 MB, 1 stream | 100 MB, 1 stream | 100 MB, 10 ranges | GB-s per GB |
+| --- | --- | --- | --- | --- |
+| fixed groups | 28/46, 27/50, 28/52 | 65/108, 67/133, 68/128 | 44/97, 42/86, 43/96 | 24.6 to 24.7 |
+| **free** | 27/45, 28/54, 28/50 | 64/133, 67/139, 69/113 | 42/82, 44/93, 44/70 | 24.7 to 24.9 |
+
+(First stripes have 18 chunks, fit no group, and were placed freely in both; so only the 100 MB columns compare the two.)
+
+We expected groups to be clearly slower, since two stripes in one group share all their links, and cheaper, since they share
+wake-ups. They were neither. So recovery decides: in a group a lost instance has one successor, which needs 17 s to fill, where
+free placement shares the work among many. See [recovery-source.md](recovery-source.md).
 
 ## The gateway cache
 
-With skewed reads flat out in the `brief` profile, 256 MiB on each of two gateways kept 57 % of the bytes from
-leaving instances at all, and gave 9.2 to 10.3 GB/s at 1.2 to 1.3 gateway CPU-seconds per GB. Uniform reads
-with no cache gave 7.2 to 7.9 at 2.0. The workloads differ, so that is a hint and not a ratio. It is on by default,
-and every figure for the main job is taken with it off.
+The main job for 40 s at `12784d8`, with the same schedules:
+
+| `--gateway-cache` | 10 MB, 1 stream | 100 MB, 1 stream | 100 MB, 10 ranges | GB-s per GB | calls per GB | gateway's peak, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 27/40, 26/39, 26/49 | 70/88, 63/88, 66/94 | 40/60, 40/72, 40/70 | 23.2 to 23.4 | 897 to 961 | 813 to 872 |
+| **256 MiB** | 26/37, 25/36, 26/43 | 68/93, 61/80, 63/87 | 39/59, 39/56, 38/66 | 20.2 to 21.2 | 794 to 826 | 923 to 1,021 |
+
+It does next to nothing for the wait, which misses decide. It takes a tenth off the bill, for 130 MB that a gateway has anyway, so
+it is on by default. That holds for two gateways and 10 GB of hot data; among twenty gateways and 3 TB it will help only with shared
+references. Every other figure for the main job is taken with it off.
