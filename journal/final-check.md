@@ -5,9 +5,51 @@ checker, and soaked the store again.
 
     bin/mayfly check --seed SEED --duration 30m --idle --min-ops 1000000 --min-faults 1000
 
-## Result
+## The latest round
 
-| | e271f42, the final code | 6a1536f |
+A reviewer who wrote none of it read every change since cf03cd2, and repeated the soak with its seed and checker unchanged.
+
+| | 21bf017, the soak | 0dcb71a, `--duration 12m --idle` |
+| --- | --- | --- |
+| seed | 364978478 | 296654743 |
+| verdict | **passed** | **passed** |
+| operations; of them, succeeded | 1,330,206; 1,308,062 | 501,641; 493,216 |
+| bytes checked | 420.7 GB | 155.6 GB |
+| faults, of all 25 roles and actions | 2,275 | 576 |
+| wrong, stale, lost or revived | 0 | 0 |
+| reads under instance or scheduler faults alone; failed | 187,684; 0 | 62,834; 0 |
+| longest stall under one node's fault (limit 3 s) | 1.48 s | 1.60 s |
+| slowest return to service (limit 20 s) | 3.5 s | 3.5 s |
+| a slow bucket's bandwidth acknowledged (at least 70 %) | 76 % | 79 % |
+| largest gateway | 606 MB | 501 MB |
+| idle platform minutes to no instance (limit 90) | 77 | 80 |
+| segments missing or left as garbage | 0 | 0 |
+| highest load average | 59 | 40 |
+
+**0dcb71a, the last change to the product, has had only the shorter run.** It adds three lines to the timing of takeovers.
+
+| other runs | commit | result |
+| --- | --- | --- |
+| `--seed 300420791 --duration 12m --idle` | 0530d54 | **failed**: 63 % in `backlog`, and nothing else in 510,277 operations. [The checker's window was the cause](soak.md#where-the-checker-was-wrong-or-blind). Not repeated |
+| the soak | 0530d54 | stopped at 1,130 s, since ac9fd04 had changed the product. No violation in 798,493 operations but those of the interruption; `backlog` gave 71 %, and a failing bucket stalled a request for 27 s |
+| large objects, 10 minutes each; seeds 518322702 and 994304927 | 0530d54, 21bf017 | both passed; 280 and 268 GB checked, longest stall under one node's fault 2.21 s |
+| the tour with a cache: `--seed 918393989 --clients 48 --rate 300 --up=--gateway-cache=256MiB` | 21bf017 | passed |
+| `make simulate` | 21bf017 | passed |
+| `make planted` | 21bf017 | the eight old bugs were caught; a ninth [had to be planted again](test-changes.md#a-third-review-after-cf03cd2) |
+
+For large objects, `size` in `lab/check/traffic` was replaced in an overlay: 87 % of 1 to 30 MiB, and 3 % of 130 to 160.
+The flags were `--clients 24 --rate 40 --only '^(instances-|scheduler-|member-|gateway-|flicker|alone|blink|majority-pause)'`.
+
+Reading found one broken promise. ListBuckets went to the member that takes bulk scans, and waited 3.1 s if that one was
+paused. The checker never lists buckets. It is fixed in 4f0314f, and a test now pauses each member under it.
+
+The checker's record would show bytes read from a wrong guess, and data deleted after a short scan. But its catalog is
+small, and few of its sweeps have suspects, so `TestASweepSparesLiveDataWhileMembersStop` tries that by itself. It cannot
+show a cut that goes one way, which [still stalls writes for 3.1 s](../docs/scaling.md#faults-between-machines).
+
+## The round before
+
+| | e271f42 | 6a1536f |
 | --- | --- | --- |
 | seed | 364978478 | 604067214 |
 | verdict | **passed** | **passed** |
@@ -27,8 +69,7 @@ checker, and soaked the store again.
 | highest load average, on 32 shared cores | 343 | 343 |
 
 Both seeds were drawn at random, and each was run once. The two soaks overlapped; the second began because dc7a36f had
-changed the product, before the first had a verdict. **No commit after e271f42 touches `internal/`, `cmd/` or `lab/`**, up
-to the one that adds this line.
+changed the product, before the first had a verdict.
 
 A failing bucket leaves little slack: in the soak of 6a1536f, a request stalled for 22 s of the 30 allowed.
 
