@@ -74,6 +74,14 @@ lasts a turn is 500 ms. The longest of 12,000 commits, simulated (`-run Rival`):
 
 The first turn stays short, or taking over from an appender that lost the catalog would cost 2.8 s.
 
+In the repeat on separate machines the healthy gateways kept to 2.1 s, but 43 writes failed on the one that was cut off.
+I guessed that its void entries fell short, and a second, farther one made things worse. The cause was that it tried its
+two silent peers again every 3 s, and its own slow commits had stretched the wait for each to 3 s. A peer that has not been
+heard since it was last passed over now gets no such patience: 3.3 s at most in simulation, down from 4.9.
+
+**Still slow:** if the winner's catalog also lags by up to 60 ms a call, commits wait up to 5.7 s (`-run RivalBehind`). None
+fails, where 207 of 6,000 did.
+
 **"One second of silence means a dead appender."** An election in etcd stalls it for about that long,
 so everyone took over at once, at the worst moment: a 1.2 s election cost commits up to 2.1 s. Now a
 slow appender is pinged, and is kept for 2 s if it answers. The price is the two slowest rows above.

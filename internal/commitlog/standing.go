@@ -87,6 +87,9 @@ func (s *standings) judge(peer string, waited time.Duration, missedPing bool) (a
 		if time.Since(p.lagged) < commitLimit {
 			forSign, forAnswer = max(forSign, patience), starvedPatience
 		}
+		if p.failed.After(p.heard) { // it was silent last time too
+			forSign = 0
+		}
 		late := waited >= patience
 		silent := (missedPing || late) && min(waited, time.Since(p.heard)) >= forSign
 		stuck := late && min(waited, time.Since(p.answered)) >= forAnswer

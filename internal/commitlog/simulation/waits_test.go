@@ -203,3 +203,40 @@ func TestRivalAppendersStallNobodyForLong(t *testing.T) {
 		}
 	}
 }
+
+// Two faults at once: commits then wait longer than 3 s, but must get through.
+func TestARivalBehindASlowCatalogFailsNoCommit(t *testing.T) {
+	for _, rate := range []int{60, 150} {
+		w := load(t, commitlog.Config{}, rate, 6000/rate, 0, func(w *world) {
+			w.inject(func(p *process, call string, dice *rand.Rand) fault {
+				if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
+					return loseRequest
+				}
+				if p.name == "gateway-0" && strings.HasPrefix(call, "catalog") {
+					time.Sleep(between(dice, 0, 60*time.Millisecond))
+				}
+				return none
+			})
+		})
+		if t.Logf("%d a second: %v", rate, w); w.failed > 0 {
+			t.Errorf("%d a second: commits failed", rate)
+		}
+	}
+}
+
+// Its slow commits must not buy the silent gateways ahead of it more patience.
+func TestAGatewayThatHearsNothingFromTheOthersFailsNoCommit(t *testing.T) {
+	w := load(t, commitlog.Config{}, 150, 60, 0, func(w *world) {
+		w.inject(func(p *process, call string, dice *rand.Rand) fault {
+			if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
+				time.Sleep(10 * time.Second)
+				return loseRequest
+			}
+			time.Sleep(between(dice, 0, 10*time.Millisecond))
+			return none
+		})
+	})
+	if t.Log("cut off silently:", w); w.failed > 0 || w.quantile(1) > 4*time.Second {
+		t.Fail()
+	}
+}
