@@ -78,6 +78,8 @@ In the repeat on separate machines the healthy gateways kept to 2.1 s, but 43 wr
 I guessed that its void entries fell short, and a second, farther one made things worse. The cause was that it tried its
 two silent peers again every 3 s, and its own slow commits had stretched the wait for each to 3 s. A peer that has not been
 heard since it was last passed over now gets no such patience: 3.3 s at most in simulation, down from 4.9.
+A third run failed no request, but six writes on healthy gateways still took 3.0 to 3.1 s. **That is open.** Turns are
+inherently slow; the way out is probably for the appender to fetch the commands of a gateway that cannot reach it.
 
 **Still slow:** if the winner's catalog also lags by up to 60 ms a call, commits wait up to 5.7 s (`-run RivalBehind`). None
 fails, where 207 of 6,000 did.

@@ -23,7 +23,7 @@ sizes. Every point therefore uses all of them, cut into more or fewer clusters. 
 with round robin, closed-loop clients would all queue at the slowest. The small clusters' catalogs shared three
 machines, which stayed under 30 % busy.
 
-Two things showed on the way.
+A first curve, on other machines, gave 188 MB/s a gateway at 2, and 98 % of that at 16. Two things showed on the way.
 
 - At 16 gateways, eight writes on the log's appender got 503, with no failed upload. That build predates the fix for
   [an appender that starves](metadata-and-commits.md#who-appends), and it did not recur with the fix, in one run. The
