@@ -118,7 +118,7 @@ the bytes in 2 GB objects, that took their median from 1,229 to 982 in one strea
 ## Writes
 
 Writes on the machine's own disk stalled for a second or two in the runs at `dc7a36f`. The guess was that freeing gigabytes at once
-blocked the stand-in's syncs. Pacing that changed nothing, and was dropped.
+blocked the stand-in's syncs. Pacing that changed nothing, and was dropped. At `0530d54` one long run in three still had such a stall.
 
 A multipart upload is slower than a direct one, because each part waits for the bucket twice: for its segments, then for its entry in
 the log. Sending both at once was considered and not built. An entry could then name segments that never arrive, and displace an earlier
