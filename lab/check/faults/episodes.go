@@ -237,8 +237,11 @@ func throttled() labapi.Fault {
 func backlog(s *scene) {
 	s.start(throttled())
 	from := s.Recorder.Now()
-	defer s.Load.Flood(s.ctx)()
+	stop := s.Load.Flood(s.ctx)
 	s.wait(30 * time.Second)
+	// The bucket stays slow until the flood has its answers. Ending the phase sooner
+	// would count the bytes of all writes under way as wasted.
+	stop()
 	s.Recorder.EndPhase(history.Phase{Kind: history.Backlog, From: from, Bandwidth: backlogMBPerS * 1e6})
 }
 
