@@ -75,11 +75,13 @@ slack over an election, and a starved machine can use that up.
   caught that in two of two. The lab has no fault that keeps a reachable member behind for long.
 - **`rewarm` cut the bucket off for 5 s**, which writes simply waited out, and the run failed because that fault had not
   bitten. The cut now lasts 11 s.
-- **`backlog` counts writes under way as waste. This is not mended.** It sums the writes that begin and end within the
+- **`backlog` counted writes under way as waste.** It summed the writes that began and ended within the
   flood's first 30 s, though the bucket stays slow until the flood has its answers. Seed 300420791 failed at 63 %
   (0530d54, load 60): the slow readers' two uploads, 268 MB or 22 % of what 30 s can carry, were acknowledged 2 and 4 s
   too late to count. Over all 36 s of the throttle, the same history gives 85 %. The error is always against the store.
-  Ending the phase with the flood would mend it, but that changes a test that failed, and needs a second reviewer.
+  The phase now ends with the flood; limit, load and seed are as they were. A second reviewer recomputed both figures and found
+  it as strict: the added time is charged at full bandwidth. A good tail can now offset a poor start, as an average allows.
+  The soaks here all used the old window.
 
 ## Writes of unknown fate
 

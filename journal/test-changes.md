@@ -88,3 +88,5 @@ By a reviewer who wrote none of these changes.
 This review added two tests and a planted bug, and altered none. The planted read of a guess was first caught by 0 to 81
 reads a run, and so once not at all, since the watch keeps guesses fresh. Planted without the watch, it is caught by
 over 300, in three runs of three.
+
+The window of `backlog` was replaced after it failed, and a second reviewer accepted that: see [soak.md](soak.md).
