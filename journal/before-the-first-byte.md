@@ -47,13 +47,13 @@ share, under the ids of their bytes, and the read then asks for the ids that the
 
 | | 10 MB, 1 stream | 10 MB, 10 ranges | 100 MB, 10 ranges |
 | --- | --- | --- | --- |
-| lookup first (`TRIAL=hurry,noguess` at `12784d8`) | 29/46, 29/49, 29/50 | 31/52, 30/53, 30/47 | 45/80, 46/83, 45/70 |
+| lookup first (`TRIAL=hurry,noguess` at `f2086c8`) | 29/46, 29/49, 29/50 | 31/52, 30/53, 30/47 | 45/80, 46/83, 45/70 |
 | **guess** | 27/45, 28/54, 28/50 | 28/53, 29/61, 29/49 | 42/82, 44/93, 44/70 |
 
 It gains 1 to 3 ms at the median, about half of what was hoped, and **nothing that these runs can show at p99**. It stays because
 the gain grows with the distance to the catalog, which here is none.
 
-## Waking ahead (built in `12784d8`, removed in `eb305f6`)
+## Waking ahead (built in `f2086c8`, removed in `ab61a27`)
 
 `mayfly bench aws-cli`: a HEAD, then twelve ranges of 8 MiB, ten at a time.
 

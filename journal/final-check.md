@@ -9,7 +9,7 @@ checker, and soaked the store again.
 
 A reviewer who wrote none of it read every change since cf03cd2, and repeated the soak with its seed and checker unchanged.
 
-| | 21bf017, the soak | 0dcb71a, `--duration 12m --idle` |
+| | d1572d4, the soak | d965374, `--duration 12m --idle` |
 | --- | --- | --- |
 | seed | 364978478 | 296654743 |
 | verdict | **passed** | **passed** |
@@ -26,22 +26,22 @@ A reviewer who wrote none of it read every change since cf03cd2, and repeated th
 | segments missing or left as garbage | 0 | 0 |
 | highest load average | 59 | 40 |
 
-**0dcb71a, the last change to the product, has had only the shorter run.** It adds three lines to the timing of takeovers.
+**d965374, the last change to the product, has had only the shorter run.** It adds three lines to the timing of takeovers.
 
 | other runs | commit | result |
 | --- | --- | --- |
-| `--seed 300420791 --duration 12m --idle` | 0530d54 | **failed**: 63 % in `backlog`, and nothing else in 510,277 operations. [The checker's window was the cause](soak.md#where-the-checker-was-wrong-or-blind). Not repeated |
-| the soak | 0530d54 | stopped at 1,130 s, since ac9fd04 had changed the product. No violation in 798,493 operations but those of the interruption; `backlog` gave 71 %, and a failing bucket stalled a request for 27 s |
-| large objects, 10 minutes each; seeds 518322702 and 994304927 | 0530d54, 21bf017 | both passed; 280 and 268 GB checked, longest stall under one node's fault 2.21 s |
-| the tour with a cache: `--seed 918393989 --clients 48 --rate 300 --up=--gateway-cache=256MiB` | 21bf017 | passed |
-| `make simulate` | 21bf017 | passed |
-| `make planted` | 21bf017 | the eight old bugs were caught; a ninth [had to be planted again](test-changes.md#a-third-review-after-cf03cd2) |
+| `--seed 300420791 --duration 12m --idle` | 060e666 | **failed**: 63 % in `backlog`, and nothing else in 510,277 operations. [The checker's window was the cause](soak.md#where-the-checker-was-wrong-or-blind). Not repeated |
+| the soak | 060e666 | stopped at 1,130 s, since 95a5c3e had changed the product. No violation in 798,493 operations but those of the interruption; `backlog` gave 71 %, and a failing bucket stalled a request for 27 s |
+| large objects, 10 minutes each; seeds 518322702 and 994304927 | 060e666, d1572d4 | both passed; 280 and 268 GB checked, longest stall under one node's fault 2.21 s |
+| the tour with a cache: `--seed 918393989 --clients 48 --rate 300 --up=--gateway-cache=256MiB` | d1572d4 | passed |
+| `make simulate` | d1572d4 | passed |
+| `make planted` | d1572d4 | the eight old bugs were caught; a ninth [had to be planted again](test-changes.md#a-third-review-after-cf03cd2) |
 
 For large objects, `size` in `lab/check/traffic` was replaced in an overlay: 87 % of 1 to 30 MiB, and 3 % of 130 to 160.
 The flags were `--clients 24 --rate 40 --only '^(instances-|scheduler-|member-|gateway-|flicker|alone|blink|majority-pause)'`.
 
 Reading found one broken promise. ListBuckets went to the member that takes bulk scans, and waited 3.1 s if that one was
-paused. The checker never lists buckets. It is fixed in 4f0314f, and a test now pauses each member under it.
+paused. The checker never lists buckets. It is fixed in c5f5bf4, and a test now pauses each member under it.
 
 The checker's record would show bytes read from a wrong guess, and data deleted after a short scan. But its catalog is
 small, and few of its sweeps have suspects, so `TestASweepSparesLiveDataWhileMembersStop` tries that by itself. It cannot

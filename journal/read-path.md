@@ -101,13 +101,13 @@ went after that. None of it changed the picture: the whole lab still takes 7 CPU
 | Sending with `vmsplice` or `sendfile`, in a small program of its own | 2.1 to 2.8 GB/s for one stream, against 2.4 to 2.9 with `writev`. The copy only moves to the reader, who finds the bytes cold. | no |
 | Chunks of 2 MiB for 100 MB | 28 % fewer calls and 7 % less processor, but 56 for 50 in ten ranges | no |
 | `GOMAXPROCS=8` | A tenth off the gateway, and nothing off the wait | no |
-| Leaving parity asleep while the client has enough to read (`12784d8`) | For clients taking 300 MB/s, 6 % fewer calls and 2 % off the bill. Flat out, nothing; never waking it, 5 %. | no |
-| Narrowing the lane when answers slow down (`TRIAL=hurry,adaptive` at `12784d8`) | On 16 cores, 10 MB p99 57, 54, 52 against 58, 62, 53; in a noisier pair, 98 against 89. Its threshold was the lab's 4 ms, which a real network would pass all the time. | no |
+| Leaving parity asleep while the client has enough to read (`f2086c8`) | For clients taking 300 MB/s, 6 % fewer calls and 2 % off the bill. Flat out, nothing; never waking it, 5 %. | no |
+| Narrowing the lane when answers slow down (`TRIAL=hurry,adaptive` at `f2086c8`) | On 16 cores, 10 MB p99 57, 54, 52 against 58, 62, 53; in a noisier pair, 98 against 89. Its threshold was the lab's 4 ms, which a real network would pass all the time. | no |
 
 Huge pages were the instructive one: they had won in the small program, and the damage showed only with the cache on, which the
 main benchmark turns off.
 
-## Two long reads at once (`eb305f6`)
+## Two long reads at once (`ab61a27`)
 
 The lane's width was tuned on runs too short for two 2 GB reads to meet. In a long run they do, and each then takes up to twice
 as long, which decides the maximum. A width for each object (`f191e90`) missed half the cases, since both readers often want the
@@ -118,7 +118,7 @@ the bytes in 2 GB objects, that took their median from 1,229 to 982 in one strea
 ## Writes
 
 Writes on the machine's own disk stalled for a second or two in the runs at `dc7a36f`. The guess was that freeing gigabytes at once
-blocked the stand-in's syncs. Pacing that changed nothing, and was dropped. At `0530d54` one long run in three still had such a stall.
+blocked the stand-in's syncs. Pacing that changed nothing, and was dropped. At `060e666` one long run in three still had such a stall.
 
 A multipart upload is slower than a direct one, because each part waits for the bucket twice: for its segments, then for its entry in
 the log. Sending both at once was considered and not built. An entry could then name segments that never arrive, and displace an earlier

@@ -76,7 +76,7 @@ too, and so left out between 6 and 316 of those reads. The minute now begins whe
 | it is the processors | They are about 90 % busy for half a second. Gateways take 1.5 core-seconds of that in both fleets, and instances 1.3 against 0.7. HEADs, which wake nothing, are slowed nearly as much as GETs. |
 
 In a small fleet a reader often finds its instance woken by another: one pair had 930 invocations in that second against
-1,930. With cheaper invocations and the whole crowd counted (`4f0314f`), eight more pairs gave 1.6.
+1,930. With cheaper invocations and the whole crowd counted (`c5f5bf4`), eight more pairs gave 1.6.
 
 Not fixed. Dealing chunks to fewer of the 5,000 would close the gap, but a wide fleet is what keeps readers from queueing
 behind each other at Larkspur's rate. On Lambda the instances have cores of their own; whether that is enough has not been measured.

@@ -18,7 +18,7 @@ Larkspur gave the totals. The rest is assumed, and the hit rate depends on it.
 
 ## Results
 
-All at full size, with the pool of `24b11ea`.
+All at full size, with the pool of `cd4b1b7`.
 
 | | as above | `--churn 50` | `--read-lag 60s` | `--part-size 8MiB` |
 | --- | --- | --- | --- | --- |

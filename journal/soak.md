@@ -77,7 +77,7 @@ slack over an election, and a starved machine can use that up.
   bitten. The cut now lasts 11 s.
 - **`backlog` counted writes under way as waste.** It summed the writes that began and ended within the
   flood's first 30 s, though the bucket stays slow until the flood has its answers. Seed 300420791 failed at 63 %
-  (0530d54, load 60): the slow readers' two uploads, 268 MB or 22 % of what 30 s can carry, were acknowledged 2 and 4 s
+  (060e666, load 60): the slow readers' two uploads, 268 MB or 22 % of what 30 s can carry, were acknowledged 2 and 4 s
   too late to count. Over all 36 s of the throttle, the same history gives 85 %. The error is always against the store.
   The phase now ends with the flood; limit, load and seed are as they were. A second reviewer recomputed both figures and found
   it as strict: the added time is charged at full bandwidth. A good tail can now offset a poor start, as an average allows.

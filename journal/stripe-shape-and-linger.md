@@ -43,7 +43,7 @@ Waking on a HEAD or on a first range is in [before-the-first-byte.md](before-the
 
 ## Fixed groups or free placement
 
-`TRIAL=hurry,groups` at `12784d8` (removed in `eb305f6`) gives each stripe to the next of the fixed groups of 14 neighbouring
+`TRIAL=hurry,groups` at `f2086c8` (removed in `ab61a27`) gives each stripe to the next of the fixed groups of 14 neighbouring
 slots. Only placement was built that way, not recovery. The main job for 55 s on 32 cores, as median / p99:
 
 | | 10 MB, 1 stream | 100 MB, 1 stream | 100 MB, 10 ranges | GB-s per GB |
@@ -59,7 +59,7 @@ free placement shares the work among many. See [recovery-source.md](recovery-sou
 
 ## The gateway cache
 
-The main job for 40 s at `12784d8`, with the same schedules:
+The main job for 40 s at `f2086c8`, with the same schedules:
 
 | `--gateway-cache` | 10 MB, 1 stream | 100 MB, 1 stream | 100 MB, 10 ranges | GB-s per GB | calls per GB | gateway's peak, MB |
 | --- | --- | --- | --- | --- | --- | --- |

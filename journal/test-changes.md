@@ -80,10 +80,10 @@ By a reviewer who wrote none of these changes.
 | 73cba63 | a storm's phase starts at the lull's end, not when the injector wakes | Stricter: the slowest reads now count. The faults are the same, and the phase feeds only a printed figure. |
 | a2110a5 | two lines of the pool's recovery transcript | They follow the new dealing of fills: 12 more bucket reads, and fewer instances. Every stripe still ends whole. |
 | 5f34b06 | the timing of garbage shares its deletes with a new test | Stricter: a refused delete now fails it. |
-| eb305f6, fdad3b2 | the tests of the lane and the watch follow changes of design | No fault tests. The watch's now forbids deletes. The lane's no longer checks order, or that the lane ends empty. |
-| ac9fd04 | a new test of rival appenders allows 2.5 s; its draft allowed 2 s | The limit was raised to fit the result, 2.3 s. It is still inside the promised 3 s. |
-| 0dcb71a | a new test of a rival behind a slow catalog has no time limit; its draft had 3 s | **Weaker than its draft**, which failed at 5.7 s. That stall is [an open miss](metadata-and-commits.md), and no test holds it. |
-| 0dcb71a | a new test of a gateway that hears nothing allows 4 s | Right. That gateway is the victim, which may even fail. The others' 3 s is not tested there, and was missed on separate machines. |
+| ab61a27, 272be15 | the tests of the lane and the watch follow changes of design | No fault tests. The watch's now forbids deletes. The lane's no longer checks order, or that the lane ends empty. |
+| 95a5c3e | a new test of rival appenders allows 2.5 s; its draft allowed 2 s | The limit was raised to fit the result, 2.3 s. It is still inside the promised 3 s. |
+| d965374 | a new test of a rival behind a slow catalog has no time limit; its draft had 3 s | **Weaker than its draft**, which failed at 5.7 s. That stall is [an open miss](metadata-and-commits.md), and no test holds it. |
+| d965374 | a new test of a gateway that hears nothing allows 4 s | Right. That gateway is the victim, which may even fail. The others' 3 s is not tested there, and was missed on separate machines. |
 
 This review added two tests and a planted bug, and altered none. The planted read of a guess was first caught by 0 to 81
 reads a run, and so once not at all, since the watch keeps guesses fresh. Planted without the watch, it is caught by
