@@ -31,6 +31,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | entry | the question |
 | --- | --- |
 | [metadata-and-commits](metadata-and-commits.md) | Where does metadata live, and how does a write commit? |
+| [rival-appenders](rival-appenders.md) | How do two gateways commit when they cannot reach each other? |
 | [checkpoints](checkpoints.md) | How does the log stay short, and a rebuild quick? |
 | [catalog-members](catalog-members.md) | Why does a catalog member never reuse its disk? |
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |

@@ -47,42 +47,15 @@ catalog make that safe. The longest wait of any commit, simulated (`-run Stalls`
 | the appender is | longest wait |
 | --- | --- |
 | killed | 0.3 s |
-| paused | 1.4 s |
-| cut from one gateway only | 1.5 s |
+| paused | 1.2 s |
+| cut from one gateway only | 0.4 s |
 | cut from the bucket only | 2.1 s |
-| cut from the catalog only | 2.5 s |
+| cut from the catalog only | 2.3 s |
 | stalled, like everyone, by a 1.2 s election | 1.3 s |
 
 Two guesses were wrong.
 
-**"Two appenders will share the log."** They do not. A pipeline claims numbers before anyone else can
-learn that they are next. With one gateway cut from the appender, 105 of 2,400 commits starved until
-they failed. Now the loser writes a void entry just beyond the winner's reach, which ends its streak,
-and the winner stands back for 200 ms.
-
-That held for 6 s at 200 commits a second, which was all that had been tried. On separate machines, a one-way cut of
-15 s stalled the healthy gateways for 3.3 s. The void entry lay 25 numbers ahead, which a slow winner takes seconds to
-reach, and the loser often missed so short a turn. Now the distance follows the winner's pace, and in a rivalry that
-lasts a turn is 500 ms. The longest of 12,000 commits, simulated (`-run Rival`):
-
-| commits a second | 30 | 60 | 150 | 500 |
-| --- | --- | --- | --- | --- |
-| before | 5.6 s | **70 failed** | 3.6 s | 3.0 s |
-| turns of 500 ms alone | 5.6 s | **21 failed** | 2.4 s | 1.8 s |
-| the distance alone | 3.7 s | 4.6 s | 4.2 s | **33 failed** |
-| **both** | 2.2 s | 2.3 s | 2.1 s | 1.7 s |
-
-The first turn stays short, or taking over from an appender that lost the catalog would cost 2.8 s.
-
-In the repeat on separate machines the healthy gateways kept to 2.1 s, but 43 writes failed on the one that was cut off.
-I guessed that its void entries fell short, and a second, farther one made things worse. The cause was that it tried its
-two silent peers again every 3 s, and its own slow commits had stretched the wait for each to 3 s. A peer that has not been
-heard since it was last passed over now gets no such patience: 3.3 s at most in simulation, down from 4.9.
-A third run failed no request, but six writes on healthy gateways still took 3.0 to 3.1 s. **That is open.** Turns are
-inherently slow; the way out is probably for the appender to fetch the commands of a gateway that cannot reach it.
-
-**Still slow:** if the winner's catalog also lags by up to 60 ms a call, commits wait up to 5.7 s (`-run RivalBehind`). None
-fails, where 207 of 6,000 did.
+**"Two appenders will share the log."** They do not, and it took [three designs](rival-appenders.md) to get past that.
 
 **"One second of silence means a dead appender."** An election in etcd stalls it for about that long,
 so everyone took over at once, at the worst moment: a 1.2 s election cost commits up to 2.1 s. Now a

@@ -51,7 +51,7 @@ func readyCatalog(t *testing.T, kv catalog.KV) (*catalog.Catalog, catalog.Head) 
 }
 
 func everything(kv catalog.KV) []catalog.Pair {
-	pairs, _, _ := kv.Scan(context.Background(), 0, catalog.Range{To: "\xff"}, 1<<30)
+	pairs, _, _ := kv.Scan(context.Background(), catalog.Query{Range: catalog.Range{To: "\xff"}, Limit: 1 << 30})
 	return pairs
 }
 

@@ -13,10 +13,9 @@ type KV interface {
 	// Get returns each key's value, or nil. Up to AtomicGet keys are read at one
 	// revision, which is returned.
 	Get(ctx context.Context, keys ...string) (values [][]byte, revision int64, err error)
-	// Scan returns the first pairs of a range at a revision (0 is the latest): at
-	// most limit, and at least one if there are any. more is false only if the
-	// range holds no others.
-	Scan(ctx context.Context, revision int64, r Range, limit int) (pairs []Pair, more bool, err error)
+	// Scan returns the first pairs of a range, and at least one if there are any.
+	// more is false only if the range holds no others.
+	Scan(ctx context.Context, q Query) (pairs []Pair, more bool, err error)
 	// Write performs a whole batch, or none of it and returns ErrConflict. After
 	// ErrConflict, as after any error, an earlier try may have performed it.
 	Write(ctx context.Context, b Batch) error
@@ -24,9 +23,14 @@ type KV interface {
 	Usage(ctx context.Context) (used, quota int64, err error)
 }
 
-// BulkScan is the limit beyond which a Scan is upkeep that no client waits for. It
-// may take seconds longer while a member fails.
-const BulkScan = 10_000
+// Query is what a Scan asks for.
+type Query struct {
+	Range
+	Revision int64 // 0 is the latest
+	Limit    int
+	// Bulk marks upkeep that no client waits for. It may take seconds longer while a member fails.
+	Bulk bool
+}
 
 // AtomicGet is the most keys that KV.Get reads at a single revision.
 const AtomicGet = 128
@@ -61,6 +65,7 @@ type Batch struct {
 
 // The first byte of a key says what it holds.
 const (
+	inboxKeys    = "#" // a random name; not among the records
 	headKey      = "@" // sorts before the rest, so that they can be cleared without it
 	bucketKeys   = "b" // bucket
 	releaseKeys  = "g" // id

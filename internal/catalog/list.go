@@ -97,6 +97,7 @@ type cursor struct {
 	snapshot *Snapshot
 	rest     Range // not fetched yet
 	page     int
+	bulk     bool
 	fetched  []Pair
 	err      error
 }
@@ -118,7 +119,7 @@ func (c *cursor) next(ctx context.Context) (Pair, bool) {
 
 func (c *cursor) fetch(ctx context.Context) {
 	var more bool
-	c.fetched, more, c.err = c.snapshot.catalog.kv.Scan(ctx, c.snapshot.revision, c.rest, c.page)
+	c.fetched, more, c.err = c.snapshot.catalog.kv.Scan(ctx, Query{Range: c.rest, Revision: c.snapshot.revision, Limit: c.page, Bulk: c.bulk})
 	c.page = max(c.page, min(2*c.page, scanPage))
 	if more && len(c.fetched) > 0 {
 		c.rest.From = c.fetched[len(c.fetched)-1].Key + "\x00"

@@ -133,7 +133,6 @@ func (s *Snapshot) Parts(ctx context.Context, u object.Upload, after, limit int)
 
 // Buckets visits every bucket, by name.
 func (s *Snapshot) Buckets(ctx context.Context, visit func(object.Bucket) error) error {
-	// A client may be waiting, so this is no bulk scan.
 	buckets, err := collect(ctx, s, under(bucketKeys), math.MaxInt, codeBucket)
 	for i := 0; i < len(buckets) && err == nil; i++ {
 		err = visit(buckets[i])
@@ -193,8 +192,9 @@ func visitAll[T any](ctx context.Context, s *Snapshot, prefix string, code func(
 	})
 }
 
+// each is for upkeep. What a client waits for uses collect.
 func (s *Snapshot) each(ctx context.Context, r Range, visit func(Pair) error) error {
-	c := cursor{snapshot: s, rest: r, page: bulkPage}
+	c := cursor{snapshot: s, rest: r, page: bulkPage, bulk: true}
 	for p, ok := c.next(ctx); ok; p, ok = c.next(ctx) {
 		if err := visit(p); err != nil {
 			return err

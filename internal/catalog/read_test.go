@@ -12,11 +12,11 @@ import (
 
 type noBulk struct{ catalog.KV }
 
-func (kv noBulk) Scan(ctx context.Context, revision int64, r catalog.Range, limit int) ([]catalog.Pair, bool, error) {
-	if limit > catalog.BulkScan {
+func (kv noBulk) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
+	if q.Bulk {
 		return nil, false, errors.New("a bulk scan")
 	}
-	return kv.KV.Scan(ctx, revision, r, limit)
+	return kv.KV.Scan(ctx, q)
 }
 
 func TestListingBucketsIsNoBulkScan(t *testing.T) {

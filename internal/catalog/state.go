@@ -94,7 +94,7 @@ func (s *state) unordered(r Range, page int) func(yield func(string, []byte) boo
 		}
 		for more := true; more && s.err == nil; page = min(2*page, scanPage) {
 			var pairs []Pair
-			pairs, more, s.err = s.kv.Scan(s.ctx, 0, r, page)
+			pairs, more, s.err = s.kv.Scan(s.ctx, Query{Range: r, Limit: page})
 			for _, p := range pairs {
 				r.From = p.Key + "\x00"
 				if _, written := s.writes[p.Key]; !written && !s.cleared(p.Key) && !yield(p.Key, p.Value) {

@@ -3,6 +3,8 @@ package commitlog
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/catalog"
@@ -17,16 +19,9 @@ const (
 	firstBackoff = 10 * time.Millisecond
 	maxBackoff   = 400 * time.Millisecond
 
-	// An appender that loses this many streaks in a row interrupts its rival, and
-	// one that is interrupted stands back for a turn.
+	// An appender that loses this many streaks in a row has a rival. One loss may be
+	// only to an entry that a dead appender left.
 	maxLosses = 2
-	firstTurn = 200 * time.Millisecond
-	// Most rivalries end at once. In one that lasts, a turn must outlast the rival's
-	// round of reading the log, losing and interrupting, or it would often miss it.
-	turn         = 500 * time.Millisecond
-	rivalryLasts = 5 * time.Second
-	// reach is how far a rival's claims run ahead of the catalog when ours lands.
-	reach = 200 * time.Millisecond
 )
 
 // appender turns queued requests into entries.
@@ -39,13 +34,13 @@ const (
 type appender struct {
 	Config
 	queue
-	interruptedAt uint64    // the number of the last void entry that it wrote
-	wonAt         time.Time // when it last ended a streak that won
-	stoodBackAt   time.Time
+	// wonAt is when it last applied an entry of its own with a command that was not relayed.
+	wonAt atomic.Pointer[time.Time]
+	won   chan struct{}
 }
 
 func newAppender(cfg Config) *appender {
-	return &appender{Config: cfg, queue: queue{wake: make(chan struct{}, 1)}}
+	return &appender{Config: cfg, queue: queue{wake: make(chan struct{}, 1)}, won: make(chan struct{}, 1)}
 }
 
 func (a *appender) run(ctx context.Context) {
@@ -59,26 +54,24 @@ func (a *appender) run(ctx context.Context) {
 	}
 }
 
-// drain returns once the log is applied to its end, even if nobody waits any more.
+// drain returns once the log is applied to its end, even if nobody waits any more,
+// or once a rival is seeing to that.
 func (a *appender) drain(ctx context.Context) {
 	backoff, losses := firstBackoff, 0
 	for surprised := false; ctx.Err() == nil; surprised = true {
-		p, began := pipeline{depth: a.Depth}, time.Now()
+		p := pipeline{depth: a.Depth}
 		err := a.streak(ctx, &p, surprised)
 		a.abandon(&p)
 		if p.won {
-			backoff, losses, a.wonAt = firstBackoff, 0, time.Now()
+			backoff, losses = firstBackoff, 0
 		}
 		switch {
 		case err == nil:
 			return
-		case contended(err) && time.Since(a.wonAt) < turn:
-			a.standBack(ctx)
 		case contended(err):
-			if losses++; losses >= maxLosses {
-				a.interrupt(ctx, p.from, began)
+			if losses++; losses >= maxLosses && a.relay(ctx) {
+				return
 			}
-			sleep.For(ctx, jitter(firstBackoff))
 		default:
 			if backoff == firstBackoff && ctx.Err() == nil {
 				a.Log.Warn("commit log append failed, and will be tried again", "error", err)
@@ -86,34 +79,6 @@ func (a *appender) drain(ctx context.Context) {
 			sleep.For(ctx, jitter(backoff))
 			backoff = min(2*backoff, maxBackoff)
 		}
-	}
-}
-
-func (a *appender) standBack(ctx context.Context) {
-	pause := firstTurn
-	if time.Since(a.stoodBackAt) < rivalryLasts {
-		pause = turn
-	}
-	// It has had its turn, so the next loss is no reason to stand back again.
-	a.stoodBackAt, a.wonAt = time.Now(), time.Time{}
-	sleep.For(ctx, pause)
-}
-
-// interrupt asks a busy rival for a turn. Its streak claims numbers sooner than
-// anyone can learn that they are next, so when two gateways cannot reach each
-// other, one would starve. A void entry just beyond the rival's reach ends its streak.
-// The log has moved from the entry numbered from, since that time.
-func (a *appender) interrupt(ctx context.Context, from uint64, since time.Time) {
-	head, err := a.Catalog.Head(ctx)
-	if err != nil || head.Number < a.interruptedAt || a.idle() {
-		return
-	}
-	// The rival has some entries out, and sends as many again while this one travels.
-	// A slow one would take seconds to get as far as a fast one.
-	out := (head.Number - min(from, head.Number)) * uint64(reach) / uint64(time.Since(since)+1)
-	void := catalog.Entry{Number: head.Number + min(out+2, 2*uint64(a.Depth)+1), Previous: catalog.Hash{1}}
-	if claim(ctx, a.Bucket, void.Number, void.Seal()) == nil {
-		a.interruptedAt = void.Number
 	}
 }
 
@@ -139,8 +104,7 @@ type pipeline struct {
 	head    catalog.Head
 	flights []*flight // consecutive, from head.Number+1
 	depth   int
-	from    uint64 // the head's number when it began, until it wins
-	won     bool   // some entry of the streak has been applied
+	won     bool // some entry of the streak has been applied
 }
 
 // streak returns nil once the queue is empty and all its entries are applied.
@@ -149,7 +113,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 	if err != nil {
 		return err
 	}
-	p.head, p.from = snapshot.Head, snapshot.Head.Number
+	p.head = snapshot.Head
 	if surprised {
 		p.depth = 1 // until it wins a number: entries sent after a lost one are void
 		if p.head, err = a.catchUp(ctx, p.head); err != nil {
@@ -233,6 +197,10 @@ func (a *appender) land(ctx context.Context, head catalog.Head, flights []*fligh
 		// freed. Then the head has moved on, and Apply says so.
 		applied, err := a.apply(ctx, head, entries)
 		for _, f := range flights {
+			if err == nil && slices.ContainsFunc(f.requests, func(r request) bool { return !r.relayed }) {
+				a.wonAt.Store(new(time.Now()))
+				signal(a.won)
+			}
 			f.requests = settle(f.requests, applied.Results)
 		}
 		done <- landing{applied.Head, err}

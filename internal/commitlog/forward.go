@@ -9,7 +9,11 @@ import (
 	"mayfly/internal/object"
 )
 
-const here = "" // stands for this gateway among the peers
+const (
+	here = "" // stands for this gateway among the peers
+	// maxPassedOver bounds the wait of a gateway that can reach none of many.
+	maxPassedOver = 2
+)
 
 // Peers is how a gateway reaches the appenders that rank above it.
 type Peers interface {
@@ -72,7 +76,7 @@ func (l *Log) deliver(ctx context.Context, commands []catalog.Command) ([]catalo
 func (l *Log) ask(ctx context.Context, target string, commands []catalog.Command, answers chan<- answer) {
 	a := answer{from: target}
 	if target == here {
-		a.results, a.err = l.appender.submit(ctx, commands)
+		a.results, a.err = l.appender.submit(ctx, commands, false)
 	} else {
 		a.results, a.err = l.cfg.Peers.Forward(ctx, target, commands)
 	}
@@ -99,10 +103,7 @@ func (l *Log) examine(ctx context.Context, peer string, asked time.Time, doubts 
 		}
 	}
 	if ctx.Err() == nil && l.standings.judge(peer, time.Since(asked), silent) {
-		select {
-		case doubts <- struct{}{}:
-		default:
-		}
+		signal(doubts)
 	}
 }
 
@@ -117,7 +118,8 @@ func (l *Log) ping(ctx context.Context, peer string) bool {
 }
 
 func (l *Log) choose() string {
-	for _, peer := range l.ahead() {
+	ahead := l.ahead()
+	for _, peer := range ahead[:min(len(ahead), maxPassedOver)] {
 		if !l.standings.suspected(peer) {
 			return peer
 		}

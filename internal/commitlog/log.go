@@ -10,7 +10,8 @@
 //   - the newest checkpoint and the entries after it rebuild the catalog.
 //
 // Gateways pass their commits to one appender so as not to race for numbers.
-// That is for speed only: any number of them may append at once.
+// That is for speed only: any number of them may append at once, and those
+// that lose then relay their commits to the winner.
 // docs/format.md gives the formats and the ordering rules.
 package commitlog
 
@@ -81,10 +82,11 @@ func New(cfg Config) *Log {
 
 // Run appends entries, and writes checkpoints while this gateway leads, until ctx ends.
 func (l *Log) Run(ctx context.Context) error {
-	var checkpoints sync.WaitGroup
-	checkpoints.Go(func() { l.keepCheckpoints(ctx) })
+	var upkeep sync.WaitGroup
+	upkeep.Go(func() { l.keepCheckpoints(ctx) })
+	upkeep.Go(func() { l.appender.serveInbox(ctx) })
 	l.appender.run(ctx)
-	checkpoints.Wait()
+	upkeep.Wait()
 	return nil
 }
 
@@ -142,7 +144,7 @@ func (l *Log) recentEntry(ctx context.Context) (uint64, error) {
 func (l *Log) Append(ctx context.Context, commands []catalog.Command) ([]catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
-	return l.appender.submit(ctx, commands)
+	return l.appender.submit(ctx, commands, false)
 }
 
 func unconfirmed(cause error) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
@@ -22,6 +23,9 @@ type request struct {
 	size   int
 	caller context.Context
 	result chan catalog.Result
+
+	posted  time.Time // when it last went to the inbox
+	relayed bool      // it came from there
 }
 
 // queue holds the requests that are in no entry on its way.
@@ -34,10 +38,10 @@ type queue struct {
 }
 
 // submit queues commands and waits for all their results.
-func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catalog.Result, error) {
+func (q *queue) submit(ctx context.Context, commands []catalog.Command, relayed bool) ([]catalog.Result, error) {
 	requests := make([]request, len(commands))
 	for i, c := range commands {
-		requests[i] = request{Command: c, size: c.Size(), caller: ctx, result: make(chan catalog.Result, 1)}
+		requests[i] = request{Command: c, size: c.Size(), caller: ctx, result: make(chan catalog.Result, 1), relayed: relayed}
 	}
 	if len(requests) > 0 && !q.add(requests) {
 		return nil, object.ErrBusy
@@ -60,11 +64,15 @@ func (q *queue) add(requests []request) bool {
 		return false
 	}
 	q.requests, q.size = append(q.requests, requests...), q.size+sizeOf(requests)
+	signal(q.wake)
+	return true
+}
+
+func signal(c chan<- struct{}) {
 	select {
-	case q.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 // putBack returns requests to the front. It also drops those that nobody waits for.

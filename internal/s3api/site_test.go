@@ -44,9 +44,11 @@ func (kv *countingKV) Get(ctx context.Context, keys ...string) ([][]byte, int64,
 	return kv.KV.Get(ctx, keys...)
 }
 
-func (kv *countingKV) Scan(ctx context.Context, revision int64, r catalog.Range, limit int) ([]catalog.Pair, bool, error) {
-	kv.reads.Add(1)
-	return kv.KV.Scan(ctx, revision, r, limit)
+func (kv *countingKV) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
+	if q.From != "#" { // the log looks at its inbox in the background
+		kv.reads.Add(1)
+	}
+	return kv.KV.Scan(ctx, q)
 }
 
 type opener func(ctx context.Context, skim bool) (store.Stream, error)

@@ -242,7 +242,7 @@ func TestACondemnedWriteCannotCommit(t *testing.T) {
 				if forgotten {
 					commit(catalog.Collected{})
 					commit(catalog.Horizon{Number: 1 << 40})
-					if left, _, _ := f.KV.Scan(f.t.Context(), 0, catalog.Range{From: "x", To: "y"}, 1); len(left) > 0 {
+					if left, _, _ := f.KV.Scan(f.t.Context(), catalog.Query{Range: catalog.Range{From: "x", To: "y"}, Limit: 1}); len(left) > 0 {
 						f.t.Error("the tombstone outlived the horizon")
 					}
 				}

@@ -126,21 +126,21 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 }
 
 // Scan implements catalog.KV.
-func (kv *KV) Scan(ctx context.Context, revision int64, r catalog.Range, limit int) (pairs []catalog.Pair, more bool, err error) {
-	if limit > catalog.BulkScan {
+func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
+	if q.Bulk {
 		ctx = etcdclient.Aside(ctx)
 	}
 	var found []*mvccpb.KeyValue
-	err = persist(ctx, limit<<4, func(ctx context.Context) (err error) {
+	err = persist(ctx, q.Limit<<4, func(ctx context.Context) (err error) {
 		if !kv.noStreams.Load() {
-			found, more, err = kv.stream(ctx, revision, r, limit)
+			found, more, err = kv.stream(ctx, q)
 			if status.Code(err) != codes.Unimplemented {
 				return err
 			}
 			kv.noStreams.Store(true)
 		}
-		reply, err := kv.client.Get(ctx, kv.prefix+r.From,
-			clientv3.WithRange(kv.prefix+r.To), clientv3.WithRev(revision), clientv3.WithLimit(int64(limit)))
+		reply, err := kv.client.Get(ctx, kv.prefix+q.From,
+			clientv3.WithRange(kv.prefix+q.To), clientv3.WithRev(q.Revision), clientv3.WithLimit(int64(q.Limit)))
 		if err == nil {
 			found, more = reply.Kvs, reply.More
 		}
@@ -158,9 +158,9 @@ func (kv *KV) Scan(ctx context.Context, revision int64, r catalog.Range, limit i
 
 // stream asks for the whole range and hangs up when it has enough. Given a
 // limit, etcd counts every key beyond it, and that may be ten million.
-func (kv *KV) stream(ctx context.Context, revision int64, r catalog.Range, limit int) (found []*mvccpb.KeyValue, more bool, err error) {
+func (kv *KV) stream(ctx context.Context, q catalog.Query) (found []*mvccpb.KeyValue, more bool, err error) {
 	ctx, hangUp := context.WithCancel(ctx)
-	chunks, err := kv.client.GetStream(ctx, kv.prefix+r.From, clientv3.WithRange(kv.prefix+r.To), clientv3.WithRev(revision))
+	chunks, err := kv.client.GetStream(ctx, kv.prefix+q.From, clientv3.WithRange(kv.prefix+q.To), clientv3.WithRev(q.Revision))
 	if err != nil {
 		hangUp()
 		return nil, false, err
@@ -176,7 +176,7 @@ func (kv *KV) stream(ctx context.Context, revision int64, r catalog.Range, limit
 			return nil, false, err
 		}
 		for _, f := range chunk.Kvs {
-			if len(found) == limit || size > maxScanBytes {
+			if len(found) == q.Limit || size > maxScanBytes {
 				return found, true, nil
 			}
 			found, size = append(found, f), size+len(f.Value)

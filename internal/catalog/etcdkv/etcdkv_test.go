@@ -45,6 +45,7 @@ func TestEtcdAndTheFakeBehaveAlike(t *testing.T) {
 		t.Run(name+"/guards", func(t *testing.T) { testGuards(t, kv) })
 		t.Run(name+"/largest batch", func(t *testing.T) { testLargestBatch(t, kv) })
 		t.Run(name+"/scans", func(t *testing.T) { testScans(t, kv) })
+		t.Run(name+"/inbox", func(t *testing.T) { testInbox(t, catalog.New(kv)) })
 		t.Run(name+"/usage", func(t *testing.T) {
 			if used, quota, err := kv.Usage(t.Context()); err != nil || used <= 0 || quota <= used {
 				t.Fatalf("used %d of %d: %v", used, quota, err)
@@ -65,6 +66,25 @@ func testGuards(t *testing.T, kv catalog.KV) {
 		if err := write(step.from, step.to); !errors.Is(err, step.want) {
 			t.Fatalf("step %d: got %v, want %v", i, err, step.want)
 		}
+	}
+}
+
+func testInbox(t *testing.T, c *catalog.Catalog) {
+	const letters = 300 // more than are taken at once
+	for i := range uint64(letters) {
+		must(t, c.Post(t.Context(), []catalog.Command{{ID: catalog.CommandID{Seen: i}, Op: catalog.Delete{Key: "k"}}}))
+	}
+	seen := map[uint64]bool{}
+	for more := true; more; {
+		commands, rest, err := c.TakePosted(t.Context())
+		must(t, err)
+		for _, command := range commands {
+			seen[command.ID.Seen] = true
+		}
+		more = rest
+	}
+	if left, _, err := c.TakePosted(t.Context()); len(seen) != letters || len(left) > 0 || err != nil {
+		t.Fatalf("took %d of %d, and then %d more: %v", len(seen), letters, len(left), err)
 	}
 }
 
@@ -100,12 +120,12 @@ func testScans(t *testing.T, kv catalog.KV) {
 	must(t, err)
 	must(t, kv.Write(t.Context(), catalog.Batch{If: catalog.Pair{Key: "absent"}, Clears: []catalog.Range{all}}))
 
-	if pairs, more, err := kv.Scan(t.Context(), 0, all, 10); len(pairs) > 0 || more || err != nil {
+	if pairs, more, err := kv.Scan(t.Context(), catalog.Query{Range: all, Limit: 10}); len(pairs) > 0 || more || err != nil {
 		t.Fatalf("a cleared range gave %d pairs, more=%v: %v", len(pairs), more, err)
 	}
 	goroutines := runtime.NumGoroutine()
 	for limit := 1; limit <= len(keys)+2; limit += 3 {
-		pairs, more, err := kv.Scan(t.Context(), before, all, limit)
+		pairs, more, err := kv.Scan(t.Context(), catalog.Query{Range: all, Revision: before, Limit: limit})
 		must(t, err)
 		want := min(limit, len(keys))
 		if len(pairs) != want || pairs[want-1].Key != keys[want-1] || !more && limit < len(keys) {
@@ -115,7 +135,7 @@ func testScans(t *testing.T, kv catalog.KV) {
 	if leaked := runtime.NumGoroutine() - goroutines; leaked > 100 {
 		t.Fatalf("scans that hung up early left %d goroutines", leaked)
 	}
-	if _, _, err := kv.Scan(t.Context(), before+1000, all, 1); err == nil {
+	if _, _, err := kv.Scan(t.Context(), catalog.Query{Range: all, Revision: before + 1000, Limit: 1}); err == nil {
 		t.Fatal("a scan of a revision to come succeeded")
 	}
 }

@@ -4,6 +4,7 @@ package memkv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,18 +54,16 @@ func (kv *KV) Get(_ context.Context, keys ...string) ([][]byte, int64, error) {
 }
 
 // Scan implements catalog.KV.
-func (kv *KV) Scan(_ context.Context, revision int64, r catalog.Range, limit int) (pairs []catalog.Pair, more bool, err error) {
+func (kv *KV) Scan(_ context.Context, q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
 	kv.mu.Lock()
 	defer kv.mu.Unlock()
-	if revision == 0 {
-		revision = kv.revision
-	}
+	revision := cmp.Or(q.Revision, kv.revision)
 	t, kept := kv.history[revision]
 	if !kept {
 		return nil, false, fmt.Errorf("revision %d is not kept", revision)
 	}
-	pairs = first(t, r, limit+1)
-	return pairs[:min(limit, len(pairs))], len(pairs) > limit, nil
+	pairs = first(t, q.Range, q.Limit+1)
+	return pairs[:min(q.Limit, len(pairs))], len(pairs) > q.Limit, nil
 }
 
 // first returns the first n pairs in a range, or all if n is negative.

@@ -79,13 +79,13 @@ func (r remoteKV) Get(ctx context.Context, keys ...string) ([][]byte, int64, err
 	return got.values, got.revision, err
 }
 
-func (r remoteKV) Scan(ctx context.Context, revision int64, keys catalog.Range, limit int) ([]catalog.Pair, bool, error) {
+func (r remoteKV) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
 	type reply struct {
 		pairs []catalog.Pair
 		more  bool
 	}
 	got, err := call(ctx, r.from, "catalog scan", time.Millisecond, 5*time.Millisecond, func() (got reply, err error) {
-		got.pairs, got.more, err = r.kv().Scan(ctx, revision, keys, limit)
+		got.pairs, got.more, err = r.kv().Scan(ctx, q)
 		return got, err
 	})
 	return got.pairs, got.more, err
@@ -109,6 +109,11 @@ type peers struct {
 func (p peers) Ahead() (ahead []string) {
 	for i := range p.rank {
 		ahead = append(ahead, strconv.Itoa(i))
+	}
+	if p.rank == gateways-1 {
+		for i := range p.from.world.strangers.Load() {
+			ahead = append(ahead, fmt.Sprint("stranger-", i))
+		}
 	}
 	return ahead
 }

@@ -186,7 +186,7 @@ func TestASlowAppenderFailsNoCommit(t *testing.T) {
 }
 
 // A gateway that cannot reach the others appends by itself for as long as that
-// lasts, so the two appenders must take turns.
+// lasts, so there are two appenders.
 func TestRivalAppendersStallNobodyForLong(t *testing.T) {
 	for _, rate := range []int{30, 60, 150, 500} {
 		w := load(t, commitlog.Config{}, rate, 12000/rate, 0, func(w *world) {
@@ -198,14 +198,13 @@ func TestRivalAppendersStallNobodyForLong(t *testing.T) {
 				return none
 			})
 		})
-		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 2500*time.Millisecond { // the rest of 3 s is for segments
+		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 2*time.Second { // the rest of 3 s is for segments
 			t.Errorf("%d a second: too slow", rate)
 		}
 	}
 }
 
-// Two faults at once: commits then wait longer than 3 s, but must get through.
-func TestARivalBehindASlowCatalogFailsNoCommit(t *testing.T) {
+func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 	for _, rate := range []int{60, 150} {
 		w := load(t, commitlog.Config{}, rate, 6000/rate, 0, func(w *world) {
 			w.inject(func(p *process, call string, dice *rand.Rand) fault {
@@ -218,8 +217,8 @@ func TestARivalBehindASlowCatalogFailsNoCommit(t *testing.T) {
 				return none
 			})
 		})
-		if t.Logf("%d a second: %v", rate, w); w.failed > 0 {
-			t.Errorf("%d a second: commits failed", rate)
+		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
+			t.Errorf("%d a second: too slow", rate)
 		}
 	}
 }

@@ -45,6 +45,8 @@ type world struct {
 	seed   uint64
 	tuning commitlog.Config
 	bucket *backingtest.Fake
+	// strangers rank ahead of the last gateway too. A judge must lose every call to them.
+	strangers atomic.Int64
 	// judge picks the fault of a call. dice is for it to draw from.
 	judge atomic.Pointer[func(p *process, call string, dice *rand.Rand) fault]
 

@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mayfly/internal/catalog"
+	"mayfly/internal/commitlog"
+)
+
+func forwardsAreLost(_ *process, call string, _ *rand.Rand) fault {
+	if strings.HasPrefix(call, "forward") {
+		return loseRequest
+	}
+	return none
+}
+
+func TestThreeRivalsStallNobodyForLong(t *testing.T) {
+	for _, rate := range []int{3, 10, 60, 500} {
+		w := load(t, commitlog.Config{}, rate, max(8, 1500/rate), 0, func(w *world) { w.inject(forwardsAreLost) })
+		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 2*time.Second {
+			t.Errorf("%d a second: too slow", rate)
+		}
+	}
+}
+
+func TestAGatewayCutOffFromManyDoesNotWaitForEach(t *testing.T) {
+	w := load(t, commitlog.Config{}, 150, 20, 0, func(w *world) {
+		w.inject(func(p *process, call string, _ *rand.Rand) fault {
+			if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
+				time.Sleep(10 * time.Second)
+				return loseRequest
+			}
+			return none
+		})
+		w.strangers.Store(13)
+	})
+	if t.Log(w); w.failed > 0 || w.quantile(1) > 3*time.Second {
+		t.Fail()
+	}
+}
+
+// The first gateway joins a log that another is busy with, so it is the one that relays.
+func TestARelayEndsWithTheFault(t *testing.T) {
+	var healed atomic.Bool
+	var byOthers, byFirst atomic.Int64
+	w := load(t, commitlog.Config{}, 200, 12, 0, func(w *world) {
+		w.gateway(0).pause(2 * time.Second)
+		w.inject(func(p *process, call string, _ *rand.Rand) fault {
+			switch {
+			case call == "forward 0" && !healed.Load():
+				return loseRequest
+			case strings.HasPrefix(call, "bucket create") && p.name == "gateway-0":
+				byFirst.Add(1)
+			case strings.HasPrefix(call, "bucket create"):
+				byOthers.Add(1)
+			}
+			return none
+		})
+		time.Sleep(4 * time.Second)
+		if byFirst.Load() > byOthers.Load()/4 {
+			t.Errorf("the first gateway did not relay: it claimed %d numbers, and the others %d", byFirst.Load(), byOthers.Load())
+		}
+		healed.Store(true)
+		time.Sleep(6 * time.Second)
+		byOthers.Store(0)
+	})
+	if t.Log(w); w.failed > 0 || byOthers.Load() > 0 {
+		t.Errorf("6 s after the fault, the others still claimed %d numbers", byOthers.Load())
+	}
+}
+
+// A sender dies after posting, and its client goes on elsewhere.
+func TestAnOldLetterIsThrownAway(t *testing.T) {
+	h, err := inBubble(t, func() (*history, error) {
+		h := newHistory(newWorld(1, commitlog.Config{}))
+		defer h.close()
+		h.do(0, request{put, 0, 1})
+		time.Sleep(5 * time.Second)
+		kv, _ := h.catalogNow()
+		stale := catalog.Command{ID: catalog.CommandID{Nonce: [12]byte{1}}, Op: catalog.Delete{Bucket: h.ref, Key: "0"}}
+		if err := catalog.New(kv).Post(h.ctx, []catalog.Command{stale}); err != nil {
+			return h, err
+		}
+		h.do(0, request{put, 0, 2})
+		time.Sleep(time.Second)
+		return h, h.finish()
+	})
+	if err != nil {
+		t.Fatalf("%v\n%v", err, h)
+	}
+}
