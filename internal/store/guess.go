@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 
@@ -66,6 +67,9 @@ func (gs *guesses) learn(n name, v *object.Version) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
 	if old, ok := gs.newer[n]; ok {
+		if v != nil && slices.Equal(old.blobs, v.Blobs) { // as after most reads
+			return
+		}
 		gs.bytes -= weigh(n, old.blobs)
 	}
 	delete(gs.newer, n)
