@@ -44,11 +44,20 @@ have their first limits back, 2 and 3 s.
 
 - **A letter can outlive its sender.** Found an hour later, a delete would undo newer writes of its key. No clock can
   date it, since clocks differ by minutes. So an appender throws away what it finds when it starts to poll, and takes only
-  what arrives after that. A live sender posts again every 500 ms.
+  what arrives after that. A live sender posts again every 500 ms. This makes a late effect rare, not impossible:
+  a write that failed may still land, within 2,048 entries.
 - **A relay can outlive its fault.** If the first gateway was the loser, then after the fault everyone would forward to
   it, and it would relay for ever. So an appender polls only within 2 s of a commit that did not come from the inbox.
 - **An appender without a bucket must not take letters.** The same rule sees to it: it commits nothing.
 - **A gateway cut off from fifteen peers tried each in turn**, 0.9 s apiece. Now that a rival does no harm, it tries two.
+
+A review, by simulation, found two more:
+
+- **A winner that commits but cannot read its inbox** failed 809 of the others' 1,200 commits. I guessed that the loser need
+  only race again after 1.5 s; that still failed 785. Now the winner stands back for a second after 50 entries without a
+  look at the inbox, and the longest wait is 1.9 s.
+- **A cut that flickers** held a commit for 6 s: its request was lost, while the appender answered newer ones and so looked well.
+  A commit that has been overtaken like that is now sent again, and the longest wait is 2.1 s.
 
 The price: a busy appender makes about 30 scans a second of an empty range. And a winner that runs an older version does not
 poll, so a rival can starve during an upgrade from it.

@@ -3,7 +3,6 @@ package commitlog
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,8 +34,9 @@ type appender struct {
 	Config
 	queue
 	// wonAt is when it last applied an entry of its own with a command that was not relayed.
-	wonAt atomic.Pointer[time.Time]
-	won   chan struct{}
+	wonAt  atomic.Pointer[time.Time]
+	won    chan struct{}
+	unread atomic.Int64 // such entries since it last read the inbox
 }
 
 func newAppender(cfg Config) *appender {
@@ -68,6 +68,9 @@ func (a *appender) drain(ctx context.Context) {
 		switch {
 		case err == nil:
 			return
+		case errors.Is(err, errUnread):
+			a.unread.Store(0)
+			sleep.For(ctx, standBack)
 		case contended(err):
 			if losses++; losses >= maxLosses && a.relay(ctx) {
 				return
@@ -150,6 +153,9 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 				return done.err
 			}
 			*p = pipeline{head: done.head, flights: p.flights[done.head.Number-p.head.Number:], depth: a.Depth, won: true}
+			if a.unread.Load() > maxUnread {
+				return errUnread
+			}
 		}
 	}
 }
@@ -197,9 +203,8 @@ func (a *appender) land(ctx context.Context, head catalog.Head, flights []*fligh
 		// freed. Then the head has moved on, and Apply says so.
 		applied, err := a.apply(ctx, head, entries)
 		for _, f := range flights {
-			if err == nil && slices.ContainsFunc(f.requests, func(r request) bool { return !r.relayed }) {
-				a.wonAt.Store(new(time.Now()))
-				signal(a.won)
+			if err == nil {
+				a.noteWin(f.requests)
 			}
 			f.requests = settle(f.requests, applied.Results)
 		}

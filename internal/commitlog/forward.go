@@ -47,7 +47,7 @@ func (l *Log) deliver(ctx context.Context, commands []catalog.Command) ([]catalo
 	answers, doubts, asked := make(chan answer), make(chan struct{}, 1), map[string]time.Time{}
 	for {
 		target := l.choose()
-		if asked[target].IsZero() {
+		if asked[target].IsZero() || l.standings.overtaken(target, asked[target]) { // then it was lost on the way
 			asked[target] = time.Now()
 			go l.ask(ctx, target, commands, answers)
 		}

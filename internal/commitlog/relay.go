@@ -2,6 +2,8 @@ package commitlog
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"mayfly/internal/catalog"
@@ -22,7 +24,13 @@ const (
 	// tenure is how long an appender serves the inbox after its last commit that did not come
 	// from there. Without that limit, a relay would outlive the fault that began it.
 	tenure = 2 * time.Second
+	// An appender that wins maxUnread entries without managing to read the inbox may be
+	// starving a rival, and stands back long enough for one to take over.
+	maxUnread = 50
+	standBack = 4 * quiet
 )
+
+var errUnread = errors.New("the inbox cannot be read")
 
 // relay has a rival append the queue, for as long as the log moves. It reports
 // whether it ended because nothing has been queued for a while.
@@ -62,6 +70,15 @@ func (a *appender) post(ctx context.Context) error {
 	return a.Catalog.Post(ctx, due)
 }
 
+// noteWin keeps the inbox served after an entry of this appender's has been applied.
+func (a *appender) noteWin(requests []request) {
+	if slices.ContainsFunc(requests, func(r request) bool { return !r.relayed }) {
+		a.wonAt.Store(new(time.Now()))
+		a.unread.Add(1)
+		signal(a.won)
+	}
+}
+
 // serveInbox queues what rivals post, whenever this appender is the one that wins.
 func (a *appender) serveInbox(ctx context.Context) {
 	// What it finds after a break is thrown away: the sender may have given up long
@@ -80,7 +97,10 @@ func (a *appender) serveInbox(ctx context.Context) {
 		if emptied && len(commands) > 0 {
 			go a.adopt(ctx, commands, expires)
 		}
-		emptied = emptied || err == nil && !more
+		if err == nil {
+			emptied = emptied || !more
+			a.unread.Store(0)
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ type standings struct {
 // standing is when a peer last did each thing.
 type standing struct {
 	answered time.Time // a commit
+	asked    time.Time // the newest commit that it has answered
 	heard    time.Time // that, or a ping
 	lagged   time.Time // in answering a ping
 	failed   time.Time
@@ -52,6 +53,9 @@ func (s *standings) answered(peer string, took time.Duration, committed bool) {
 	s.update(peer, func(p *standing) {
 		now := time.Now()
 		p.answered, p.heard, p.failed = now, now, time.Time{}
+		if asked := now.Add(-took); asked.After(p.asked) {
+			p.asked = asked
+		}
 		if committed {
 			s.pace, s.paced = took, now
 		}
@@ -78,6 +82,13 @@ func (s *standings) suspected(peer string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.peers[peer].failed) < suspicion
+}
+
+// overtaken reports whether a peer has answered a commit much newer than one sent at asked.
+func (s *standings) overtaken(peer string, asked time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.peers[peer].asked.Sub(asked) > pingAfter
 }
 
 // judge suspects a peer that has kept a commit so long, if slowness does not explain it.

@@ -93,3 +93,55 @@ func TestAnOldLetterIsThrownAway(t *testing.T) {
 		t.Fatalf("%v\n%v", err, h)
 	}
 }
+
+// The first gateway is busy and cut from the others, whose commits alone are timed.
+func TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds(t *testing.T) {
+	oneIn := func(n int, prefix string, f fault) func(string, *rand.Rand) fault {
+		return func(call string, dice *rand.Rand) fault {
+			if strings.HasPrefix(call, prefix) && dice.IntN(n) == 0 {
+				return f
+			}
+			return none
+		}
+	}
+	for name, second := range map[string]func(string, *rand.Rand) fault{
+		"its scans are lost":     oneIn(1, "catalog scan", loseRequest),
+		"its scans stall":        oneIn(10, "catalog scan", stall),
+		"it loses the bucket":    oneIn(1, "bucket", loseRequest),
+		"it loses the catalog":   oneIn(1, "catalog", loseRequest),
+		"the cut comes and goes": nil,
+	} {
+		for _, own := range []int{20, 100} {
+			w := load(t, commitlog.Config{}, 40, 30, 1, func(w *world) { cutAndBusy(w, own, second) })
+			if t.Logf("%s, at %d a second: %v", name, own, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
+				t.Errorf("%s: too slow", name)
+			}
+		}
+	}
+}
+
+// cutAndBusy commits through the first gateway for 30 s. Its second fault begins after
+// 5 s; without one, the cut flickers.
+func cutAndBusy(w *world, perSecond int, second func(string, *rand.Rand) fault) {
+	var mended atomic.Bool
+	begins := time.Now().Add(5 * time.Second)
+	w.inject(func(p *process, call string, dice *rand.Rand) fault {
+		switch {
+		case call == "forward 0" && !mended.Load():
+			time.Sleep(10 * time.Second)
+			return loseRequest
+		case p.name == "gateway-0" && second != nil && time.Now().After(begins):
+			return second(call, dice)
+		}
+		return none
+	})
+	dice := rand.New(rand.NewPCG(2, 2))
+	for range 30 * perSecond {
+		time.Sleep(time.Duration(dice.ExpFloat64() * float64(time.Second) / float64(perSecond)))
+		if second == nil && dice.IntN(2*perSecond) == 0 {
+			mended.Store(!mended.Load())
+		}
+		first := w.gateway(0)
+		go first.log.Commit(first.ctx, catalog.Delete{Key: "x"})
+	}
+}
