@@ -92,6 +92,9 @@ func (e emitter) tier(t tier.Stats) {
 	for source, n := range map[string]int64{"memory": t.MemoryBytes, "bucket": t.BucketBytes} {
 		e.with("source", source).counter("fetched_bytes_total", "Object bytes fetched for readers.", float64(n))
 	}
+	for miss, n := range t.MissedBytes {
+		e.with("reason", tier.Miss(miss).String()).counter("missed_bytes_total", "Those of them that came from the bucket, by why.", float64(n))
+	}
 	for event, n := range map[string]int64{"decoded": t.Decoded, "corrupt": t.Corrupt, "late": t.Late} {
 		e.with("event", event).counter("fetch_events_total", "Fetches that needed parity, met a bad checksum, or raced the bucket.", float64(n))
 	}

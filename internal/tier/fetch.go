@@ -31,14 +31,14 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	leave, err := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk)
 	left := j.pieces
 	for try := 0; try < fetchTries && len(left) > 0 && ctx.Err() == nil; try++ {
-		holders := t.locate(ctx, left[0].span.Stripe, d.peek)
+		holders, why := t.locate(ctx, left[0].span.Stripe, d.peek)
 		if len(holders) == 0 {
 			leave()
 			if left, err = t.borrow(ctx, left); len(left) == 0 || err != nil {
 				break
 			}
 		}
-		left, err = t.newFetcher(ctx, left, holders, leave).run()
+		left, err = t.newFetcher(ctx, left, holders, why, leave).run()
 	}
 	leave()
 	for _, p := range left {
@@ -52,15 +52,22 @@ func (t *Tier) patience() time.Duration {
 	return min(max(minPatience, 5*time.Duration(t.usualWake.Load())), maxPatience)
 }
 
-// locate returns a stripe's holders. No answer is the same as no holders.
-func (t *Tier) locate(ctx context.Context, s stripe.Stripe, peek bool) []Holder {
+// locate returns a stripe's holders, and what to blame if the bucket is needed. No
+// answer is the same as no holders.
+func (t *Tier) locate(ctx context.Context, s stripe.Stripe, peek bool) ([]Holder, Miss) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	location, _ := t.cfg.Directory.Locate(ctx, s, peek)
+	location, err := t.cfg.Directory.Locate(ctx, s, peek)
 	if location.Refill {
 		t.refill(s)
 	}
-	return location.Holders
+	switch {
+	case err != nil:
+		return nil, Unlocated
+	case len(location.Holders) < int(s.Data):
+		return location.Holders, Absent
+	}
+	return location.Holders, Lost
 }
 
 // fetcher does the I/O of one try. Its race makes the decisions.
@@ -81,14 +88,15 @@ type fetcher struct {
 	sessions []*link.Session // by column
 	columns  grid
 	done     []bool
+	miss     Miss
 	err      error
 }
 
-func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder, leaveLane func()) *fetcher {
+func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder, miss Miss, leaveLane func()) *fetcher {
 	s := pieces[0].span.Stripe
 	width := int(s.Data) + stripe.MaxParity
 	f := &fetcher{
-		Tier: t, stripe: s, wanted: pieces, leaveLane: leaveLane, done: make([]bool, len(pieces)),
+		Tier: t, stripe: s, wanted: pieces, miss: miss, leaveLane: leaveLane, done: make([]bool, len(pieces)),
 		holders: make([]Holder, width), sessions: make([]*link.Session, width),
 	}
 	f.ctx, f.end = context.WithCancel(ctx)
@@ -156,13 +164,16 @@ func (f *fetcher) perform(a race.Action) {
 		f.ask(a.Piece, a.Column)
 	case race.ReadBucket:
 		f.leaveLane()
-		go f.readBucket(a.Column, a.Piece, a.End)
+		go f.readBucket(a.Column, a.Piece, a.End, f.miss)
 	case race.Assemble:
 		columns := slices.Clone(f.columns[a.Piece])
 		clear(f.columns[a.Piece])
 		f.assembling.Go(func() { f.assemble(a.Piece, columns) })
 	case race.Late:
 		f.late.Add(1)
+		if f.miss == Lost {
+			f.miss = Late
+		}
 	}
 }
 

@@ -59,7 +59,9 @@ type Tier struct {
 
 	streams [classes]atomic.Int64
 
-	served, fromMemory, fromBucket, written   atomic.Int64
+	fromBucket [misses]atomic.Int64
+
+	served, fromMemory, written               atomic.Int64
 	decoded, corrupt, late, restored, refused atomic.Int64
 }
 
@@ -78,6 +80,8 @@ type Stats struct {
 	ReadBuffers   int64 // bytes held for readers now
 	CachedBytes   int64 // bytes kept between requests now
 	Backlog       admission.Stats
+	// MissedBytes is BucketBytes by Miss.
+	MissedBytes [misses]int64
 }
 
 // New returns a tier.
@@ -99,12 +103,17 @@ func New(cfg Config) *Tier {
 // Stats returns the counters.
 func (t *Tier) Stats() Stats {
 	used, cached := t.pieces.usage()
-	return Stats{
+	stats := Stats{
 		Streams: t.streams[short].Load() + t.streams[medium].Load() + t.streams[long].Load(), ServedBytes: t.served.Load(), MemoryBytes: t.fromMemory.Load(),
-		BucketBytes: t.fromBucket.Load(), WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
+		WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
 	}
+	for miss := range misses {
+		stats.MissedBytes[miss] = t.fromBucket[miss].Load()
+		stats.BucketBytes += stats.MissedBytes[miss]
+	}
+	return stats
 }
 
 // NewBlob starts a fresh attempt at size bytes of a content. A large blob is wide
