@@ -48,6 +48,8 @@ type gateway struct {
 	roster *roster.Roster
 	// deaf makes its peer port accept connections and answer nothing.
 	deaf atomic.Bool
+	// delay is how long that port takes over each thing it sends.
+	delay atomic.Int64
 	// crash stops everything but the roster entry, which stays as if its lease ran on.
 	crash func()
 }
@@ -85,32 +87,33 @@ func (c *cluster) start(name string) *gateway {
 	ctx, cancel := context.WithCancel(c.Context())
 	var listed, running sync.WaitGroup
 	listed.Go(func() { g.roster.Run(c.Context()) })
-	running.Go(func() { server.Serve(ctx, deafListener{listener, &g.deaf}) })
+	running.Go(func() { server.Serve(ctx, faultyListener{listener, g}) })
 	running.Go(func() { g.Run(ctx, g.tier) })
 	g.crash = func() { cancel(); running.Wait() }
 	c.Cleanup(func() { g.crash(); listed.Wait() })
 	return g
 }
 
-type deafListener struct {
+type faultyListener struct {
 	net.Listener
-	deaf *atomic.Bool
+	*gateway
 }
 
-type deafConn struct {
+type faultyConn struct {
 	net.Conn
-	deaf *atomic.Bool
+	*gateway
 }
 
-func (l deafListener) Accept() (net.Conn, error) {
+func (l faultyListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return deafConn{conn, l.deaf}, err
+	return faultyConn{conn, l.gateway}, err
 }
 
-func (c deafConn) Write(b []byte) (int, error) {
+func (c faultyConn) Write(b []byte) (int, error) {
 	if c.deaf.Load() {
 		return len(b), nil
 	}
+	time.Sleep(time.Duration(c.delay.Load()))
 	return c.Conn.Write(b)
 }
 
@@ -276,15 +279,33 @@ func TestOwnersRenewTheirClaimsInAnEmptyCatalog(t *testing.T) {
 	c.readFromMemory(a)
 }
 
+// stripeOf returns a stripe in a shard that g owns.
+func (c *cluster) stripeOf(g *gateway) stripe.Stripe {
+	for i := 0; ; i++ {
+		if s := c.blob.Stripe(i); g.Owners()[s.ID.Hash()%2] == g.name {
+			return s
+		}
+	}
+}
+
+func TestAnOwnerBehindABusyLinkIsWaitedFor(t *testing.T) {
+	c := newCluster(t)
+	a, b := c.start("a"), c.start("b")
+	c.settle(a, b)
+	c.write(a)
+	b.delay.Store(int64(150 * time.Millisecond))
+	c.eventually("a lookup outlasts the link's queue", func() bool {
+		loc, err := a.Locate(t.Context(), c.stripeOf(b), true)
+		return err == nil && len(loc.Holders) == 6
+	})
+}
+
 func TestASilentOwnerIsRememberedUntilItAnswers(t *testing.T) {
 	c := newCluster(t)
 	a, b := c.start("a"), c.start("b")
 	c.settle(a, b)
 	c.write(a)
-	remote := c.blob.Stripe(0)
-	for i := 1; a.Owners()[remote.ID.Hash()%2] != "b"; i++ {
-		remote = c.blob.Stripe(i)
-	}
+	remote := c.stripeOf(b)
 	b.deaf.Store(true)
 	if _, err := a.Locate(t.Context(), remote, true); err == nil {
 		t.Fatal("a silent owner answered")

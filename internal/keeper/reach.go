@@ -32,6 +32,7 @@ type reach struct {
 
 	mu     sync.Mutex
 	doubts map[string]*doubt // by address, while a ping is unanswered
+	lag    lag
 }
 
 type doubt struct {
@@ -44,7 +45,8 @@ func newReach(k *Keeper) *reach {
 	return &reach{k: k, doubts: map[string]*doubt{}}
 }
 
-// guard runs call, and ends it once the gateway has left a ping unanswered for patience.
+// guard runs call, and ends it once the gateway has left a ping unanswered for patience,
+// or for longer if answers have been slow of late.
 func (r *reach) guard(ctx context.Context, address string, patience time.Duration, call func(context.Context) error) error {
 	if r.silent(address, patience) {
 		return errOwnerSilent
@@ -73,7 +75,7 @@ func (r *reach) silent(address string, patience time.Duration) bool {
 		return false
 	}
 	d.lastAsked = time.Now()
-	return d.failed || time.Since(d.since) >= patience
+	return d.failed || d.lastAsked.Sub(d.since) >= r.lag.stretch(d.lastAsked, patience)
 }
 
 // refuses reports whether nothing listens at the address, so its gateway is dead.
@@ -105,6 +107,9 @@ func (r *reach) ping(address string, d *doubt) bool {
 	_, err := pingMethod.Call(ctx, r.k.cfg.Client, address, &struct{}{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if err == nil && !d.failed { // one that was away says nothing about the link
+		r.lag.answered(time.Now(), time.Since(d.since))
+	}
 	if err == nil || time.Since(d.lastAsked) > forgetAfter {
 		delete(r.doubts, address)
 		return false

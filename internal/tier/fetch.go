@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	locateTimeout = 250 * time.Millisecond
+	// locateTimeout is a last resort. The directory gives up on a silent owner sooner.
+	locateTimeout = time.Second
 	minPatience   = 100 * time.Millisecond
 	maxPatience   = time.Second
 	// fetchTries is how often a job starts over. The second try finds what the

@@ -1,0 +1,31 @@
+package keeper
+
+import (
+	"math"
+	"time"
+)
+
+// lagHalfLife outlasts the gaps between one burst of reads and the next.
+const lagHalfLife = 10 * time.Second
+
+// lag is how long gateways that are alive have lately taken to answer a ping. On a
+// busy link a ping queues behind object bytes, and an owner that is given up on for
+// that sends its readers to the bucket, over the same link. It reads no clock.
+type lag struct {
+	worst time.Duration
+	at    time.Time
+}
+
+// answered notes a ping that came back.
+func (l *lag) answered(now time.Time, took time.Duration) {
+	l.worst, l.at = max(l.recent(now), took), now
+}
+
+// stretch returns how long a ping may go unanswered, given what a calm link allows.
+func (l *lag) stretch(now time.Time, patience time.Duration) time.Duration {
+	return max(patience, min(2*l.recent(now), pingTimeout))
+}
+
+func (l *lag) recent(now time.Time) time.Duration {
+	return time.Duration(float64(l.worst) * math.Exp2(-now.Sub(l.at).Seconds()/lagHalfLife.Seconds()))
+}
