@@ -22,6 +22,7 @@ const (
 // the uploads under way. As with a real one, an upload cannot be taken back.
 type world struct {
 	gates   [2]*Gate
+	segment int64 // if set, a stripe goes up in segments of that size, all at once, as in the tier
 	stopped atomic.Bool
 	writers sync.WaitGroup
 
@@ -44,6 +45,13 @@ func (w *world) with(change func()) {
 }
 
 func (w *world) upload(size int64) {
+	if w.segment > 0 && size > w.segment {
+		var rest sync.WaitGroup
+		rest.Go(func() { w.upload(size - w.segment) })
+		w.upload(w.segment)
+		rest.Wait()
+		return
+	}
 	const step, fastest = 20 * time.Millisecond, 250 * mb
 	w.with(func() { w.uploads++ })
 	for left := float64(size); left > 0; time.Sleep(step) {
@@ -136,7 +144,7 @@ func (w *world) stop(t *testing.T) {
 	time.Sleep(2 * jobMemory)
 	for _, g := range w.gates {
 		g.update(func(q *queue) {
-			if q.room.used != 0 || q.turns.used != 0 || len(g.jobs)+len(q.running) != 0 || q.limit(time.Now()) != min(q.memory, calmHeadroom) {
+			if q.room.used != 0 || q.turns.used != 0 || q.express != 0 || len(g.jobs)+len(q.running) != 0 || q.limit(time.Now()) != min(q.memory, calmHeadroom) {
 				t.Errorf("not back to normal: %+v", *q)
 			}
 			if w.mostHeld > q.memory {
@@ -186,6 +194,43 @@ func TestAGreedyClientLeavesAModestOneItsShare(t *testing.T) {
 		t.Logf("greedy %.2f, modest %.2f", greedy, modest)
 		if w.stop(t); modest < 0.4 || modest < greedy*2/3 || greedy < 0.4 || greedy+modest < 0.85 || w.refused == 0 {
 			t.Errorf("shares %v, %d refused", shares, w.refused)
+		}
+	})
+}
+
+func TestSmallWritesDoNotWaitBehindTheirClientsLargeOnes(t *testing.T) {
+	for _, rate := range []float64{40 * mb, 140 * mb} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(defaultMemory)
+			w.with(func() { w.rate = rate })
+			w.start("client", load{6, 1, 160 * mb, 400 * mb})
+			var longest time.Duration
+			for i := range 200 {
+				time.Sleep(100 * time.Millisecond)
+				start := time.Now()
+				if err := w.write(w.gates[0], "client", fmt.Sprint(i), load{1, 1, mb / 4, 400 * mb}); err != nil {
+					t.Error(err)
+				}
+				longest = max(longest, time.Since(start))
+			}
+			if t.Logf("at %v MB/s: %v", rate/mb, longest); longest > 500*time.Millisecond {
+				t.Error("a small write waited too long")
+			}
+			w.stop(t)
+		})
+	}
+}
+
+func TestAFloodOfSmallWritesLeavesAnotherClientItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(defaultMemory)
+		w.segment = 4 * mb // or the bucket itself would favour the small
+		w.start("small", load{400, 1, 4 * mb, 400 * mb})
+		w.start("large", load{16, 1, 30 * mb, 400 * mb})
+		shares := w.throttle(100*mb, time.Minute)
+		t.Log(shares)
+		if w.stop(t); shares["large"] < 0.25 || shares["small"]+shares["large"] < 0.85 {
+			t.Errorf("shares %v", shares)
 		}
 	})
 }

@@ -4,8 +4,8 @@
 // Each stripe waits twice: for memory to be received into, and for its turn to be
 // uploaded. The package guarantees a bound on that memory; that clients get equal
 // shares; that a client's oldest work is finished before its next is begun, so the
-// bucket's bandwidth becomes acknowledged writes and not abandoned halves; and
-// that no write is kept waiting for 30 s.
+// bucket's bandwidth becomes acknowledged writes and not abandoned halves; that
+// a few small writes pass large ones; and that no write is kept waiting for 30 s.
 package admission
 
 import (
@@ -20,6 +20,12 @@ const (
 	widest = 192 << 20
 	// minReserve is memory that only work which has begun may wait in.
 	minReserve = 24 << 20
+	// A write of up to smallWrite stands in neither line, while such writes hold at most
+	// expressRoom. The lines keep large objects from being left in halves; a small one
+	// would wait seconds there, to spare them milliseconds. Every part but an upload's
+	// last is larger.
+	smallWrite  = 4 << 20
+	expressRoom = 12 << 20
 )
 
 // shares counts bytes by client.
@@ -96,6 +102,7 @@ type queue struct {
 
 	room, turns line
 	unbegun     int64         // the part of room.used that work holds which has had no turn
+	express     int64         // and the part that passes hold which skip the lines
 	paused      shares        // and the part that senders hold who have paused
 	running     map[*job]bool // those that have begun and want more turns
 }
@@ -109,6 +116,25 @@ func (q *queue) limit(now time.Time) int64 {
 	return min(q.window.size(now), max(widest, q.memory/2), q.memory)
 }
 
+// expedite gives a small write its memory at once, if it can, and lets it go without a turn.
+func (q *queue) expedite(p *Pass) bool {
+	if p.writer.size > smallWrite || q.express+p.size > expressRoom || q.room.used+p.size > q.memory {
+		return false
+	}
+	p.express, q.express = true, q.express+p.size
+	q.turns.clients.add(p.writer.job.client, p.size) // it counts towards its client's share
+	q.hold(p, p.size, false)
+	return true
+}
+
+// demote makes an express pass an ordinary one.
+func (q *queue) demote(p *Pass) {
+	if p.express {
+		p.express, q.express = false, q.express-p.size
+		q.turns.clients.add(p.writer.job.client, -p.size)
+	}
+}
+
 // grant returns the passes whose wait is over.
 func (q *queue) grant(now time.Time) []*Pass {
 	// A turn makes a job one that has begun, which may get its other parts memory.
@@ -119,7 +145,10 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 	limit, strained, deadlocked := q.limit(now), q.window.strained(now), q.deadlocked()
 	eligible := func(p *Pass) bool {
 		claimed := q.claimedAhead(p, strained)
-		return claimed == 0 || q.turns.used+claimed+p.size <= limit || deadlocked && q.turns.used == 0
+		// Other clients would take what it left free, so within its own share it may go on.
+		own, share := q.turns.clients[p.writer.job.client], limit/int64(max(1, len(q.turns.clients)))
+		fits := q.turns.used+claimed+p.size <= limit || own+claimed+p.size <= share
+		return claimed == 0 || fits || deadlocked && q.turns.used == 0
 	}
 	for {
 		p := q.turns.next(eligible)
@@ -218,6 +247,10 @@ func (q *queue) hold(p *Pass, bytes int64, unbegun bool) {
 
 // uploaded ends a turn in which the bucket took so many bytes.
 func (q *queue) uploaded(now time.Time, p *Pass, bytes int64) {
+	if p.express { // too small to say how fast the bucket is
+		q.demote(p)
+		return
+	}
 	q.turns.use(p, -p.size)
 	q.window.end(now, p.began, bytes)
 	p.writer.job.proven = true
