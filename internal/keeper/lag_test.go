@@ -15,7 +15,7 @@ func TestPatienceFollowsHowSlowAnswersHaveBeen(t *testing.T) {
 		"a calm link gives up as soon":     {[]time.Duration{ms, 30 * ms}, 0, readPatience},
 		"a busy link waits":                {[]time.Duration{120 * ms}, 0, 240 * ms},
 		"quick answers between bursts":     {[]time.Duration{120 * ms, ms, ms}, 0, 240 * ms},
-		"never longer than a ping":         {[]time.Duration{900 * ms}, 0, pingTimeout},
+		"never longer than a write":        {[]time.Duration{900 * ms}, 0, writePatience},
 		"the next burst is still expected": {[]time.Duration{200 * ms}, lagHalfLife, 200 * ms},
 		"a minute later all is forgotten":  {[]time.Duration{pingTimeout}, time.Minute, readPatience},
 	} {
