@@ -35,7 +35,7 @@ type Applied struct {
 // finishes it skips, by their receipts, the commands that are done.
 func (c *Catalog) Apply(ctx context.Context, from Head, entries []Entry) (Applied, error) {
 	a := applier{
-		state:   state{ctx: ctx, kv: c.kv, head: from, stored: map[string][]byte{}, writes: map[string][]byte{}},
+		state:   state{ctx: ctx, kv: c.kv, head: from, stored: map[string][]byte{}, ranges: map[Range][]Pair{}, writes: map[string][]byte{}},
 		done:    Applied{Head: from, Results: map[CommandID]Result{}},
 		pending: map[CommandID]Result{},
 	}
@@ -55,12 +55,14 @@ type applier struct {
 	pending map[CommandID]Result
 }
 
-// fetchFor reads, in two rounds, nearly all that the entries will need.
+// fetchFor reads, in three rounds, nearly all that the entries will need.
 func (a *applier) fetchFor(entries []Entry) {
 	var keys, shares []string
+	var parts []Range
 	for _, e := range entries {
 		for _, command := range e.Commands {
 			keys = append(append(keys, command.ID.receiptKey()), command.Op.touches()...)
+			parts = append(parts, partsRead(command.Op)...)
 		}
 	}
 	a.prefetch(keys)
@@ -70,6 +72,7 @@ func (a *applier) fetchFor(entries []Entry) {
 		}
 	}
 	a.prefetch(shares)
+	a.prescan(parts)
 }
 
 func (a *applier) entry(e Entry) error {
@@ -125,6 +128,7 @@ func (a *applier) flush() error {
 
 	maps.DeleteFunc(a.stored, func(key string, _ []byte) bool { return a.cleared(key) })
 	maps.Copy(a.stored, a.writes)
+	clear(a.ranges)
 	clear(a.writes)
 	clear(a.pending)
 	a.clears, a.released, a.size = nil, nil, 0

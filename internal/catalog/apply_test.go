@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/catalog/memkv"
@@ -187,4 +189,35 @@ func TestABatchOfOverwritesIsReadForInTwoRounds(t *testing.T) {
 	if err != nil || len(applied.Released) != 92 || kv.gets > 2 {
 		t.Errorf("%d blobs released, in %d reads: %v", len(applied.Released), kv.gets, err)
 	}
+}
+
+// distantKV takes a second over each scan.
+type distantKV struct{ catalog.KV }
+
+func (kv distantKV) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
+	time.Sleep(time.Second)
+	return kv.KV.Scan(ctx, q)
+}
+
+func TestUploadsThatEndInOneBatchAreReadSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := newChain()
+		c, head := readyCatalog(t, distantKV{memkv.New()})
+		var endings []catalog.Command
+		for i := range 20 {
+			content := stripe.ContentID{1, byte(i)}
+			id, blob := "000000000000"+content.String(), stripe.Blob{Content: content, Size: 1}
+			log.add(log.command(catalog.CreateUpload{Bucket: bucket, Upload: object.Upload{Key: id, ID: id}}),
+				log.command(catalog.PutPart{Bucket: bucket, Key: id, ID: id, Part: object.Part{Number: 1, Blob: blob}}))
+			v := object.Version{Key: id, Content: content, Blobs: []stripe.Blob{blob}, Parts: []object.Part{{Number: 1}}}
+			endings = append(endings, log.command([]catalog.Op{catalog.Complete{Bucket: bucket, ID: id, Version: v}, catalog.Abort{Bucket: bucket, Key: id, ID: id}}[i%2]))
+		}
+		applied, _ := c.Apply(t.Context(), head, log.entries)
+		log.add(endings...)
+		start := time.Now()
+		applied, err := c.Apply(t.Context(), applied.Head, log.entries[applied.Head.Number:])
+		if took := time.Since(start); err != nil || applied.Head.Objects != 10 || len(applied.Released) != 10 || took > time.Second {
+			t.Errorf("%d objects and %d blobs released, in %v: %v", applied.Head.Objects, len(applied.Released), took, err)
+		}
+	})
 }

@@ -28,6 +28,21 @@ func (s *state) parts(content stripe.ContentID) []object.Part {
 	return parts
 }
 
+// partsRead returns the range of parts that an op will read, if it ends an upload.
+func partsRead(op Op) []Range {
+	var id string
+	switch op := op.(type) {
+	case Complete:
+		id = op.ID
+	case Abort:
+		id = op.ID
+	}
+	if content, ok := object.UploadContent(id); ok {
+		return []Range{under(partsOf(content))}
+	}
+	return nil
+}
+
 func (s *state) closeUpload(bucket, key, id string, content stripe.ContentID) {
 	s.put(uploadKey(bucket, key, id), nil)
 	s.clear(under(partsOf(content)))

@@ -6,8 +6,16 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
+)
+
+const (
+	// Ranges of up to prescanPage pairs are read ahead, parallelScans at a time.
+	prescanPage   = 256
+	parallelScans = 32
 )
 
 // state is the catalog as ops see it: the KV, overlaid with writes not yet sent.
@@ -21,6 +29,7 @@ type state struct {
 
 	head   Head
 	stored map[string][]byte
+	ranges map[Range][]Pair // read whole, since the last batch was written
 	writes map[string][]byte
 	clears []Range
 	size   int
@@ -49,6 +58,34 @@ func (s *state) prefetch(keys []string) {
 	for i, value := range values {
 		s.stored[keys[i]] = value
 	}
+}
+
+// prescan reads ranges side by side. A longer one is read when it is needed.
+func (s *state) prescan(ranges []Range) {
+	pairs, whole := make([][]Pair, len(ranges)), make([]bool, len(ranges))
+	group, ctx := errgroup.WithContext(s.ctx)
+	group.SetLimit(parallelScans)
+	for i, r := range ranges {
+		group.Go(func() (err error) {
+			var more bool
+			pairs[i], more, err = s.kv.Scan(ctx, Query{Range: r, Limit: prescanPage})
+			whole[i] = !more
+			return err
+		})
+	}
+	s.check(group.Wait())
+	for i, r := range ranges {
+		if whole[i] && s.err == nil {
+			s.ranges[r] = pairs[i]
+		}
+	}
+}
+
+func (s *state) scan(r Range, limit int) (pairs []Pair, more bool, err error) {
+	if pairs, known := s.ranges[r]; known {
+		return pairs, false, nil
+	}
+	return s.kv.Scan(s.ctx, Query{Range: r, Limit: limit})
 }
 
 func (s *state) cleared(key string) bool {
@@ -94,7 +131,7 @@ func (s *state) unordered(r Range, page int) func(yield func(string, []byte) boo
 		}
 		for more := true; more && s.err == nil; page = min(2*page, scanPage) {
 			var pairs []Pair
-			pairs, more, s.err = s.kv.Scan(s.ctx, Query{Range: r, Limit: page})
+			pairs, more, s.err = s.scan(r, page)
 			for _, p := range pairs {
 				r.From = p.Key + "\x00"
 				if _, written := s.writes[p.Key]; !written && !s.cleared(p.Key) && !yield(p.Key, p.Value) {
