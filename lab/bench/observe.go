@@ -98,5 +98,8 @@ func scrape(ctx context.Context, url string, sum *report.Gateways) error {
 	for _, metric := range families["mayfly_fenced_copies_total"].GetMetric() {
 		sum.Fenced += metric.GetCounter().GetValue()
 	}
+	for _, metric := range families["mayfly_busy_invocations_total"].GetMetric() {
+		sum.Refused += metric.GetCounter().GetValue()
+	}
 	return err
 }

@@ -14,6 +14,8 @@ import (
 const (
 	mb = 1_000_000
 	gb = 1000 * mb
+	// cliPart is the AWS CLI's and boto3's size of a part, and of a range.
+	cliPart = 8 << 20
 )
 
 // scenario is a workload, the cluster that it is meant for, and what happens to it.
@@ -68,6 +70,10 @@ func inStreams(counts ...int) (shapes []load.Shape) {
 	return shapes
 }
 
+func asTheCLI() load.Shape {
+	return load.Shape{Name: "cli", Head: true, Streams: 10, RangeSize: cliPart}
+}
+
 // peak is the target load at one twenty-fifth. Its mix gives the two smaller classes about the
 // samples for a p99 in the time that the largest needs to be read 30 times.
 func peak(name, about string, change func(*scenario)) scenario {
@@ -103,6 +109,9 @@ func peakScenarios() []scenario {
 	through := func(name string, f fault) []stage { return []stage{steady(report.Calm, 1), steady(name, 1, f)} }
 	return []scenario{
 		peak("peak", "the main job: 1 GB/s read and 0.24 GB/s written, 10 MB to 2 GB", func(*scenario) {}),
+		peak("peak-parts", "the main job written in parts of 8 MiB, and also read as the AWS CLI does", func(s *scenario) {
+			s.plan.PartSize, s.plan.Shapes = cliPart, append(s.plan.Shapes, asTheCLI())
+		}),
 		peak("peak-storm", "the main job while 8 % of the instances are killed", func(s *scenario) {
 			s.stages = through("storm", fault{Fault: hit(labapi.RoleInstance, labapi.Kill), share: 0.08, spread: true})
 		}),
@@ -138,8 +147,8 @@ func shapeScenarios() []scenario {
 			s.plan.Burst = 400
 		}),
 		peak("aws-cli", "HEAD, then ten 8 MiB ranges at a time, of multipart objects", func(s *scenario) {
-			reading(s, 100*mb, 1*gb, 5*gb, load.Shape{Name: "cli", Head: true, Streams: 10, RangeSize: 8 << 20})
-			s.plan.PartSize, s.plan.WriteRate = 8<<20, 240*mb
+			reading(s, 100*mb, 1*gb, 5*gb, asTheCLI())
+			s.plan.PartSize, s.plan.WriteRate = cliPart, 240*mb
 		}),
 		peak("regions", "as samtools: an open-ended range, abandoned after 250 kB", func(s *scenario) {
 			reading(s, 1*gb, 12.5*mb, 4*gb, load.Shape{Name: report.Region, Region: 250_000})

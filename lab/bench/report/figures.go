@@ -34,7 +34,7 @@ func figures(from, to Snapshot, instanceGB float64) Figures {
 		f.ratio("moved_per_byte_read", float64(moved)/1e9, read)
 	}
 	if from.Gateways != nil && to.Gateways != nil && instanceGB > 0 {
-		f.addGateways(*from.Gateways, *to.Gateways)
+		f.addGateways(*from.Gateways, *to.Gateways, read+written)
 	}
 	if to.GatewayPeak > 0 && instanceGB > 0 {
 		f["gateway_peak_mb"] = float64(to.GatewayPeak) / 1e6
@@ -66,11 +66,12 @@ func (f Figures) addFleet(before, after *labapi.Stats, readGB, writtenGB, instan
 	f["instances_killed"] = float64(after.Instances.Killed - before.Instances.Killed)
 }
 
-func (f Figures) addGateways(before, after Gateways) {
+func (f Figures) addGateways(before, after Gateways, movedGB float64) {
 	f["degraded_stripes"] = after.Degraded
 	memory, bucket := after.FromMemory-before.FromMemory, after.FromBucket-before.FromBucket
 	if memory >= 0 && bucket >= 0 { // otherwise a gateway has restarted, and its counters with it
 		f.ratio("gateways_from_memory_pct", 100*memory, memory+bucket)
 		f["fenced_copies"] = after.Fenced - before.Fenced
+		f.ratio("refused_calls_per_gb", after.Refused-before.Refused, movedGB)
 	}
 }

@@ -38,6 +38,7 @@ type Gateways struct {
 	FromMemory, FromBucket float64 // bytes fetched for readers
 	Degraded               float64 // stripes now short of redundancy
 	Fenced                 float64 // stale instances turned away
+	Refused                float64 // invocations that found their instance awake
 }
 
 // Recording is all that was seen of one target.
