@@ -79,6 +79,7 @@ type TuningFlags struct {
 	Stripe         Code          `default:"10+4" help:"Data and parity chunks in a stripe."`
 	SpareParity    uint8         `default:"4" help:"More parity chunks for the first stripe of a new object, so that its reads begin sooner. They take 5 % of the fleet at most."`
 	ChunkSize      bytesize.Size `default:"1MiB" help:"Most object bytes in a chunk. Uploads of many stripes get larger ones, up to 4MiB."`
+	WideParts      int           `default:"1" help:"Parts of an upload that get all the columns. Later ones get half as many, twice as large, and take half the invocations."`
 	BulkWindow     bytesize.Size `default:"160MiB" help:"Bytes on their way from instances beyond which a long read waits for short ones; several get twice that between them. About 50 ms of the gateway's link."`
 	Linger         time.Duration `default:"1ms" help:"How long an instance stays awake, and billed, after its last call."`
 	Window         time.Duration `default:"60m" help:"How long data stays in memory after its last use."`

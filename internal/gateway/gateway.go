@@ -134,7 +134,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Log: g.log,
 	})
 	g.tier = tier.New(tier.Config{
-		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(),
+		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: c.Tuning.WideParts,
 		BulkWindow: int64(c.Tuning.BulkWindow), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache), Log: g.log,
 	})
 	return nil

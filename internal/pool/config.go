@@ -2,6 +2,8 @@ package pool
 
 import (
 	"cmp"
+	"os"
+	"strconv"
 	"time"
 
 	"mayfly/internal/stripe"
@@ -79,6 +81,7 @@ func (f Fleet) Shard(shard int) Config {
 		Slots:    part(f.MaxInstances),
 		Floor:    part(min(f.MinInstances, f.MaxInstances)),
 		Capacity: wire.Capacity(f.InstanceMemory),
+		Data:     f.Data,
 		Parity:   f.Parity,
 		Spare:    f.Spare,
 		// Where there are many shards, they already keep an object's stripes apart.
@@ -97,11 +100,11 @@ func (f Fleet) Shard(shard int) Config {
 
 // Config is the settings of one shard, in real time. Fleet.Shard makes it.
 type Config struct {
-	Shard, Shards int
-	Slots, Floor  int   // the most and the fewest instances
-	Capacity      int64 // expected of an instance; each reports its own
-	Parity, Spare int
-	BaseWidth     int // young instances of a shard in use, however lightly
+	Shard, Shards       int
+	Slots, Floor        int   // the most and the fewest instances
+	Capacity            int64 // expected of an instance; each reports its own
+	Data, Parity, Spare int
+	BaseWidth           int // young instances of a shard in use, however lightly
 
 	Window, Span time.Duration
 	ProbeEvery   time.Duration // at most; on average three quarters of it
@@ -118,11 +121,17 @@ type Config struct {
 // narrow is the number of data columns below which full parity would be mostly waste.
 const narrow = 4
 
+const trialColumn = 512 << 10
+
+var trialParity = func() int { n, _ := strconv.Atoi(os.Getenv("TRIAL_PARITY")); return cmp.Or(n, 2) }()
+
 // columns is the width of a stripe at full redundancy.
 func (c *Config) columns(s stripe.Stripe) int {
 	parity := c.Parity
 	if s.Data < narrow {
 		parity = min(parity, 2)
+	} else if int(s.Data) < c.Data && s.Size >= uint32(s.Data)*trialColumn {
+		parity = trialParity
 	}
 	return max(int(s.Data), min(int(s.Data)+parity, c.Slots))
 }

@@ -23,6 +23,7 @@ import (
 // Tier moves the bytes of blobs.
 type Tier interface {
 	NewBlob(content stripe.ContentID, size int64) stripe.Blob
+	PartShape(number int, size int64) stripe.Shape
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
 	Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error
 	// Open returns a range of the blobs laid end to end.

@@ -33,6 +33,7 @@ type Config struct {
 	Hub       *link.Hub
 	Directory Directory
 	Shape     stripe.Shape
+	WideParts int // see Shapes
 	// MemoryLimit is for the whole process. CacheSize of it, half at most, may
 	// keep bytes between requests.
 	MemoryLimit int64
@@ -114,17 +115,6 @@ func (t *Tier) Stats() Stats {
 		stats.BucketBytes += stats.MissedBytes[miss]
 	}
 	return stats
-}
-
-// NewBlob starts a fresh attempt at size bytes of a content. A large blob is wide
-// enough anyway, so it gets larger chunks, and wakes instances less often.
-func (t *Tier) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
-	const enoughStripes = 16
-	shape := t.cfg.Shape
-	for 2*shape.Rows <= stripe.MaxRows && size >= 2*enoughStripes*shape.StripeSize() && 2*shape.StripeSize() <= t.pieces.budget/12 {
-		shape.Rows *= 2
-	}
-	return stripe.NewBlob(content, size, shape)
 }
 
 // Forget says that these blobs have left the catalog.

@@ -20,6 +20,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier"
 )
 
 // Rig is a store and its parts.
@@ -58,8 +59,13 @@ func Body(data []byte) store.Body {
 type Tier struct{ Bucket backing.Bucket }
 
 // NewBlob implements store.Tier.
-func (Tier) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
-	return stripe.NewBlob(content, size, stripe.Shape{Data: 10, Rows: 64})
+func (t Tier) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
+	return stripe.NewBlob(content, size, t.PartShape(1, size))
+}
+
+// PartShape implements store.Tier.
+func (Tier) PartShape(number int, size int64) stripe.Shape {
+	return tier.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}.Of(number, size)
 }
 
 // Write implements store.Tier.
