@@ -1,7 +1,6 @@
 package daysim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,82 +8,41 @@ import (
 	"mayfly/internal/tier"
 )
 
-// A model of package tier. A read wakes every holder and takes the first k chunks,
-// and turns to the bucket for columns that are lost or late.
+// A model of package tier. A read wakes every holder, shares the work among them
+// as they come, and turns to the bucket for columns that are lost or late.
 const (
-	// overhead is a request's catalog read, directory call and HTTP.
-	overhead = 3 * time.Millisecond
-	// streamRate is one client connection, and uploadRate one writer, in bytes a second.
-	streamRate    = 1.4e9
-	uploadRate    = 400e6
-	readAhead     = 128 << 20
-	enoughStripes = 16
-	pieceSize     = 16 * dataColumns * stripe.MaxCell
 	late          = 100 * time.Millisecond
 	coldStartWait = 1500 * time.Millisecond
+	// borrowStripe is the largest stripe whose refill a range's fetch shares.
+	borrowStripe = 12 << 20
+	maxColumns   = stripe.MaxData + stripe.MaxParity
 )
 
-// object is the stripes of all its parts.
-type object struct {
-	size    int64
-	stripes []stripe.Stripe
-}
-
-// newObject shapes each part as Tier.NewBlob does: a long one gets larger chunks.
-func (w *world) newObject(size int64) object {
-	o, part := object{size: size}, cmp.Or(int64(w.PartSize), size)
-	w.objects++
-	for left, number := size, uint64(1); left > 0; left, number = left-part, number+1 {
-		b := stripe.Blob{Attempt: w.objects<<16 | number, Size: min(part, left), Shape: stripe.Shape{Data: dataColumns, Rows: 64}}
-		for 2*b.Shape.Rows <= stripe.MaxRows && b.Size >= 2*enoughStripes*b.Shape.StripeSize() {
-			b.Shape.Rows *= 2
-		}
-		for i := range b.Stripes() {
-			o.stripes = append(o.stripes, b.Stripe(i))
-		}
-	}
-	return o
-}
-
-// write stores an object, and calls done once it is acknowledged.
-func (w *world) write(o object, done func()) {
-	w.meter.written += o.size
-	var next func(i int)
-	next = func(i int) {
-		s := o.stripes[i]
-		w.meter.puts.add(w.now, len(s.Segments()))
-		w.distribute(s, tier.Written, w.now+coldStartWait, func() {
-			if i == len(o.stripes)-1 {
-				w.after(w.bucketDelay()+w.bucketDelay(), done) // its segments, then its commit
-			}
-		})
-		if i+1 < len(o.stripes) {
-			w.after(transfer(s.Size, uploadRate), func() { next(i + 1) })
-		}
-	}
-	next(0)
-}
+// gateway is the number of one. They matter only because each wakes instances by itself.
+type gateway uint8
 
 // distribute puts the columns that the pool asks for.
-func (w *world) distribute(s stripe.Stripe, why tier.Reason, patientUntil time.Duration, done func()) {
+func (w *world) distribute(g gateway, s stripe.Stripe, why tier.Reason, patientUntil time.Duration, done func()) {
 	p := w.poolOf(s)
 	targets, wait := p.Place(w.now, s, why, w.now < patientUntil)
 	w.perform(p)
 	if wait {
-		w.after(20*time.Millisecond, func() { w.distribute(s, why, patientUntil, done) })
+		w.after(20*time.Millisecond, func() { w.distribute(g, s, why, patientUntil, done) })
 		return
 	}
 	stored, failed, end := make([]tier.Holder, 0, len(targets)), []tier.Holder(nil), w.now
+	chunk := transfer(s.ChunkSize(), instanceRate)
 	for _, t := range targets {
 		in := w.find(t.Instance)
 		if in == nil {
 			failed, end = append(failed, t.Holder), max(end, w.now+w.coldStart())
 			continue
 		}
-		in.receiving = max(in.receiving, w.wake(in)) + transfer(s.ChunkSize(), instanceRate)
-		w.hold(in, in.receiving)
-		in.store(stripe.Chunk{Stripe: s, Column: t.Column}, t.Drop)
-		stored, end = append(stored, t.Holder), max(end, in.receiving)
+		awake := w.wake(g, in, listenFor(false))
+		in.receiving = max(in.receiving, awake-burst) + chunk
+		w.hold(g, in, in.receiving)
+		in.chunks.store(stripe.Chunk{Stripe: s, Column: t.Column}, t.Drop)
+		stored, end = append(stored, t.Holder), max(end, awake, in.receiving)
 	}
 	w.at(end, func() {
 		if len(targets) > 0 {
@@ -95,86 +53,109 @@ func (w *world) distribute(s stripe.Stripe, why tier.Reason, patientUntil time.D
 	})
 }
 
-// read streams an object to one client.
-func (w *world) read(o object, kind readKind) {
-	start, waits := w.now, w.meter.waitsOf(o.size, kind, w.period())
-	var (
-		window    = max(1, readAhead/int(o.stripes[0].Size))
-		delivered = make([]time.Duration, window) // when each recent stripe reached the client
-		last      time.Duration
-		i         int
-		next      func()
-	)
-	next = func() {
-		s := o.stripes[i]
-		arrived, fromBucket := w.fetch(s, false)
-		w.meter.read[kind] += int64(s.Size)
-		w.meter.missed[kind] += int64(s.Size) * int64(fromBucket) / int64(s.Data)
-		// The client starts on a stripe when its first piece is there.
-		piece := min(pieceSize, int(s.Size))
-		first := arrived - transfer((int(s.Size)-piece)/int(s.Data), instanceRate)
-		last = max(max(last, first)+transfer(s.Size, streamRate), arrived+transfer(piece, streamRate))
-		delivered[i%window] = last
-		if i++; i < len(o.stripes) {
-			w.at(delivered[i%window], next)
-		} else if waits != nil {
-			_ = waits.RecordValue(min(last-start, longestWait).Microseconds())
-		}
-	}
-	w.after(overhead, next)
+// fetched is when some bytes of a stripe will have come, and how many columns of
+// them the bucket sends.
+type fetched struct {
+	firstPiece, lastPiece time.Duration
+	fromBucket            int
 }
 
-// fetch returns when a stripe will have arrived, and how many columns the bucket sends.
-func (w *world) fetch(s stripe.Stripe, peek bool) (arrived time.Duration, fromBucket int) {
+// sender is a holder in one fetch. It can send from ready on, as if since linkFree.
+type sender struct {
+	*instance
+	ready, linkFree time.Duration
+}
+
+// sent is how much of its column it has sent by t, in the link's time.
+func (s sender) sent(t, column time.Duration) time.Duration {
+	if t < s.ready {
+		return 0
+	}
+	return min(t-s.linkFree, column)
+}
+
+// fetch gets size bytes of a stripe.
+func (w *world) fetch(g gateway, s stripe.Stripe, size int64, peek bool) fetched {
 	p := w.poolOf(s)
 	loc := p.Locate(w.now, s, peek)
-	chunk, k := transfer(s.ChunkSize(), instanceRate), int(s.Data)
-	var (
-		holderSpace [stripe.MaxData + stripe.MaxParity]*instance
-		timeSpace   [2 * len(holderSpace)]time.Duration
-	)
-	holders, times := holderSpace[:0], timeSpace[:0]
+	var space [maxColumns]sender
+	senders := space[:0]
 	for _, h := range loc.Holders {
 		if in := w.find(h.Instance); in != nil {
-			holders, times = append(holders, in), append(times, max(w.wake(in), in.sending)+chunk)
+			awake := w.wake(g, in, listenFor(s.ID.First()))
+			senders = append(senders, sender{in, max(awake, in.sending), max(awake-burst, in.sending)})
 		} else {
 			w.after(w.coldStart(), func() { p.Report(w.now, s.ID, h, tier.Unreachable); w.perform(p) })
 		}
 	}
-	slices.Sort(times)
-	inTime, _ := slices.BinarySearch(times, w.now+late)
-	fromBucket = max(0, k-inTime)
-	for i := range fromBucket {
-		asked := w.now
-		if i >= k-len(loc.Holders) {
-			asked += late // a column that was expected from memory
+	bytes := size / int64(s.Data)
+	f, column := w.race(senders, int(s.Data), len(loc.Holders), bytes), transfer(bytes, instanceRate)
+	for _, from := range senders {
+		if sent := from.sent(f.lastPiece, column); sent > 0 {
+			from.sending = from.linkFree + sent
 		}
-		times = append(times, asked+w.bucketDelay()+transfer(s.ChunkSize(), connectionRate))
-	}
-	if fromBucket > 0 {
-		w.meter.gets.add(w.now, fromBucket)
-		slices.Sort(times)
-	}
-	arrived = times[k-1]
-	for _, in := range holders {
-		// Those that are not among the first k stop when the rest have arrived.
-		if begin := max(w.now, in.awakeFrom, in.sending); begin < arrived {
-			in.sending = min(begin+chunk, arrived)
-		}
-		w.hold(in, min(in.sending, arrived))
+		w.hold(g, from.instance, min(from.sending, f.lastPiece))
 	}
 	if loc.Refill {
-		w.at(arrived, func() { w.distribute(s, tier.Restored, w.now+coldStartWait, func() {}) })
+		if size < int64(s.Size) && s.Size > borrowStripe {
+			w.meter.gets.add(w.now, f.fromBucket)
+		}
+		w.at(f.lastPiece, func() { w.distribute(g, s, tier.Restored, w.now+coldStartWait, func() {}) })
 	}
 	w.perform(p)
-	return arrived, fromBucket
+	return f
+}
+
+// race gets k columns of so many bytes. The directory listed more holders than there
+// are senders if some have died.
+func (w *world) race(senders []sender, k, listed int, bytes int64) (f fetched) {
+	var space [maxColumns]time.Duration
+	ready := space[:0]
+	for _, s := range senders {
+		ready = append(ready, s.ready)
+	}
+	slices.Sort(ready)
+	inTime, _ := slices.BinarySearch(ready, w.now+late)
+	if n := min(k, inTime); n > 0 {
+		f.firstPiece = ready[n-1]
+		f.lastPiece = shareOut(senders, n, f.firstPiece, transfer(bytes, instanceRate))
+	}
+	f.fromBucket = max(0, k-inTime)
+	for i := range f.fromBucket {
+		answered := w.now + w.bucketDelay()
+		if i >= k-listed {
+			answered += late // a column that was expected from memory
+		}
+		f.firstPiece = max(f.firstPiece, answered+transfer(min(bytes, pieceRows*stripe.MaxCell), connectionRate))
+		f.lastPiece = max(f.lastPiece, answered+transfer(bytes, connectionRate))
+	}
+	w.meter.gets.add(w.now, f.fromBucket)
+	return f
+}
+
+// shareOut returns when the senders have sent n columns between them, given when the
+// n-th is ready. Any n of them give a piece, so those that come later take work off it.
+func shareOut(senders []sender, n int, ready, column time.Duration) time.Duration {
+	early, enough := ready, ready+column
+	for enough-early > 250*time.Microsecond {
+		t, sent := (early+enough)/2, time.Duration(0)
+		for _, s := range senders {
+			sent += s.sent(t, column)
+		}
+		if sent >= time.Duration(n)*column {
+			enough = t
+		} else {
+			early = t
+		}
+	}
+	return enough
 }
 
 // restore is a gateway's part in recovery.
-func (w *world) restore(s stripe.Stripe, done func()) {
+func (w *world) restore(g gateway, s stripe.Stripe, done func()) {
 	w.after(0, func() {
-		arrived, fromBucket := w.fetch(s, true)
-		w.meter.recoveryGets.add(w.now, fromBucket)
-		w.at(arrived+transfer(s.Size, streamRate), func() { w.distribute(s, tier.Restored, w.now+coldStartWait, done) })
+		f := w.fetch(g, s, int64(s.Size), true)
+		w.meter.recoveryGets.add(w.now, f.fromBucket)
+		w.at(f.lastPiece+transfer(s.Size, float64(w.StreamRate)), func() { w.distribute(g, s, tier.Restored, w.now+coldStartWait, done) })
 	})
 }

@@ -1,12 +1,11 @@
 package daysim
 
 import (
-	"maps"
+	"cmp"
 	"math"
-	"slices"
+	"os"
 	"time"
 
-	"mayfly/internal/stripe"
 	"mayfly/internal/wire"
 )
 
@@ -17,6 +16,10 @@ const (
 	idleReclaim    = 10 * time.Minute
 	// linger is how long an instance is billed after its last byte.
 	linger = 2 * time.Millisecond
+	// burst is the 256 KiB that an idle link lets through at once, in the link's time.
+	burst = 256 << 10 * time.Second / instanceRate
+	// firstRetry is a gateway's wait after an invocation was refused. It doubles.
+	maxGateways = 32
 )
 
 // instance is the copy that runs in a slot. Duplicates are not modelled.
@@ -26,33 +29,10 @@ type instance struct {
 	awakeFrom, awakeUntil time.Duration
 	// Its link is busy until then, each way.
 	sending, receiving time.Duration
-	chunks             map[chunkKey]uint32 // to the stripe's size
-}
-
-// chunkKey is a stripe.ChunkID in 64 bits: there are seven million at the peak.
-type chunkKey uint64
-
-func keyOf(id stripe.ChunkID) chunkKey {
-	return chunkKey(id.Stripe.Attempt<<24 | uint64(id.Stripe.Index)<<8 | uint64(id.Column))
-}
-
-func (in *instance) store(c stripe.Chunk, drop []stripe.ChunkID) {
-	in.drop(drop)
-	in.chunks[keyOf(c.ID())] = c.Stripe.Size
-}
-
-func (in *instance) drop(ids []stripe.ChunkID) {
-	for _, id := range ids {
-		delete(in.chunks, keyOf(id))
-	}
-}
-
-func (in *instance) inventory() (chunks []stripe.Chunk) {
-	for _, key := range slices.Sorted(maps.Keys(in.chunks)) {
-		id := stripe.ID{Attempt: uint64(key >> 24), Index: uint32(uint16(key >> 8))}
-		chunks = append(chunks, stripe.Chunk{Stripe: stripe.Stripe{ID: id, Size: in.chunks[key], Data: dataColumns}, Column: uint8(key)})
-	}
-	return chunks
+	chunks             inventory
+	// A gateway does not invoke it while its own invocation runs, or while it has it in use.
+	invoker gateway
+	inUse   [maxGateways]time.Duration // until
 }
 
 // living returns the instance in a slot, or nil if it was killed or reclaimed.
@@ -76,19 +56,28 @@ func (w *world) find(id wire.Instance) *instance {
 	return nil
 }
 
-// wake returns when the instance will be listening, invoking it if it is asleep.
-func (w *world) wake(in *instance) time.Duration {
+// wake returns when the instance will be listening. A gateway cannot know that another
+// has invoked it, and is refused until it hears from it.
+func (w *world) wake(g gateway, in *instance, listen time.Duration) time.Duration {
 	if w.now > in.awakeUntil {
 		w.meter.invocations.add(w.now, 1)
-		in.awakeFrom = w.now + w.invocationDelay()
-		in.awakeUntil = in.awakeFrom
+		in.awakeFrom = w.now + listen + w.invocationDelay()
+		in.awakeUntil, in.invoker = in.awakeFrom, g
+	} else if g != in.invoker && w.now > in.inUse[g] && (listen == 0 || in.awakeFrom > w.now+listen) {
+		refused := 1
+		for retry := firstRetry; w.now+listen+2*retry-firstRetry < in.awakeFrom; retry *= 2 {
+			refused++
+		}
+		w.meter.invocations.add(w.now, refused)
+		w.meter.refused.add(w.now, refused)
 	}
 	return max(w.now, in.awakeFrom)
 }
 
 // hold keeps an instance awake, and billed, until a moment after t.
-func (w *world) hold(in *instance, t time.Duration) {
-	if until := max(t, in.awakeFrom) + linger; until > in.awakeUntil {
+func (w *world) hold(g gateway, in *instance, t time.Duration) {
+	until := max(t, w.now, in.awakeFrom) + linger
+	if in.inUse[g] = max(in.inUse[g], until); until > in.awakeUntil {
 		w.meter.awake += until - in.awakeUntil
 		in.awakeUntil = until
 	}
@@ -139,4 +128,15 @@ func (w *world) kill(slot wire.Slot) {
 		*in = instance{}
 		w.meter.killed++
 	}
+}
+
+var firstRetry = func() time.Duration { d, _ := time.ParseDuration(cmp.Or(os.Getenv("TRIAL_RETRY"), "4ms")); return d }()
+
+var trialListen = os.Getenv("TRIAL_LISTEN")
+
+func listenFor(urgent bool) time.Duration {
+	if trialListen == "all" || trialListen == "later" && !urgent {
+		return time.Millisecond
+	}
+	return 0
 }

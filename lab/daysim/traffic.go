@@ -77,7 +77,7 @@ func (w *world) startTraffic() {
 	if w.Steady {
 		return
 	}
-	shared := make([]object, max(2, int(references*w.Scale)))
+	shared := make([]*object, max(2, int(references*w.Scale)))
 	for i := range shared {
 		shared[i] = w.newObject(referenceSize)
 	}

@@ -73,6 +73,8 @@ func (w *world) tick() {
 
 func (w *world) poolOf(s stripe.Stripe) *pool.Pool { return w.pools[w.fleet.ShardOf(s.ID)] }
 
+func (w *world) ownerOf(shard int) gateway { return gateway(shard % w.Gateways) }
+
 // perform starts whatever a pool has decided on.
 func (w *world) perform(p *pool.Pool) {
 	for _, a := range p.Actions() {
@@ -86,7 +88,7 @@ func (w *world) perform(p *pool.Pool) {
 		case pool.Adopt:
 			finish(w.adopt(a))
 		case pool.Restore:
-			w.restore(a.Chunk.Stripe, func() { finish(w.now, pool.Result{}) })
+			w.restore(w.ownerOf(w.fleet.ShardOf(a.Chunk.Stripe.ID)), a.Chunk.Stripe, func() { finish(w.now, pool.Result{}) })
 		default:
 			finish(w.order(a))
 		}
@@ -98,12 +100,13 @@ func (w *world) adopt(a pool.Action) (time.Duration, pool.Result) {
 	if in == nil {
 		w.boots++
 		in, delay = &w.instances[a.Instance.Slot], delay+w.coldStart()
-		*in = instance{boot: w.boots, chunks: map[chunkKey]uint32{}}
+		*in = instance{boot: w.boots}
 	}
 	w.meter.invocations.add(w.now, 1)
-	awake := w.wake(in)
-	w.hold(in, awake)
-	return awake + delay, pool.Result{Boot: in.boot, Capacity: wire.Capacity(int64(w.InstanceMemory)), Inventory: in.inventory()}
+	owner := w.ownerOf(a.Instance.Slot.Shard())
+	awake := w.wake(owner, in, 0)
+	w.hold(owner, in, awake)
+	return awake + delay, pool.Result{Boot: in.boot, Capacity: wire.Capacity(int64(w.InstanceMemory)), Inventory: in.chunks.list()}
 }
 
 // order is a probe, an audit or a fill.
@@ -113,11 +116,12 @@ func (w *world) order(a pool.Action) (done time.Duration, r pool.Result) {
 		// Two fresh copies must answer before the instance counts as gone.
 		return w.now + w.coldStart() + w.coldStart(), pool.Result{Outcome: pool.Gone}
 	}
-	done = w.wake(in)
-	in.drop(a.Drop)
+	owner := w.ownerOf(a.Instance.Slot.Shard())
+	done = w.wake(owner, in, listenFor(false))
+	in.chunks.drop(a.Drop)
 	switch a.Kind {
 	case pool.Audit:
-		r.Inventory = in.inventory()
+		r.Inventory = in.chunks.list()
 	case pool.Fill:
 		s := a.Chunk.Stripe
 		requests, bytes := 1, s.ChunkSize()
@@ -128,8 +132,8 @@ func (w *world) order(a pool.Action) (done time.Duration, r pool.Result) {
 		w.meter.recoveryGets.add(w.now, requests)
 		in.receiving = max(in.receiving, done) + transfer(bytes, instanceRate)
 		done = max(in.receiving, done+w.bucketDelay()+transfer(bytes, instanceRate))
-		in.store(a.Chunk, nil)
+		in.chunks.store(a.Chunk, nil)
 	}
-	w.hold(in, done)
+	w.hold(owner, in, done)
 	return done, r
 }

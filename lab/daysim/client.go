@@ -1,0 +1,141 @@
+package daysim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mayfly/internal/stripe"
+	"mayfly/internal/tier"
+)
+
+// Clients, and the part of package tier that cuts their requests into stripes.
+const (
+	// overhead is a request's catalog read, directory call and HTTP.
+	overhead = 3 * time.Millisecond
+	// uploadRate is one writer, in bytes a second.
+	uploadRate = 400e6
+	// rangesAtOnce is the AWS CLI's.
+	rangesAtOnce = 10
+	readAhead    = 128 << 20
+	pieceRows    = 16
+)
+
+// object is the stripes of all its parts, and where each starts.
+type object struct {
+	size    int64
+	stripes []stripe.Stripe
+	starts  []int64
+}
+
+func (w *world) newObject(size int64) *object {
+	o, part := &object{}, cmp.Or(int64(w.PartSize), size)
+	shapes := tier.Shapes{Full: stripe.Shape{Data: dataColumns, Rows: 64}, WideParts: w.WideParts, Largest: readAhead}
+	w.objects++
+	for number := 1; o.size < size; number++ {
+		b := stripe.Blob{Attempt: w.objects<<16 | uint64(number), Size: min(part, size-o.size)}
+		b.Shape = shapes.Of(number, b.Size)
+		for i := range b.Stripes() {
+			s := b.Stripe(i)
+			o.stripes, o.starts, o.size = append(o.stripes, s), append(o.starts, o.size), o.size+int64(s.Size)
+		}
+	}
+	return o
+}
+
+// balance returns the gateway for a client's next request. A benchmark keeps to one.
+func (w *world) balance(last gateway) gateway {
+	if w.Steady {
+		return last
+	}
+	return w.anyGateway()
+}
+
+func (w *world) anyGateway() gateway { return gateway(w.rng.IntN(w.Gateways)) }
+
+// write stores an object, and calls done once it is acknowledged.
+func (w *world) write(o *object, done func()) {
+	w.meter.written += o.size
+	g := w.anyGateway()
+	var next func(i int)
+	next = func(i int) {
+		s := o.stripes[i]
+		if s.ID.Index == 0 {
+			g = w.balance(g)
+		}
+		w.meter.puts.add(w.now, len(s.Segments()))
+		w.distribute(g, s, tier.Written, w.now+coldStartWait, func() {
+			if i == len(o.stripes)-1 {
+				w.after(w.bucketDelay()+w.bucketDelay(), done) // its segments, then its commit
+			}
+		})
+		if i+1 < len(o.stripes) {
+			w.after(transfer(s.Size, uploadRate), func() { next(i + 1) })
+		}
+	}
+	next(0)
+}
+
+// read gets an object to one client, in one request or in ranges.
+func (w *world) read(o *object, kind readKind) {
+	start, waits := w.now, w.meter.waitsOf(o.size, kind, w.period())
+	step, g := cmp.Or(int64(w.RangeSize), o.size), w.anyGateway()
+	var (
+		asked   int64
+		running int
+		next    func()
+	)
+	next = func() {
+		if asked < o.size {
+			from := asked
+			asked, g = min(asked+step, o.size), w.balance(g)
+			w.stream(g, o, from, asked, kind, next)
+		} else if running--; running == 0 && waits != nil {
+			_ = waits.RecordValue(min(w.now-start, longestWait).Microseconds())
+		}
+	}
+	begin := func() {
+		for running < rangesAtOnce && asked < o.size {
+			running++
+			next()
+		}
+	}
+	if w.RangeSize > 0 {
+		w.after(overhead, begin) // a HEAD comes first
+	} else {
+		begin()
+	}
+}
+
+// stream answers one request, for the bytes [from, to).
+func (w *world) stream(g gateway, o *object, from, to int64, kind readKind, done func()) {
+	first, exact := slices.BinarySearch(o.starts, from)
+	if !exact {
+		first--
+	}
+	end, _ := slices.BinarySearch(o.starts, to)
+	var (
+		window    = min(end-first, max(1, readAhead/int(o.stripes[first].Size)))
+		delivered = make([]time.Duration, window) // when each recent stripe reached the client
+		rate      = float64(w.StreamRate)
+		last      time.Duration
+		i         = first
+		next      func()
+	)
+	next = func() {
+		s := o.stripes[i]
+		size := min(to, o.starts[i]+int64(s.Size)) - max(from, o.starts[i])
+		f := w.fetch(g, s, size, false)
+		w.meter.read[kind] += size
+		w.meter.missed[kind] += size * int64(f.fromBucket) / int64(s.Data)
+		piece := min(int64(pieceRows*s.RowSize()), size)
+		last = max(max(last, f.firstPiece)+transfer(size, rate), f.lastPiece+transfer(piece, rate))
+		delivered[i%window] = last
+		if i++; i < end {
+			w.at(delivered[i%window], next)
+		} else {
+			w.at(last, done)
+		}
+	}
+	w.after(overhead, next)
+}
