@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"slices"
 
@@ -112,15 +111,6 @@ func contentOf(record []byte) (content stripe.ContentID) {
 	return content
 }
 
-// PartAttempt returns a fresh attempt id for a part. It need only differ from
-// the other attempts at that part of that upload, so it is the part's number
-// and 40 random bits, and takes 5 bytes in a version.
-func PartAttempt(number int) uint64 {
-	var id [8]byte
-	rand.Read(id[1:6])
-	return binary.BigEndian.Uint64(id[:]) | uint64(uint16(number))
-}
-
 func codeBlobs(c *coder, content stripe.ContentID, p *[]stripe.Blob) {
 	if n := c.count(len(*p), object.MaxParts); c.reading && n > 0 {
 		*p = slices.Repeat([]stripe.Blob{{Content: content}}, n)
@@ -132,7 +122,7 @@ func codeBlobs(c *coder, content stripe.ContentID, p *[]stripe.Blob) {
 		c.fixed(id[1:6])
 		set(c, &b.Attempt, binary.BigEndian.Uint64(id[:]))
 	}
-	column(c, *p, // the attempt's other three bytes, which PartAttempt makes regular
+	column(c, *p, // the attempt's other three bytes, which stripe.NewPart makes regular
 		func(i int, b *stripe.Blob) uint64 { return b.Attempt>>56<<16 | uint64(uint16(b.Attempt)-uint16(i)) },
 		func(i int, b *stripe.Blob, v uint64) { b.Attempt |= v>>16<<56 | uint64(uint16(v)+uint16(i)) })
 	column(c, *p,

@@ -83,7 +83,7 @@ func (f *filler) fill(ctx context.Context, order wire.Fill, m *memory) wire.Stat
 func (f *filler) data(ctx context.Context, order wire.Fill, dst []byte) error {
 	s, column := order.Chunk.Stripe, int(order.Chunk.Column)
 	segment, offset := s.FindColumn(column)
-	body, err := f.get(ctx, order.URLs[segment], offset, len(dst))
+	body, err := f.get(ctx, order.URLs[segment.Number], offset, len(dst))
 	if err != nil {
 		return err
 	}

@@ -168,7 +168,7 @@ func (l *link) obey(h wire.Header, meta []byte) error {
 		return err
 	}
 	var fill wire.Fill
-	if json.Unmarshal(meta, &fill) != nil || !fill.Chunk.Valid() || len(fill.URLs) != len(fill.Chunk.Stripe.Segments()) {
+	if json.Unmarshal(meta, &fill) != nil || !fill.Chunk.Valid() || len(fill.URLs) != fill.Chunk.Stripe.SegmentCount() {
 		return wire.ErrMalformed
 	}
 	l.update(func() { l.in.fills++ })

@@ -193,7 +193,7 @@ func fillRequests(e *entry, columns []uint8) (n int) {
 		if column < e.stripe.Data {
 			n++
 		} else {
-			n += len(e.stripe.Segments())
+			n += e.stripe.SegmentCount()
 		}
 	}
 	return n

@@ -90,7 +90,7 @@ func (w *world) startActions() {
 			latency = 200 * time.Millisecond
 		case a.Kind == pool.Fill && a.Chunk.IsParity():
 			latency = 200 * time.Millisecond
-			w.bucketReads += len(a.Chunk.Stripe.Segments())
+			w.bucketReads += a.Chunk.Stripe.SegmentCount()
 		case a.Kind == pool.Fill:
 			latency = 80 * time.Millisecond
 			w.bucketReads++

@@ -39,7 +39,7 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	}
 	content, _ := object.UploadContent(id)
 	defer s.pins.hold(content)()
-	blob := stripe.Blob{Content: content, Attempt: catalog.PartAttempt(number), Size: body.Size, Shape: s.tier.PartShape(number, body.Size)}
+	blob := stripe.NewPart(content, number, body.Size, s.tier.PartShape(number, body.Size))
 	// A tiny first part is too small to be followed, so it is a whole tiny object.
 	part, err := s.receive(ctx, blob, body, number == 1)
 	if err != nil {

@@ -63,11 +63,17 @@ type Blob struct {
 	Shape   Shape
 }
 
-// NewBlob starts a fresh attempt at some of a content's bytes.
+// NewBlob starts a fresh attempt at a PUT.
 func NewBlob(content ContentID, size int64, shape Shape) Blob {
-	var attempt [8]byte
-	rand.Read(attempt[:6])
-	return Blob{Content: content, Attempt: binary.BigEndian.Uint64(attempt[:]) | 1, Size: size, Shape: shape}
+	return NewPart(content, 1, size, shape)
+}
+
+// NewPart starts a fresh attempt at a part. It need only differ from the other attempts
+// at that part of that content, so it has 40 random bits, and takes 5 bytes in a version.
+func NewPart(content ContentID, number int, size int64, shape Shape) Blob {
+	var random [8]byte
+	rand.Read(random[1:6])
+	return Blob{Content: content, Attempt: binary.BigEndian.Uint64(random[:]) | uint64(uint16(number)), Size: size, Shape: shape}
 }
 
 // Stripes is the number of stripes in the blob.

@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -103,31 +104,30 @@ func (p Span) InChunk() (offset, length int) {
 // Segment is one object in the bucket: data columns [From, To) of a stripe, end
 // to end. So a lost data chunk is one ranged read away.
 type Segment struct {
+	Number   int
 	Key      string
 	From, To int
 }
 
-// Segments lists the stripe's objects in the bucket, in column order.
+// SegmentCount is the number of objects that the stripe has in the bucket.
+func (s Stripe) SegmentCount() int { return min(int(s.Data), ceilDiv(int(s.Size), segmentSize)) }
+
+// Segments lists them, in column order.
 func (s Stripe) Segments() []Segment {
-	k := int(s.Data)
-	segments := make([]Segment, min(k, ceilDiv(int(s.Size), segmentSize)))
+	segments := make([]Segment, s.SegmentCount())
 	for i := range segments {
-		segments[i] = Segment{
-			Key:  s.ID.segmentKey(i),
-			From: i * k / len(segments),
-			To:   (i + 1) * k / len(segments),
-		}
+		segments[i] = Segment{Number: i, Key: s.ID.segmentKey(i), From: s.firstColumn(i), To: s.firstColumn(i + 1)}
 	}
 	return segments
 }
 
-// FindColumn returns which of the Segments holds a data column, and where in it.
-func (s Stripe) FindColumn(column int) (segment, offset int) {
+func (s Stripe) firstColumn(segment int) int { return segment * int(s.Data) / s.SegmentCount() }
+
+// FindColumn returns the segment that holds a data column, and where in it.
+func (s Stripe) FindColumn(column int) (_ Segment, offset int) {
 	segments := s.Segments()
-	for segments[segment].To <= column {
-		segment++
-	}
-	return segment, (column - segments[segment].From) * s.ChunkSize()
+	segment := segments[slices.IndexFunc(segments, func(g Segment) bool { return column < g.To })]
+	return segment, (column - segment.From) * s.ChunkSize()
 }
 
 func (id ID) segmentKey(n int) string { return fmt.Sprintf("%02x/%s-%d", id.Hash()>>56, id, n) }

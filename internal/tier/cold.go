@@ -53,7 +53,7 @@ func (f *fetcher) readBucket(column, from, end int, why Miss) {
 func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bool, err error) {
 	segment, chunk := f.stripe.FindColumn(column)
 	offset, length := stripe.Span{Stripe: f.stripe, From: f.wanted[next].span.From, To: f.wanted[end-1].span.To}.InChunk()
-	body, err := f.cfg.Bucket.GetRange(f.ctx, f.stripe.Segments()[segment].Key, int64(chunk+offset), int64(length))
+	body, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, int64(chunk+offset), int64(length))
 	if err != nil {
 		return next, false, err // the bucket's own wrapper has retried already
 	}

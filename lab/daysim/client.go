@@ -63,7 +63,7 @@ func (w *world) write(o *object, done func()) {
 		if s.ID.Index == 0 {
 			g = w.balance(g)
 		}
-		w.meter.puts.add(w.now, len(s.Segments()))
+		w.meter.puts.add(w.now, s.SegmentCount())
 		w.distribute(g, s, tier.Written, w.now+coldStartWait, func() {
 			if i == len(o.stripes)-1 {
 				w.after(w.bucketDelay()+w.bucketDelay(), done) // its segments, then its commit

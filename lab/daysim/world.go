@@ -126,7 +126,7 @@ func (w *world) order(a pool.Action) (done time.Duration, r pool.Result) {
 		s := a.Chunk.Stripe
 		requests, bytes := 1, s.ChunkSize()
 		if a.Chunk.IsParity() {
-			requests, bytes = len(s.Segments()), bytes*int(s.Data)
+			requests, bytes = s.SegmentCount(), bytes*int(s.Data)
 		}
 		w.meter.gets.add(w.now, requests)
 		w.meter.recoveryGets.add(w.now, requests)

@@ -74,7 +74,7 @@ func (s *site) version(key string, stamp uint64) object.Version {
 		size := int64(objectSize/s.Parts + 1)
 		size = min(size, objectSize-int64(i)*size)
 		v.Parts[i] = object.Part{Number: i + 1, Size: size}
-		// As catalog.PartAttempt, from a faster source.
+		// As stripe.NewPart, from a faster source.
 		v.Blobs[i] = stripe.Blob{Content: v.Content, Attempt: rand.Uint64()>>24<<16 | uint64(i+1), Size: size, Shape: stripe.Shape{Data: 10, Rows: 64}}
 	}
 	return v
