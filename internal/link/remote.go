@@ -99,28 +99,48 @@ func (r *remote) update(change func()) {
 	r.timer.Stop()
 }
 
-// join adds a user to the shift, and starts one if need be. A probe ignores past
-// failures, and tells the instance of all gateways.
-func (r *remote) join(probe bool) (s *shift, err error) {
+// purpose is why an instance is wanted.
+type purpose int
+
+const (
+	urgent purpose = iota
+	unhurried
+	// probing is unhurried, ignores past failures, and tells the instance of all gateways.
+	probing
+)
+
+// join adds a user to the shift, and starts one if need be.
+func (r *remote) join(why purpose) (s *shift, err error) {
 	r.update(func() {
 		now := time.Now()
 		if r.retired {
 			err = ErrSuperseded
 			return
 		}
-		if !probe && r.failure != nil && now.Sub(r.failedAt) < grudge {
+		if why != probing && r.failure != nil && now.Sub(r.failedAt) < grudge {
 			err = r.failure
 			return
 		}
-		r.introduce = r.introduce || probe
+		r.introduce = r.introduce || why == probing
 		if r.shift == nil {
-			r.shift = &shift{waker: newWaker(now, now.Before(r.lingering)), ready: make(chan struct{})}
+			r.shift = &shift{waker: newWaker(now, r.putOff(now, why)), ready: make(chan struct{})}
 			r.sendHold()
 		}
 		s = r.shift
 		s.users++
 	})
 	return s, err
+}
+
+// putOff is how long to wait for a hold to be confirmed before invoking.
+func (r *remote) putOff(now time.Time, why purpose) time.Duration {
+	switch {
+	case now.Before(r.lingering):
+		return firstRetry
+	case why != urgent && r.socket != nil:
+		return listening
+	}
+	return 0
 }
 
 func (r *remote) leave(s *shift) {

@@ -19,15 +19,21 @@ type Session struct {
 
 // Wake returns once the instance is awake and listening.
 func (h *Hub) Wake(ctx context.Context, inst wire.Instance) (*Session, error) {
-	return h.wake(ctx, inst, false)
+	return h.wake(ctx, inst, urgent)
 }
 
-func (h *Hub) wake(ctx context.Context, inst wire.Instance, probe bool) (*Session, error) {
+// WakeUnhurried takes a millisecond longer, and makes no invocation if another
+// gateway has the instance awake.
+func (h *Hub) WakeUnhurried(ctx context.Context, inst wire.Instance) (*Session, error) {
+	return h.wake(ctx, inst, unhurried)
+}
+
+func (h *Hub) wake(ctx context.Context, inst wire.Instance, why purpose) (*Session, error) {
 	r := h.learn(inst)
 	if r == nil {
 		return nil, ErrSuperseded
 	}
-	s, err := r.join(probe)
+	s, err := r.join(why)
 	if err != nil {
 		return nil, err
 	}

@@ -9,9 +9,14 @@ const (
 	// quietPing is how long an instance may be quiet, with calls waiting, before
 	// it is asked whether it is still awake.
 	quietPing = 40 * time.Millisecond
+	// listening is the wait before invoking an instance for a caller who can spare it.
+	// If another gateway has it awake, it says so by then.
+	listening = time.Millisecond
 	// firstRetry is the wait before invoking an instance that is probably awake.
-	// It doubles up to lastRetry.
 	firstRetry = 4 * time.Millisecond
+	// refusedRetry is the wait after a refusal. Most mean that another's invocation is
+	// on its way, so it is about as long as that takes. It doubles up to lastRetry.
+	refusedRetry = 16 * time.Millisecond
 	lastRetry  = 128 * time.Millisecond
 	// silence is how long an instance may leave a hold unconfirmed.
 	silence = 1500 * time.Millisecond
@@ -43,14 +48,10 @@ const (
 	giveUp
 )
 
-// newWaker starts with a hold sent. If the instance is likely awake, the
-// invocation is put off to give it a moment to say so.
-func newWaker(now time.Time, likelyAwake bool) waker {
-	w := waker{heard: now, invokeAt: now, retry: firstRetry}
-	if likelyAwake {
-		w.invokeAt = now.Add(firstRetry)
-	}
-	return w
+// newWaker starts with a hold sent. The instance has until the invocation is due to
+// say that it is awake. A refused invocation counts against the account's rate too.
+func newWaker(now time.Time, putOff time.Duration) waker {
+	return waker{heard: now, invokeAt: now.Add(putOff), retry: refusedRetry}
 }
 
 // next says what to do now or, with wait, when to ask again.
@@ -62,7 +63,7 @@ func (w *waker) next(now time.Time, invoking, calling bool) (wakeAction, time.Ti
 		if due := w.heard.Add(quietPing); now.Before(due) {
 			return wait, due
 		}
-		w.confirmed, w.invokeAt, w.retry = false, now.Add(firstRetry), firstRetry
+		w.confirmed, w.invokeAt, w.retry = false, now.Add(firstRetry), refusedRetry
 		return ping, now
 	}
 	deadline := w.heard.Add(silence)

@@ -179,8 +179,11 @@ func (f *fetcher) perform(a race.Action) {
 }
 
 func (f *fetcher) wake(column int) {
-	began := time.Now()
-	session, err := f.cfg.Hub.Wake(f.ctx, f.holders[column].Instance)
+	began, wake := time.Now(), f.cfg.Hub.WakeUnhurried
+	if f.stripe.ID.First() { // a read's first byte waits for it
+		wake = f.cfg.Hub.Wake
+	}
+	session, err := wake(f.ctx, f.holders[column].Instance)
 	if err == nil {
 		f.usualWake.Add((int64(time.Since(began)) - f.usualWake.Load()) / 64)
 	}

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier"
 )
 
 const (
@@ -70,12 +71,13 @@ func (s *site) version(key string, stamp uint64) object.Version {
 		Attributes: object.Attributes{Headers: map[string]string{"Content-Type": "binary/octet-stream"}},
 		Parts:      make([]object.Part, s.Parts), Blobs: make([]stripe.Blob, s.Parts),
 	}
+	shapes := tier.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}
 	for i := range s.Parts {
 		size := int64(objectSize/s.Parts + 1)
 		size = min(size, objectSize-int64(i)*size)
 		v.Parts[i] = object.Part{Number: i + 1, Size: size}
 		// As stripe.NewPart, from a faster source.
-		v.Blobs[i] = stripe.Blob{Content: v.Content, Attempt: rand.Uint64()>>24<<16 | uint64(i+1), Size: size, Shape: stripe.Shape{Data: 10, Rows: 64}}
+		v.Blobs[i] = stripe.Blob{Content: v.Content, Attempt: rand.Uint64()>>24<<16 | uint64(i+1), Size: size, Shape: shapes.Of(i+1, size)}
 	}
 	return v
 }
