@@ -64,7 +64,7 @@ func (w *world) write(o *object, done func()) {
 			g = w.balance(g)
 		}
 		w.meter.puts.add(w.now, s.SegmentCount())
-		w.distribute(g, s, tier.Written, w.now+coldStartWait, func() {
+		w.distribute(caller{gateway: g}, s, tier.Written, w.now+coldStartWait, func() {
 			if i == len(o.stripes)-1 {
 				w.after(w.bucketDelay()+w.bucketDelay(), done) // its segments, then its commit
 			}
@@ -125,7 +125,7 @@ func (w *world) stream(g gateway, o *object, from, to int64, kind readKind, done
 	next = func() {
 		s := o.stripes[i]
 		size := min(to, o.starts[i]+int64(s.Size)) - max(from, o.starts[i])
-		f := w.fetch(g, s, size, false)
+		f := w.fetch(caller{gateway: g}, s, size)
 		w.meter.read[kind] += size
 		w.meter.missed[kind] += size * int64(f.fromBucket) / int64(s.Data)
 		piece := min(int64(pieceRows*s.RowSize()), size)

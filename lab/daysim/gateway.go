@@ -21,26 +21,33 @@ const (
 // gateway is the number of one. They matter only because each wakes instances by itself.
 type gateway uint8
 
+// caller is who wants an instance.
+type caller struct {
+	gateway gateway
+	upkeep  bool // for a pool, and not for a client
+	urgent  bool
+}
+
 // distribute puts the columns that the pool asks for.
-func (w *world) distribute(g gateway, s stripe.Stripe, why tier.Reason, patientUntil time.Duration, done func()) {
+func (w *world) distribute(c caller, s stripe.Stripe, why tier.Reason, patientUntil time.Duration, done func()) {
 	p := w.poolOf(s)
 	targets, wait := p.Place(w.now, s, why, w.now < patientUntil)
 	w.perform(p)
 	if wait {
-		w.after(20*time.Millisecond, func() { w.distribute(g, s, why, patientUntil, done) })
+		w.after(20*time.Millisecond, func() { w.distribute(c, s, why, patientUntil, done) })
 		return
 	}
 	stored, failed, end := make([]tier.Holder, 0, len(targets)), []tier.Holder(nil), w.now
 	chunk := transfer(s.ChunkSize(), instanceRate)
 	for _, t := range targets {
-		in := w.find(t.Instance)
+		in := w.find(c, t.Instance)
 		if in == nil {
 			failed, end = append(failed, t.Holder), max(end, w.now+w.coldStart())
 			continue
 		}
-		awake := w.wake(g, in, listenFor(false))
+		awake := w.wake(c, in)
 		in.receiving = max(in.receiving, awake-burst) + chunk
-		w.hold(g, in, in.receiving)
+		w.hold(c.gateway, in, in.receiving)
 		in.chunks.store(stripe.Chunk{Stripe: s, Column: t.Column}, t.Drop)
 		stored, end = append(stored, t.Holder), max(end, awake, in.receiving)
 	}
@@ -75,14 +82,15 @@ func (s sender) sent(t, column time.Duration) time.Duration {
 }
 
 // fetch gets size bytes of a stripe.
-func (w *world) fetch(g gateway, s stripe.Stripe, size int64, peek bool) fetched {
+func (w *world) fetch(c caller, s stripe.Stripe, size int64) fetched {
 	p := w.poolOf(s)
-	loc := p.Locate(w.now, s, peek)
+	loc := p.Locate(w.now, s, c.upkeep)
 	var space [maxColumns]sender
-	senders := space[:0]
+	senders, hurried := space[:0], c
+	hurried.urgent = s.ID.First()
 	for _, h := range loc.Holders {
-		if in := w.find(h.Instance); in != nil {
-			awake := w.wake(g, in, listenFor(s.ID.First()))
+		if in := w.find(c, h.Instance); in != nil {
+			awake := w.wake(hurried, in)
 			senders = append(senders, sender{in, max(awake, in.sending), max(awake-burst, in.sending)})
 		} else {
 			w.after(w.coldStart(), func() { p.Report(w.now, s.ID, h, tier.Unreachable); w.perform(p) })
@@ -94,13 +102,13 @@ func (w *world) fetch(g gateway, s stripe.Stripe, size int64, peek bool) fetched
 		if sent := from.sent(f.lastPiece, column); sent > 0 {
 			from.sending = from.linkFree + sent
 		}
-		w.hold(g, from.instance, min(from.sending, f.lastPiece))
+		w.hold(c.gateway, from.instance, min(from.sending, f.lastPiece))
 	}
 	if loc.Refill {
 		if size < int64(s.Size) && s.Size > borrowStripe {
 			w.meter.gets.add(w.now, f.fromBucket)
 		}
-		w.at(f.lastPiece, func() { w.distribute(g, s, tier.Restored, w.now+coldStartWait, func() {}) })
+		w.at(f.lastPiece, func() { w.distribute(c, s, tier.Restored, w.now+coldStartWait, func() {}) })
 	}
 	w.perform(p)
 	return f
@@ -152,10 +160,10 @@ func shareOut(senders []sender, n int, ready, column time.Duration) time.Duratio
 }
 
 // restore is a gateway's part in recovery.
-func (w *world) restore(g gateway, s stripe.Stripe, done func()) {
+func (w *world) restore(c caller, s stripe.Stripe, done func()) {
 	w.after(0, func() {
-		f := w.fetch(g, s, int64(s.Size), true)
+		f := w.fetch(c, s, int64(s.Size))
 		w.meter.recoveryGets.add(w.now, f.fromBucket)
-		w.at(f.lastPiece+transfer(s.Size, float64(w.StreamRate)), func() { w.distribute(g, s, tier.Restored, w.now+coldStartWait, done) })
+		w.at(f.lastPiece+transfer(s.Size, float64(w.StreamRate)), func() { w.distribute(c, s, tier.Restored, w.now+coldStartWait, done) })
 	})
 }

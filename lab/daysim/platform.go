@@ -1,9 +1,7 @@
 package daysim
 
 import (
-	"cmp"
 	"math"
-	"os"
 	"time"
 
 	"mayfly/internal/wire"
@@ -18,8 +16,11 @@ const (
 	linger = 2 * time.Millisecond
 	// burst is the 256 KiB that an idle link lets through at once, in the link's time.
 	burst = 256 << 10 * time.Second / instanceRate
-	// firstRetry is a gateway's wait after an invocation was refused. It doubles.
-	maxGateways = 32
+	// As in package link: how long a gateway in no hurry listens for an instance before
+	// it invokes, and its wait after a refusal, which doubles.
+	listening    = time.Millisecond
+	refusedRetry = 16 * time.Millisecond
+	maxGateways  = 32
 )
 
 // instance is the copy that runs in a slot. Duplicates are not modelled.
@@ -48,27 +49,31 @@ func (w *world) living(slot wire.Slot) *instance {
 }
 
 // find returns nil if the instance is dead. The call that finds out still costs.
-func (w *world) find(id wire.Instance) *instance {
+func (w *world) find(c caller, id wire.Instance) *instance {
 	if in := w.living(id.Slot); in != nil && in.boot == id.Boot {
 		return in
 	}
-	w.meter.invocations.add(w.now, 1)
+	w.meter.invoke(w.now, c, 1)
 	return nil
 }
 
 // wake returns when the instance will be listening. A gateway cannot know that another
 // has invoked it, and is refused until it hears from it.
-func (w *world) wake(g gateway, in *instance, listen time.Duration) time.Duration {
+func (w *world) wake(c caller, in *instance) time.Duration {
+	g, invoked := c.gateway, w.now+listening
+	if c.urgent {
+		invoked = w.now
+	}
 	if w.now > in.awakeUntil {
-		w.meter.invocations.add(w.now, 1)
-		in.awakeFrom = w.now + listen + w.invocationDelay()
+		w.meter.invoke(w.now, c, 1)
+		in.awakeFrom = invoked + w.invocationDelay()
 		in.awakeUntil, in.invoker = in.awakeFrom, g
-	} else if g != in.invoker && w.now > in.inUse[g] && (listen == 0 || in.awakeFrom > w.now+listen) {
+	} else if g != in.invoker && w.now > in.inUse[g] && (c.urgent || in.awakeFrom > invoked) {
 		refused := 1
-		for retry := firstRetry; w.now+listen+2*retry-firstRetry < in.awakeFrom; retry *= 2 {
+		for retry := refusedRetry; invoked+2*retry-refusedRetry < in.awakeFrom; retry *= 2 {
 			refused++
 		}
-		w.meter.invocations.add(w.now, refused)
+		w.meter.invoke(w.now, c, refused)
 		w.meter.refused.add(w.now, refused)
 	}
 	return max(w.now, in.awakeFrom)
@@ -128,15 +133,4 @@ func (w *world) kill(slot wire.Slot) {
 		*in = instance{}
 		w.meter.killed++
 	}
-}
-
-var firstRetry = func() time.Duration { d, _ := time.ParseDuration(cmp.Or(os.Getenv("TRIAL_RETRY"), "4ms")); return d }()
-
-var trialListen = os.Getenv("TRIAL_LISTEN")
-
-func listenFor(urgent bool) time.Duration {
-	if trialListen == "all" || trialListen == "later" && !urgent {
-		return time.Millisecond
-	}
-	return 0
 }

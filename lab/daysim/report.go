@@ -54,11 +54,11 @@ func (r *rate) add(now time.Duration, n int) {
 
 // meter is what is counted as the day goes.
 type meter struct {
-	waits                                          [3][periods]*hdrhistogram.Histogram
-	read, missed                                   [readKinds]int64
-	written, killed                                int64
-	invocations, refused, puts, gets, recoveryGets rate
-	awake                                          time.Duration
+	waits                                                  [3][periods]*hdrhistogram.Histogram
+	read, missed                                           [readKinds]int64
+	written, killed                                        int64
+	invocations, refused, upkeep, puts, gets, recoveryGets rate
+	awake                                                  time.Duration
 
 	hours           []Hour
 	before, soFar   struct{ read, missed, written int64 } // this hour, and the last sample
@@ -76,6 +76,13 @@ func newMeter() *meter {
 		}
 	}
 	return m
+}
+
+func (m *meter) invoke(now time.Duration, c caller, n int) {
+	m.invocations.add(now, n)
+	if c.upkeep {
+		m.upkeep.add(now, n)
+	}
 }
 
 // waitsOf returns nil for reads that are not the main job.
@@ -103,8 +110,8 @@ type Report struct {
 	DegradedMinutes int
 	// Requests in all, and in the busiest second. Invocations include those Refused
 	// for finding their instance awake, which count against the limit but are not billed.
-	Invocations, Refused, Puts, Gets, RecoveryGets rate
-	InvocationLimit                                int
+	Invocations, Refused, Upkeep, Puts, Gets, RecoveryGets rate
+	InvocationLimit                                        int
 	// DirectoryMB is the memory of the largest shard's directory.
 	DirectoryMB float64
 
@@ -172,7 +179,7 @@ func (w *world) report() *Report {
 		StagesFromMemory:     share(m.read[stageRead], m.missed[stageRead]),
 		ReferencesFromMemory: share(m.read[referenceRead], m.missed[referenceRead]),
 		InstanceHours:        float64(m.instanceMinutes) / 60, Killed: m.killed, DegradedMinutes: m.degradedMinutes,
-		Invocations: m.invocations, Refused: m.refused, Puts: m.puts, Gets: m.gets, RecoveryGets: m.recoveryGets,
+		Invocations: m.invocations, Refused: m.refused, Upkeep: m.upkeep, Puts: m.puts, Gets: m.gets, RecoveryGets: m.recoveryGets,
 		InvocationLimit: callsPerInstance * w.MaxInstances,
 		GBSecondsPerGB:  gbSeconds / (float64(max(1, m.written+sum(m.read))) / 1e9),
 		TimeDollars:     gbSeconds * dollarsPerGBSecond, CallDollars: float64(m.invocations.Total-m.refused.Total) * dollarsPerCall,
@@ -224,7 +231,7 @@ func (r *Report) Print(out io.Writer) error {
 	fmt.Fprintf(w, "\nTraffic\t%.1f TB written, %.1f TB read; at most %.2f TB in memory\n", r.WrittenTB, r.ReadTB, r.PeakMemoryTB)
 	fmt.Fprintf(w, "From memory\t%.2f %% of all bytes: %.2f %% of stages' reads, %.2f %% of references\n", r.FromMemory, r.StagesFromMemory, r.ReferencesFromMemory)
 	fmt.Fprintf(w, "Instances\t%.0f instance-hours, %d killed; over 5 %% of stripes degraded for %d minutes\n", r.InstanceHours, r.Killed, r.DegradedMinutes)
-	fmt.Fprintf(w, "Invocations\t%d in the busiest second (refused alone: %d); the limit is %d\n", r.Invocations.Peak, r.Refused.Peak, r.InvocationLimit)
+	fmt.Fprintf(w, "Invocations\t%d in the busiest second (refused alone: %d; probes and recovery alone: %d); the limit is %d\n", r.Invocations.Peak, r.Refused.Peak, r.Upkeep.Peak, r.InvocationLimit)
 	fmt.Fprintf(w, "Bucket writes\t%d in the busiest second; one prefix takes %d\n", r.Puts.Peak, prefixPuts)
 	fmt.Fprintf(w, "Bucket reads\t%d in the busiest second (recovery alone: %d); one prefix takes %d\n", r.Gets.Peak, r.RecoveryGets.Peak, prefixGets)
 	fmt.Fprintf(w, "Directory\t%.1f MB of a gateway's memory for each shard that it owns\n", r.DirectoryMB)

@@ -73,7 +73,9 @@ func (w *world) tick() {
 
 func (w *world) poolOf(s stripe.Stripe) *pool.Pool { return w.pools[w.fleet.ShardOf(s.ID)] }
 
-func (w *world) ownerOf(shard int) gateway { return gateway(shard % w.Gateways) }
+func (w *world) ownerOf(shard int) caller {
+	return caller{gateway: gateway(shard % w.Gateways), upkeep: true}
+}
 
 // perform starts whatever a pool has decided on.
 func (w *world) perform(p *pool.Pool) {
@@ -102,22 +104,22 @@ func (w *world) adopt(a pool.Action) (time.Duration, pool.Result) {
 		in, delay = &w.instances[a.Instance.Slot], delay+w.coldStart()
 		*in = instance{boot: w.boots}
 	}
-	w.meter.invocations.add(w.now, 1)
 	owner := w.ownerOf(a.Instance.Slot.Shard())
-	awake := w.wake(owner, in, 0)
-	w.hold(owner, in, awake)
+	w.meter.invoke(w.now, owner, 1)
+	awake := w.wake(owner, in)
+	w.hold(owner.gateway, in, awake)
 	return awake + delay, pool.Result{Boot: in.boot, Capacity: wire.Capacity(int64(w.InstanceMemory)), Inventory: in.chunks.list()}
 }
 
 // order is a probe, an audit or a fill.
 func (w *world) order(a pool.Action) (done time.Duration, r pool.Result) {
-	in := w.find(a.Instance)
+	owner := w.ownerOf(a.Instance.Slot.Shard())
+	in := w.find(owner, a.Instance)
 	if in == nil {
 		// Two fresh copies must answer before the instance counts as gone.
 		return w.now + w.coldStart() + w.coldStart(), pool.Result{Outcome: pool.Gone}
 	}
-	owner := w.ownerOf(a.Instance.Slot.Shard())
-	done = w.wake(owner, in, listenFor(false))
+	done = w.wake(owner, in)
 	in.chunks.drop(a.Drop)
 	switch a.Kind {
 	case pool.Audit:
@@ -134,6 +136,6 @@ func (w *world) order(a pool.Action) (done time.Duration, r pool.Result) {
 		done = max(in.receiving, done+w.bucketDelay()+transfer(bytes, instanceRate))
 		in.chunks.store(a.Chunk, nil)
 	}
-	w.hold(owner, in, done)
+	w.hold(owner.gateway, in, done)
 	return done, r
 }
