@@ -17,7 +17,7 @@ const (
 	// refusedRetry is the wait after a refusal. Most mean that another's invocation is
 	// on its way, so it is about as long as that takes. It doubles up to lastRetry.
 	refusedRetry = 16 * time.Millisecond
-	lastRetry  = 128 * time.Millisecond
+	lastRetry    = 128 * time.Millisecond
 	// silence is how long an instance may leave a hold unconfirmed.
 	silence = 1500 * time.Millisecond
 	// maxIgnored invocations that run without confirming a hold show that the

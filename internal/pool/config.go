@@ -2,8 +2,6 @@ package pool
 
 import (
 	"cmp"
-	"os"
-	"strconv"
 	"time"
 
 	"mayfly/internal/stripe"
@@ -45,6 +43,13 @@ const (
 	DefaultWindow        = 60 * time.Minute
 	DefaultSpan          = 10 * time.Minute
 	DefaultRecoveryReads = 3000
+)
+
+// Lambda takes so many invocations a second for each unit of an account's concurrency
+// quota, which is the size of the fleet or more, and by default leastQuota.
+const (
+	callsPerUnit = 10
+	leastQuota   = 1000
 )
 
 // Shards is the number of shards that the fleet is cut into.
@@ -94,6 +99,7 @@ func (f Fleet) Shard(shard int) Config {
 		Quarantine:     scaled(15 * time.Minute),
 		TrialShare:     0.1,
 		RecoveryReads:  cmp.Or(f.RecoveryReads, DefaultRecoveryReads),
+		Calls:          callsPerUnit * max(f.MaxInstances, leastQuota) / n,
 		RecoverySource: cmp.Or(f.RecoverySource, FromBoth),
 	}
 }
@@ -116,22 +122,24 @@ type Config struct {
 
 	RecoveryReads  float64 // for the whole fleet
 	RecoverySource Source
+	Calls          int // the shard's part of the invocations that the platform takes in a second
 }
 
-// narrow is the number of data columns below which full parity would be mostly waste.
-const narrow = 4
-
-const trialColumn = 512 << 10
-
-var trialParity = func() int { n, _ := strconv.Atoi(os.Getenv("TRIAL_PARITY")); return cmp.Or(n, 2) }()
+const (
+	// narrow is the number of data columns below which full parity would be mostly waste.
+	narrow = 4
+	// A stripe with half the data columns, each of thick bytes or more, is of a later
+	// part of an upload. One with thinner ones is small, and its parity costs little.
+	thick = 512 << 10
+)
 
 // columns is the width of a stripe at full redundancy.
 func (c *Config) columns(s stripe.Stripe) int {
-	parity := c.Parity
-	if s.Data < narrow {
+	k, parity := int(s.Data), c.Parity
+	if k < narrow {
 		parity = min(parity, 2)
-	} else if int(s.Data) < c.Data && s.Size >= uint32(s.Data)*trialColumn {
-		parity = trialParity
+	} else if k <= (c.Data+1)/2 && int(s.Size) >= k*thick {
+		parity = min(parity, max(2, (parity+1)/2))
 	}
-	return max(int(s.Data), min(int(s.Data)+parity, c.Slots))
+	return max(k, min(k+parity, c.Slots))
 }

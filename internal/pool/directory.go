@@ -25,6 +25,7 @@ func (p *Pool) Locate(now time.Duration, s stripe.Stripe, peek bool) tier.Locati
 	var loc tier.Location
 	if e != nil {
 		loc.Holders = p.holders(e)
+		p.noteCalls(len(loc.Holders))
 	}
 	if peek || p.cfg.Slots < int(s.Data) {
 		return loc

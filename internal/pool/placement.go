@@ -49,6 +49,7 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patien
 		columns = append(columns, p.spareColumns(s, len(open)-len(columns))...)
 	}
 	chosen := p.deal(open, len(columns))
+	p.noteCalls(len(chosen))
 	e.copies = slices.Grow(e.copies, len(chosen))
 	targets = make([]tier.Target, len(chosen))
 	for i, in := range chosen {

@@ -59,6 +59,7 @@ type Pool struct {
 
 	backlog  backlog
 	budget   budget
+	calls    lastSecond
 	counters Counters
 }
 
@@ -173,7 +174,10 @@ func (p *Pool) Deposed() bool { return p.deposed }
 // Confirm says that the claim on the shard has been checked, and still stands.
 func (p *Pool) Confirm() { p.deposed = false }
 
-func (p *Pool) do(a Action) { p.actions = append(p.actions, a) }
+func (p *Pool) do(a Action) {
+	p.noteCalls(1)
+	p.actions = append(p.actions, a)
+}
 
 func (p *Pool) nextGeneration() wire.Generation {
 	p.term.Seq++

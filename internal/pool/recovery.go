@@ -169,8 +169,21 @@ func (p *Pool) rebuild(e *entry) bool {
 	case p.budget.has(p.now, requests):
 		return p.fill(e, columns, open)
 	default:
-		return readable && p.cfg.RecoverySource == FromBoth && p.restore(e, 0, maxRestores/2)
+		return readable && p.cfg.RecoverySource == FromBoth && p.hasCallsToSpare() && p.restore(e, 0, maxRestores/2)
 	}
+}
+
+// hasCallsToSpare reports whether the shard is well below the platform's limit. A fill
+// wakes one instance and a restore a whole stripe's, which users at a peak need more.
+func (p *Pool) hasCallsToSpare() bool {
+	p.calls.advance(p.now)
+	return p.calls.total < p.cfg.Calls/2
+}
+
+// noteCalls counts instances that someone is about to wake.
+func (p *Pool) noteCalls(n int) {
+	p.calls.advance(p.now)
+	p.calls.add(n)
 }
 
 // prefersRestore reports whether reading the stripe once from memory is the better

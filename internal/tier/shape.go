@@ -1,9 +1,6 @@
 package tier
 
 import (
-	"os"
-	"strconv"
-
 	"mayfly/internal/stripe"
 )
 
@@ -32,9 +29,6 @@ func (s Shapes) Of(part int, size int64) stripe.Shape {
 	}
 	if part > max(1, s.WideParts) && shape == s.Full && shape.Data >= fewestHalved && 2*shape.Rows <= stripe.MaxRows {
 		shape = stripe.Shape{Data: (shape.Data + 1) / 2, Rows: 2 * shape.Rows}
-		if n, err := strconv.Atoi(os.Getenv("TRIAL_DATA")); err == nil {
-			shape = stripe.Shape{Data: uint8(n), Rows: uint16((640 + n - 1) / n)}
-		}
 	}
 	return shape
 }
