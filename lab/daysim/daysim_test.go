@@ -47,3 +47,22 @@ func TestASeedAlwaysGivesTheSameDay(t *testing.T) {
 		t.Errorf("%+v, then %+v", first, again)
 	}
 }
+
+func TestNarrowPartsTakeFewerCallsHoweverTheyAreRead(t *testing.T) {
+	t.Parallel()
+	for _, ranges := range []string{"--range-size=0", "--range-size=8MiB"} {
+		flags := []string{"--duration=20m", "--steady", "--read-lag=5s", "--part-size=8MiB", ranges}
+		narrow, wide := day(t, flags...), day(t, append(flags, "--wide-parts=10000")...)
+		if a, b := float64(narrow.Invocations.Total)/narrow.ReadTB, float64(wide.Invocations.Total)/wide.ReadTB; a > 0.85*b {
+			t.Errorf("%s: %.0f calls for each TB read, against %.0f with wide parts", ranges, a, b)
+		}
+	}
+}
+
+func TestOnlyAnotherGatewaysInvocationIsRefused(t *testing.T) {
+	t.Parallel()
+	one, many := day(t, "--duration=10m", "--steady", "--gateways=1"), day(t, "--duration=10m", "--steady")
+	if one.Refused.Total != 0 || many.Refused.Total == 0 {
+		t.Errorf("%d refused with one gateway, and %d with many", one.Refused.Total, many.Refused.Total)
+	}
+}
