@@ -51,7 +51,7 @@ func TestRecoveryLeavesAPeaksInvocationsToUsers(t *testing.T) {
 		}
 		return n
 	}
-	if quiet, peak := restores(5), restores(60); quiet < 20 || peak > 0 {
+	if quiet, peak := restores(5), restores(80); quiet < 20 || peak > 0 {
 		t.Errorf("%d restores beside few reads, and %d at a peak", quiet, peak)
 	}
 }

@@ -173,11 +173,11 @@ func (p *Pool) rebuild(e *entry) bool {
 	}
 }
 
-// hasCallsToSpare reports whether the shard is well below the platform's limit. A fill
+// hasCallsToSpare reports whether the shard is a quarter below the platform's limit. A fill
 // wakes one instance and a restore a whole stripe's, which users at a peak need more.
 func (p *Pool) hasCallsToSpare() bool {
 	p.calls.advance(p.now)
-	return p.calls.total < p.cfg.Calls/2
+	return p.calls.total < p.cfg.Calls*3/4
 }
 
 // noteCalls counts instances that someone is about to wake.
