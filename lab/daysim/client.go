@@ -43,9 +43,9 @@ func (w *world) newObject(size int64) *object {
 	return o
 }
 
-// balance returns the gateway for a client's next request. A benchmark keeps to one.
+// balance returns the gateway for a client's next request.
 func (w *world) balance(last gateway) gateway {
-	if w.Steady {
+	if w.Sticky {
 		return last
 	}
 	return w.anyGateway()

@@ -31,6 +31,7 @@ type Command struct {
 	Storm      float64       `default:"8" help:"Percentage killed within a minute, once as traffic returns and once at each peak."`
 
 	Gateways       int           `default:"20" help:"Gateways that the requests are spread over, up to 32."`
+	Sticky         bool          `help:"All the requests of one upload or download go to one gateway, as when the balancer goes by address."`
 	MaxInstances   int           `default:"5000" help:"Most instances."`
 	InstanceMemory bytesize.Size `default:"1536MiB" help:"Memory of one instance."`
 	Parity         int           `default:"4" help:"Parity columns beside the 10 of data."`
