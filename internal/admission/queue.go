@@ -145,9 +145,10 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 	limit, strained, deadlocked := q.limit(now), q.window.strained(now), q.deadlocked()
 	eligible := func(p *Pass) bool {
 		claimed := q.claimedAhead(p, strained)
-		// Other clients would take what it left free, so within its own share it may go on.
+		// Other clients would take what it left free, so near its own share it may go on. It may
+		// plan for more than that share, since claims lie idle for part of the time.
 		own, share := q.turns.clients[p.writer.job.client], limit/int64(max(1, len(q.turns.clients)))
-		fits := q.turns.used+claimed+p.size <= limit || own+claimed+p.size <= share
+		fits := q.turns.used+claimed+p.size <= limit || own+claimed+p.size <= (share+limit)/2
 		return claimed == 0 || fits || deadlocked && q.turns.used == 0
 	}
 	for {
