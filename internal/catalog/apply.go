@@ -55,7 +55,7 @@ type applier struct {
 	pending map[CommandID]Result
 }
 
-// fetchFor reads, in three rounds, nearly all that the entries will need.
+// fetchFor reads, in two rounds, nearly all that the entries will need.
 func (a *applier) fetchFor(entries []Entry) {
 	var keys, shares []string
 	var parts []Range
@@ -65,6 +65,8 @@ func (a *applier) fetchFor(entries []Entry) {
 			parts = append(parts, partsRead(command.Op)...)
 		}
 	}
+	wait := a.prescan(parts)
+	defer wait()
 	a.prefetch(keys)
 	for key, record := range a.stored {
 		if record != nil && strings.HasPrefix(key, versionKeys) {
@@ -72,7 +74,6 @@ func (a *applier) fetchFor(entries []Entry) {
 		}
 	}
 	a.prefetch(shares)
-	a.prescan(parts)
 }
 
 func (a *applier) entry(e Entry) error {

@@ -60,23 +60,23 @@ func (s *state) prefetch(keys []string) {
 	}
 }
 
-// prescan reads ranges side by side. A longer one is read when it is needed.
-func (s *state) prescan(ranges []Range) {
-	pairs, whole := make([][]Pair, len(ranges)), make([]bool, len(ranges))
+// prescan starts to read ranges side by side. A longer one is read when it is needed.
+func (s *state) prescan(ranges []Range) (wait func()) {
+	pairs, more := make([][]Pair, len(ranges)), make([]bool, len(ranges))
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(parallelScans)
 	for i, r := range ranges {
 		group.Go(func() (err error) {
-			var more bool
-			pairs[i], more, err = s.kv.Scan(ctx, Query{Range: r, Limit: prescanPage})
-			whole[i] = !more
+			pairs[i], more[i], err = s.kv.Scan(ctx, Query{Range: r, Limit: prescanPage})
 			return err
 		})
 	}
-	s.check(group.Wait())
-	for i, r := range ranges {
-		if whole[i] && s.err == nil {
-			s.ranges[r] = pairs[i]
+	return func() {
+		s.check(group.Wait())
+		for i, r := range ranges {
+			if s.err == nil && !more[i] {
+				s.ranges[r] = pairs[i]
+			}
 		}
 	}
 }
