@@ -45,6 +45,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [window-policy](window-policy.md) | What stays in memory, and is that better than LRU? |
 | [recovery-source](recovery-source.md) | Are lost chunks rebuilt from the bucket or from parity? |
 | [scaling-out](scaling-out.md) | What broke on many machines, and at 5,000 instances? |
+| [busy-links](busy-links.md) | What goes wrong when a gateway's own link or cores are full? |
 | [simulated-day](simulated-day.md) | What does a whole day at full size need, and cost? |
 
 ## Clients and security

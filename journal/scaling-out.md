@@ -29,8 +29,7 @@ A first curve, on other machines, gave 188 MB/s a gateway at 2, and 98 % of that
   [an appender that starves](metadata-and-commits.md#who-appends), and it did not recur with the fix, in one run. The
   gateway logged no reason, so that cause is likely, not proven.
 - With everything in memory, 12 to 13 % of bytes came from the bucket at saturation, and 3 % at a quarter of that load.
-  A piece that is late is raced against the bucket, even when what made it late is the gateway's own link, which the
-  second copy must cross too. Not changed here.
+  I blamed late pieces, [wrongly](busy-links.md).
 
 ## A slow clock stopped refills
 

@@ -40,7 +40,7 @@ generation, which fences the old owner and returns the directory in one round.
   is in the slots that it happens to adopt.
 - **A slow call is not a dead owner.** A placement may wait 1.5 s for cold starts, so a timeout cannot
   tell. After 25 ms the caller pings; 75 ms without an answer fails the lookup, and later ones fail at
-  once until a ping returns.
+  once until a ping returns. On [a busy link](busy-links.md) the 75 ms stretch, up to 500.
 
 Not carried over: the order of last use, and pins. After a move all stripes count as equally old.
 
