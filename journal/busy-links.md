@@ -57,9 +57,11 @@ of a write found three causes.
 
 The first two are fixed, and **it hardly shows, because the third is not.** With no cap, the longest small write in that opening rush took
 3.0 s before, 2.9 with the first fix, and 3.4 with both. In the 78 s after it their p99 was 1.6, 1.4 and 1.3 s, and their median
-0.25, 0.30 and 0.34. With the cap, the longest fell from 5.4 to 4.4 s. The way out is an appender that carries no bytes: the first gateway
+0.25, 0.30 and 0.34. With the cap, the longest fell from 5.4 to 4.4 s, and that of the few larger writes rose from 2.8 to 4.8.
+
+The way out is an appender that carries no bytes: the first gateway
 by name appends, so one so named and left out of the load balancer should do. That was not tried.
 
 **A test of the first fix found an older flaw.** Beside a flood of 4 MB writes, a client of 30 MB objects got 22 % of a slow bucket: the turns that it
-left free for its own older uploads went to the other client. It now gets 35 to 44 %. Ignoring its claims altogether gave no more, and wasted half
+left free for its own older uploads went to the other client. It now gets 35 to 44 %. Ignoring its claims altogether gave no more, and wasted up to half
 of the bucket on unfinished objects. The test's model was changed on the way, to upload a stripe in segments as the tier does. Its limits were not.
