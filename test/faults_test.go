@@ -171,6 +171,24 @@ func TestACutReallyCuts(t *testing.T) {
 	}
 }
 
+// A commit goes to gateway-0 first, which gets half a second before it is passed over.
+func TestCuttingPeersLeavesTheRestInReach(t *testing.T) {
+	for _, means := range []string{"auto", "relays"} {
+		t.Run(means, func(t *testing.T) {
+			c, data := loaded(t, "--cut-by="+means)
+			inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.CutPeers, Names: []string{"gateway-0"}})
+			began := time.Now()
+			must(t, gateway(c, 1).put(t.Context(), "small", []byte("x")))
+			if took := time.Since(began); took < 500*time.Millisecond {
+				t.Errorf("a commit took only %v: it must have reached gateway-0", took)
+			}
+			must(t, gateway(c, 0).put(t.Context(), "large", data))
+			must(t, gateway(c, 0).holds(t.Context(), "small", []byte("x")))
+			must(t, gateway(c, 1).holds(t.Context(), "large", data))
+		})
+	}
+}
+
 func cutGateway(t *testing.T, c *harness.Cluster, data []byte) {
 	must(t, gateway(c, 0).holds(t.Context(), "key", data))
 	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Cut, Names: []string{"gateway-0"}})

@@ -28,10 +28,12 @@ type Command struct {
 	Only     *regexp.Regexp `placeholder:"REGEXP" help:"Play only the episodes whose names match."`
 	Storm    int            `placeholder:"N" help:"Instead, kill N instances within a minute after a lull, with duplicates about."`
 	Lull     time.Duration  `default:"30s" help:"Rest of the clients before a storm."`
+	Rivals   bool           `help:"Instead, cut each gateway in turn from the other gateways alone. With --duration, go on to add other faults."`
 	Seed     uint64         `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
 
 	Clients   int     `default:"96" help:"Clients that race for keys."`
 	Rate      float64 `default:"800" help:"Most operations a second."`
+	Settings  bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
 	MinOps    int     `default:"2000" help:"Fail unless so many operations succeed."`
 	MinFaults int     `default:"1" help:"Fail unless so many faults are injected."`
 
@@ -57,6 +59,7 @@ func (*Command) Help() string {
     mayfly check
     mayfly check --duration 30m --idle --min-ops 1000000 --min-faults 1000
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
+    mayfly check --rivals --settings --up=--gateway-cache=256MiB
     mayfly check --storm 400 --clients 400 --time-scale 1 --up=--gateways=8 --up=--min-instances=5000 --up=--max-instances=5000
     mayfly check --duration 10m --endpoints http://a:9000,http://b:9000`
 }
@@ -121,7 +124,7 @@ func (c *Command) record(ctx context.Context) (h *history.History, dir string, e
 func (c *Command) load() traffic.Config {
 	const platformDawdle = 20 * time.Minute
 	return traffic.Config{
-		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate,
+		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }
@@ -133,7 +136,7 @@ func (c *Command) demands() validate.Demands {
 	}
 	if c.Storm > 0 {
 		demands.Faults = []string{"instance kill", "instance duplicate"}
-	} else if c.Only == nil {
+	} else if c.Only == nil && !c.Rivals {
 		demands.Faults, demands.NeedsGC = faults.Every(), true
 		demands.Soak = c.Duration >= fullSoak
 	}

@@ -91,6 +91,9 @@ func (c *Command) play(ctx context.Context, injector *faults.Injector) error {
 		return injector.Storm(ctx, c.Storm, c.Lull)
 	}
 	until := injector.Recorder.Now() + c.Duration
+	if c.Rivals {
+		return injector.Rivals(ctx, until)
+	}
 	if c.Duration == 0 || c.Only == nil {
 		if err := injector.Tour(ctx, c.Only); err != nil {
 			return err

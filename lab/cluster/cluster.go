@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -155,17 +156,18 @@ func (c *cluster) withRole(role labapi.Role) (nodes []*node) {
 
 // targets is the table of what can happen to whom.
 func (c *cluster) targets() map[labapi.Role]target {
-	weather := &weather{setBacking: c.panel.SetFaults}
+	weather := &weather{gateways: c.withRole(labapi.RoleGateway), setBacking: c.panel.SetFaults}
 	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Wipe, labapi.Rollback}
+	var onGateways []labapi.Action
 	if c.network != nil {
 		weather.isolate = c.network.Isolate
-		onStore = append(onStore, labapi.Cut)
+		onStore, onGateways = append(onStore, labapi.Cut), []labapi.Action{labapi.CutPeers}
 	}
 	schedulers := c.withRole(labapi.RoleScheduler)
 	fleet := &fleet{scheduler: schedulers[0], control: c.control, ledger: c.ledger, depth: map[instanceFault]int{}}
 	return map[labapi.Role]target{
 		labapi.RoleInstance:  fleet,
-		labapi.RoleGateway:   &nodeTarget{nodes: c.withRole(labapi.RoleGateway), weather: weather, actions: onStore},
+		labapi.RoleGateway:   &nodeTarget{nodes: weather.gateways, weather: weather, actions: slices.Concat(onStore, onGateways)},
 		labapi.RoleCatalog:   &nodeTarget{nodes: c.withRole(labapi.RoleCatalog), weather: weather, actions: onStore},
 		labapi.RoleScheduler: &nodeTarget{nodes: schedulers, resumed: fleet.flush, actions: []labapi.Action{labapi.Kill, labapi.Pause}},
 		labapi.RoleBacking: &nodeTarget{nodes: c.withRole(labapi.RoleBacking), weather: weather, actions: []labapi.Action{

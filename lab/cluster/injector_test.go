@@ -13,6 +13,7 @@ import (
 
 	"mayfly/lab/labapi"
 	"mayfly/lab/objectserver"
+	"mayfly/lab/partition"
 )
 
 // diary is a target of four processes that writes down what is done to them.
@@ -89,7 +90,7 @@ func TestCountDrawsDistinctVictims(t *testing.T) {
 func TestOverlappingConditionsLastUntilTheLastIsUndone(t *testing.T) {
 	var got objectserver.Faults
 	w := &weather{
-		isolate:    func([]netip.Addr) error { return nil },
+		isolate:    func(partition.Cut) error { return nil },
 		setBacking: func(faults objectserver.Faults) error { got = faults; return nil },
 	}
 	gateway := &node{role: labapi.RoleGateway, ip: netip.MustParseAddr("127.1.1.1")}

@@ -8,6 +8,7 @@ import (
 
 	"mayfly/lab/labapi"
 	"mayfly/lab/objectserver"
+	"mayfly/lab/partition"
 )
 
 // defaultAccidentRate is the share of requests hit when a fault gives no rate.
@@ -122,7 +123,8 @@ type condition struct {
 
 // weather keeps the network and the object server in line with the conditions in force.
 type weather struct {
-	isolate    func([]netip.Addr) error
+	gateways   []*node
+	isolate    func(partition.Cut) error
 	setBacking func(objectserver.Faults) error
 	conditions []*condition
 }
@@ -140,7 +142,20 @@ func (w *weather) apply(changed labapi.Role) error {
 	if changed == labapi.RoleBacking {
 		return w.setBacking(faults)
 	}
-	return errors.Join(w.setBacking(faults), w.isolate(faults.CutSources))
+	return errors.Join(w.setBacking(faults), w.isolate(w.cut(faults.CutSources)))
+}
+
+func (w *weather) cut(isolated []netip.Addr) partition.Cut {
+	cut := partition.Cut{Isolated: isolated}
+	for _, n := range w.gateways {
+		cut.Peers = append(cut.Peers, n.ip)
+		if slices.ContainsFunc(w.conditions, func(c *condition) bool {
+			return c.fault.Action == labapi.CutPeers && slices.Contains(c.nodes, n)
+		}) {
+			cut.Estranged = append(cut.Estranged, n.ip)
+		}
+	}
+	return cut
 }
 
 // combine takes the harshest of overlapping conditions.

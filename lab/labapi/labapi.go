@@ -130,6 +130,7 @@ const (
 	Kill      Action = "kill"
 	Pause     Action = "pause"
 	Cut       Action = "cut"
+	CutPeers  Action = "cut_peers"
 	Duplicate Action = "duplicate"
 	Corrupt   Action = "corrupt"
 	Throttle  Action = "throttle"

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,9 +34,9 @@ type Filters struct {
 	processes Processes
 	closed    chan struct{}
 
-	mu       sync.Mutex
-	isolated []netip.Addr
-	swept    sync.Map // the sockets that already follow isolated, by their names in /proc
+	mu    sync.Mutex
+	cut   Cut
+	swept sync.Map // the sockets that already follow the cut, by their names in /proc
 }
 
 // NewFilters returns a Network without relays, or the kernel's refusal: recent
@@ -67,17 +66,17 @@ func probe() error {
 		return err
 	}
 	defer unix.Close(borrowed)
-	return attach(borrowed, nil)
+	return attach(borrowed, Cut{})
 }
 
 // Expose returns the listener itself.
 func (f *Filters) Expose(listener netip.AddrPort) (netip.AddrPort, error) { return listener, nil }
 
 // Isolate implements Network.
-func (f *Filters) Isolate(nodes []netip.Addr) error {
+func (f *Filters) Isolate(cut Cut) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.isolated = slices.Clone(nodes)
+	f.cut = cut
 	f.swept.Clear()
 	// Twice: the second sweep finds what connected before the first reached its listener.
 	return errors.Join(f.sweep(f.processes.Listening()), f.sweep(f.processes.All()))
@@ -95,7 +94,7 @@ func (f *Filters) watch() {
 		}
 		f.mu.Lock()
 		start := time.Now()
-		if len(f.isolated) > 0 {
+		if !f.cut.empty() {
 			if err := f.sweep(f.processes.Listening()); err != nil {
 				slog.Warn("a cut may be leaking", "error", err)
 			}
@@ -162,8 +161,8 @@ func (f *Filters) filter(process, number int) (settled bool, err error) {
 	listening, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
 	_, unconnected := unix.Getpeername(socket)
 	settled = listening != 0 || unconnected == nil
-	if len(f.isolated) > 0 {
-		return settled, attach(socket, f.isolated)
+	if !f.cut.empty() {
+		return settled, attach(socket, f.cut)
 	}
 	// ENOENT, for a socket without a filter, counts as vanished.
 	return settled, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
@@ -175,15 +174,15 @@ func vanished(err error) bool {
 		errors.Is(err, unix.EBADF) || errors.Is(err, unix.ENOTSOCK)
 }
 
-func attach(socket int, isolated []netip.Addr) error {
-	code := program(isolated)
+func attach(socket int, cut Cut) error {
+	code := program(cut)
 	return unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
 		&unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]})
 }
 
 // program is severs in classic BPF, over a packet's source and destination.
 // One program suits every socket, and accepted sockets inherit their listener's.
-func program(isolated []netip.Addr) []unix.SockFilter {
+func program(cut Cut) []unix.SockFilter {
 	const (
 		ipHeader            = 1<<32 - 0x100000 // SKF_NET_OFF
 		source, destination = ipHeader + 12, ipHeader + 16
@@ -197,11 +196,22 @@ func program(isolated []netip.Addr) []unix.SockFilter {
 		{Code: load, K: source}, {Code: unix.BPF_MISC | unix.BPF_TAX},
 		{Code: load, K: destination}, {Code: ifEqual | unix.BPF_X, Jf: 1}, accept,
 	}
-	for _, field := range []uint32{source, destination} {
-		code = append(code, unix.SockFilter{Code: load, K: field})
-		for _, node := range isolated {
-			code = append(code, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(node.AsSlice()), Jf: 1}, drop)
+	dropEither := func(nodes []netip.Addr) {
+		for _, field := range []uint32{source, destination} {
+			code = append(code, unix.SockFilter{Code: load, K: field})
+			for _, node := range nodes {
+				code = append(code, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(node.AsSlice()), Jf: 1}, drop)
+			}
 		}
 	}
+	dropEither(cut.Isolated)
+	for _, field := range []uint32{source, destination} { // accept unless both are peers
+		code = append(code, unix.SockFilter{Code: load, K: field})
+		for i, peer := range cut.Peers {
+			code = append(code, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(peer.AsSlice()), Jt: uint8(len(cut.Peers) - i)})
+		}
+		code = append(code, accept)
+	}
+	dropEither(cut.Estranged)
 	return append(code, accept)
 }

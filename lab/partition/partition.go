@@ -1,5 +1,5 @@
-// Package partition cuts nodes of a cluster on one machine off from all others:
-// silently, both ways, on existing connections and on new ones.
+// Package partition cuts nodes of a cluster on one machine off from all others, or
+// from their peers: silently, both ways, on existing connections and on new ones.
 //
 // A node is known by its own loopback IP, on which it listens and from which it
 // dials. Traffic that involves no such IP, like that of a gateway's clients on
@@ -16,13 +16,24 @@ import (
 type Network interface {
 	// Expose returns the address under which other nodes must dial a listener.
 	Expose(listener netip.AddrPort) (netip.AddrPort, error)
-	// Isolate replaces the set of nodes that are cut off, and is in effect when it returns.
-	Isolate(nodes []netip.Addr) error
+	// Isolate replaces the cut, and is in effect when it returns. The caller must leave its lists as they are.
+	Isolate(Cut) error
 	Close()
 }
 
-// severs reports whether isolating nodes stops traffic between a and b.
-// An isolated node still reaches itself.
-func severs(nodes []netip.Addr, a, b netip.Addr) bool {
-	return a != b && (slices.Contains(nodes, a) || slices.Contains(nodes, b))
+// Cut says who cannot reach whom. A node always reaches itself.
+type Cut struct {
+	// Isolated nodes reach no other.
+	Isolated []netip.Addr
+	// Estranged nodes are those among Peers that reach everything but the other Peers.
+	Estranged, Peers []netip.Addr
+}
+
+func (c Cut) empty() bool { return len(c.Isolated)+len(c.Estranged) == 0 }
+
+// severs reports whether the cut stops traffic between a and b.
+func (c Cut) severs(a, b netip.Addr) bool {
+	either := func(nodes []netip.Addr) bool { return slices.Contains(nodes, a) || slices.Contains(nodes, b) }
+	peers := slices.Contains(c.Peers, a) && slices.Contains(c.Peers, b)
+	return a != b && (either(c.Isolated) || peers && either(c.Estranged))
 }

@@ -92,7 +92,7 @@ func isolate(t *testing.T, network Network, nodes ...*node) {
 	for _, n := range nodes {
 		ips = append(ips, n.ip)
 	}
-	if err := network.Isolate(ips); err != nil {
+	if err := network.Isolate(Cut{Isolated: ips}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -186,5 +186,24 @@ func TestCutCoversAListenerThatReopens(t *testing.T) {
 			}
 		}
 		t.Error("the new listener was never cut off")
+	})
+}
+
+func TestAnEstrangedNodeLosesOnlyItsPeers(t *testing.T) {
+	eachNetwork(t, func(t *testing.T, network Network) {
+		a, victim, b, outsider := newNode(t, network), newNode(t, network), newNode(t, network), newNode(t, network)
+		if err := network.Isolate(Cut{Estranged: []netip.Addr{victim.ip}, Peers: []netip.Addr{a.ip, victim.ip, b.ip}}); err != nil {
+			t.Fatal(err)
+		}
+		for _, pair := range [][2]*node{{victim, a}, {a, victim}, {victim, b}, {b, victim}} {
+			if near, _ := connect(t, pair[0], pair[1], silence); near != nil {
+				t.Errorf("%v reached %v", pair[0].ip, pair[1].ip)
+			}
+		}
+		for _, pair := range [][2]*node{{a, b}, {victim, victim}, {victim, outsider}, {outsider, victim}} {
+			if near, _ := connect(t, pair[0], pair[1], patience); near == nil {
+				t.Errorf("%v did not reach %v", pair[0].ip, pair[1].ip)
+			}
+		}
 	})
 }

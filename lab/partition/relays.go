@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 )
@@ -19,9 +18,9 @@ type Relays struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu       sync.Mutex
-	isolated []netip.Addr
-	changed  chan struct{}
+	mu      sync.Mutex
+	cut     Cut
+	changed chan struct{}
 }
 
 // NewRelays returns a Network that needs no privilege.
@@ -51,10 +50,10 @@ func (r *Relays) Expose(listener netip.AddrPort) (netip.AddrPort, error) {
 }
 
 // Isolate implements Network.
-func (r *Relays) Isolate(nodes []netip.Addr) error {
+func (r *Relays) Isolate(cut Cut) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.isolated = slices.Clone(nodes)
+	r.cut = cut
 	close(r.changed)
 	r.changed = make(chan struct{})
 	return nil
@@ -106,7 +105,7 @@ func pump(to, from *net.TCPConn, open func() bool) {
 func (r *Relays) awaitOpen(a, b netip.Addr) bool {
 	for {
 		r.mu.Lock()
-		cut, changed := severs(r.isolated, a, b), r.changed
+		cut, changed := r.cut.severs(a, b), r.changed
 		r.mu.Unlock()
 		if !cut {
 			return true

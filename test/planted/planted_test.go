@@ -69,6 +69,12 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"collecting a segment that a copy shares", bug{"internal/catalog/ops_object.go",
 			"s.share(v.Content, +1)", "s.share(v.Content, 0)"},
 			"--only=instances-kill --duration=15s", validate.RuleDurable},
+		{"an appender that never serves its rivals", bug{"internal/commitlog/relay.go",
+			"if emptied && len(commands) > 0 {", "if false {"},
+			"--rivals", validate.RuleStall},
+		{"a bucket's tags that are acknowledged and not set", bug{"internal/catalog/ops_bucket.go",
+			"change(&b.Tags, o.Settings.Tags)", ""},
+			"--only=instances-kill --settings", validate.RuleLinearizable},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			bin := t.TempDir()

@@ -35,6 +35,8 @@ type Config struct {
 	Rate float64
 	// Dawdle is how long a slow reader holds on to an overwritten object.
 	Dawdle time.Duration
+	// Settings adds clients that race for a bucket, tags and ACLs.
+	Settings bool
 }
 
 // Traffic is all the clients of one run, in a bucket of their own.
@@ -80,6 +82,10 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	for i, size := range slowSizes() {
 		c, rival := t.newClient(i), t.newClient(i+1)
 		t.repeat(func() history.Op { return c.readSlowly(ctx, rival, size) })
+	}
+	for i := 0; config.Settings && i < len(t.gateways); i++ {
+		c := t.newClient(i)
+		t.repeat(func() history.Op { return c.raceSettings(ctx) })
 	}
 	return t, nil
 }
@@ -189,6 +195,9 @@ func (t *Traffic) Audit(ctx context.Context, target Target, limit time.Duration)
 			for key := range keys {
 				persist(ctx, deadline, func() history.Op {
 					i++ // the next gateway, in case this one is gone for good
+					if s, ok := settingOf(key); ok {
+						return t.newClient(i).readSetting(ctx, s)
+					}
 					return t.newClient(i).get(ctx, history.Op{Key: key}, span{}, nil)
 				})
 			}
