@@ -74,6 +74,7 @@ const (
 	Absent   Outcome = "absent"    // 404: no such key, source or upload
 	Refused  Outcome = "refused"   // 412: the condition does not hold
 	TooShort Outcome = "too-short" // 416: the range starts past the end
+	Raced    Outcome = "raced"     // 409: a bucket was deleted while it was being made again
 	Broken   Outcome = "broken"    // a GET named its version, then stopped short
 	Unsent   Outcome = "unsent"    // no connection was made
 	Failed   Outcome = "failed"

@@ -90,6 +90,9 @@ func projectWrite(op *history.Op, key string, write step, emit func(string, step
 		emit(key, write, op.Outcome == history.Failed)
 	case op.Outcome == history.Absent:
 		emit(key, step{test: test{is: exactly}}, false)
+	case op.Outcome == history.Raced: // it changed nothing, and the key both was and was not
+		emit(key, step{test: test{is: present}}, false)
+		emit(key, step{test: test{is: exactly}}, false)
 	case op.Outcome == history.Refused && op.IfAbsent:
 		emit(key, step{test: test{is: present}}, false)
 	case op.Outcome == history.Refused:

@@ -162,3 +162,15 @@ func TestLazyLandingAgreesWithTheTextbookModel(t *testing.T) {
 		t.Errorf("%d of %d histories are legal, which tests one side too little", legal, histories)
 	}
 }
+
+func TestOnlyARaceExcusesAnAbortedCreation(t *testing.T) {
+	made := history.Op{Kind: history.Put, Key: "k", Version: history.Version{Write: 1}, Outcome: history.Done, Call: 0, Answer: 1}
+	aborted := made
+	aborted.Outcome, aborted.Call, aborted.Answer = history.Raced, 10, 20
+	for deletedAt, legal := range map[history.Time]bool{5: false, 15: true, 25: false} {
+		deleted := history.Op{Kind: history.Delete, Key: "k", Outcome: history.Done, Call: deletedAt, Answer: deletedAt + 1}
+		if anomalies, _ := Check([]history.Op{made, aborted, deleted}); (len(anomalies) == 0) != legal {
+			t.Errorf("with a delete at %d: %d anomalies", deletedAt, len(anomalies))
+		}
+	}
+}

@@ -76,6 +76,8 @@ func classify(op *history.Op, err error, connected bool) history.Outcome {
 		return history.Absent
 	case op.Status == http.StatusPreconditionFailed && conditional:
 		return history.Refused
+	case op.Code == "OperationAborted" && op.Kind == history.Put && op.Key == bucketKey:
+		return history.Raced
 	case op.Status == http.StatusRequestedRangeNotSatisfiable && op.Offset > 0:
 		return history.TooShort
 	}

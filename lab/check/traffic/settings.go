@@ -26,9 +26,12 @@ type setting struct {
 	read   func(c *client, ctx context.Context) (uint32, error)
 }
 
+// bucketKey stands for whether a spare bucket exists.
+const bucketKey = "?bucket"
+
 func settings() []setting {
 	return []setting{
-		{"?bucket", true, (*client).setBucket, (*client).findBucket},
+		{bucketKey, true, (*client).setBucket, (*client).findBucket},
 		{"?bucket-tags", false, (*client).setBucketTags, (*client).bucketTags},
 		{"?bucket-acl", true, (*client).setBucketACL, (*client).bucketACL},
 		{"?object-tags", false, (*client).setObjectTags, (*client).objectTags},
