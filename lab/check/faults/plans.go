@@ -47,7 +47,8 @@ func (a act) long() bool {
 	return slices.ContainsFunc(a.episodes, func(e episode) bool { return e.long })
 }
 
-// Every lists each role and action of the lab API, as history.Fault names them.
+// Every lists each role and action of the lab API, as history.Fault names them,
+// but for the one that Rivals plays.
 func Every() []string {
 	return []string{
 		"instance kill", "instance pause", "instance cut", "instance duplicate", "instance corrupt",
