@@ -54,10 +54,12 @@ have their first limits back, 2 and 3 s.
 A review, by simulation, found two more:
 
 - **A winner that commits but cannot read its inbox** failed 809 of the others' 1,200 commits. I guessed that the loser need
-  only race again after 1.5 s; that still failed 785. Now the winner stands back for a second after 50 entries without a
-  look at the inbox, and the longest wait is 1.9 s.
+  only race again after 1.5 s; that still failed 785. Now the winner stands back for a second if it has gone that long without a
+  look at the inbox, and the longest wait is 2.9 s. (Counting 50 entries instead left a slow winner in place for 3.5 s.)
 - **A cut that flickers** held a commit for 6 s: its request was lost, while the appender answered newer ones and so looked well.
-  A commit that has been overtaken like that is now sent again, and the longest wait is 2.1 s.
+  A commit that has been overtaken like that is now sent again. The test's longest wait is 1.6 s, but in a sweep of 128 pairs of
+  rates one reached 3.04 s, with only five commits a second to do the overtaking. The simulation loses single requests; real ones share a
+  connection, and fail together.
 
 The price: a busy appender makes about 30 scans a second of an empty range. And a winner that runs an older version does not
 poll, so a rival can starve during an upgrade from it.

@@ -3,7 +3,7 @@ package commitlog
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"mayfly/internal/catalog"
@@ -33,14 +33,11 @@ const (
 type appender struct {
 	Config
 	queue
-	// wonAt is when it last applied an entry of its own with a command that was not relayed.
-	wonAt  atomic.Pointer[time.Time]
-	won    chan struct{}
-	unread atomic.Int64 // such entries since it last read the inbox
+	wins wins
 }
 
 func newAppender(cfg Config) *appender {
-	return &appender{Config: cfg, queue: queue{wake: make(chan struct{}, 1)}, won: make(chan struct{}, 1)}
+	return &appender{Config: cfg, queue: queue{wake: make(chan struct{}, 1)}, wins: wins{news: make(chan struct{}, 1)}}
 }
 
 func (a *appender) run(ctx context.Context) {
@@ -69,7 +66,8 @@ func (a *appender) drain(ctx context.Context) {
 		case err == nil:
 			return
 		case errors.Is(err, errUnread):
-			a.unread.Store(0)
+			a.Log.Warn("not appending for a moment, in case another gateway is waiting", "error", err)
+			a.wins.forget()
 			sleep.For(ctx, standBack)
 		case contended(err):
 			if losses++; losses >= maxLosses && a.relay(ctx) {
@@ -100,6 +98,11 @@ type flight struct {
 	requests []request
 	landed   chan struct{}
 	err      error // valid once landed is closed
+}
+
+// direct reports whether it has a command that was not relayed.
+func (f *flight) direct() bool {
+	return slices.ContainsFunc(f.requests, func(r request) bool { return !r.relayed })
 }
 
 // pipeline is the state of one streak.
@@ -153,7 +156,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 				return done.err
 			}
 			*p = pipeline{head: done.head, flights: p.flights[done.head.Number-p.head.Number:], depth: a.Depth, won: true}
-			if a.unread.Load() > maxUnread {
+			if a.wins.deaf() {
 				return errUnread
 			}
 		}
@@ -202,10 +205,10 @@ func (a *appender) land(ctx context.Context, head catalog.Head, flights []*fligh
 		// Winning a number is not committing: it may be one that truncation has
 		// freed. Then the head has moved on, and Apply says so.
 		applied, err := a.apply(ctx, head, entries)
+		if err == nil && slices.ContainsFunc(flights, (*flight).direct) {
+			a.wins.note()
+		}
 		for _, f := range flights {
-			if err == nil {
-				a.noteWin(f.requests)
-			}
 			f.requests = settle(f.requests, applied.Results)
 		}
 		done <- landing{applied.Head, err}

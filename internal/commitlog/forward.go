@@ -35,6 +35,7 @@ func (l *Log) ahead() []string {
 
 type answer struct {
 	from    string
+	asked   time.Time
 	results []catalog.Result
 	err     error
 }
@@ -57,10 +58,10 @@ func (l *Log) deliver(ctx context.Context, commands []catalog.Command) ([]catalo
 				return nil, unconfirmed(ctx.Err())
 			}
 			if a.err == nil || a.from == here || errors.Is(a.err, object.ErrBusy) {
-				l.standings.answered(a.from, time.Since(asked[a.from]), a.err == nil)
+				l.standings.answered(a.from, a.asked, a.err == nil)
 				return a.results, a.err
 			}
-			if time.Since(asked[a.from]) < patience { // a later error may be only the commit's own deadline
+			if time.Since(a.asked) < patience { // a later error may be only the commit's own deadline
 				l.standings.suspect(a.from)
 			}
 			delete(asked, a.from)
@@ -74,7 +75,7 @@ func (l *Log) deliver(ctx context.Context, commands []catalog.Command) ([]catalo
 }
 
 func (l *Log) ask(ctx context.Context, target string, commands []catalog.Command, answers chan<- answer) {
-	a := answer{from: target}
+	a := answer{from: target, asked: time.Now()}
 	if target == here {
 		a.results, a.err = l.appender.submit(ctx, commands, false)
 	} else {

@@ -3,7 +3,7 @@ package commitlog
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync"
 	"time"
 
 	"mayfly/internal/catalog"
@@ -24,18 +24,62 @@ const (
 	// tenure is how long an appender serves the inbox after its last commit that did not come
 	// from there. Without that limit, a relay would outlive the fault that began it.
 	tenure = 2 * time.Second
-	// An appender that wins maxUnread entries without managing to read the inbox may be
-	// starving a rival, and stands back long enough for one to take over.
-	maxUnread = 50
+	// An appender that goes on winning for standBack, and maxUnread times, without managing to
+	// read the inbox may be starving a rival. It stands back long enough for one to take over.
 	standBack = 4 * quiet
+	maxUnread = 5
 )
 
 var errUnread = errors.New("the inbox cannot be read")
 
+// wins records when entries of this appender's, with commands that were not relayed, were applied.
+type wins struct {
+	news chan struct{}
+
+	mu          sync.Mutex
+	last        time.Time
+	unread      int // since the inbox was last read
+	firstUnread time.Time
+}
+
+func (w *wins) note() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.last = time.Now(); w.unread == 0 {
+		w.firstUnread = w.last
+	}
+	w.unread++
+	signal(w.news)
+}
+
+func (w *wins) recent() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.last) <= tenure
+}
+
+func (w *wins) deaf() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.unread > maxUnread && w.last.Sub(w.firstUnread) > standBack
+}
+
+func (w *wins) inboxRead() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unread = 0
+}
+
+func (w *wins) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.last, w.unread = time.Time{}, 0
+}
+
 // relay has a rival append the queue, for as long as the log moves. It reports
 // whether it ended because nothing has been queued for a while.
 func (a *appender) relay(ctx context.Context) (done bool) {
-	a.wonAt.Store(nil)
+	a.wins.forget()
 	var last catalog.Head
 	moved, needed, limit := time.Now(), time.Now(), quiet+jitter(quiet)
 	for time.Since(moved) < limit {
@@ -70,24 +114,15 @@ func (a *appender) post(ctx context.Context) error {
 	return a.Catalog.Post(ctx, due)
 }
 
-// noteWin keeps the inbox served after an entry of this appender's has been applied.
-func (a *appender) noteWin(requests []request) {
-	if slices.ContainsFunc(requests, func(r request) bool { return !r.relayed }) {
-		a.wonAt.Store(new(time.Now()))
-		a.unread.Add(1)
-		signal(a.won)
-	}
-}
-
 // serveInbox queues what rivals post, whenever this appender is the one that wins.
 func (a *appender) serveInbox(ctx context.Context) {
 	// What it finds after a break is thrown away: the sender may have given up long
 	// ago, and its client gone on to change the same key. One that still waits posts again.
 	for emptied := false; sleep.For(ctx, pollEvery); {
-		if won := a.wonAt.Load(); won == nil || time.Since(*won) > tenure {
+		if !a.wins.recent() {
 			emptied = false
 			select {
-			case <-a.won:
+			case <-a.wins.news:
 			case <-ctx.Done():
 			}
 			continue
@@ -99,7 +134,7 @@ func (a *appender) serveInbox(ctx context.Context) {
 		}
 		if err == nil {
 			emptied = emptied || !more
-			a.unread.Store(0)
+			a.wins.inboxRead()
 		}
 	}
 }

@@ -14,6 +14,8 @@ const (
 	patience  = 2 * time.Second
 	// suspicion outlasts the roster's lease, so a dead appender is waited for only once.
 	suspicion = 3 * time.Second
+	// Commits sent further apart than reordering are appended in order, unless one is lost.
+	reordering = 100 * time.Millisecond
 
 	// maxLull bounds how far slow commits stretch those limits.
 	maxLull = 3 * time.Second
@@ -35,7 +37,7 @@ type standings struct {
 // standing is when a peer last did each thing.
 type standing struct {
 	answered time.Time // a commit
-	asked    time.Time // the newest commit that it has answered
+	asked    time.Time // the newest commit that it has appended
 	heard    time.Time // that, or a ping
 	lagged   time.Time // in answering a ping
 	failed   time.Time
@@ -49,15 +51,15 @@ func (s *standings) update(peer string, change func(*standing)) {
 	s.peers[peer] = p
 }
 
-func (s *standings) answered(peer string, took time.Duration, committed bool) {
+func (s *standings) answered(peer string, asked time.Time, committed bool) {
 	s.update(peer, func(p *standing) {
 		now := time.Now()
 		p.answered, p.heard, p.failed = now, now, time.Time{}
-		if asked := now.Add(-took); asked.After(p.asked) {
-			p.asked = asked
-		}
 		if committed {
-			s.pace, s.paced = took, now
+			s.pace, s.paced = now.Sub(asked), now
+		}
+		if committed && asked.After(p.asked) {
+			p.asked = asked
 		}
 	})
 }
@@ -84,11 +86,11 @@ func (s *standings) suspected(peer string) bool {
 	return time.Since(s.peers[peer].failed) < suspicion
 }
 
-// overtaken reports whether a peer has answered a commit much newer than one sent at asked.
+// overtaken reports whether a peer has appended a commit much newer than one sent at asked.
 func (s *standings) overtaken(peer string, asked time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.peers[peer].asked.Sub(asked) > pingAfter
+	return s.peers[peer].asked.Sub(asked) > reordering
 }
 
 // judge suspects a peer that has kept a commit so long, if slowness does not explain it.

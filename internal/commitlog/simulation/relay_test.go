@@ -111,8 +111,9 @@ func TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds(t *testing.T) {
 		"it loses the catalog":   oneIn(1, "catalog", loseRequest),
 		"the cut comes and goes": nil,
 	} {
-		for _, own := range []int{20, 100} {
-			w := load(t, commitlog.Config{}, 40, 30, 1, func(w *world) { cutAndBusy(w, own, second) })
+		for _, rates := range [][2]int{{20, 40}, {100, 40}, {10, 5}, {15, 5}, {25, 5}, {30, 5}, {35, 40}} {
+			own, others := rates[0], rates[1]
+			w := load(t, commitlog.Config{}, others, 30, 1, func(w *world) { cutAndBusy(w, own, second) })
 			if t.Logf("%s, at %d a second: %v", name, own, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
 				t.Errorf("%s: too slow", name)
 			}
