@@ -47,6 +47,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [scaling-out](scaling-out.md) | What broke on many machines, and at 5,000 instances? |
 | [busy-links](busy-links.md) | What goes wrong when a gateway's own link or cores are full? |
 | [simulated-day](simulated-day.md) | What does a whole day at full size need, and cost? |
+| [fewer-invocations](fewer-invocations.md) | How does a day written in parts fit Lambda's rate limit? |
 
 ## Clients and security
 

@@ -53,7 +53,7 @@ Fill is seven times faster, because it has a hundred links and Restore has eight
 one gateway. So Fill is the rule. Restore is used
 
 - for a stripe with fewer than ten chunks left, or two or more parity chunks missing: it reads the stripe once;
-- beyond the bucket's budget, four stripes at a time;
+- beyond the bucket's budget, four stripes at a time, while users [leave calls to spare](fewer-invocations.md);
 - after a Fill has failed, so redundancy returns even with the bucket down. After a failed Restore it is Fill again.
 
 In the simulated storms at a fifth of Larkspur's size, the most degraded stripes at any whole minute of the two
