@@ -71,7 +71,7 @@ type Outcome string
 // The outcomes. Only after Failed is the fate of a write unknown.
 const (
 	Done     Outcome = "done"
-	Absent   Outcome = "absent"    // 404: no such key, source or upload
+	Absent   Outcome = "absent"    // 404: no such key, source, upload or spare bucket
 	Refused  Outcome = "refused"   // 412: the condition does not hold
 	TooShort Outcome = "too-short" // 416: the range starts past the end
 	Raced    Outcome = "raced"     // 409: a bucket was deleted while it was being made again

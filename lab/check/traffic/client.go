@@ -72,6 +72,7 @@ func classify(op *history.Op, err error, connected bool) history.Outcome {
 		return history.Broken
 	case op.Code == "NoSuchKey" && (op.Kind == history.Get || op.IfMatch != 0),
 		op.Status == http.StatusNotFound && op.Kind == history.Head,
+		op.Code == "NoSuchBucket" && op.Kind == history.Delete && op.Key == bucketKey,
 		op.Code == "NoSuchUpload" && op.Kind == history.Abort:
 		return history.Absent
 	case op.Status == http.StatusPreconditionFailed && conditional:

@@ -92,7 +92,7 @@ func (c *client) spareBucket() *string { return new(c.bucket + "-spare") }
 func (c *client) setBucket(ctx context.Context, exists uint32) error {
 	if exists == 0 {
 		_, err := c.s3.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: c.spareBucket()})
-		return unless("NoSuchBucket", err)
+		return err
 	}
 	_, err := c.s3.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: c.spareBucket()})
 	return unless("BucketAlreadyOwnedByYou", err)
