@@ -5,7 +5,48 @@ checker, and soaked the store again.
 
     bin/mayfly check --seed SEED --duration 30m --idle --min-ops 1000000 --min-faults 1000
 
-## The latest round
+## After the relay
+
+A reviewer who wrote none of the store read every change since ef5fc0c, and repeated the soak with its seed, plan and limits unchanged.
+
+| 46c6cc5, the last change to the product | the soak | `--rivals --settings --duration 10m` |
+| --- | --- | --- |
+| seed | 364978478 | 1 |
+| verdict | **passed** | **passed** |
+| operations; of them, succeeded | 1,340,994; 1,317,482 | 544,713; 541,497 |
+| bytes checked | 414.8 GB | 168.7 GB |
+| faults | 2,259 | 41 |
+| wrong, stale, lost or revived | 0 | 0 |
+| reads under instance or scheduler faults alone; failed | 188,198; 0 | |
+| longest stall under one node's fault (limit 3 s) | 1.58 s | 2.17 s |
+| slowest return to service (limit 20 s) | 3.6 s | 0.3 s |
+| a slow bucket's bandwidth acknowledged (at least 70 %) | 83 % | |
+| largest gateway | 540 MB | 451 MB |
+| idle platform minutes to no instance (limit 90) | 78 | |
+| segments missing or left as garbage | 0 | none missing |
+| highest load average | 61 | 72 |
+
+`--rivals` is new: the lab could not cut a gateway from its peers alone. In its three plain cuts even the victim failed no request,
+and stalled for 2.26 s at most. `--settings` is new too, and adds calls on buckets, tags and ACLs. Each catches a planted bug.
+
+| other runs | commit | result |
+| --- | --- | --- |
+| `--seed 328481196 --duration 10m --idle` | 6f189d2 | passed; 409,554 operations, longest stall under one node's fault 1.55 s |
+| `--rivals --settings --seed 1 --duration 10m` | 6f189d2 | **failed**: 4 violations in 544,093 operations, all [the new client's mistake](test-changes.md#a-fourth-review-after-ef5fc0c) about a 409 |
+| a tour with many uploads of 5 to 32 MiB in parts; `--seed 84262938 --settings --clients 24 --rate 60` | de87cbb with 4cca84c | passed; 44.6 GB checked. The workload was edited for this run only |
+| `--seed 906177580 --duration 7m --settings --up=--gateway-cache=256MiB` | 46c6cc5 | **failed**: 1 violation in 333,143 operations, its mistake about a 404. Relabelled, the same record passes. `backlog` gave only 72 % |
+| the same, with that mended | 46c6cc5 | passed; 334,330 operations. **`backlog` gave 70 %, the very limit** |
+| `make planted` | 6f189d2, 46c6cc5 | all eleven caught |
+| `make simulate` | de87cbb, 46c6cc5 | passed |
+
+Reading and simulation found no wrong answer, but [two ways to starve a gateway](rival-appenders.md#what-had-to-be-thought-about), and
+then that the first fix still allowed 3.5 s. They were fixed before the soak.
+
+With this seed, a cache and `--settings`, the slow bucket's 70 % has no slack. Which of the three costs it was not traced.
+
+None of this shows the 3 s on gateways that are short of CPU. There [it is missed](../docs/scaling.md#faults-between-machines), even with no fault.
+
+## The second round
 
 A reviewer who wrote none of it read every change since cf03cd2, and repeated the soak with its seed and checker unchanged.
 
@@ -45,9 +86,9 @@ paused. The checker never lists buckets. It is fixed in c5f5bf4, and a test now 
 
 The checker's record would show bytes read from a wrong guess, and data deleted after a short scan. But its catalog is
 small, and few of its sweeps have suspects, so `TestASweepSparesLiveDataWhileMembersStop` tries that by itself. It cannot
-show a cut that goes one way, which [still stalls writes for 3.1 s](../docs/scaling.md#faults-between-machines).
+show a cut that goes one way, which then [stalled writes for 3.1 s](rival-appenders.md).
 
-## The round before
+## The first round
 
 | | e271f42 | 6a1536f |
 | --- | --- | --- |

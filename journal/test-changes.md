@@ -90,3 +90,23 @@ reads a run, and so once not at all, since the watch keeps guesses fresh. Plante
 over 300, in three runs of three.
 
 The window of `backlog` was replaced after it failed, and a second reviewer accepted that: see [soak.md](soak.md).
+
+## A fourth review, after ef5fc0c
+
+By a reviewer who wrote none of these changes.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 882dce4 | two tests of rival appenders have their first limits back, 2 and 3 s | Stricter. |
+| 882dce4 | `s3api`'s count of catalog reads leaves out scans of the inbox | As strict: those are the log's, in the background, and every read that a request makes still counts. |
+| 882dce4 | a bulk scan is known by a flag, not by its size | As strict: the test looks at the flag that the store acts on. |
+| 9698a17 | a new test of a flood of small writes failed as a draft; the gate was changed, and so was its model, to upload in segments | Right: the tier does upload so, the limits are the same, and the old gate still fails. But it then failed 1 run in 265, at 0.24 against 0.25. d017b74 changed the gate again, and not the test. |
+| 31258aa, 4cca84c | a ceiling and a load follow constants of the design | No fault tests. |
+| 46c6cc5 | five more pairs of rates for a winner with a second fault | Stricter. Each had stalled for over 3 s in this review. |
+
+The reviewer's own new client, `--settings`, failed twice by its own fault. Seeds, loads and limits stayed as they were.
+
+| commit | failure | change | checked by another |
+| --- | --- | --- | --- |
+| 58930bc | CreateBucket racing DeleteBucket got 409 `OperationAborted`, S3's own answer, and it counted as a failed write | It counts as an answer only if the bucket was both there and gone during the request | yes: as strict |
+| a3635c7 | DeleteBucket got 404 while the backing bucket was cut off, and it counted as an acknowledged delete | A 404 is "absent", as for objects, and must now be true | yes: accepted |
