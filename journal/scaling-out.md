@@ -59,7 +59,7 @@ that a lone silent death among 5,000 goes unnoticed for 15 s on average instead 
 storm is still seen within seconds, since one loss has the whole shard probed. Dropping a goroutine from each socket
 was not tried.
 
-## The storm on 5,000 misses its goal
+## The storm on 5,000 needs processors
 
 The first eight pairs of runs gave a ratio of p99s of 1.7, with 5,000 instances anywhere from 92 to 312 ms. The tail is
 the crowd that ends the lull: about 350 reads and the writes beside them, within a few milliseconds, on 8 cores that also
@@ -77,5 +77,6 @@ too, and so left out between 6 and 316 of those reads. The minute now begins whe
 In a small fleet a reader often finds its instance woken by another: one pair had 930 invocations in that second against
 1,930. With cheaper invocations and the whole crowd counted (`c5f5bf4`), eight more pairs gave 1.6.
 
-Not fixed. Dealing chunks to fewer of the 5,000 would close the gap, but a wide fleet is what keeps readers from queueing
-behind each other at Larkspur's rate. On Lambda the instances have cores of their own; whether that is enough has not been measured.
+If that is the cause, more cores should remove it. On 32, five pairs gave 1.05, and 1.19 at worst. Two of them ran while the host
+withheld a fifth to two fifths of the cores, and there both fleets were slow by turns. Dealing chunks to fewer of the 5,000 would close the gap on
+8 cores too, but a wide fleet is what keeps readers from queueing behind each other at Larkspur's rate, and on Lambda the instances bring their own cores.
