@@ -40,6 +40,8 @@ up to 500 ms, once. The 2-core rows had a ceiling of 1 s. I lowered it because w
 invocations, so the old mistake shed load by accident. I kept the change: a sized gateway runs out of link first, where the
 bucket is no relief, and has a limit on requests besides.
 
+With 16 gateways the final code reads 99.2 % from memory flat out, and 99.7 % through an add and a drain.
+
 On one core I have no comparison for the add and drain. With the old code two of the four clients got 503 while writing their
 first objects flat out. The new had 91.6 % from memory, and in each of its two steady runs one write failed because my script
 stopped the gateways before the load had ended.
@@ -59,8 +61,17 @@ The first two are fixed, and **it hardly shows, because the third is not.** With
 3.0 s before, 2.9 with the first fix, and 3.4 with both. In the 78 s after it their p99 was 1.6, 1.4 and 1.3 s, and their median
 0.25, 0.30 and 0.34. With the cap, the longest fell from 5.4 to 4.4 s, and that of the few larger writes rose from 2.8 to 4.8.
 
-The way out is an appender that carries no bytes: the first gateway
-by name appends, so one so named and left out of the load balancer should do. That was not tried.
+On slower machines the third cause
+[broke the promised 3 s](../docs/scaling.md#faults-between-machines), with faults and without. There, with none, for a minute each:
+
+| small writes | longest in the rush | p99 after it |
+| --- | --- | --- |
+| before both fixes (`ef5fc0c`) | 6.5 s | 3.6 s |
+| after them (`46c6cc5`) | 7.0 s | 3.5 s |
+| the same, with a fourth gateway that appends and serves no client | 3.6 s | 1.6 s |
+
+So an appender that carries no bytes halves it. The first gateway by name appends, so an operator can have that today: leave that one
+out of the load balancer. Handing the job to an idle gateway automatically is not built.
 
 **A test of the first fix found an older flaw.** Beside a flood of 4 MB writes, a client of 30 MB objects got 22 % of a slow bucket: the turns that it
 left free for its own older uploads went to the other client. It now gets 35 to 44 %. Ignoring its claims altogether gave no more, and wasted up to half

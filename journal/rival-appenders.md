@@ -40,6 +40,9 @@ Simulated, with one gateway of three cut from the others (`go test ./internal/co
 With all three cut from each other, the longest is 0.95 s. Two tests whose limits had been loosened to let turns pass
 have their first limits back, 2 and 3 s.
 
+On separate machines, the one-way cut that took 3.1 s now stalls healthy gateways for 1.8, unless
+[the appender is overloaded](../docs/scaling.md#faults-between-machines).
+
 ## What had to be thought about
 
 - **A letter can outlive its sender.** Found an hour later, a delete would undo newer writes of its key. No clock can
