@@ -38,6 +38,7 @@ and stalled for 2.26 s at most. `--settings` is new too, and adds calls on bucke
 | the same, with that mended | 46c6cc5 | passed; 334,330 operations. **`backlog` gave 70 %, the very limit** |
 | `make planted` | 6f189d2, 46c6cc5 | all eleven caught |
 | `make simulate` | de87cbb, 46c6cc5 | passed |
+| `--replay` of the twelve records from separate machines, for safety only | 46c6cc5 | passed |
 
 Reading and simulation found no wrong answer, but [two ways to starve a gateway](rival-appenders.md#what-had-to-be-thought-about), and
 then that the first fix still allowed 3.5 s. They were fixed before the soak.
