@@ -109,4 +109,4 @@ The reviewer's own new client, `--settings`, failed twice by its own fault. Seed
 | commit | failure | change | checked by another |
 | --- | --- | --- | --- |
 | 58930bc | CreateBucket racing DeleteBucket got 409 `OperationAborted`, S3's own answer, and it counted as a failed write | It counts as an answer only if the bucket was both there and gone during the request | yes: as strict |
-| a3635c7 | DeleteBucket got 404 while the backing bucket was cut off, and it counted as an acknowledged delete | A 404 is "absent", as for objects, and must now be true | yes: accepted |
+| 8393bfa | DeleteBucket got 404 while the backing bucket was cut off, and it counted as an acknowledged delete | A 404 is "absent", as for objects, and must now be true | yes: accepted |
