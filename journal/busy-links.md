@@ -52,12 +52,12 @@ Three checkers each start by uploading 160 MiB through one gateway and 96 MiB th
 of a write found three causes.
 
 1. **Small writes stood behind large ones.** While the bucket seems slow, a client's older uploads claim the turns that they are about to
-   need. With that gateway's link capped at 1.2 Gbit/s, writes of 200 kB waited up to 1.8 s for theirs. A write of up to 4 MiB now skips both lines,
-   while such writes hold under 12 MiB. In the gate's model the longest fell from 4.5 s to 0.2 (`go test ./internal/admission -run Small -v`).
+   need. With that gateway's link capped at 1.2 Gbit/s, writes of 200 kB waited up to 1.8 s for theirs. A write of up to 4 MiB was let past both lines,
+   while such writes held under 12 MiB (`9698a17`; removed, see below). In the gate's model the longest fell from 4.5 s to 0.2.
 2. **Each upload that ended cost the appender a round trip of its own**, to list its parts. A batch now lists them side by side.
 3. **The appender's own machine is full.** At 94 % of two cores, a trip to etcd took up to 0.5 s, and a commit waits for six or more.
 
-The first two are fixed, and **it hardly shows, because the third is not.** With no cap, the longest small write in that opening rush took
+The first two were fixed, and **it hardly showed, because the third was not.** With no cap, the longest small write in that opening rush took
 3.0 s before, 2.9 with the first fix, and 3.4 with both. In the 78 s after it their p99 was 1.6, 1.4 and 1.3 s, and their median
 0.25, 0.30 and 0.34. With the cap, the longest fell from 5.4 to 4.4 s, and that of the few larger writes rose from 2.8 to 4.8.
 
@@ -76,3 +76,15 @@ out of the load balancer. Handing the job to an idle gateway automatically is no
 **A test of the first fix found an older flaw.** Beside a flood of 4 MB writes, a client of 30 MB objects got 22 % of a slow bucket: the turns that it
 left free for its own older uploads went to the other client. It now gets 35 to 44 %. Ignoring its claims altogether gave no more, and wasted up to half
 of the bucket on unfinished objects. The test's model was changed on the way, to upload a stripe in segments as the tier does. Its limits were not.
+
+**The fast line for small writes was removed again.** A fault run met the promised 70 % of a slow bucket's bandwidth with nothing to spare.
+On a quiet machine, `mayfly check --only='^backlog$' --duration 30s --up=--gateway-cache=256MiB` gave, in turn:
+
+| | acknowledged, % of the bandwidth |
+| --- | --- |
+| before (`ef5fc0c`) | 88, 90, 87, 86 |
+| with the fast line (`46c6cc5`) | 76, 75, 74, 85 |
+| that, with the old gate | 90, 89, 88 |
+| **that, with only the fast line off** | 90, 90, 86 |
+
+It bought little on real machines, and cost a promise its slack. Its test went with it. On a crowded machine, two runs without it gave 78 and 89.

@@ -9,7 +9,7 @@ checker, and soaked the store again.
 
 A reviewer who wrote none of the store read every change since ef5fc0c, and repeated the soak with its seed, plan and limits unchanged.
 
-| 46c6cc5, the last change to the product | the soak | `--rivals --settings --duration 10m` |
+| 46c6cc5 | the soak | `--rivals --settings --duration 10m` |
 | --- | --- | --- |
 | seed | 364978478 | 1 |
 | verdict | **passed** | **passed** |
@@ -43,7 +43,8 @@ and stalled for 2.26 s at most. `--settings` is new too, and adds calls on bucke
 Reading and simulation found no wrong answer, but [two ways to starve a gateway](rival-appenders.md#what-had-to-be-thought-about), and
 then that the first fix still allowed 3.5 s. They were fixed before the soak.
 
-With this seed, a cache and `--settings`, the slow bucket's 70 % has no slack. Which of the three costs it was not traced.
+With this seed, a cache and `--settings`, the slow bucket's 70 % has no slack. The cause was [a fast line for small writes](busy-links.md#writes-stalled-for-48-s-with-no-fault), which was then removed.
+**The soak was not repeated after that removal.**
 
 None of this shows the 3 s on gateways that are short of CPU. There [it is missed](../docs/scaling.md#faults-between-machines), even with no fault.
 

@@ -96,7 +96,6 @@ func (g *Gate) update(change func(*queue)) {
 type Writer struct {
 	gate    *Gate
 	jobName string
-	size    int64
 	stalled time.Duration // since the client last saw progress
 
 	// Guarded by the gate.
@@ -117,7 +116,7 @@ func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
 		g.jobs[jobName] = j
 	}
 	j.open, j.writers = j.open+1, j.writers+1
-	w := &Writer{gate: g, jobName: jobName, size: size, job: j, refusals: j.refusals}
+	w := &Writer{gate: g, jobName: jobName, job: j, refusals: j.refusals}
 	g.queue.expect(w, size)
 	return w
 }
@@ -153,25 +152,19 @@ type Pass struct {
 	held, unbegun int64     // memory that it is charged for, and that again if its job has not begun
 	filled        int64     // memory that it is using, or zero unless it is receiving
 	began         time.Time // its turn
-	express       bool      // it needs none
 }
 
 // Enter waits for memory for size more bytes.
 func (w *Writer) Enter(ctx context.Context, size int64) (*Pass, error) {
 	p := &Pass{writer: w, size: size, verdict: make(chan error, 1)}
-	var express bool
-	w.gate.update(func(q *queue) { express = q.expedite(p) })
-	if !express {
-		if err := p.wait(ctx, &w.gate.queue.room); err != nil {
-			return nil, err
-		}
+	if err := p.wait(ctx, &w.gate.queue.room); err != nil {
+		return nil, err
 	}
 	p.entered = time.Now()
 	p.lapse = time.AfterFunc(claimAhead, func() {
 		w.gate.update(func(q *queue) {
 			if p.filled > 0 {
 				w.job.appetite = 0
-				q.demote(p)
 				q.hold(p, p.filled, p.unbegun > 0)
 			}
 		})
@@ -203,17 +196,13 @@ func (p *Pass) Fill(ctx context.Context, upTo int64) error {
 func (p *Pass) AwaitTurn(ctx context.Context) error {
 	p.lapse.Stop()
 	w, filling := p.writer, max(time.Since(p.entered), time.Microsecond)
-	var express bool
 	w.gate.update(func(*queue) {
-		p.filled, express = 0, p.express
+		p.filled = 0
 		w.job.appetite = min(maxClaim, p.size*int64(claimAhead)/int64(filling)*int64(w.job.open))
 		if w.left-p.size > socketBuffers {
 			w.stalled = 0
 		}
 	})
-	if express {
-		return nil
-	}
 	return p.wait(ctx, &w.gate.queue.turns)
 }
 
@@ -231,7 +220,6 @@ func (p *Pass) Leave() {
 	p.lapse.Stop()
 	p.writer.gate.update(func(q *queue) {
 		p.filled = 0
-		q.demote(p)
 		q.hold(p, 0, false)
 	})
 }

@@ -144,7 +144,7 @@ func (w *world) stop(t *testing.T) {
 	time.Sleep(2 * jobMemory)
 	for _, g := range w.gates {
 		g.update(func(q *queue) {
-			if q.room.used != 0 || q.turns.used != 0 || q.express != 0 || len(g.jobs)+len(q.running) != 0 || q.limit(time.Now()) != min(q.memory, calmHeadroom) {
+			if q.room.used != 0 || q.turns.used != 0 || len(g.jobs)+len(q.running) != 0 || q.limit(time.Now()) != min(q.memory, calmHeadroom) {
 				t.Errorf("not back to normal: %+v", *q)
 			}
 			if w.mostHeld > q.memory {
@@ -196,29 +196,6 @@ func TestAGreedyClientLeavesAModestOneItsShare(t *testing.T) {
 			t.Errorf("shares %v, %d refused", shares, w.refused)
 		}
 	})
-}
-
-func TestSmallWritesDoNotWaitBehindTheirClientsLargeOnes(t *testing.T) {
-	for _, rate := range []float64{40 * mb, 140 * mb} {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(defaultMemory)
-			w.with(func() { w.rate = rate })
-			w.start("client", load{6, 1, 160 * mb, 400 * mb})
-			var longest time.Duration
-			for i := range 200 {
-				time.Sleep(100 * time.Millisecond)
-				start := time.Now()
-				if err := w.write(w.gates[0], "client", fmt.Sprint(i), load{1, 1, mb / 4, 400 * mb}); err != nil {
-					t.Error(err)
-				}
-				longest = max(longest, time.Since(start))
-			}
-			if t.Logf("at %v MB/s: %v", rate/mb, longest); longest > 500*time.Millisecond {
-				t.Error("a small write waited too long")
-			}
-			w.stop(t)
-		})
-	}
 }
 
 func TestAFloodOfSmallWritesLeavesAnotherClientItsShare(t *testing.T) {

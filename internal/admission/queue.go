@@ -4,8 +4,8 @@
 // Each stripe waits twice: for memory to be received into, and for its turn to be
 // uploaded. The package guarantees a bound on that memory; that clients get equal
 // shares; that a client's oldest work is finished before its next is begun, so the
-// bucket's bandwidth becomes acknowledged writes and not abandoned halves; that
-// a few small writes pass large ones; and that no write is kept waiting for 30 s.
+// bucket's bandwidth becomes acknowledged writes and not abandoned halves; and
+// that no write is kept waiting for 30 s.
 package admission
 
 import (
@@ -20,12 +20,6 @@ const (
 	widest = 192 << 20
 	// minReserve is memory that only work which has begun may wait in.
 	minReserve = 24 << 20
-	// A write of up to smallWrite stands in neither line, while such writes hold at most
-	// expressRoom. The lines keep large objects from being left in halves; a small one
-	// would wait seconds there, to spare them milliseconds. Every part but an upload's
-	// last is larger.
-	smallWrite  = 4 << 20
-	expressRoom = 12 << 20
 )
 
 // shares counts bytes by client.
@@ -102,7 +96,6 @@ type queue struct {
 
 	room, turns line
 	unbegun     int64         // the part of room.used that work holds which has had no turn
-	express     int64         // and the part that passes hold which skip the lines
 	paused      shares        // and the part that senders hold who have paused
 	running     map[*job]bool // those that have begun and want more turns
 }
@@ -114,25 +107,6 @@ func newQueue(memory int64) *queue {
 // limit is the most bytes that may be uploading.
 func (q *queue) limit(now time.Time) int64 {
 	return min(q.window.size(now), max(widest, q.memory/2), q.memory)
-}
-
-// expedite gives a small write its memory at once, if it can, and lets it go without a turn.
-func (q *queue) expedite(p *Pass) bool {
-	if p.writer.size > smallWrite || q.express+p.size > expressRoom || q.room.used+p.size > q.memory {
-		return false
-	}
-	p.express, q.express = true, q.express+p.size
-	q.turns.clients.add(p.writer.job.client, p.size) // it counts towards its client's share
-	q.hold(p, p.size, false)
-	return true
-}
-
-// demote makes an express pass an ordinary one.
-func (q *queue) demote(p *Pass) {
-	if p.express {
-		p.express, q.express = false, q.express-p.size
-		q.turns.clients.add(p.writer.job.client, -p.size)
-	}
 }
 
 // grant returns the passes whose wait is over.
@@ -248,10 +222,6 @@ func (q *queue) hold(p *Pass, bytes int64, unbegun bool) {
 
 // uploaded ends a turn in which the bucket took so many bytes.
 func (q *queue) uploaded(now time.Time, p *Pass, bytes int64) {
-	if p.express { // too small to say how fast the bucket is
-		q.demote(p)
-		return
-	}
 	q.turns.use(p, -p.size)
 	q.window.end(now, p.began, bytes)
 	p.writer.job.proven = true
