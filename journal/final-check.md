@@ -45,7 +45,7 @@ then that the first fix still allowed 3.5 s. They were fixed before the soak.
 
 With this seed, a cache and `--settings`, the slow bucket's 70 % has no slack. The cause was [a fast line for small writes](busy-links.md#writes-stalled-for-48-s-with-no-fault), which was then removed.
 **The soak was not repeated after that removal** (c12c401). A short run of it passed, without `backlog`: seed 906177580, `--duration 200s --settings`, a cache,
-148,445 operations. A reviewer's (`--seed 875279586 --duration 90s`) was ended by a time limit before its audit, and so **failed**; it reported no wrong answer.
+148,445 operations. A reviewer's (`--seed 875279586 --duration 90s`) was ended by a time limit before its audit, and so **failed**; it reported no wrong answer. Run to its end by the author, it passed.
 
 None of this shows the 3 s on gateways that are short of CPU. There [it is missed](../docs/scaling.md#faults-between-machines), even with no fault.
 
