@@ -32,7 +32,8 @@ var (
 	// ErrPinQuota means that pinning a stripe would leave too little for other data.
 	ErrPinQuota = errors.New("the quota for pinned data is used up")
 
-	errBadStripe = errors.New("malformed stripe")
+	errBadStripe  = errors.New("malformed stripe")
+	errInheriting = errors.New("the shard's new owner does not know yet what its instances hold")
 )
 
 // calls are the routes to a shard.
@@ -110,6 +111,7 @@ func (k *Keeper) Evict(ctx context.Context, s stripe.Stripe) error {
 	return err
 }
 
+// locate fails rather than call a stripe absent while inventories are still awaited.
 func (s *shard) locate(ctx context.Context, r locateRequest) (loc tier.Location, err error) {
 	if !r.Stripe.Valid() {
 		return loc, errBadStripe
@@ -129,8 +131,10 @@ func (s *shard) locate(ctx context.Context, r locateRequest) (loc tier.Location,
 	if old, err := s.k.askFormer(ctx, s.previous, &question[stripe.Stripe]{s.index, r.Stripe}); err == nil {
 		return *old, nil
 	}
-	for unsure && time.Now().Before(deadline) && sleep.For(ctx, retryEvery) {
-		look(true)
+	for look(true); unsure; look(true) {
+		if time.Now().After(deadline) || !sleep.For(ctx, retryEvery) {
+			return tier.Location{}, errInheriting
+		}
 	}
 	return loc, nil
 }
