@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strings"
+	"slices"
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -34,46 +34,25 @@ type Applied struct {
 // calls, or on who makes them. A large entry takes several batches; whoever
 // finishes it skips, by their receipts, the commands that are done.
 func (c *Catalog) Apply(ctx context.Context, from Head, entries []Entry) (Applied, error) {
-	a := applier{
-		state:   state{ctx: ctx, kv: c.kv, head: from, stored: map[string][]byte{}, ranges: map[Range][]Pair{}, writes: map[string][]byte{}},
-		done:    Applied{Head: from, Results: map[CommandID]Result{}},
-		pending: map[CommandID]Result{},
-	}
-	a.fetchFor(entries)
-	for _, e := range entries {
-		if err := a.entry(e); err != nil {
-			return a.done, err
-		}
-	}
-	err := a.flush()
-	return a.done, err
+	return c.Lookahead(from).Apply(ctx, entries)
 }
 
+// applier is one call of Apply.
 type applier struct {
-	state
+	*state
+	written func(delta) // hears of each batch
 	done    Applied
 	pending map[CommandID]Result
 }
 
-// fetchFor reads, in two rounds, nearly all that the entries will need.
-func (a *applier) fetchFor(entries []Entry) {
-	var keys, shares []string
-	var parts []Range
+func (a *applier) entries(entries []Entry) error {
+	a.fetchFor(entries)
 	for _, e := range entries {
-		for _, command := range e.Commands {
-			keys = append(append(keys, command.ID.receiptKey()), command.Op.touches()...)
-			parts = append(parts, partsRead(command.Op)...)
+		if err := a.entry(e); err != nil {
+			return err
 		}
 	}
-	wait := a.prescan(parts)
-	defer wait()
-	a.prefetch(keys)
-	for key, record := range a.stored {
-		if record != nil && strings.HasPrefix(key, versionKeys) {
-			shares = append(shares, shareKey(contentOf(record)))
-		}
-	}
-	a.prefetch(shares)
+	return a.flush()
 }
 
 func (a *applier) entry(e Entry) error {
@@ -103,12 +82,12 @@ func (a *applier) command(command Command, entry uint64) Result {
 		return Result{Expired: true}
 	}
 	key := command.ID.receiptKey()
-	if earlier := load(&a.state, key, codeResult); earlier != nil {
+	if earlier := load(a.state, key, codeResult); earlier != nil {
 		return *earlier
 	}
 	a.head.Stamp++
 	a.copied = nil
-	refusal, _ := errors.AsType[object.Refusal](command.Op.apply(&a.state))
+	refusal, _ := errors.AsType[object.Refusal](command.Op.apply(a.state))
 	result := Result{Refusal: refusal, Copied: a.copied}
 	a.put(key, encode(result, codeResult))
 	return result
@@ -127,12 +106,17 @@ func (a *applier) flush() error {
 	a.done.Released = append(a.done.Released, a.released...)
 	maps.Copy(a.done.Results, a.pending)
 
-	maps.DeleteFunc(a.stored, func(key string, _ []byte) bool { return a.cleared(key) })
-	maps.Copy(a.stored, a.writes)
-	clear(a.ranges)
-	clear(a.writes)
+	c := delta{a.clears, a.writes}
+	a.absorb(c)
+	// A key that is soon replaced again would otherwise cost a trip, to learn who shares its bytes.
+	for _, key := range a.sharesOf(slices.Collect(maps.Keys(a.writes))) {
+		if count, known := a.stored[key]; known {
+			c.values[key] = count
+		}
+	}
+	a.written(c)
 	clear(a.pending)
-	a.clears, a.released, a.size = nil, nil, 0
+	a.writes, a.clears, a.released, a.size = map[string][]byte{}, nil, nil, 0
 	return nil
 }
 

@@ -100,22 +100,28 @@ func (kv flakyKV) Write(ctx context.Context, b catalog.Batch) error {
 	return kv.KV.Write(ctx, b)
 }
 
+// randomLog returns 50 entries that keep to a few keys. The last has extra commands.
+func randomLog(r *rand.Rand, extra int) *chain {
+	log, uploads := newChain(), 0
+	for i := range 50 {
+		var commands []catalog.Command
+		for range 1 + r.IntN(5) + extra*(i/49) {
+			if r.IntN(12) == 0 {
+				uploads++
+				id := "000000000000" + stripe.ContentID{byte(uploads), byte(uploads >> 8)}.String()
+				commands = append(commands, log.command(catalog.CreateUpload{Bucket: bucket, Upload: object.Upload{Key: "0", ID: id}}))
+			}
+			commands = append(commands, log.command(randomOp(r, uploads)))
+		}
+		log.add(commands...)
+	}
+	return log
+}
+
 func TestTheStateDependsOnlyOnTheLog(t *testing.T) {
 	for seed := range uint64(10) {
-		r, log, uploads := rand.New(rand.NewPCG(seed, 0)), newChain(), 0
-		for i := range 50 {
-			var commands []catalog.Command
-			for range 1 + r.IntN(5) + 2500*(i/49) { // the last entry needs several batches
-				if r.IntN(12) == 0 {
-					uploads++
-					id := "000000000000" + stripe.ContentID{byte(uploads), byte(uploads >> 8)}.String()
-					commands = append(commands, log.command(catalog.CreateUpload{Bucket: bucket, Upload: object.Upload{Key: "0", ID: id}}))
-				}
-				commands = append(commands, log.command(randomOp(r, uploads)))
-			}
-			log.add(commands...)
-		}
-
+		r := rand.New(rand.NewPCG(seed, 0))
+		log := randomLog(r, 2500) // enough for several batches
 		steady, broken := memkv.New(), memkv.New()
 		c, head := readyCatalog(t, steady)
 		if _, err := c.Apply(t.Context(), head, log.entries); err != nil {

@@ -129,8 +129,10 @@ func hashOf(data []byte) Hash {
 func codeEntry(c *coder, e *Entry) {
 	number(c, &e.Number)
 	c.fixed(e.Previous[:])
-	list(c, &e.Commands, codeCommand)
+	codeCommands(c, &e.Commands)
 }
+
+func codeCommands(c *coder, commands *[]Command) { list(c, commands, codeCommand) }
 
 func codeCommand(c *coder, command *Command) {
 	number(c, &command.ID.Seen)

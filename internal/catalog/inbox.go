@@ -35,5 +35,3 @@ func (c *Catalog) TakePosted(ctx context.Context) (commands []Command, more bool
 	}
 	return commands, more, c.kv.Write(ctx, removal)
 }
-
-func codeCommands(c *coder, commands *[]Command) { list(c, commands, codeCommand) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +30,7 @@ type state struct {
 
 	head   Head
 	stored map[string][]byte
-	ranges map[Range][]Pair // read whole, since the last batch was written
+	ranges map[Range][]Pair // those that were read whole
 	writes map[string][]byte
 	clears []Range
 	size   int
@@ -38,15 +39,45 @@ type state struct {
 	released []stripe.Blob // by the pending writes
 }
 
+func newState(ctx context.Context, kv KV) *state {
+	return &state{ctx: ctx, kv: kv, stored: map[string][]byte{}, ranges: map[Range][]Pair{}, writes: map[string][]byte{}}
+}
+
 func (s *state) check(err error) {
 	if s.err == nil {
 		s.err = err
 	}
 }
 
+// fetchFor reads, in two rounds, nearly all that entries will need and that is not known yet.
+func (s *state) fetchFor(entries []Entry) {
+	var keys []string
+	var parts []Range
+	for _, e := range entries {
+		for _, command := range e.Commands {
+			keys = append(append(keys, command.ID.receiptKey()), command.Op.touches()...)
+			parts = append(parts, partsRead(command.Op)...)
+		}
+	}
+	scanned := make(chan error)
+	go func() { scanned <- s.prescan(parts) }()
+	s.prefetch(keys)
+	s.prefetch(s.sharesOf(keys))
+	s.check(<-scanned)
+}
+
+// sharesOf returns the keys that count the copies of the versions that are stored at keys.
+func (s *state) sharesOf(keys []string) (shares []string) {
+	for _, key := range keys {
+		if record := s.stored[key]; record != nil && strings.HasPrefix(key, versionKeys) {
+			shares = append(shares, shareKey(contentOf(record)))
+		}
+	}
+	return shares
+}
+
 func (s *state) prefetch(keys []string) {
-	slices.Sort(keys)
-	keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
+	keys = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keys))), func(key string) bool {
 		_, known := s.stored[key]
 		return known
 	})
@@ -60,8 +91,12 @@ func (s *state) prefetch(keys []string) {
 	}
 }
 
-// prescan starts to read ranges side by side. A longer one is read when it is needed.
-func (s *state) prescan(ranges []Range) (wait func()) {
+// prescan reads ranges side by side. A longer one is read when it is needed.
+func (s *state) prescan(ranges []Range) error {
+	ranges = slices.DeleteFunc(ranges, func(r Range) bool {
+		_, known := s.ranges[r]
+		return known
+	})
 	pairs, more := make([][]Pair, len(ranges)), make([]bool, len(ranges))
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(parallelScans)
@@ -71,14 +106,15 @@ func (s *state) prescan(ranges []Range) (wait func()) {
 			return err
 		})
 	}
-	return func() {
-		s.check(group.Wait())
-		for i, r := range ranges {
-			if s.err == nil && !more[i] {
-				s.ranges[r] = pairs[i]
-			}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, r := range ranges {
+		if !more[i] {
+			s.ranges[r] = pairs[i]
 		}
 	}
+	return nil
 }
 
 func (s *state) scan(r Range, limit int) (pairs []Pair, more bool, err error) {
@@ -88,12 +124,12 @@ func (s *state) scan(r Range, limit int) (pairs []Pair, more bool, err error) {
 	return s.kv.Scan(s.ctx, Query{Range: r, Limit: limit})
 }
 
-func (s *state) cleared(key string) bool {
-	return slices.ContainsFunc(s.clears, func(r Range) bool { return r.Contains(key) })
+func within(ranges []Range, key string) bool {
+	return slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(key) })
 }
 
 func (s *state) get(key string) []byte {
-	if value, written := s.writes[key]; written || s.cleared(key) {
+	if value, written := s.writes[key]; written || within(s.clears, key) {
 		return value
 	}
 	s.prefetch([]string{key})
@@ -134,7 +170,7 @@ func (s *state) unordered(r Range, page int) func(yield func(string, []byte) boo
 			pairs, more, s.err = s.scan(r, page)
 			for _, p := range pairs {
 				r.From = p.Key + "\x00"
-				if _, written := s.writes[p.Key]; !written && !s.cleared(p.Key) && !yield(p.Key, p.Value) {
+				if _, written := s.writes[p.Key]; !written && !within(s.clears, p.Key) && !yield(p.Key, p.Value) {
 					return
 				}
 			}

@@ -108,6 +108,7 @@ func (f *flight) direct() bool {
 // pipeline is the state of one streak.
 type pipeline struct {
 	head    catalog.Head
+	catalog *catalog.Lookahead
 	flights []*flight // consecutive, from head.Number+1
 	depth   int
 	won     bool // some entry of the streak has been applied
@@ -126,6 +127,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			return err
 		}
 	}
+	p.catalog = a.Catalog.Lookahead(p.head)
 	var launched time.Time
 	var gapEnds <-chan time.Time
 	var applying <-chan landing // nil unless the leading flights are being applied
@@ -150,12 +152,13 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			if err := p.flights[0].err; err != nil {
 				return err
 			}
-			applying = a.land(ctx, p.head, p.arrived())
+			applying = a.land(ctx, p.catalog, p.arrived())
 		case done := <-applying:
 			if applying = nil; done.err != nil {
 				return done.err
 			}
-			*p = pipeline{head: done.head, flights: p.flights[done.head.Number-p.head.Number:], depth: a.Depth, won: true}
+			p.flights = p.flights[done.head.Number-p.head.Number:]
+			p.head, p.depth, p.won = done.head, a.Depth, true
 			if a.wins.deaf() {
 				return errUnread
 			}
@@ -175,6 +178,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 	}
 	data := f.entry.Seal()
 	p.flights = append(p.flights, f)
+	p.catalog.Expect(ctx, f.entry)
 	go func() {
 		defer close(f.landed)
 		f.err = claim(ctx, a.Bucket, f.entry.Number, data)
@@ -196,7 +200,7 @@ type landing struct {
 }
 
 // land applies flights and answers their callers, while the streak goes on launching.
-func (a *appender) land(ctx context.Context, head catalog.Head, flights []*flight) <-chan landing {
+func (a *appender) land(ctx context.Context, to *catalog.Lookahead, flights []*flight) <-chan landing {
 	entries, done := make([]catalog.Entry, len(flights)), make(chan landing, 1)
 	for i, f := range flights {
 		entries[i] = f.entry
@@ -204,7 +208,7 @@ func (a *appender) land(ctx context.Context, head catalog.Head, flights []*fligh
 	go func() {
 		// Winning a number is not committing: it may be one that truncation has
 		// freed. Then the head has moved on, and Apply says so.
-		applied, err := a.apply(ctx, head, entries)
+		applied, err := a.apply(ctx, to, entries)
 		if err == nil && slices.ContainsFunc(flights, (*flight).direct) {
 			a.wins.note()
 		}
@@ -216,8 +220,8 @@ func (a *appender) land(ctx context.Context, head catalog.Head, flights []*fligh
 	return done
 }
 
-func (a *appender) apply(ctx context.Context, head catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
-	applied, err := a.Catalog.Apply(ctx, head, entries)
+func (a *appender) apply(ctx context.Context, to *catalog.Lookahead, entries []catalog.Entry) (catalog.Applied, error) {
+	applied, err := to.Apply(ctx, entries)
 	if len(applied.Released) > 0 {
 		a.OnRelease(applied.Released)
 	}
@@ -242,7 +246,7 @@ func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head
 			return head, err
 		}
 		if more = len(entries) > a.Depth; len(entries) > 0 {
-			applied, err := a.apply(ctx, head, entries)
+			applied, err := a.apply(ctx, a.Catalog.Lookahead(head), entries)
 			if head = applied.Head; err != nil {
 				return head, errors.Join(err, a.collectReceipts(ctx))
 			}

@@ -37,8 +37,8 @@ type standings struct {
 // standing is when a peer last did each thing.
 type standing struct {
 	answered time.Time // a commit
-	asked    time.Time // the newest commit that it has appended
 	heard    time.Time // that, or a ping
+	asked    time.Time // the newest commit that it has appended
 	lagged   time.Time // in answering a ping
 	failed   time.Time
 }
