@@ -66,6 +66,8 @@ type Catalog struct {
 	mu       sync.Mutex
 	full     bool
 	measured time.Time
+	seen     uint64    // an entry that had been applied
+	seenAt   time.Time // when that was asked
 }
 
 // New returns the catalog that kv holds.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -34,6 +35,7 @@ func (c *Catalog) Snapshot(ctx context.Context) (*Snapshot, error) {
 
 // read fetches keys and the head in one round trip.
 func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte, error) {
+	asked := time.Now()
 	values, revision, err := c.kv.Get(ctx, append(keys, headKey)...)
 	if err != nil {
 		return nil, nil, err
@@ -45,7 +47,28 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 	if err != nil {
 		return nil, nil, err
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if asked.After(c.seenAt) {
+		c.seen, c.seenAt = head.Number, asked
+	}
 	return &Snapshot{Head: head, catalog: c, revision: revision}, values[:len(keys)], nil
+}
+
+// RecentEntry returns an entry that has been applied, and was the last at most age before
+// the call. Every read tells one, so a busy gateway need not ask.
+func (c *Catalog) RecentEntry(ctx context.Context, age time.Duration) (uint64, error) {
+	c.mu.Lock()
+	seen, fresh := c.seen, time.Since(c.seenAt) < age
+	c.mu.Unlock()
+	if fresh {
+		return seen, nil
+	}
+	s, err := c.Snapshot(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return s.Head.Number, nil
 }
 
 // readIn is read, for keys of a bucket that must still be the one meant.

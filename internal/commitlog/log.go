@@ -63,10 +63,6 @@ type Log struct {
 	cfg       Config
 	appender  *appender
 	standings *standings
-
-	mu     sync.Mutex
-	seen   uint64
-	seenAt time.Time
 }
 
 // New returns a Log that commits nothing until Run is called.
@@ -104,7 +100,7 @@ func (l *Log) Commit(ctx context.Context, op catalog.Op) (catalog.Result, error)
 func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
-	seen, err := l.recentEntry(ctx)
+	seen, err := l.cfg.Catalog.RecentEntry(ctx, seenFor)
 	if err != nil {
 		return nil, err
 	}
@@ -120,24 +116,6 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 		}
 	}
 	return l.deliver(ctx, commands)
-}
-
-func (l *Log) recentEntry(ctx context.Context) (uint64, error) {
-	l.mu.Lock()
-	seen, fresh := l.seen, time.Since(l.seenAt) < seenFor
-	l.mu.Unlock()
-	if fresh {
-		return seen, nil
-	}
-	asked := time.Now()
-	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
-	if err != nil {
-		return 0, err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.seen, l.seenAt = snapshot.Head.Number, asked
-	return l.seen, nil
 }
 
 // Append commits commands through this gateway's own appender. Peers call it.

@@ -10,8 +10,14 @@ import (
 	"mayfly/internal/object"
 )
 
-// sharedInFlight is how many reads go to etcd at once before later ones start to share.
-const sharedInFlight = 2
+const (
+	// sharedInFlight is how many reads go to etcd at once before later ones start to share.
+	sharedInFlight = 2
+	// When those are slow, waiting for one would double a read's time. So a further
+	// trip may leave every extraEvery, up to mostInFlight.
+	extraEvery   = 10 * time.Millisecond
+	mostInFlight = 32
+)
 
 // trip is one transaction that answers several reads. Most of their keys, the
 // head and the bucket, are the same.
@@ -34,6 +40,7 @@ type sharer struct {
 	mu       sync.Mutex
 	waiting  []*trip
 	inFlight int
+	lastLeft time.Time
 }
 
 func (s *sharer) read(ctx context.Context, keys []string) ([][]byte, int64, error) {
@@ -65,9 +72,9 @@ func (s *sharer) join(keys []string) *trip {
 			t.index[key], t.keys = len(t.keys), append(t.keys, key)
 		}
 	}
-	if s.inFlight < sharedInFlight {
+	if s.inFlight < sharedInFlight || s.inFlight < mostInFlight && time.Since(s.lastLeft) >= extraEvery {
 		s.inFlight++
-		go s.work()
+		go s.work(s.depart())
 	}
 	return t
 }
@@ -77,8 +84,8 @@ func (t *trip) admits(keys []string) bool {
 	return len(t.keys)+len(keys) <= catalog.AtomicGet && time.Since(t.began) < patience/10
 }
 
-func (s *sharer) work() {
-	for t := s.next(); t != nil; t = s.next() {
+func (s *sharer) work(t *trip) {
+	for ; t != nil; t = s.next() {
 		ctx, cancel := context.WithDeadline(context.Background(), t.began.Add(patience))
 		t.values = make([][]byte, len(t.keys))
 		t.revision, t.err = s.get(ctx, t.keys, t.values)
@@ -90,11 +97,15 @@ func (s *sharer) work() {
 func (s *sharer) next() *trip {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.waiting) == 0 {
+	if len(s.waiting) == 0 || s.inFlight > sharedInFlight && time.Since(s.lastLeft) < extraEvery {
 		s.inFlight--
 		return nil
 	}
+	return s.depart()
+}
+
+func (s *sharer) depart() *trip {
 	t := s.waiting[0]
-	s.waiting = s.waiting[1:]
+	s.waiting, s.lastLeft = s.waiting[1:], time.Now()
 	return t
 }

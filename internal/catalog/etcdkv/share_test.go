@@ -38,3 +38,28 @@ func TestReadsShareTripsButNeverOneThatHasLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadDoesNotWaitOutSlowTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const takes = 200 * time.Millisecond
+		var trips atomic.Int64
+		s := sharer{get: func(context.Context, []string, [][]byte) (int64, error) {
+			trips.Add(1)
+			time.Sleep(takes)
+			return 0, nil
+		}}
+		var readers sync.WaitGroup
+		for range 1000 {
+			time.Sleep(time.Millisecond)
+			readers.Go(func() {
+				asked := time.Now()
+				if s.read(t.Context(), []string{"key"}); time.Since(asked) > takes+2*extraEvery {
+					t.Errorf("a read took %v", time.Since(asked))
+				}
+			})
+		}
+		if readers.Wait(); trips.Load() > 120 {
+			t.Errorf("a second's reads took %d trips", trips.Load())
+		}
+	})
+}
