@@ -51,6 +51,7 @@ type Tier struct {
 	buffers *buffer.Pool
 	pieces  *pieceTable
 	lane    lane
+	cores   headroom
 	uploads *admission.Gate
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
@@ -93,7 +94,7 @@ func New(cfg Config) *Tier {
 	buffers := cfg.Hub.Buffers()
 	buffers.Limit = memory * 35 / 100
 	return &Tier{
-		cfg: cfg, buffers: buffers, lane: lane{width: cfg.BulkWindow},
+		cfg: cfg, buffers: buffers, lane: lane{width: cfg.BulkWindow}, cores: newHeadroom(coresCrowded),
 		pieces:    newPieceTable(buffers, memory*35/100, cfg.CacheSize),
 		uploads:   admission.NewGate(memory * 20 / 100),
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
