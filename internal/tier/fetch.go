@@ -30,9 +30,6 @@ var errCorrupt = errors.New("chunk failed its checksum")
 // every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	leave, err := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk)
-	if d.bulk {
-		t.cores.await(ctx)
-	}
 	left := j.pieces
 	for try := 0; try < fetchTries && len(left) > 0 && ctx.Err() == nil; try++ {
 		holders, why := t.locate(ctx, left[0].span.Stripe, d.peek)
