@@ -12,12 +12,12 @@ import (
 const (
 	// crowd is how many goroutines may be waiting for each core.
 	crowd = 8
-	// A stripe is held back for maxHold at most, so that long transfers always move.
+	// A stripe is held back for maxHold at most, so that long writes always move.
 	maxHold   = 500 * time.Millisecond
 	lookEvery = 5 * time.Millisecond
 )
 
-// headroom holds back the next stripe of a long transfer while the cores are full.
+// headroom holds back the next stripe of a long write while the cores are full.
 // Go has no priorities: a reply from the catalog queues behind every chunk that is
 // ready to be copied, and a commit needs several replies. The cores have work either
 // way, so the wait costs little throughput.
