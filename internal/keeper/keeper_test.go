@@ -54,8 +54,9 @@ type gateway struct {
 	crash func()
 }
 
+// newCluster is for one test at a time. Under the race detector, several in one process
+// stop each other for longer than a lease, and shards move when no test means them to.
 func newCluster(t *testing.T) *cluster {
-	t.Parallel()
 	c := &cluster{T: t, etcd: membertest.Start(t), platform: linktest.New(t, 32<<20), bucket: backingtest.New()}
 	c.bucket.Serve(t)
 	return c
