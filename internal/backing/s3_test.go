@@ -1,113 +1,128 @@
 package backing_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"google.golang.org/grpc/test/bufconn"
 
 	"mayfly/internal/backing"
 )
 
-const stall = time.Second
+const stall, socketBuffer = time.Second, 1 << 20
 
+// serve connects in memory, so that the tests can run on the fake clock. On the real
+// one, a pause of this process would look like the server's silence.
 func serve(t *testing.T, handler http.HandlerFunc) *backing.S3 {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
+	listener, server := bufconn.Listen(socketBuffer), &http.Server{Handler: handler}
+	go server.Serve(listener)
+	t.Cleanup(func() { server.Close() })
 	return backing.NewS3(backing.Config{
-		Endpoint: server.URL, Region: "us-east-1", Bucket: "bucket", Stall: stall,
+		Endpoint: "http://s3.test", Region: "us-east-1", Bucket: "bucket", Stall: stall,
 		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
+		Dial:        func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
 	})
 }
 
 func TestCreateIsSentOnceAndItsFateIsTold(t *testing.T) {
-	for _, c := range []struct {
-		status int
-		code   string
-		want   error // nil: the fate is unknown
-	}{
-		{412, "PreconditionFailed", backing.ErrExists},
-		{503, "SlowDown", backing.ErrThrottled},
-		{403, "AccessDenied", backing.ErrRejected},
-		{404, "NoSuchBucket", backing.ErrRejected},
-		{409, "ConditionalRequestConflict", nil},
-		{500, "InternalError", nil},
-	} {
-		var requests atomic.Int32
-		bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			requests.Add(1)
-			if h := r.Header; h.Get("If-None-Match") != "*" || h.Get("X-Amz-Content-Sha256") != "UNSIGNED-PAYLOAD" || h.Get("Expect") != "" {
-				t.Errorf("headers: %v", h)
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct {
+			status int
+			code   string
+			want   error // nil: the fate is unknown
+		}{
+			{412, "PreconditionFailed", backing.ErrExists},
+			{503, "SlowDown", backing.ErrThrottled},
+			{403, "AccessDenied", backing.ErrRejected},
+			{404, "NoSuchBucket", backing.ErrRejected},
+			{409, "ConditionalRequestConflict", nil},
+			{500, "InternalError", nil},
+		} {
+			var requests atomic.Int32
+			bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				requests.Add(1)
+				if h := r.Header; h.Get("If-None-Match") != "*" || h.Get("X-Amz-Content-Sha256") != "UNSIGNED-PAYLOAD" || h.Get("Expect") != "" {
+					t.Errorf("headers: %v", h)
+				}
+				io.Copy(io.Discard, r.Body)
+				w.WriteHeader(c.status)
+				fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", c.code)
+			})
+			err := bucket.Create(t.Context(), "key", make([]byte, 3<<20))
+			if requests.Load() != 1 || backing.FateUnknown(err) != (c.want == nil) || c.want != nil && !errors.Is(err, c.want) {
+				t.Errorf("%s: %v after %d requests", c.code, err, requests.Load())
 			}
-			io.Copy(io.Discard, r.Body)
-			w.WriteHeader(c.status)
-			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", c.code)
-		})
-		err := bucket.Create(t.Context(), "key", make([]byte, 3<<20))
-		if requests.Load() != 1 || backing.FateUnknown(err) != (c.want == nil) || c.want != nil && !errors.Is(err, c.want) {
-			t.Errorf("%s: %v after %d requests", c.code, err, requests.Load())
 		}
-	}
+	})
 }
 
 func TestSilenceIsAStall(t *testing.T) {
-	bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
-		io.Copy(io.Discard, r.Body)
-		if r.Method == http.MethodGet {
-			io.WriteString(w, "half")
-			w.(http.Flusher).Flush()
+	synctest.Test(t, func(t *testing.T) {
+		bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			io.Copy(io.Discard, r.Body)
+			if r.Method == http.MethodGet {
+				io.WriteString(w, "half")
+				w.(http.Flusher).Flush()
+			}
+			<-r.Context().Done()
+		})
+		if err := bucket.Put(t.Context(), "key", []byte("x")); !errors.Is(err, backing.ErrStalled) {
+			t.Errorf("no reply: %v", err)
 		}
-		<-r.Context().Done()
+		if _, err := bucket.Get(t.Context(), "key"); !errors.Is(err, backing.ErrStalled) {
+			t.Errorf("half a body: %v", err)
+		}
 	})
-	if err := bucket.Put(t.Context(), "key", []byte("x")); !errors.Is(err, backing.ErrStalled) {
-		t.Errorf("no reply: %v", err)
-	}
-	if _, err := bucket.Get(t.Context(), "key"); !errors.Is(err, backing.ErrStalled) {
-		t.Errorf("half a body: %v", err)
-	}
 }
 
 func TestASilentUploadIsJudgedByTheBucketsOtherAnswers(t *testing.T) {
-	for name, c := range map[string]struct {
-		alive bool
-		reply time.Duration
-		want  error
-	}{
-		"slow":          {true, 2 * stall, nil},
-		"unreachable":   {false, 2 * stall, backing.ErrStalled},
-		"hung for good": {true, time.Hour, backing.ErrStalled},
-	} {
-		bucket := serve(t, func(_ http.ResponseWriter, r *http.Request) {
-			io.Copy(io.Discard, r.Body)
-			if r.Method == http.MethodPut || !c.alive {
-				select {
-				case <-time.After(c.reply):
-				case <-r.Context().Done():
+	synctest.Test(t, func(t *testing.T) {
+		for name, c := range map[string]struct {
+			alive bool
+			reply time.Duration
+			want  error
+		}{
+			"slow":          {true, 2 * stall, nil},
+			"unreachable":   {false, 2 * stall, backing.ErrStalled},
+			"hung for good": {true, time.Hour, backing.ErrStalled},
+		} {
+			bucket := serve(t, func(_ http.ResponseWriter, r *http.Request) {
+				io.Copy(io.Discard, r.Body)
+				if r.Method == http.MethodPut || !c.alive {
+					select {
+					case <-time.After(c.reply):
+					case <-r.Context().Done():
+					}
 				}
+			})
+			if err := bucket.Put(t.Context(), "key", make([]byte, 1<<20)); !errors.Is(err, c.want) {
+				t.Errorf("%s: %v; want %v", name, err, c.want)
 			}
-		})
-		if err := bucket.Put(t.Context(), "key", make([]byte, 1<<20)); !errors.Is(err, c.want) {
-			t.Errorf("%s: %v; want %v", name, err, c.want)
 		}
-	}
+	})
 }
 
 func TestASlowReaderIsNotAStall(t *testing.T) {
-	const size = 8 << 20
-	bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, size)) })
-	body, err := bucket.GetRange(t.Context(), "key", 0, size)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer body.Close()
-	time.Sleep(2 * stall)
-	if n, err := io.Copy(io.Discard, body); n != size || err != nil {
-		t.Errorf("read %d bytes: %v", n, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const size = 8 << 20
+		bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, size)) })
+		body, err := bucket.GetRange(t.Context(), "key", 0, size)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer body.Close()
+		time.Sleep(2 * stall)
+		if n, err := io.Copy(io.Discard, body); n != size || err != nil {
+			t.Errorf("read %d bytes: %v", n, err)
+		}
+	})
 }
