@@ -1,13 +1,15 @@
 package objectserver_test
 
-// These tests measure the server from outside. They assert only that it is not kinder than it
-// should be, which holds however slow the machine is.
+// These tests measure the server from outside. On the real clock they assert only that it is
+// not kinder than it should be, which holds however slow the machine is.
 
 import (
 	"context"
 	"encoding/json"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -16,6 +18,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/lab/objectserver"
@@ -73,12 +76,14 @@ func TestBandwidth(t *testing.T) {
 }
 
 // flood sends requests for a second, and returns how many a second were not refused.
-func (f *fixture) flood(method string, prefixes int) float64 {
+// It needs no socket, so it can run on the fake clock.
+func (f *fixture) flood(server http.Handler, method string, prefixes int) float64 {
 	var admitted atomic.Int64
 	throttledBefore, began := f.panel.Stats().Throttled, time.Now()
 	inParallel(60, func(i int) {
 		for time.Since(began) < time.Second {
-			if got := f.do(method, fmt.Sprintf("p%d/key", i%prefixes), nil); got.status != 503 {
+			got := httptest.NewRecorder()
+			if server.ServeHTTP(got, f.request(method, fmt.Sprintf("p%d/key", i%prefixes), nil)); got.Code != 503 {
 				admitted.Add(1)
 			}
 		}
@@ -97,13 +102,18 @@ func TestPrefixLimits(t *testing.T) {
 		shared   bool
 		limit    float64
 	}{{"PUT", 1, false, 35}, {"GET", 1, false, 55}, {"GET", 3, false, 165}, {"GET", 3, true, 55}} {
-		config := newConfig(t)
-		config.SharedLimit = c.shared
-		f := startWith(t, config)
-		f.inject(objectserver.Faults{Factor: factor})
-		if rate := f.flood(c.method, c.prefixes); rate > c.limit*1.15 || rate < c.limit*0.4 {
-			t.Errorf("%+v: %.0f requests a second got through", c, rate)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			config := newConfig(t)
+			config.SharedLimit = c.shared
+			server, err := objectserver.Open(config)
+			must(t, err)
+			defer server.Close()
+			f := connect(t, config, "http://s3.test")
+			f.inject(objectserver.Faults{Factor: factor})
+			if rate := f.flood(server, c.method, c.prefixes); rate > c.limit*1.15 || rate < c.limit*0.4 {
+				t.Errorf("%+v: %.0f requests a second got through", c, rate)
+			}
+		})
 	}
 }
 
@@ -123,11 +133,16 @@ func TestAccidents(t *testing.T) {
 		t.Errorf("a reset write got %d", got.status)
 	}
 	f.inject(objectserver.Faults{Hangs: 1})
-	ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
-	defer cancel()
-	if got := send(f.request("PUT", "key", fresh).WithContext(ctx)); ctx.Err() == nil {
+	ctx, cancel := context.WithCancel(t.Context())
+	puts, answered := f.panel.Stats().PutRequests, make(chan reply, 1)
+	go func() { answered <- send(f.request("PUT", "key", fresh).WithContext(ctx)) }()
+	eventually(t, "the write arrives", func() bool { return f.panel.Stats().PutRequests > puts })
+	select {
+	case got := <-answered:
 		t.Errorf("a hanging write got %d (%v)", got.status, got.err)
+	case <-time.After(400 * time.Millisecond):
 	}
+	cancel()
 	f.inject(objectserver.Faults{LostReplies: 1})
 	f.wantObject("key", old)
 	if got := f.do("PUT", "key", fresh); got.err == nil {
