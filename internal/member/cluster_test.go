@@ -23,6 +23,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sys/unix"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/etcdclient"
@@ -221,7 +222,15 @@ func (c *cluster) kill(members ...int) {
 	}
 }
 
-func (c *cluster) pause(members ...int)  { c.signal(syscall.SIGSTOP, members) }
+// pause returns once the members have stopped. On a busy machine, their threads run on
+// for a while after the signal is sent.
+func (c *cluster) pause(members ...int) {
+	c.signal(syscall.SIGSTOP, members)
+	for _, i := range members {
+		c.must(unix.Waitid(unix.P_PID, c.nodes[i].process.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil))
+	}
+}
+
 func (c *cluster) resume(members ...int) { c.signal(syscall.SIGCONT, members) }
 
 func (c *cluster) signal(s syscall.Signal, members []int) {
