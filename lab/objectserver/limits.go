@@ -57,6 +57,7 @@ type limits struct {
 	shared bool
 	mu     sync.Mutex
 	spent  map[lane]time.Time // up to when the lane's allowance is used
+	latest time.Time          // of all requests
 }
 
 type lane struct {
@@ -84,6 +85,9 @@ func (l *limits) admit(now time.Time, bucket string, keys []string, write bool, 
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// A request that was held up on its way here must not take those that passed it for a burst.
+	now = later(now, l.latest)
+	l.latest = now
 	for _, key := range keys {
 		if l.spent[l.lane(bucket, key, write)].After(now.Add(requestBurst)) {
 			return false
