@@ -135,6 +135,11 @@ type node struct {
 
 func startCluster(t *testing.T, adjust ...func(*settings)) *cluster {
 	t.Parallel()
+	return startAlone(t, adjust...)
+}
+
+// startAlone is for a test with a deadline. Beside ten other clusters, an election can take many seconds.
+func startAlone(t *testing.T, adjust ...func(*settings)) *cluster {
 	c := &cluster{t: t, dir: t.TempDir()}
 	var err error
 	c.log, err = os.Create(filepath.Join(c.dir, "log"))

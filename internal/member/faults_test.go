@@ -147,7 +147,7 @@ func TestRebuildLooksLikeACompaction(t *testing.T) {
 }
 
 func TestLeasesAndWatchesOutliveAPausedMember(t *testing.T) {
-	c := startCluster(t)
+	c := startAlone(t)
 	client, ctx := c.client(0, 1, 2), t.Context()
 	lease, err := client.Grant(ctx, 6)
 	c.must(err)
