@@ -126,6 +126,7 @@ func TestSeeds(t *testing.T) {
 // TestEveryStepOfAWrite tries each fault at each call that one write causes,
 // while another client overwrites and deletes the key behind it.
 func TestEveryStepOfAWrite(t *testing.T) {
+	t.Parallel()
 	writes := []request{{put, 0, 10}, {put, 0, 12}, {create, 1, 10}, {remove, 0, 0}, {copyOver, 1, 0}}
 	if !thorough {
 		writes = writes[:1]

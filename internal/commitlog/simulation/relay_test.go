@@ -19,6 +19,7 @@ func forwardsAreLost(_ *process, call string, _ *rand.Rand) fault {
 }
 
 func TestThreeRivalsStallNobodyForLong(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{3, 10, 60, 500} {
 		w := load(t, commitlog.Config{}, rate, max(8, 1500/rate), 0, func(w *world) { w.inject(forwardsAreLost) })
 		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 2*time.Second {
@@ -28,6 +29,7 @@ func TestThreeRivalsStallNobodyForLong(t *testing.T) {
 }
 
 func TestAGatewayCutOffFromManyDoesNotWaitForEach(t *testing.T) {
+	t.Parallel()
 	w := load(t, commitlog.Config{}, 150, 20, 0, func(w *world) {
 		w.inject(func(p *process, call string, _ *rand.Rand) fault {
 			if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
@@ -45,6 +47,7 @@ func TestAGatewayCutOffFromManyDoesNotWaitForEach(t *testing.T) {
 
 // The first gateway joins a log that another is busy with, so it is the one that relays.
 func TestARelayEndsWithTheFault(t *testing.T) {
+	t.Parallel()
 	var healed atomic.Bool
 	var byOthers, byFirst atomic.Int64
 	w := load(t, commitlog.Config{}, 200, 12, 0, func(w *world) {
@@ -96,6 +99,7 @@ func TestAnOldLetterIsThrownAway(t *testing.T) {
 
 // The first gateway is busy and cut from the others, whose commits alone are timed.
 func TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds(t *testing.T) {
+	t.Parallel()
 	oneIn := func(n int, prefix string, f fault) func(string, *rand.Rand) fault {
 		return func(call string, dice *rand.Rand) fault {
 			if strings.HasPrefix(call, prefix) && dice.IntN(n) == 0 {

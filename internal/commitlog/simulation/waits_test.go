@@ -58,6 +58,7 @@ func load(t *testing.T, tuning commitlog.Config, perSecond, seconds, first int, 
 }
 
 func TestACommitWaitsForOneTripToTheBucket(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{5, 50, 1000} {
 		seconds := max(3, 1000/rate)
 		serial := load(t, commitlog.Config{Depth: 1}, rate, seconds, 0, func(*world) {})
@@ -71,6 +72,7 @@ func TestACommitWaitsForOneTripToTheBucket(t *testing.T) {
 }
 
 func TestAFaultOfTheAppenderStallsTheOthersUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
 	only := func(from, call string, f fault) func(*world) {
 		return func(w *world) {
 			w.inject(func(p *process, name string, _ *rand.Rand) fault {
@@ -108,6 +110,7 @@ func TestAFaultOfTheAppenderStallsTheOthersUnderThreeSeconds(t *testing.T) {
 // An election stalls the appender, which is alive. If the others take over
 // from it, it must still get its own commits through.
 func TestAnElectionInTheCatalogStallsNobodyForThreeSeconds(t *testing.T) {
+	t.Parallel()
 	for _, lag := range []time.Duration{0, 10 * time.Millisecond, 40 * time.Millisecond} { // of every call, on a busy machine
 		for _, election := range []time.Duration{900 * time.Millisecond, 1200 * time.Millisecond} {
 			w := load(t, commitlog.Config{}, 300, 8, 0, func(w *world) {
@@ -128,6 +131,7 @@ func TestAnElectionInTheCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 }
 
 func TestABucketThatErrsNowAndThenFailsNoCommit(t *testing.T) {
+	t.Parallel()
 	w := load(t, commitlog.Config{}, 200, 10, 0, func(w *world) {
 		w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 			if strings.HasPrefix(call, "bucket") && dice.IntN(10) == 0 {
@@ -144,6 +148,7 @@ func TestABucketThatErrsNowAndThenFailsNoCommit(t *testing.T) {
 // An election makes the appender look slow, so another gateway starts to append
 // too. The first has nobody to pass its own commits to, and must not starve.
 func TestAnElectionStallsEveryGatewayUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
 	for election := 600 * time.Millisecond; election <= 1800*time.Millisecond; election += 100 * time.Millisecond {
 		w := load(t, commitlog.Config{}, 200, 10, 0, func(w *world) {
 			time.Sleep(time.Second)
@@ -164,6 +169,7 @@ func TestAnElectionStallsEveryGatewayUnderThreeSeconds(t *testing.T) {
 // On a starved machine the appender is slow, but a rival would be no faster, and
 // each would undo the other's work.
 func TestASlowAppenderFailsNoCommit(t *testing.T) {
+	t.Parallel()
 	for _, most := range []map[string]time.Duration{ // that is added to a call
 		{"catalog": 500 * time.Millisecond},
 		{"catalog": 800 * time.Millisecond},
@@ -188,6 +194,7 @@ func TestASlowAppenderFailsNoCommit(t *testing.T) {
 // A gateway that cannot reach the others appends by itself for as long as that
 // lasts, so there are two appenders.
 func TestRivalAppendersStallNobodyForLong(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{30, 60, 150, 500} {
 		w := load(t, commitlog.Config{}, rate, 12000/rate, 0, func(w *world) {
 			w.inject(func(p *process, call string, dice *rand.Rand) fault {
@@ -205,6 +212,7 @@ func TestRivalAppendersStallNobodyForLong(t *testing.T) {
 }
 
 func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{60, 150} {
 		w := load(t, commitlog.Config{}, rate, 6000/rate, 0, func(w *world) {
 			w.inject(func(p *process, call string, dice *rand.Rand) fault {
@@ -225,6 +233,7 @@ func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 
 // Its slow commits must not buy the silent gateways ahead of it more patience.
 func TestAGatewayThatHearsNothingFromTheOthersFailsNoCommit(t *testing.T) {
+	t.Parallel()
 	w := load(t, commitlog.Config{}, 150, 60, 0, func(w *world) {
 		w.inject(func(p *process, call string, dice *rand.Rand) fault {
 			if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
