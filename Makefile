@@ -32,9 +32,14 @@ lint:
 	go vet ./...
 	go tool staticcheck ./...
 
-# Many packages run whole clusters under the race detector, so each gets a few cores.
+RACE = go test -race -p $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )) -timeout 15m
+# These run on a fake clock or on none: they take every core, and no delay can fail them.
+MODELS := ./internal/admission ./internal/commitlog/... ./internal/pool ./internal/tenure ./lab/bench/load ./lab/daysim
+
+# Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build
-	MAYFLY_TEST_BIN=$(CURDIR)/bin go test -race -p $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )) -timeout 15m $$(go list ./... | grep -v '^mayfly/test')
+	MAYFLY_TEST_BIN=$(CURDIR)/bin $(RACE) $$(go list ./... | grep -vxF "$$(go list $(MODELS) ./test/...)")
+	$(RACE) $(MODELS)
 
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
 	go test ./internal/commitlog/simulation
