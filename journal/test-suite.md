@@ -21,9 +21,34 @@ Nine or ten minutes of each go to the end-to-end tests, which mostly wait for fa
 - **A data race in a test**, which swapped the tier under a running server (`161fb62`).
 - Running 32 packages at once under the race detector starves them all, so `make unit` gives each about four cores.
 
+## Failures by chance
+
+One test failed by chance in CI, so the others were searched. Race binaries ran 7 to 10 at a time on 8 cores, with
+`GOMAXPROCS=32`, each stopped for 100 to 400 ms every 1.4 s on average. At times the host took over half of those cores too.
+
+| test | failed | cause | cure |
+| --- | --- | --- | --- |
+| `keeper`, five different ones | 3 runs of the package in 7 | Eight clusters in one process stopped each other for longer than a lease, so a shard moved during the first write. Side by side each took 12 to 27 s, with 48 s in the kernel; alone, 2 to 10 s. | One at a time, which takes about as long in all. |
+| `TestMeasuresAnyS3Endpoint` | 4 of 34 | **A bug in the stand-in bucket.** It read the clock before its lock, so a request that was overtaken by 100 ms got SlowDown on an idle prefix. | Its clock never goes back. The test is unchanged; 0 of 48 since. |
+| `TestCreateIsSentOnceAndItsFateIsTold` | once | After 250 ms the client rightly sends a probe, which the test counted as a second request. | It runs on the fake clock, as do its three neighbours. |
+| `TestLeasesAndWatchesOutliveAPausedMember` | 1 of 10 | Beside ten other clusters a change of leader took up to 8 s, and its lease lasts 6. | It runs alone: 0 of 100, with the second renewal always within 2.8 s. |
+| `TestPrefixLimits`, `TestAccidents` | never; found by reading | One needed most of a real second to be awake, the other a request to arrive in 400 ms. | The fake clock, and waiting for the request. |
+| `member`'s pauses | never; found by reading | SIGSTOP returns before the threads stop, so a write could still find a majority. | The rig waits until they have. |
+
+No limit, seed or assertion changed. Ten bugs planted in the bucket's client and in the stand-in fail the tests that were
+rewritten. An eleventh, a watchdog left running between two reads of a body, does not: no test pauses there.
+
+A wrong lead: `member` at first reported writes without a majority. My pauses ended with SIGCONT to the whole process
+group, which also woke the members that the test had stopped.
+
+`make unit` now runs the models, which want every core and need no real time, after the packages that do need it. The
+commit log's timed simulations run side by side, and give the same figures from run to run.
+
+The end-to-end tests were left one after another: nearly all have a limit on the real clock. The narrowest margin seen is
+the modest user's share of a slow bucket, 0.29 to 0.35 in 15 runs, against a limit of 0.25.
+
 ## Left
 
-Six copies of `keeper`'s tests at once on four busy cores, some twelve clusters to a core, still fail: 5 tests of 126 in
-one run, and more in another. Gateways then lose their leases and shards move, so that a stripe on its way into memory is
-forgotten, or an evicted one comes back with an inventory. Those tests assume that neither happens; the store promises
-only that it costs time. Two copies on two cores passed 24 rounds of 24.
+`keeper`'s tests can still fail if their process stops for about two seconds. Gateways then lose their leases and shards
+move, so that a stripe on its way into memory is forgotten, or an evicted one comes back with an inventory. Those tests
+assume that neither happens; the store promises only that it costs time.
