@@ -34,6 +34,7 @@ type Command struct {
 	Clients   int     `default:"96" help:"Clients that race for keys."`
 	Rate      float64 `default:"800" help:"Most operations a second."`
 	Settings  bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
+	Chores    bool    `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
 	MinOps    int     `default:"2000" help:"Fail unless so many operations succeed."`
 	MinFaults int     `default:"1" help:"Fail unless so many faults are injected."`
 
@@ -124,7 +125,7 @@ func (c *Command) record(ctx context.Context) (h *history.History, dir string, e
 func (c *Command) load() traffic.Config {
 	const platformDawdle = 20 * time.Minute
 	return traffic.Config{
-		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings,
+		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }
@@ -132,7 +133,7 @@ func (c *Command) load() traffic.Config {
 func (c *Command) demands() validate.Demands {
 	demands := validate.Demands{
 		SafetyOnly: len(c.Endpoints) > 0, MinOps: c.MinOps, MinFaults: c.MinFaults,
-		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil,
+		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil, Chores: c.Chores,
 	}
 	if c.Storm > 0 {
 		demands.Faults = []string{"instance kill", "instance duplicate"}

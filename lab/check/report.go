@@ -17,6 +17,9 @@ func report(w io.Writer, h *history.History, v *validate.Verdict) {
 	fmt.Fprintf(w, "%d operations on %d keys, %d of which succeeded; %d faults\n", len(h.Ops), v.Keys, v.Total.Succeeded(), len(h.Faults))
 	fmt.Fprintf(w, "%d reads, %d of striped objects, %d slow across an overwrite, %d owed from memory with no bucket; %.1f GB checked\n",
 		v.Total.Reads, v.StripedReads, v.SlowReads, v.MemoryOnlyReads, float64(v.BytesChecked)/1e9)
+	if v.Chores != (validate.Chores{}) {
+		fmt.Fprintln(w, v.Chores)
+	}
 	if len(h.Samples) > 0 {
 		reportLab(w, h, v)
 	}

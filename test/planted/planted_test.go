@@ -75,6 +75,18 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a bucket's tags that are acknowledged and not set", bug{"internal/catalog/ops_bucket.go",
 			"change(&b.Tags, o.Settings.Tags)", ""},
 			"--only=instances-kill --settings", validate.RuleLinearizable},
+		{"a batch of deletes that ignores its conditions", bug{"internal/store/write.go",
+			"Key: d.Key, If: d.If}", "Key: d.Key}"},
+			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
+		{"a part copied from the start of its source", bug{"internal/s3api/copy.go",
+			"reading.Open(c.ctx, wanted.offset,", "reading.Open(c.ctx, 0,"},
+			"--only=instances-kill --chores --duration=20s", validate.RuleRightBytes},
+		{"a completed upload that stays open", bug{"internal/catalog/ops_upload.go",
+			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content)", ""},
+			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
+		{"an expiry that deletes a later version", bug{"internal/garbage/lifecycle.go",
+			"If: object.Condition{Stamp: v.Stamp}, ", ""},
+			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			bin := t.TempDir()

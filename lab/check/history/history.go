@@ -60,10 +60,14 @@ const (
 	Part     Kind = "part"
 	Complete Kind = "complete"
 	Abort    Kind = "abort"
+
+	DeleteMany  Kind = "delete-many"
+	CopyPart    Kind = "copy-part"
+	ListUploads Kind = "list-uploads" // its Key is an Upload, and its Version exists if that was listed
 )
 
 // Reads reports whether the call changes nothing.
-func (k Kind) Reads() bool { return k == Get || k == Head || k == List }
+func (k Kind) Reads() bool { return k == Get || k == Head || k == List || k == ListUploads }
 
 // Outcome is what an answer says.
 type Outcome string
@@ -91,7 +95,7 @@ type Op struct {
 	Key     string `json:"key"` // for List, the prefix
 	// Version is what a write offers, or what a read found.
 	Version Version `json:"version,omitzero"`
-	// IfMatch is the content that the key must hold; for Copy, its Source.
+	// IfMatch is the content that the key must hold; for a copy, its Source.
 	IfMatch  Content `json:"if_match,omitempty"`
 	IfAbsent bool    `json:"if_absent,omitempty"`
 	Source   string  `json:"source,omitempty"`
@@ -100,6 +104,14 @@ type Op struct {
 	Offset int64  `json:"offset,omitempty"`
 	// Listed has every key that may exist under a List's prefix.
 	Listed map[string]Content `json:"listed,omitempty"`
+	// Each has the key, condition and outcome of every delete of a DeleteMany.
+	Each []Op `json:"each,omitempty"`
+	// Upload, if the op's upload is watched, names it as a key of its own. That key's
+	// versions stand for lists of parts, and Parts is the one that the op leaves.
+	Upload string  `json:"upload,omitempty"`
+	Parts  Version `json:"parts,omitzero"`
+	// Expires marks a version that a lifecycle rule may delete at any time.
+	Expires bool `json:"expires,omitempty"`
 	// Hot marks a read of an object that is read all the time, and Slow one
 	// whose client dawdles.
 	Hot  bool `json:"hot,omitempty"`

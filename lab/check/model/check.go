@@ -60,6 +60,12 @@ func Check(ops []history.Op) (anomalies []Anomaly, keys int) {
 
 // project says what op did to, or learned of, each key that it touched.
 func project(op *history.Op, emit func(key string, s step, doubtful bool)) {
+	if op.Upload != "" {
+		projectUpload(op, emit)
+	}
+	if op.Expires {
+		emit(op.Key, step{test: test{is: exactly, version: op.Version}, writes: true}, true)
+	}
 	switch op.Kind {
 	case history.Get, history.Head:
 		switch op.Outcome {
@@ -78,9 +84,36 @@ func project(op *history.Op, emit func(key string, s step, doubtful bool)) {
 		if op.Outcome == history.Done || op.Outcome == history.Failed {
 			emit(op.Key, step{writes: true, next: op.Version}, op.Outcome == history.Failed)
 		}
+		fallthrough
+	case history.CopyPart:
 		if op.Outcome.Succeeded() {
 			projectWrite(op, op.Source, step{test: condition(op)}, emit)
 		}
+	case history.DeleteMany:
+		for _, each := range op.Each {
+			if op.Outcome != history.Done {
+				each.Outcome = op.Outcome
+			}
+			project(&each, emit)
+		}
+	case history.ListUploads:
+		if op.Outcome == history.Done && op.Version.Exists() {
+			emit(op.Key, step{test: test{is: present}}, false)
+		} else if op.Outcome == history.Done {
+			emit(op.Key, step{test: test{is: exactly}}, false)
+		}
+	}
+}
+
+// projectUpload says what op did to its upload, which must be open for all but Begin.
+func projectUpload(op *history.Op, emit func(string, step, bool)) {
+	write := step{test: test{is: present}, writes: true, next: op.Parts}
+	if op.Kind == history.Begin {
+		write.test.is = exactly
+	}
+	// Any other 404 or 412 speaks of an object.
+	if op.Outcome == history.Done || op.Outcome == history.Failed || op.Kind == history.Abort {
+		projectWrite(op, op.Upload, write, emit)
 	}
 }
 

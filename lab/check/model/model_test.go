@@ -40,6 +40,21 @@ func copyOut(n uint32) history.Op {
 	return history.Op{Kind: history.Copy, Key: "other", Source: "k", IfMatch: content, Version: history.Version{Write: 99, Content: content}, Outcome: history.Done}
 }
 
+func deleteMany(each ...history.Op) history.Op {
+	return history.Op{Kind: history.DeleteMany, Each: each, Outcome: history.Done}
+}
+
+func expiring(n uint32) history.Op { op := put(n); op.Expires = true; return op }
+
+// onUpload leaves list n of parts in the upload "k", so that get(n) is its ListParts.
+func onUpload(kind history.Kind, n uint32) history.Op {
+	return history.Op{Kind: kind, Key: "other", Source: "source", Upload: "k", Parts: version(n), Outcome: history.Done}
+}
+
+func listUploads(n uint32) history.Op {
+	return history.Op{Kind: history.ListUploads, Key: "k", Version: version(n), Outcome: history.Done}
+}
+
 func ends(outcome history.Outcome, op history.Op) history.Op { op.Outcome = outcome; return op }
 func lost(op history.Op) history.Op                          { return ends(history.Failed, op) }
 func ifAbsent(op history.Op) history.Op                      { op.IfAbsent = true; return op }
@@ -171,6 +186,38 @@ func TestOnlyARaceExcusesAnAbortedCreation(t *testing.T) {
 		deleted := history.Op{Kind: history.Delete, Key: "k", Outcome: history.Done, Call: deletedAt, Answer: deletedAt + 1}
 		if anomalies, _ := Check([]history.Op{made, aborted, deleted}); (len(anomalies) == 0) != legal {
 			t.Errorf("with a delete at %d: %d anomalies", deletedAt, len(anomalies))
+		}
+	}
+}
+
+func TestChoresAreJudgedToo(t *testing.T) {
+	begin, part := onUpload(history.Begin, 1), onUpload(history.CopyPart, 2)
+	abort, complete := onUpload(history.Abort, 0), onUpload(history.Complete, 0)
+	partOut := copyOut(1)
+	partOut.Kind = history.CopyPart
+	for name, c := range map[string]struct {
+		ops          []history.Op
+		legal, wrong history.Op
+	}{
+		"a batch deletes":                {[]history.Op{put(1), deleteMany(del())}, get(0), get(1)},
+		"a batch's refusal spares":       {[]history.Op{put(1), deleteMany(ends(history.Refused, ifHolds(2, del())))}, get(1), get(0)},
+		"a batch keeps its conditions":   {[]history.Op{put(1)}, deleteMany(ifHolds(1, del())), deleteMany(ifHolds(2, del()))},
+		"a lost batch lands once":        {[]history.Op{lost(deleteMany(del())), put(1), get(0), put(2)}, get(2), get(0)},
+		"a part's source is fresh":       {[]history.Op{put(1), put(2)}, ends(history.Refused, partOut), partOut},
+		"a part is listed":               {[]history.Op{begin, part}, get(2), get(1)},
+		"a refused part is not":          {[]history.Op{begin, ends(history.Absent, part)}, get(1), get(2)},
+		"a lost part reopens nothing":    {[]history.Op{begin, lost(part), abort}, get(0), get(2)},
+		"an open upload is listed":       {[]history.Op{begin}, listUploads(1), listUploads(0)},
+		"a completed one is not":         {[]history.Op{begin, part, complete}, listUploads(0), listUploads(1)},
+		"an open upload can be aborted":  {[]history.Op{begin}, abort, ends(history.Absent, abort)},
+		"expiry spares the next version": {[]history.Op{expiring(1), put(2)}, get(2), get(0)},
+		"what expired stays gone":        {[]history.Op{expiring(1), get(1), get(0)}, get(0), get(1)},
+	} {
+		if anomalies, _ := Check(inTurn(append(c.ops, c.legal)...)); len(anomalies) > 0 {
+			t.Errorf("%s: rejected at %v", name, anomalies[0].Stuck)
+		}
+		if anomalies, _ := Check(inTurn(append(c.ops, c.wrong)...)); len(anomalies) != 1 {
+			t.Errorf("%s: %d anomalies in a history that breaks it", name, len(anomalies))
 		}
 	}
 }

@@ -62,6 +62,9 @@ func classify(op *history.Op, err error, connected bool) history.Outcome {
 	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
 		op.Code = refusal.ErrorCode()
 	}
+	if op.Kind == history.CopyPart && op.Status == http.StatusOK && (op.Code == "SlowDown" || op.Code == "ServiceUnavailable") {
+		op.Status = http.StatusServiceUnavailable // a long copy is answered 200, as on S3, and refused in the body
+	}
 	conditional := op.IfMatch != 0 || op.IfAbsent
 	switch {
 	case err == nil:
@@ -73,7 +76,7 @@ func classify(op *history.Op, err error, connected bool) history.Outcome {
 	case op.Code == "NoSuchKey" && (op.Kind == history.Get || op.IfMatch != 0),
 		op.Status == http.StatusNotFound && op.Kind == history.Head,
 		op.Code == "NoSuchBucket" && op.Kind == history.Delete && op.Key == bucketKey,
-		op.Code == "NoSuchUpload" && op.Kind == history.Abort:
+		op.Code == "NoSuchUpload" && (op.Kind == history.Abort || op.Kind == history.Get):
 		return history.Absent
 	case op.Status == http.StatusPreconditionFailed && conditional:
 		return history.Refused

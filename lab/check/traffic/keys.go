@@ -45,13 +45,14 @@ func (g *group) any(random *rand.Rand) *key { return &g.keys[random.IntN(keysPer
 // keyspace has a few groups that clients fight over, and replaces each when it
 // has had its turns. Retired groups go cold, and are still read now and then.
 type keyspace struct {
+	prefix  string
 	mu      sync.Mutex
 	active  []*group
 	retired []*group
 }
 
-func newKeyspace(groups int) *keyspace {
-	k := new(keyspace)
+func newKeyspace(prefix string, groups int) *keyspace {
+	k := &keyspace{prefix: prefix}
 	for i := range groups {
 		k.active = append(k.active, k.newGroup())
 		k.active[i].turns = i * groupTurns / groups // so that they do not retire together
@@ -60,7 +61,7 @@ func newKeyspace(groups int) *keyspace {
 }
 
 func (k *keyspace) newGroup() *group {
-	g := &group{prefix: fmt.Sprintf("race/%06d/", len(k.active)+len(k.retired))}
+	g := &group{prefix: fmt.Sprintf("%s%06d/", k.prefix, len(k.active)+len(k.retired))}
 	for i := range g.keys {
 		g.keys[i].name = fmt.Sprint(g.prefix, i)
 	}

@@ -40,7 +40,7 @@ func settings() []setting {
 }
 
 func settingOf(key string) (setting, bool) {
-	for _, s := range settings() {
+	for _, s := range append(settings(), lifecycle()) {
 		if s.key == key {
 			return s, true
 		}
@@ -49,8 +49,11 @@ func settingOf(key string) (setting, bool) {
 }
 
 func (c *client) raceSettings(ctx context.Context) history.Op {
+	return c.raceSetting(ctx, settings()[c.random.IntN(len(settings()))])
+}
+
+func (c *client) raceSetting(ctx context.Context, s setting) history.Op {
 	defer sleep(c.running, 100*time.Millisecond)
-	s := settings()[c.random.IntN(len(settings()))]
 	op := history.Op{Kind: history.Put, Key: s.key}
 	switch draw := c.random.IntN(4); {
 	case draw < 2:

@@ -37,6 +37,8 @@ type Config struct {
 	Dawdle time.Duration
 	// Settings adds clients that race for a bucket, tags and ACLs.
 	Settings bool
+	// Chores adds clients that delete in batches, copy parts, list uploads and parts, and have objects expire.
+	Chores bool
 }
 
 // Traffic is all the clients of one run, in a bucket of their own.
@@ -60,7 +62,7 @@ type Traffic struct {
 func Start(ctx context.Context, target Target, config Config, recorder *history.Recorder) (*Traffic, error) {
 	t := &Traffic{
 		config: config, recorder: recorder, bucket: "check-" + strings.ToLower(rand.Text()),
-		keys: newKeyspace(max(2, config.Clients/6)),
+		keys: newKeyspace("race/", max(2, config.Clients/6)),
 	}
 	t.running, t.stop = context.WithCancel(ctx)
 	t.connect(target)
@@ -86,6 +88,9 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	for i := 0; config.Settings && i < len(t.gateways); i++ {
 		c := t.newClient(i)
 		t.repeat(func() history.Op { return c.raceSettings(ctx) })
+	}
+	if config.Chores {
+		t.startChores(ctx)
 	}
 	return t, nil
 }
@@ -198,6 +203,9 @@ func (t *Traffic) Audit(ctx context.Context, target Target, limit time.Duration)
 					if s, ok := settingOf(key); ok {
 						return t.newClient(i).readSetting(ctx, s)
 					}
+					if strings.Contains(key, uploadMark) {
+						return t.newClient(i).listParts(ctx, key)
+					}
 					return t.newClient(i).get(ctx, history.Op{Key: key}, span{}, nil)
 				})
 			}
@@ -217,6 +225,9 @@ func (t *Traffic) writtenKeys() map[string]bool {
 		for i := range h.Ops {
 			if !h.Ops[i].Kind.Reads() {
 				keys[h.Ops[i].Key] = true
+			}
+			if h.Ops[i].Upload != "" {
+				keys[h.Ops[i].Upload] = true
 			}
 		}
 	})

@@ -78,11 +78,15 @@ func (c *client) upload(ctx context.Context, op history.Op, size int64) history.
 			return last
 		}
 	}
-	c.do(ctx, history.Op{Kind: history.Abort, Key: op.Key}, func(ctx context.Context, _ *history.Op) error {
+	c.abort(ctx, op, id)
+	return last
+}
+
+func (c *client) abort(ctx context.Context, op history.Op, id *string) {
+	c.do(ctx, history.Op{Kind: history.Abort, Key: op.Key, Upload: op.Upload}, func(ctx context.Context, _ *history.Op) error {
 		_, err := c.s3.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &c.bucket, Key: &op.Key, UploadId: id})
 		return err
 	})
-	return last
 }
 
 // sendParts stops at the first failure. Now and then it first sends other

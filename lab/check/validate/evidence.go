@@ -20,6 +20,11 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 	succeeded, reads := v.Total.Succeeded(), v.Total.Reads-v.Total.FailedReads
 	need(succeeded >= demands.MinOps, "%d operations succeeded, of the %d needed", succeeded, demands.MinOps)
 	need(2*v.StripedReads >= reads, "only %d of %d answered reads were of striped objects", v.StripedReads, reads)
+	if demands.Chores {
+		c := countChores(h.Ops)
+		need(min(c.Batches, c.CopiedParts, c.PartLists, c.UploadLists, c.Expiries) > 0, "a chore was never done: %v", c)
+		v.Chores = c
+	}
 	if demands.SafetyOnly {
 		return
 	}

@@ -53,6 +53,8 @@ type Demands struct {
 	NeedsMemory, NeedsGC bool
 	// Soak is for a run that has had time for every long episode.
 	Soak bool
+	// Chores is for a run with those clients.
+	Chores bool
 }
 
 // Violation is one breach of a rule.
@@ -97,6 +99,7 @@ type Verdict struct {
 	BytesChecked, GatewayMemory              int64
 	SlowestRecovery                          history.Phase
 	BacklogShares                            []float64
+	Chores                                   Chores
 }
 
 // Judge checks everything.
@@ -169,6 +172,9 @@ func (v *Verdict) checkAudit(h *history.History) {
 		audits := op.Kind == history.Get && op.Call >= h.Phases[at].From
 		if audits || !op.Kind.Reads() {
 			latest[op.Key] = op
+		}
+		if op.Upload != "" {
+			latest[op.Upload] = op
 		}
 		if audits && op.Outcome.Succeeded() {
 			read[op.Key] = true

@@ -128,11 +128,15 @@ func TestRulesOfTheWholeRun(t *testing.T) {
 		"too few operations":    {func(_ *history.History, d *Demands) { d.MinOps = 5 }, RuleEvidence},
 		"too few faults":        {func(_ *history.History, d *Demands) { d.MinFaults = 1 }, RuleEvidence},
 		"a fault left out":      {func(_ *history.History, d *Demands) { d.Faults = []string{"gateway cut"} }, RuleEvidence},
-		"no garbage collected":  {func(_ *history.History, d *Demands) { d.NeedsGC = true }, RuleEvidence},
-		"no zombie answered":    {idle(labapi.RoleInstance, labapi.Duplicate), RuleEvidence},
-		"no instance died":      {idle(labapi.RoleInstance, labapi.Kill), RuleEvidence},
-		"nothing corrupted":     {idle(labapi.RoleInstance, labapi.Corrupt), RuleEvidence},
-		"a kill did not bite":   {idle(labapi.RoleGateway, labapi.Kill), RuleEvidence},
+		"no chore done":         {func(_ *history.History, d *Demands) { d.Chores = true }, RuleEvidence},
+		"an upload left unread": {func(h *history.History, _ *Demands) {
+			h.Ops = append(h.Ops, history.Op{Kind: history.Abort, Key: "k", Upload: "u", Outcome: history.Absent})
+		}, RuleDurable},
+		"no garbage collected": {func(_ *history.History, d *Demands) { d.NeedsGC = true }, RuleEvidence},
+		"no zombie answered":   {idle(labapi.RoleInstance, labapi.Duplicate), RuleEvidence},
+		"no instance died":     {idle(labapi.RoleInstance, labapi.Kill), RuleEvidence},
+		"nothing corrupted":    {idle(labapi.RoleInstance, labapi.Corrupt), RuleEvidence},
+		"a kill did not bite":  {idle(labapi.RoleGateway, labapi.Kill), RuleEvidence},
 		"a pause did not bite": {func(h *history.History, d *Demands) {
 			h.Faults, d.Faults = fault(labapi.RoleGateway, labapi.Pause, "gateway-0"), []string{"gateway pause"}
 		}, RuleEvidence},
