@@ -124,6 +124,9 @@ func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
 // Patience is how much longer the client may be left without progress.
 func (w *Writer) Patience() time.Duration { return maxStall - w.stalled }
 
+// Waited counts a wait that was not for the gate against that patience.
+func (w *Writer) Waited(d time.Duration) { w.stalled += d }
+
 // Close ends the write.
 func (w *Writer) Close() {
 	g := w.gate

@@ -70,8 +70,9 @@ type write struct {
 
 func (w *write) makeDurable(body io.Reader) error {
 	for i := 0; i < w.blob.Stripes() && w.ctx.Err() == nil; i++ {
-		if i > 0 {
+		if began := time.Now(); i > 0 {
 			w.cores.await(w.ctx)
+			w.gate.Waited(time.Since(began))
 		}
 		if err := w.admit(w.blob.Stripe(i), body); err != nil {
 			w.fail(err)
