@@ -133,38 +133,52 @@ func TestEveryStepOfAWrite(t *testing.T) {
 	}
 	for _, write := range writes {
 		for gateway := range 2 { // the appender, and one that forwards
-			var steps []string
-			for step := 0; step == len(steps); step++ {
+			try := func(at nthCall, f fault) (made []nthCall) {
+				h, err := inBubble(t, func() (*history, error) { return faultAt(at, f, gateway, write, &made) })
+				if err != nil {
+					t.Fatalf("violation in %v through gateway %d, with fault %d at %v: %v\n%v", write, gateway, f, at, err, h)
+				}
+				return made
+			}
+			steps := try(nthCall{}, none)
+			if all := fmt.Sprint(steps); !strings.Contains(all, "bucket create") || !strings.Contains(all, "catalog write") {
+				t.Fatalf("%v took only these steps: %s", write, all)
+			}
+			for _, at := range steps {
 				for f := loseRequest; f < faultKinds; f++ {
-					var hit string
-					h, err := inBubble(t, func() (*history, error) { return faultAt(step, f, gateway, write, &hit) })
-					if err != nil {
-						t.Fatalf("violation in %v through gateway %d, with fault %d at step %d (%s): %v\n%v", write, gateway, f, step, hit, err, h)
-					}
-					if hit != "" && f == loseRequest {
-						steps = append(steps, hit)
+					if made := try(at, f); !slices.Contains(made, at) {
+						t.Fatalf("%v never came to %v, only to %v", write, at, made)
 					}
 				}
-			}
-			if all := strings.Join(steps, ", "); !strings.Contains(all, "bucket create") || !strings.Contains(all, "catalog write") {
-				t.Fatalf("%v took only these steps: %s", write, all)
 			}
 			t.Logf("%v through gateway %d: %d steps", write, gateway, len(steps))
 		}
 	}
 }
 
-func faultAt(step int, f fault, gateway int, write request, hit *string) (*history, error) {
+// nthCall counts a process's calls of one kind. Its place among all calls would not
+// name it, since those made in the same instant come in any order.
+type nthCall struct {
+	process, call string
+	nth           int
+}
+
+func faultAt(at nthCall, f fault, gateway int, write request, made *[]nthCall) (*history, error) {
 	h := newHistory(newWorld(1, eager))
 	defer h.close()
 	h.do(0, request{put, 0, 1})
-	var calls atomic.Int64
+	var mu sync.Mutex
 	var writing sync.WaitGroup
-	h.inject(func(_ *process, call string, _ *rand.Rand) fault {
-		if calls.Add(1) != int64(step+1) {
+	h.inject(func(p *process, call string, _ *rand.Rand) fault {
+		mu.Lock()
+		defer mu.Unlock()
+		this := nthCall{p.name, call, 1}
+		for slices.Contains(*made, this) {
+			this.nth++
+		}
+		if *made = append(*made, this); this != at {
 			return none
 		}
-		*hit = call
 		return f
 	})
 	writing.Go(func() { h.do(gateway, write) })
