@@ -34,8 +34,9 @@ One test failed by chance in CI, so the others were searched. Race binaries ran 
 | `TestLeasesAndWatchesOutliveAPausedMember` | 1 of 10 | Beside ten other clusters a change of leader took up to 8 s, and its lease lasts 6. | It runs alone: 0 of 100, with the second renewal always within 2.8 s. |
 | `TestPrefixLimits`, `TestAccidents` | never; found by reading | One needed most of a real second to be awake, the other a request to arrive in 400 ms. | The fake clock, and waiting for the request. |
 | `member`'s pauses | never; found by reading | SIGSTOP returns before the threads stop, so a write could still find a majority. | The rig waits until they have. |
+| `TestEveryStepOfAWrite`, since 9d547ca | 5 of 12, with no pauses | It numbered calls as they arrived, and the read-ahead starts in the same instant as the bucket's create. So it could hit one twice and miss the other. | It names each call, and demands that it is reached. The same 20 to 23 steps; 0 of 48. |
 
-No limit, seed or assertion changed. Ten bugs planted in the bucket's client and in the stand-in fail the tests that were
+No limit or seed changed, and no assertion was dropped. Ten bugs planted in the bucket's client and in the stand-in fail the tests that were
 rewritten. An eleventh, a watchdog left running between two reads of a body, does not: no test pauses there.
 
 A wrong lead: `member` at first reported writes without a majority. My pauses ended with SIGCONT to the whole process
@@ -52,3 +53,6 @@ the modest user's share of a slow bucket, 0.29 to 0.35 in 15 runs, against a lim
 `keeper`'s tests can still fail if their process stops for about two seconds. Gateways then lose their leases and shards
 move, so that a stripe on its way into memory is forgotten, or an evicted one comes back with an inventory. Those tests
 assume that neither happens; the store promises only that it costs time.
+
+`TestSeeds` does not quite repeat itself: calls of one instant come in any order, so its counts differ by about 1 in 1,000
+from run to run. A violation that it finds only once is still the store's.
