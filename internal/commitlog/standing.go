@@ -17,10 +17,12 @@ const (
 	// Commits sent further apart than reordering are appended in order, unless one is lost.
 	reordering = 100 * time.Millisecond
 
-	// maxLull bounds how far slow commits stretch those limits.
-	maxLull = 3 * time.Second
+	// maxLull bounds how far slow commits stretch those limits, and maxSilence how far
+	// for one that answers no ping either: its commits must still be made again.
+	maxLull    = 3 * time.Second
+	maxSilence = 1200 * time.Millisecond
 	// A ping that takes slowPing shows a machine short of CPU. Until commitLimit has
-	// passed, the peer is then given patience if silent, and starvedPatience if not.
+	// passed, the peer is then given maxSilence if silent, and starvedPatience if not.
 	slowPing        = 100 * time.Millisecond
 	starvedPatience = 5 * time.Second
 )
@@ -96,9 +98,9 @@ func (s *standings) overtaken(peer string, asked time.Time) bool {
 // judge suspects a peer that has kept a commit so long, if slowness does not explain it.
 func (s *standings) judge(peer string, waited time.Duration, missedPing bool) (atFault bool) {
 	s.update(peer, func(p *standing) {
-		forSign, forAnswer := s.lull(), s.lull()
+		forSign, forAnswer := min(s.lull(), maxSilence), s.lull()
 		if time.Since(p.lagged) < commitLimit {
-			forSign, forAnswer = max(forSign, patience), starvedPatience
+			forSign, forAnswer = maxSilence, starvedPatience
 		}
 		if p.failed.After(p.heard) { // it was silent last time too
 			forSign = 0

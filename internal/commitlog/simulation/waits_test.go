@@ -191,6 +191,27 @@ func TestASlowAppenderFailsNoCommit(t *testing.T) {
 	}
 }
 
+// The patience that a starved appender has earned must leave time for a commit before its
+// fault and another after it, which are as slow.
+func TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
+	most := map[string]time.Duration{"catalog": 150 * time.Millisecond, "bucket": 150 * time.Millisecond, "forward": 250 * time.Millisecond}
+	for stops := 3 * time.Second; stops < 4*time.Second; stops += 125 * time.Millisecond {
+		w := load(t, commitlog.Config{}, 100, 8, 1, func(w *world) {
+			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
+				callee, _, _ := strings.Cut(call, " ")
+				time.Sleep(between(dice, 0, most[callee]+1))
+				return none
+			})
+			time.Sleep(stops)
+			w.gateway(0).pause(6 * time.Second)
+		})
+		if t.Logf("after %v: %v", stops, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
+			t.Errorf("after %v: too slow", stops)
+		}
+	}
+}
+
 // A gateway that cannot reach the others appends by itself for as long as that
 // lasts, so there are two appenders.
 func TestRivalAppendersStallNobodyForLong(t *testing.T) {
