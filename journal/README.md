@@ -45,7 +45,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [window-policy](window-policy.md) | What stays in memory, and is that better than LRU? |
 | [recovery-source](recovery-source.md) | Are lost chunks rebuilt from the bucket or from parity? |
 | [scaling-out](scaling-out.md) | What broke on many machines, and at 5,000 instances? |
-| [busy-links](busy-links.md) | What goes wrong when a gateway's own link or cores are full? |
+| [busy-links](busy-links.md) | What goes wrong when a gateway's own link is full? |
+| [full-cores](full-cores.md) | Why did a commit take seconds when a gateway's cores were full? |
 | [simulated-day](simulated-day.md) | What does a whole day at full size need, and cost? |
 | [fewer-invocations](fewer-invocations.md) | How does a day written in parts fit Lambda's rate limit? |
 

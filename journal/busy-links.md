@@ -71,7 +71,7 @@ On slower machines the third cause
 | the same, with a fourth gateway that appends and serves no client | 3.6 s | 1.6 s |
 
 So an appender that carries no bytes halves it. The first gateway by name appends, so an operator can have that today: leave that one
-out of the load balancer. Handing the job to an idle gateway automatically is not built.
+out of the load balancer. Handing the job to an idle gateway automatically is not built. [A later entry](full-cores.md) finds why a trip took so long, and shortens it.
 
 **A test of the first fix found an older flaw.** Beside a flood of 4 MB writes, a client of 30 MB objects got 22 % of a slow bucket: the turns that it
 left free for its own older uploads went to the other client. It now gets 35 to 44 %. Ignoring its claims altogether gave no more, and wasted up to half

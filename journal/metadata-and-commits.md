@@ -86,7 +86,8 @@ Measured with everything on 2 cores of a machine at a load of 50 to 270, one fig
 | **and slow pings too** | 0, 0 |
 
 The simulated stalls above are unchanged. The price: an appender that fails within 6 s of looking starved is waited for
-longer, 2.6 s in the simulation, and a little over 3 s if the last commit took 1.5 s.
+longer, 2.6 s in the simulation, and a little over 3 s if the last commit took 1.5 s. That did fail a fault check, and
+[the 2 s are now 1.2](full-cores.md#a-starved-appender-that-stops).
 
 Left: with up to 1.2 s added to every catalog call and pings still quick, the simulation gets rivals and fails about one
 commit in seven (measured before slow pings were counted). Complete and Abort still scan their parts one after another.

@@ -32,7 +32,7 @@ generation, which fences the old owner and returns the directory in one round.
   gateway simply took what it should have, one that reaches etcd but not its peers would take shards
   that nobody could then use.
 - **No gap on a handover.** While the inventories come in, the new owner passes its misses to the old
-  one, which keeps its directory for 2 s.
+  one, which keeps its directory for 2 s. If neither knows in time, the lookup fails rather than call the stripe absent.
 - **Polling, not watching.** Forty small keys, four times a second, from each gateway. A watch would
   have to survive a catalog that is rebuilt with other revisions.
 - **A rebuilt catalog is empty,** and only the running owners still know the instances. They renew at

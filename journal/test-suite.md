@@ -28,6 +28,7 @@ One test failed by chance in CI, so the others were searched. Race binaries ran 
 
 | test | failed | cause | cure |
 | --- | --- | --- | --- |
+| `TestJoiningAndDrainingKeepEveryStripeInMemory`, the one in CI | 12 times, with 30 to 60 copies on 8 cores | **A flaw in the keeper.** When the former owner was slow to answer, the new one did not look at its inventories again, and reported the stripe as absent. | It looks again, and fails the lookup if it still cannot tell. That test is unchanged, and passed 240 of 240; a new one on the fake clock fails without the fix. |
 | `keeper`, five different ones | 3 runs of the package in 7 | Eight clusters in one process stopped each other for longer than a lease, so a shard moved during the first write. Side by side each took 12 to 27 s, with 48 s in the kernel; alone, 2 to 10 s. | One at a time, which takes about as long in all. |
 | `TestMeasuresAnyS3Endpoint` | 4 of 34 | **A bug in the stand-in bucket.** It read the clock before its lock, so a request that was overtaken by 100 ms got SlowDown on an idle prefix. | Its clock never goes back. The test is unchanged; 0 of 48 since. |
 | `TestCreateIsSentOnceAndItsFateIsTold` | once | After 250 ms the client rightly sends a probe, which the test counted as a second request. | It runs on the fake clock, as do its three neighbours. |
