@@ -5,6 +5,48 @@ checker, and soaked the store again.
 
     bin/mayfly check --seed SEED --duration 30m --idle --min-ops 1000000 --min-faults 1000
 
+## After the lookahead
+
+A reviewer who wrote none of the store listed the promises afresh, read every change since 46c6cc5, and repeated the runs with their
+seeds and limits unchanged. The host took about half of the machine's cores, and up to 64 %, meanwhile, so the clients got less done than before.
+
+| | 4544f16: `--rivals --settings --duration 10m` | 1fe5dec: the same | 1fe5dec: the soak |
+| --- | --- | --- | --- |
+| seed | 1 | 1 | 364978478 |
+| verdict | **failed** | **passed** | **passed** |
+| operations; of them, succeeded | 350,343; 345,643 | 372,709; 369,219 | 1,105,546; 1,076,985 |
+| bytes checked | 103.7 GB | 106.4 GB | 314.3 GB |
+| faults | 39 | 39 | 1,938 |
+| wrong, stale, lost or revived | 0 | 0 | 0 |
+| reads under instance or scheduler faults alone; failed | | | 168,767; 0 |
+| longest stall under one node's fault (limit 3 s) | **3.50 s** | 2.38 s | 2.41 s |
+| slowest return to service (limit 20 s) | 1.5 s | 1.3 s | 6.9 s |
+| a slow bucket's bandwidth acknowledged (at least 70 %) | | | 82 % |
+| largest gateway | 428 MB | 415 MB | 455 MB |
+| idle platform minutes to no instance (limit 90) | | | 75 |
+| segments missing or left as garbage | none missing | none missing | 0 |
+| highest load average | 173 | 189 | 189 |
+
+**The failure** was 27 stalls at one cut of the appender. Writes already took 0.6 to 0.9 s, and a starved appender was waited for
+2 s after it fell silent; then its commits had to be made again. 1fe5dec waits 1.2 s. It is the last change to the product.
+The soak had company only for its first ten minutes and its idle end, since with more it would have fallen short of a million operations.
+
+`--chores` is new. It adds DeleteObjects, UploadPartCopy, listings of uploads and parts, and expiry, and found no fault in the store.
+Its very first run failed for want of evidence, having seen no expiry; its clients now read a key before they overwrite it.
+
+| other runs | commit | result |
+| --- | --- | --- |
+| `--chores --settings --seed 693288029 --duration 12m --idle --clients 32 --rate 200` | 59f17de | passed; 154,028 operations, 394 faults; 2,129 batches, 657 copied parts, 10,662 listings, 98 expiries |
+| `--chores --rivals --seed 568167096 --duration 5m --clients 32 --rate 200`, with a cache | 59f17de | passed; 80,355 operations |
+| `--chores --rivals --settings --seed 40137360 --duration 5m --clients 48 --rate 300` | d2fd740 | passed; 114,608 operations, but a stall of 2.93 s |
+| `--seed 906177580 --duration 7m --settings --up=--gateway-cache=256MiB` | 4544f16 | passed; 185,237 operations, and `backlog` gave 78 %. **Not repeated on 1fe5dec** |
+| the soak, and `--chores --seed 414099834 --duration 10m` | 4544f16 | stopped for the fix, at 1,124 and 32 s. No violation in the soak's 544,933 operations but those of the interruption |
+| a tour with `--chores --seed 666074338 --clients 32 --rate 200` | 1fe5dec | passed; 34,820 operations, 157 faults, longest stall under one node's fault 2.78 s |
+| the tests of `make planted`, in three groups | 1fe5dec | 13 of 15 caught. **Stopped for time** during the segment that a copy shares, and the expiry; the latter was caught when it was written |
+
+Reading found no wrong answer. It found that a write's wait for the cores did not count towards its 30 s, mended in e1b13db, and
+documents that left out that the collector gives up on a gateway after 30 s of silence.
+
 ## After the relay
 
 A reviewer who wrote none of the store read every change since ef5fc0c, and repeated the soak with its seed, plan and limits unchanged.
@@ -44,7 +86,7 @@ Reading and simulation found no wrong answer, but [two ways to starve a gateway]
 then that the first fix still allowed 3.5 s. They were fixed before the soak.
 
 With this seed, a cache and `--settings`, the slow bucket's 70 % has no slack. The cause was [a fast line for small writes](busy-links.md#writes-stalled-for-48-s-with-no-fault), which was then removed.
-**The soak was not repeated after that removal** (c12c401). A short run of it passed, without `backlog`: seed 906177580, `--duration 200s --settings`, a cache,
+The soak [above](#after-the-lookahead) is the first after that removal (c12c401). A short run had passed, without `backlog`: seed 906177580, `--duration 200s --settings`, a cache,
 148,445 operations. A reviewer's (`--seed 875279586 --duration 90s`) was ended by a time limit before its audit, and so **failed**; it reported no wrong answer. Run to its end by the author, it passed.
 
 None of this shows the 3 s on gateways that are short of CPU. There [it is missed](../docs/scaling.md#faults-between-machines), even with no fault.

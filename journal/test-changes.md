@@ -110,3 +110,24 @@ The reviewer's own new client, `--settings`, failed twice by its own fault. Seed
 | --- | --- | --- | --- |
 | 58930bc | CreateBucket racing DeleteBucket got 409 `OperationAborted`, S3's own answer, and it counted as a failed write | It counts as an answer only if the bucket was both there and gone during the request | yes: as strict |
 | 8393bfa | DeleteBucket got 404 while the backing bucket was cut off, and it counted as an acknowledged delete | A 404 is "absent", as for objects, and must now be true | yes: accepted |
+
+## A fifth review, after 46c6cc5
+
+By a reviewer who wrote none of these changes. Most follow [a search for tests that fail by chance](test-suite.md#failures-by-chance).
+
+| commit | change | verdict |
+| --- | --- | --- |
+| c12c401 | the test that small writes pass large ones went with the fast line | Right: it tested only that, which is no longer claimed. The tests of shares and bandwidth are unchanged. |
+| 59f17de | a fix for `JoiningAndDrainingKeepEveryStripeInMemory`, which had failed | The store was changed, not that test, and a new one holds the fix on the fake clock. |
+| f80daea, 3744b79 | `keeper`'s tests, and the members' test of leases, no longer run beside others | Accepted. Limits, faults and assertions are the same, and the tests assume that no lease lapses, which nothing promises on a starved machine. But **they do lose that accidental crowding**, and had failed under it. No test now holds a lease through an election on such a machine. |
+| af85360 | `make unit` runs the models after the other packages | The same packages under the same flags. It too spares tests some crowding. |
+| 88e8cb9 | the bucket client's tests use the fake clock and a connection in memory | As strict: the same cases and limits. The kernel's sockets are left to the stand-in's conformance run and the checker. |
+| 578911f | `TestPrefixLimits` uses the fake clock; `TestAccidents` waits for its hanging write to arrive | As strict, and stricter: the 400 ms could pass before the write had even come. |
+| 148deae | a member's pause waits until it has stopped | Stricter: the fault is certain to have begun. |
+| 405bbd6 | the stand-in's clock for rate limits never goes back | The stand-in was wrong, and the test that had failed is unchanged. It is no kinder: it uses a moment that has already passed. |
+| 4813fad | timed simulations run side by side | As strict: each has its own clock. |
+| 9d547ca | `TestTheStateDependsOnlyOnTheLog` shares its random log | The same draws. |
+| 9cbef1a | `TestEveryStepOfAWrite` names its steps by call, not by arrival | Stricter. The old one could miss a step, and now each must be reached. |
+| 1fe5dec | a fix for [a failed run of the checker](final-check.md) | The store was changed. A test was added, and none altered. |
+
+The reviewer's `--chores` (3f2ab94) only adds clients, demands and planted bugs. Without the flag, every client has the draws that it had.
