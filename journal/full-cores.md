@@ -41,7 +41,8 @@ upload 768 MiB. The variants ran in turn. Each cell has the longest stall of a w
 These runs are too few to show that the two together beat the line alone. I kept both because the trips should help where nothing can be held back, such as
 a crowd of readers. Holding back long reads gained nothing, and they are the main job.
 
-With the busy loops, a gateway has about half its cores, and **the 3 s are still missed**.
+With the busy loops, a gateway has about half its cores, and **the 3 s are still missed**. So they were
+[under faults on a third set of machines](../docs/scaling.md#faults-between-machines), which could serve only two thirds of the requests: up to 5.0 s.
 
 | not built | because |
 | --- | --- |
