@@ -28,7 +28,8 @@ seeds and limits unchanged. The host took about half of the machine's cores, and
 | highest load average | 173 | 189 | 189 |
 
 **The failure** was 27 stalls at one cut of the appender. Writes already took 0.6 to 0.9 s, and a starved appender was waited for
-2 s after it fell silent; then its commits had to be made again. 1fe5dec waits 1.2 s. It is the last change to the product.
+2 s after it fell silent; then its commits had to be made again. 1fe5dec waits 1.2 s.
+**One change came after these runs, and the reviewer has neither read nor soaked it:** [a newcomer's first entries](rival-appenders.md#what-had-to-be-thought-about), found by a failure in `make test`.
 The soak had company only for its first ten minutes and its idle end, since with more it would have fallen short of a million operations.
 
 `--chores` is new. It adds DeleteObjects, UploadPartCopy, listings of uploads and parts, and expiry, and found no fault in the store.

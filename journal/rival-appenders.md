@@ -64,5 +64,10 @@ A review, by simulation, found two more:
   rates one reached 3.04 s, with only five commits a second to do the overtaking. The simulation loses single requests; real ones share a
   connection, and fail together.
 
+**A newcomer could stop both.** `make test` once stalled for 3.1 s at a cut of the appender, and in a comparison the code before the lookahead did too,
+in one run of three. For 1.2 s nobody had committed. The newcomer sent several entries at once; it lost the first, so the rest were void, but they took
+the incumbent's numbers. Both counted losses, and each waited for the other. That is inferred from a simulation, whose longest stall in 60 cuts was 2.5 s, or 3.0 with
+a slow bucket. Now a gateway that passes over another sends one entry until it has won: 1.4 and 1.9 s.
+
 The price: a busy appender makes about 30 scans a second of an empty range. And a winner that runs an older version does not
 poll, so a rival can starve during an upgrade from it.

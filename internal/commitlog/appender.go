@@ -121,8 +121,10 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 		return err
 	}
 	p.head = snapshot.Head
-	if surprised {
+	if surprised || a.usurps() {
 		p.depth = 1 // until it wins a number: entries sent after a lost one are void
+	}
+	if surprised {
 		if p.head, err = a.catchUp(ctx, p.head); err != nil {
 			return err
 		}
@@ -164,6 +166,12 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			}
 		}
 	}
+}
+
+// usurps reports whether this gateway has passed over a better appender, which may still
+// be at work. Void entries would knock that one out too, and then nobody would append.
+func (a *appender) usurps() bool {
+	return a.Peers != nil && len(a.Peers.Ahead()) > 0 && !a.wins.recent()
 }
 
 func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) {

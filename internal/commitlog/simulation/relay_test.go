@@ -150,3 +150,26 @@ func cutAndBusy(w *world, perSecond int, second func(string, *rand.Rand) fault) 
 		go first.log.Commit(first.ctx, catalog.Delete{Key: "x"})
 	}
 }
+
+// The first entries of a gateway that passes over a healthy appender must not stop both.
+func TestANewRivalLeavesTheLogMoving(t *testing.T) {
+	t.Parallel()
+	for i := range 60 {
+		w := load(t, commitlog.Config{}, 25+i, 6, 0, func(w *world) {
+			cut := time.Now().Add(time.Second + time.Duration(i)*7*time.Millisecond)
+			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
+				if time.Now().After(cut) && call == "forward gateway-0" {
+					time.Sleep(7 * time.Second)
+					return loseRequest
+				}
+				if strings.HasPrefix(call, "bucket") { // busy with uploads
+					time.Sleep(between(dice, 0, 150*time.Millisecond+1))
+				}
+				return none
+			})
+		})
+		if w.failed > 0 || w.quantile(1) > 2500*time.Millisecond { // the rest of 3 s is for segments
+			t.Errorf("%d a second: %v", 25+i, w)
+		}
+	}
+}
