@@ -157,8 +157,8 @@ func TestANewRivalLeavesTheLogMoving(t *testing.T) {
 	for i := range 60 {
 		w := load(t, commitlog.Config{}, 25+i, 6, 0, func(w *world) {
 			cut := time.Now().Add(time.Second + time.Duration(i)*7*time.Millisecond)
-			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
-				if time.Now().After(cut) && call == "forward gateway-0" {
+			w.inject(func(p *process, call string, dice *rand.Rand) fault {
+				if time.Now().After(cut) && p.name == "gateway-1" && strings.HasPrefix(call, "forward") {
 					time.Sleep(7 * time.Second)
 					return loseRequest
 				}
