@@ -49,7 +49,7 @@ type account struct {
 func newAccount(c *Command, defaults configuration) *account {
 	return &account{
 		prefix: c.Prefix, defaults: &defaults, defaultReserved: max(c.ReservedConcurrency, unreserved),
-		quota: c.AccountConcurrency, limitFunctionRate: c.LimitFunctionRate,
+		quota: c.AccountConcurrency, limitFunctionRate: c.LimitFunctionRate || c.Profile != "brief",
 		invokes:   perSecond(invokesPerUnit * c.AccountConcurrency),
 		functions: map[string]*function{},
 	}

@@ -20,7 +20,9 @@ func reportWaits(b *testing.B, waits []time.Duration) {
 
 func eachProfile(b *testing.B, measure func(*testing.B, *standIn)) {
 	for _, profile := range []string{"brief", "aws"} {
-		b.Run(profile, func(b *testing.B) { measure(b, start(b, "--profile", profile, "--instance-memory=1GiB")) })
+		b.Run(profile, func(b *testing.B) {
+			measure(b, start(b, "--profile", profile, "--instance-memory=1GiB", "--reserved-concurrency=-1"))
+		})
 	}
 }
 

@@ -50,7 +50,7 @@ type Command struct {
 	Timeout             time.Duration `default:"900s" help:"Their longest invocation."`
 
 	AccountConcurrency int  `default:"5100" help:"The account's concurrency quota. Invoke takes 10 calls a second per unit."`
-	LimitFunctionRate  bool `help:"Also hold each function to 10 calls a second per unit of its reserved concurrency."`
+	LimitFunctionRate  bool `help:"Hold each function to 10 calls a second per unit of its reserved concurrency, even in the brief profile."`
 }
 
 // Run serves until ctx ends.

@@ -50,7 +50,8 @@ func TestDrawsFollowThePlatform(t *testing.T) {
 }
 
 func TestAWSProfileDelaysCallsAndDoesNotBillTheDelay(t *testing.T) {
-	s := start(t, "--profile=aws", "--instance-memory=1GiB")
+	// Without a reservation a function has no rate limit of its own.
+	s := start(t, "--profile=aws", "--instance-memory=1GiB", "--reserved-concurrency=-1")
 	var waits []time.Duration
 	var total time.Duration
 	for i := range 5 {
@@ -155,6 +156,7 @@ func TestRateLimits(t *testing.T) {
 	}{
 		{"--account-concurrency=2", invoke, 20, types.ThrottleReasonFunctionInvocationRateLimitExceeded},
 		{"--limit-function-rate", invoke, 10, types.ThrottleReasonReservedFunctionInvocationRateLimitExceeded},
+		{"--profile=aws", invoke, 10, types.ThrottleReasonReservedFunctionInvocationRateLimitExceeded},
 		{"--profile=brief", describe, 15, types.ThrottleReasonCallerRateLimitExceeded},
 	} {
 		s, begun, admitted := start(t, limit.flag), time.Now(), 0.0
