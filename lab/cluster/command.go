@@ -17,6 +17,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
+
+	"mayfly/lab/scheduler"
 )
 
 const (
@@ -36,12 +38,12 @@ type Command struct {
 	MaxInstances   *int    `placeholder:"N" help:"Most function instances that the store may hold (default: what fits in half of this machine's memory)."`
 	MinInstances   int     `default:"0" help:"A floor of warm instances, kept even when idle."`
 	InstanceMemory string  `default:"1536MiB" help:"Memory of one instance, 64MiB or more."`
-	Profile        string  `default:"aws" enum:"aws,brief" help:"How slow the stand-ins are: aws or brief."`
+	Profile        string  `default:"aws" enum:"aws,brief,rough" help:"How slow the stand-ins are: brief, aws or rough."`
 	TimeScale      float64 `default:"1" help:"Minute-scale clocks run this many times faster. Latencies, bandwidths and rate limits never scale."`
 	GatewayCache   string  `default:"256MiB" help:"Object bytes that a gateway may keep between requests; 0 means none."`
 	Seed           *int64  `placeholder:"N" help:"Seeds the stand-ins' random draws (default: random, and logged)."`
 
-	Churn             float64  `default:"3.5" help:"Percentage of instances that the platform kills in one of its hours."`
+	Churn             *float64 `placeholder:"PERCENT" help:"Percentage of instances that the platform kills in one of its hours (default: 3.5, or 50 in the rough profile)."`
 	SharedPrefixLimit bool     `help:"All prefixes of the object server share one rate limit, as in a new S3 bucket."`
 	TLS               bool     `name:"tls" help:"Encrypt and authenticate the links between gateways, catalog members and instances."`
 	HTTPS             bool     `name:"https" help:"Serve the S3 and admin ports over HTTPS. cluster.json names the authority to trust."`
@@ -66,6 +68,9 @@ func (c *Command) settle() error {
 	if c.MaxInstances == nil {
 		c.MaxInstances = new(max(c.MinInstances, instancesThatFit(instanceMemory)))
 	}
+	if c.Churn == nil {
+		c.Churn = new(scheduler.UsualKillRate(c.Profile))
+	}
 	if c.Seed == nil {
 		c.Seed = new(rand.Int64N(1_000_000_000))
 	}
@@ -87,7 +92,7 @@ func (c *Command) checkNumbers() error {
 		return fmt.Errorf("--max-instances must be at least --min-instances, which is %d", c.MinInstances)
 	case !(c.TimeScale > 0) || math.IsInf(c.TimeScale, 0):
 		return errors.New("--time-scale must be a number above 0")
-	case !(c.Churn >= 0):
+	case c.Churn != nil && !(*c.Churn >= 0):
 		return errors.New("--churn must not be negative")
 	case c.Seed != nil && *c.Seed < 0:
 		return errors.New("--seed must not be negative")
@@ -128,7 +133,7 @@ func (c *Command) values() map[string]string {
 		"time-scale":          strconv.FormatFloat(c.TimeScale, 'f', -1, 64),
 		"gateway-cache":       c.GatewayCache,
 		"seed":                strconv.FormatInt(*c.Seed, 10),
-		"churn":               strconv.FormatFloat(c.Churn, 'f', -1, 64),
+		"churn":               strconv.FormatFloat(*c.Churn, 'f', -1, 64),
 		"shared-prefix-limit": strconv.FormatBool(c.SharedPrefixLimit),
 		"tls":                 strconv.FormatBool(c.TLS),
 		"https":               strconv.FormatBool(c.HTTPS),

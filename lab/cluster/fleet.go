@@ -39,7 +39,7 @@ type controlCall struct {
 }
 
 func (f *fleet) admit(fault labapi.Fault) error {
-	actions := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Cut, labapi.Duplicate, labapi.Corrupt}
+	actions := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Cut, labapi.Duplicate, labapi.Corrupt, labapi.Forget}
 	if !slices.Contains(actions, fault.Action) {
 		return refuse("role instance has no action %q: use one of %v", fault.Action, actions)
 	}

@@ -87,6 +87,10 @@ type InstanceStats struct {
 	// CorruptedBuffers what instances sent with bits flipped.
 	ZombieCalls      int64 `json:"zombie_calls"`
 	CorruptedBuffers int64 `json:"corrupted_buffers"`
+	// Resets counts the processes that exited by themselves, and ForgottenFlows the
+	// connections that an instance tried to use after a forget fault.
+	Resets         int64 `json:"resets"`
+	ForgottenFlows int64 `json:"forgotten_flows"`
 }
 
 // BackingStats describes the object server. HEAD counts as a GET, and every write
@@ -133,6 +137,7 @@ const (
 	CutPeers  Action = "cut_peers"
 	Duplicate Action = "duplicate"
 	Corrupt   Action = "corrupt"
+	Forget    Action = "forget"
 	Throttle  Action = "throttle"
 	Wipe      Action = "wipe"
 	Rollback  Action = "rollback"

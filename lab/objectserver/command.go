@@ -25,7 +25,7 @@ type Command struct {
 	Listen      string `default:"127.0.0.1:9200" help:"Address to serve S3 on."`
 	Dir         string `required:"" help:"Folder that holds the buckets."`
 	Panel       string `required:"" help:"File through which the lab reads counters and sets faults."`
-	Profile     string `default:"aws" enum:"aws,brief" help:"aws caps each connection at 90 MB/s; brief does not."`
+	Profile     string `default:"aws" enum:"aws,brief,rough" help:"aws caps each connection at 90 MB/s; brief does not; rough is aws with a slow request now and then."`
 	Seed        uint64 `help:"Seed of the waits and of the accidents."`
 	Region      string `default:"us-east-1" help:"Region that requests must be signed for."`
 	Bucket      string `help:"A bucket to create at the start."`
@@ -62,6 +62,7 @@ type Server struct {
 	limits   *limits
 	link     pacer   // all traffic, while it is capped
 	connRate float64 // bytes a second; 0 is no cap
+	rough    bool    // some requests are slow
 	buffers  sync.Pool
 
 	diceMu sync.Mutex
@@ -88,6 +89,7 @@ func Open(c Command) (*Server, error) {
 		panel:    panel.shared,
 		verifier: newVerifier(aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, c.Region),
 		limits:   newLimits(c.SharedLimit),
+		rough:    c.Profile == "rough",
 		buffers:  sync.Pool{New: func() any { return new([maxStep]byte) }},
 		dice:     rand.New(rand.NewPCG(c.Seed, 0)),
 	}

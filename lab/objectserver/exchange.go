@@ -74,6 +74,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *Server) draw() (time.Duration, accident) {
 	s.diceMu.Lock()
 	wait := minWait + time.Duration(s.dice.Int64N(int64(maxWait-minWait)))
+	if s.rough && s.dice.Float64() < slowShare {
+		wait += minSlowWait + time.Duration(s.dice.Int64N(int64(maxSlowWait-minSlowWait)))
+	}
 	luck := s.dice.Float64()
 	s.diceMu.Unlock()
 

@@ -16,6 +16,13 @@ const (
 	connectionBytesPerSecond = 90e6
 )
 
+// In the rough profile this share of requests waits so much longer. It is our own guess.
+const (
+	slowShare   = 0.01
+	minSlowWait = 200 * time.Millisecond
+	maxSlowWait = time.Second
+)
+
 const (
 	// requestBurst is how far ahead of its rate a prefix may run.
 	requestBurst = 100 * time.Millisecond

@@ -2,7 +2,7 @@
 // process, so it freezes with it and adds no hop.
 //
 // All sockets dialled through one Card share its bandwidth, each way. The card counts their
-// bytes, dials only during an invocation, and obeys the scheduler's cut and corrupt switches.
+// bytes, dials only during an invocation, and obeys the scheduler's cut, corrupt and forget switches.
 package sandbox
 
 import (
@@ -80,7 +80,7 @@ func (c *Card) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if !c.row.Running.Load() {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: ErrNotInvoked}
 	}
-	if err := c.awaitLink(ctx.Err); err != nil {
+	if err := await(c.row.Cut.Load, ctx.Err); err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
 	// No keep-alive: this kernel would go on probing for an instance that is frozen.
@@ -88,6 +88,7 @@ func (c *Card) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if c.out != nil {
 		dialer.Control = limitUnsent
 	}
+	forgets := c.row.Forgets.Load()
 	socket, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
@@ -95,7 +96,7 @@ func (c *Card) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if c.out != nil {
 		socket = quieten(socket)
 	}
-	return &conn{Conn: socket, card: c}, nil
+	return &conn{Conn: socket, card: c, forgets: forgets}, nil
 }
 
 // limitUnsent stops the kernel from queueing megabytes for a slow reader, which it would later
@@ -108,9 +109,9 @@ func limitUnsent(_, _ string, socket syscall.RawConn) error {
 	return errors.Join(err, optionErr)
 }
 
-// awaitLink returns once the card is not cut off, or giveUp returns an error.
-func (c *Card) awaitLink(giveUp func() error) error {
-	for c.row.Cut.Load() {
+// await returns once blocked is false, or giveUp returns an error.
+func await(blocked func() bool, giveUp func() error) error {
+	for blocked() {
 		if err := giveUp(); err != nil {
 			return err
 		}

@@ -125,6 +125,28 @@ func TestCutHidesCloseAndHangsDial(t *testing.T) {
 	})
 }
 
+func TestAForgottenFlowGivesNeitherEndASign(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		card := runningCard(0)
+		near, far := pipe(card)
+		card.row.Forgets.Add(1)
+		near.SetDeadline(time.Now().Add(time.Second))
+		go far.Write([]byte("inbound"))
+		if _, err := near.Write([]byte("outward")); err != nil {
+			t.Errorf("the writer was told: %v", err)
+		}
+		if n, err := near.Read(make([]byte, 100)); n != 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("read %d bytes: %v", n, err)
+		}
+		near.Close()
+		far.SetDeadline(time.Now().Add(time.Hour))
+		if n, err := far.Read(make([]byte, 100)); n != 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the peer read %d bytes: %v", n, err)
+		}
+		far.Close()
+	})
+}
+
 func TestCorruptSpoilsPayloadsInFlightOnly(t *testing.T) {
 	card := runningCard(0)
 	card.row.Corrupt.Store(true)

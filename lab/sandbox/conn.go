@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -13,19 +14,38 @@ import (
 // gets one flipped bit in every span.
 const corruptSpan = 2 << 10
 
+// sendBuffer is how much a forgotten flow still takes from its writer, who cannot tell.
+const sendBuffer = 64 << 10
+
 // conn is a socket on a card. A cut holds its bytes back, as TCP's retransmission would, so the
-// stream is whole when the cut is undone.
+// stream is whole when the cut is undone. A forgotten flow is cut for good.
 type conn struct {
 	net.Conn
-	card *Card
+	card    *Card
+	forgets int64       // the card's count when it was dialled
+	counted atomic.Bool // as forgotten
 
 	closed                      atomic.Bool
 	readDeadline, writeDeadline atomic.Int64 // Unix nanoseconds; 0 is none
 
-	writing sync.Mutex
-	reading sync.Mutex
-	held    []byte // taken from the kernel, but not yet handed over
+	writing   sync.Mutex
+	swallowed int // bytes written since it was forgotten
+	reading   sync.Mutex
+	held      []byte // taken from the kernel, but not yet handed over
 }
+
+func (c *conn) forgotten() bool {
+	if c.card.row.Forgets.Load() == c.forgets {
+		return false
+	}
+	wasCounted := c.counted.Swap(true)
+	if !wasCounted {
+		c.card.totals.ForgottenFlows.Add(1)
+	}
+	return true
+}
+
+func (c *conn) blocked() bool { return c.forgotten() || c.card.row.Cut.Load() }
 
 func (c *conn) Read(p []byte) (int, error) {
 	if c.card.in != nil {
@@ -54,7 +74,7 @@ func (c *conn) receive(p []byte) (int, error) {
 			return n, nil
 		}
 		n, err := c.Conn.Read(p)
-		if !c.card.row.Cut.Load() {
+		if !c.blocked() {
 			return n, err
 		}
 		c.held = bytes.Clone(p[:n]) // an error need not be kept: the next Read fails too
@@ -85,6 +105,11 @@ func (c *conn) WriteBuffers(buffers *net.Buffers) (written int64, err error) {
 
 // send takes one turn on the card.
 func (c *conn) send(buffers *net.Buffers) (int64, error) {
+	if c.forgotten() && c.swallowed < sendBuffer {
+		_, size := take(buffers, sendBuffer-c.swallowed)
+		c.swallowed += size
+		return int64(size), nil
+	}
 	if c.card.out != nil {
 		batch, size := take(buffers, quantum)
 		c.card.out.take(size)
@@ -131,7 +156,7 @@ func (c *Card) corrupted(buffers net.Buffers) net.Buffers {
 }
 
 func (c *conn) awaitLink(deadline *atomic.Int64) error {
-	return c.card.awaitLink(func() error {
+	return await(c.blocked, func() error {
 		if c.closed.Load() {
 			return net.ErrClosed
 		}
@@ -142,20 +167,30 @@ func (c *conn) awaitLink(deadline *atomic.Int64) error {
 	})
 }
 
-// Close tells the peer only once the card is no longer cut off.
+// Close tells the peer only once the card is no longer cut off, and never if the flow is forgotten.
 func (c *conn) Close() error {
 	if c.closed.Swap(true) {
 		return net.ErrClosed
 	}
-	if !c.card.row.Cut.Load() {
+	if !c.blocked() {
 		return c.Conn.Close()
 	}
 	err := c.Conn.SetDeadline(time.Now()) // releases calls that wait in the kernel
 	go func() {
-		c.card.awaitLink(func() error { return nil })
+		await(c.card.row.Cut.Load, func() error { return nil })
+		if c.forgotten() {
+			c.awaitPeersClose()
+		}
 		c.Conn.Close()
 	}()
 	return err
+}
+
+func (c *conn) awaitPeersClose() {
+	c.reading.Lock() // a Read under way must first see the deadline that Close set
+	c.Conn.SetReadDeadline(time.Time{})
+	c.reading.Unlock()
+	io.Copy(io.Discard, c.Conn)
 }
 
 func (c *conn) SetDeadline(t time.Time) error {

@@ -30,6 +30,8 @@ type function struct {
 	reserved int // concurrency, or unreserved
 	inFlight int
 	invokes  *rate.Limiter // nil unless this function's own rate is limited
+	lastCall time.Time     // or when it was created
+	activeAt time.Time     // it refuses calls until then, having been inactive
 }
 
 // account holds the functions and their quotas, and decides which calls are admitted.
@@ -39,6 +41,9 @@ type account struct {
 	defaultReserved   int
 	quota             int
 	limitFunctionRate bool
+	burstOfOne        bool // a function's calls must be evenly spaced
+	timeScale         float64
+	opened            time.Time
 	invokes           *rate.Limiter
 
 	mu        sync.Mutex
@@ -50,6 +55,7 @@ func newAccount(c *Command, defaults configuration) *account {
 	return &account{
 		prefix: c.Prefix, defaults: &defaults, defaultReserved: max(c.ReservedConcurrency, unreserved),
 		quota: c.AccountConcurrency, limitFunctionRate: c.LimitFunctionRate || c.Profile != "brief",
+		burstOfOne: c.Profile == "rough", timeScale: c.TimeScale, opened: time.Now(),
 		invokes:   perSecond(invokesPerUnit * c.AccountConcurrency),
 		functions: map[string]*function{},
 	}
@@ -61,7 +67,7 @@ func perSecond(calls int) *rate.Limiter { return rate.NewLimiter(rate.Limit(call
 func (a *account) find(name string) *function {
 	fn := a.functions[name]
 	if fn == nil && a.prefix != "" && strings.HasPrefix(name, a.prefix) && validName.MatchString(name) {
-		fn = &function{config: a.defaults}
+		fn = &function{config: a.defaults, lastCall: a.opened}
 		a.setReserved(fn, a.defaultReserved)
 		a.functions[name] = fn
 	}
@@ -72,6 +78,9 @@ func (a *account) setReserved(fn *function, units int) {
 	fn.reserved = units
 	if a.limitFunctionRate && units > 0 {
 		fn.invokes = perSecond(invokesPerUnit * units)
+		if a.burstOfOne {
+			fn.invokes.SetBurst(1)
+		}
 	}
 }
 
@@ -89,9 +98,12 @@ func (a *account) with(name string, do func(*function) *apiError) *apiError {
 // admit takes a unit of concurrency for one invocation; release gives it back.
 func (a *account) admit(name string) *apiError {
 	return a.with(name, func(fn *function) *apiError {
+		active := a.noteCall(fn)
 		switch {
 		case !a.invokes.Allow():
 			return throttled("FunctionInvocationRateLimitExceeded")
+		case !active:
+			return &apiError{http.StatusBadGateway, "ResourceNotReadyException", "Resources for the function are being restored.", ""}
 		case fn.reserved != unreserved && fn.inFlight >= fn.reserved:
 			return throttled("ReservedFunctionConcurrentInvocationLimitExceeded")
 		case a.inFlight >= a.quota:
@@ -103,6 +115,16 @@ func (a *account) admit(name string) *apiError {
 		a.inFlight++
 		return nil
 	})
+}
+
+// noteCall reports whether a function is active. A call to an inactive one starts its return.
+func (a *account) noteCall(fn *function) bool {
+	now := time.Now()
+	if now.Sub(fn.lastCall).Seconds()*a.timeScale >= inactiveAfter.Seconds() {
+		fn.activeAt = now.Add(time.Duration(float64(reactivation) / a.timeScale))
+	}
+	fn.lastCall = now
+	return !now.Before(fn.activeAt)
 }
 
 func (a *account) release(name string) {
@@ -128,7 +150,7 @@ func (a *account) create(name string, config *configuration) *apiError {
 	if a.find(name) != nil {
 		return &apiError{http.StatusConflict, "ResourceConflictException", "Function already exist: " + name, ""}
 	}
-	a.functions[name] = &function{config: config, reserved: unreserved}
+	a.functions[name] = &function{config: config, reserved: unreserved, lastCall: time.Now()}
 	return nil
 }
 

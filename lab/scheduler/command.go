@@ -37,12 +37,12 @@ type Command struct {
 	Program       string `help:"The program that every function runs (default: mayfly-sandbox, beside this one)."`
 	Ledger        string `help:"Shared counters that outlive this process (default: its own)."`
 
-	Profile   string  `default:"aws" enum:"aws,brief" help:"How slow the platform is: aws or brief."`
+	Profile   string  `default:"aws" enum:"aws,brief,rough" help:"How slow the platform is: brief, aws or rough."`
 	TimeScale float64 `default:"1" help:"Speeds up idle reclaim and random kills and duplicates."`
 	Seed      int64   `help:"Seeds the random draws (default: random, logged)."`
 
-	KillRate      float64 `default:"3.5" help:"Percent of instances killed in a platform hour."`
-	DuplicateRate float64 `default:"2" help:"Percent of instances duplicated in a platform hour."`
+	KillRate      *float64 `placeholder:"PERCENT" help:"Percent of instances killed in a platform hour (default: 3.5, or 50 in the rough profile)."`
+	DuplicateRate float64  `default:"2" help:"Percent of instances duplicated in a platform hour."`
 
 	Prefix              string        `default:"mayfly-" help:"Functions with this prefix exist from the start; empty for none."`
 	InstanceMemory      bytesize.Size `default:"1536MiB" help:"Memory of those functions."`
@@ -91,12 +91,15 @@ func (c *Command) Run(ctx context.Context) error {
 // complete checks the flags and fills in those without a fixed default. It returns the
 // configuration of the functions that exist from the start.
 func (c *Command) complete() (configuration, error) {
+	if c.KillRate == nil {
+		c.KillRate = new(UsualKillRate(c.Profile))
+	}
 	switch {
 	case c.InstanceMemory < 1<<20:
 		return configuration{}, errors.New("--instance-memory must be at least 1MiB")
 	case !(c.TimeScale > 0):
 		return configuration{}, errors.New("--time-scale must be above 0")
-	case c.KillRate < 0 || c.DuplicateRate < 0:
+	case *c.KillRate < 0 || c.DuplicateRate < 0:
 		return configuration{}, errors.New("--kill-rate and --duplicate-rate must not be negative")
 	case c.Timeout <= 0 || c.Timeout > longestTimeout:
 		return configuration{}, fmt.Errorf("--timeout must be above 0 and at most %v", longestTimeout)

@@ -39,7 +39,7 @@ func serveFault(w http.ResponseWriter, r *http.Request, fleet *fleet, on bool) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if !slices.Contains([]string{"kill", "pause", "cut", "duplicate", "corrupt"}, request.Action) {
+	if !slices.Contains([]string{"kill", "pause", "cut", "duplicate", "corrupt", "forget"}, request.Action) {
 		http.Error(w, fmt.Sprintf("instances have no fault %q", request.Action), http.StatusBadRequest)
 		return
 	}
@@ -53,7 +53,7 @@ func serveFault(w http.ResponseWriter, r *http.Request, fleet *fleet, on bool) {
 	}
 }
 
-// setFault returns once a fault, or its undoing, is in effect. A kill and a duplicate have no undoing.
+// setFault returns once a fault, or its undoing, is in effect. Kill, duplicate and forget have no undoing.
 func (f *fleet) setFault(m *member, action string, on bool) error {
 	switch {
 	case action == "kill" && on:
@@ -64,12 +64,14 @@ func (f *fleet) setFault(m *member, action string, on bool) error {
 	case action == "pause":
 		m.setPaused(on)
 		if on {
-			m.process.awaitStop()
+			m.process.Load().awaitStop()
 		}
 	case action == "cut":
 		m.withRow(func(row *ledger.Row) { row.Cut.Store(on) })
 	case action == "corrupt":
 		m.withRow(func(row *ledger.Row) { row.Corrupt.Store(on) })
+	case action == "forget" && on:
+		m.withRow(func(row *ledger.Row) { row.Forgets.Add(1) })
 	}
 	return nil
 }
@@ -77,7 +79,7 @@ func (f *fleet) setFault(m *member, action string, on bool) error {
 // Client calls a scheduler's control API.
 type Client struct{ URL string }
 
-// Inject hits the named instances with kill, pause, cut, duplicate or corrupt. The fault is in
+// Inject hits the named instances with kill, pause, cut, duplicate, corrupt or forget. The fault is in
 // effect when it returns. Instances that have died are skipped.
 func (c Client) Inject(ctx context.Context, action string, names []string) error {
 	return c.post(ctx, "/inject", fault{action, names})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -46,6 +47,52 @@ func TestInvocationsLandOnEitherCopy(t *testing.T) {
 	within(t, "calls on the original", landed[original], 30, 70)
 	s.undo("duplicate")
 	equal(t, "alive", s.Stats().Alive, 2)
+}
+
+func TestACopyThatExitsIsResetAndStillTakesCalls(t *testing.T) {
+	s := start(t)
+	s.invoke("mayfly-a", order{})
+	s.inject("duplicate")
+	names := s.names()
+	for range 10 {
+		equal(t, "error", s.invoke("mayfly-a", order{Do: "exit"}).ErrorType, "Runtime.ExitError")
+	}
+	landed := map[int]bool{}
+	for range 40 {
+		landed[s.invoke("mayfly-a", order{}).PID] = true
+	}
+	equal(t, "the same copies", slices.Equal(s.names(), names), true)
+	for _, in := range s.Instances() {
+		equal(t, in.Name+" takes calls", landed[in.PID], true)
+	}
+	stats := s.Stats()
+	equal(t, "resets, cold starts, killed", [...]int64{stats.Resets, stats.ColdStarts, stats.Killed}, [...]int64{10, 1, 0})
+}
+
+func TestAResetCopyStartsSlowlyAndIsReclaimedInTheEnd(t *testing.T) {
+	s := start(t, "--profile=aws", "--time-scale=300") // reclaimed after about 2 s
+	s.invoke("mayfly-a", order{Do: "exit"})
+	within(t, "the next call", s.timed("mayfly-a", order{}), coldLeast, never)
+	eventually(t, "it is reclaimed", func() bool { return s.Stats().Reclaimed > 0 && s.Stats().Alive == 0 })
+}
+
+func TestForgetDropsOpenFlowsForGoodAndLetsNewOnesPass(t *testing.T) {
+	s := start(t)
+	address, accept := listen(t)
+	s.invoke("mayfly-a", order{Do: "tick", Address: address})
+	old := accept()
+	s.inject("forget")
+	s.undo("forget")
+	s.begin(t.Context(), "mayfly-a", order{Do: "receive", Address: address})
+	fresh := accept()
+	drain(old, 100*time.Millisecond)
+	fresh.Write(make([]byte, 100))
+	eventually(t, "the new flow carries bytes", func() bool { return s.Stats().BytesIn == 100 })
+	eventually(t, "the old flow is counted", func() bool { return s.Stats().ForgottenFlows == 1 })
+	s.inject("kill")
+	n, closed := drain(old, 200*time.Millisecond)
+	equal(t, "bytes on the old flow", n, 0)
+	equal(t, "closed", closed, false)
 }
 
 func TestAboutHalfOfAllDeathsAreSilent(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 type member struct {
 	*instance
 	silent bool // its peers will not learn of its death
+	// wasReset makes its next call as slow as a cold start. Whoever made it busy guards it.
+	wasReset bool
 
 	// Guarded by the fleet's lock.
 	busy, second                   bool
@@ -48,6 +50,9 @@ func (f *fleet) invoke(function, id string, payload []byte) (result, error) {
 	time.Sleep(f.platform.warmDelay())
 	config := f.account.current(function)
 	for m := f.takeIdle(function, config); m != nil; m = f.takeIdle(function, config) {
+		if m.wasReset {
+			time.Sleep(f.platform.coldDelay())
+		}
 		// A copy that died before it saw the call is the platform's problem, not the caller's.
 		if outcome, final := f.run(m, id, payload); final {
 			return outcome, nil
@@ -104,6 +109,7 @@ func (f *fleet) run(m *member, id string, payload []byte) (outcome result, final
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m.busy, m.unweighed = false, true
+	m.wasReset = outcome.reset
 	m.reclaimAt = time.Now().Add(f.platform.idleLimit())
 	return outcome, true
 }
@@ -159,7 +165,7 @@ func (f *fleet) end(m *member, why cause) {
 		return
 	}
 	silent := m.silent
-	m.withRow(func(row *ledger.Row) { silent = silent || row.Cut.Load() })
+	m.withRow(func(row *ledger.Row) { silent = silent || row.Cut.Load() || row.Forgets.Load() > 0 })
 	if silent {
 		if err := f.host.muffle(m.instance); err != nil {
 			f.log.Warn("this death will close its sockets, which is kinder than the platform", "instance", m.name, "error", err)

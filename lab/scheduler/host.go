@@ -77,12 +77,13 @@ func (h *host) start(function string, config *configuration) (*instance, error) 
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	h.tokens.Store(in.token, in)
-	var err error
-	if in.process, err = h.startProcess(h.environment(in)); err != nil {
+	first, err := h.startProcess(h.environment(in))
+	if err != nil {
 		h.takeBack(in)
 		return nil, fmt.Errorf("start %s: %w", in.name, err)
 	}
-	in.row.Occupy(function, serial, in.process.pid)
+	in.process.Store(first)
+	in.row.Occupy(function, serial, first.pid)
 	return in, nil
 }
 
@@ -131,15 +132,24 @@ func (h *host) byToken(token string) *instance {
 
 // muffle keeps an instance's connections open and silent after its coming death.
 func (h *host) muffle(in *instance) error {
-	sockets, err := in.process.borrowSockets(h.runtimeAddress)
+	sockets, err := in.process.Load().borrowSockets(h.runtimeAddress)
 	h.silence.hold(sockets)
 	return err
 }
 
-// bury waits for an instance's process to end, and takes back what it was lent.
+// bury waits for an instance to end, and takes back what it was lent. A process that exits by
+// itself does not end its instance, which is reset instead.
 func (h *host) bury(in *instance) {
-	in.settle(in.process.wait())
-	h.takeBack(in)
+	restart := func() (*process, error) { return h.startProcess(h.environment(in)) }
+	for {
+		status := in.process.Load().wait()
+		wasReset := in.reset(status, restart)
+		if !wasReset {
+			in.settle(status)
+			h.takeBack(in)
+			return
+		}
+	}
 }
 
 func (h *host) takeBack(in *instance) {

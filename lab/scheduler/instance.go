@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,11 +27,12 @@ type invocation struct {
 type result struct {
 	payload []byte
 	failed  bool
+	reset   bool // the process exited, and its copy is empty now
 }
 
 func failure(kind, message string) result {
 	payload, _ := json.Marshal(map[string]string{"errorType": kind, "errorMessage": message})
-	return result{payload, true}
+	return result{payload: payload, failed: true}
 }
 
 // cause is why an instance ended.
@@ -44,12 +46,12 @@ const (
 	timedOut
 )
 
-// instance is one process and its place in the cycle of invocations. The process is stopped
-// whenever it waits for an invocation or is paused, and at no other time.
+// instance is one copy of a function and its place in the cycle of invocations. Its process is
+// stopped whenever it waits for an invocation or is paused, and at no other time.
 type instance struct {
 	name, function, token string
 	config                *configuration
-	process               *process
+	process               atomic.Pointer[process] // replaced, under the lock, when the copy is reset
 	rowIndex              int
 	row                   *ledger.Row // not ours once gone is set
 	totals                *ledger.Totals
@@ -71,7 +73,7 @@ func (in *instance) next() *invocation {
 	in.mu.Lock()
 	if !in.booted && !in.gone {
 		// Not sooner: the Go runtime sets this limit itself as it starts.
-		in.booted = in.process.limitDescriptors(instanceDescriptors) == nil
+		in.booted = in.process.Load().limitDescriptors(instanceDescriptors) == nil
 	}
 	in.waiting = len(in.inbox) == 0
 	in.stopOrContinue()
@@ -134,9 +136,9 @@ func (in *instance) stopOrContinue() {
 	stop := in.waiting || in.paused
 	switch {
 	case stop && !in.stopped:
-		in.process.signal(syscall.SIGSTOP)
+		in.process.Load().signal(syscall.SIGSTOP)
 	case !stop && in.stopped:
-		in.process.signal(syscall.SIGCONT)
+		in.process.Load().signal(syscall.SIGCONT)
 	}
 	in.stopped = stop
 }
@@ -162,8 +164,37 @@ func (in *instance) kill(why cause) {
 	defer in.mu.Unlock()
 	if !in.gone {
 		in.cause = why
-		in.process.signal(syscall.SIGKILL)
+		in.process.Load().signal(syscall.SIGKILL)
 	}
+}
+
+// reset gives the copy a new process if the last one exited by itself during an invocation,
+// and reports whether it did. The copy keeps its name and its faults.
+func (in *instance) reset(status syscall.WaitStatus, start func() (*process, error)) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	call := in.running
+	if call == nil || in.cause != ownExit || status.Signaled() {
+		return false
+	}
+	in.charge()
+	in.row.Running.Store(false)
+	next, err := start()
+	if err != nil {
+		return false
+	}
+	in.process.Store(next)
+	in.row.Restart(next.pid)
+	in.totals.Resets.Add(1)
+	in.running = nil
+	in.booted = false
+	in.stopped = false
+	in.stopOrContinue()
+
+	outcome := in.lastWords(call, status)
+	outcome.reset = true
+	call.done <- outcome
+	return true
 }
 
 // settle closes the books on a process that has ended.
@@ -185,16 +216,21 @@ func (in *instance) settle(status syscall.WaitStatus) {
 func (in *instance) obituary(call *invocation) (outcome result, delivered bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	kind, what := "Runtime.ExitError", fmt.Sprintf("Runtime exited with error: exit status %d", in.status.ExitStatus())
+	return in.lastWords(call, in.status), !call.delivered.IsZero()
+}
+
+// lastWords is the error of a call whose process ended. The caller holds the lock.
+func (in *instance) lastWords(call *invocation, status syscall.WaitStatus) result {
+	kind, what := "Runtime.ExitError", fmt.Sprintf("Runtime exited with error: exit status %d", status.ExitStatus())
 	switch {
 	case in.cause == timedOut:
 		kind, what = "Sandbox.Timedout", fmt.Sprintf("Task timed out after %.2f seconds", in.config.timeout.Seconds())
 	case in.cause == outOfMemory:
 		kind, what = "Runtime.OutOfMemory", "Runtime exited with error: signal: killed"
-	case in.status.Signaled():
-		what = "Runtime exited with error: signal: " + in.status.Signal().String()
-	case in.status.ExitStatus() == 0:
+	case status.Signaled():
+		what = "Runtime exited with error: signal: " + status.Signal().String()
+	case status.ExitStatus() == 0:
 		what = "Runtime exited without providing a reason"
 	}
-	return failure(kind, fmt.Sprintf("RequestId: %s Error: %s", call.id, what)), !call.delivered.IsZero()
+	return failure(kind, fmt.Sprintf("RequestId: %s Error: %s", call.id, what))
 }

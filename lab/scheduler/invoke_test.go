@@ -1,13 +1,16 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -27,7 +30,7 @@ func (s *standIn) timed(function string, o order) time.Duration {
 }
 
 func TestDrawsFollowThePlatform(t *testing.T) {
-	p := newPlatform(&Command{Profile: "aws", TimeScale: 60, KillRate: 5, Seed: 1})
+	p := newPlatform(&Command{Profile: "aws", TimeScale: 60, KillRate: new(5.0), Seed: 1})
 	percentiles := func(draw func() time.Duration) (p0, p50, p99, p100 time.Duration) {
 		draws := make([]time.Duration, 100_000)
 		for i := range draws {
@@ -47,6 +50,71 @@ func TestDrawsFollowThePlatform(t *testing.T) {
 	within(t, "latest reclaim", most, 11900*time.Millisecond, 12*time.Second)
 	_, median, _, _ = percentiles(p.untilKill) // ln 2 / 5 % = 13.86 platform hours
 	within(t, "median life", median, 810*time.Second, 850*time.Second)
+}
+
+func TestRoughCallsOfOneMomentShareHalfTheirVariance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const moments = 50_000
+		p := newPlatform(&Command{Profile: "rough", KillRate: new(0.0), Seed: 1})
+		var delays []time.Duration
+		var square, product float64
+		logOf := func(d time.Duration) float64 { return math.Log(float64(d) / float64(warmMedian)) }
+		for range moments {
+			first, second := p.warmDelay(), p.warmDelay()
+			delays = append(delays, first)
+			square += logOf(first) * logOf(first)
+			product += logOf(first) * logOf(second)
+			time.Sleep(moment)
+		}
+		slices.Sort(delays)
+		within(t, "median", delays[moments/2], 12800*time.Microsecond, 13200*time.Microsecond)
+		within(t, "p99", delays[moments*99/100], 48*time.Millisecond, 52*time.Millisecond)
+		within(t, "correlation", product/square, 0.48, 0.52)
+	})
+}
+
+// refusal calls a function that returns at once, and gives the reason if the call was refused.
+func refusal(a *account) string {
+	if err := a.admit("mayfly-a"); err != nil {
+		return cmp.Or(err.reason, err.code)
+	}
+	a.release("mayfly-a")
+	return ""
+}
+
+func accountOf(profile string) *account {
+	return newAccount(&Command{Profile: profile, Prefix: "mayfly-", ReservedConcurrency: 1, AccountConcurrency: 1000, TimeScale: 1}, configuration{})
+}
+
+func TestAFunctionTakesItsBurstAndThenTenCallsASecond(t *testing.T) {
+	const limited = string(types.ThrottleReasonReservedFunctionInvocationRateLimitExceeded)
+	for profile, burst := range map[string]int{"aws": 10, "rough": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			a := accountOf(profile)
+			for range burst {
+				equal(t, profile+", within the burst", refusal(a), "")
+			}
+			time.Sleep(99 * time.Millisecond)
+			equal(t, profile+", too soon", refusal(a), limited)
+			time.Sleep(2 * time.Millisecond)
+			equal(t, profile+", a tenth of a second on", refusal(a), "")
+			equal(t, profile+", once more", refusal(a), limited)
+		})
+	}
+}
+
+func TestAFunctionUnusedForTwoWeeksTakesMinutesToComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := accountOf("brief")
+		time.Sleep(inactiveAfter - time.Second)
+		equal(t, "just in time", refusal(a), "")
+		time.Sleep(inactiveAfter)
+		equal(t, "too late", refusal(a), "ResourceNotReadyException")
+		time.Sleep(reactivation - time.Second)
+		equal(t, "on its way back", refusal(a), "ResourceNotReadyException")
+		time.Sleep(time.Second)
+		equal(t, "back", refusal(a), "")
+	})
 }
 
 func TestAWSProfileDelaysCallsAndDoesNotBillTheDelay(t *testing.T) {

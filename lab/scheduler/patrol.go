@@ -78,7 +78,7 @@ func (f *fleet) perform(due round) {
 		go f.duplicate(m) // a failure is logged
 	}
 	for _, m := range due.weigh {
-		if peak := m.process.peakMemory(); peak > m.config.memoryMiB<<20 {
+		if peak := m.process.Load().peakMemory(); peak > m.config.memoryMiB<<20 {
 			f.log.Warn("out of memory", "instance", m.name, "peak_mib", peak>>20, "size_mib", m.config.memoryMiB)
 			f.end(m, outOfMemory)
 		}

@@ -17,6 +17,12 @@ const (
 	idleLeast      = 8 * time.Minute
 	idleMost       = 12 * time.Minute
 	longestTimeout = 900 * time.Second
+	// A function in a VPC goes inactive after inactiveAfter without a call. AWS does not
+	// say how long it then takes to come back, beyond "minutes".
+	inactiveAfter = 14 * 24 * time.Hour
+	reactivation  = 3 * time.Minute
+	// moment is how long the calls of the rough profile share half the variance of their delay.
+	moment = 50 * time.Millisecond
 
 	instanceBandwidth   = 75_000_000 // bytes a second
 	instanceDescriptors = 1024
@@ -31,20 +37,33 @@ const (
 // never is further off than any run lasts.
 const never = 100 * 365 * 24 * time.Hour
 
+// UsualKillRate is the percentage of instances that a profile kills in a platform hour.
+func UsualKillRate(profile string) float64 {
+	if profile == "rough" {
+		return 50
+	}
+	return 3.5
+}
+
 // platform makes the seeded draws: how long things take, and what befalls an instance.
 type platform struct {
-	slow                    bool // the aws profile
+	slow                    bool // any profile but brief
+	rough                   bool
 	timeScale               float64
 	killRate, duplicateRate float64
 
 	mu sync.Mutex
 	// Two streams, so that the amount of traffic does not change the instances' fates.
 	traffic, fate *rand.Rand
+	// In the rough profile, the calls that arrive before momentEnds share momentLuck.
+	momentLuck float64
+	momentEnds time.Time
 }
 
 func newPlatform(c *Command) *platform {
 	return &platform{
-		slow: c.Profile == "aws", timeScale: c.TimeScale, killRate: c.KillRate, duplicateRate: c.DuplicateRate,
+		slow: c.Profile != "brief", rough: c.Profile == "rough",
+		timeScale: c.TimeScale, killRate: *c.KillRate, duplicateRate: c.DuplicateRate,
 		traffic: rand.New(rand.NewPCG(uint64(c.Seed), 1)),
 		fate:    rand.New(rand.NewPCG(uint64(c.Seed), 2)),
 	}
@@ -69,7 +88,20 @@ func (p *platform) warmDelay() time.Duration {
 	}
 	const z99 = 2.326348
 	sigma := math.Log(float64(warmP99)/float64(warmMedian)) / z99
-	return time.Duration(float64(warmMedian) * math.Exp(sigma*p.draw(p.traffic.NormFloat64)))
+	return time.Duration(float64(warmMedian) * math.Exp(sigma*p.draw(p.callLuck)))
+}
+
+// callLuck draws from the standard normal distribution. The caller holds the lock.
+func (p *platform) callLuck() float64 {
+	own := p.traffic.NormFloat64()
+	if !p.rough {
+		return own
+	}
+	if now := time.Now(); !now.Before(p.momentEnds) {
+		p.momentLuck = p.traffic.NormFloat64()
+		p.momentEnds = now.Add(moment)
+	}
+	return (own + p.momentLuck) / math.Sqrt2
 }
 
 func (p *platform) coldDelay() time.Duration {

@@ -43,7 +43,7 @@ func serveResult(w http.ResponseWriter, r *http.Request, in *instance, failed bo
 	if err != nil {
 		return // it died in mid-reply, and its exit will answer the caller
 	}
-	outcome, status := result{payload, failed}, http.StatusAccepted
+	outcome, status := result{payload: payload, failed: failed}, http.StatusAccepted
 	if len(payload) > payloadLimit {
 		outcome = failure("Function.ResponseSizeTooLarge", "Response payload size exceeded maximum allowed payload size")
 		status = http.StatusRequestEntityTooLarge

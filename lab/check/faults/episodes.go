@@ -70,7 +70,7 @@ func (s *scene) onGateway(action labapi.Action) labapi.Fault {
 }
 
 func instanceActions() []labapi.Action {
-	return []labapi.Action{labapi.Corrupt, labapi.Duplicate, labapi.Pause, labapi.Cut, labapi.Kill}
+	return []labapi.Action{labapi.Corrupt, labapi.Duplicate, labapi.Forget, labapi.Pause, labapi.Cut, labapi.Kill}
 }
 
 func nodeActions() []labapi.Action {

@@ -50,7 +50,7 @@ func (in *Injector) inject(ctx context.Context, episode string, fault labapi.Fau
 	if err != nil {
 		return fmt.Errorf("injecting %s: %w", record.Name(), err)
 	}
-	lastsForGood := fault.Role == labapi.RoleInstance && (fault.Action == labapi.Kill || fault.Action == labapi.Duplicate)
+	lastsForGood := fault.Role == labapi.RoleInstance && (fault.Action == labapi.Kill || fault.Action == labapi.Duplicate || fault.Action == labapi.Forget)
 	if fault.ForS > 0 || lastsForGood {
 		record.Undoing, record.Undone = record.Asked+seconds(fault.ForS), record.Began+seconds(fault.OverS+fault.ForS)
 	}

@@ -51,7 +51,7 @@ func (a act) long() bool {
 // but for the one that Rivals plays.
 func Every() []string {
 	return []string{
-		"instance kill", "instance pause", "instance cut", "instance duplicate", "instance corrupt",
+		"instance kill", "instance pause", "instance cut", "instance duplicate", "instance corrupt", "instance forget",
 		"scheduler kill", "scheduler pause",
 		"gateway kill", "gateway pause", "gateway cut", "gateway wipe", "gateway rollback",
 		"catalog kill", "catalog pause", "catalog cut", "catalog wipe", "catalog rollback",

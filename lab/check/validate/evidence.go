@@ -57,6 +57,7 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 	need(during["instance kill"] == nil || stats.Instances.Killed > 0, "no instance died")
 	need(during["instance duplicate"] == nil || stats.Instances.ZombieCalls > 0, "no zombie answered")
 	need(during["instance corrupt"] == nil || stats.Instances.CorruptedBuffers > 0, "no corrupt byte was sent")
+	need(during["instance forget"] == nil || stats.Instances.ForgottenFlows > 0, "no forgotten flow was used")
 	need(!demands.NeedsMemory || stats.Instances.BytesOut >= v.BytesChecked/10, "under a tenth of the bytes read came from instances")
 	need(!demands.NeedsGC || stats.Backing.DeleteRequests > 0, "no garbage was collected")
 }

@@ -135,6 +135,7 @@ func TestRulesOfTheWholeRun(t *testing.T) {
 		"no garbage collected": {func(_ *history.History, d *Demands) { d.NeedsGC = true }, RuleEvidence},
 		"no zombie answered":   {idle(labapi.RoleInstance, labapi.Duplicate), RuleEvidence},
 		"no instance died":     {idle(labapi.RoleInstance, labapi.Kill), RuleEvidence},
+		"nothing forgotten":    {idle(labapi.RoleInstance, labapi.Forget), RuleEvidence},
 		"nothing corrupted":    {idle(labapi.RoleInstance, labapi.Corrupt), RuleEvidence},
 		"a kill did not bite":  {idle(labapi.RoleGateway, labapi.Kill), RuleEvidence},
 		"a pause did not bite": {func(h *history.History, d *Demands) {

@@ -27,36 +27,43 @@ type Page struct {
 	Rows   [Rows]Row
 }
 
-// Totals are the counters of the whole fleet. Instances add to the bytes and buffers, the scheduler to the rest.
+// Totals are the counters of the whole fleet. Instances add to the bytes, buffers and flows, the scheduler to the rest.
 type Totals struct {
 	Started, Invocations, ColdStarts, Reclaimed, Killed, Duplicates atomic.Int64
 	BilledMiBMilliseconds                                           atomic.Int64
-	ZombieCalls, CorruptedBuffers                                   atomic.Int64
+	ZombieCalls, CorruptedBuffers, Resets, ForgottenFlows           atomic.Int64
 	BytesIn, BytesOut                                               atomic.Int64
 }
 
 // Row describes one instance. Only the scheduler writes it.
 type Row struct {
 	Running, Cut, Corrupt atomic.Bool
+	// Forgets counts the times that its flows were dropped. A flow lives while the count
+	// is what it was at the dial.
+	Forgets atomic.Int64
 
 	serial   atomic.Int64 // 0 while the row is vacant; publishes the fields below
-	pid      int64
+	pid      atomic.Int64 // changes when the instance is reset
 	function [64]byte
 }
 
 // Occupy lists an instance in the row.
 func (r *Row) Occupy(function string, serial int64, pid int) {
-	r.pid = int64(pid)
+	r.pid.Store(int64(pid))
 	clear(r.function[:])
 	copy(r.function[:], function)
 	r.serial.Store(serial)
 }
+
+// Restart notes the instance's new process.
+func (r *Row) Restart(pid int) { r.pid.Store(int64(pid)) }
 
 // Vacate clears the row, and reports whether it listed an instance.
 func (r *Row) Vacate() bool {
 	r.Running.Store(false)
 	r.Cut.Store(false)
 	r.Corrupt.Store(false)
+	r.Forgets.Store(0)
 	return r.serial.Swap(0) != 0
 }
 
@@ -148,6 +155,8 @@ func (l *Ledger) Stats() labapi.InstanceStats {
 
 		ZombieCalls:      l.Totals.ZombieCalls.Load(),
 		CorruptedBuffers: l.Totals.CorruptedBuffers.Load(),
+		Resets:           l.Totals.Resets.Load(),
+		ForgottenFlows:   l.Totals.ForgottenFlows.Load(),
 	}
 	for i := range l.Rows {
 		if l.Rows[i].serial.Load() != 0 {
@@ -176,7 +185,7 @@ func (l *Ledger) Instances() []Instance {
 		if serial == 0 {
 			continue
 		}
-		function, pid := string(bytes.TrimRight(row.function[:], "\x00")), int(row.pid)
+		function, pid := string(bytes.TrimRight(row.function[:], "\x00")), int(row.pid.Load())
 		if row.serial.Load() == serial { // else the row changed hands while it was read
 			instances = append(instances, Instance{InstanceName(function, serial), function, pid, row.Running.Load()})
 		}
