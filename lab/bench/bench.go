@@ -21,7 +21,12 @@ import (
 	"mayfly/lab/bench/report"
 )
 
-const subjectName = "mayfly"
+// The targets that more than one scenario knows.
+const (
+	subjectName     = "mayfly"
+	directName      = "direct"   // the bare bucket
+	noInstancesName = "no-fleet" // Mayfly with --max-instances 0
+)
 
 // result is the report, as it appears in JSON.
 type result struct {
@@ -37,7 +42,15 @@ type result struct {
 // Run reports on standard output, and shows progress on standard error.
 func (c *Command) Run(ctx context.Context) error { return c.run(ctx, os.Stdout, os.Stderr) }
 
-func (c *Command) run(ctx context.Context, out, progress io.Writer) (err error) {
+func (c *Command) run(ctx context.Context, out, progress io.Writer) error {
+	if c.Scenario == pipelinesScenario {
+		return c.runPipelines(ctx, out, progress)
+	}
+	return c.runLoad(ctx, out, progress)
+}
+
+// runLoad plays a scenario of independent reads and writes.
+func (c *Command) runLoad(ctx context.Context, out, progress io.Writer) (err error) {
 	s, err := c.scenario()
 	if err != nil {
 		return err
@@ -67,7 +80,7 @@ func (c *Command) run(ctx context.Context, out, progress io.Writer) (err error) 
 	r.recordings, r.Subject = append(r.recordings, recording), report.Summarize(recording)
 
 	if c.JSON {
-		err = r.writeJSON(out)
+		err = writeJSON(out, r)
 	} else {
 		for _, run := range r.runs() {
 			report.PrintTables(out, run)
@@ -89,32 +102,37 @@ func (r result) verdict() error {
 }
 
 func (r result) save(dir string, s scenario) error {
+	title := fmt.Sprintf("mayfly bench %s (profile %s, %s hot)", s.name, cmp.Or(r.Cluster["profile"], "unknown"), bytesize.Size(s.plan.Hot))
+	return errors.Join(
+		saveFile(dir, s.name+".json", func(w io.Writer) error { return writeJSON(w, r) }),
+		saveFile(dir, s.name+".csv", r.writeSamples),
+		saveFile(dir, s.name+".png", func(w io.Writer) error { return report.Draw(w, title, r.Subject) }))
+}
+
+// saveFile writes a file in the folder of --out, and does nothing if there is none.
+func saveFile(dir, name string, content func(io.Writer) error) error {
 	if dir == "" {
 		return nil
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	write := func(extension string, content func(io.Writer) error) error {
-		file, err := os.Create(filepath.Join(dir, s.name+extension))
-		if err != nil {
-			return err
-		}
-		return errors.Join(content(file), file.Close())
+	file, err := os.Create(filepath.Join(dir, name))
+	if err != nil {
+		return err
 	}
-	title := fmt.Sprintf("mayfly bench %s (profile %s, %s hot)", s.name, cmp.Or(r.Cluster["profile"], "unknown"), bytesize.Size(s.plan.Hot))
-	draw := func(w io.Writer) error { return report.Draw(w, title, r.Subject) }
-	return errors.Join(write(".json", r.writeJSON), write(".csv", r.writeSamples), write(".png", draw))
+	return errors.Join(content(file), file.Close())
 }
 
-func (r result) writeJSON(w io.Writer) error {
+func writeJSON(w io.Writer, report any) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", " ")
-	return encoder.Encode(r)
+	return encoder.Encode(report)
 }
 
+func milliseconds(d time.Duration) string { return strconv.FormatFloat(d.Seconds()*1000, 'f', 2, 64) }
+
 func (r result) writeSamples(w io.Writer) error {
-	ms := func(d time.Duration) string { return strconv.FormatFloat(d.Seconds()*1000, 'f', 2, 64) }
 	lines := [][]string{{"target", "phase", "operation", "due_ms", "first_byte_ms", "wait_ms", "error"}}
 	for _, rec := range r.recordings {
 		for _, s := range rec.Samples {
@@ -122,7 +140,7 @@ func (r result) writeSamples(w io.Writer) error {
 			if s.Err != nil {
 				message = s.Err.Error()
 			}
-			lines = append(lines, []string{rec.Target, rec.Phases[s.Phase], report.RowName(s), ms(s.Due), ms(s.FirstByte), ms(s.Wait), message})
+			lines = append(lines, []string{rec.Target, rec.Phases[s.Phase], report.RowName(s), milliseconds(s.Due), milliseconds(s.FirstByte), milliseconds(s.Wait), message})
 		}
 	}
 	return csv.NewWriter(w).WriteAll(lines)

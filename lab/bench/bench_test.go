@@ -52,7 +52,7 @@ func TestMeasuresAnyS3Endpoint(t *testing.T) {
 	site, panel := plainS3(t)
 	dir := t.TempDir()
 	var out bytes.Buffer
-	c := parse(t, "--write-rate 8MB --part-size 5MiB --out "+dir+small+site)
+	c := parse(t, "peak --write-rate 8MB --part-size 5MiB --out "+dir+small+site)
 	if err := c.run(t.Context(), &out, io.Discard); err != nil {
 		t.Fatal(err)
 	}
@@ -65,6 +65,26 @@ func TestMeasuresAnyS3Endpoint(t *testing.T) {
 	picture, _ := os.ReadFile(filepath.Join(dir, "peak.png"))
 	if _, err := png.Decode(bytes.NewReader(picture)); err != nil {
 		t.Errorf("the timeline: %v", err)
+	}
+}
+
+func TestPipelinesAreTheDefault(t *testing.T) {
+	t.Parallel()
+	site, panel := plainS3(t)
+	var out bytes.Buffer
+	// So low a rate asks for one pipeline.
+	c := parse(t, "--rows cli --duration 1ms --read-rate 1kB --against direct,ram --slowest 1"+site)
+	if err := c.run(t.Context(), &out, io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	_, findings, _ := strings.Cut(out.String(), "== p50/p99")
+	for _, want := range []string{"gain", "ram", "\ncli ", "\nwrite cli ", "\nwhole cli ", "wrong_reads=0 failed_reads=0 failed_writes=0"} {
+		if !strings.Contains(findings, want) {
+			t.Errorf("the findings lack %q:\n%s", want, &out)
+		}
+	}
+	if left := panel.Stats().StoredBytes; left != 0 {
+		t.Errorf("%d bytes were left behind", left)
 	}
 }
 

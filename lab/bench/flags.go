@@ -13,14 +13,15 @@ import (
 
 // Command is `mayfly bench`.
 type Command struct {
-	Scenario string `arg:"" default:"peak" help:"One of the scenarios above."`
+	Scenario string `arg:"" default:"pipelines" help:"One of the scenarios above."`
 
-	Against []string `placeholder:"RIVAL" help:"What to compare with: direct, relay, splice, nginx, or none."`
+	Against []string `placeholder:"RIVAL" help:"What to compare with: direct (the bare bucket), no-fleet (Mayfly with no instances), ram, relay, splice, nginx, or none."`
 	Out     string   `placeholder:"DIR" help:"Write SCENARIO.json, .csv (every operation) and .png (the timeline) here."`
 	JSON    bool     `help:"Print the report as JSON, in place of tables."`
 
-	Workload workloadFlags `embed:"" group:"Load (each defaults to the scenario's)"`
-	Site     siteFlags     `embed:"" group:"Where (by default, a cluster of its own)"`
+	Workload  workloadFlags `embed:"" group:"Load (each defaults to the scenario's)"`
+	Pipelines pipelineFlags `embed:"" group:"Pipelines (which also heed --duration, --read-rate and --seed)"`
+	Site      siteFlags     `embed:"" group:"Where (by default, a cluster of its own)"`
 }
 
 type workloadFlags struct {
@@ -37,11 +38,19 @@ type workloadFlags struct {
 	Seed      uint64         `default:"1" help:"Seed of the schedule."`
 }
 
+type pipelineFlags struct {
+	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli."`
+	Deaths  float64  `default:"2" help:"Percentage of the instances to kill every two to four seconds."`
+	Slowest int      `placeholder:"N" help:"List so many of Mayfly's slowest operations of each kind, with their request ids."`
+}
+
 type siteFlags struct {
-	Up      []string `sep:"none" placeholder:"FLAGS" help:"More flags for its own cluster, as in --up='--gateways 4 --profile brief'."`
-	Scratch string   `placeholder:"DIR" help:"Where its own cluster keeps its state, in a new folder."`
-	Keep    bool     `help:"Leave that folder, with its logs, at the end."`
-	Cluster string   `placeholder:"DIR" xor:"site" help:"Use the cluster that runs in this folder."`
+	Bin      string   `placeholder:"DIR" help:"Start the cluster with the programs in this folder, such as another commit's bin/."`
+	Up       []string `sep:"none" placeholder:"FLAGS" help:"More flags for its own cluster, as in --up='--gateways 4 --profile brief'."`
+	Scratch  string   `placeholder:"DIR" help:"Where its own cluster keeps its state, in a new folder."`
+	Keep     bool     `help:"Leave that folder, with its logs, at the end."`
+	Cluster  string   `placeholder:"DIR" xor:"site" help:"Use the cluster that runs in this folder."`
+	NoAgents bool     `help:"Go straight to the gateways, even if the cluster has agents."`
 
 	Endpoint        []string `placeholder:"URL" xor:"site" help:"Use these S3 endpoints, which serve the same objects."`
 	AccessKey       string   `env:"AWS_ACCESS_KEY_ID" help:"Access key for --endpoint."`
@@ -57,6 +66,7 @@ type siteFlags struct {
 func (*Command) Help() string {
 	var help strings.Builder
 	help.WriteString("Scenarios:\n\n")
+	fmt.Fprintf(&help, "  %-15s %s\n", pipelinesScenario, pipelinesAbout)
 	for _, s := range scenarios() {
 		fmt.Fprintf(&help, "  %-15s %s\n", s.name, s.about)
 	}
@@ -71,10 +81,9 @@ func (c *Command) scenario() (scenario, error) {
 		return scenario{}, fmt.Errorf("there is no scenario %q: see --help", c.Scenario)
 	}
 	s, w := all[i], c.Workload
-	if len(c.Against) > 0 {
-		s.rivals = slices.DeleteFunc(slices.Clone(c.Against), func(name string) bool { return name == "none" })
-	} else if len(c.Site.Endpoint) > 0 && c.Site.DirectEndpoint == "" {
-		s.rivals = nil
+	s.rivals = c.rivals(s.rivals)
+	if slices.Contains(s.rivals, noInstancesName) {
+		return s, fmt.Errorf("the rival %s needs a cluster of its own, which %s does not start", noInstancesName, s.name)
 	}
 	if err := w.change(&s.plan); err != nil {
 		return s, err
@@ -90,6 +99,17 @@ func (c *Command) scenario() (scenario, error) {
 		s.stages = slices.Insert(s.stages, 0, warmup)
 	}
 	return s, s.planOf(s.stages).Validate()
+}
+
+// rivals returns what to compare with, given the scenario's own choice.
+func (c *Command) rivals(usual []string) []string {
+	if len(c.Against) > 0 {
+		return slices.DeleteFunc(slices.Clone(c.Against), func(name string) bool { return name == "none" })
+	}
+	if len(c.Site.Endpoint) > 0 && c.Site.DirectEndpoint == "" {
+		return nil
+	}
+	return usual
 }
 
 func (w workloadFlags) change(plan *load.Plan) error {

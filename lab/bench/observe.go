@@ -63,19 +63,19 @@ func (s *site) gateways(ctx context.Context) *report.Gateways {
 	defer cancel()
 	var sum report.Gateways
 	for _, url := range s.Metrics {
-		if scrape(ctx, url, &sum) != nil {
+		if s.scrape(ctx, url, &sum) != nil {
 			return nil
 		}
 	}
 	return &sum
 }
 
-func scrape(ctx context.Context, url string, sum *report.Gateways) error {
+func (s *site) scrape(ctx context.Context, url string, sum *report.Gateways) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.web.Do(request)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func record(ctx context.Context, site *site, name string, s scenario, progress i
 	r := &recorder{site: site, store: store, runner: load.NewRunner(s.planOf(s.stages), store), progress: progress}
 	r.Target = name
 	if name == subjectName {
-		r.InstanceGB = float64(site.sizeFlag("instance-memory")) / (1 << 30)
+		r.InstanceGB = site.instanceGB()
 	}
 	defer r.clean(ctx)
 

@@ -86,7 +86,7 @@ func peak(name, about string, change func(*scenario)) scenario {
 		},
 		stages:   []stage{steady("peak", 1)},
 		duration: time.Minute,
-		rivals:   []string{"direct"},
+		rivals:   []string{directName},
 		headline: []string{"from_memory_pct", "gateways_from_memory_pct", "billed_gb_s_per_gb", "time_usd_per_tb", "calls_usd_per_tb"},
 	}
 	change(&s)
@@ -108,18 +108,18 @@ func scenarios() []scenario {
 func peakScenarios() []scenario {
 	through := func(name string, f fault) []stage { return []stage{steady(report.Calm, 1), steady(name, 1, f)} }
 	return []scenario{
-		peak("peak", "the main job: 1 GB/s read and 0.24 GB/s written, 10 MB to 2 GB", func(*scenario) {}),
-		peak("peak-parts", "the main job written in parts of 8 MiB, and also read as the AWS CLI does", func(s *scenario) {
+		peak("peak", "smooth traffic on a grown fleet: 1 GB/s read and 0.24 GB/s written, 10 MB to 2 GB", func(*scenario) {}),
+		peak("peak-parts", "peak written in parts of 8 MiB, and also read as the AWS CLI does", func(s *scenario) {
 			s.plan.PartSize, s.plan.Shapes = cliPart, append(s.plan.Shapes, asTheCLI())
 		}),
-		peak("peak-storm", "the main job while 8 % of the instances are killed", func(s *scenario) {
+		peak("peak-storm", "peak while 8 % of the instances are killed", func(s *scenario) {
 			s.stages = through("storm", fault{Fault: hit(labapi.RoleInstance, labapi.Kill), share: 0.08, spread: true})
 		}),
-		peak("gateway-killed", "the main job on the other gateways, once one is killed", func(s *scenario) {
+		peak("gateway-killed", "peak on the other gateways, once one is killed", func(s *scenario) {
 			s.cluster, s.plan.Failover = append(s.cluster, "--gateways=3"), true
 			s.stages = through("killed", fault{Fault: labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Names: []string{"gateway-0"}}})
 		}),
-		peak("leader-killed", "the main job once the catalog's leader is killed", func(s *scenario) {
+		peak("leader-killed", "peak once the catalog's leader is killed", func(s *scenario) {
 			s.stages = through("killed", fault{Fault: hit(labapi.RoleCatalog, labapi.Kill), leader: true})
 		}),
 		peak("cold", "objects that are only in the bucket, each read once", func(s *scenario) {

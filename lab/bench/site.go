@@ -3,10 +3,13 @@ package bench
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -26,12 +29,18 @@ const labTimeout = 10 * time.Second
 // site is where a benchmark runs: a lab cluster, or bare endpoints, whose Lab is "".
 type site struct {
 	labapi.Cluster
-	bucket string
-	own    *harness.Cluster // if the benchmark started it
-	keep   bool
+	// entrances are the endpoints that clients use: the agents if there are any, or else the gateways.
+	entrances []string
+	tls       *tls.Config  // nil without --https
+	web       *http.Client // for metrics
+	bucket    string
+	own       *harness.Cluster // if the benchmark started it
+	keep      bool
 	// used is each node's CPU time when last seen, so that a killed one's still counts.
 	used map[labapi.Process]float64
 }
+
+func (f siteFlags) startsCluster() bool { return len(f.Endpoint) == 0 && f.Cluster == "" }
 
 func (f siteFlags) open(ctx context.Context, upFlags []string, progress io.Writer) (s *site, err error) {
 	s = &site{bucket: f.Bucket, keep: f.Keep, used: map[labapi.Process]float64{}}
@@ -40,22 +49,60 @@ func (f siteFlags) open(ctx context.Context, upFlags []string, progress io.Write
 		s.Cluster = labapi.Cluster{S3: f.Endpoint, Region: f.Region, AccessKey: f.AccessKey, SecretKey: f.SecretKey, Backing: labapi.Backing{
 			Endpoint: f.DirectEndpoint, AccessKey: cmp.Or(f.DirectAccessKey, f.AccessKey), SecretKey: cmp.Or(f.DirectSecretKey, f.SecretKey),
 		}}
-		return s, nil
 	case f.Cluster != "":
 		s.Cluster, err = labapi.ReadCluster(f.Cluster)
-		return s, err
+	default:
+		err = s.start(ctx, f, upFlags, progress)
 	}
-	dir, err := os.MkdirTemp(f.Scratch, "mayfly-bench-")
 	if err != nil {
 		return nil, err
 	}
+	s.entrances = s.Agents
+	if f.NoAgents || len(s.Agents) == 0 {
+		s.entrances = s.S3
+	}
+	if err := s.trustAuthority(); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
+// start runs a cluster of the benchmark's own, in a new folder.
+func (s *site) start(ctx context.Context, f siteFlags, upFlags []string, progress io.Writer) error {
+	dir, err := os.MkdirTemp(f.Scratch, "mayfly-bench-")
+	if err != nil {
+		return err
+	}
 	upFlags = slices.Concat(upFlags, strings.Fields(strings.Join(f.Up, " "))) // the last of a flag wins
 	fmt.Fprintf(progress, "mayfly up --dir %s %s\n", dir, strings.Join(upFlags, " "))
-	if s.own, err = harness.Start(ctx, dir, upFlags...); err != nil {
-		return nil, errors.Join(err, s.remove(dir))
+	if f.Bin != "" {
+		s.own, err = harness.StartFrom(ctx, f.Bin, dir, upFlags...)
+	} else {
+		s.own, err = harness.Start(ctx, dir, upFlags...)
+	}
+	if err != nil {
+		return errors.Join(err, s.remove(dir))
 	}
 	s.Cluster = s.own.Cluster
-	return s, nil
+	return nil
+}
+
+// trustAuthority makes the benchmark's clients accept the certificates of a cluster run with --https.
+func (s *site) trustAuthority() error {
+	s.web = http.DefaultClient
+	if s.CA == "" {
+		return nil
+	}
+	authority, err := os.ReadFile(s.CA)
+	if err != nil {
+		return err
+	}
+	s.tls = &tls.Config{RootCAs: x509.NewCertPool()}
+	if !s.tls.RootCAs.AppendCertsFromPEM(authority) {
+		return fmt.Errorf("%s holds no certificate", s.CA)
+	}
+	s.web = &http.Client{Transport: &http.Transport{TLSClientConfig: s.tls}}
+	return nil
 }
 
 func (s *site) close() error {
@@ -77,7 +124,7 @@ func (s *site) suits(sc scenario) error {
 	if s.Lab == "" && slices.ContainsFunc(sc.stages, func(st stage) bool { return len(st.faults) > 0 }) {
 		return fmt.Errorf("the scenario %s injects faults, so it needs a lab cluster", sc.name)
 	}
-	if s.Backing.Endpoint == "" && (slices.Contains(sc.rivals, "direct") || slices.Contains(sc.rivals, "nginx")) {
+	if s.Backing.Endpoint == "" && (slices.Contains(sc.rivals, directName) || slices.Contains(sc.rivals, "nginx")) {
 		return errors.New("the rivals direct and nginx need --direct-endpoint")
 	}
 	return nil
@@ -90,11 +137,19 @@ type closingStore interface {
 
 func (s *site) store(ctx context.Context, name string) (closingStore, error) {
 	backing := target.Service{Endpoints: []string{s.Backing.Endpoint}, Region: s.Region, AccessKey: s.Backing.AccessKey, SecretKey: s.Backing.SecretKey}
+	mayfly := target.Service{Endpoints: s.entrances, Region: s.Region, AccessKey: s.AccessKey, SecretKey: s.SecretKey, TLS: s.tls}
 	switch name {
 	case subjectName:
-		return target.OpenS3(ctx, target.Service{Endpoints: s.S3, Region: s.Region, AccessKey: s.AccessKey, SecretKey: s.SecretKey}, s.bucket)
-	case "direct":
+		return target.OpenS3(ctx, mayfly, s.bucket)
+	case noInstancesName:
+		if s.Flags["max-instances"] != "0" {
+			return nil, errors.New("it needs a cluster of its own")
+		}
+		return target.OpenS3(ctx, mayfly, s.bucket)
+	case directName:
 		return target.OpenS3(ctx, backing, s.bucket)
+	case "ram":
+		return target.StartRAM(ctx, s.bucket)
 	case "relay", "splice":
 		return target.StartRelay(name == "splice")
 	case "nginx":
@@ -115,6 +170,8 @@ func (s *site) sizeFlag(name string) int64 {
 	}
 	return int64(size)
 }
+
+func (s *site) instanceGB() float64 { return float64(s.sizeFlag("instance-memory")) / (1 << 30) }
 
 func (s *site) api() labapi.Client { return labapi.Client{URL: s.Lab} }
 

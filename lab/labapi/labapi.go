@@ -30,6 +30,8 @@ type Cluster struct {
 	// Etcd and Lambda are where the gateways find the catalog and the scheduler.
 	Etcd   []string `json:"etcd"`
 	Lambda string   `json:"lambda"`
+	// Agents are the S3 endpoints of the agents, if there are any. Agents[i] belongs to agent-i.
+	Agents []string `json:"agents,omitempty"`
 	// CA is the PEM file that vouches for the HTTPS ports, with --https.
 	CA string `json:"ca,omitempty"`
 }

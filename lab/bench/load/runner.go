@@ -31,6 +31,7 @@ type Store interface {
 	// Put writes in parts if partSize is set and the body is larger.
 	Put(ctx context.Context, endpoint int, key string, body *io.SectionReader, partSize int64) error
 	// Get takes the value of a Range header, or "", and returns the body and its length.
+	// If the store names its requests, the body also has a method RequestID() string.
 	Get(ctx context.Context, endpoint int, key, byteRange string) (io.ReadCloser, int64, error)
 	Head(ctx context.Context, endpoint int, key string) (size int64, err error)
 	Delete(ctx context.Context, endpoint int, key string) error
@@ -59,14 +60,14 @@ type Runner struct {
 	plan    Plan
 	store   Store
 	shelves []*shelf
-	buffers sync.Pool
+	reader  *Reader
 
 	origin, next time.Time // when the first phase began, and when the next is due
 	running      sync.WaitGroup
 	inFlight     atomic.Int64
 	turn         atomic.Int64
 
-	bytesRead, bytesWritten atomic.Int64
+	bytesWritten atomic.Int64
 
 	mu      sync.Mutex
 	samples []Sample
@@ -76,8 +77,7 @@ type Runner struct {
 
 // NewRunner takes a valid plan.
 func NewRunner(plan Plan, store Store) *Runner {
-	r := &Runner{plan: plan, store: store, keys: map[string]bool{}}
-	r.buffers.New = func() any { return new([bufferSize]byte) }
+	r := &Runner{plan: plan, store: store, reader: NewReader(store), keys: map[string]bool{}}
 	for _, capacity := range plan.capacities() {
 		r.shelves = append(r.shelves, newShelf(plan, capacity))
 	}
@@ -85,7 +85,7 @@ func NewRunner(plan Plan, store Store) *Runner {
 }
 
 // Moved returns the bytes read and checked so far, and the bytes of acknowledged writes.
-func (r *Runner) Moved() (read, written int64) { return r.bytesRead.Load(), r.bytesWritten.Load() }
+func (r *Runner) Moved() (read, written int64) { return r.reader.Checked(), r.bytesWritten.Load() }
 
 // Stock writes the objects that the first readers need.
 func (r *Runner) Stock(ctx context.Context) error {
@@ -194,13 +194,11 @@ func (r *Runner) perform(ctx context.Context, phase int, op arrival, due time.Ti
 	default:
 		o := r.shelves[op.class].pick(op.luck)
 		r.send(&sample, o.endpoint, func(endpoint int) error {
-			read := reading{Runner: r, object: o, endpoint: endpoint, shape: op.shape}
-			err := read.run(ctx)
-			if err != nil {
-				return fmt.Errorf("%s through endpoint %d: %w", o.key, endpoint, err)
+			trace, err := r.reader.Read(ctx, endpoint, Object{Key: o.key, Size: o.size, Content: o.content}, op.shape)
+			if err == nil {
+				sample.FirstByte = trace.FirstByte.Sub(due)
 			}
-			sample.FirstByte = read.firstByte.Sub(due)
-			return nil
+			return err
 		})
 		r.release(ctx, op.class, o)
 	}

@@ -26,7 +26,7 @@ func figures(from, to Snapshot, instanceGB float64) Figures {
 		f.ratio("cpu_s_per_gb."+role, used-from.CPU[role], read+written)
 	}
 	if from.Lab != nil && to.Lab != nil {
-		f.addBucket(from.Lab.Backing, to.Lab.Backing, seconds)
+		f.addBucket(from.Lab.Backing, to.Lab.Backing, seconds, read+written)
 		if instanceGB > 0 {
 			f.addFleet(from.Lab, to.Lab, read, written, instanceGB)
 		}
@@ -42,13 +42,15 @@ func figures(from, to Snapshot, instanceGB float64) Figures {
 	return f
 }
 
-func (f Figures) addBucket(before, after labapi.BackingStats, seconds float64) {
+func (f Figures) addBucket(before, after labapi.BackingStats, seconds, movedGB float64) {
 	count := func(b labapi.BackingStats) int64 {
 		return b.GetRequests + b.PutRequests + b.DeleteRequests + b.ListRequests
 	}
 	requests := float64(count(after) - count(before))
 	f.ratio("bucket_requests_s", requests, seconds)
 	f.ratio("bucket_throttled_pct", 100*float64(after.Throttled-before.Throttled), requests)
+	f.ratio("bucket_puts_per_gb", float64(after.PutRequests-before.PutRequests), movedGB)
+	f.ratio("bucket_gets_per_gb", float64(after.GetRequests-before.GetRequests), movedGB)
 	f["bucket_stored_gb"] = float64(after.StoredBytes) / 1e9
 }
 

@@ -211,13 +211,18 @@ func wait(s load.Sample) time.Duration { return s.Wait }
 
 // percentile is in milliseconds, and 0 of no samples.
 func percentile(samples []load.Sample, share float64, of func(load.Sample) time.Duration) float64 {
-	if len(samples) == 0 {
-		return 0
-	}
 	values := make([]time.Duration, len(samples))
 	for i, s := range samples {
 		values[i] = of(s)
 	}
 	slices.Sort(values)
-	return values[int(math.Ceil(share*float64(len(values))))-1].Seconds() * 1000
+	return atRank(values, share)
+}
+
+// atRank returns a percentile of sorted times in milliseconds, and 0 of no times.
+func atRank(sorted []time.Duration, share float64) float64 {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return ms(sorted[int(math.Ceil(share*float64(len(sorted))))-1])
 }

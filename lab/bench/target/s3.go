@@ -1,9 +1,10 @@
 // Package target holds the stores that the benchmark measures: any S3 service, all through one
-// client, and the two yardsticks that it runs itself, nginx and a bare relay.
+// client, and the yardsticks that it runs itself: nginx, a bare relay and a server in RAM.
 package target
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -27,6 +29,8 @@ const parallelParts = 10 // as in the AWS CLI
 type Service struct {
 	Endpoints                    []string
 	Region, AccessKey, SecretKey string
+	// TLS says whom to trust for HTTPS endpoints; nil trusts the system's authorities.
+	TLS *tls.Config
 }
 
 // S3 is a load.Store: the AWS SDK with unsigned payloads, no checksums and no retries.
@@ -40,7 +44,7 @@ type S3 struct {
 func OpenS3(ctx context.Context, service Service, bucket string) (*S3, error) {
 	s := &S3{bucket: &bucket, transport: &http.Transport{
 		MaxIdleConnsPerHost: 2000, IdleConnTimeout: 20 * time.Second,
-		ExpectContinueTimeout: time.Second, DisableCompression: true,
+		ExpectContinueTimeout: time.Second, DisableCompression: true, TLSClientConfig: service.TLS,
 	}}
 	for _, endpoint := range service.Endpoints {
 		s.clients = append(s.clients, s3.New(s3.Options{
@@ -68,26 +72,34 @@ func (s *S3) Close() { s.transport.CloseIdleConnections() }
 func (s *S3) Endpoints() int { return len(s.clients) }
 
 // Put implements load.Store.
-func (s *S3) Put(ctx context.Context, endpoint int, key string, body *io.SectionReader, partSize int64) (err error) {
+func (s *S3) Put(ctx context.Context, endpoint int, key string, body *io.SectionReader, partSize int64) error {
 	if partSize > 0 && body.Size() > partSize {
-		err = s.putParts(ctx, s.clients[endpoint], &key, body, partSize)
-	} else {
-		_, err = s.clients[endpoint].PutObject(ctx, &s3.PutObjectInput{Bucket: s.bucket, Key: &key, Body: body})
+		return s.PutParts(ctx, endpoint, key, body, partSize, parallelParts)
 	}
+	_, err := s.clients[endpoint].PutObject(ctx, &s3.PutObjectInput{Bucket: s.bucket, Key: &key, Body: body})
+	return markSlowDown(err)
+}
+
+// PutParts implements pipeline.Store.
+func (s *S3) PutParts(ctx context.Context, endpoint int, key string, body *io.SectionReader, partSize int64, atOnce int) error {
+	return markSlowDown(s.putParts(ctx, s.clients[endpoint], &key, body, partSize, atOnce))
+}
+
+func markSlowDown(err error) error {
 	if refusal, ok := errors.AsType[smithy.APIError](err); ok && refusal.ErrorCode() == "SlowDown" {
 		return fmt.Errorf("%w: %w", load.ErrSlowDown, err)
 	}
 	return err
 }
 
-func (s *S3) putParts(ctx context.Context, client *s3.Client, key *string, body *io.SectionReader, partSize int64) error {
+func (s *S3) putParts(ctx context.Context, client *s3.Client, key *string, body *io.SectionReader, partSize int64, atOnce int) error {
 	upload, err := client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: s.bucket, Key: key})
 	if err != nil {
 		return err
 	}
 	parts := make([]types.CompletedPart, (body.Size()-1)/partSize+1)
 	senders, sending := errgroup.WithContext(ctx)
-	senders.SetLimit(parallelParts)
+	senders.SetLimit(atOnce)
 	for i := range parts {
 		senders.Go(func() error {
 			number, offset := aws.Int32(int32(i+1)), int64(i)*partSize
@@ -121,8 +133,17 @@ func (s *S3) Get(ctx context.Context, endpoint int, key, byteRange string) (io.R
 	if err != nil {
 		return nil, 0, err
 	}
-	return object.Body, aws.ToInt64(object.ContentLength), nil
+	id, _ := awsmiddleware.GetRequestIDMetadata(object.ResultMetadata)
+	return identifiedBody{object.Body, id}, aws.ToInt64(object.ContentLength), nil
 }
+
+type identifiedBody struct {
+	io.ReadCloser
+	id string
+}
+
+// RequestID returns the response's x-amz-request-id.
+func (b identifiedBody) RequestID() string { return b.id }
 
 // Head implements load.Store.
 func (s *S3) Head(ctx context.Context, endpoint int, key string) (int64, error) {

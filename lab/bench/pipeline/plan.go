@@ -1,0 +1,250 @@
+// Package pipeline makes up workflows whose stages read what the stages before them wrote, and
+// plays them against a store. The same seed gives every store the same files, readers and pauses.
+// Pipelines start on schedule however slow the store is, but within one, a stage waits for the
+// stage before it, as it would under a workflow engine. Every byte read is checked.
+package pipeline
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	mb = 1_000_000
+	// Files are from Smallest to Largest bytes long, and count as large from Large on.
+	Smallest = 10 * mb
+	Large    = 64 * mb
+	Largest  = 512 * mb
+
+	// rampShare is the share of a run over which the load rises from nothing to its full rate.
+	rampShare = 0.2
+	// longestLag is the longest that a file waits for its reader.
+	longestLag = time.Minute
+	// largestForHtslib keeps one slow, sequential upload from outlasting a short run.
+	largestForHtslib = 128 * mb
+)
+
+// Upload is the way in which a client writes a file.
+type Upload string
+
+// The ways of writing.
+const (
+	CLI       Upload = "cli"    // parts of 8 MiB, ten at a time
+	Htslib    Upload = "htslib" // parts of 5 MiB, one after another
+	SinglePut Upload = "put"
+)
+
+// Pattern is the way in which a pipeline's stages depend on each other.
+type Pattern int
+
+// The patterns. The methods of drafter that bear their names describe them.
+const (
+	ScatterGather Pattern = iota
+	SharedFile
+	Handover
+)
+
+// File is an object that one task writes, and tasks of a later stage read.
+type File struct {
+	// Seed gives the file its bytes and its key.
+	Seed   uint64
+	Size   int64
+	Upload Upload
+}
+
+// Task waits for Lag, reads all its inputs at once, and then writes its output, if it has one.
+type Task struct {
+	Lag time.Duration
+	// Machine chooses the endpoint. The tasks of a stage have consecutive numbers.
+	Machine int
+	Inputs  []File
+	Output  *File
+}
+
+// Stage is tasks that run side by side.
+type Stage []Task
+
+// Pipeline is stages that run one after another, from a time after the run's start.
+type Pipeline struct {
+	Start  time.Duration
+	Stages []Stage
+}
+
+// BytesRead returns what all the pipeline's tasks read together.
+func (p Pipeline) BytesRead() (total int64) {
+	for _, task := range slices.Concat(p.Stages...) {
+		for _, input := range task.Inputs {
+			total += input.Size
+		}
+	}
+	return total
+}
+
+// Plan describes a run.
+type Plan struct {
+	Seed    uint64
+	Pattern Pattern
+	// Pipelines start within Duration. The last ones end some seconds after it.
+	Duration time.Duration
+	// ReadRate is the bytes a second that the pipelines read, once the load has risen.
+	ReadRate float64
+}
+
+// Draw returns the plan's pipelines, in the order of their starts. The starts are random, but
+// their number is not: pipelines are added until they read as many bytes as the rate asks for.
+func (p Plan) Draw() (pipelines []Pipeline) {
+	dice := rand.New(rand.NewPCG(p.Seed, uint64(p.Pattern)))
+	anywhere := func() evenDraws { return evenDraws(dice.Float64()) }
+	d := drafter{dice: dice, small: anywhere(), large: anywhere(), class: anywhere(), tool: anywhere()}
+	patterns := map[Pattern]func() []Stage{ScatterGather: d.scatterGather, SharedFile: d.sharedFile, Handover: d.handover}
+	for wanted := p.ReadRate * p.Duration.Seconds() * (1 - rampShare/2); wanted > 0; {
+		start := time.Duration(rising(dice.Float64()) * float64(p.Duration))
+		d.timeLeft = p.Duration - start
+		next := Pipeline{Start: start, Stages: patterns[p.Pattern]()}
+		pipelines = append(pipelines, next)
+		wanted -= float64(next.BytesRead())
+	}
+	slices.SortStableFunc(pipelines, func(a, b Pipeline) int { return cmp.Compare(a.Start, b.Start) })
+	return pipelines
+}
+
+// rising turns a uniform draw into a moment of the run, from 0 to 1. The density of these moments
+// rises in a straight line until rampShare, and stays level after it.
+func rising(uniform float64) float64 {
+	area := uniform * (1 - rampShare/2)
+	if area < rampShare/2 {
+		return math.Sqrt(2 * rampShare * area)
+	}
+	return area + rampShare/2
+}
+
+// evenDraws yields numbers from 0 to 1 that cover that range evenly however few are taken, by
+// stepping around it by the golden ratio. Sizes are drawn so, or else the p99 of a short run would
+// depend mostly on whether its seed happened to bring a file near the top of the class.
+type evenDraws float64
+
+func (e *evenDraws) next() float64 {
+	_, fraction := math.Modf(float64(*e) + math.Phi)
+	*e = evenDraws(fraction)
+	return fraction
+}
+
+// drafter draws one pipeline at a time.
+type drafter struct {
+	dice *rand.Rand
+	// These choose the sizes within each class, the class, and a pipeline's way of writing.
+	small, large, class, tool evenDraws
+	// timeLeft is how much of the run the current pipeline's long lags may still take.
+	timeLeft time.Duration
+}
+
+// scatterGather follows nf-core/sarek. Each of a few lanes is aligned into a file. Several tasks
+// read each such file at once, one for each genomic interval, and write a piece. One task gathers
+// all the pieces into a large file, which a few callers and quality checks then read at once.
+func (d *drafter) scatterGather() []Stage {
+	upload := CLI
+	if d.tool.next() < 0.25 {
+		upload = Htslib
+	}
+	var align, scatter Stage
+	var pieces []File
+	scatterLag := d.lag()
+	for range d.between(2, 4) {
+		lane := d.file(d.size(0.15), upload)
+		align = append(align, Task{Output: &lane})
+		for range d.between(2, 5) {
+			piece := d.file(logUniform[int64](Smallest, Large/2, d.dice.Float64()), upload)
+			pieces = append(pieces, piece)
+			scatter = append(scatter, Task{Lag: scatterLag, Inputs: []File{lane}, Output: &piece})
+		}
+	}
+	merged := d.file(logUniform[int64](Large, Largest/2, d.dice.Float64()), upload)
+	gather := Stage{{Lag: d.lag(), Inputs: pieces, Output: &merged}}
+	return d.place(align, scatter, gather, d.readers(merged, d.between(2, 4)))
+}
+
+// sharedFile is an array job: one task writes a file, such as an index or a panel, and many tasks
+// start on it at the same instant.
+func (d *drafter) sharedFile() []Stage {
+	shared := d.file(d.size(0.2), d.pick(CLI, CLI, Htslib, SinglePut))
+	tasks := d.between(8, 24)
+	if shared.Size >= Large {
+		tasks = d.between(4, 8)
+	}
+	return d.place(Stage{{Output: &shared}}, d.readers(shared, tasks))
+}
+
+// handover is a task that stages a file out with the AWS CLI, and a few that stage it in, each when
+// the batch system has found it a machine, seconds later.
+func (d *drafter) handover() []Stage {
+	staged := d.file(d.size(0.15), CLI)
+	var readers Stage
+	for range d.between(1, 4) {
+		lag := time.Second + time.Duration(d.dice.Int64N(int64(3*time.Second)))
+		if d.dice.Float64() < 0.15 {
+			lag = max(lag, d.longLag())
+		}
+		readers = append(readers, Task{Lag: lag, Inputs: []File{staged}})
+	}
+	return d.place(Stage{{Output: &staged}}, readers)
+}
+
+func (d *drafter) readers(file File, count int) Stage {
+	return slices.Repeat(Stage{{Lag: d.lag(), Inputs: []File{file}}}, count)
+}
+
+// place puts the tasks of each stage on different machines.
+func (d *drafter) place(stages ...Stage) []Stage {
+	for _, stage := range stages {
+		first := d.dice.IntN(1 << 20)
+		for i := range stage {
+			stage[i].Machine = first + i
+		}
+	}
+	return stages
+}
+
+// lag draws the pause before a stage: often none, mostly under two seconds, and sometimes long.
+func (d *drafter) lag() (lag time.Duration) {
+	switch luck := d.dice.Float64(); {
+	case luck < 0.4:
+		return 0
+	case luck < 0.85:
+		lag = logUniform(20*time.Millisecond, 2*time.Second, d.dice.Float64())
+	default:
+		lag = d.longLag()
+	}
+	d.timeLeft = max(0, d.timeLeft-lag)
+	return lag
+}
+
+// longLag is up to a minute, but ends within the run.
+func (d *drafter) longLag() time.Duration {
+	return time.Duration(d.dice.Float64() * float64(min(longestLag, d.timeLeft)))
+}
+
+func (d *drafter) size(largeShare float64) int64 {
+	if d.class.next() < largeShare {
+		return logUniform[int64](Large, Largest, d.large.next())
+	}
+	return logUniform[int64](Smallest, Large, d.small.next())
+}
+
+func (d *drafter) file(size int64, upload Upload) File {
+	if upload == Htslib && size > largestForHtslib {
+		upload = CLI
+	}
+	return File{Seed: d.dice.Uint64(), Size: size, Upload: upload}
+}
+
+func (d *drafter) between(least, most int) int { return least + d.dice.IntN(most-least+1) }
+
+func (d *drafter) pick(uploads ...Upload) Upload { return uploads[d.dice.IntN(len(uploads))] }
+
+// logUniform turns a uniform draw into one that is as likely to fall in any doubling of the range.
+func logUniform[T ~int64](least, most T, uniform float64) T {
+	return T(float64(least) * math.Pow(float64(most)/float64(least), uniform))
+}
