@@ -43,8 +43,11 @@ type result struct {
 func (c *Command) Run(ctx context.Context) error { return c.run(ctx, os.Stdout, os.Stderr) }
 
 func (c *Command) run(ctx context.Context, out, progress io.Writer) error {
-	if c.Scenario == pipelinesScenario {
+	switch c.Scenario {
+	case pipelinesScenario:
 		return c.runPipelines(ctx, out, progress)
+	case samtoolsScenario:
+		return c.runSamtools(ctx, out, progress)
 	}
 	return c.runLoad(ctx, out, progress)
 }

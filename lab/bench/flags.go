@@ -67,6 +67,7 @@ func (*Command) Help() string {
 	var help strings.Builder
 	help.WriteString("Scenarios:\n\n")
 	fmt.Fprintf(&help, "  %-15s %s\n", pipelinesScenario, pipelinesAbout)
+	fmt.Fprintf(&help, "  %-15s %s\n", samtoolsScenario, samtoolsAbout)
 	for _, s := range scenarios() {
 		fmt.Fprintf(&help, "  %-15s %s\n", s.name, s.about)
 	}

@@ -135,19 +135,25 @@ type closingStore interface {
 	Close()
 }
 
+func (s *site) backingService() target.Service {
+	return target.Service{Endpoints: []string{s.Backing.Endpoint}, Region: s.Region, AccessKey: s.Backing.AccessKey, SecretKey: s.Backing.SecretKey}
+}
+
+func (s *site) mayflyService() target.Service {
+	return target.Service{Endpoints: s.entrances, Region: s.Region, AccessKey: s.AccessKey, SecretKey: s.SecretKey, TLS: s.tls}
+}
+
 func (s *site) store(ctx context.Context, name string) (closingStore, error) {
-	backing := target.Service{Endpoints: []string{s.Backing.Endpoint}, Region: s.Region, AccessKey: s.Backing.AccessKey, SecretKey: s.Backing.SecretKey}
-	mayfly := target.Service{Endpoints: s.entrances, Region: s.Region, AccessKey: s.AccessKey, SecretKey: s.SecretKey, TLS: s.tls}
 	switch name {
 	case subjectName:
-		return target.OpenS3(ctx, mayfly, s.bucket)
+		return target.OpenS3(ctx, s.mayflyService(), s.bucket)
 	case noInstancesName:
 		if s.Flags["max-instances"] != "0" {
 			return nil, errors.New("it needs a cluster of its own")
 		}
-		return target.OpenS3(ctx, mayfly, s.bucket)
+		return target.OpenS3(ctx, s.mayflyService(), s.bucket)
 	case directName:
-		return target.OpenS3(ctx, backing, s.bucket)
+		return target.OpenS3(ctx, s.backingService(), s.bucket)
 	case "ram":
 		return target.StartRAM(ctx, s.bucket)
 	case "relay", "splice":
@@ -157,7 +163,7 @@ func (s *site) store(ctx context.Context, name string) (closingStore, error) {
 		if size == 0 {
 			return nil, errors.New("its cache is as large as the gateways' together, and they have none")
 		}
-		return target.StartNginx(ctx, backing, s.bucket, size)
+		return target.StartNginx(ctx, s.backingService(), s.bucket, size)
 	}
 	return nil, errors.New("there is no such rival")
 }
