@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -87,8 +88,9 @@ func (a *applier) command(command Command, entry uint64) Result {
 	}
 	a.head.Stamp++
 	a.copied = nil
+	a.dated = time.Time{}
 	refusal, _ := errors.AsType[object.Refusal](command.Op.apply(a.state))
-	result := Result{Refusal: refusal, Copied: a.copied}
+	result := Result{Refusal: refusal, Copied: a.copied, Modified: a.dated}
 	a.put(key, encode(result, codeResult))
 	return result
 }

@@ -79,7 +79,7 @@ func randomOp(r *rand.Rand, uploads int) catalog.Op {
 	case 7:
 		return catalog.Condemn{Attempts: []catalog.Attempt{{Content: upload, Attempt: blob.Attempt}}}
 	case 8:
-		return catalog.Horizon{Number: r.Uint64N(50)}
+		return catalog.Horizon{Number: r.Uint64N(50), Tombstones: []catalog.Attempt{{Content: upload, Attempt: blob.Attempt}}}
 	}
 	return catalog.Abort{Bucket: bucket, Key: "0", ID: id}
 }

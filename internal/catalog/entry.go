@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"mayfly/internal/object"
 )
@@ -30,10 +31,11 @@ type Op interface {
 // opKinds numbers the ops in the log. Add to the end only.
 func opKinds() []Op {
 	return []Op{
-		CreateBucket{}, SetBucket{}, DeleteBucket{},
-		Put{}, Copy{}, SetObject{}, Delete{},
-		CreateUpload{}, PutPart{}, Complete{}, Abort{},
-		Collected{}, Condemn{}, Horizon{},
+		CreateBucket{}, SetBucket{}, deleteIdleBucket{},
+		undated[Put]{}, undated[Copy]{}, SetObject{}, undated[Delete]{},
+		CreateUpload{}, PutPart{}, undated[Complete]{}, Abort{},
+		Collected{}, Condemn{}, scanningHorizon{},
+		Put{}, Copy{}, Delete{}, Complete{}, DeleteBucket{}, DropUpload{}, Horizon{},
 	}
 }
 
@@ -72,6 +74,8 @@ type Result struct {
 	// receipt may be gone: it does nothing now, but may have taken effect before.
 	Expired bool
 	Copied  *Copied
+	// Modified is the date that the catalog gave to the version that the command made, if any.
+	Modified time.Time
 }
 
 // Copied describes the version that a Copy made.

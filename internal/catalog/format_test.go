@@ -48,16 +48,18 @@ func everyOp() Entry {
 	gappy.Parts = slices.Clone(v.Parts)
 	gappy.Parts[len(v.Parts)-1].Number = 700
 	id := object.NewUploadID(at, v.Content)
+	put, deletion, complete := Put{ref, v, when, 8}, Delete{ref, "k", when, 2}, Complete{ref, id, gappy, when}
+	copying := Copy{ref, "to", when, object.Copy{From: ref, FromKey: "from", FromIf: when, Attributes: attributes, ReplaceMetadata: true, ReplaceTags: true}, at}
 	e := Entry{Number: 9, Previous: Hash{9}}
 	for i, op := range []Op{
 		CreateBucket{object.Bucket{BucketRef: ref, Owner: "o", Created: at, ACL: "acl", Tags: tags, Lifecycle: rules, Stamp: 1}},
-		SetBucket{ref, settings}, DeleteBucket{ref}, Put{ref, v, when, 8},
-		Copy{ref, "to", when, object.Copy{From: ref, FromKey: "from", FromIf: when, Attributes: attributes, ReplaceMetadata: true, ReplaceTags: true}, at},
-		SetObject{ref, "k", settings, when}, Delete{ref, "k", when, 2},
+		SetBucket{ref, settings}, deleteIdleBucket{ref}, undated[Put]{put},
+		undated[Copy]{copying}, SetObject{ref, "k", settings, when}, undated[Delete]{deletion},
 		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum}},
 		PutPart{ref, "k", id, object.Part{Number: 2, Size: 3, Modified: at, Digest: v.Digest, Blob: v.Blobs[0], Inline: []byte("y")}, 8},
-		Complete{ref, id, gappy, when}, Abort{ref, "k", id},
-		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}}, Horizon{6},
+		undated[Complete]{complete}, Abort{ref, "k", id},
+		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}}, scanningHorizon{6},
+		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
 	} {
 		e.Commands = append(e.Commands, Command{CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, op})
 	}
@@ -66,11 +68,17 @@ func everyOp() Entry {
 
 // Buckets hold entries for good, so a change to these bytes needs a new format number.
 func TestTheStoredFormatIsUnchanged(t *testing.T) {
-	const golden = "testdata/entry-v1.hex"
-	want := everyOp()
-	if len(want.Commands) != len(opKinds()) {
+	const firstKinds = 14 // those of the first release
+	first, later := everyOp(), everyOp()
+	if len(first.Commands) != len(opKinds()) {
 		t.Fatal("an op is missing from everyOp")
 	}
+	first.Commands, later.Commands = first.Commands[:firstKinds], later.Commands[firstKinds:]
+	compareWithStored(t, "testdata/entry-v1.hex", first)
+	compareWithStored(t, "testdata/entry-v1-later-kinds.hex", later)
+}
+
+func compareWithStored(t *testing.T, golden string, want Entry) {
 	text := fmt.Appendf(nil, "%x\n", want.Seal())
 	if *update {
 		os.WriteFile(golden, text, 0o644)

@@ -73,6 +73,7 @@ const (
 	partKeys     = "p" // content, number
 	receiptKeys  = "r" // entry last seen by the sender, command id
 	shareKeys    = "s" // content; present only while it has more than one version
+	deletedKeys  = "t" // slot; the latest date of the deleted versions that hash to it
 	uploadKeys   = "u" // bucket / key NUL upload id
 	condemnedKey = "x" // content, attempt
 )
@@ -106,4 +107,12 @@ func partKey(c stripe.ContentID, number int) string {
 
 func tombstoneKey(c stripe.ContentID, attempt uint64) string {
 	return condemnedKey + string(c[:]) + ordered(attempt)
+}
+
+// attemptAt is the inverse of tombstoneKey.
+func attemptAt(tombstoneKey string) (a Attempt) {
+	name := []byte(tombstoneKey[len(condemnedKey):])
+	copy(a.Content[:], name)
+	a.Attempt = binary.BigEndian.Uint64(name[len(a.Content):])
+	return a
 }

@@ -14,6 +14,8 @@ func (o CreateBucket) apply(s *state) error {
 		return object.ErrBucketOwned
 	case old != nil:
 		return object.ErrBucketExists
+	case !s.empty(uploadsOf(o.Bucket.Name)):
+		return object.ErrUploadsRemain
 	}
 	o.Bucket.Incarnation, o.Bucket.Stamp = s.head.Stamp, s.head.Stamp
 	return s.store(BucketRecord(o.Bucket))
@@ -51,7 +53,11 @@ func change[T any](field, to *T) {
 	}
 }
 
-// DeleteBucket removes a bucket that has no objects and no uploads.
+// DeleteBucket removes a bucket that has no objects, or changes nothing.
+//
+// Its open uploads end with it, since no request can reach them without the bucket. They may
+// be too many for one transaction, so their records stay until a DropUpload removes each.
+// Until then the name cannot be taken again, or the new bucket would inherit them.
 type DeleteBucket struct{ Bucket object.BucketRef }
 
 func (o DeleteBucket) code(c *coder) Op  { codeRef(c, &o.Bucket); return o }
@@ -61,7 +67,7 @@ func (o DeleteBucket) apply(s *state) error {
 	if _, err := s.bucket(o.Bucket); err != nil {
 		return err
 	}
-	if !s.empty(versionKey(o.Bucket.Name, "")) || !s.empty(uploadsOf(o.Bucket.Name)) {
+	if !s.empty(versionKey(o.Bucket.Name, "")) {
 		return object.ErrBucketNotEmpty
 	}
 	s.put(bucketKey(o.Bucket.Name), nil)

@@ -34,19 +34,17 @@ type Attempt struct {
 	Attempt uint64
 }
 
+func codeAttempt(c *coder, a *Attempt) {
+	c.fixed(a.Content[:])
+	number(c, &a.Attempt)
+}
+
 // Condemn makes every later Put or PutPart of up to object.MaxPage blobs fail.
 // It does nothing to a blob that is committed already, so a condemned blob is
 // garbage only if a snapshot taken afterwards does not name it.
 type Condemn struct{ Attempts []Attempt }
 
-func (o Condemn) code(c *coder) Op {
-	list(c, &o.Attempts, func(c *coder, a *Attempt) {
-		c.fixed(a.Content[:])
-		number(c, &a.Attempt)
-	})
-	return o
-}
-
+func (o Condemn) code(c *coder) Op  { list(c, &o.Attempts, codeAttempt); return o }
 func (o Condemn) touches() []string { return nil }
 
 func (o Condemn) apply(s *state) error {
@@ -60,21 +58,41 @@ func (o Condemn) apply(s *state) error {
 }
 
 // Horizon makes every write fail that began before entry Number was applied.
-// That covers the blobs condemned before then, so it drops their tombstones, up
-// to object.MaxPage at a time.
-type Horizon struct{ Number uint64 }
+// That covers the blobs condemned before then, so it drops those of up to
+// object.MaxPage tombstones that are so old. The sender finds them, with
+// Snapshot.Tombstones, because no commit can pass an op while it searches.
+type Horizon struct {
+	Number     uint64
+	Tombstones []Attempt
+}
 
-func (o Horizon) code(c *coder) Op  { number(c, &o.Number); return o }
-func (o Horizon) touches() []string { return nil }
+func (o Horizon) code(c *coder) Op {
+	number(c, &o.Number)
+	list(c, &o.Tombstones, codeAttempt)
+	return o
+}
+
+func (o Horizon) touches() []string {
+	keys := make([]string, len(o.Tombstones))
+	for i, a := range o.Tombstones {
+		keys[i] = tombstoneKey(a.Content, a.Attempt)
+	}
+	return keys
+}
 
 func (o Horizon) apply(s *state) error {
-	s.head.Horizon = max(s.head.Horizon, min(o.Number, s.head.Number))
-	dropped := 0
-	for _, p := range s.all(condemnedKey) {
-		if dropped < object.MaxPage && *parse(s, p, number[uint64]) < s.head.Horizon {
-			s.put(p.Key, nil)
-			dropped++
+	if len(o.Tombstones) > object.MaxPage {
+		return object.ErrTooLarge
+	}
+	s.raiseHorizon(o.Number)
+	for _, key := range o.touches() {
+		if condemned := load(s, key, number[uint64]); condemned != nil && *condemned < s.head.Horizon {
+			s.put(key, nil)
 		}
 	}
 	return nil
+}
+
+func (s *state) raiseHorizon(number uint64) {
+	s.head.Horizon = max(s.head.Horizon, min(number, s.head.Number))
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func objectKeys(b object.BucketRef, key string) []string {
-	return []string{bucketKey(b.Name), versionKey(b.Name, key)}
+	return []string{bucketKey(b.Name), versionKey(b.Name, key), deletedKey(b.Name, key)}
 }
 
 // replaceable returns the version that a write would replace, if the write may go ahead.
@@ -90,6 +90,9 @@ func (o Copy) apply(s *state) error {
 	v, err := s.existing(o.Source.From, o.Source.FromKey)
 	if err != nil {
 		return err
+	}
+	if s.undated {
+		v.Modified = v.Modified.Truncate(time.Second) // so that it never counts as sharing its second
 	}
 	if err := o.Source.FromIf.Check(v); err != nil {
 		return err

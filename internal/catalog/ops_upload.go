@@ -34,7 +34,11 @@ func partsRead(op Op) []Range {
 	switch op := op.(type) {
 	case Complete:
 		id = op.ID
+	case undated[Complete]:
+		id = op.Op.ID
 	case Abort:
+		id = op.ID
+	case DropUpload:
 		id = op.ID
 	}
 	if content, ok := object.UploadContent(id); ok {
@@ -209,5 +213,32 @@ func (o Abort) apply(s *state) error {
 	}
 	s.release(BlobsOf(s.parts(content)...))
 	s.closeUpload(o.Bucket.Name, o.Key, o.ID, content)
+	return nil
+}
+
+// DropUpload is Abort for an upload that a deleted bucket has left behind.
+type DropUpload struct{ Bucket, Key, ID string }
+
+func (o DropUpload) code(c *coder) Op {
+	c.text(&o.Bucket)
+	c.text(&o.Key)
+	c.hash(&o.ID)
+	return o
+}
+
+func (o DropUpload) touches() []string {
+	return []string{bucketKey(o.Bucket), uploadKey(o.Bucket, o.Key, o.ID)}
+}
+
+func (o DropUpload) apply(s *state) error {
+	if s.get(bucketKey(o.Bucket)) != nil {
+		return object.ErrBucketExists
+	}
+	if s.get(uploadKey(o.Bucket, o.Key, o.ID)) == nil {
+		return object.ErrNoSuchUpload
+	}
+	content, _ := object.UploadContent(o.ID)
+	s.release(BlobsOf(s.parts(content)...))
+	s.closeUpload(o.Bucket, o.Key, o.ID, content)
 	return nil
 }

@@ -168,6 +168,55 @@ func (s *Snapshot) Uploads(ctx context.Context, bucket string, visit func(object
 	return visitAll(ctx, s, uploadsOf(bucket), codeUpload, visit)
 }
 
+// Abandoned returns the ops that drop the first page of uploads that were open when
+// a bucket was deleted. There are none while a bucket has the name.
+func (c *Catalog) Abandoned(ctx context.Context, bucket string) ([]Op, error) {
+	s, values, err := c.read(ctx, bucketKey(bucket))
+	if err != nil || values[0] != nil {
+		return nil, err
+	}
+	uploads, err := collect(ctx, s, under(uploadsOf(bucket)), object.MaxPage, codeUpload)
+	drops := make([]Op, len(uploads))
+	for i, u := range uploads {
+		drops[i] = DropUpload{Bucket: bucket, Key: u.Key, ID: u.ID}
+	}
+	return drops, err
+}
+
+// Abandoned visits the op that drops each upload whose bucket has been deleted.
+func (s *Snapshot) Abandoned(ctx context.Context, visit func(DropUpload) error) error {
+	exists := map[string]bool{}
+	err := s.Buckets(ctx, func(b object.Bucket) error {
+		exists[b.Name] = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.each(ctx, under(uploadKeys), func(p Pair) error {
+		bucket, _, _ := strings.Cut(p.Key[len(uploadKeys):], "/")
+		if exists[bucket] {
+			return nil
+		}
+		u, err := decode(p.Value, codeUpload)
+		if err != nil {
+			return err
+		}
+		return visit(DropUpload{Bucket: bucket, Key: u.Key, ID: u.ID})
+	})
+}
+
+// Tombstones visits the blobs that were condemned before an entry was applied.
+func (s *Snapshot) Tombstones(ctx context.Context, before uint64, visit func(Attempt) error) error {
+	return s.each(ctx, under(condemnedKey), func(p Pair) error {
+		condemned, err := decode(p.Value, number[uint64])
+		if err != nil || condemned >= before {
+			return err
+		}
+		return visit(attemptAt(p.Key))
+	})
+}
+
 // Versions visits the versions of a bucket's keys that start with prefix.
 func (s *Snapshot) Versions(ctx context.Context, bucket, prefix string, visit func(object.Version) error) error {
 	return s.each(ctx, under(versionKey(bucket, prefix)), func(p Pair) error {

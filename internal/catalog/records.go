@@ -219,4 +219,8 @@ func codeResult(c *coder, r *Result) {
 		number(c, &v.Size)
 		codeDigest(c, &v.Digest)
 	})
+	// Only the kinds that settle a date add it, so the receipts of older kinds are as they were.
+	if c.reading && len(c.buf) > 0 || !r.Modified.IsZero() {
+		c.time(&r.Modified)
+	}
 }

@@ -3,9 +3,11 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,7 +37,9 @@ type state struct {
 	clears []Range
 	size   int
 
+	undated  bool          // the current op is of a kind that leaves dates alone
 	copied   *Copied       // by the current op
+	dated    time.Time     // the version that the current op made
 	released []stripe.Blob // by the pending writes
 }
 
@@ -157,36 +161,53 @@ func (s *state) clear(r Range) {
 	s.clears = append(s.clears, r)
 }
 
-// unordered yields the pairs of a range, the pending ones first.
-func (s *state) unordered(r Range, page int) func(yield func(string, []byte) bool) {
-	return func(yield func(string, []byte) bool) {
-		for key, value := range s.writes {
-			if r.Contains(key) && value != nil && !yield(key, value) {
-				return
-			}
-		}
+// ascending yields the pairs of a range in order, pending writes included. It reads no
+// further than its caller goes, starting with a page of the given size.
+func (s *state) ascending(r Range, page int) iter.Seq[Pair] {
+	return func(yield func(Pair) bool) {
 		for more := true; more && s.err == nil; page = min(2*page, scanPage) {
-			var pairs []Pair
-			pairs, more, s.err = s.scan(r, page)
-			for _, p := range pairs {
-				r.From = p.Key + "\x00"
-				if _, written := s.writes[p.Key]; !written && !within(s.clears, p.Key) && !yield(p.Key, p.Value) {
+			var stored []Pair
+			stored, more, s.err = s.scan(r, page)
+			covered := r
+			if more {
+				covered.To = stored[len(stored)-1].Key + "\x00"
+			}
+			for _, p := range s.overlay(covered, stored) {
+				if !yield(p) {
 					return
 				}
 			}
+			r.From = covered.To
 		}
 	}
 }
 
+// overlay returns the pairs of a range, given all that the KV holds of it.
+func (s *state) overlay(r Range, stored []Pair) []Pair {
+	values := map[string][]byte{}
+	for _, p := range stored {
+		if !within(s.clears, p.Key) {
+			values[p.Key] = p.Value
+		}
+	}
+	for key, value := range s.writes {
+		if r.Contains(key) {
+			values[key] = value
+		}
+	}
+	maps.DeleteFunc(values, func(_ string, value []byte) bool { return value == nil })
+	return sorted(values)
+}
+
 func (s *state) empty(prefix string) bool {
-	for range s.unordered(under(prefix), 1) {
+	for range s.ascending(under(prefix), 1) {
 		return false
 	}
 	return true
 }
 
 func (s *state) all(prefix string) []Pair {
-	return sorted(maps.Collect(s.unordered(under(prefix), scanPage)))
+	return slices.Collect(s.ascending(under(prefix), scanPage))
 }
 
 func sorted(values map[string][]byte) []Pair {
@@ -238,6 +259,9 @@ func (s *state) version(ref object.BucketRef, key string) (*object.Version, erro
 
 // replace makes next, which may be nil, the version of a key in place of old.
 func (s *state) replace(bucket, key string, old, next *object.Version) {
+	if !s.undated {
+		s.date(bucket, key, old, next)
+	}
 	var record []byte
 	if next != nil {
 		next.Stamp = s.head.Stamp

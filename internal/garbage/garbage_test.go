@@ -143,10 +143,10 @@ func TestAWriterThatWakesTooLateIsRefused(t *testing.T) {
 	if err := commit(); !errors.Is(err, object.ErrCondemned) {
 		t.Errorf("with its tombstone in place: %v", err)
 	}
-	if ops := r.collector.horizon.due(time.Now()); len(ops) > 0 {
-		t.Errorf("the horizon moved at once: %v", ops)
+	if before := r.collector.horizon.due(time.Now()); before > 0 {
+		t.Errorf("the horizon moved at once: %v", before)
 	}
-	r.must(r.collector.commit(t.Context(), r.collector.horizon.due(time.Now().Add(longestWrite+time.Second))...))
+	r.must(r.collector.dropTombstones(t.Context(), time.Now().Add(longestWrite+time.Second)))
 	if err := later(); !errors.Is(err, object.ErrCondemned) {
 		t.Errorf("with its tombstone dropped: %v", err)
 	}

@@ -53,10 +53,13 @@ func expiringPrefixes(rules []object.Rule) []string {
 	return disjoint
 }
 
-// expire applies every bucket's lifecycle rules.
+// expire applies every bucket's lifecycle rules, and drops the uploads of deleted buckets.
 func (c *Collector) expire(ctx context.Context) error {
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
+		return err
+	}
+	if err := c.dropAbandoned(ctx, snapshot); err != nil {
 		return err
 	}
 	today := calendar{now: time.Now(), day: c.scaled(24*time.Hour, time.Second)}
@@ -101,6 +104,16 @@ func (c *Collector) abortUploads(ctx context.Context, snapshot *catalog.Snapshot
 		return err
 	}
 	return aborts.flush(ctx)
+}
+
+// dropAbandoned finishes the work of a gateway that failed just after it deleted a bucket.
+func (c *Collector) dropAbandoned(ctx context.Context, snapshot *catalog.Snapshot) error {
+	drops := batch{log: c.cfg.Log, done: &c.aborted}
+	err := snapshot.Abandoned(ctx, func(drop catalog.DropUpload) error { return drops.add(ctx, drop) })
+	if err != nil {
+		return err
+	}
+	return drops.flush(ctx)
 }
 
 // batchOps keeps an entry of expiries small enough not to hold up users' commits.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/catalog"
 	"mayfly/internal/object"
 )
 
@@ -85,4 +86,17 @@ func TestExpiryYieldsToAChangeMadeSinceItJudged(t *testing.T) {
 			r.expectKeys("key")
 		})
 	}
+}
+
+func TestTheUploadsOfADeletedBucketAreCollected(t *testing.T) {
+	r := newRig(t)
+	r.upload("key")
+	r.expire()
+	r.collect()
+	r.expectSegments(1)
+	_, err := r.Log.Commit(t.Context(), catalog.DeleteBucket{Bucket: r.bucket}) // and then its gateway dies
+	r.must(err)
+	r.expire()
+	r.collect()
+	r.expectSegments(0)
 }

@@ -46,7 +46,7 @@ func attemptOf(b stripe.Blob) catalog.Attempt {
 // condemned no commit can name them, so any that a later snapshot does not name
 // were never committed, or have been collected already.
 func (c *Collector) sweep(ctx context.Context) error {
-	if err := c.commit(ctx, c.horizon.due(time.Now())...); err != nil {
+	if err := c.dropTombstones(ctx, time.Now()); err != nil {
 		return err
 	}
 	found, err := c.findSuspects(ctx)
@@ -120,7 +120,7 @@ func (c *Collector) acquit(ctx context.Context, found suspects) error {
 	if err != nil {
 		return err
 	}
-	c.horizon.note(time.Now(), snapshot.Head.Number, len(found))
+	c.horizon.note(time.Now(), snapshot.Head.Number)
 	return snapshot.Blobs(ctx, func(b stripe.Blob) error { delete(found, attemptOf(b)); return nil })
 }
 
@@ -174,30 +174,4 @@ func (f *blobFilter) add(a catalog.Attempt) {
 func (f *blobFilter) mayHave(a catalog.Attempt) bool {
 	word, mask := f.bits(a)
 	return *word&mask == mask
-}
-
-// horizon decides when condemned blobs' tombstones can leave the catalog: once
-// every write that began before them may simply be refused. Forgetting it in a
-// restart only keeps tombstones for longer.
-type horizon struct{ marks []mark }
-
-type mark struct {
-	at         time.Time
-	number     uint64 // an entry at or after the condemnation
-	tombstones int
-}
-
-func (h *horizon) note(now time.Time, number uint64, tombstones int) {
-	h.marks = append(h.marks, mark{now, number, tombstones})
-}
-
-// due returns the ops that drop the tombstones older than longestWrite.
-func (h *horizon) due(now time.Time) (ops []catalog.Op) {
-	for len(h.marks) > 0 && now.Sub(h.marks[0].at) > longestWrite {
-		for range h.marks[0].tombstones/object.MaxPage + 1 {
-			ops = append(ops, catalog.Horizon{Number: h.marks[0].number + 1})
-		}
-		h.marks = h.marks[1:]
-	}
-	return ops
 }

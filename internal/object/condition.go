@@ -14,7 +14,8 @@ type Condition struct {
 	Match     []string // ETags without quotes, or Any
 	NoneMatch []string
 
-	// Times are compared in whole seconds, as HTTP writes them.
+	// Times are compared in whole seconds, as HTTP writes them. A version that
+	// shares its second with an earlier one counts as modified since that second.
 	ModifiedSince   time.Time // ignored if NoneMatch is set
 	UnmodifiedSince time.Time // ignored if Match is set
 	ModifiedAt      time.Time
@@ -41,7 +42,7 @@ func (c Condition) holds(v *Version) bool {
 	case len(c.Match) > 0 && !matches(c.Match, v.ETag),
 		matches(c.NoneMatch, v.ETag),
 		len(c.Match) == 0 && !c.UnmodifiedSince.IsZero() && modified > c.UnmodifiedSince.Unix(),
-		len(c.NoneMatch) == 0 && !c.ModifiedSince.IsZero() && modified <= c.ModifiedSince.Unix(),
+		len(c.NoneMatch) == 0 && !c.ModifiedSince.IsZero() && !v.modifiedSince(c.ModifiedSince),
 		!c.ModifiedAt.IsZero() && modified != c.ModifiedAt.Unix(),
 		c.Size != nil && *c.Size != v.Size,
 		c.Stamp != 0 && c.Stamp != v.Stamp:

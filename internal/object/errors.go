@@ -29,6 +29,8 @@ const (
 	ErrCatalogFull
 	// ErrTooLarge means that the metadata does not fit in one record.
 	ErrTooLarge
+	// ErrUploadsRemain refuses a bucket's name until the uploads of the last bucket that had it are dropped.
+	ErrUploadsRemain
 )
 
 func (r Refusal) Error() string {
@@ -61,6 +63,8 @@ func (r Refusal) Error() string {
 		return "the catalog is nearly full: delete objects, or raise etcd's quota"
 	case ErrTooLarge:
 		return "the metadata is too large"
+	case ErrUploadsRemain:
+		return "the uploads of a deleted bucket of this name are still being dropped"
 	}
 	return fmt.Sprintf("refusal %d", uint8(r))
 }

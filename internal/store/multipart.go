@@ -87,13 +87,13 @@ func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string
 	if v.Digest, err = finish(u, parts); err != nil {
 		return object.Version{}, err
 	}
-	err = s.commit(ctx, catalog.Complete{Bucket: b, ID: id, Version: v, If: c})
+	err = s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: v, If: c}, &v)
 	if errors.Is(err, object.ErrTooLarge) {
 		// The SHA-512s of nearly MaxParts parts overflow a record. Better lose them than the upload.
 		for i := range v.Parts {
 			v.Parts[i].Checksum = object.Checksum{}
 		}
-		err = s.commit(ctx, catalog.Complete{Bucket: b, ID: id, Version: v, If: c})
+		err = s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: v, If: c}, &v)
 	}
 	return v, err
 }

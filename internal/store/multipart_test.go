@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -128,6 +131,55 @@ func TestDeletingABucketAbortsItsUploads(t *testing.T) {
 	run(t, func(f fixture) {
 		part := f.upload().send(1, large(1))
 		f.want(f.DeleteBucket(f.t.Context(), f.b), nil)
+		f.released(part.Blob)
+	})
+}
+
+// No order of a DeleteBucket and a PUT may end in a bucket that has lost its upload.
+func TestARefusedDeleteBucketKeepsItsUploads(t *testing.T) {
+	refused := 0
+	for delay := range 40 {
+		run(t, func(f fixture) {
+			id, err := f.CreateUpload(f.t.Context(), f.b, object.Upload{Key: "big"})
+			f.want(err, nil)
+			f.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
+				time.Sleep(10 * time.Millisecond)
+				return backingtest.None
+			})
+			var putting sync.WaitGroup
+			putting.Go(func() {
+				time.Sleep(time.Duration(delay) * time.Millisecond)
+				_, _ = f.put("k", object.Condition{}, storetest.Body(nil))
+			})
+			time.Sleep(5 * time.Millisecond)
+			deleted := f.DeleteBucket(f.t.Context(), f.b)
+			putting.Wait()
+			if deleted != nil {
+				refused++
+				f.want(deleted, object.ErrBucketNotEmpty)
+				_, err = f.Upload(f.t.Context(), f.b, "big", id)
+				f.want(err, nil)
+			}
+		})
+	}
+	if refused == 0 || refused == 40 {
+		t.Fatalf("%d of 40 were refused, so the two never raced", refused)
+	}
+}
+
+func TestANewBucketInheritsNoUploads(t *testing.T) {
+	run(t, func(f fixture) {
+		part := f.upload().send(1, large(1))
+		for range object.MaxPage + 1 {
+			_, err := f.CreateUpload(f.t.Context(), f.b, object.Upload{Key: "more"})
+			f.want(err, nil)
+		}
+		_, err := f.Log.Commit(f.t.Context(), catalog.DeleteBucket{Bucket: f.b}) // and then its gateway dies
+		f.want(err, nil)
+		page, err := f.Uploads(f.t.Context(), f.makeBucket(f.b.Name), object.Query{Limit: 1})
+		if err != nil || len(page.Items) > 0 {
+			f.t.Fatalf("the new bucket has %v: %v", page.Items, err)
+		}
 		f.released(part.Blob)
 	})
 }

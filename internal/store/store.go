@@ -10,7 +10,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -66,12 +68,26 @@ func (s *Store) commit(ctx context.Context, op catalog.Op) error {
 	return err
 }
 
+// commitVersion commits an op that makes v, and gives v the date that the catalog settled on.
+func (s *Store) commitVersion(ctx context.Context, op catalog.Op, v *object.Version) error {
+	result, err := s.log.Commit(ctx, op)
+	v.Modified = cmp.Or(result.Modified, v.Modified)
+	return err
+}
+
 // now is as precise as the catalog, so that a writer is told the time that readers will see.
 func now() time.Time { return time.UnixMilli(time.Now().UnixMilli()).UTC() }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
 func (s *Store) CreateBucket(ctx context.Context, b object.Bucket) error {
 	b.Created = now()
+	err := s.commit(ctx, catalog.CreateBucket{Bucket: b})
+	if !errors.Is(err, object.ErrUploadsRemain) {
+		return err
+	}
+	if err := s.dropAbandoned(ctx, b.Name); err != nil {
+		return err
+	}
 	return s.commit(ctx, catalog.CreateBucket{Bucket: b})
 }
 
@@ -99,35 +115,26 @@ func (s *Store) SetBucket(ctx context.Context, b object.BucketRef, settings obje
 	return s.commit(ctx, catalog.SetBucket{Bucket: b, Settings: settings})
 }
 
-// DeleteBucket removes a bucket that has no objects. As on S3, open uploads do not prevent it.
+// DeleteBucket removes a bucket that has no objects. As on S3, open uploads do not
+// prevent it, and end with it. If it is refused, they are untouched.
 func (s *Store) DeleteBucket(ctx context.Context, b object.BucketRef) error {
-	for {
-		objects, err := s.List(ctx, b, object.Query{Limit: 1})
-		if err != nil {
-			return err
-		}
-		if len(objects.Items) > 0 {
-			return object.ErrBucketNotEmpty
-		}
-		more, err := s.abortSome(ctx, b)
-		if err != nil {
-			return err
-		}
-		if !more {
-			return s.commit(ctx, catalog.DeleteBucket{Bucket: b})
-		}
+	if err := s.commit(ctx, catalog.DeleteBucket{Bucket: b}); err != nil {
+		return err
 	}
+	// The bucket is gone whatever happens here. The collector drops what this leaves.
+	_ = s.dropAbandoned(ctx, b.Name)
+	return nil
 }
 
-func (s *Store) abortSome(ctx context.Context, b object.BucketRef) (more bool, err error) {
-	uploads, err := s.Uploads(ctx, b, object.Query{Limit: object.MaxPage})
-	if err != nil || len(uploads.Items) == 0 {
-		return false, err
+// dropAbandoned gives up the uploads that were open when a bucket was deleted.
+func (s *Store) dropAbandoned(ctx context.Context, bucket string) error {
+	for {
+		drops, err := s.catalog.Abandoned(ctx, bucket)
+		if err != nil || len(drops) == 0 {
+			return err
+		}
+		if _, err := s.log.CommitAll(ctx, drops); err != nil {
+			return err
+		}
 	}
-	var aborts []catalog.Op
-	for _, u := range uploads.Items {
-		aborts = append(aborts, catalog.Abort{Bucket: b, Key: u.Key, ID: u.ID})
-	}
-	_, err = s.log.CommitAll(ctx, aborts)
-	return uploads.Truncated, err
 }

@@ -234,14 +234,16 @@ func TestACondemnedWriteCannotCommit(t *testing.T) {
 				f.want(err, nil)
 			}
 			_, err := f.put("k", object.Condition{}, during(large(1), func() {
+				var condemned []catalog.Attempt
 				for _, key := range f.Backing.Keys() {
 					if id, ok := stripe.ParseSegmentKey(key); ok {
-						commit(catalog.Condemn{Attempts: []catalog.Attempt{{Content: id.Content, Attempt: id.Attempt}}})
+						condemned = append(condemned, catalog.Attempt{Content: id.Content, Attempt: id.Attempt})
 					}
 				}
+				commit(catalog.Condemn{Attempts: condemned})
 				if forgotten {
 					commit(catalog.Collected{})
-					commit(catalog.Horizon{Number: 1 << 40})
+					commit(catalog.Horizon{Number: 1 << 40, Tombstones: condemned})
 					if left, _, _ := f.KV.Scan(f.t.Context(), catalog.Query{Range: catalog.Range{From: "x", To: "y"}, Limit: 1}); len(left) > 0 {
 						f.t.Error("the tombstone outlived the horizon")
 					}

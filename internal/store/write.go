@@ -44,7 +44,8 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 		Key: key, Size: part.Size, Modified: part.Modified, Digest: part.Digest, Attributes: a,
 		Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
 	}
-	return v, s.commit(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: found.Entry})
+	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: found.Entry}, &v)
+	return v, err
 }
 
 // receive takes in a body, and returns once its bytes are durable or inline.
@@ -86,7 +87,7 @@ func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c obje
 	if err != nil {
 		return object.Version{}, err
 	}
-	return object.Version{Key: key, Size: result.Copied.Size, Modified: op.Time, Digest: result.Copied.Digest}, nil
+	return object.Version{Key: key, Size: result.Copied.Size, Modified: result.Modified, Digest: result.Copied.Digest}, nil
 }
 
 // SetObject changes the tags or ACL of a key's version, if c holds of it.

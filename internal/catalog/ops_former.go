@@ -1,0 +1,58 @@
+package catalog
+
+import "mayfly/internal/object"
+
+// The ops in this file are no longer sent. Logs still hold them, and a replay must
+// reach the state that their writers saw, so what they do may never change.
+
+// undated is a Put, Copy, Delete or Complete from before the catalog settled dates: the
+// writer's date stands, and conditions know nothing of shared seconds.
+type undated[O Op] struct{ Op O }
+
+func (o undated[O]) code(c *coder) Op  { return undated[O]{o.Op.code(c).(O)} }
+func (o undated[O]) touches() []string { return o.Op.touches() }
+
+func (o undated[O]) apply(s *state) error {
+	s.undated = true
+	defer func() { s.undated = false }()
+	return o.Op.apply(s)
+}
+
+// deleteIdleBucket is a DeleteBucket that open uploads refuse. Its sender aborted them
+// first, and they stayed aborted even if an object arrived and the bucket was kept.
+type deleteIdleBucket DeleteBucket
+
+func (o deleteIdleBucket) code(c *coder) Op  { codeRef(c, &o.Bucket); return o }
+func (o deleteIdleBucket) touches() []string { return DeleteBucket(o).touches() }
+
+func (o deleteIdleBucket) apply(s *state) error {
+	if _, err := s.bucket(o.Bucket); err != nil {
+		return err
+	}
+	if !s.empty(uploadsOf(o.Bucket.Name)) {
+		return object.ErrBucketNotEmpty
+	}
+	return DeleteBucket(o).apply(s)
+}
+
+// scanningHorizon is a Horizon that finds its tombstones itself: the first
+// object.MaxPage, in key order, that the horizon covers.
+type scanningHorizon struct{ Number uint64 }
+
+func (o scanningHorizon) code(c *coder) Op  { number(c, &o.Number); return o }
+func (o scanningHorizon) touches() []string { return nil }
+
+func (o scanningHorizon) apply(s *state) error {
+	s.raiseHorizon(o.Number)
+	dropped := 0
+	for p := range s.ascending(under(condemnedKey), scanPage) {
+		if *parse(s, p, number[uint64]) < s.head.Horizon {
+			s.put(p.Key, nil)
+			dropped++
+		}
+		if dropped == object.MaxPage {
+			break
+		}
+	}
+	return nil
+}

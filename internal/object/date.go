@@ -1,0 +1,34 @@
+package object
+
+import "time"
+
+// HTTP spells a date in whole seconds, so two versions of a key can have the same
+// Last-Modified. A version that may share its second with an earlier one is dated at
+// that second's last millisecond, and no other version is.
+const sharedSecond = 999 * time.Millisecond
+
+// DateAfter returns the date of a version whose writer proposed one, given the date
+// of the key's previous version. The result is never in an earlier second than either.
+func DateAfter(previous, proposed time.Time) time.Time {
+	if proposed.Unix() <= previous.Unix() {
+		return previous.Truncate(time.Second).Add(sharedSecond)
+	}
+	if marked(proposed) {
+		return proposed.Add(-time.Millisecond)
+	}
+	return proposed
+}
+
+func marked(date time.Time) bool { return time.Duration(date.Nanosecond()) >= sharedSecond }
+
+// SharesSecond reports whether an earlier version of the key may have had the same
+// Last-Modified. If so, a client that quotes that date may hold either version.
+func (v *Version) SharesSecond() bool { return marked(v.Modified) }
+
+// modifiedSince reports whether v may be newer than a copy dated since.
+func (v *Version) modifiedSince(since time.Time) bool {
+	if v.Modified.Unix() == since.Unix() {
+		return v.SharesSecond()
+	}
+	return v.Modified.Unix() > since.Unix()
+}
