@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"errors"
-	"net/http"
 	"slices"
 	"sync"
 
@@ -28,8 +27,7 @@ type need struct {
 // checks the incarnation in the same catalog read as the key. Every refusal, and
 // everything that an ACL decides, comes from a fresh record.
 func (c *call) authorizeAndServe(r route) error {
-	changes := r.method != http.MethodGet && r.method != http.MethodHead
-	if changes && c.user.ReadOnly || c.bucketName != "" && !c.mayReach(c.bucketName) {
+	if r.changes() && c.user.ReadOnly || c.bucketName != "" && !c.mayReach(c.bucketName) {
 		return errAccessDenied()
 	}
 	if c.user.Name == "" && (r.needs.noBucket || !c.config.AllowPublicACLs) {

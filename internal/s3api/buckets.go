@@ -59,7 +59,7 @@ func (c *call) createBucket() (err error) {
 func (c *call) createAgain(asked object.Bucket) error {
 	b, err := c.freshBucket(asked.Name)
 	if errors.Is(err, object.ErrNoSuchBucket) {
-		return apiError(http.StatusConflict, "OperationAborted", "A conflicting operation is in progress against this bucket. Try again.")
+		return errOperationAborted()
 	}
 	if err == nil && (b.Owner != asked.Owner || b.ACL != asked.ACL) {
 		return object.ErrBucketExists
@@ -75,9 +75,13 @@ func (c *call) readBucketConfiguration() (tags map[string]string, err error) {
 	var configuration struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
-		Tags               []tag `xml:"Tags>Tag"`
+		Tags               []tag     `xml:"Tags>Tag"`
+		Others             []element `xml:",any"`
 	}
 	if err := decodeXML(text, &configuration); err != nil {
+		return nil, err
+	}
+	if err := refuseElements(configuration.Others); err != nil {
 		return nil, err
 	}
 	if place := configuration.LocationConstraint; place != "" && place != c.config.Region {

@@ -74,7 +74,7 @@ func (c *call) run() error {
 	}
 	route, routeErr := c.findRoute()
 	if routeErr == nil {
-		c.served.Operation = route.name
+		c.served.Operation = route.operation(c.r.Header)
 	}
 	var err error
 	c.identity, err = c.verifier.Verify(auth.Request{Request: c.r, Query: c.query, HostBucket: c.hostBucket}, c.start)
@@ -85,7 +85,7 @@ func (c *call) run() error {
 	if routeErr != nil {
 		return routeErr
 	}
-	if err := c.refuseUnsupported(); err != nil {
+	if err := c.refuseUnknown(route); err != nil {
 		return err
 	}
 	return c.authorizeAndServe(route)

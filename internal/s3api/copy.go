@@ -51,6 +51,9 @@ func (c *call) copySource() (source, error) {
 	if err != nil {
 		return source{}, err
 	}
+	if c.r.ContentLength > 0 && c.header("X-Amz-Decoded-Content-Length") != "0" {
+		return source{}, errInvalidRequest("A copy has no body.")
+	}
 	if c.user.Name == "" || !c.mayReach(name) {
 		return source{}, errAccessDenied()
 	}

@@ -27,10 +27,7 @@ func deleteCondition(etag, modified, size string) (object.Condition, error) {
 }
 
 func (c *call) deleteObject() error {
-	if c.header("If-None-Match") != "" || c.header("If-Unmodified-Since") != "" {
-		return errNotImplemented("this condition on a delete")
-	}
-	asked, err := deleteCondition(c.header("If-Match"), c.header("X-Amz-If-Match-Last-Modified-Time"), c.header("X-Amz-If-Match-Size"))
+	asked, err := deleteCondition(joined(c.r.Header, "If-Match"), c.header("X-Amz-If-Match-Last-Modified-Time"), c.header("X-Amz-If-Match-Size"))
 	if err != nil {
 		return err
 	}
@@ -44,12 +41,14 @@ type deleteRequest struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
 	Object  []doomedObject
+	Others  []element `xml:",any"`
 }
 
 type doomedObject struct {
 	Key                          string
 	VersionID                    string `xml:"VersionId"`
 	ETag, LastModifiedTime, Size string
+	Others                       []element `xml:",any"` // perhaps a condition
 }
 
 type deleteOutcome struct {
@@ -61,7 +60,7 @@ type deleteOutcome struct {
 
 func (o doomedObject) deletion() (object.Deletion, error) {
 	asked, err := deleteCondition(o.ETag, o.LastModifiedTime, o.Size)
-	return object.Deletion{Key: o.Key, If: asked}, cmp.Or(err, checkKey(o.Key), checkVersionID(cmp.Or(o.VersionID, nullVersion)))
+	return object.Deletion{Key: o.Key, If: asked}, cmp.Or(err, refuseElements(o.Others), checkKey(o.Key), checkVersionID(cmp.Or(o.VersionID, nullVersion)))
 }
 
 func (c *call) deleteObjects() error {
@@ -71,6 +70,9 @@ func (c *call) deleteObjects() error {
 	}
 	if len(request.Object) == 0 || len(request.Object) > object.MaxPage {
 		return errMalformedXML()
+	}
+	if err := refuseElements(request.Others); err != nil {
+		return err
 	}
 	failures, err := c.deleteEach(request.Object)
 	if err != nil {

@@ -46,6 +46,8 @@ func (c *call) translateRefusal(refusal object.Refusal) s3err.S3Error {
 		return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, c.bucketName)
 	case object.ErrBucketNotEmpty:
 		return s3err.GetBucketErr(s3err.ErrBucketNotEmpty, c.bucketName)
+	case object.ErrUploadsRemain:
+		return errOperationAborted()
 	case object.ErrNoSuchKey:
 		return s3err.GetAPIError(s3err.ErrNoSuchKey)
 	case object.ErrPreconditionFailed:
@@ -78,6 +80,10 @@ func errMalformedXML() s3err.S3Error { return s3err.GetAPIError(s3err.ErrMalform
 
 func errUnavailable() s3err.S3Error {
 	return apiError(http.StatusServiceUnavailable, "ServiceUnavailable", "The service is unable to handle the request. Please try again.")
+}
+
+func errOperationAborted() s3err.S3Error {
+	return apiError(http.StatusConflict, "OperationAborted", "A conflicting operation is in progress against this bucket. Try again.")
 }
 
 func errRequestTimeout() s3err.S3Error {

@@ -143,16 +143,21 @@ func (c *call) selectBytes(v object.Version) (part span, done bool, err error) {
 		}
 		return part, false, err
 	}
-	if since := c.header("If-Range"); since != "" && since != quoted(v.ETag) && since != httpTime(v.Modified) {
+	if since := c.header("If-Range"); since != "" && !identifies(since, v) {
 		asked = ""
 	}
-	if part, err = parseRange(asked, v.Size); errors.As(err, new(s3err.InvalidRangeError)) {
+	if part, err = parseRange(asked, v.Size); errors.As(err, new(invalidRange)) {
 		c.set("Content-Range", fmt.Sprintf("bytes */%d", v.Size))
 	}
 	if part.length == v.Size {
 		part.checksum = v.Checksum
 	}
 	return part, false, err
+}
+
+// identifies reports whether the ETag or date of an If-Range can only be that of v.
+func identifies(validator string, v object.Version) bool {
+	return validator == quoted(v.ETag) || validator == httpTime(v.Modified) && !v.SharesSecond()
 }
 
 func (c *call) judgeRead(v object.Version) (done bool, err error) {

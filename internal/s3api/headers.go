@@ -49,7 +49,7 @@ func storedHeaders(h http.Header) map[string]string {
 	stored := map[string]string{}
 	names := contentHeaders()
 	for _, name := range append(names[:], redirectHeader) {
-		value := strings.Join(h.Values(name), ",")
+		value := joined(h, name)
 		if name == "Content-Encoding" {
 			value = withoutFraming(value)
 		}
@@ -97,16 +97,19 @@ func storable(value string) string {
 // that cannot be read asks nothing, as HTTP has it.
 func readCondition(h http.Header, prefix string) object.Condition {
 	return object.Condition{
-		Match:           parseETags(h.Get(prefix + "If-Match")),
-		NoneMatch:       parseETags(h.Get(prefix + "If-None-Match")),
+		Match:           parseETags(joined(h, prefix+"If-Match")),
+		NoneMatch:       parseETags(joined(h, prefix+"If-None-Match")),
 		ModifiedSince:   parseTime(h.Get(prefix + "If-Modified-Since")),
 		UnmodifiedSince: parseTime(h.Get(prefix + "If-Unmodified-Since")),
 	}
 }
 
 func (c *call) writeCondition() object.Condition {
-	return object.Condition{Match: parseETags(c.header("If-Match")), NoneMatch: parseETags(c.header("If-None-Match"))}
+	return object.Condition{Match: parseETags(joined(c.r.Header, "If-Match")), NoneMatch: parseETags(joined(c.r.Header, "If-None-Match"))}
 }
+
+// joined is the value of a header that is a list, and so may take several lines.
+func joined(h http.Header, name string) string { return strings.Join(h.Values(name), ",") }
 
 func parseETags(list string) (etags []string) {
 	if list == "" {

@@ -28,6 +28,7 @@ type lifecycleRule struct {
 		Days                      *int32
 		Date                      *string
 		ExpiredObjectDeleteMarker *bool
+		Others                    []element `xml:",any"`
 	}
 	AbortIncompleteMultipartUpload *struct{ DaysAfterInitiation int32 }
 	// Kept, and rightly without effect: a key has no other versions.
@@ -211,6 +212,8 @@ func (w lifecycleRule) applyActions(r *object.Rule) (err error) {
 	}
 	switch e := w.Expiration; {
 	case e == nil:
+	case len(e.Others) > 0:
+		err = errMalformedXML()
 	case e.Days != nil && e.Date == nil:
 		if r.ExpireAfterDays = int(*e.Days); r.ExpireAfterDays < 1 {
 			return errInvalidArgument("Days", fmt.Sprint(*e.Days), "'Days' for Expiration action must be a positive integer")

@@ -132,6 +132,9 @@ type objectListing struct {
 }
 
 func (c *call) listObjects() error {
+	if err := c.checkListType(); err != nil {
+		return err
+	}
 	if c.query.Get("list-type") == "2" {
 		return c.listObjectsV2()
 	}
@@ -285,4 +288,24 @@ func (c *call) listUploads() error {
 		out.NextKeyMarker, out.NextUploadIDMarker = l.spell(page.Next), page.NextUpload
 	}
 	return c.replyXML("ListMultipartUploadsResult", out)
+}
+
+// checkListType refuses a starting point of the other version of ListObjects. Ignoring it
+// would list keys that the client meant to skip, and give it the same page for ever.
+func (c *call) checkListType() error {
+	var foreign []string
+	switch version := c.query.Get("list-type"); version {
+	case "", "1":
+		foreign = []string{"continuation-token", "start-after"}
+	case "2":
+		foreign = []string{"marker"}
+	default:
+		return errInvalidArgument("list-type", version, "Invalid List Type specified in Request")
+	}
+	for _, name := range foreign {
+		if value := c.query.Get(name); value != "" {
+			return errInvalidArgument(name, value, "The parameter belongs to the other version of ListObjects")
+		}
+	}
+	return nil
 }

@@ -73,7 +73,6 @@ func (c *call) putOrCopyPart() error {
 		return err
 	}
 	if _, ok := c.r.Header[copySourceHeader]; ok {
-		c.served.Operation = "UploadPartCopy"
 		return c.copyPart(u, number)
 	}
 	return c.putPart(u, number)

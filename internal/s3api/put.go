@@ -25,11 +25,7 @@ const (
 )
 
 func (c *call) putOrCopyObject() error {
-	if c.query.Has("partNumber") {
-		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMissingUploadId, "partNumber")
-	}
 	if _, ok := c.r.Header[copySourceHeader]; ok {
-		c.served.Operation = "CopyObject"
 		return c.copyObject()
 	}
 	return c.putObject()

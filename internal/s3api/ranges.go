@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"encoding/xml"
 	"errors"
 	"math"
 	"net/http"
@@ -51,7 +52,7 @@ func parseRange(header string, size int64) (span, error) {
 	case !ok, first == absent && last == absent, last != absent && first > last:
 		return span{length: size}, nil
 	case first == absent && last == 0, first >= size:
-		return span{}, s3err.GetInvalidRangeErr(header, size)
+		return span{}, invalidRange{s3err.GetInvalidRangeErr(header, size)}
 	case first == absent:
 		length := min(last, size)
 		return span{offset: size - length, length: length, partial: size > 0}, nil
@@ -59,6 +60,21 @@ func parseRange(header string, size int64) (span, error) {
 		return span{offset: first, length: size - first, partial: true, openEnded: true}, nil
 	}
 	return span{offset: first, length: min(last, size-1) - first + 1, partial: true}, nil
+}
+
+// invalidRange is a 416 that gives the object's size even if that is 0, which the library
+// leaves out. AWS's Common Runtime starts each download with a range, and learns from
+// this element that the object is empty.
+type invalidRange struct{ s3err.InvalidRangeError }
+
+func (e invalidRange) XMLBody(requestID, _ string) []byte {
+	document, _ := xml.Marshal(struct { // strings and numbers always encode
+		XMLName                       xml.Name `xml:"Error"`
+		Code, Message, RangeRequested string
+		ActualObjectSize              int64
+		RequestID                     string `xml:"RequestId"`
+	}{Code: e.Code, Message: e.Description, RangeRequested: e.RangeRequested, ActualObjectSize: e.ActualObjectSize, RequestID: requestID})
+	return append([]byte(xml.Header), document...)
 }
 
 // parseCopyRange reads x-amz-copy-source-range, which must be exact.

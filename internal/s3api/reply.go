@@ -95,10 +95,22 @@ func (c *call) fail(err error) {
 	if unread || c.body.err != nil && c.body.err != io.EOF {
 		c.set("Connection", "close")
 	}
-	c.send(answer.StatusCode(), answer.XMLBody(c.served.RequestID, ""))
+	c.send(answer.StatusCode(), errorDocument(answer, c.served.RequestID))
 	if unread && c.body.control.Flush() == nil {
 		c.body.discard(c.patience())
 	}
+}
+
+// maxErrorDocument bounds what a stranger can make a gateway hold for a client that does not read.
+const maxErrorDocument = 16 << 10
+
+// errorDocument is an error's XML. Many errors quote the request, and escaping can make
+// that several times larger, so a document that is too large keeps only its code.
+func errorDocument(answer s3err.S3Error, requestID string) []byte {
+	if document := answer.XMLBody(requestID, ""); len(document) <= maxErrorDocument {
+		return document
+	}
+	return apiError(answer.StatusCode(), answer.BaseError().Code, "The details are too long to repeat.").XMLBody(requestID, "")
 }
 
 // patience is until when a refused body is read. A stranger gets less of it.

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"net/http"
-	"strings"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -26,6 +25,20 @@ type route struct {
 	subresource string // the query parameter that selects it, if any
 	needs       need
 	serve       func(*call) error
+}
+
+func (r route) changes() bool { return r.method != http.MethodGet && r.method != http.MethodHead }
+
+// operation is S3's name for a request on this route. A header turns two routes into copies.
+func (r route) operation(h http.Header) string {
+	_, copies := h[copySourceHeader]
+	switch {
+	case copies && r.name == "PutObject":
+		return "CopyObject"
+	case copies && r.name == "UploadPart":
+		return "UploadPartCopy"
+	}
+	return r.name
 }
 
 func routes() []route {
@@ -91,8 +104,8 @@ func neverSet(code s3err.ErrorCode) func(*call) error {
 	return func(c *call) error { return s3err.GetBucketErr(code, c.bucketName) }
 }
 
-// isSubresource knows all of S3's, and not only ours: "PUT /key?retention" must
-// not be taken for a PUT of the object.
+// isSubresource knows all of S3's, and not only ours, so that a refusal can name the
+// operation. One that it does not know is refused as an unknown parameter.
 func isSubresource(parameter string) bool {
 	switch parameter {
 	case "abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption",
@@ -134,52 +147,6 @@ func (c *call) findRoute() (route, error) {
 		return route{}, errNotImplemented("uploads from HTML forms")
 	}
 	return route{}, s3err.GetAPIError(s3err.ErrMethodNotAllowed)
-}
-
-// refuseUnsupported refuses a request that asks, by a header or a parameter,
-// for something that we would otherwise silently not do.
-func (c *call) refuseUnsupported() error {
-	for name := range c.r.Header {
-		if !strings.HasPrefix(name, "X-Amz-") {
-			continue
-		}
-		switch value := c.header(name); {
-		case strings.Contains(name, "Server-Side-Encryption"):
-			return errNotImplemented("server-side encryption")
-		case strings.HasPrefix(name, "X-Amz-Object-Lock-"),
-			name == "X-Amz-Bucket-Object-Lock-Enabled" && !strings.EqualFold(value, "false"):
-			return errNotImplemented("Object Lock")
-		case name == "X-Amz-Write-Offset-Bytes", name == "X-Amz-If-Match-Initiated-Time", name == "X-Amz-Mfa",
-			name == "X-Amz-Object-Ownership" && value != "BucketOwnerPreferred":
-			return errNotImplemented("the header " + strings.ToLower(name))
-		case name == "X-Amz-Storage-Class":
-			if err := checkStorageClass(value); err != nil {
-				return err
-			}
-		}
-	}
-	if c.query.Has("versionId") {
-		return checkVersionID(c.query.Get("versionId"))
-	}
-	return nil
-}
-
-func checkStorageClass(class string) error {
-	switch class {
-	case storageClass:
-		return nil
-	case "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER", "GLACIER_IR", "DEEP_ARCHIVE":
-		return errNotImplemented("storage classes other than STANDARD")
-	}
-	return apiError(http.StatusBadRequest, "InvalidStorageClass", "The storage class you specified is not valid")
-}
-
-// checkVersionID admits the one version that an unversioned bucket has.
-func checkVersionID(id string) error {
-	if id != nullVersion {
-		return s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, id)
-	}
-	return nil
 }
 
 // refusePreflight answers a browser as a bucket without CORS rules does.

@@ -8,7 +8,7 @@
 //     the store's stream to the socket; a body that fails half way breaks the
 //     connection, so that it never looks whole;
 //   - a client that stalls is dropped, and one that is refused gets to read why;
-//   - what is not supported answers NotImplemented.
+//   - what is not supported, or not understood, answers NotImplemented (understood.go).
 //
 // docs/s3-compatibility.md lists the operations.
 package s3api
@@ -76,13 +76,14 @@ type Served struct {
 
 // Server is an S3 endpoint.
 type Server struct {
-	config    Config
-	store     *store.Store
-	users     map[string]User // by access key
-	verifier  auth.Verifier
-	routes    []route
-	buckets   bucketCache
-	documents *semaphore.Weighted // bytes of large XML bodies being held
+	config     Config
+	store      *store.Store
+	users      map[string]User // by access key
+	verifier   auth.Verifier
+	routes     []route
+	vocabulary vocabulary
+	buckets    bucketCache
+	documents  *semaphore.Weighted // bytes of large XML bodies being held
 }
 
 // New checks the configuration and returns a server that is not yet serving.
@@ -95,12 +96,13 @@ func New(config Config) (*Server, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	s := &Server{
-		config:    config,
-		store:     config.Store,
-		users:     map[string]User{},
-		verifier:  auth.Verifier{Region: config.Region, Secrets: map[string]string{}},
-		routes:    routes(),
-		documents: semaphore.NewWeighted(documentBudget),
+		config:     config,
+		store:      config.Store,
+		users:      map[string]User{},
+		verifier:   auth.Verifier{Region: config.Region, Secrets: map[string]string{}},
+		routes:     routes(),
+		vocabulary: newVocabulary(),
+		documents:  semaphore.NewWeighted(documentBudget),
 	}
 	for _, u := range config.Users {
 		s.users[u.AccessKey], s.verifier.Secrets[u.AccessKey] = u, u.SecretKey

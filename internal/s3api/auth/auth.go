@@ -42,6 +42,8 @@ type Identity struct {
 	Payload string
 	// Chain checks the chunks of a signed aws-chunked body. Only Version 4 has one.
 	Chain *Chain
+	// Presigned means that the signature was in the URL.
+	Presigned bool
 }
 
 // Verify checks the request's signature, if it has one. The x-amz-* parameters
@@ -59,9 +61,9 @@ func (v *Verifier) Verify(r Request, now time.Time) (Identity, error) {
 				"Signature query string parameter or the Authorization header should be specified",
 		}
 	case queryV4:
-		return v.presignedV4(r, now)
+		return presigned(v.presignedV4(r, now))
 	case queryV2:
-		return v.presignedV2(r, now)
+		return presigned(v.presignedV2(r, now))
 	case header == "":
 		return Identity{Payload: r.Header.Get(payloadHeader)}, nil
 	case scheme == algorithmV4:
@@ -70,6 +72,11 @@ func (v *Verifier) Verify(r Request, now time.Time) (Identity, error) {
 		return v.headerV2(r, rest, now)
 	}
 	return Identity{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgAuthorizationType, scheme)
+}
+
+func presigned(id Identity, err error) (Identity, error) {
+	id.Presigned = err == nil
+	return id, err
 }
 
 func (v *Verifier) secret(accessKey string) (string, error) {

@@ -46,7 +46,9 @@ func (v *Verifier) presignedV2(r Request, now time.Time) (Identity, error) {
 	if now.Unix() >= end {
 		return Identity{}, s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
 	}
-	hoist(r) // before the check, since Version 2 signs these as headers
+	if err := hoist(r); err != nil { // before the check, which covers them as headers
+		return Identity{}, err
+	}
 	return v.checkV2(r, r.Query.Get("AWSAccessKeyId"), expires, r.Query.Get("Signature"))
 }
 
@@ -54,6 +56,9 @@ func (v *Verifier) checkV2(r Request, accessKey, date, signature string) (Identi
 	secret, err := v.secret(accessKey)
 	if err != nil {
 		return Identity{}, err
+	}
+	if name := swallowingParameter(r); name != "" {
+		return Identity{}, s3err.InvalidArgumentError{ArgumentName: Escape(name, ""), Description: "Signature Version 2 cannot tell this parameter from two"}
 	}
 	head := r.Method + "\n" + r.Header.Get("Content-Md5") + "\n" + r.Header.Get("Content-Type") + "\n" +
 		date + "\n" + amzHeadersV2(r.Header)
@@ -116,6 +121,28 @@ func subresourcesV2(r Request) string {
 		return ""
 	}
 	return "?" + strings.Join(signed, "&")
+}
+
+// swallowingParameter returns a signed parameter that reads as several, if there is one.
+// Version 2 signs them unescaped, so "?response-expires=0&tagging" has the same signature
+// as a download whose one parameter has the value "0&tagging".
+func swallowingParameter(r Request) string {
+	for name, values := range r.Query {
+		if !signedInV2(name) {
+			continue
+		}
+		if strings.ContainsAny(name, "&=") {
+			return name
+		}
+		for _, value := range values {
+			for _, rest := range strings.Split(value, "&")[1:] {
+				if swallowed, _, _ := strings.Cut(rest, "="); signedInV2(swallowed) {
+					return name
+				}
+			}
+		}
+	}
+	return ""
 }
 
 // signedInV2 must cover every parameter that selects an operation we serve:

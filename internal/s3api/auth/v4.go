@@ -78,10 +78,14 @@ func (v *Verifier) presignedV4(r Request, now time.Time) (Identity, error) {
 		c.payload = r.Header.Get(payloadHeader)
 	}
 	id, err := v.checkV4(r, c)
-	if err == nil {
-		hoist(r)
+	if err != nil {
+		return Identity{}, err
 	}
-	return id, err
+	if err := hoist(r); err != nil {
+		return Identity{}, err
+	}
+	dropEmptyChecksum(r)
+	return id, nil
 }
 
 func (v *Verifier) parsePresigned(q url.Values) (c claim, lifetime int, err error) {
@@ -112,17 +116,6 @@ func (v *Verifier) parsePresigned(q url.Values) (c claim, lifetime int, err erro
 			Description: "X-Amz-Expires must be between 0 and 604800 seconds (a week)"}
 	}
 	return c, lifetime, err
-}
-
-// hoist turns a presigned URL's x-amz-* parameters into the headers they stand for.
-func hoist(r Request) {
-	for name, values := range r.Query {
-		// SDKs presign a PUT with the checksum of an empty body, and Amazon ignores it.
-		lower := strings.ToLower(name)
-		if isAmz(name) && !strings.HasPrefix(lower, "x-amz-checksum-crc") && lower != "x-amz-sdk-checksum-algorithm" {
-			r.Header[http.CanonicalHeaderKey(name)] = values
-		}
-	}
 }
 
 // credentialErrors differ in code between a header and a URL.
@@ -159,6 +152,10 @@ func (v *Verifier) checkV4(r Request, c claim) (Identity, error) {
 		return Identity{}, err
 	}
 	names := strings.Split(c.headers, ";")
+	if repeats(names) {
+		// Each repeat would copy the header again, before anybody has shown a secret.
+		return Identity{}, s3err.InvalidArgumentError{ArgumentName: "SignedHeaders", Description: "A header may be named only once"}
+	}
 	if missing := unsignedHeaders(r.Header, names); len(missing) > 0 {
 		return Identity{}, s3err.GetHeadersNotSignedErr(missing)
 	}
@@ -179,6 +176,14 @@ func (v *Verifier) checkV4(r Request, c claim) (Identity, error) {
 		}
 	}
 	return Identity{}, s3err.GetSignatureDoesNotMatchErr(c.accessKey, toSign, c.signature, "", canonical, "")
+}
+
+func repeats(names []string) bool {
+	seen := make(map[string]bool, len(names))
+	for _, name := range names {
+		seen[strings.ToLower(name)] = true
+	}
+	return len(seen) < len(names)
 }
 
 // unsignedHeaders lists the headers that must be signed and are not. Without

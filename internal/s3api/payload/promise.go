@@ -36,6 +36,10 @@ func Parse(r *http.Request, contentSHA256 string, signatures Signatures) (p Prom
 	if err := p.parseFraming(r.Header, contentSHA256, signatures); err != nil {
 		return p, err
 	}
+	if decoded := r.Header.Get("X-Amz-Decoded-Content-Length"); decoded != "" && !p.chunked && decoded != strconv.FormatInt(p.Size, 10) {
+		// The body has framing that x-amz-content-sha256 does not announce, and we would store it.
+		return p, s3err.GetInvalidArgumentErr(s3err.InvalidArgSHA256Payload, contentSHA256)
+	}
 	if values, ok := r.Header["Content-Md5"]; ok {
 		if p.md5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(p.md5) != md5.Size {
 			return p, s3err.GetInvalidDigestErr(values[0])

@@ -1,0 +1,94 @@
+package s3api_test
+
+import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+)
+
+// signatureV2 returns the parameters with which "ada" presigns a request.
+func signatureV2(method, contentType, headers, resource string) string {
+	expires := fmt.Sprint(time.Now().Add(time.Hour).Unix())
+	mac := hmac.New(sha1.New, []byte("ada-secret"))
+	fmt.Fprintf(mac, "%s\n\n%s\n%s\n%s%s", method, contentType, expires, headers, resource)
+	return url.Values{"AWSAccessKeyId": {"ada"}, "Expires": {expires}, "Signature": {base64.StdEncoding.EncodeToString(mac.Sum(nil))}}.Encode()
+}
+
+// bare sends a request with no signature and no header but those given.
+func (c client) bare(line, body string, headers ...string) answer {
+	c.t.Helper()
+	r := c.as("").request(line, body, headers...)
+	r.Header.Del("X-Amz-Content-Sha256")
+	response, err := c.http.Do(r)
+	must(c.t, err)
+	return read(c.t, line, response)
+}
+
+func TestTheHolderOfAVersion2URLCannotStripWhatWasSigned(t *testing.T) {
+	_, c := withBucket(t)
+	raw := sha256.Sum256([]byte("good"))
+	sum := base64.StdEncoding.EncodeToString(raw[:])
+	escaped := url.QueryEscape(sum)
+	put := "PUT /bkt/k?" + signatureV2("PUT", "text/plain", "x-amz-acl:private\nx-amz-checksum-sha256:"+sum+"\nx-amz-meta-a:1\n", "/bkt/k")
+	for _, forged := range []string{
+		"x-amz-acl=private&x-amz-checksum-sha256=" + escaped + "&x-amz-meta-a=1", // as signed, with other bytes
+		"x-amz-acl=private&x-amz-meta-a=1",
+		"x-amz-acl=private%0Ax-amz-checksum-sha256:" + escaped + "&x-amz-meta-a=1",
+		"x-amz-acl:private%0Ax-amz-checksum-sha256=" + escaped + "&x-amz-meta-a=1",
+		"x-amz-acl:private%0Ax-amz-checksum-sha256:" + escaped + "%0Ax-amz-meta-a=1",
+	} {
+		if got := c.bare(put+"&content-type=text/plain&"+forged, "EVIL"); got.status != http.StatusBadRequest && got.status != http.StatusForbidden {
+			t.Errorf("%s: got %d", forged, got.status)
+		}
+	}
+	c.do("HEAD /bkt/k", "").is("404")
+	honest := put + "&content-type=text/plain&x-amz-acl=private&x-amz-checksum-sha256=" + escaped + "&x-amz-meta-a=1"
+	c.bare(honest, "good", "Content-Type: text/html").is("403 SignatureDoesNotMatch")
+	c.bare(honest, "good", "Content-Type: text/plain").is("200")
+
+	get := "GET /bkt/k?" + signatureV2("GET", "", "", "/bkt/k?response-expires=0&tagging")
+	c.bare(get+"&response-expires=0&tagging", "").is("501 NotImplemented") // signed rightly, but no operation
+	c.bare(get+"&response-expires=0%26tagging", "").is("400 InvalidArgument")
+	c.bare(get+"&response-expires%3D0%26tagging", "").is("400 InvalidArgument")
+	named := "GET /bkt/k?" + signatureV2("GET", "", "", "/bkt/k?response-content-disposition=filename=R&D.txt")
+	c.bare(named+"&response-content-disposition=filename%3DR%26D.txt", "").is("200").has("Content-Disposition: filename=R&D.txt")
+}
+
+func TestAPresignedChecksumIsEnforcedUnlessItIsOfNoBytes(t *testing.T) {
+	_, c := withBucket(t)
+	for crc, want := range map[string]string{"AAAAAA==": "200", "3q2+7w==": "400 BadDigest"} {
+		r, err := http.NewRequest(http.MethodPut, c.url+"/bkt/k?X-Amz-Expires=60&x-id=PutObject&x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+url.QueryEscape(crc), nil)
+		must(t, err)
+		signed, _, err := v4.NewSigner().PresignHTTP(t.Context(), aws.Credentials{AccessKeyID: "ada", SecretAccessKey: "ada-secret"},
+			r, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now())
+		must(t, err)
+		c.bare("PUT "+strings.TrimPrefix(signed, c.url), "bytes").is(want)
+	}
+}
+
+func TestAStrangerGetsASmallAnswerCheaply(t *testing.T) {
+	_, c := withBucket(t)
+	now := time.Now().UTC().Format("20060102T150405Z")
+	line := "GET /?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=ada/" + now[:8] + "/us-east-1/s3/aws4_request&X-Amz-Date=" + now +
+		"&X-Amz-Expires=60&X-Amz-Signature=0&X-Amz-SignedHeaders=host"
+	for _, r := range []struct{ rest, want string }{
+		{strings.Repeat(";name", 5000), "400 InvalidArgument"}, // refused before any header is copied
+		{";name;Name;nAme;naMe", "400 InvalidArgument"},
+		{";name", "403 SignatureDoesNotMatch"},
+		{";name&x-pad=" + strings.Repeat("'", 20_000), "403 SignatureDoesNotMatch"},
+	} {
+		if got := c.bare(line+r.rest, "", "Name: "+strings.Repeat(`"`, 8000)).is(r.want); len(got.body) > 16<<10 {
+			t.Errorf("%.20s: the answer has %d bytes", r.rest, len(got.body))
+		}
+	}
+}
