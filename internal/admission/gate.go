@@ -24,7 +24,7 @@ const (
 	maxWaiting    = 2048
 
 	// A job claims the turns that its senders could fill in claimAhead, up to
-	// maxClaim, and loses them when a sender pauses that long.
+	// maxClaim, and loses them when one of its stripes is overdue.
 	claimAhead = time.Second
 	maxClaim   = 128 << 20
 	// jobMemory is how long an upload keeps its place between two parts.
@@ -36,6 +36,10 @@ var ErrFull = errors.New("too many writes are waiting for the bucket")
 
 // Gate hands out memory and turns for uploads. It is safe for concurrent use.
 type Gate struct {
+	// DiskHasRoom says whether a sender that is not known to be slow can safely be received
+	// on disk. By default it always can. Change it only before the first use.
+	DiskHasRoom func() bool
+
 	mu      sync.Mutex
 	queue   *queue
 	jobs    map[string]*job
@@ -50,7 +54,9 @@ type Stats struct {
 }
 
 // NewGate returns a gate that lets writers hold that many bytes at most.
-func NewGate(memory int64) *Gate { return &Gate{queue: newQueue(memory), jobs: map[string]*job{}} }
+func NewGate(memory int64) *Gate {
+	return &Gate{DiskHasRoom: func() bool { return true }, queue: newQueue(memory), jobs: map[string]*job{}}
+}
 
 // Stats returns the state now.
 func (g *Gate) Stats() Stats {
@@ -86,13 +92,22 @@ func (g *Gate) update(change func(*queue)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	change(g.queue)
-	for _, p := range g.queue.grant(time.Now()) {
+	now := time.Now()
+	for _, p := range g.queue.grant(now) {
+		p.verdict <- nil
+	}
+	holders, waiters := g.queue.evict(now, g.DiskHasRoom())
+	for _, p := range holders {
+		p.evict()
+	}
+	for _, p := range waiters {
+		p.evict()
 		p.verdict <- nil
 	}
 }
 
 // Writer is one write by one client. Its stripes pass one after another: Enter,
-// Fill with the bytes, AwaitTurn, and then upload in the background.
+// receive the bytes, AwaitTurn, and then upload in the background.
 type Writer struct {
 	gate    *Gate
 	jobName string
@@ -149,63 +164,61 @@ type Pass struct {
 	size    int64
 	verdict chan error
 	entered time.Time
-	lapse   *time.Timer
+	overdue *time.Timer
+	evicted context.Context
+	evict   context.CancelFunc
 
 	// Guarded by the gate.
 	held, unbegun int64     // memory that it is charged for, and that again if its job has not begun
-	filled        int64     // memory that it is using, or zero unless it is receiving
+	slow          bool      // it has been overdue
+	received      bool      // its sender is not waited for any more
 	began         time.Time // its turn
 }
 
-// Enter waits for memory for size more bytes.
+// Enter waits until size more bytes may be received. That is into memory, unless the
+// pass is Evicted from the start.
 func (w *Writer) Enter(ctx context.Context, size int64) (*Pass, error) {
 	p := &Pass{writer: w, size: size, verdict: make(chan error, 1)}
+	p.evicted, p.evict = context.WithCancel(context.Background())
 	if err := p.wait(ctx, &w.gate.queue.room); err != nil {
 		return nil, err
 	}
 	p.entered = time.Now()
-	p.lapse = time.AfterFunc(claimAhead, func() {
-		w.gate.update(func(q *queue) {
-			if p.filled > 0 {
-				w.job.appetite = 0
-				q.hold(p, p.filled, p.unbegun > 0)
-			}
-		})
+	p.overdue = time.AfterFunc(receiveLimit, func() {
+		w.gate.update(func(q *queue) { q.markOverdue(p) })
 	})
 	return p, nil
 }
 
-// Fill says that the stripe is about to be received up to so many bytes. A sender
-// that pauses loses its claim and the rest of its memory, and may wait here for that.
-func (p *Pass) Fill(ctx context.Context, upTo int64) error {
-	gate, lapsed := p.writer.gate, false
-	gate.update(func(*queue) {
-		if p.filled, lapsed = upTo, p.held < p.size; lapsed {
-			p.filled = 0
-		}
-	})
-	if lapsed {
-		if err := p.wait(ctx, &gate.queue.room); err != nil {
-			return err
-		}
-		gate.update(func(*queue) { p.filled = upTo })
-	}
-	p.lapse.Reset(claimAhead)
-	return nil
+// Evicted ends when the stripe must be received on disk. Move what has arrived there
+// and call Vacate, unless all of it has arrived.
+func (p *Pass) Evicted() context.Context { return p.evicted }
+
+// Vacate gives back the memory of an evicted pass. Call it before AwaitTurn or never.
+func (p *Pass) Vacate() {
+	p.writer.gate.update(func(q *queue) { q.hold(p, 0, false) })
 }
 
 // AwaitTurn says that all the bytes are in hand, and waits until they may be uploaded.
-// If it returns nil, call Uploaded when the upload has ended.
+// If it returns nil, the pass has its memory even if it was evicted. Call Uploaded when
+// the upload has ended.
 func (p *Pass) AwaitTurn(ctx context.Context) error {
-	p.lapse.Stop()
+	p.overdue.Stop()
 	w, filling := p.writer, max(time.Since(p.entered), time.Microsecond)
-	w.gate.update(func(*queue) {
-		p.filled = 0
+	var onDisk bool
+	w.gate.update(func(q *queue) {
+		q.markReceived(p)
+		onDisk = p.held == 0
 		w.job.appetite = min(maxClaim, p.size*int64(claimAhead)/int64(filling)*int64(w.job.open))
 		if w.left-p.size > socketBuffers {
 			w.stalled = 0
 		}
 	})
+	if onDisk {
+		if err := p.wait(ctx, &w.gate.queue.room); err != nil {
+			return err
+		}
+	}
 	return p.wait(ctx, &w.gate.queue.turns)
 }
 
@@ -220,9 +233,9 @@ func (p *Pass) Uploaded(taken bool) {
 
 // Leave gives the memory back.
 func (p *Pass) Leave() {
-	p.lapse.Stop()
+	p.overdue.Stop()
 	p.writer.gate.update(func(q *queue) {
-		p.filled = 0
+		q.markReceived(p)
 		q.hold(p, 0, false)
 	})
 }
@@ -258,7 +271,7 @@ func (p *Pass) review(q *queue, waited time.Duration) {
 	w, now := p.writer, time.Now()
 	// After the first review the body is on its way, and refusing it would only free
 	// its place for another. So it stays, and later ones are refused in time.
-	hopeless := waited < 2*reviewEvery && p.held == 0 && q.window.lagging(now) && q.farBack(now, p)
+	hopeless := waited < 2*reviewEvery && !p.received && q.window.lagging(now) && q.farBack(now, p)
 	surplus := !w.job.begun && (hopeless || waited >= newWait && q.window.slow(now))
 	if len(p.verdict) > 0 || !surplus && w.stalled+waited < maxStallInLine {
 		return

@@ -225,30 +225,6 @@ func TestAHealthyBucketRefusesNobody(t *testing.T) {
 	}
 }
 
-func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(defaultMemory)
-		stuck := w.gates[0].NewWriter("client", "stuck", 1000*mb)
-		first, _ := stuck.Enter(t.Context(), stripeSize)
-		if err := first.AwaitTurn(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		stall := func(writer *Writer) {
-			pass, err := writer.Enter(t.Context(), stripeSize)
-			if err != nil || pass.Fill(t.Context(), stripeSize/4) != nil {
-				t.Fatal("refused")
-			}
-		}
-		stall(stuck)
-		for i := range 2 * defaultMemory / stripeSize {
-			stall(w.gates[0].NewWriter("client", fmt.Sprint(i), stripeSize))
-		}
-		if err := w.write(w.gates[0], "client", "next", load{1, 1, 30 * mb, 400 * mb}); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
 // An SDK waits a second for "100 Continue". A refusal that comes later costs a body.
 func TestMostRefusalsComeBeforeTheBodyIsSent(t *testing.T) {
 	for _, rate := range []float64{50 * mb, 100 * mb, 200 * mb} {

@@ -4,8 +4,9 @@
 // Each stripe waits twice: for memory to be received into, and for its turn to be
 // uploaded. The package guarantees a bound on that memory; that clients get equal
 // shares; that a client's oldest work is finished before its next is begun, so the
-// bucket's bandwidth becomes acknowledged writes and not abandoned halves; and
-// that no write is kept waiting for 30 s.
+// bucket's bandwidth becomes acknowledged writes and not abandoned halves; that
+// no write is kept waiting for 30 s; and that a slow sender keeps nobody waiting for
+// long (slow.go).
 package admission
 
 import (
@@ -96,12 +97,17 @@ type queue struct {
 
 	room, turns line
 	unbegun     int64         // the part of room.used that work holds which has had no turn
-	paused      shares        // and the part that senders hold who have paused
 	running     map[*job]bool // those that have begun and want more turns
+
+	overdueBytes int64          // the size of all stripes that are overdue and still arriving
+	evictable    map[*Pass]bool // those of them that hold memory, and have not been evicted
 }
 
 func newQueue(memory int64) *queue {
-	return &queue{memory: memory, room: line{clients: shares{}}, turns: line{clients: shares{}}, paused: shares{}, running: map[*job]bool{}}
+	return &queue{
+		memory: memory, room: line{clients: shares{}}, turns: line{clients: shares{}},
+		running: map[*job]bool{}, evictable: map[*Pass]bool{},
+	}
 }
 
 // limit is the most bytes that may be uploading.
@@ -127,6 +133,9 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 	}
 	for {
 		p := q.turns.next(eligible)
+		if p != nil && q.yields(now, p) {
+			p = cmp.Or(q.turns.next(func(p *Pass) bool { return p.onTime() && eligible(p) }), p)
+		}
 		if p == nil || q.turns.used > 0 && q.turns.used+p.size > limit {
 			return granted
 		}
@@ -174,11 +183,14 @@ func (q *queue) grantRoom(now time.Time) (granted []*Pass) {
 	}
 	eligible := func(p *Pass) bool {
 		j := p.writer.job
-		return j.begun || p.held > 0 || q.room.clients[j.client]-q.paused[j.client] < ration && (q.unbegun == 0 || q.unbegun+p.size <= open)
+		return j.begun || q.room.clients[j.client] < ration && (q.unbegun == 0 || q.unbegun+p.size <= open)
 	}
 	for {
 		p := q.room.next(eligible)
-		if p == nil || q.room.used > p.held && q.room.used-p.held+p.size > q.memory {
+		if p != nil && q.yields(now, p) && slices.ContainsFunc(q.room.waiting, (*Pass).onTime) {
+			p = q.room.next(func(p *Pass) bool { return p.onTime() && eligible(p) })
+		}
+		if p == nil || q.room.used > 0 && q.room.used+p.size > q.memory {
 			return granted
 		}
 		q.room.withdraw(p)
@@ -212,9 +224,10 @@ func (q *queue) expect(w *Writer, bytes int64) {
 // hold sets the memory that a pass is charged for.
 func (q *queue) hold(p *Pass, bytes int64, unbegun bool) {
 	q.room.use(p, bytes-p.held)
-	q.paused.add(p.writer.job.client, bytes%p.size-p.held%p.size) // only a paused pass holds part of its size
+	p.held = bytes
 	q.unbegun -= p.unbegun
-	if p.held, p.unbegun = bytes, 0; unbegun {
+	p.unbegun = 0
+	if unbegun {
 		p.unbegun = bytes
 	}
 	q.unbegun += p.unbegun

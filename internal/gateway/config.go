@@ -28,6 +28,8 @@ type Config struct {
 	Name         string        `required:"" help:"This gateway's name, unique in the cluster."`
 	MemoryLimit  bytesize.Size `default:"2GB" help:"Memory for the whole process. Beyond it clients are slowed."`
 	GatewayCache bytesize.Size `default:"256MiB" help:"Object bytes kept between requests, within the memory limit; 0 for none."`
+	ScratchDir   string        `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
+	ScratchLimit bytesize.Size `default:"48GB" help:"Most bytes kept there."`
 	DrainDelay   time.Duration `default:"0s" help:"On SIGTERM, keep accepting requests this long while /readyz fails, so that a load balancer notices."`
 
 	Clients   ClientFlags   `embed:"" group:"S3 clients"`

@@ -8,6 +8,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 
@@ -26,6 +27,7 @@ import (
 	"mayfly/internal/peer"
 	"mayfly/internal/roster"
 	"mayfly/internal/s3api"
+	"mayfly/internal/spool"
 	"mayfly/internal/status"
 	"mayfly/internal/store"
 	"mayfly/internal/tier"
@@ -35,6 +37,7 @@ type gateway struct {
 	config   Config
 	log      *slog.Logger
 	registry *prometheus.Registry
+	spool    *spool.Disk
 	draining atomic.Bool
 	// catalogServes is what the last probe found.
 	catalogServes atomic.Bool
@@ -70,6 +73,10 @@ type gateway struct {
 func assemble(ctx context.Context, c Config, log *slog.Logger) (*gateway, error) {
 	g := &gateway{config: c, log: log, registry: prometheus.NewRegistry()}
 	g.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	g.spool = &spool.Disk{Dir: c.ScratchDir, Limit: int64(c.ScratchLimit)}
+	if err := g.spool.Check(); err != nil {
+		return nil, fmt.Errorf("--scratch-dir: %w", err)
+	}
 	if err := g.connect(ctx); err != nil {
 		return nil, err
 	}
@@ -135,7 +142,8 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	})
 	g.tier = tier.New(tier.Config{
 		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: c.Tuning.WideParts,
-		BulkWindow: int64(c.Tuning.BulkWindow), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache), Log: g.log,
+		BulkWindow: int64(c.Tuning.BulkWindow), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
+		Spool: g.spool, Log: g.log,
 	})
 	return nil
 }
@@ -177,7 +185,7 @@ func (g *gateway) buildFront() error {
 	g.survey = status.NewSurvey(g.monitor, g.roster, g.peerServer, g.peerClient)
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
-		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Log: g.log, Observe: g.observe,
+		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Log: g.log, Observe: g.observe,
 	})
 	return err
 }

@@ -16,17 +16,12 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/spool"
 )
 
 const (
 	maxKeyBytes      = 1024
 	maxHeaderSection = 8 << 10
-
-	// XML bodies are held whole. Small ones are bounded by the number of
-	// connections; large ones share a budget.
-	smallDocument  = 64 << 10
-	maxDocument    = 6 << 20 // 10,000 parts with checksums, or 1,000 escaped keys
-	documentBudget = 64 << 20
 )
 
 // call is one request on its way through the server.
@@ -48,6 +43,7 @@ type call struct {
 	user     User          // zero if anonymous
 	bucket   object.Bucket // set once access is settled
 	held     int64         // of the budget for XML bodies
+	received *spool.Buffer // the body, if it is needed whole
 
 	keptAlive bool // the answer has begun, ahead of its outcome
 }
@@ -164,58 +160,8 @@ func (c *call) promise() (payload.Promise, error) {
 	return payload.Parse(c.r, c.identity.Payload, c.identity.Chain)
 }
 
-// readDocument returns a small body whole, once it has been verified.
-func (c *call) readDocument(limit int64) ([]byte, error) {
-	promise, err := c.promise()
-	if err != nil {
-		return nil, err
-	}
-	if promise.Size > limit {
-		return nil, s3err.GetMaxMessageLengthExceeded(limit)
-	}
-	size := promise.Size
-	if size < 0 && c.r.ContentLength != 0 {
-		size = limit
-	}
-	if err := c.hold(size); err != nil {
-		return nil, err
-	}
-	body := promise.Open(&c.body)
-	defer body.Close()
-	text, err := io.ReadAll(io.LimitReader(body, limit+1))
-	if err != nil {
-		return nil, err
-	}
-	if int64(len(text)) > limit {
-		return nil, s3err.GetMaxMessageLengthExceeded(limit)
-	}
-	_, err = body.Verify()
-	return text, err
-}
-
-// hold reserves room, until the request ends, for a body that is kept whole.
-func (c *call) hold(size int64) error {
-	if size <= smallDocument {
-		return nil
-	}
-	if !c.documents.TryAcquire(size) {
-		return object.ErrBusy
-	}
-	c.held += size
-	return nil
-}
-
-// readXML decodes the body into document.
-func (c *call) readXML(limit int64, document any) error {
-	text, err := c.readDocument(limit)
-	if err != nil {
-		return err
-	}
-	return decodeXML(text, document)
-}
-
 func (c *call) report() {
-	c.documents.Release(c.held)
+	c.releaseDocuments()
 	c.served.BytesIn, c.served.Duration = c.body.total, time.Since(c.start)
 	if c.config.Observe != nil {
 		c.config.Observe(c.served)

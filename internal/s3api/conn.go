@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -17,6 +18,15 @@ const (
 	// minProgress is what a sender must deliver within the stall limit, so
 	// that a trickle cannot hold an upload's buffers for days.
 	minProgress = 4 << 10
+	// readerStalls is how many times the stall limit a reader may take nothing. TCP shows
+	// a reader's progress in steps of 64 kB or more, so one that is merely slow looks
+	// stalled for long. It holds next to no memory meanwhile.
+	readerStalls = 10
+	// While there are more than manyDownloads, a socket takes only crowdedUnsent bytes that
+	// it cannot send yet. By default it takes 4 MB, which a crowd of slow readers would have
+	// us fetch for each before any looked slow. See journal/slow-clients.md.
+	manyDownloads = 128
+	crowdedUnsent = 256 << 10
 	// stallChecks is how often, within the stall limit, a blocked write looks for progress.
 	stallChecks = 10
 	// smallRemainder is how much of an unwanted body net/http discards by itself.
@@ -27,8 +37,9 @@ const (
 // who stops reading.
 type watchedListener struct {
 	net.Listener
-	stall time.Duration
-	room  *semaphore.Weighted
+	stall     time.Duration
+	room      *semaphore.Weighted
+	downloads *atomic.Int64
 }
 
 func (l watchedListener) Accept() (net.Conn, error) {
@@ -38,7 +49,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if l.room.TryAcquire(1) {
-			return &watchedConn{Conn: c, stall: l.stall, leave: sync.OnceFunc(func() { l.room.Release(1) })}, nil
+			return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads, leave: sync.OnceFunc(func() { l.room.Release(1) })}, nil
 		}
 		c.Close() // an SDK retries this at once, and would hang in the backlog
 	}
@@ -48,6 +59,9 @@ type watchedConn struct {
 	net.Conn
 	stall time.Duration
 	leave func()
+
+	downloads *atomic.Int64 // on all connections
+	crowded   atomic.Bool   // the socket has its limit for a crowd
 }
 
 func (c *watchedConn) Close() error {
@@ -63,6 +77,7 @@ func (c *watchedConn) Write(p []byte) (int, error) {
 // WriteBuffers fails once the client has taken nothing for the stall limit. A
 // deadline for the whole call would punish a slow client for the size of our writes.
 func (c *watchedConn) WriteBuffers(buffers *net.Buffers) (written int64, err error) {
+	c.adaptToCrowd()
 	for idle := 0; idle < stallChecks; idle++ {
 		if err = c.SetWriteDeadline(time.Now().Add(c.stall / stallChecks)); err != nil {
 			break
@@ -78,6 +93,17 @@ func (c *watchedConn) WriteBuffers(buffers *net.Buffers) (written int64, err err
 		}
 	}
 	return written, err
+}
+
+func (c *watchedConn) adaptToCrowd() {
+	crowded := c.downloads.Load() > manyDownloads
+	was := c.crowded.Swap(crowded)
+	switch {
+	case crowded && !was:
+		limitUnsent(c.Conn, crowdedUnsent)
+	case was && !crowded:
+		limitUnsent(c.Conn, 0)
+	}
 }
 
 // ReadFrom is how net/http lets a body write to the connection itself.

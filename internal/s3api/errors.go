@@ -9,6 +9,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/spool"
 )
 
 // statusClientLeft is never seen by a client. It keeps hang-ups out of the 5xx count.
@@ -26,7 +27,7 @@ func (c *call) translate(err error) s3err.S3Error {
 	switch {
 	case c.body.err != nil && c.body.err != io.EOF: // it cancelled the request, and nothing was committed
 		return c.translate(c.body.err)
-	case errors.Is(err, object.ErrBusy):
+	case errors.Is(err, object.ErrBusy), errors.Is(err, spool.ErrFailed):
 		return s3err.GetAPIError(s3err.ErrSlowDown)
 	case errors.Is(err, context.Canceled) && c.ctx.Err() != nil && c.r.Method == http.MethodGet:
 		return apiError(statusClientLeft, "ClientDisconnected", "The client closed the connection.")

@@ -23,6 +23,8 @@ import (
 // the socket. A hang-up cancels c.ctx, which stops the stream even while it is
 // waiting for data.
 func (c *call) getObject() error {
+	c.downloads.Add(1)
+	defer c.downloads.Add(-1)
 	stopPrefetch := c.prefetch()
 	defer stopPrefetch()
 	reading, err := c.resolve(c.bucket, c.key, acl.Read)

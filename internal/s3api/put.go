@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"bytes"
 	"io"
 	"net/http"
 	"strconv"
@@ -71,14 +70,12 @@ func (c *call) uploadSource() (payload.Promise, io.Reader, error) {
 // measure finds the size of a body in HTTP's own chunks by holding it whole,
 // since the store needs a size before the first byte. Only a small one can be.
 func (c *call) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
-	if err := c.hold(maxUnmeasured); err != nil {
-		return p, nil, err
-	}
-	data, err := io.ReadAll(io.LimitReader(&c.body, maxUnmeasured+1))
-	if p.Size = int64(len(data)); p.Size > maxUnmeasured {
+	received, err := c.receiveWhole(&c.body, maxUnmeasured+1)
+	p.Size = received.Len()
+	if p.Size > maxUnmeasured {
 		err = s3err.GetAPIError(s3err.ErrMissingContentLength)
 	}
-	return p, bytes.NewReader(data), err
+	return p, received, err
 }
 
 // upload hands bytes to the store, which commits them only if they keep the promise.

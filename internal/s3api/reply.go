@@ -46,24 +46,33 @@ func (c *call) reply(status int) error {
 // replyXML answers 200 with document as the element called root.
 func (c *call) replyXML(root string, document any) error {
 	text, err := encodeXML(root, document)
-	if err == nil {
-		c.send(http.StatusOK, text)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.send(http.StatusOK, text)
 }
 
-func (c *call) send(status int, document []byte) {
+// send answers with a document. It fails only before the answer has begun.
+func (c *call) send(status int, document []byte) error {
+	c.releaseDocuments()
 	if c.keptAlive {
 		c.conclude(status, document)
-		return
+		return nil
 	}
+	size := len(document)
+	body, release, err := c.stage(document)
+	if err != nil {
+		return err
+	}
+	defer release()
 	c.set("Content-Type", "application/xml")
-	c.set("Content-Length", strconv.Itoa(len(document)))
+	c.set("Content-Length", strconv.Itoa(size))
 	c.begin(status)
 	if c.r.Method != http.MethodHead {
-		n, _ := c.w.Write(document) // a client that has left needs no answer
-		c.served.BytesOut = int64(n)
+		// A client that has left needs no answer, and one that gets too few bytes can tell.
+		c.served.BytesOut, _ = body.WriteTo(c.w)
 	}
+	return nil
 }
 
 // fail answers with S3's form of err.
@@ -95,7 +104,9 @@ func (c *call) fail(err error) {
 	if unread || c.body.err != nil && c.body.err != io.EOF {
 		c.set("Connection", "close")
 	}
-	c.send(answer.StatusCode(), errorDocument(answer, c.served.RequestID))
+	if err := c.send(answer.StatusCode(), errorDocument(answer, c.served.RequestID)); err != nil {
+		c.begin(answer.StatusCode()) // there is room for the status alone
+	}
 	if unread && c.body.control.Flush() == nil {
 		c.body.discard(c.patience())
 	}

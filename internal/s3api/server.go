@@ -7,7 +7,8 @@
 //   - a GET by a bucket's owner costs one catalog read, and its bytes go from
 //     the store's stream to the socket; a body that fails half way breaks the
 //     connection, so that it never looks whole;
-//   - a client that stalls is dropped, and one that is refused gets to read why;
+//   - a slow client holds no memory that others wait for; one that stalls is dropped
+//     in the end, and one that is refused gets to read why;
 //   - what is not supported, or not understood, answers NotImplemented (understood.go).
 //
 // docs/s3-compatibility.md lists the operations.
@@ -21,11 +22,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/s3api/auth"
+	"mayfly/internal/spool"
 	"mayfly/internal/store"
 )
 
@@ -51,9 +54,13 @@ type Config struct {
 	// Without it such ACLs are refused, and those already stored are ignored.
 	AllowPublicACLs bool
 	TLS             *tls.Config // nil serves plain HTTP
-	// StallLimit is how long a client may make no progress; 30 s if zero.
+	// StallLimit is how long a sender may make no progress; 30 s if zero. A reader may
+	// take ten times as long.
 	StallLimit time.Duration
-	Log        *slog.Logger
+	// Spool takes large XML bodies while they arrive, and large answers if memory is short.
+	// If it is nil, a little room in the system's directory for temporary files is used.
+	Spool *spool.Disk
+	Log   *slog.Logger
 	// Observe, if set, is told of every request once it has ended.
 	Observe func(Served)
 }
@@ -84,6 +91,8 @@ type Server struct {
 	vocabulary vocabulary
 	buckets    bucketCache
 	documents  *semaphore.Weighted // bytes of large XML bodies being held
+	replies    *semaphore.Weighted // and of large answers
+	downloads  atomic.Int64        // GETs under way
 }
 
 // New checks the configuration and returns a server that is not yet serving.
@@ -93,6 +102,7 @@ func New(config Config) (*Server, error) {
 	}
 	config.Region = cmp.Or(config.Region, defaultRegion)
 	config.StallLimit = cmp.Or(config.StallLimit, defaultStallLimit)
+	config.Spool = cmp.Or(config.Spool, &spool.Disk{Limit: documentBudget})
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	s := &Server{
@@ -103,6 +113,7 @@ func New(config Config) (*Server, error) {
 		routes:     routes(),
 		vocabulary: newVocabulary(),
 		documents:  semaphore.NewWeighted(documentBudget),
+		replies:    semaphore.NewWeighted(replyBudget),
 	}
 	for _, u := range config.Users {
 		s.users[u.AccessKey], s.verifier.Secrets[u.AccessKey] = u, u.SecretKey
@@ -113,7 +124,7 @@ func New(config Config) (*Server, error) {
 // Serve answers requests on l until ctx ends. It then closes l, lets running
 // requests finish for up to 30 s, and returns nil.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	l = watchedListener{Listener: l, stall: s.config.StallLimit, room: semaphore.NewWeighted(maxConnections)}
+	l = watchedListener{Listener: l, stall: readerStalls * s.config.StallLimit, room: semaphore.NewWeighted(maxConnections), downloads: &s.downloads}
 	if s.config.TLS != nil {
 		config := s.config.TLS.Clone()
 		config.NextProtos = []string{"http/1.1"} // as on S3: parallel ranges should not share one connection

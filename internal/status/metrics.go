@@ -87,7 +87,10 @@ func (e emitter) tier(t tier.Stats) {
 	e.gauge("writers_waiting", "Writes waiting for room in the backlog.", float64(t.Backlog.Waiting))
 	e.counter("refused_writes_total", "Writes answered SlowDown.", float64(t.RefusedWrites))
 	e.gauge("read_streams", "Reads under way.", float64(t.Streams))
+	e.gauge("slow_reads", "Those of them whose clients are not keeping up.", float64(t.SlowStreams))
 	e.gauge("read_buffer_bytes", "Bytes held for those reads.", float64(t.ReadBuffers))
+	e.gauge("scratch_bytes", "Bytes on the scratch disk for slow clients.", float64(t.Spool.UsedBytes))
+	e.counter("scratch_failures_total", "Times that the scratch disk was full or failed.", float64(t.Spool.Failures))
 	e.gauge("cache_bytes", "Object bytes kept between requests.", float64(t.CachedBytes))
 	for source, n := range map[string]int64{"memory": t.MemoryBytes, "bucket": t.BucketBytes} {
 		e.with("source", source).counter("fetched_bytes_total", "Object bytes fetched for readers.", float64(n))

@@ -48,6 +48,16 @@ func (p *piece) await(ctx context.Context) error {
 	}
 }
 
+// arrived reports whether the piece's bytes are in hand.
+func (p *piece) arrived() bool {
+	select {
+	case <-p.ready:
+		return p.err == nil
+	default:
+		return false
+	}
+}
+
 func sizeOf(pieces []*piece) (size int64) {
 	for _, p := range pieces {
 		size += int64(p.span.Size())
@@ -67,6 +77,8 @@ type demand struct {
 	wait bool // it cannot go on without them; otherwise they are read-ahead
 	bulk bool // it is a long read, and lets short ones go first
 	peek bool // it is not a client, so this is not a use of the stripe
+	// divisible means that the start of the spans will do, if it has to wait for them.
+	divisible bool
 }
 
 // pieceTable holds all pieces, within a budget for readers and another for the cache.
@@ -99,7 +111,8 @@ func cut(span stripe.Span, rows int) (spans []stripe.Span) {
 type claim struct {
 	spans   []stripe.Span
 	start   func(context.Context, *job)
-	pieces  []*piece // once granted
+	shorten func([]stripe.Span) []stripe.Span // if set, is applied when its turn in line comes
+	pieces  []*piece                          // once granted
 	granted chan struct{}
 	since   time.Time // when it joined the line
 }
@@ -122,6 +135,9 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	}
 
 	c.granted, c.since = make(chan struct{}), time.Now()
+	if d.divisible {
+		c.shorten = t.fairTurn
+	}
 	place := pt.waiting.PushBack(c)
 	pt.mu.Unlock()
 	select {
@@ -139,9 +155,26 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 }
 
 func (pt *pieceTable) serveWaiting() {
-	for first := pt.waiting.Front(); first != nil && pt.grant(first.Value.(*claim), pt.budget); first = pt.waiting.Front() {
-		close(pt.waiting.Remove(first).(*claim).granted)
+	for pt.waiting.Len() > 0 {
+		first := pt.waiting.Front()
+		c := first.Value.(*claim)
+		if c.shorten != nil {
+			c.spans = c.shorten(c.spans)
+		}
+		granted := pt.grant(c, pt.budget)
+		if !granted {
+			return
+		}
+		pt.waiting.Remove(first)
+		close(c.granted)
 	}
+}
+
+// scarce reports whether streams should give back the memory that they can spare.
+func (pt *pieceTable) scarce() bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return pt.used > pt.budget/2 || pt.waiting.Len() > 0
 }
 
 // crowded reports whether the line for memory is full.

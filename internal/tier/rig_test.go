@@ -12,6 +12,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/link/linktest"
+	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier"
 	"mayfly/internal/wire"
@@ -81,10 +82,11 @@ type options struct {
 	shape         stripe.Shape
 	parity, slots int
 	memory, cache int64
+	disk          int64
 }
 
 func usual() options {
-	return options{shape: stripe.Shape{Data: 4, Rows: 40}, parity: 2, slots: 6, memory: 1 << 30}
+	return options{shape: stripe.Shape{Data: 4, Rows: 40}, parity: 2, slots: 6, memory: 1 << 30, disk: 1 << 30}
 }
 
 type rig struct {
@@ -109,7 +111,7 @@ func newRig(t *testing.T, o options, sizes ...int64) *rig {
 	}
 	r.Tier = tier.New(tier.Config{
 		Bucket: r.bucket, Hub: hub, Directory: r.directory, Shape: o.shape,
-		MemoryLimit: o.memory, CacheSize: o.cache, Log: slog.New(slog.DiscardHandler),
+		MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: t.TempDir(), Limit: o.disk}, Log: slog.New(slog.DiscardHandler),
 	})
 	for _, size := range sizes {
 		blob, b := r.NewBlob(stripe.NewContentID(), size), make([]byte, size)
@@ -141,7 +143,7 @@ func (r *rig) settle() {
 	r.Helper()
 	r.eventually("all memory is given back", func() bool {
 		s := r.Stats()
-		return s.Backlog.HeldBytes == 0 && s.ReadBuffers == 0 && s.Streams == 0
+		return s.Backlog.HeldBytes == 0 && s.ReadBuffers == 0 && s.Streams == 0 && s.Spool.UsedBytes == 0
 	})
 }
 

@@ -3,11 +3,12 @@ package tier
 import (
 	"context"
 	"io"
-	"math"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"mayfly/internal/buffer"
+	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
 )
 
@@ -20,13 +21,11 @@ const (
 	// lead is how much of a client's time the read-ahead covers. It is longer
 	// than a fetch from the bucket takes.
 	lead = 250 * time.Millisecond
-	// stalled is how long a client may take over one piece before its read-ahead is at risk.
-	stalled = 500 * time.Millisecond
 )
 
 // Stream is a range of an object, fetched in a bounded window ahead of its
 // reader. Instances are awake only while a fetch runs, however slow the reader.
-// It is for one goroutine.
+// It is for one goroutine. This file fills the window, and deliver.go empties it.
 type Stream struct {
 	tier  *Tier
 	ctx   context.Context
@@ -34,6 +33,8 @@ type Stream struct {
 	skim  bool
 	class class
 
+	// mu guards the rest against checkClient, which runs on a timer.
+	mu sync.Mutex
 	// Offsets in the object: of the next byte to give, to fetch, and of the end.
 	start, given, fetched, end int64
 	window                     []part
@@ -45,6 +46,12 @@ type Stream struct {
 	paceBytes, paceSeconds float64
 	closed                 bool
 	closeLane              func() // set if it is long
+
+	watch     *time.Timer
+	readyAt   time.Time     // when the client was last offered bytes from the window
+	slow      bool          // the client is not keeping up
+	spooled   *spool.Buffer // bytes that count as given, and come before the window
+	rampStart int64         // a slow stream fetches little more than it has given since this offset
 }
 
 // class sorts streams by length. Each class shares read-ahead among its own, so that
@@ -82,7 +89,7 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 		return nil, ErrBusy
 	}
 	s := t.newStream(ctx, blobs, offset, length, skim)
-	t.streams[s.class].Add(1)
+	s.counter().Add(1)
 	if s.class == long {
 		var size int64
 		for _, b := range blobs {
@@ -90,7 +97,10 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 		}
 		s.closeLane = t.lane.open(length, size)
 	}
-	if _, err := s.next(0); err != nil && err != io.EOF {
+	s.mu.Lock()
+	_, err := s.next(0)
+	s.mu.Unlock()
+	if err != nil && err != io.EOF {
 		s.Close()
 		return nil, err
 	}
@@ -110,74 +120,31 @@ func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (s
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) *Stream {
 	return &Stream{
 		tier: t, ctx: ctx, blobs: blobs, skim: skim, class: t.classOf(length),
-		start: offset, given: offset, fetched: offset, end: offset + length,
+		start: offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
 }
 
-// WriteTo writes the rest of the range to w, straight from the columns. Cells are
-// small, so w should be a connection, or have its WriteBuffers method.
-func (s *Stream) WriteTo(w io.Writer) (total int64, err error) {
-	for s.given < s.end {
-		cells, err := s.next(math.MaxInt)
-		if err != nil {
-			return total, err
-		}
-		began := time.Now()
-		n, err := s.write(w, cells)
-		total += n
-		s.advance(int(n))
-		if err != nil {
-			return total, err
-		}
-		s.paceBytes = s.paceBytes*0.8 + float64(n)
-		s.paceSeconds = s.paceSeconds*0.8 + time.Since(began).Seconds()
+// counter is where the tier counts this stream now.
+func (s *Stream) counter() *atomic.Int64 {
+	if s.slow {
+		return &s.tier.slowStreams
 	}
-	return total, nil
-}
-
-// write gives the head of the window to the client. One that stalls loses the
-// rest of its window once others are short of room.
-func (s *Stream) write(w io.Writer, cells net.Buffers) (int64, error) {
-	written, watched := make(chan struct{}), make(chan struct{})
-	watcher := time.AfterFunc(stalled, func() {
-		defer close(watched)
-		for {
-			if used, _ := s.tier.pieces.usage(); used > s.tier.pieces.aheadLimit() {
-				s.shed(int64(s.window[0].to - s.window[0].from))
-			}
-			select {
-			case <-written:
-				return
-			case <-time.After(stalled):
-			}
-		}
-	})
-	defer func() {
-		if close(written); !watcher.Stop() {
-			<-watched
-		}
-	}()
-	return buffer.Write(w, cells)
-}
-
-// Read implements io.Reader.
-func (s *Stream) Read(p []byte) (int, error) {
-	cells, err := s.next(len(p))
-	if err != nil {
-		return 0, err
-	}
-	n, _ := cells.Read(p)
-	s.advance(n)
-	return n, nil
+	return &s.tier.streams[s.class]
 }
 
 // Close stops all fetching that only this stream wanted.
 func (s *Stream) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if !s.closed {
 		s.closed = true
 		s.shed(0)
+		s.dropSpooled()
 		s.end = s.given
-		s.tier.streams[s.class].Add(-1)
+		s.counter().Add(-1)
+		if s.watch != nil {
+			s.watch.Stop()
+		}
 		if s.class == long {
 			s.closeLane()
 		}
@@ -186,9 +153,13 @@ func (s *Stream) Close() error {
 }
 
 // next tops up the window, and waits for up to limit bytes at its head.
+// The caller holds s.mu.
 func (s *Stream) next(limit int) (net.Buffers, error) {
 	if s.given == s.end {
 		return nil, io.EOF
+	}
+	if time.Since(s.readyAt) < slowAfter {
+		s.setSlow(false)
 	}
 	if err := s.topUp(s.reach(), true); err != nil {
 		return nil, err
@@ -198,12 +169,12 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 		return nil, err
 	}
 	s.cells = head.piece.span.Cells(s.cells[:0], head.piece.columns, head.from, head.from+min(limit, head.to-head.from))
+	s.awaitClient()
 	return s.cells, nil
 }
 
 func (s *Stream) advance(n int) {
 	s.given += int64(n)
-	s.tier.served.Add(int64(n))
 	head := &s.window[0]
 	if head.from += n; head.from == head.to {
 		s.tier.pieces.release(head.piece)
@@ -215,6 +186,9 @@ func (s *Stream) advance(n int) {
 // that a fetch needs, within its share of the gateway's memory.
 func (s *Stream) reach() int64 {
 	whole, budget := s.tier.cfg.Shape.StripeSize(), s.tier.pieces.budget
+	if s.slow {
+		return min(whole, budget/16, firstSkim+s.given-s.rampStart)
+	}
 	share := budget / 2 / max(1, s.tier.streams[s.class].Load())
 	appetite := int64(readAhead)
 	if s.paceSeconds > 0 {
@@ -236,7 +210,7 @@ func (s *Stream) reach() int64 {
 // topUp fetches up to reach ahead, a stripe at a time if it can. With wait, it waits
 // for room rather than leave the window empty.
 func (s *Stream) topUp(reach int64, wait bool) error {
-	if used, _ := s.tier.pieces.usage(); used > s.tier.pieces.budget/2 && s.fetched-s.given > 4*reach {
+	if s.tier.pieces.scarce() && s.fetched-s.given > 4*reach {
 		s.shed(reach) // it turned out slow, and others need the room
 	}
 	for s.fetched < s.end {
@@ -247,10 +221,13 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 			return nil
 		}
 		bulk := s.class == long && int64(to-from) > s.tier.cfg.Shape.StripeSize()/2
-		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), demand{wait: wait && len(s.window) == 0, bulk: bulk})
+		d := demand{wait: wait && len(s.window) == 0, bulk: bulk, divisible: true}
+		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), d)
 		if pieces == nil {
 			return err
 		}
+		last := pieces[len(pieces)-1].span
+		to = min(to, last.Start()+last.Size())
 		for _, p := range pieces {
 			first := p.span.Start()
 			s.window = append(s.window, part{piece: p, from: max(from-first, 0), to: min(to-first, p.span.Size())})

@@ -3,10 +3,12 @@
 // It guarantees that Write returns nil only when every byte is durable in the
 // bucket; that a Stream yields only bytes that passed their writer's checksum;
 // that no failure of instances or of the directory fails a read while the bucket
-// answers; and that all of it fits a fixed amount of memory.
+// answers; and that all of it fits a fixed amount of memory, of which a
+// slow client holds next to none.
 package tier
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/buffer"
 	"mayfly/internal/link"
+	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
 )
 
@@ -41,7 +44,10 @@ type Config struct {
 	// BulkWindow is how many bytes may be on their way from instances before a long
 	// read waits for short ones.
 	BulkWindow int64
-	Log        *slog.Logger
+	// Spool takes the bytes of slow clients. If it is nil or full, slow readers fetch theirs
+	// again, and slow writers are refused when others need their memory.
+	Spool *spool.Disk
+	Log   *slog.Logger
 }
 
 // Tier is one gateway's data path.
@@ -59,7 +65,10 @@ type Tier struct {
 
 	usualWake atomic.Int64 // a moving average, in nanoseconds
 
-	streams [classes]atomic.Int64
+	streams     [classes]atomic.Int64 // those that are keeping up
+	slowStreams atomic.Int64
+	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
+	directWrites *semaphore.Weighted
 
 	fromBucket [misses]atomic.Int64
 
@@ -70,6 +79,7 @@ type Tier struct {
 // Stats are a tier's counters.
 type Stats struct {
 	Streams       int64 // reads under way
+	SlowStreams   int64 // those of them whose clients are not keeping up
 	ServedBytes   int64 // given to readers
 	MemoryBytes   int64 // fetched from instances
 	BucketBytes   int64 // fetched from the bucket
@@ -82,6 +92,7 @@ type Stats struct {
 	ReadBuffers   int64 // bytes held for readers now
 	CachedBytes   int64 // bytes kept between requests now
 	Backlog       admission.Stats
+	Spool         spool.Stats
 	// MissedBytes is BucketBytes by Miss.
 	MissedBytes [misses]int64
 }
@@ -93,12 +104,18 @@ func New(cfg Config) *Tier {
 	memory := cfg.MemoryLimit - cfg.CacheSize
 	buffers := cfg.Hub.Buffers()
 	buffers.Limit = memory * 35 / 100
+	readMemory := memory * 35 / 100
+	cfg.Spool = cmp.Or(cfg.Spool, &spool.Disk{})
+	uploads := admission.NewGate(memory * 20 / 100)
+	uploads.DiskHasRoom = cfg.Spool.HasRoom
 	return &Tier{
 		cfg: cfg, buffers: buffers, lane: lane{width: cfg.BulkWindow}, cores: newHeadroom(coresCrowded),
-		pieces:    newPieceTable(buffers, memory*35/100, cfg.CacheSize),
-		uploads:   admission.NewGate(memory * 20 / 100),
+		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),
+		uploads:   uploads,
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
 		refills:   semaphore.NewWeighted(maxRefills),
+
+		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}
 }
 
@@ -106,16 +123,21 @@ func New(cfg Config) *Tier {
 func (t *Tier) Stats() Stats {
 	used, cached := t.pieces.usage()
 	stats := Stats{
-		Streams: t.streams[short].Load() + t.streams[medium].Load() + t.streams[long].Load(), ServedBytes: t.served.Load(), MemoryBytes: t.fromMemory.Load(),
+		Streams: t.openStreams(), SlowStreams: t.slowStreams.Load(), ServedBytes: t.served.Load(), MemoryBytes: t.fromMemory.Load(),
 		WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
+		Spool: t.cfg.Spool.Stats(),
 	}
 	for miss := range misses {
 		stats.MissedBytes[miss] = t.fromBucket[miss].Load()
 		stats.BucketBytes += stats.MissedBytes[miss]
 	}
 	return stats
+}
+
+func (t *Tier) openStreams() int64 {
+	return t.streams[short].Load() + t.streams[medium].Load() + t.streams[long].Load() + t.slowStreams.Load()
 }
 
 // Forget says that these blobs have left the catalog.

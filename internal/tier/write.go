@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,12 +12,11 @@ import (
 
 	"mayfly/internal/admission"
 	"mayfly/internal/backing"
+	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
 )
 
 const (
-	// dealRows are read from the client at a time: few enough to stay in cache.
-	dealRows = 2
 	// putTimeout bounds the copy of a stripe into memory, cold starts included.
 	putTimeout = 4 * time.Second
 	// copyGrace is how long that copy may outlast the upload when memory is short.
@@ -48,7 +46,7 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body 
 			t.Forget([]stripe.Blob{blob})
 		}()
 	}
-	if errors.Is(err, admission.ErrFull) || errors.Is(err, backing.ErrThrottled) {
+	if errors.Is(err, admission.ErrFull) || errors.Is(err, backing.ErrThrottled) || errors.Is(err, spool.ErrFailed) {
 		t.refused.Add(1)
 		return fmt.Errorf("%w: %v", ErrBusy, err)
 	}
@@ -103,52 +101,11 @@ func (w *write) admit(s stripe.Stripe, body io.Reader) error {
 		return err
 	}
 	data, err := w.receive(s, body, pass)
-	if err == nil {
-		err = pass.AwaitTurn(w.ctx)
-	}
 	if err != nil {
-		w.free(data)
 		pass.Leave()
 		return err
 	}
 	w.send(s, data, pass)
-	return nil
-}
-
-// receive reads one stripe from the client into data columns. Free them even if it fails.
-func (w *write) receive(s stripe.Stripe, body io.Reader, pass *admission.Pass) (data grid, _ error) {
-	scratch := w.buffers.Get(dealRows * s.RowSize())
-	defer w.buffers.Put(scratch)
-	for _, span := range cut(s.Whole(), pieceRows) {
-		if w.ctx.Err() != nil {
-			break
-		}
-		if err := pass.Fill(w.ctx, int64(span.Start()+span.Size())); err != nil {
-			return data, err
-		}
-		data = append(data, w.newColumns(span, int(s.Data)))
-		if err := deal(span, body, scratch, data[len(data)-1]); err != nil {
-			return data, fmt.Errorf("reading the body: %w", err)
-		}
-	}
-	return data, context.Cause(w.ctx)
-}
-
-// deal reads a span from body into columns, a few rows at a time.
-func deal(span stripe.Span, body io.Reader, scratch []byte, columns [][]byte) error {
-	rest := slices.Clone(columns)
-	for _, rows := range cut(span, dealRows) {
-		if _, err := io.ReadFull(body, scratch[:rows.Size()]); err == io.EOF {
-			return io.ErrUnexpectedEOF
-		} else if err != nil {
-			return err
-		}
-		rows.Deal(scratch[:rows.Size()], rest)
-		_, dealt := rows.InChunk()
-		for i := range rest {
-			rest[i] = rest[i][dealt:]
-		}
-	}
 	return nil
 }
 

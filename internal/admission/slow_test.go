@@ -1,0 +1,102 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// stall starts a stripe whose sender stops until resume is closed, as the tier would.
+func (w *world) stall(t *testing.T, writer *Writer, size int64, resume <-chan struct{}) {
+	defer writer.Close()
+	pass, err := writer.Enter(t.Context(), size)
+	if err != nil {
+		t.Errorf("a sender was refused before it could stall: %v", err)
+		return
+	}
+	defer pass.Leave()
+	select {
+	case <-pass.Evicted().Done():
+		pass.Vacate()
+		<-resume
+	case <-resume:
+	}
+	if err := pass.AwaitTurn(t.Context()); err != nil {
+		t.Errorf("a sender was refused after it went on: %v", err)
+		return
+	}
+	w.with(func() { w.mostHeld = max(w.mostHeld, w.gates[0].Stats().HeldBytes) })
+	w.upload(size)
+	pass.Uploaded(true)
+}
+
+func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
+	for _, crowd := range []struct{ senders, size int64 }{{35, stripeSize}, {70, stripeSize}, {1000, 2 * mb}, {1000, stripeSize}, {300, 4 * stripeSize}} {
+		t.Run(fmt.Sprint(crowd), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(defaultMemory)
+				gate, resume := w.gates[0], make(chan struct{})
+				expectQuickWrite := func(when string) {
+					synctest.Wait()
+					began := time.Now()
+					err := w.write(gate, "client", when, load{1, 1, 30 * mb, 400 * mb})
+					if took := time.Since(began); err != nil || took > 1500*time.Millisecond {
+						t.Errorf("a write %s took %v: %v", when, took, err)
+					}
+				}
+
+				// One sender has begun, and so claims turns, before it stops.
+				begun := gate.NewWriter("client", "begun", 1000*mb)
+				first, _ := begun.Enter(t.Context(), stripeSize)
+				if err := first.AwaitTurn(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				first.Uploaded(true)
+				first.Leave()
+				var stalled sync.WaitGroup
+				stalled.Go(func() { w.stall(t, begun, stripeSize, resume) })
+				for i := range crowd.senders {
+					writer := gate.NewWriter("client", fmt.Sprint(i), crowd.size)
+					stalled.Go(func() { w.stall(t, writer, crowd.size, resume) })
+				}
+
+				expectQuickWrite("just behind the crowd")
+				time.Sleep(10 * time.Second)
+				expectQuickWrite("while the crowd stalls")
+				close(resume)
+				expectQuickWrite("when all of the crowd finish at once")
+				stalled.Wait()
+				w.stop(t)
+				if q := gate.queue; q.overdueBytes != 0 || len(q.evictable) != 0 {
+					t.Errorf("not back to normal: %+v", *q)
+				}
+			})
+		})
+	}
+}
+
+func TestNoSenderIsEvictedForNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(2 * stripeSize)
+		writer := gate.NewWriter("client", "slow", stripeSize)
+		pass, _ := writer.Enter(t.Context(), stripeSize)
+		time.Sleep(time.Minute)
+		if pass.Evicted().Err() != nil {
+			t.Error("a slow sender was evicted though nobody waited")
+		}
+
+		// Now the memory is held by a stripe that has arrived, which is no reason for the disk.
+		if err := pass.AwaitTurn(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := gate.NewWriter("client", "next", 2*stripeSize).Enter(ctx, 2*stripeSize)
+		if err == nil || pass.Evicted().Err() != nil {
+			t.Errorf("a stripe was evicted with no slow sender about: %v", err)
+		}
+	})
+}

@@ -1,0 +1,120 @@
+package s3api
+
+// This file holds bodies that are needed whole: XML in both directions, and a PUT that
+// does not give its length. Memory that is shared between requests is never held while
+// waiting for a client. A large body waits on the scratch disk instead.
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/versity/versitygw/s3err"
+
+	"mayfly/internal/object"
+	"mayfly/internal/spool"
+)
+
+const (
+	// smallDocument is what any request may hold in memory. The limit on connections
+	// bounds the sum.
+	smallDocument = spool.BlockSize
+	maxDocument   = 6 << 20 // 10,000 parts with checksums, or 1,000 escaped keys
+	// documentBudget is shared by larger documents, once they have arrived.
+	documentBudget = 64 << 20
+	// replyBudget is shared by larger answers. Beyond it they are sent from the disk.
+	replyBudget = 32 << 20
+)
+
+// readXML decodes the body into document.
+func (c *call) readXML(limit int64, document any) error {
+	text, err := c.readDocument(limit)
+	if err != nil {
+		return err
+	}
+	return decodeXML(text, document)
+}
+
+// readDocument returns a body whole, once it has been verified.
+func (c *call) readDocument(limit int64) ([]byte, error) {
+	promise, err := c.promise()
+	if err != nil {
+		return nil, err
+	}
+	if promise.Size > limit {
+		return nil, s3err.GetMaxMessageLengthExceeded(limit)
+	}
+	body := promise.Open(&c.body)
+	defer body.Close()
+	received, err := c.receiveWhole(body, limit+1)
+	if err != nil {
+		return nil, err
+	}
+	defer received.Close()
+	if received.Len() > limit {
+		return nil, s3err.GetMaxMessageLengthExceeded(limit)
+	}
+	if _, err := body.Verify(); err != nil {
+		return nil, err
+	}
+	if err := c.hold(received.Len()); err != nil {
+		return nil, err
+	}
+	text := make([]byte, received.Len())
+	_, err = io.ReadFull(received, text)
+	return text, err
+}
+
+// receiveWhole reads body to its end, or to limit bytes. The buffer is closed when the
+// request ends, if not before.
+func (c *call) receiveWhole(body io.Reader, limit int64) (*spool.Buffer, error) {
+	c.received = c.config.Spool.NewBuffer()
+	_, err := io.Copy(c.received, io.LimitReader(body, limit))
+	return c.received, err
+}
+
+// hold waits for memory for a document, and keeps it until the answer is ready.
+func (c *call) hold(size int64) error {
+	if size <= smallDocument {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, c.config.StallLimit/3)
+	defer cancel()
+	if c.documents.Acquire(ctx, size) != nil {
+		return object.ErrBusy
+	}
+	c.held += size
+	return nil
+}
+
+// releaseDocuments gives back all that the request's body holds.
+func (c *call) releaseDocuments() {
+	c.documents.Release(c.held)
+	c.held = 0
+	if c.received != nil {
+		c.received.Close()
+	}
+}
+
+// stage returns an answer in a form that may be held for as long as its client takes
+// to read it. It fails if there is room for it neither in memory nor on the disk.
+func (c *call) stage(document []byte) (_ io.WriterTo, release func(), _ error) {
+	size := int64(len(document))
+	if size <= smallDocument {
+		return bytes.NewReader(document), func() {}, nil
+	}
+	inMemory := c.replies.TryAcquire(size)
+	if inMemory {
+		return bytes.NewReader(document), func() { c.replies.Release(size) }, nil
+	}
+	spooled := c.config.Spool.NewBuffer()
+	_, err := spooled.Write(document)
+	if err == nil {
+		err = spooled.Seal()
+	}
+	if err != nil {
+		spooled.Close()
+		return nil, nil, err
+	}
+	return spooled, spooled.Close, nil
+}

@@ -1,0 +1,22 @@
+package s3api
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// limitUnsent has the kernel accept only so many bytes that it cannot send yet; zero
+// restores the system's default. It serves speed alone, so failure is ignored.
+func limitUnsent(conn net.Conn, bytes int) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+		})
+	}
+}
