@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,13 +30,12 @@ const labTimeout = 10 * time.Second
 // site is where a benchmark runs: a lab cluster, or bare endpoints, whose Lab is "".
 type site struct {
 	labapi.Cluster
-	// entrances are the endpoints that clients use: the agents if there are any, or else the gateways.
-	entrances []string
-	tls       *tls.Config  // nil without --https
-	web       *http.Client // for metrics
-	bucket    string
-	own       *harness.Cluster // if the benchmark started it
-	keep      bool
+	throughAgents bool
+	tls           *tls.Config  // nil without --https
+	web           *http.Client // for metrics
+	bucket        string
+	own           *harness.Cluster // if the benchmark started it
+	keep          bool
 	// used is each node's CPU time when last seen, so that a killed one's still counts.
 	used map[labapi.Process]float64
 }
@@ -57,10 +57,7 @@ func (f siteFlags) open(ctx context.Context, upFlags []string, progress io.Write
 	if err != nil {
 		return nil, err
 	}
-	s.entrances = s.Agents
-	if f.NoAgents || len(s.Agents) == 0 {
-		s.entrances = s.S3
-	}
+	s.throughAgents = len(s.Agents) > 0 && !f.NoAgents
 	if err := s.trustAuthority(); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
@@ -140,7 +137,14 @@ func (s *site) backingService() target.Service {
 }
 
 func (s *site) mayflyService() target.Service {
-	return target.Service{Endpoints: s.entrances, Region: s.Region, AccessKey: s.AccessKey, SecretKey: s.SecretKey, TLS: s.tls}
+	service := target.Service{Endpoints: s.S3, Region: s.Region, AccessKey: s.AccessKey, SecretKey: s.SecretKey, TLS: s.tls}
+	if s.throughAgents {
+		service.Endpoints = s.Agents
+		return service
+	}
+	// The lab caps what the gateways send, but cannot reach this process's sockets.
+	service.FlowGbit, _ = strconv.ParseFloat(s.Flags["flow-gbit"], 64) // 0 if it is not known
+	return service
 }
 
 func (s *site) store(ctx context.Context, name string) (closingStore, error) {

@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"mayfly/lab/flowcap"
 	"mayfly/lab/labapi"
 	"mayfly/lab/objectserver"
 	"mayfly/lab/partition"
@@ -43,6 +45,7 @@ type cluster struct {
 
 	nodes       []*node
 	description labapi.Cluster
+	crossing    []netip.AddrPort // the servers whose flows --flow-gbit caps
 	injector    *injector
 
 	serving atomic.Bool
@@ -119,7 +122,7 @@ func (c *cluster) chooseNetwork() error {
 	if c.flags.CutBy == "auto" || c.flags.CutBy == "filters" {
 		filters, err := partition.NewFilters(partition.Processes{
 			All:       func() []int { return process.Descendants(os.Getpid()) },
-			Listening: c.nodePIDs,
+			Listening: func() []int { return pidsOf(c.nodes) },
 		})
 		switch {
 		case err == nil:
@@ -136,8 +139,8 @@ func (c *cluster) chooseNetwork() error {
 	return nil
 }
 
-func (c *cluster) nodePIDs() (pids []int) {
-	for _, n := range c.nodes {
+func pidsOf(nodes []*node) (pids []int) {
+	for _, n := range nodes {
 		if p := n.current.Load(); p != nil {
 			pids = append(pids, p.PID)
 		}
@@ -186,6 +189,9 @@ func (c *cluster) run(ctx context.Context) error {
 		}
 		return err
 	}
+	if err := c.capFlows(starting); err != nil {
+		return fmt.Errorf("--flow-gbit: %w", err)
+	}
 	c.serving.Store(true)
 	if err := errors.Join(c.home.writeShellFile(c.description.Region), c.home.write(labapi.ClusterFile, c.description)); err != nil {
 		return err
@@ -221,6 +227,21 @@ func (c *cluster) start(ctx context.Context) error {
 		slog.Warn("serving below the floor", "error", err)
 	}
 	return ctx.Err()
+}
+
+// capFlows puts --flow-gbit into effect, and keeps it so until ctx ends.
+func (c *cluster) capFlows(ctx context.Context) error {
+	if c.flags.FlowGbit == 0 {
+		return nil
+	}
+	limit := &flowcap.Cap{Gigabits: c.flags.FlowGbit, Servers: c.crossing, Processes: func() []int {
+		// The stand-ins hold most of the sockets, and none that leads to a gateway's S3 or peer port.
+		return pidsOf(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
+			return n.role == labapi.RoleBacking || n.role == labapi.RoleScheduler
+		}))
+	}}
+	go limit.Watch(ctx)
+	return limit.Apply()
 }
 
 func (c *cluster) floorAlive(context.Context) error {

@@ -47,6 +47,7 @@ type Command struct {
 	SharedPrefixLimit bool     `help:"All prefixes of the object server share one rate limit, as in a new S3 bucket."`
 	TLS               bool     `name:"tls" help:"Encrypt and authenticate the links between gateways, catalog members and instances."`
 	HTTPS             bool     `name:"https" help:"Serve the S3 and admin ports over HTTPS. cluster.json names the authority to trust."`
+	FlowGbit          float64  `placeholder:"N" help:"Hold every flow that would cross machines to N Gbit/s, as EC2 does at 5: those to the gateways, from clients, agents and each other."`
 	CutBy             string   `default:"auto" enum:"auto,filters,relays,none" help:"How the cut fault parts nodes: filters need privilege, relays slow all traffic, auto takes filters where it may."`
 	GatewayFlag       []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway, as in --gateway-flag=--stripe=4+2. Repeatable."`
 	CatalogFlag       []string `sep:"none" placeholder:"FLAG" help:"The same for catalog members."`
@@ -94,6 +95,8 @@ func (c *Command) checkNumbers() error {
 		return errors.New("--time-scale must be a number above 0")
 	case c.Churn != nil && !(*c.Churn >= 0):
 		return errors.New("--churn must not be negative")
+	case !(c.FlowGbit >= 0):
+		return errors.New("--flow-gbit must not be negative")
 	case c.Seed != nil && *c.Seed < 0:
 		return errors.New("--seed must not be negative")
 	}
@@ -137,6 +140,7 @@ func (c *Command) values() map[string]string {
 		"shared-prefix-limit": strconv.FormatBool(c.SharedPrefixLimit),
 		"tls":                 strconv.FormatBool(c.TLS),
 		"https":               strconv.FormatBool(c.HTTPS),
+		"flow-gbit":           strconv.FormatFloat(c.FlowGbit, 'f', -1, 64),
 		"cut-by":              c.CutBy,
 		"gateway-flag":        strings.Join(c.GatewayFlag, " "),
 	}

@@ -104,6 +104,7 @@ func (l *layout) addGateway(i int) {
 	s3, admin := l.public(s3Offset+i), l.public(adminOffsetOf(i))
 	peer, exposedPeer := l.internal(ip, gatewayPeerPort)
 	link, exposedLink := l.internal(ip, gatewayLinkPort)
+	l.crossing = append(l.crossing, s3, peer, exposedPeer)
 	adminURL := urlOver(l.flags.HTTPS, admin)
 	l.description.S3 = append(l.description.S3, urlOver(l.flags.HTTPS, s3))
 	l.description.Metrics = append(l.description.Metrics, adminURL+"/metrics")

@@ -8,13 +8,13 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"mayfly/lab/process"
 )
 
 // Processes tells Filters whose sockets to filter.
@@ -34,9 +34,9 @@ type Filters struct {
 	processes Processes
 	closed    chan struct{}
 
-	mu    sync.Mutex
-	cut   Cut
-	swept sync.Map // the sockets that already follow the cut, by their names in /proc
+	mu      sync.Mutex
+	cut     Cut
+	sockets process.SocketSweep // knows which sockets already follow the cut
 }
 
 // NewFilters returns a Network without relays, or the kernel's refusal: recent
@@ -77,7 +77,7 @@ func (f *Filters) Isolate(cut Cut) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.cut = cut
-	f.swept.Clear()
+	f.sockets.Forget()
 	// Twice: the second sweep finds what connected before the first reached its listener.
 	return errors.Join(f.sweep(f.processes.Listening()), f.sweep(f.processes.All()))
 }
@@ -109,7 +109,7 @@ func (f *Filters) sweep(pids []int) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, pid := range pids {
 		group.Go(func() error {
-			if err := f.sweepProcess(pid); err != nil && !vanished(err) {
+			if err := f.sockets.Visit(pid, f.filter); err != nil {
 				return fmt.Errorf("filter the sockets of process %d: %w", pid, err)
 			}
 			return nil
@@ -118,42 +118,9 @@ func (f *Filters) sweep(pids []int) error {
 	return group.Wait()
 }
 
-func (f *Filters) sweepProcess(pid int) error {
-	process, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(process)
-	dir := fmt.Sprintf("/proc/%d/fd/", pid)
-	descriptors, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	for _, descriptor := range descriptors {
-		name, _ := os.Readlink(dir + descriptor.Name())
-		if _, swept := f.swept.Load(name); swept || !strings.HasPrefix(name, "socket:") {
-			continue
-		}
-		number, _ := strconv.Atoi(descriptor.Name())
-		settled, err := f.filter(process, number)
-		if err != nil && !vanished(err) {
-			return err
-		}
-		if settled {
-			f.swept.Store(name, nil)
-		}
-	}
-	return nil
-}
-
 // filter brings one socket in line with the cut. A socket that neither listens
 // nor is connected yet is not settled, and must be looked at again.
-func (f *Filters) filter(process, number int) (settled bool, err error) {
-	socket, err := unix.PidfdGetfd(process, number, 0)
-	if err != nil {
-		return false, err
-	}
-	defer unix.Close(socket)
+func (f *Filters) filter(socket int) (settled bool, err error) {
 	protocol, err := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_PROTOCOL)
 	if err != nil || (protocol != unix.IPPROTO_TCP && protocol != unix.IPPROTO_MPTCP) {
 		return err == nil, err
@@ -166,12 +133,6 @@ func (f *Filters) filter(process, number int) (settled bool, err error) {
 	}
 	// ENOENT, for a socket without a filter, counts as vanished.
 	return settled, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-}
-
-// vanished reports whether err only says that a process or descriptor has just gone.
-func vanished(err error) bool {
-	return errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ENOENT) ||
-		errors.Is(err, unix.EBADF) || errors.Is(err, unix.ENOTSOCK)
 }
 
 func attach(socket int, cut Cut) error {

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -21,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/lab/bench/load"
+	"mayfly/lab/flowcap"
 )
 
 const parallelParts = 10 // as in the AWS CLI
@@ -31,6 +34,8 @@ type Service struct {
 	Region, AccessKey, SecretKey string
 	// TLS says whom to trust for HTTPS endpoints; nil trusts the system's authorities.
 	TLS *tls.Config
+	// FlowGbit, if set, caps what the client sends on each connection, in gigabits a second.
+	FlowGbit float64
 }
 
 // S3 is a load.Store: the AWS SDK with unsigned payloads, no checksums and no retries.
@@ -46,6 +51,9 @@ func OpenS3(ctx context.Context, service Service, bucket string) (*S3, error) {
 		MaxIdleConnsPerHost: 2000, IdleConnTimeout: 20 * time.Second,
 		ExpectContinueTimeout: time.Second, DisableCompression: true, TLSClientConfig: service.TLS,
 	}}
+	if service.FlowGbit > 0 {
+		s.transport.DialContext = (&net.Dialer{Control: service.pace}).DialContext
+	}
 	for _, endpoint := range service.Endpoints {
 		s.clients = append(s.clients, s3.New(s3.Options{
 			BaseEndpoint: &endpoint, UsePathStyle: true, Region: service.Region,
@@ -63,6 +71,12 @@ func OpenS3(ctx context.Context, service Service, bucket string) (*S3, error) {
 		}
 	}
 	return s, nil
+}
+
+func (s Service) pace(_, _ string, conn syscall.RawConn) error {
+	var paceErr error
+	err := conn.Control(func(socket uintptr) { paceErr = flowcap.Pace(int(socket), s.FlowGbit) })
+	return errors.Join(err, paceErr)
 }
 
 // Close hangs up.
