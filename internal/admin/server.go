@@ -6,6 +6,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -74,7 +75,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	open.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") })
 	open.HandleFunc("GET /readyz", c.readiness)
 	open.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	open.Handle("/", http.NewCrossOriginProtection().Handler(c.guard(c.guarded(network.IsLoopback(address)))))
+	open.Handle("/", c.guard(c.guarded(network.IsLoopback(address))))
 	return network.ServeHTTP(ctx, listener, &http.Server{Handler: open, IdleTimeout: time.Minute}, c.Log)
 }
 
@@ -88,7 +89,7 @@ func (c Config) guarded(onLoopback bool) http.Handler {
 	})
 	mux.HandleFunc("POST /api/v1/residency", c.residency)
 	if c.Lab != nil {
-		mux.Handle("/lab/", http.StripPrefix("/lab", httputil.NewSingleHostReverseProxy(c.Lab)))
+		mux.Handle("/lab/", http.StripPrefix("/lab", &httputil.ReverseProxy{Rewrite: c.toLab}))
 	}
 	if onLoopback {
 		// Not pprof.Cmdline: a secret may have been given as a flag.
@@ -99,12 +100,36 @@ func (c Config) guarded(onLoopback bool) http.Handler {
 	return mux
 }
 
+// toLab passes on a request that guard has admitted. The lab itself answers no browser.
+func (c Config) toLab(r *httputil.ProxyRequest) {
+	r.SetURL(c.Lab)
+	r.Out.Header.Del("Origin")
+	r.Out.Header.Del("Sec-Fetch-Site")
+}
+
+// fromAnotherSite reports whether a browser sent the request for a page that is not ours.
+// The method does not matter, since a GET can start a profile.
+func fromAnotherSite(r *http.Request) bool {
+	if site := r.Header.Get("Sec-Fetch-Site"); site != "" {
+		return site != "same-origin" && site != "none" // the latter is an address that the user typed
+	}
+	// Old browsers, and all over plain HTTP off loopback, say only this.
+	page := cmp.Or(r.Header.Get("Origin"), r.Referer())
+	from, err := url.Parse(page)
+	return page != "" && (err != nil || from.Host != r.Host)
+}
+
+// opensDashboard lets a link on another page lead here.
+func opensDashboard(r *http.Request) bool { return r.Method == http.MethodGet && r.URL.Path == "/" }
+
 func (c Config) guard(next http.Handler) http.Handler {
 	want := sha256.Sum256([]byte(user + ":" + c.Password))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, password, _ := r.BasicAuth()
 		got := sha256.Sum256([]byte(name + ":" + password))
 		switch {
+		case fromAnotherSite(r) && !opensDashboard(r):
+			http.Error(w, "this port does not answer other sites' pages", http.StatusForbidden)
 		case c.Password != "" && subtle.ConstantTimeCompare(got[:], want[:]) != 1:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Mayfly"`)
 			http.Error(w, "log in as admin, with the password in MAYFLY_ADMIN_PASSWORD", http.StatusUnauthorized)

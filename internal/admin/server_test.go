@@ -33,6 +33,9 @@ func TestWhoMaySeeWhat(t *testing.T) {
 	login := func(password string) func(*http.Request) {
 		return func(r *http.Request) { r.SetBasicAuth("admin", password) }
 	}
+	with := func(name, value string) func(*http.Request) {
+		return func(r *http.Request) { r.Header.Set(name, value) }
+	}
 	for name, c := range map[string]struct {
 		method, url string
 		prepare     func(*http.Request)
@@ -52,6 +55,12 @@ func TestWhoMaySeeWhat(t *testing.T) {
 		"empty request":           {"POST", open + "/api/v1/residency", anyone, 400},
 		"rebound DNS name":        {"GET", open + "/api/v1/status", func(r *http.Request) { r.Host = "evil.example" }, 403},
 		"another site's page":     {"POST", open + "/api/v1/residency", func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") }, 403},
+		"its profile":             {"GET", open + "/debug/pprof/profile?seconds=1", with("Sec-Fetch-Site", "cross-site"), 403},
+		"another port's trace":    {"GET", open + "/debug/pprof/trace", with("Sec-Fetch-Site", "same-site"), 403},
+		"an old browser's":        {"GET", open + "/debug/pprof/heap", with("Referer", "http://evil.example/"), 403},
+		"a sandboxed page's":      {"POST", open + "/api/v1/residency", with("Origin", "null"), 403},
+		"a link to the dashboard": {"GET", open + "/", with("Sec-Fetch-Site", "cross-site"), 200},
+		"the dashboard's own":     {"GET", open + "/api/v1/status", with("Sec-Fetch-Site", "same-origin"), 200},
 	} {
 		request, _ := http.NewRequestWithContext(t.Context(), c.method, c.url, nil)
 		c.prepare(request)

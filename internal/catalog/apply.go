@@ -12,14 +12,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-const (
-	// Pending writes are sent once they pass these. The room that is left in a
-	// batch is enough for the largest op.
-	flushWrites = MaxBatchWrites - 2*object.MaxPage
-	flushBytes  = MaxBatchBytes - MaxCommand - 400<<10
-
-	receiptSweep = 64 // entries between sweeps of old receipts
-)
+const receiptSweep = 64 // entries between sweeps of old receipts
 
 // Applied is what Apply got done. It is valid even beside an error.
 type Applied struct {
@@ -62,7 +55,7 @@ func (a *applier) entry(e Entry) error {
 	}
 	if e.Previous == a.head.Hash {
 		for _, command := range e.Commands {
-			if len(a.writes)+len(a.clears) > flushWrites || a.size > flushBytes {
+			if len(a.writes)+len(a.clears) > flushWrites || a.size > mayPrecede(command.Op) {
 				if err := a.flush(); err != nil {
 					return err
 				}

@@ -15,9 +15,6 @@ import (
 // receipt must be kept.
 const Window = 2048
 
-// MaxCommand is the size of the largest encoded command.
-const MaxCommand = 700 << 10
-
 // An Op is one change to the catalog.
 type Op interface {
 	// code writes the op, or returns the one that it reads.
@@ -59,9 +56,10 @@ func (c Command) Size() int { return len(encode(c, codeCommand)) }
 
 // AsLogged returns the command as a replay will read it. Only that may be applied:
 // encoding rounds times, and the live catalog must judge as a rebuilt one does.
+// It refuses a command that might not be applicable.
 func (c Command) AsLogged() (Command, error) {
 	data := encode(c, codeCommand)
-	if len(data) > MaxCommand {
+	if len(data) > MaxCommand || !withinLimits(c.Op) {
 		return Command{}, object.ErrTooLarge
 	}
 	return decode(data, codeCommand)

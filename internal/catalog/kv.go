@@ -10,8 +10,8 @@ import (
 
 // KV is the ordered, linearizable key-value store that holds a catalog.
 type KV interface {
-	// Get returns each key's value, or nil. Up to AtomicGet keys are read at one
-	// revision, which is returned.
+	// Get returns each key's value, or nil. It takes any number of keys. Up to AtomicGet
+	// of them, if they are AtomicGetBytes long at most, are read at one revision, which is returned.
 	Get(ctx context.Context, keys ...string) (values [][]byte, revision int64, err error)
 	// Scan returns the first pairs of a range, and at least one if there are any.
 	// more is false only if the range holds no others.
@@ -32,8 +32,11 @@ type Query struct {
 	Bulk bool
 }
 
-// AtomicGet is the most keys that KV.Get reads at a single revision.
-const AtomicGet = 128
+// The most keys that KV.Get reads at a single revision, and their greatest length together.
+const (
+	AtomicGet      = 128
+	AtomicGetBytes = 256 << 10
+)
 
 // A batch stays within these, so that it fits etcd's default request limits.
 const (
@@ -65,6 +68,7 @@ type Batch struct {
 
 // The first byte of a key says what it holds.
 const (
+	stallKey     = "!" // the entry after which commits were found stuck; not among the records
 	inboxKeys    = "#" // a random name; not among the records
 	headKey      = "@" // sorts before the rest, so that they can be cleared without it
 	bucketKeys   = "b" // bucket

@@ -127,11 +127,14 @@ func (c *Catalog) Lookup(ctx context.Context, b object.BucketRef, key string) (F
 
 // Upload returns an open upload, and a snapshot from which to read its parts.
 func (c *Catalog) Upload(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, *Snapshot, error) {
+	if _, ok := object.UploadContent(id); !ok {
+		id = "" // which no upload has, and which keeps a long id out of the read
+	}
 	s, values, err := c.readIn(ctx, b, uploadKey(b.Name, key, id))
 	if err != nil {
 		return object.Upload{}, nil, err
 	}
-	if _, ok := object.UploadContent(id); !ok || values[0] == nil {
+	if values[0] == nil {
 		return object.Upload{}, nil, object.ErrNoSuchUpload
 	}
 	u, err := decode(values[0], codeUpload)

@@ -19,6 +19,8 @@ const (
 	// Ranges of up to prescanPage pairs are read ahead, parallelScans at a time.
 	prescanPage   = 256
 	parallelScans = 32
+	// A read that fails is tried again in this many pieces.
+	prefetchSplit = 32
 )
 
 // state is the catalog as ops see it: the KV, overlaid with writes not yet sent.
@@ -80,6 +82,7 @@ func (s *state) sharesOf(keys []string) (shares []string) {
 	return shares
 }
 
+// prefetch reads those of the keys that are not known yet.
 func (s *state) prefetch(keys []string) {
 	keys = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keys))), func(key string) bool {
 		_, known := s.stored[key]
@@ -89,6 +92,14 @@ func (s *state) prefetch(keys []string) {
 		return
 	}
 	values, _, err := s.kv.Get(s.ctx, keys...)
+	if err != nil && len(keys) > 1 && s.ctx.Err() == nil {
+		// Small commands can name large records, too many to arrive in time. Asking for the
+		// same again would then fail for ever, so ask for less. Only a single key may fail.
+		for fewer := range slices.Chunk(keys, max(1, len(keys)/prefetchSplit)) {
+			s.prefetch(fewer)
+		}
+		return
+	}
 	s.check(err)
 	for i, value := range values {
 		s.stored[keys[i]] = value

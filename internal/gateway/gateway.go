@@ -59,6 +59,7 @@ type gateway struct {
 	kv        *etcdkv.KV
 	catalog   *catalog.Catalog
 	commits   *commitlog.Log
+	watchdog  *commitlog.Watchdog
 	store     *store.Store
 	collector *garbage.Collector
 
@@ -164,6 +165,7 @@ func (g *gateway) buildStore() {
 		OnRelease: g.tier.Forget, Log: g.log,
 	})
 	g.commits.Register(g.peerServer)
+	g.watchdog = commitlog.NewWatchdog(g.commits)
 	g.store = store.New(store.Config{Catalog: g.catalog, Log: g.commits, Tier: store.MemoryTier{Tier: g.tier}})
 	g.collector = garbage.New(garbage.Config{
 		Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,

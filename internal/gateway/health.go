@@ -29,7 +29,7 @@ func (g *gateway) ready() error {
 	case len(g.roster.Members()) == 0:
 		return errors.New("joining the cluster")
 	}
-	return nil
+	return g.watchdog.Err()
 }
 
 func (g *gateway) probeCatalog(ctx context.Context) error {
@@ -61,6 +61,9 @@ func (g *gateway) vitals() status.Vitals {
 // observe logs the id that the client got in x-amz-request-id.
 func (g *gateway) observe(s s3api.Served) {
 	g.monitor.Observe(s)
+	if s.Code == "ServiceUnavailable" || s.Code == "InternalError" {
+		g.watchdog.Suspect()
+	}
 	if g.log.Enabled(context.Background(), slog.LevelDebug) {
 		g.log.Debug("S3 request", "request", s.RequestID, "operation", s.Operation, "bucket", s.Bucket, "status", s.Status,
 			"code", s.Code, "bytes_in", s.BytesIn, "bytes_out", s.BytesOut, "first_byte", s.FirstByte, "duration", s.Duration)

@@ -60,6 +60,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { g.store.Follow(ctx, g.kv); return nil })
 	parts.Go(func() error { return g.collector.Run(ctx) })
 	parts.Go(func() error { return g.probeCatalog(ctx) })
+	parts.Go(func() error { return g.watchdog.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx) })
 	parts.Go(func() error { return admin.Serve(ctx, l.admin, g.adminConfig()) })
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"mayfly/internal/catalog"
+
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/object"
@@ -156,4 +158,21 @@ func TestChecksumsOfUploads(t *testing.T) {
 		c.do("GET /bkt/k?partNumber=2", "", "x-amz-checksum-mode: ENABLED").has(header + checksum(k.algorithm, tail))
 	}
 	c.do("POST /bkt/k?uploads", "", "x-amz-checksum-algorithm: SHA1", "x-amz-checksum-type: FULL_OBJECT").is("400 InvalidRequest")
+}
+
+func TestAMadeUpUploadIDNeverReachesTheLog(t *testing.T) {
+	s, c := withBucket(t)
+	entries := func() uint64 {
+		head, err := catalog.New(s.kv).Head(t.Context())
+		must(t, err)
+		return head.Number
+	}
+	before, target := entries(), " /bkt/k?uploadId="+strings.Repeat("Z", 30_000)
+	c.do("DELETE"+target, "").is("404 NoSuchUpload")
+	c.do("GET"+target, "").is("404 NoSuchUpload")
+	c.do("PUT"+target+"&partNumber=1", "x").is("404 NoSuchUpload")
+	c.do("POST"+target, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>e</ETag></Part></CompleteMultipartUpload>").is("404 NoSuchUpload")
+	if after := entries(); after != before {
+		t.Errorf("the log grew from %d entries to %d", before, after)
+	}
 }

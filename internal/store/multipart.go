@@ -138,5 +138,8 @@ func pick(uploaded []object.Part, chosen []object.ChosenPart) ([]object.Part, er
 
 // Abort closes an upload and gives up its parts.
 func (s *Store) Abort(ctx context.Context, b object.BucketRef, key, id string) error {
+	if _, ok := object.UploadContent(id); !ok {
+		return object.ErrNoSuchUpload
+	}
 	return s.commit(ctx, catalog.Abort{Bucket: b, Key: key, ID: id})
 }

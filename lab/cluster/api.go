@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"mayfly/internal/network"
 	"mayfly/lab/labapi"
 )
 
@@ -25,7 +26,13 @@ func (c *cluster) api() http.Handler {
 		answer(w, labapi.Victims{Victims: victims}, err)
 	})
 	mux.HandleFunc("DELETE /faults", func(w http.ResponseWriter, _ *http.Request) { answer(w, struct{}{}, c.injector.heal()) })
-	return mux
+	return labapi.RefuseWebPages(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !network.IsLoopback(r.Host) { // someone else's DNS name, pointed at this machine
+			http.Error(w, "the lab answers only to a loopback address", http.StatusForbidden)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	}))
 }
 
 func answer(w http.ResponseWriter, body any, err error) {

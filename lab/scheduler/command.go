@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/bytesize"
+	"mayfly/lab/labapi"
 	"mayfly/lab/scheduler/ledger"
 )
 
@@ -135,7 +136,7 @@ func (c *Command) claimLedger() (book *ledger.Ledger, err error) {
 }
 
 func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler}
+	server := &http.Server{Handler: labapi.RefuseWebPages(handler)}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -87,21 +87,42 @@ func hopeless(err error) bool {
 }
 
 // Get implements catalog.KV. Nested reads would go through raft's log, so many
-// keys take several flat transactions.
+// keys, or long ones, take several flat transactions.
 func (kv *KV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
-	if len(keys) <= catalog.AtomicGet {
+	if fitting(keys) == len(keys) {
 		return kv.shared.read(ctx, keys)
 	}
 	values := make([][]byte, len(keys))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelGets)
-	for i := 0; i < len(keys); i += catalog.AtomicGet {
+	for done := 0; done < len(keys); {
+		some, into := keys[done:done+fitting(keys[done:])], values[done:]
 		group.Go(func() error {
-			_, err := kv.get(ctx, keys[i:min(i+catalog.AtomicGet, len(keys))], values[i:])
+			_, err := kv.get(ctx, some, into)
 			return err
 		})
+		done += len(some)
 	}
 	return values, 0, group.Wait()
+}
+
+// fitting counts the leading keys that one transaction can ask for. It always takes the first.
+func fitting(keys []string) int {
+	size := 0
+	for i, key := range keys {
+		size += len(key)
+		if i == catalog.AtomicGet || i > 0 && size > catalog.AtomicGetBytes {
+			return i
+		}
+	}
+	return len(keys)
+}
+
+func length(keys []string) (size int) {
+	for _, key := range keys {
+		size += len(key)
+	}
+	return size
 }
 
 func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision int64, err error) {
@@ -109,7 +130,7 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 	for i, key := range keys {
 		gets[i] = clientv3.OpGet(kv.prefix + key)
 	}
-	err = persist(ctx, len(keys)<<8, func(ctx context.Context) error {
+	err = persist(ctx, max(len(keys)<<8, length(keys)), func(ctx context.Context) error {
 		reply, err := kv.client.Txn(ctx).Then(gets...).Commit()
 		if err != nil {
 			return err

@@ -81,7 +81,8 @@ func (s *sharer) join(keys []string) *trip {
 
 // admits turns reads away from an old trip, because its patience is running out.
 func (t *trip) admits(keys []string) bool {
-	return len(t.keys)+len(keys) <= catalog.AtomicGet && time.Since(t.began) < patience/10
+	fits := len(t.keys)+len(keys) <= catalog.AtomicGet && length(t.keys)+length(keys) <= catalog.AtomicGetBytes
+	return fits && time.Since(t.began) < patience/10
 }
 
 func (s *sharer) work(t *trip) {
