@@ -63,3 +63,22 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Reads are failing, which no loss of instances should cause.
+
+      - alert: MayflySweepStopped
+        expr: max(mayfly_sweep_held_segments) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Too much of the bucket looks unreferenced, so the sweep deletes nothing. The catalog may have lost references.
+
+      - alert: MayflyHistoryAtRisk
+        expr: max(mayfly_history_at_risk) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The bucket has lost an object of the log or a checkpoint, and the repair has not succeeded. Do not restart the catalog.
+
+      - alert: MayflyHistoryRepaired
+        expr: sum(increase(mayfly_history_repairs_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Something deleted an object of the log or a checkpoint. That is repaired, but it may delete segments too.

@@ -32,3 +32,18 @@ tests:
           - {labels: '{alertname="MayflyZombieInstances"}', value: 1}
           - {labels: '{alertname="MayflyWriteBacklog"}', value: 1}
           - {labels: '{alertname="MayflyBucketUnreachable"}', value: 1}
+
+  - name: a stopped sweep and a lost object each fire
+    interval: 15s
+    input_series:
+      - {series: 'mayfly_ready', values: '1x60'}
+      - {series: 'mayfly_sweep_held_segments', values: '0x20 5000x40'}
+      - {series: 'mayfly_history_at_risk', values: '0x20 1x40'}
+      - {series: 'mayfly_history_repairs_total', values: '0x10 1x50'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="MayflySweepStopped"}', value: 1}
+          - {labels: '{alertname="MayflyHistoryAtRisk"}', value: 1}
+          - {labels: '{alertname="MayflyHistoryRepaired"}', value: 1}

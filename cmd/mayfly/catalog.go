@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/catalog"
 	"mayfly/internal/catalog/etcdkv"
 	"mayfly/internal/commitlog"
+	"mayfly/internal/identity"
 	"mayfly/internal/member"
 	"mayfly/internal/network"
 )
@@ -26,7 +27,7 @@ type catalogCommand struct {
 	ClientListen      string            `default:"127.0.0.1:2379" help:"Address for gateways."`
 	ClientAdvertise   string            `help:"How the other members reach --client-listen, if that differs." placeholder:"HOST:PORT"`
 	Quota             bytesize.Size     `default:"8GiB" help:"Most that the database may hold."`
-	OldCatalogStopped bool              `help:"Take over a bucket whose last catalog had other members, or was an outside etcd. You guarantee that it can never answer again."`
+	OldCatalogStopped bool              `help:"Take over a bucket whose last catalog had other names, peer addresses or secret, or was an outside etcd. You guarantee that it can never answer again. Give it for one start only."`
 
 	Bucket  backing.Flags  `embed:""`
 	Network network.Config `embed:""`
@@ -58,9 +59,14 @@ func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
 	m, err := member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
-		Network: nw, Bucket: bucket, TakeOver: c.OldCatalogStopped, Log: log,
+		Network: nw, Bucket: bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
+		TakeOver: c.OldCatalogStopped, Log: log,
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
-			return commitlog.Recover(ctx, catalogIn(etcd), backing.WithRetry(bucket), epoch)
+			store, err := identity.InCatalog(ctx, etcd)
+			if err != nil {
+				return err
+			}
+			return adviseOnLoss(commitlog.Recover(ctx, catalogIn(etcd, store), backing.WithRetry(bucket), epoch))
 		},
 	})
 	if err != nil {
@@ -78,6 +84,8 @@ func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
 	return m.Serve(ctx, peers, clients)
 }
 
-func catalogIn(etcd *clientv3.Client) *catalog.Catalog {
-	return catalog.New(etcdkv.New(etcd, etcdkv.DefaultPrefix))
+func catalogIn(etcd *clientv3.Client, store identity.Store) *catalog.Catalog {
+	c := catalog.New(etcdkv.New(etcd, etcdkv.DefaultPrefix))
+	c.Expect(store.Tag())
+	return c
 }

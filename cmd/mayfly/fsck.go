@@ -4,22 +4,43 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
+	"sync"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/bytesize"
+	"mayfly/internal/catalog"
+	"mayfly/internal/commitlog"
 	"mayfly/internal/garbage"
 )
 
 type fsckCommand struct {
 	durableFlags
-	MinAge time.Duration `default:"10m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks."`
+	MinAge      time.Duration `default:"10m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks."`
+	SkipRebuild bool          `help:"Leave out the trial rebuild, which needs about as much memory as the catalog is large."`
+	Repair      bool          `help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
 	outputFlags
 }
 
+// findings is what fsck prints.
+type findings struct {
+	garbage.Report
+	// History is nil with --skip-rebuild.
+	History  *commitlog.Proof `json:"history"`
+	Repaired bool             `json:"repaired"`
+}
+
 func (*fsckCommand) Help() string {
-	return `Lists the whole bucket and changes nothing, so it is safe on a busy cluster. It
-checks that segments exist, and does not read them. It fails if any is missing.
-Leaks only cost storage, and gateways sweep them up by themselves.
+	return `Is safe on a busy cluster, and changes nothing unless you pass --repair.
+
+First it rebuilds a catalog in memory from the bucket alone, and compares that with
+the live one, record by record. It fails if they differ, or if any object of the log
+or the checkpoint is missing or damaged.
+
+Then it lists the whole bucket. It checks that segments exist, and does not read
+them. It fails if any is missing. Leaks only cost storage, and gateways sweep them
+up by themselves.
 
 Examples:
 
@@ -33,17 +54,67 @@ func (c *fsckCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer etcd.Close()
-	report, err := garbage.Audit(ctx, catalogIn(etcd.Client), bucket, time.Now().Add(-c.MinAge))
+	cat, err := c.catalogOf(ctx, etcd, bucket)
 	if err != nil {
 		return err
 	}
-	if err := c.print(out, report, func(w io.Writer) { printAudit(w, report) }); err != nil {
+	var found findings
+	if !c.SkipRebuild {
+		if err := c.checkHistory(ctx, cat, bucket, &found); err != nil {
+			return err
+		}
+	}
+	found.Report, err = garbage.Audit(ctx, cat, bucket, time.Now().Add(-c.MinAge))
+	if err != nil {
 		return err
 	}
-	if report.DamagedCount > 0 {
-		return fmt.Errorf("%d objects or uploads have segments missing from the bucket", report.DamagedCount)
+	if err := c.print(out, found, func(w io.Writer) { printHistory(w, found); printAudit(w, found.Report) }); err != nil {
+		return err
+	}
+	switch {
+	case found.DamagedCount > 0:
+		return fmt.Errorf("%d objects or uploads have segments missing from the bucket", found.DamagedCount)
+	case found.History != nil && len(found.History.Faults) > 0:
+		return fmt.Errorf("do not restart the catalog before mayfly fsck --repair has mended this: %s", strings.Join(found.History.Faults, "; "))
 	}
 	return nil
+}
+
+func (c *fsckCommand) checkHistory(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, found *findings) error {
+	proof, err := commitlog.Prove(ctx, cat, bucket)
+	found.History = &proof
+	if err != nil || len(proof.Faults) == 0 || !c.Repair {
+		return err
+	}
+	var appending sync.WaitGroup
+	defer appending.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	log := commitlog.New(commitlog.Config{Catalog: cat, Bucket: bucket})
+	appending.Go(func() { log.Run(ctx) })
+	if err := log.Repair(ctx); err != nil {
+		return fmt.Errorf("repair: %w", err)
+	}
+	found.Repaired = true
+	proof, err = commitlog.Prove(ctx, cat, bucket)
+	return err
+}
+
+func printHistory(w io.Writer, found findings) {
+	if found.Repaired {
+		fmt.Fprintln(w, "Repaired\twith a new checkpoint")
+	}
+	switch {
+	case found.History == nil:
+		return
+	case found.History.Rebuilds:
+		fmt.Fprintf(w, "Rebuild\tgives the same %d records, at log entry %d\n", found.History.Records, found.History.Entry)
+	default:
+		fmt.Fprintln(w, "Rebuild\tFAILS")
+	}
+	for _, fault := range found.History.Faults {
+		fmt.Fprintf(w, "\t  %s\n", fault)
+	}
 }
 
 func printAudit(w io.Writer, r garbage.Report) {

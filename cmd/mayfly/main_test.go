@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net"
 	"net/http"
@@ -11,6 +12,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"mayfly/internal/identity"
+	"mayfly/internal/member/membertest"
 )
 
 func writeFile(t *testing.T, content string) string {
@@ -27,8 +31,9 @@ func refusal(t *testing.T, extra ...string) string {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	t.Setenv("MAYFLY_CLUSTER_SECRET", strings.Repeat("s", 32))
 	t.Setenv("MAYFLY_BACKING_ENDPOINT", "http://127.0.0.1:1") // a second flag would add to the list, not replace it
+	t.Setenv("MAYFLY_ETCD", "127.0.0.1:1")
 	users := writeFile(t, `[{"name": "a", "access_key": "AKIAEXAMPLE", "secret_key": "a secret that is long enough"}]`)
-	args := []string{"gateway", "--log-level=error", "--name=g", "--users-file", users, "--max-instances=16", "--etcd=127.0.0.1:1",
+	args := []string{"gateway", "--log-level=error", "--name=g", "--users-file", users, "--max-instances=16",
 		"--backing-bucket=b", "--lambda-endpoint=http://127.0.0.1:1",
 		"--s3-listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0",
 		"--peer-listen=127.0.0.1:0", "--peer-advertise=127.0.0.1:1", "--link-listen=127.0.0.1:0", "--link-advertise=127.0.0.1:1"}
@@ -47,8 +52,6 @@ func TestAGatewaySaysWhyItWillNotStart(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer taken.Close()
-	careless := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	defer careless.Close()
 
 	for flag, want := range map[string]string{
 		"--no-such-flag":                          "unknown flag",
@@ -65,12 +68,40 @@ func TestAGatewaySaysWhyItWillNotStart(t *testing.T) {
 		"--link-advertise=192.0.2.1:1":            "--internal-tls",
 		"--etcd=http://192.0.2.1:1":               "--internal-tls",
 		"--peer-advertise=0.0.0.0:1":              "cannot dial",
-		"--backing-endpoint=" + careless.URL:      "does not honour conditional writes",
 		"--config=" + writeFile(t, `{"nmae": 1}`): "unknown settings",
 	} {
 		if got := refusal(t, flag); !strings.Contains(got, want) || strings.Contains(got, "\n") {
 			t.Errorf("%s: %q; want one line with %q", flag, got, want)
 		}
+	}
+}
+
+// A gateway tests its bucket only once it knows that the bucket is its catalog's, so this one needs both.
+func TestAGatewayRefusesABucketThatIgnoresConditions(t *testing.T) {
+	etcd := membertest.Start(t)
+	var store identity.Store
+	for store.ID == "" {
+		var err error
+		if store, err = identity.InCatalog(t.Context(), etcd); err != nil {
+			t.Fatal(err)
+		}
+	}
+	careless := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Query().Has("list-type"):
+			io.WriteString(w, "<ListBucketResult><Contents><Key>epochs/4294967294</Key></Contents></ListBucketResult>")
+		case r.Method == http.MethodGet:
+			json.NewEncoder(w).Encode(identity.Charter{Store: store.ID, Epoch: 1})
+		}
+	}))
+	defer careless.Close()
+	members, err := etcd.MemberList(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := refusal(t, "--etcd="+members.Members[0].ClientURLs[0], "--backing-endpoint="+careless.URL, "--backing-bucket="+store.Bucket)
+	if !strings.Contains(got, "does not honour conditional writes") || strings.Contains(got, "\n") {
+		t.Errorf("%q", got)
 	}
 }
 

@@ -9,8 +9,10 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/bytesize"
+	"mayfly/internal/catalog"
 	"mayfly/internal/commitlog"
 	"mayfly/internal/etcdclient"
+	"mayfly/internal/identity"
 	"mayfly/internal/member"
 	"mayfly/internal/network"
 )
@@ -35,6 +37,24 @@ func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Buc
 	return etcd, backing.WithRetry(bucket), err
 }
 
+// catalogOf returns the catalog in etcd, unless it belongs to another bucket.
+func (f durableFlags) catalogOf(ctx context.Context, etcd *etcdclient.Client, bucket backing.Bucket) (*catalog.Catalog, error) {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	inCatalog, err := identity.InCatalog(ctx, etcd)
+	if err != nil {
+		return nil, fmt.Errorf("reach etcd: %w", err)
+	}
+	if inCatalog.ID == "" {
+		return nil, errors.New("the catalog belongs to no store yet: wait for its members to open it, or run mayfly restore")
+	}
+	inBucket, err := identity.InBucket(ctx, bucket, identity.At(f.Bucket))
+	if err != nil {
+		return nil, err
+	}
+	return catalogIn(etcd.Client, inCatalog), identity.Match(inCatalog, inBucket)
+}
+
 type restoreCommand struct {
 	durableFlags
 	OldCatalogStopped bool `help:"Confirm that no earlier catalog of this bucket can ever answer again."`
@@ -47,7 +67,9 @@ before gateways first use that etcd, and again whenever the etcd has lost data o
 been put back from a backup. It is safe to interrupt and repeat. Members started
 by "mayfly catalog" do all this by themselves.
 
-Mayfly cannot check these, so you must guarantee them:
+It changes nothing if the etcd belongs to another store, or if embedded members
+still serve this bucket and can reach it. Mayfly cannot check the rest, so you
+must guarantee it:
 
   1. No earlier catalog of this bucket, embedded or not, can ever answer a gateway
      again. Two catalogs at once give stale reads, and delete live data as garbage.
@@ -86,13 +108,13 @@ func (c *restoreCommand) Run(ctx context.Context, out io.Writer) error {
 	began := time.Now()
 	claimCtx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	epoch, err := member.ClaimOutside(claimCtx, bucket, etcd)
+	epoch, store, err := member.ClaimOutside(claimCtx, bucket, identity.At(c.Bucket), etcd)
 	if err != nil {
 		return err
 	}
-	cat := catalogIn(etcd.Client)
+	cat := catalogIn(etcd.Client, store)
 	if err := commitlog.Recover(ctx, cat, bucket, epoch); err != nil {
-		return fmt.Errorf("restore is unfinished, run it again: %w", err)
+		return fmt.Errorf("restore is unfinished, run it again: %w", adviseOnLoss(err))
 	}
 	head, err := cat.Head(ctx)
 	if err != nil {

@@ -85,5 +85,9 @@ func TestACarelessBucketGetsNoCommit(t *testing.T) {
 		if err := vetted.Create(ctx, "key"); err == nil || len(fake.Keys()) > 0 {
 			t.Errorf("Create: %v, wrote %v", err, fake.Keys())
 		}
+		calls := fake.Calls()
+		if vetted.Put(ctx, "key") == nil || vetted.Delete(ctx, "key") == nil || fake.Calls() > calls {
+			t.Error("a Put or a Delete got through")
+		}
 	})
 }

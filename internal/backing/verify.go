@@ -15,14 +15,17 @@ import (
 // log would silently lose acknowledged writes there.
 var ErrUnconditional = errors.New("the backing bucket does not honour conditional writes (If-None-Match)")
 
-// Vetted is a bucket whose Create waits until it has been shown to refuse an
-// overwrite. Other calls go ahead, so a node that starts during an outage can read.
+// vettingWait is how long a write waits for Vet, so that an outage still gets its refusal within 10 s.
+const vettingWait = 3 * time.Second
+
+// Vetted is a bucket that takes no write or delete until it has been shown to refuse
+// an overwrite. Reads go ahead, so a node that starts during an outage can read.
 type Vetted struct {
 	Bucket
 	passed chan struct{}
 }
 
-// WithVetting holds back every Create until Vet has succeeded.
+// WithVetting holds back every write and delete until Vet has succeeded.
 func WithVetting(b Bucket) *Vetted { return &Vetted{b, make(chan struct{})} }
 
 // Vet tries until the bucket gives a verdict or ctx ends. It fails if the bucket is unfit.
@@ -53,14 +56,42 @@ func (v *Vetted) Passed() bool {
 	}
 }
 
-// Create implements Bucket.
-func (v *Vetted) Create(ctx context.Context, key string, body ...[]byte) error {
+func (v *Vetted) await(ctx context.Context) error {
+	if v.Passed() {
+		return nil
+	}
 	select {
 	case <-v.passed:
-		return v.Bucket.Create(ctx, key, body...)
+		return nil
+	case <-time.After(vettingWait):
+		return ErrUnreachable
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// Put implements Bucket.
+func (v *Vetted) Put(ctx context.Context, key string, body ...[]byte) error {
+	if err := v.await(ctx); err != nil {
+		return err
+	}
+	return v.Bucket.Put(ctx, key, body...)
+}
+
+// Create implements Bucket.
+func (v *Vetted) Create(ctx context.Context, key string, body ...[]byte) error {
+	if err := v.await(ctx); err != nil {
+		return err
+	}
+	return v.Bucket.Create(ctx, key, body...)
+}
+
+// Delete implements Bucket.
+func (v *Vetted) Delete(ctx context.Context, keys ...string) error {
+	if err := v.await(ctx); err != nil {
+		return err
+	}
+	return v.Bucket.Delete(ctx, keys...)
 }
 
 // verifyCreate checks, on a scratch key, that Create refuses to overwrite.

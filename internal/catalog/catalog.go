@@ -17,6 +17,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/object"
@@ -27,6 +28,7 @@ type Head struct {
 	Epoch   uint64 // tells this catalog from those that it replaces
 	Ready   bool   // it has been rebuilt up to the log's end, and may answer
 	Loading string // the checkpoint that is being loaded, if one is
+	Store   uint64 // tells this store's catalogs from those of other stores; 0 before stores had ids
 	Position
 }
 
@@ -61,7 +63,8 @@ var ErrNotReady = fmt.Errorf("%w: the catalog is being rebuilt from the bucket",
 
 // Catalog reads and changes the catalog in one KV. It caches nothing that decides an answer.
 type Catalog struct {
-	kv KV
+	kv    KV
+	store atomic.Uint64
 
 	mu       sync.Mutex
 	full     bool
@@ -72,6 +75,19 @@ type Catalog struct {
 
 // New returns the catalog that kv holds.
 func New(kv KV) *Catalog { return &Catalog{kv: kv} }
+
+// UnknownStore is for Expect, while the caller has yet to learn its store. No catalog has this tag.
+const UnknownStore = 1
+
+// ErrOtherStore is the answer of a catalog that is not the expected store's.
+var ErrOtherStore = fmt.Errorf("%w: the catalog is not known to belong to this bucket", object.ErrUnavailable)
+
+// Expect makes every later read fail unless the head has this store's tag. The head is read
+// with every key and guards every write, so this holds even if the KV is swapped for another.
+func (c *Catalog) Expect(store uint64) { c.store.Store(store) }
+
+// Store returns the tag given to Expect, or 0.
+func (c *Catalog) Store() uint64 { return c.store.Load() }
 
 // Head returns the head, ready or not.
 func (c *Catalog) Head(ctx context.Context) (Head, error) {
@@ -115,12 +131,26 @@ func (c *Catalog) Full(ctx context.Context) bool {
 
 // Reset empties a catalog whose head is from, and gives it the head to.
 func (c *Catalog) Reset(ctx context.Context, from, to Head) error {
-	return c.kv.Write(ctx, Batch{If: from.guard(), Clears: []Range{allRecords()}, Writes: []Pair{{headKey, to.record()}}})
+	return c.kv.Write(ctx, Batch{If: from.guard(), Clears: []Range{allRecords()}, Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
 }
 
 // Move replaces the head from with to, and leaves the records alone.
 func (c *Catalog) Move(ctx context.Context, from, to Head) error {
-	return c.kv.Write(ctx, Batch{If: from.guard(), Writes: []Pair{{headKey, to.record()}}})
+	return c.kv.Write(ctx, Batch{If: from.guard(), Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
+}
+
+// SetObstacle says why a rebuild cannot get beyond the head at. The next Move or Reset forgets it.
+func (c *Catalog) SetObstacle(ctx context.Context, at Head, reason string) error {
+	return c.kv.Write(ctx, Batch{If: at.guard(), Writes: []Pair{{obstacleKey, []byte(reason)}}})
+}
+
+// Obstacle returns what SetObstacle said, or "".
+func (c *Catalog) Obstacle(ctx context.Context) (string, error) {
+	values, _, err := c.kv.Get(ctx, obstacleKey)
+	if err != nil {
+		return "", err
+	}
+	return string(values[0]), nil
 }
 
 // Load stores some records of a checkpoint, for as long as the head stays at.

@@ -44,12 +44,15 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 	if err == nil && !head.Ready {
 		err = ErrNotReady
 	}
+	if expected := c.Store(); err == nil && expected != 0 && head.Store != expected {
+		err = ErrOtherStore
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if asked.After(c.seenAt) {
+	if !asked.Before(c.seenAt) {
 		c.seen, c.seenAt = head.Number, asked
 	}
 	return &Snapshot{Head: head, catalog: c, revision: revision}, values[:len(keys)], nil

@@ -33,11 +33,12 @@ const (
 type appender struct {
 	Config
 	queue
-	wins wins
+	wins   wins
+	marker *marker
 }
 
 func newAppender(cfg Config) *appender {
-	return &appender{Config: cfg, queue: queue{wake: make(chan struct{}, 1)}, wins: wins{news: make(chan struct{}, 1)}}
+	return &appender{Config: cfg, queue: queue{wake: make(chan struct{}, 1)}, wins: wins{news: make(chan struct{}, 1)}, marker: newMarker(cfg.Bucket)}
 }
 
 func (a *appender) run(ctx context.Context) {
@@ -230,6 +231,7 @@ func (a *appender) land(ctx context.Context, to *catalog.Lookahead, flights []*f
 
 func (a *appender) apply(ctx context.Context, to *catalog.Lookahead, entries []catalog.Entry) (catalog.Applied, error) {
 	applied, err := to.Apply(ctx, entries)
+	a.marker.note(applied.Head.Position)
 	if len(applied.Released) > 0 {
 		a.OnRelease(applied.Released)
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,8 @@ import (
 const (
 	manifestPrefix = "checkpoints/"
 	partPrefix     = "checkpoint-parts/"
+	// Every object of a checkpoint is stored twice, so that losing any one costs nothing.
+	copySuffix = ".copy"
 
 	checkpointFormat = 1
 	partSize         = 1 << 20 // before compression
@@ -70,10 +73,37 @@ func WriteCheckpoint(ctx context.Context, bucket backing.Bucket, at catalog.Posi
 		return err
 	}
 	m.CRC = m.checksum()
-	if err := bucket.Create(ctx, numbered(manifestPrefix, at.Number), m.marshal()); !errors.Is(err, backing.ErrExists) {
-		return err
+	for _, key := range bothCopies(numbered(manifestPrefix, at.Number)) {
+		// If the key is taken, another gateway's manifest is as good.
+		if err := bucket.Create(ctx, key, m.marshal()); err != nil && !errors.Is(err, backing.ErrExists) {
+			return err
+		}
 	}
-	return nil // another gateway's is as good
+	return nil
+}
+
+func bothCopies(key string) []string { return []string{key, key + copySuffix} }
+
+// readEither returns the first copy of a checkpoint's object that is there and sound.
+// If neither is, it returns ErrIncomplete.
+func readEither[T any](ctx context.Context, bucket backing.Bucket, key string, parse func([]byte) (T, error)) (value T, err error) {
+	var faults []string
+	for _, key := range bothCopies(key) {
+		data, err := bucket.Get(ctx, key)
+		if errors.Is(err, backing.ErrNotFound) {
+			faults = append(faults, key+" is missing")
+			continue
+		}
+		if err != nil {
+			return value, fmt.Errorf("%s: %w", key, err)
+		}
+		parsed, err := parse(data)
+		if err == nil {
+			return parsed, nil
+		}
+		faults = append(faults, fmt.Sprintf("%s is unreadable (%v)", key, err))
+	}
+	return value, fmt.Errorf("%w: %s", ErrIncomplete, strings.Join(faults, ", and "))
 }
 
 func (m *manifest) writeParts(ctx context.Context, bucket backing.Bucket, records Records) error {
@@ -83,7 +113,13 @@ func (m *manifest) writeParts(ctx context.Context, bucket backing.Bucket, record
 	upload := func() {
 		key, plain := m.partKey(m.Parts), part
 		m.Parts, part = m.Parts+1, nil
-		uploads.Go(func() error { return bucket.Put(ctx, key, compress(plain)) })
+		uploads.Go(func() error {
+			packed := compress(plain)
+			if err := bucket.Put(ctx, key, packed); err != nil {
+				return err
+			}
+			return bucket.Put(ctx, key+copySuffix, packed)
+		})
 	}
 	err := records(ctx, func(p catalog.Pair) error {
 		if part = appendField(appendField(part, []byte(p.Key)), p.Value); len(part) >= partSize {
@@ -103,13 +139,9 @@ func (m manifest) load(ctx context.Context, bucket backing.Bucket, c *catalog.Ca
 	loads.SetLimit(parallelParts)
 	for i := 0; i < m.Parts && ctx.Err() == nil; i++ {
 		loads.Go(func() error {
-			data, err := bucket.Get(ctx, m.partKey(i))
+			records, err := readEither(ctx, bucket, m.partKey(i), parsePart)
 			if err != nil {
-				return fmt.Errorf("%s: %w", m.partKey(i), err)
-			}
-			records, err := parsePart(data)
-			if err != nil {
-				return fmt.Errorf("%s: %w", m.partKey(i), err)
+				return err
 			}
 			return c.Load(ctx, at, records)
 		})
@@ -125,31 +157,28 @@ func (m manifest) load(ctx context.Context, bucket backing.Bucket, c *catalog.Ca
 // deleted only after a newer exists, and that sorts later, so a listing cannot miss both.
 func newestKey(ctx context.Context, bucket backing.Bucket) (key string, err error) {
 	err = backing.Walk(ctx, bucket, manifestPrefix, "", func(e backing.Entry) error {
-		key = e.Key
+		key = strings.TrimSuffix(e.Key, copySuffix)
 		return nil
 	})
 	return key, err
 }
 
+// newestCheckpoint returns the zero manifest if the bucket has none.
 func newestCheckpoint(ctx context.Context, bucket backing.Bucket) (m manifest, err error) {
-	for ctx.Err() == nil {
-		key, err := newestKey(ctx, bucket)
-		if key == "" || err != nil {
+	for tried := ""; ; {
+		key, listErr := newestKey(ctx, bucket)
+		switch {
+		case listErr != nil, key == "":
+			return manifest{}, listErr
+		case key == tried:
+			return manifest{}, err
+		}
+		m, err = readEither(ctx, bucket, key, parseManifest)
+		if !errors.Is(err, ErrIncomplete) {
 			return m, err
 		}
-		data, err := bucket.Get(ctx, key)
-		if errors.Is(err, backing.ErrNotFound) {
-			continue // there is a newer one already
-		}
-		if err == nil {
-			m, err = parseManifest(data)
-		}
-		if err != nil {
-			return m, fmt.Errorf("%s: %w", key, err)
-		}
-		return m, nil
+		tried = key // a newer one may have replaced it since the listing
 	}
-	return m, ctx.Err()
 }
 
 func appendField(part, field []byte) []byte {

@@ -77,7 +77,10 @@ func fetchOne(ctx context.Context, bucket backing.Bucket, number uint64) (*catal
 		return nil, err
 	}
 	e, err := catalog.DecodeEntry(*data)
-	return &e, err
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrIncomplete, err)
+	}
+	return &e, nil
 }
 
 // insist returns the first success of a request that is safe to repeat. It tries

@@ -7,7 +7,9 @@
 //     entry that the bucket holds is ever applied;
 //   - a commit takes effect at most once, however it is retried or forwarded;
 //   - a commit that ends in an error may still take effect, whole, later;
-//   - the newest checkpoint and the entries after it rebuild the catalog.
+//   - the newest checkpoint and the entries after it rebuild the catalog;
+//   - a rebuild refuses to serve if the bucket shows that something is lost (see marks.go),
+//     and the leading gateway repairs such a loss while it still has the catalog.
 //
 // Gateways pass their commits to one appender so as not to race for numbers.
 // That is for speed only: any number of them may append at once, and those
@@ -22,6 +24,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/backing"
@@ -63,6 +66,9 @@ type Log struct {
 	cfg       Config
 	appender  *appender
 	standings *standings
+
+	atRisk  atomic.Bool
+	repairs atomic.Int64
 }
 
 // New returns a Log that commits nothing until Run is called.
@@ -80,6 +86,7 @@ func New(cfg Config) *Log {
 func (l *Log) Run(ctx context.Context) error {
 	var upkeep sync.WaitGroup
 	upkeep.Go(func() { l.keepCheckpoints(ctx) })
+	upkeep.Go(func() { l.appender.marker.run(ctx) })
 	upkeep.Go(func() { l.appender.serveInbox(ctx) })
 	l.appender.run(ctx)
 	upkeep.Wait()

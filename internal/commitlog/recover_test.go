@@ -73,10 +73,10 @@ func TestCheckpointsBoundTheBucketAndRebuildTheCatalog(t *testing.T) {
 			must(t, commitlog.Recover(t.Context(), old, r.Backing, uint64(epoch+1)))
 			same(t, r.Catalog, old)
 		}
-		if entries, manifests := under(r, "log/"), under(r, "checkpoints/"); len(entries) > 10 || len(manifests) != 1 {
+		if entries, manifests := under(r, "log/"), under(r, "checkpoints/"); len(entries) > 10 || len(manifests) != 2 { // one and its copy
 			t.Fatalf("the bucket keeps %d entries and %d checkpoints", len(entries), len(manifests))
 		}
-		if parts := under(r, "checkpoint-parts/"); len(parts) < 2 || parts[0][:50] != parts[len(parts)-1][:50] {
+		if parts := under(r, "checkpoint-parts/"); len(parts) < 4 || parts[0][:50] != parts[len(parts)-1][:50] {
 			t.Fatalf("the bucket keeps these parts: %v", parts)
 		}
 		if commitlog.Recover(t.Context(), old, r.Backing, 1) == nil {
@@ -117,15 +117,20 @@ func TestDamageStopsARebuild(t *testing.T) {
 		for _, key := range []string{under(r, "log/")[0], under(r, "checkpoint-parts/")[0], under(r, "checkpoints/")[0]} {
 			good, err := r.Backing.Get(t.Context(), key)
 			must(t, err)
+			copies := under(r, key)
 			for _, at := range []int{len(good) / 3, len(good) / 2} {
 				bad := slices.Clone(good)
 				bad[at] ^= 1
-				must(t, r.Backing.Put(t.Context(), key, bad))
+				for _, key := range copies {
+					must(t, r.Backing.Put(t.Context(), key, bad))
+				}
 				if commitlog.Recover(t.Context(), catalog.New(memkv.New()), r.Backing, 1) == nil {
 					t.Errorf("a flipped bit in %s went unnoticed", key)
 				}
 			}
-			must(t, r.Backing.Put(t.Context(), key, good))
+			for _, key := range copies {
+				must(t, r.Backing.Put(t.Context(), key, good))
+			}
 		}
 		if commitlog.Recover(t.Context(), r.Catalog, backingtest.New(), 2) == nil {
 			t.Error("a catalog was taken for that of another bucket")

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,19 +20,28 @@ const (
 	deletePause = 200 * time.Millisecond
 )
 
-// keepCheckpoints does not touch the bucket until a checkpoint seems due.
+// keepCheckpoints writes a checkpoint when one is due, or when the bucket has lost something.
 func (l *Log) keepCheckpoints(ctx context.Context) {
 	var last catalog.Position
+	nextCheck := time.Now().Add(checkEvery)
 	for sleep.For(ctx, checkpointPoll) {
 		if !l.Leads() {
+			l.atRisk.Store(false)
 			continue
 		}
-		head, err := l.cfg.Catalog.Head(ctx)
-		if err != nil || !head.Ready || !l.due(last, head.Position) {
+		snapshot, err := l.cfg.Catalog.Snapshot(ctx)
+		switch {
+		case err != nil:
 			continue
+		case l.due(last, snapshot.Head.Position):
+			last, err = l.checkpointIfDue(ctx)
+		case time.Now().After(nextCheck):
+			began := time.Now()
+			err = l.checkAndRepair(ctx, snapshot.Head.Position)
+			nextCheck = began.Add(checkEvery * time.Duration(1+snapshot.Head.Objects/objectsPerCheckPeriod))
 		}
-		if last, err = l.checkpoint(ctx); err != nil && ctx.Err() == nil {
-			l.cfg.Log.Warn("checkpoint failed, and will be tried again", "error", err)
+		if err != nil && ctx.Err() == nil {
+			l.cfg.Log.Warn("the upkeep of checkpoints failed, and will be tried again", "error", err)
 		}
 	}
 }
@@ -42,9 +52,12 @@ func (l *Log) due(last, now catalog.Position) bool {
 	return now.Number > last.Number && work >= max(l.cfg.CheckpointEvery, uint64(now.Objects)/4)
 }
 
-// checkpoint writes one if it is due, and returns the position of the newest.
-func (l *Log) checkpoint(ctx context.Context) (catalog.Position, error) {
+// checkpointIfDue returns the position of the newest checkpoint.
+func (l *Log) checkpointIfDue(ctx context.Context) (catalog.Position, error) {
 	newest, err := newestCheckpoint(ctx, l.cfg.Bucket)
+	if errors.Is(err, ErrIncomplete) {
+		return catalog.Position{}, l.repairLoss(ctx, []string{err.Error()})
+	}
 	if err != nil {
 		return catalog.Position{}, err
 	}
@@ -52,31 +65,45 @@ func (l *Log) checkpoint(ctx context.Context) (catalog.Position, error) {
 	if err != nil || !l.due(newest.Position, snapshot.Head.Position) {
 		return newest.Position, err
 	}
-	at, start := snapshot.Head.Position, time.Now()
-	if err := WriteCheckpoint(ctx, l.cfg.Bucket, at, snapshot.Records); err != nil {
+	if err := l.checkpoint(ctx, snapshot); err != nil {
 		return newest.Position, err
 	}
-	l.cfg.Log.Info("checkpoint written", "entry", at.Number, "objects", at.Objects, "took", time.Since(start))
-	return at, truncate(ctx, l.cfg.Bucket, at.Number)
+	return snapshot.Head.Position, nil
 }
 
-// truncate deletes what a checkpoint at number makes useless. That includes what
-// paused gateways have written since the last truncation under old numbers.
-func truncate(ctx context.Context, bucket backing.Bucket, number uint64) error {
+func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot) error {
+	at, start := snapshot.Head.Position, time.Now()
+	if err := WriteCheckpoint(ctx, l.cfg.Bucket, at, snapshot.Records); err != nil {
+		return err
+	}
+	l.atRisk.Store(false)
+	l.cfg.Log.Info("checkpoint written", "entry", at.Number, "objects", at.Objects, "took", time.Since(start))
+	return truncate(ctx, l.cfg.Bucket, at)
+}
+
+// truncate deletes what a checkpoint makes useless. That includes what paused
+// gateways have written since the last truncation under old numbers.
+func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) error {
+	// One mark stays, so that a rebuild knows of the history even if the whole checkpoint is lost.
+	kept := mark{at.Number, at.Hash}.key()
+	if err := bucket.Put(ctx, kept); err != nil {
+		return err
+	}
 	for _, r := range []catalog.Range{
-		{From: manifestPrefix, To: numbered(manifestPrefix, number)},
-		{From: partPrefix, To: numbered(partPrefix, number)},
-		{From: logPrefix, To: numbered(logPrefix, number+1)},
+		{From: manifestPrefix, To: numbered(manifestPrefix, at.Number)},
+		{From: partPrefix, To: numbered(partPrefix, at.Number)},
+		{From: logPrefix, To: numbered(logPrefix, at.Number+1)},
 	} {
-		if err := deleteBefore(ctx, bucket, r.From, r.To); err != nil {
+		if err := deleteRange(ctx, bucket, r.From, "", r.To); err != nil {
 			return err
 		}
 	}
-	return nil
+	return deleteRange(ctx, bucket, markPrefix, kept, markPrefix+"~") // older marks sort later
 }
 
-func deleteBefore(ctx context.Context, bucket backing.Bucket, prefix, end string) error {
-	for after := ""; ; {
+// deleteRange deletes the keys under prefix that lie strictly between after and end.
+func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end string) error {
+	for {
 		page, err := bucket.List(ctx, prefix, after)
 		if err != nil {
 			return err

@@ -45,11 +45,13 @@ func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 		if busy.Err() != nil || idle.Err() != nil {
 			t.Fatalf("after the repair: %v, and %v", busy.Err(), idle.Err())
 		}
-		r.Backing.SetHook(nil)
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op != "list" { // a watchdog never lists, and the leader's check for lost objects only does
+				t.Errorf("a request to the bucket while all was well: %+v", c)
+			}
+			return backingtest.None
+		})
 		time.Sleep(time.Minute)
-		if calls := r.Backing.Calls(); calls > 0 {
-			t.Errorf("%d requests to the bucket while all was well", calls)
-		}
 	})
 }
 

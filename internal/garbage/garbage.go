@@ -12,6 +12,9 @@
 // so choosing one collector only saves work. Clocks say when to look, never
 // what is garbage. The one exception concerns a gateway that has fallen silent:
 // see census.
+//
+// All this trusts the catalog. In case that is wrong, a sweep stops when an
+// implausible share of the bucket looks unreferenced: see brake.
 package garbage
 
 import (
@@ -65,7 +68,9 @@ type Config struct {
 	InUse func(context.Context) ([]stripe.ContentID, error)
 	// TimeScale shortens the pauses between passes, and lifecycle rules' days.
 	TimeScale float64
-	Logger    *slog.Logger
+	// SweepLimit is the share of the bucket that a sweep may take for orphans. Zero is DefaultSweepLimit.
+	SweepLimit float64
+	Logger     *slog.Logger
 }
 
 // Stats counts what this gateway has done since it started.
@@ -75,6 +80,8 @@ type Stats struct {
 	ExpiredObjects   int64
 	AbortedUploads   int64
 	FailedPasses     int64
+	// HeldSegments is what the last sweep refused to delete, as implausibly much.
+	HeldSegments int64
 }
 
 // Collector runs on every gateway, and works on the one that leads the log.
@@ -84,7 +91,7 @@ type Collector struct {
 	deletes *rate.Limiter
 	horizon horizon
 
-	released, orphans, expired, aborted, failed atomic.Int64
+	released, orphans, expired, aborted, failed, held atomic.Int64
 }
 
 // New returns a collector, and has cfg.Server answer the other gateways' collectors.
@@ -102,7 +109,7 @@ func New(cfg Config) *Collector {
 
 // Stats returns the counters.
 func (c *Collector) Stats() Stats {
-	return Stats{c.released.Load(), c.orphans.Load(), c.expired.Load(), c.aborted.Load(), c.failed.Load()}
+	return Stats{c.released.Load(), c.orphans.Load(), c.expired.Load(), c.aborted.Load(), c.failed.Load(), c.held.Load()}
 }
 
 // Run collects until ctx ends.
@@ -131,6 +138,7 @@ func (c *Collector) repeat(ctx context.Context, p pass) {
 	for pause := p.pause; sleep.For(ctx, pause); {
 		pause = p.pause
 		if !c.cfg.Log.Leads() {
+			c.held.Store(0) // the alert is the leader's to raise
 			continue
 		}
 		began := time.Now()

@@ -3,7 +3,9 @@ package garbage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -238,4 +240,39 @@ func (a *afterListing) List(ctx context.Context, prefix, after string) (backing.
 		a.then()
 	}
 	return page, err
+}
+
+func TestTheSweepStopsWhenTooMuchLooksUnreferenced(t *testing.T) {
+	r := newRig(t)
+	r.put("key", nil)
+	for range alwaysPlausible {
+		r.orphan("forgotten")
+	}
+	r.sweep()
+	r.expectSegments(alwaysPlausible + 1)
+	if held := r.collector.Stats().HeldSegments; held != alwaysPlausible {
+		t.Errorf("the alert counts %d segments", held)
+	}
+
+	r.collector.cfg.SweepLimit = 1
+	r.sweep()
+	r.expectSegments(1)
+	if held := r.collector.Stats().HeldSegments; held != 0 {
+		t.Errorf("the alert still counts %d segments", held)
+	}
+}
+
+func TestManyOrphansArePlausibleInALargeBucket(t *testing.T) {
+	r := newRig(t)
+	for range alwaysPlausible {
+		r.orphan("crashed")
+	}
+	const live = 10 * alwaysPlausible
+	var writers sync.WaitGroup
+	for i := range live {
+		writers.Go(func() { r.put(fmt.Sprint(i), nil) })
+	}
+	writers.Wait()
+	r.sweep()
+	r.expectSegments(live)
 }

@@ -1,6 +1,7 @@
 package garbage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,12 @@ const (
 	leastOrphanAge = 2 * time.Second // at any time scale
 	// longestWrite is how long a single PUT or part may take, in real time.
 	longestWrite = 24 * time.Hour
+
+	// DefaultSweepLimit is the share of the bucket's segments that a sweep may take for orphans.
+	// One crash on a nearly empty store can exceed any share, so fewer blobs than
+	// alwaysPlausible are always swept. See journal/lost-history.md.
+	DefaultSweepLimit = 0.1
+	alwaysPlausible   = 200
 )
 
 // suspects are blobs that the catalog did not name, with their segments' keys.
@@ -49,16 +56,14 @@ func (c *Collector) sweep(ctx context.Context) error {
 	if err := c.dropTombstones(ctx, time.Now()); err != nil {
 		return err
 	}
-	found, err := c.findSuspects(ctx)
-	if err != nil || len(found) == 0 {
-		return err
+	found, listed, err := c.findSuspects(ctx)
+	if err == nil && len(found) > 0 {
+		err = c.spareInUse(ctx, found)
 	}
-	used, err := c.census.take(ctx)
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(found, func(a catalog.Attempt, _ []string) bool { return used[a.Content] })
-	if len(found) == 0 {
+	if c.brake(found, listed) || len(found) == 0 {
 		return nil
 	}
 	if err := c.condemn(ctx, found); err != nil {
@@ -70,17 +75,42 @@ func (c *Collector) sweep(ctx context.Context) error {
 	return c.remove(ctx, slices.Concat(slices.Collect(maps.Values(found))...), &c.orphans)
 }
 
-func (c *Collector) findSuspects(ctx context.Context) (suspects, error) {
+func (c *Collector) spareInUse(ctx context.Context, found suspects) error {
+	used, err := c.census.take(ctx)
+	maps.DeleteFunc(found, func(a catalog.Attempt, _ []string) bool { return used[a.Content] })
+	return err
+}
+
+// brake reports whether the suspects are too many to believe, and raises or clears the alert.
+// Crashes leave few orphans. So many more likely mean that the catalog has lost references.
+func (c *Collector) brake(found suspects, listed int) bool {
+	segments := 0
+	for _, keys := range found {
+		segments += len(keys)
+	}
+	limit := cmp.Or(c.cfg.SweepLimit, DefaultSweepLimit)
+	if len(found) < alwaysPlausible || float64(segments) <= limit*float64(listed) {
+		c.held.Store(0)
+		return false
+	}
+	c.held.Store(int64(segments))
+	c.cfg.Logger.Error("the sweep has stopped, because too much of the bucket looks unreferenced: run mayfly fsck, and raise --sweep-limit if it is all garbage",
+		"unreferenced_segments", segments, "listed_segments", listed)
+	return true
+}
+
+// findSuspects also returns how many segments it has looked at.
+func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
 	began := time.Now()
 	cutoff := began.Add(-c.scaled(orphanAge, leastOrphanAge))
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	named := newBlobFilter(snapshot.Head.Objects + snapshot.Head.Bytes/object.MinPartSize)
 	err = snapshot.Blobs(ctx, func(b stripe.Blob) error { named.add(attemptOf(b)); return nil })
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 
 	scanned, listed := time.Now(), 0
@@ -102,7 +132,7 @@ func (c *Collector) findSuspects(ctx context.Context) (suspects, error) {
 		c.cfg.Logger.Info("looked for orphans", "objects", snapshot.Head.Objects, "scanning", scanned.Sub(began),
 			"segments", listed, "listing", time.Since(scanned), "suspects", len(found))
 	}
-	return found, err
+	return found, listed, err
 }
 
 func (c *Collector) condemn(ctx context.Context, found suspects) error {

@@ -88,6 +88,7 @@ type TuningFlags struct {
 	WindowSpan     time.Duration `default:"10m" help:"Width of one age group of instances."`
 	RecoveryReads  float64       `default:"3000" help:"Bucket requests a second that recovery may make, in the whole cluster."`
 	RecoverySource pool.Source   `default:"both" enum:"both,bucket,parity" help:"What lost chunks are rebuilt from: both, bucket or parity."`
+	SweepLimit     float64       `default:"0.1" help:"Share of the bucket's segments that a sweep may delete as orphans. Beyond it the sweep stops and alerts; 1 never stops it."`
 	TimeScale      float64       `default:"1" help:"Run the window, keep-warm calls and garbage collection this many times faster, to match a lab."`
 }
 
@@ -115,6 +116,8 @@ func (c Config) check() error {
 		return errors.New("--memory-limit must be at least 256MiB")
 	case t.ChunkSize < stripe.MaxCell || t.ChunkSize > stripe.MaxCell*stripe.MaxRows:
 		return errors.New("--chunk-size must be from 16KiB to 4MiB")
+	case t.SweepLimit <= 0 || t.SweepLimit > 1:
+		return errors.New("--sweep-limit must be above 0, and at most 1")
 	case t.TimeScale <= 0 || t.Window <= 0 || t.WindowSpan <= 0 || t.RecoveryReads <= 0:
 		return errors.New("--time-scale, --window, --window-span and --recovery-reads must be above zero")
 	}

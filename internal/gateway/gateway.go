@@ -2,7 +2,8 @@
 // starts and stops them in order. It decides nothing about data.
 //
 // A gateway keeps no durable state. It starts whether or not the catalog and
-// the bucket can be reached, and says on /readyz what it is waiting for.
+// the bucket can be reached, and says on /readyz what it is waiting for. It
+// changes nothing until it knows that both belong to one store, and exits if they do not.
 package gateway
 
 import (
@@ -41,6 +42,10 @@ type gateway struct {
 	draining atomic.Bool
 	// catalogServes is what the last probe found.
 	catalogServes atomic.Bool
+	// obstacle is why the last probe found the catalog's rebuild stuck, or nil.
+	obstacle atomic.Pointer[string]
+	// admitted is closed once the gateway may join the cluster: see verifyStore.
+	admitted chan struct{}
 
 	// connect
 	network    *network.Network
@@ -72,7 +77,7 @@ type gateway struct {
 
 // assemble builds the parts from the bottom up, without starting any.
 func assemble(ctx context.Context, c Config, log *slog.Logger) (*gateway, error) {
-	g := &gateway{config: c, log: log, registry: prometheus.NewRegistry()}
+	g := &gateway{config: c, log: log, registry: prometheus.NewRegistry(), admitted: make(chan struct{})}
 	g.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	g.spool = &spool.Disk{Dir: c.ScratchDir, Limit: int64(c.ScratchLimit)}
 	if err := g.spool.Check(); err != nil {
@@ -160,6 +165,7 @@ func (g *gateway) linkAddresses() (addresses []string) {
 func (g *gateway) buildStore() {
 	g.kv = etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix)
 	g.catalog = catalog.New(g.kv)
+	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
 		Catalog: g.catalog, Bucket: g.bucket, Peers: commitlog.Gateways{Roster: g.roster, Client: g.peerClient},
 		OnRelease: g.tier.Forget, Log: g.log,
@@ -169,7 +175,7 @@ func (g *gateway) buildStore() {
 	g.store = store.New(store.Config{Catalog: g.catalog, Log: g.commits, Tier: store.MemoryTier{Tier: g.tier}})
 	g.collector = garbage.New(garbage.Config{
 		Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
-		InUse: g.store.InUse, TimeScale: g.config.Tuning.TimeScale, Logger: g.log,
+		InUse: g.store.InUse, TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.log,
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"mayfly/internal/catalog"
 	"mayfly/internal/s3api"
 	"mayfly/internal/status"
 )
@@ -19,13 +20,16 @@ const (
 // ready says why requests should go to another gateway. Instances and the
 // bucket are left out: all gateways share them, and reads can outlive either.
 func (g *gateway) ready() error {
+	obstacle := g.obstacle.Load()
 	switch {
 	case g.draining.Load():
 		return errors.New("draining")
+	case obstacle != nil:
+		return errors.New("the catalog cannot be rebuilt (see mayfly salvage --help): " + *obstacle)
+	case !g.catalogServes.Load():
+		return errors.New("the catalog is unreachable, is being rebuilt, or is not yet known to belong to the bucket")
 	case !g.bucket.Passed():
 		return errors.New("waiting for the backing bucket's first answer")
-	case !g.catalogServes.Load():
-		return errors.New("the catalog is unreachable, or is being rebuilt")
 	case len(g.roster.Members()) == 0:
 		return errors.New("joining the cluster")
 	}
@@ -36,6 +40,7 @@ func (g *gateway) probeCatalog(ctx context.Context) error {
 	for {
 		probe, cancel := context.WithTimeout(ctx, probeTimeout)
 		_, err := g.catalog.Snapshot(probe)
+		g.noteObstacle(probe, err)
 		cancel()
 		switch served := g.catalogServes.Swap(err == nil); {
 		case err == nil && !served:
@@ -51,10 +56,25 @@ func (g *gateway) probeCatalog(ctx context.Context) error {
 	}
 }
 
+// noteObstacle asks a catalog that is not ready whether its rebuild is stuck.
+func (g *gateway) noteObstacle(ctx context.Context, probed error) {
+	var reason string
+	if errors.Is(probed, catalog.ErrNotReady) {
+		reason, _ = g.catalog.Obstacle(ctx) // the next probe asks again
+	}
+	if reason == "" {
+		g.obstacle.Store(nil)
+		return
+	}
+	if before := g.obstacle.Swap(&reason); before == nil {
+		g.log.Error("the catalog cannot be rebuilt: see mayfly salvage --help", "error", reason)
+	}
+}
+
 func (g *gateway) vitals() status.Vitals {
 	return status.Vitals{
 		Ready: g.ready() == nil, Shards: g.keeper.Snapshot(), Tier: g.tier.Stats(), Links: g.hub.Stats(),
-		Garbage: g.collector.Stats(), InstanceMemory: int64(g.config.Functions.InstanceMemory),
+		Garbage: g.collector.Stats(), History: g.commits.Health(), InstanceMemory: int64(g.config.Functions.InstanceMemory),
 	}
 }
 

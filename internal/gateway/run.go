@@ -19,7 +19,7 @@ import (
 const handoverLimit = 10 * time.Second
 
 // Run serves until ctx ends, then drains. It returns early only for a fault
-// that waiting cannot mend, such as a bad flag or an unfit bucket.
+// that waiting cannot mend, such as a bad flag, or an unfit or wrong bucket.
 func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err := c.check(); err != nil {
 		return err
@@ -51,14 +51,14 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	ctx, drained := context.WithCancel(context.WithoutCancel(stop))
 	defer drained()
 	parts, ctx := errgroup.WithContext(ctx)
-	parts.Go(func() error { return g.bucket.Vet(ctx, g.log) })
-	parts.Go(func() error { return g.roster.Run(ctx) })
+	parts.Go(func() error { return g.verifyStore(ctx) })
+	parts.Go(g.onceAdmitted(ctx, g.roster.Run))
 	parts.Go(func() error { return g.peerServer.Serve(ctx, l.peer) })
 	parts.Go(func() error { return g.hub.Serve(ctx, l.link) })
-	parts.Go(func() error { return g.keeper.Run(ctx, g.tier) })
-	parts.Go(func() error { return g.commits.Run(ctx) })
+	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.keeper.Run(ctx, g.tier) }))
+	parts.Go(g.onceAdmitted(ctx, g.commits.Run))
 	parts.Go(func() error { g.store.Follow(ctx, g.kv); return nil })
-	parts.Go(func() error { return g.collector.Run(ctx) })
+	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx) })

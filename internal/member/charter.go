@@ -2,94 +2,227 @@ package member
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/etcdclient"
+	"mayfly/internal/identity"
+	"mayfly/internal/sleep"
 )
 
-// epochPrefix holds one small object for every epoch ever claimed.
-const epochPrefix = "epochs/"
+// Two catalogs on one bucket would each serve what the other has deleted. The difficulty
+// is that a second catalog looks just like the first one with all its disks wiped, and
+// that one must rebuild with nobody's help. Three things keep a second catalog out:
+//
+//  1. Founders must have the names, peer addresses and cluster secret of the last charter.
+//     A process that listens on a member's address shows that the member's last process
+//     has ended. Any other founders need the operator's word.
+//  2. Addresses can repeat in another network, and an operator can be mistaken. So founders
+//     that were not in the last epoch first leave a challenge in the bucket, and wait. A live
+//     catalog's leader deletes every challenge that it sees, and then the founders exit.
+//  3. A catalog that was paused or cut off misses the challenge. When it comes back it finds
+//     that a later epoch has been opened, and exits.
+//
+// For example, staging is started with production's bucket. If its members have other
+// addresses, they exit at once (1). If it is an exact copy in a network of its own, it writes
+// a challenge, production deletes that within 2 s, and staging exits after 3 s (2).
+//
+// Only the first is independent of time. See journal/store-identity.md, which also explains the two periods.
+const (
+	watchEvery    = 2 * time.Second
+	challengeWait = 3 * time.Second
+)
 
-// Charter opens an epoch. It names processes, not members: a founder that
-// restarts is no longer one, so no founding identity is ever used twice.
-type Charter struct {
-	Epoch uint64 `json:"epoch"`
-	// Members are the names of all who may join; none, for an outside etcd.
-	Members []string `json:"members"`
-	// Founders maps a member's name to its Status.Boot.
-	Founders map[string]string `json:"founders"`
-}
+// errSecondCatalog ends the process.
+var errSecondCatalog = errors.New("one bucket cannot have two catalogs")
+
+// Charter opens an epoch.
+type Charter = identity.Charter
 
 // invites reports whether s is a founder that has yet to take its place. A
 // process never founds an epoch at or below one that it has been in.
-func (c *Charter) invites(s Status) bool {
+func invites(c *Charter, s Status) bool {
 	return c != nil && c.Founders[s.Name] == s.Boot && c.Epoch > s.Highest
 }
 
-// ClaimOutside opens a new epoch in an etcd that the operator runs, and returns
-// its number. Nothing here can retire an earlier catalog: the operator must have.
-func ClaimOutside(ctx context.Context, bucket backing.Bucket, etcd clientv3.KV) (uint64, error) {
-	current, err := etcd.Get(ctx, etcdclient.EpochKey)
-	if err != nil {
-		return 0, fmt.Errorf("reach etcd: %w", err)
+// draft describes this member's catalog, in a charter that has no founders yet.
+func (cfg Config) draft() Charter {
+	c := Charter{Members: slices.Sorted(maps.Keys(cfg.Members))}
+	for _, name := range c.Members {
+		c.Addresses = append(c.Addresses, cfg.Members[name])
 	}
-	if len(current.Kvs) > 0 && current.Kvs[0].CreateRevision >= 1<<epochShift {
-		return 0, errors.New("this etcd is an embedded catalog, which rebuilds itself: restart two of its members instead")
+	hash := hmac.New(sha256.New, []byte(cfg.Secret))
+	hash.Write([]byte("mayfly charter v1"))
+	c.SecretHash = hex.EncodeToString(hash.Sum(nil)[:8])
+	return c
+}
+
+// mayFollow returns errSecondCatalog unless next is the catalog that wrote last,
+// or the operator has promised (takeOver) that that one is gone.
+func mayFollow(last, next Charter, takeOver bool) error {
+	namesOnly := last.Format == 0 // the first format recorded nothing else
+	var difference string
+	switch {
+	case last.Epoch == 0, takeOver:
+		return nil
+	case !slices.Equal(last.Members, next.Members), !namesOnly && !slices.Equal(last.Addresses, next.Addresses):
+		difference = fmt.Sprintf("the members %q at %q, and this one has %q at %q", last.Members, last.Addresses, next.Members, next.Addresses)
+	case !namesOnly && last.SecretHash != next.SecretHash:
+		difference = "another cluster secret than this one"
+	default:
+		return nil
 	}
-	charter, err := claim(ctx, bucket, Charter{}, true)
+	return fmt.Errorf("%w: the last catalog of store %s had %s: if it is stopped for good, pass --old-catalog-stopped",
+		errSecondCatalog, last.Store, difference)
+}
+
+// outsiders reports whether none of the founders has been in the last epoch that served.
+// If they are a majority of that epoch's own members, it cannot be alive.
+func outsiders(epochs identity.Epochs, founders []Status) bool {
+	served := epochs.Opened
+	if served == 0 {
+		served = epochs.Last.Epoch
+	}
+	return !slices.ContainsFunc(founders, func(s Status) bool { return s.Highest >= served })
+}
+
+var errCalledOff = errors.New("no new epoch is needed any more")
+
+// challenge returns errSecondCatalog if a live catalog answers in time. It gives
+// up, with errCalledOff, as soon as needed returns false.
+func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, challengeWait+2*claimTimeout)
+	defer cancel()
+	key, err := identity.Challenge(ctx, bucket)
 	if err != nil {
-		return 0, err
+		return err
+	}
+	defer bucket.Delete(ctx, key) // or else the next catalog does
+	for began := time.Now(); time.Since(began) < challengeWait && sleep.For(ctx, pollEvery); {
+		if !needed() {
+			return errCalledOff
+		}
+	}
+	epochs, err := identity.ListEpochs(ctx, bucket)
+	if err != nil || slices.Contains(epochs.Challenges, key) {
+		return err
+	}
+	return fmt.Errorf("%w: the catalog of epoch %d is alive, and has answered through the bucket", errSecondCatalog, epochs.Opened)
+}
+
+// watchBucket answers challenges while this member leads, and ends the process if its epoch has been replaced.
+func (l *life) watchBucket(ctx context.Context, s *server) {
+	client := s.localClient()
+	defer client.Close()
+	for sleep.For(ctx, pollEvery) {
+		if !s.leads() {
+			continue
+		}
+		next := time.Now().Add(watchEvery)
+		// Any other error is tried again, and is no news: gateways report the bucket's health.
+		if err := l.defend(ctx, client); errors.Is(err, errSecondCatalog) {
+			l.member.fail(err)
+		}
+		sleep.For(ctx, time.Until(next)-pollEvery)
+	}
+}
+
+func (l *life) defend(ctx context.Context, etcd clientv3.KV) error {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	bucket := l.member.cfg.Bucket
+	epochs, err := identity.ListEpochs(ctx, bucket)
+	if err != nil || epochs.Opened <= l.epoch && len(epochs.Challenges) == 0 {
+		return err
+	}
+	// This linearizable read proves that the epoch was still alive after the listing.
+	// If our own members had opened the later epoch, it could not succeed.
+	store, err := identity.InCatalog(ctx, etcd)
+	if err != nil || store.ID == "" {
+		return err
+	}
+	if epochs.Opened > l.epoch {
+		return fmt.Errorf("%w: another catalog has opened epoch %d in %v, and this one is still in epoch %d", errSecondCatalog, epochs.Opened, store, l.epoch)
+	}
+	return bucket.Delete(ctx, epochs.Challenges...)
+}
+
+// open records in the bucket that the epoch has a leader, and in its etcd which store it serves.
+func (l *life) open(ctx context.Context, etcd clientv3.KV) error {
+	cfg := l.member.cfg
+	bound, err := identity.InCatalog(ctx, etcd)
+	if err != nil || bound.ID != "" {
+		return err
+	}
+	charter, err := identity.MarkOpened(ctx, cfg.Bucket, l.epoch)
+	if err != nil {
+		return err
+	}
+	store := cfg.Store
+	store.ID = charter.Store
+	return identity.Bind(ctx, etcd, store)
+}
+
+// ClaimOutside opens a new epoch in an etcd that the operator runs, and returns its number
+// and its store. It changes nothing if the etcd is another store's, or an embedded catalog
+// answers its challenge. Beyond that, the operator must have retired every earlier catalog.
+func ClaimOutside(ctx context.Context, bucket backing.Bucket, at identity.Store, etcd clientv3.KV) (epoch uint64, store identity.Store, err error) {
+	epochs, err := identity.ReadEpochs(ctx, bucket)
+	if err != nil {
+		return 0, at, fmt.Errorf("find the last epoch: %w", err)
+	}
+	at.ID = epochs.Last.Store
+	if err := checkOutside(ctx, etcd, at, epochs.Last.Epoch); err != nil {
+		return 0, at, err
+	}
+	if len(epochs.Last.Members) > 0 {
+		if err := challenge(ctx, bucket, func() bool { return true }); err != nil {
+			return 0, at, err
+		}
+	}
+	charter, err := epochs.Claim(ctx, bucket, Charter{})
+	if err != nil {
+		return 0, at, err
+	}
+	at.ID = charter.Store
+	if _, err := identity.MarkOpened(ctx, bucket, charter.Epoch); err != nil {
+		return 0, at, err
+	}
+	if err := identity.Bind(ctx, etcd, at); err != nil {
+		return 0, at, err
 	}
 	_, err = etcd.Put(ctx, etcdclient.EpochKey, strconv.FormatUint(charter.Epoch, 10))
-	return charter.Epoch, err
+	return charter.Epoch, at, err
 }
 
-// claim gives a charter a number higher than any claimed before. A claim that
-// fails, or is never used, only leaves a gap.
-//
-// Founders can vouch only for epochs of their own membership, so following any
-// other takes the operator's word, takeOver.
-func claim(ctx context.Context, bucket backing.Bucket, charter Charter, takeOver bool) (*Charter, error) {
-	last, err := lastCharter(ctx, bucket)
+// checkOutside refuses an etcd that cannot become the catalog of store.
+func checkOutside(ctx context.Context, etcd clientv3.KV, store identity.Store, lastEpoch uint64) error {
+	current, err := etcd.Get(ctx, etcdclient.EpochKey)
 	if err != nil {
-		return nil, fmt.Errorf("find the last epoch: %w", err)
+		return fmt.Errorf("reach etcd: %w", err)
 	}
-	if last.Epoch > 0 && !takeOver && !slices.Equal(last.Members, charter.Members) {
-		return nil, fmt.Errorf("this bucket's last catalog had the members %q: if it is stopped for good, pass --old-catalog-stopped", last.Members)
-	}
-	charter.Epoch = last.Epoch + 1
-	body, err := json.Marshal(charter)
+	bound, err := identity.InCatalog(ctx, etcd)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("reach etcd: %w", err)
 	}
-	if err := bucket.Create(ctx, epochKey(charter.Epoch), body); err != nil {
-		return nil, fmt.Errorf("claim epoch %d: %w", charter.Epoch, err)
+	used := len(current.Kvs) > 0
+	switch {
+	case bound.ID != "" && !bound.Is(store):
+		return identity.Match(bound, store)
+	case used && current.Kvs[0].CreateRevision >= 1<<epochShift:
+		return errors.New("this etcd is an embedded catalog, which rebuilds itself: restart two of its members instead")
+	case used && bound.ID == "" && lastEpoch == 0: // filled before stores had ids
+		return fmt.Errorf("%w: this etcd is the catalog of some store, but %v never had one", identity.ErrMismatch, store)
 	}
-	return &charter, nil
-}
-
-// epochKey counts down, so that a listing opens with the newest epoch.
-func epochKey(epoch uint64) string {
-	return fmt.Sprintf("%s%010d", epochPrefix, math.MaxUint32-epoch)
-}
-
-func lastCharter(ctx context.Context, bucket backing.Bucket) (last Charter, err error) {
-	page, err := bucket.List(ctx, epochPrefix, "")
-	if err != nil || len(page.Entries) == 0 {
-		return last, err
-	}
-	body, err := bucket.Get(ctx, page.Entries[0].Key)
-	if err != nil {
-		return last, err
-	}
-	err = json.Unmarshal(body, &last)
-	return last, err
+	return nil
 }

@@ -108,6 +108,13 @@ func (f folder) Get(_ context.Context, key string) ([]byte, error) {
 	return []byte(body), err
 }
 
+func (f folder) Delete(_ context.Context, keys ...string) (err error) {
+	for _, key := range keys {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(f.dir, filepath.Base(key))))
+	}
+	return err
+}
+
 func (f folder) List(_ context.Context, prefix, _ string) (page backing.Page, err error) {
 	names, err := os.ReadDir(f.dir)
 	for _, name := range names {

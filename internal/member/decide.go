@@ -3,6 +3,8 @@ package member
 import (
 	"slices"
 	"time"
+
+	"mayfly/internal/identity"
 )
 
 // How long each kind of trouble must last before a member acts on it. These
@@ -26,6 +28,8 @@ type Status struct {
 	Boot string `json:"boot"`
 	// Client is where it serves etcd's API.
 	Client string `json:"client"`
+	// Store is what it knows of the bucket that it was given.
+	Store identity.Store `json:"store"`
 	// Epoch is the epoch that it is in or is joining; 0 for none.
 	Epoch uint64 `json:"epoch"`
 	// Highest is the highest epoch that this process has ever been in.
@@ -103,7 +107,7 @@ func (d *decider) bestLed(all []Status) *Status {
 func invitation(self Status, others []Status) *Charter {
 	var newest *Charter
 	for _, s := range others {
-		if s.Charter.invites(self) && (newest == nil || s.Charter.Epoch > newest.Epoch) {
+		if invites(s.Charter, self) && (newest == nil || s.Charter.Epoch > newest.Epoch) {
 			newest = s.Charter
 		}
 	}
@@ -118,7 +122,7 @@ func (d *decider) leaderless(all []Status) trouble {
 	}
 	voters := 0
 	for _, s := range all {
-		if s.Voter && s.Epoch == t.epoch || slices.ContainsFunc(all, func(o Status) bool { return o.Charter.invites(s) }) {
+		if s.Voter && s.Epoch == t.epoch || slices.ContainsFunc(all, func(o Status) bool { return invites(o.Charter, s) }) {
 			voters++
 		}
 		if s.Name < all[0].Name {

@@ -1,12 +1,16 @@
 package member
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/identity"
 )
 
 func idle(name string) Status { return Status{Name: name, Boot: name + "-boot"} }
@@ -103,6 +107,18 @@ func TestTimeAloneDoesNotCountAgainstAnElection(t *testing.T) {
 	}
 }
 
+// claim takes the steps of Member.claim that involve the last charter.
+func claim(ctx context.Context, bucket backing.Bucket, draft Charter, takeOver bool) (*Charter, error) {
+	epochs, err := identity.ReadEpochs(ctx, bucket)
+	if err == nil {
+		err = mayFollow(epochs.Last, draft, takeOver)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return epochs.Claim(ctx, bucket, draft)
+}
+
 func TestClaimsRiseThroughEveryFailure(t *testing.T) {
 	for _, fault := range []backingtest.Fault{backingtest.Fail, backingtest.LoseReply} {
 		for n := 1; n <= 8; n++ {
@@ -133,5 +149,51 @@ func TestOtherMembersNeedTheOperatorsWord(t *testing.T) {
 	}
 	if _, err := claim(t.Context(), bucket, strangers, true); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheSameNamesDoNotMakeTheSameCatalog(t *testing.T) {
+	first := Config{Members: map[string]string{"a": "10.0.0.1:2380"}, Secret: "production"}
+	bucket := backingtest.New()
+	original, err := claim(t.Context(), bucket, first.draft(), false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, twin := range map[string]Config{
+		"address": {Members: map[string]string{"a": "10.0.1.1:2380"}, Secret: first.Secret},
+		"secret":  {Members: first.Members, Secret: "staging"},
+	} {
+		if _, err := claim(t.Context(), bucket, twin.draft(), false); !errors.Is(err, errSecondCatalog) {
+			t.Errorf("with another %s: %v", name, err)
+		}
+	}
+	if again, err := claim(t.Context(), bucket, first.draft(), false); err != nil || again.Store != original.Store {
+		t.Errorf("the same catalog got %+v, %v", again, err)
+	}
+}
+
+func TestWhoYieldsWhenMembersHaveDifferentBuckets(t *testing.T) {
+	production, staging := identity.Store{ID: "P", Bucket: "production"}, identity.Store{Bucket: "staging"}
+	in := func(store identity.Store, s Status) Status {
+		s.Store = store
+		return s
+	}
+	for name, c := range map[string]struct {
+		all     []Status
+		fellows int
+		yields  bool
+	}{
+		"a newcomer":                  {[]Status{in(staging, idle("a")), in(production, led("b", 1))}, 0, true},
+		"two newcomers":               {[]Status{in(staging, idle("a")), in(staging, idle("b")), in(production, voter("c", 1))}, 1, true},
+		"the one that they find":      {[]Status{in(production, voter("c", 1)), in(staging, idle("a")), in(staging, idle("b"))}, 0, false},
+		"all new, outnumbered":        {[]Status{in(staging, idle("a")), in(production, idle("b")), in(production, idle("c"))}, 0, true},
+		"all new, one against one":    {[]Status{in(staging, idle("a")), in(production, idle("b"))}, 0, false},
+		"a copy of the bucket":        {[]Status{in(identity.Store{ID: "P", Bucket: "copy"}, idle("a")), in(production, led("b", 1))}, 0, true},
+		"another endpoint":            {[]Status{in(identity.Store{ID: "P", Bucket: "production", Endpoint: "e"}, idle("a")), in(production, led("b", 1))}, 1, false},
+		"the bucket has not answered": {[]Status{in(identity.Store{Bucket: "production"}, idle("a")), in(production, led("b", 1))}, 1, false},
+	} {
+		if fellows, rightful := sortOut(c.all[0], c.all[1:], 3); len(fellows) != c.fellows || (rightful != nil) != c.yields {
+			t.Errorf("%s: %d fellows, and yields to %v", name, len(fellows), rightful)
+		}
 	}
 }

@@ -26,6 +26,8 @@ const (
 	// catchUpTimeout is for a learner that has stalled. Copying a full
 	// database takes far less.
 	catchUpTimeout = 10 * time.Minute
+	// maxRebuildPause is the pace of a rebuild that waits for the operator.
+	maxRebuildPause = 2 * time.Second
 )
 
 // life is one etcd identity, from its empty directory to its last vote. It is
@@ -88,7 +90,7 @@ func (l *life) standing() (voter, led bool) {
 }
 
 func (l *life) run(ctx context.Context) error {
-	id, err := l.identity(ctx)
+	id, err := l.credentials(ctx)
 	if err != nil {
 		return err
 	}
@@ -110,6 +112,7 @@ func (l *life) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	duties.Go(func() { l.rebuild(ctx, s) })
+	duties.Go(func() { l.watchBucket(ctx, s) })
 	duties.Go(func() { l.reclaimSpace(ctx, s) })
 	s.open.Store(true)
 	select {
@@ -120,8 +123,8 @@ func (l *life) run(ctx context.Context) error {
 	}
 }
 
-// identity is what etcd needs to know to start a life.
-type identity struct {
+// credentials are what etcd needs to know to start a life.
+type credentials struct {
 	dir     string
 	name    string
 	peers   types.URLsMap
@@ -129,9 +132,9 @@ type identity struct {
 	founder bool
 }
 
-func (l *life) identity(ctx context.Context) (id identity, err error) {
+func (l *life) credentials(ctx context.Context) (id credentials, err error) {
 	m := l.member
-	id = identity{dir: filepath.Join(m.dataDir(), l.tag), name: m.cfg.Name, peers: types.URLsMap{}}
+	id = credentials{dir: filepath.Join(m.dataDir(), l.tag), name: m.cfg.Name, peers: types.URLsMap{}}
 	if l.charter == nil {
 		l.log.Info("joining as a learner", "sponsor", l.sponsor)
 		id.peers, err = l.enrol(ctx)
@@ -212,13 +215,16 @@ func removeDead(ctx context.Context, cluster clientv3.Cluster, address string) e
 func (l *life) rebuild(ctx context.Context, s *server) {
 	client := s.localClient()
 	defer client.Close()
-	for ; ctx.Err() == nil; sleep.For(ctx, pollEvery) {
+	for pause := claimPause; ctx.Err() == nil; sleep.For(ctx, pollEvery) {
 		if !s.leads() {
 			continue
 		}
 		began := time.Now()
 		termCtx, cancel := s.whileLeading(ctx)
-		err := l.member.cfg.Rebuild(termCtx, client, l.epoch)
+		err := l.open(termCtx, client)
+		if err == nil {
+			err = l.member.cfg.Rebuild(termCtx, client, l.epoch)
+		}
 		cancel()
 		if err == nil {
 			l.log.Info("the catalog is in step with the bucket", "took", time.Since(began))
@@ -226,7 +232,8 @@ func (l *life) rebuild(ctx context.Context, s *server) {
 		}
 		if ctx.Err() == nil {
 			l.log.Warn("cannot rebuild the catalog yet", "error", err)
-			sleep.For(ctx, claimPause)
+			sleep.For(ctx, pause)
+			pause = min(2*pause, maxRebuildPause)
 		}
 	}
 }

@@ -15,7 +15,9 @@
 // old server first. This leaves the old epoch one voter at most, and an epoch
 // never has fewer than two, so it can neither serve nor admit anyone again.
 //
-// All this needs one thing of the operator: never two processes with one name.
+// That argument holds among the processes of one catalog. charter.go explains how
+// a second catalog is kept off the bucket, and store.go how a member finds that it
+// was given the wrong bucket. In both cases Serve returns an error that says so.
 package member
 
 import (
@@ -24,12 +26,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +38,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/identity"
 	"mayfly/internal/network"
 	"mayfly/internal/sleep"
 )
@@ -65,7 +66,11 @@ type Config struct {
 	Quota   int64
 	Network *network.Network
 	Bucket  backing.Bucket
-	// TakeOver allows an epoch to follow one that had other members.
+	// Store says where Bucket is. Its id is left empty.
+	Store identity.Store
+	// Secret is the cluster's, and may be empty.
+	Secret string
+	// TakeOver allows an epoch to follow one that had other members, addresses or secret.
 	TakeOver bool
 	// Rebuild fills an epoch's etcd from the bucket. Each new leader calls it
 	// until it succeeds, so it must cope with finding the work half or all done.
@@ -81,6 +86,8 @@ type Member struct {
 	polls   *http.Client
 	life    atomic.Pointer[life] // nil between two lives
 	highest atomic.Uint64
+	store   atomic.Pointer[identity.Store]
+	fail    context.CancelCauseFunc // ends Serve
 }
 
 // New checks cfg.
@@ -105,7 +112,9 @@ func New(cfg Config) (*Member, error) {
 		}
 	}
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
-	return &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}, nil
+	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
+	m.store.Store(&cfg.Store)
+	return m, nil
 }
 
 // Serve runs the member until ctx ends, and closes both listeners.
@@ -124,10 +133,11 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 
 	server := m.peerServer()
 	defer server.Close()
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	background.Go(func() { fail(server.Serve(peers)) })
-	background.Go(func() { fail(m.acceptClients(clients)) })
+	ctx, m.fail = context.WithCancelCause(ctx)
+	defer m.fail(nil)
+	background.Go(func() { m.fail(server.Serve(peers)) })
+	background.Go(func() { m.fail(m.acceptClients(clients)) })
+	background.Go(func() { m.learnStore(ctx) })
 
 	m.steer(ctx)
 	m.retire()
@@ -139,7 +149,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 
 // Status reports where the member stands.
 func (m *Member) Status() Status {
-	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load()}
+	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load(), Store: *m.store.Load()}
 	if l := m.life.Load(); l != nil && !l.over() {
 		s.Epoch, s.Charter = l.epoch, l.charter
 		s.Voter, s.Led = l.standing()
@@ -151,7 +161,7 @@ func (m *Member) Status() Status {
 func (m *Member) steer(ctx context.Context) {
 	d := decider{size: len(m.cfg.Members)}
 	for last := time.Now(); ctx.Err() == nil; sleep.For(ctx, pollEvery) {
-		others := m.poll(ctx)
+		others := m.fellows(ctx)
 		// Time spent paused is no evidence that anything else is broken.
 		elapsed := min(time.Since(last), pollTimeout+pollEvery)
 		last = time.Now()
@@ -167,23 +177,58 @@ func (m *Member) steer(ctx context.Context) {
 }
 
 func (m *Member) found(ctx context.Context, d *decider, others []Status) {
-	claimCtx, cancel := context.WithTimeout(ctx, claimTimeout)
-	defer cancel()
-	draft := Charter{Members: slices.Sorted(maps.Keys(m.cfg.Members)), Founders: map[string]string{m.cfg.Name: m.boot}}
-	for _, s := range others {
-		draft.Founders[s.Name] = s.Boot
-	}
-	charter, err := claim(claimCtx, m.cfg.Bucket, draft, m.cfg.TakeOver)
-	if err != nil {
+	// The bucket may be slow, and the trouble over before it answers.
+	needed := func() bool { return d.next(m.Status(), m.fellows(ctx), 0).found }
+	charter, err := m.claim(ctx, append(others, m.Status()), needed)
+	switch {
+	case errors.Is(err, errCalledOff):
+	case errors.Is(err, errSecondCatalog):
+		m.fail(err)
+	case err != nil:
 		m.cfg.Log.Warn("the catalog has no leader, and cannot open a new epoch yet", "error", err)
 		sleep.For(ctx, claimPause)
-		return
-	}
-	// The bucket may have been slow, and the trouble over by now.
-	if d.next(m.Status(), m.poll(ctx), 0).found {
+	case needed():
 		d.relax()
 		m.begin(ctx, &life{epoch: charter.Epoch, charter: charter})
 	}
+}
+
+// claim stores a charter for the founders, unless the bucket has another catalog.
+func (m *Member) claim(ctx context.Context, founders []Status, needed func() bool) (*Charter, error) {
+	epochs, err := m.readEpochs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if outsiders(epochs, founders) {
+		err = challenge(ctx, m.cfg.Bucket, needed)
+	}
+	if errors.Is(err, errSecondCatalog) {
+		return nil, m.confirm(ctx, epochs, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	draft := m.cfg.draft()
+	draft.Founders = map[string]string{}
+	for _, s := range founders {
+		draft.Founders[s.Name] = s.Boot
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	return epochs.Claim(ctx, m.cfg.Bucket, draft)
+}
+
+// confirm returns answer unless our own fellows may have given it, by opening an epoch
+// after the bucket said before. Then the next challenge, if one is needed, will tell.
+func (m *Member) confirm(ctx context.Context, before identity.Epochs, answer error) error {
+	now, err := m.readEpochs(ctx)
+	if err != nil {
+		return err
+	}
+	if now.Opened != before.Opened {
+		return errCalledOff
+	}
+	return fmt.Errorf("%w (this member was given %v)", answer, m.Status().Store)
 }
 
 // begin starts a life, strictly after the last one has stopped.

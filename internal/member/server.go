@@ -55,7 +55,7 @@ var errStopped = errors.New("etcd stopped by itself")
 // serverConfig fills in etcd's lower-level configuration. The embed package
 // would do that, but it opens the ports itself, and refuses to dial from a
 // loopback source address.
-func (m *Member) serverConfig(id identity, log *slog.Logger) config.ServerConfig {
+func (m *Member) serverConfig(id credentials, log *slog.Logger) config.ServerConfig {
 	defaults := embed.NewConfig()
 	tls := transport.TLSInfo{LocalAddr: m.cfg.SourceAddress}
 	if m.files != (network.Files{}) {

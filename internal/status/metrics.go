@@ -75,6 +75,8 @@ func (vitals vitalsCollector) Collect(out chan<- prometheus.Metric) {
 	e.tier(v.Tier)
 	e.links(v.Links)
 	e.garbage(v.Garbage)
+	e.gauge("history_at_risk", "1 while the bucket has lost an object of the log or a checkpoint, and that is not repaired.", truth(v.History.AtRisk))
+	e.counter("history_repairs_total", "Checkpoints written because the bucket had lost such an object.", float64(v.History.Repairs))
 	e.counter("instance_awake_seconds_total", "Time that the invocations ran. Times the size of an instance, it estimates the bill.", v.Links.Awake.Seconds())
 	for _, shard := range v.Shards {
 		e.with("shard", strconv.Itoa(shard.Shard)).shard(shard)
@@ -118,6 +120,7 @@ func (e emitter) garbage(g garbage.Stats) {
 		e.with("kind", kind).counter("collected_total", "What garbage collection and lifecycle rules removed.", float64(n))
 	}
 	e.counter("collection_failures_total", "Passes of the collector that did not finish.", float64(g.FailedPasses))
+	e.gauge("sweep_held_segments", "Unreferenced segments that the last sweep refused to delete, because they were too many to believe.", float64(g.HeldSegments))
 }
 
 func (e emitter) shard(s pool.Snapshot) {

@@ -13,6 +13,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"mayfly/internal/commitlog"
 	"mayfly/internal/garbage"
 	"mayfly/internal/link"
 	"mayfly/internal/pool"
@@ -32,6 +33,7 @@ type Vitals struct {
 	Tier           tier.Stats
 	Links          link.Stats
 	Garbage        garbage.Stats
+	History        commitlog.Health
 	InstanceMemory int64
 }
 

@@ -96,6 +96,8 @@ func (l *layout) addCatalog() {
 	}
 	for _, n := range l.withRole(labapi.RoleCatalog) {
 		n.argv = append(n.argv, "--members", strings.Join(members, ","))
+		// The addresses may differ from the last run's, and the directory's lock shows that it has ended.
+		n.once = []string{"--old-catalog-stopped"}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ type node struct {
 	name string
 	ip   netip.Addr // only gateways and catalog members have their own
 	argv []string
+	// once are further arguments for its first start only.
+	once []string
 	env  []string
 	log  *os.File
 	disk *disk // only catalog members have one that faults act on
@@ -75,7 +78,8 @@ func (n *node) up() error {
 	if n.downs--; n.downs > 0 {
 		return nil
 	}
-	p, err := n.family.Start(n.argv, n.env, n.log)
+	p, err := n.family.Start(slices.Concat(n.argv, n.once), n.env, n.log)
+	n.once = nil
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.name, err)
 	}

@@ -1,5 +1,5 @@
-// Package memkv is a catalog.KV in memory, for tests and simulations. It refuses
-// the batches that etcd would refuse.
+// Package memkv is a catalog.KV in memory, for tests, simulations and trial rebuilds.
+// It refuses the batches that etcd would refuse.
 package memkv
 
 import (
@@ -26,12 +26,20 @@ type KV struct {
 	history  map[int64]*tree
 	used     int64
 	quota    int64
+	kept     int64 // revisions
 }
 
 // New returns an empty KV with room to spare.
 func New() *KV {
 	empty := btree.NewG(8, func(a, b catalog.Pair) bool { return a.Key < b.Key })
-	return &KV{revision: 1, history: map[int64]*tree{1: empty}, quota: 1 << 40}
+	return &KV{revision: 1, history: map[int64]*tree{1: empty}, quota: 1 << 40, kept: keptRevisions}
+}
+
+// NewWithoutHistory returns an empty KV that keeps only its latest revision, to save memory.
+func NewWithoutHistory() *KV {
+	kv := New()
+	kv.kept = 1
+	return kv
 }
 
 // SetQuota sets the quota that Usage reports.
@@ -96,7 +104,7 @@ func (kv *KV) Write(_ context.Context, b catalog.Batch) error {
 	}
 	kv.revision++
 	kv.history[kv.revision] = t
-	delete(kv.history, kv.revision-keptRevisions)
+	delete(kv.history, kv.revision-kv.kept)
 	return nil
 }
 

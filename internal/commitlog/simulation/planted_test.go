@@ -21,10 +21,11 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 		"bytes.Equal(found, data), err", "bytes.Equal(found, found), err"},
 	{"refuse a write of unknown fate", "../log.go",
 		`confirmed: %w", object.ErrUnavailable`, `confirmed: %w", object.ErrPreconditionFailed`},
+	// The check for lost entries would stop this bug too, so that is left out as well.
 	{"replay without looking at the checkpoint again", "../recover.go",
-		"covered || err != nil {", "covered && false || err != nil {"},
+		"covered || err != nil {", "func() bool { loss = nil; return covered && false }() || err != nil {"},
 	{"truncate one entry too many", "../truncate.go",
-		"numbered(logPrefix, number+1)", "numbered(logPrefix, number+2)"},
+		"numbered(logPrefix, at.Number+1)", "numbered(logPrefix, at.Number+2)"},
 	{"apply a repeated command again", "../../catalog/apply.go",
 		"earlier != nil {", "earlier != nil && false {"},
 	{"apply without compare-and-swap", "../../catalog/apply.go",

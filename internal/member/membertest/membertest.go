@@ -12,12 +12,13 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/etcdclient"
+	"mayfly/internal/identity"
 	"mayfly/internal/member"
 	"mayfly/internal/network"
 )
 
 // Start runs a one-member catalog in this process until the test ends. Apart
-// from the epoch's key it is empty.
+// from the keys that name its epoch and its store it is empty.
 func Start(t testing.TB) *etcdclient.Client {
 	t.Helper()
 	peers, clients := listen(t), listen(t)
@@ -30,6 +31,7 @@ func Start(t testing.TB) *etcdclient.Client {
 		ClientAddress: clients.Addr().String(),
 		Network:       plain,
 		Bucket:        backingtest.New(),
+		Store:         identity.Store{Bucket: "fake"},
 		Rebuild:       func(context.Context, *clientv3.Client, uint64) error { return nil },
 		Log:           slog.New(slog.DiscardHandler),
 	})

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"mayfly/internal/bytesize"
+	"mayfly/internal/commitlog"
+)
+
+type salvageCommand struct {
+	durableFlags
+	AcceptLoss bool `help:"Go on without what is lost. This cannot be undone."`
+	outputFlags
+}
+
+func (*salvageCommand) Help() string {
+	return `Is for a catalog that refuses to rebuild, because the bucket has lost an entry of
+the log or both copies of a checkpoint's object. The best cure is to put that object
+back, from a backup or an earlier version: the rebuild then goes on by itself.
+
+Otherwise this command pieces together what is left, and says what is lost. With
+--accept-loss it stores the result as a checkpoint, and the members rebuild from
+that. (With an outside etcd, run "mayfly restore" again.) Whatever the lost entries
+did is undone: acknowledged writes are gone, and deleted keys are back.
+
+Afterwards run "mayfly fsck". It lists the keys whose bytes are gone, and the bytes
+of the lost writes, which the next sweep deletes.
+
+Example:
+
+  mayfly salvage --etcd http://127.0.0.1:2379 --backing-bucket my-bucket --accept-loss`
+}
+
+func (c *salvageCommand) Run(ctx context.Context, out io.Writer) error {
+	etcd, bucket, err := c.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	cat, err := c.catalogOf(ctx, etcd, bucket)
+	if err != nil {
+		return err
+	}
+	stuck := func() error {
+		obstacle, err := cat.Obstacle(ctx)
+		if err == nil && obstacle == "" {
+			return errors.New("no rebuild of this catalog is stuck; while it serves, mayfly fsck --repair mends the bucket without any loss")
+		}
+		return err
+	}
+	if err := stuck(); err != nil {
+		return err
+	}
+	salvaged, err := commitlog.Salvage(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	if err := c.print(out, salvaged, func(w io.Writer) { printSalvaged(w, salvaged) }); err != nil {
+		return err
+	}
+	switch {
+	case len(salvaged.Lost) == 0:
+		return nil
+	case !c.AcceptLoss:
+		return errors.New("nothing was changed: put back what is lost, or pass --accept-loss")
+	}
+	return salvaged.Accept(ctx, stuck)
+}
+
+func printSalvaged(w io.Writer, s *commitlog.Salvaged) {
+	for _, lost := range s.Lost {
+		fmt.Fprintf(w, "Lost\t%s\n", lost)
+	}
+	fmt.Fprintf(w, "Left\t%d objects, %v\n", s.Objects, bytesize.Size(s.Bytes))
+	fmt.Fprintf(w, "Refused\t%d commands after the loss; some may have been refused the first time too\n", s.Refused)
+}
+
+// adviseOnLoss adds the way out to the error of a rebuild that cannot go on.
+func adviseOnLoss(err error) error {
+	if errors.Is(err, commitlog.ErrIncomplete) {
+		return fmt.Errorf("%w: put back what is lost, or see mayfly salvage --help", err)
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+package identity
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"mayfly/internal/backing"
+)
+
+const (
+	// epochPrefix holds a charter for every epoch ever claimed.
+	epochPrefix = "epochs/"
+	// openedSuffix marks a second copy of a charter, written once its epoch has had a leader.
+	openedSuffix = ".opened"
+	// challengePrefix sorts before the charters, so that one listing shows the newest of both.
+	challengePrefix = epochPrefix + "-challenge-"
+
+	// storeFormat covers the whole bucket. Charters of format 1 have no such field, and
+	// their buckets have no store id, no marks and no copies of checkpoints.
+	storeFormat = 2
+)
+
+// Charter opens an epoch, which is one life of the catalog. It names processes, not members:
+// a founder that restarts is no longer one, so no founding identity is ever used twice.
+type Charter struct {
+	Format int `json:"format"`
+	// Store is the store's id. Each charter takes it from the one before.
+	Store string `json:"store"`
+	Epoch uint64 `json:"epoch"`
+	// Members are the names of all who may join; none, for an outside etcd.
+	Members []string `json:"members"`
+	// Addresses are the members' peer addresses, in the same order.
+	Addresses []string `json:"addresses"`
+	// SecretHash tells one cluster secret from another.
+	SecretHash string `json:"secret_hash"`
+	// Founders maps a member's name to the random id of its process.
+	Founders map[string]string `json:"founders"`
+}
+
+// Epochs is what a bucket says about its catalogs.
+type Epochs struct {
+	// Last is the newest charter. It is zero in a new bucket.
+	Last Charter
+	// Opened is the newest epoch that is known to have had a leader, or 0.
+	Opened uint64
+	// Challenges are the keys that would-be founders have left for a live catalog to delete.
+	Challenges []string
+
+	lastKey string
+}
+
+// ListEpochs takes one request, and leaves Last zero.
+func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error) {
+	page, err := bucket.List(ctx, epochPrefix, "")
+	for _, entry := range page.Entries {
+		if strings.HasPrefix(entry.Key, challengePrefix) {
+			e.Challenges = append(e.Challenges, entry.Key)
+			continue
+		}
+		name, opened := strings.CutSuffix(strings.TrimPrefix(entry.Key, epochPrefix), openedSuffix)
+		countdown, malformed := strconv.ParseUint(name, 10, 32)
+		if malformed != nil {
+			continue
+		}
+		if e.lastKey == "" {
+			e.lastKey = entry.Key
+		}
+		if opened {
+			e.Opened = max(e.Opened, math.MaxUint32-countdown)
+		}
+	}
+	return e, err
+}
+
+// ReadEpochs is ListEpochs, and reads the newest charter too.
+func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
+	e, err := ListEpochs(ctx, bucket)
+	if err != nil || e.lastKey == "" {
+		return e, err
+	}
+	body, err := bucket.Get(ctx, e.lastKey)
+	if err == nil {
+		err = json.Unmarshal(body, &e.Last)
+	}
+	if err == nil && e.Last.Format > storeFormat {
+		err = fmt.Errorf("the store has format %d, and this version of Mayfly reads up to format %d", e.Last.Format, storeFormat)
+	}
+	if err != nil {
+		return Epochs{}, fmt.Errorf("%s: %w", e.lastKey, err)
+	}
+	return e, nil
+}
+
+// Claim stores a charter as the successor of e.Last, and fails if that has one already.
+// A claim that fails, or is never used, only leaves a gap in the numbers.
+func (e Epochs) Claim(ctx context.Context, bucket backing.Bucket, charter Charter) (*Charter, error) {
+	charter.Format, charter.Store, charter.Epoch = storeFormat, e.Last.Store, e.Last.Epoch+1
+	if charter.Store == "" {
+		charter.Store = rand.Text()
+	}
+	if err := create(ctx, bucket, epochKey(charter.Epoch), charter); err != nil {
+		return nil, fmt.Errorf("claim epoch %d: %w", charter.Epoch, err)
+	}
+	return &charter, nil
+}
+
+// MarkOpened records that an epoch has had a leader, and returns its charter.
+func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (charter Charter, err error) {
+	body, err := bucket.Get(ctx, epochKey(epoch))
+	if err == nil {
+		err = json.Unmarshal(body, &charter)
+	}
+	if err == nil {
+		err = create(ctx, bucket, epochKey(epoch)+openedSuffix, charter)
+	}
+	if err != nil && !errors.Is(err, backing.ErrExists) {
+		return charter, fmt.Errorf("open epoch %d: %w", epoch, err)
+	}
+	return charter, nil
+}
+
+// Challenge leaves an object in the bucket for a live catalog to delete, and returns its key.
+func Challenge(ctx context.Context, bucket backing.Bucket) (key string, err error) {
+	key = challengePrefix + rand.Text()
+	return key, bucket.Create(ctx, key, []byte("A catalog that is alive deletes this object.\n"))
+}
+
+func create(ctx context.Context, bucket backing.Bucket, key string, charter Charter) error {
+	body, err := json.Marshal(charter)
+	if err != nil {
+		return err
+	}
+	return bucket.Create(ctx, key, body)
+}
+
+// epochKey counts down, so that a listing opens with the newest epoch.
+func epochKey(epoch uint64) string {
+	return fmt.Sprintf("%s%010d", epochPrefix, math.MaxUint32-epoch)
+}

@@ -1,0 +1,207 @@
+package test
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"mayfly/internal/commitlog"
+	"mayfly/lab/harness"
+	"mayfly/lab/labapi"
+	"mayfly/lab/labtest"
+)
+
+// stray runs a command with the arguments and environment of one of the cluster's processes.
+type stray struct{ args, env []string }
+
+func strayLike(t *testing.T, c *harness.Cluster, name string) stray {
+	fields := func(file string) []string {
+		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pids(t, c)[name], file))
+		must(t, err)
+		return strings.Split(strings.TrimSuffix(string(text), "\x00"), "\x00")
+	}
+	args := slices.DeleteFunc(fields("cmdline"), func(arg string) bool { return arg == "--old-catalog-stopped" })
+	return stray{args, fields("environ")}
+}
+
+// expectExit wants one line of complaint, last, that has all the words. Flags replace earlier ones.
+func (s stray) expectExit(t *testing.T, flags []string, words ...string) {
+	t.Helper()
+	command := exec.CommandContext(within(t, patience), s.args[0], slices.Concat(s.args[1:], flags)...)
+	command.Env = s.env
+	output, _ := command.CombinedOutput()
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	for _, word := range words {
+		if command.ProcessState.ExitCode() != 1 || !strings.Contains(lines[len(lines)-1], word) {
+			t.Fatalf("%v: want an exit that names %s, got %v:\n%s", flags, word, command.ProcessState, output)
+		}
+	}
+}
+
+func storedKeys(t *testing.T, c *harness.Cluster, name, prefix string) (keys []string) {
+	t.Helper()
+	page, err := backing(c).ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &name, Prefix: &prefix})
+	must(t, err)
+	for _, o := range page.Contents {
+		keys = append(keys, *o.Key)
+	}
+	return keys
+}
+
+func lose(t *testing.T, c *harness.Cluster, keys ...string) {
+	t.Helper()
+	for _, key := range keys {
+		_, err := backing(c).DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &c.Backing.Bucket, Key: &key})
+		must(t, err)
+	}
+}
+
+func plant(t *testing.T, c *harness.Cluster, name, key string, data []byte) {
+	t.Helper()
+	_, err := backing(c).PutObject(t.Context(), &s3.PutObjectInput{Bucket: &name, Key: &key, Body: bytes.NewReader(data)})
+	must(t, err)
+}
+
+func TestEveryNodeWithTheWrongBucketExitsAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t)
+	gateway(c, 0).makeBucket(t)
+	must(t, gateway(c, 0).put(t.Context(), "key", []byte("value")))
+	for _, name := range []string{"empty", "foreign"} {
+		_, err := backing(c).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &name})
+		must(t, err)
+	}
+	plant(t, c, "foreign", "epochs/4294967294", []byte(`{"format": 2, "store": "FOREIGN", "epoch": 1}`))
+
+	strayGateway, strayMember := strayLike(t, c, "gateway-1"), strayLike(t, c, "catalog-2")
+	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Names: []string{"gateway-1"}})
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Names: []string{"catalog-2"}})
+	tool := func(args ...string) stray {
+		reach := []string{"--etcd", strings.Join(c.Etcd, ","), "--backing-endpoint", c.Backing.Endpoint}
+		return stray{slices.Concat(strayGateway.args[:1], args, reach), strayGateway.env}
+	}
+	for _, s := range []stray{strayGateway, strayMember, tool("fsck", "--repair"), tool("restore", "--old-catalog-stopped"), tool("salvage", "--accept-loss")} {
+		s.expectExit(t, []string{"--backing-bucket=empty"}, `bucket "empty"`, `bucket "mayfly"`)
+		s.expectExit(t, []string{"--backing-bucket=foreign"}, `bucket "foreign"`, "FOREIGN")
+	}
+	strayGateway.expectExit(t, []string{"--backing-bucket=absent"}, `bucket "absent"`, `bucket "mayfly"`)
+	if written := slices.Concat(storedKeys(t, c, "empty", ""), storedKeys(t, c, "foreign", "")); len(written) != 1 {
+		t.Errorf("the other buckets hold %v", written)
+	}
+
+	// A second catalog has the right bucket, names and secret, but addresses of its own.
+	twin := []string{"--peer-listen=127.0.0.1:0", "--members=catalog-0=127.0.0.1:1,catalog-1=127.0.0.1:2,catalog-2=127.0.0.1:3"}
+	strayMember.expectExit(t, twin, "one bucket cannot have two catalogs", "127.0.0.1:3")
+	// Nor can an outside etcd take over from members that still answer.
+	var ignored struct{}
+	if err := direct(t, c, startPlainEtcd(t), &ignored, "restore", "--old-catalog-stopped"); err == nil || !strings.Contains(err.Error(), "is alive") {
+		t.Errorf("restore beside a live catalog: %v", err)
+	}
+
+	must(t, gateway(c, 0).holds(t.Context(), "key", []byte("value")))
+	must(t, gateway(c, 0).put(t.Context(), "key", nil))
+	expectNoCrashes(t, c)
+}
+
+func expectGone(t *testing.T, e endpoint, key string) {
+	t.Helper()
+	if err := e.holds(t.Context(), key, nil); httpStatus(err) != http.StatusNotFound {
+		t.Errorf("%s: %v", key, err)
+	}
+}
+
+type fsckFindings struct {
+	History  commitlog.Proof
+	Repaired bool
+}
+
+func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t)
+	e := gateway(c, 0)
+	e.makeBucket(t)
+
+	// While there is a catalog, fsck finds damage and mends it.
+	plant(t, c, c.Backing.Bucket, storedKeys(t, c, c.Backing.Bucket, "log/")[0], []byte("damaged"))
+	var found fsckFindings
+	if direct(t, c, c.Etcd, &found, "fsck") == nil || found.History.Rebuilds {
+		t.Errorf("fsck says %+v", found)
+	}
+	var salvaged commitlog.Salvaged
+	if direct(t, c, c.Etcd, &salvaged, "salvage", "--accept-loss") == nil {
+		t.Error("a loss was accepted beside a catalog that serves")
+	}
+	must(t, direct(t, c, c.Etcd, &found, "fsck", "--repair"))
+	if !found.Repaired || !found.History.Rebuilds {
+		t.Errorf("fsck says %+v", found)
+	}
+
+	must(t, e.put(t.Context(), "kept", []byte("kept")))
+	must(t, e.put(t.Context(), "lost", []byte("lost")))
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
+	last := slices.Max(storedKeys(t, c, c.Backing.Bucket, "log/"))
+	lose(t, c, last)
+	must(t, c.API.Heal(t.Context()))
+	labtest.Eventually(t, patience, func() error {
+		if _, reason := fetch(strings.TrimSuffix(c.Metrics[0], "metrics") + "readyz"); !strings.Contains(reason, last) {
+			return errors.New(reason)
+		}
+		return nil
+	})
+	if direct(t, c, c.Etcd, &salvaged, "salvage") == nil || !slices.Equal(salvaged.Lost, []string{last}) {
+		t.Errorf("salvage, without the operator's word, says %v", salvaged.Lost)
+	}
+	if err := e.holds(t.Context(), "lost", nil); httpStatus(err) != http.StatusServiceUnavailable {
+		t.Errorf("before the loss was accepted: %v", err)
+	}
+
+	must(t, direct(t, c, c.Etcd, &salvaged, "salvage", "--accept-loss"))
+	e.eventuallyHolds(t, "kept", []byte("kept"))
+	expectGone(t, e, "lost")
+	must(t, e.put(t.Context(), "new", randomBytes(mb)))
+	must(t, direct(t, c, c.Etcd, &found, "fsck"))
+	expectNoCrashes(t, c)
+}
+
+// The fixture is every object of a bucket that `mayfly up` of commit e720583 wrote: a charter without
+// a store id, a checkpoint without copies, entries without marks, and segments. Byte i of an object is i % 251.
+func TestAStoreFromBeforeStoreIdsOpens(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t)
+	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
+	lose(t, c, storedKeys(t, c, c.Backing.Bucket, "")...)
+	fixture, err := zip.OpenReader("testdata/bucket-e720583.zip")
+	must(t, err)
+	defer fixture.Close()
+	for _, file := range fixture.File {
+		data, err := fs.ReadFile(fixture, file.Name)
+		must(t, err)
+		plant(t, c, c.Backing.Bucket, file.Name, data)
+	}
+	must(t, c.API.Heal(t.Context()))
+
+	e := gateway(c, 1)
+	for key, size := range map[string]int{"before/inline": 100, "before/striped": 40_000, "after/inline": 200, "after/striped": 50_000} {
+		want := make([]byte, size)
+		for i := range want {
+			want[i] = byte(i % 251)
+		}
+		e.eventuallyHolds(t, key, want)
+	}
+	expectGone(t, e, "deleted")
+	must(t, e.put(t.Context(), "new", randomBytes(mb)))
+	// The cluster gives the old checkpoint's successor its copies, by itself.
+	labtest.Eventually(t, patience, func() error { return direct(t, c, c.Etcd, new(fsckFindings), "fsck") })
+	expectNoCrashes(t, c)
+}
