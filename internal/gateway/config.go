@@ -43,6 +43,7 @@ type Config struct {
 // ClientFlags describe the S3 endpoint.
 type ClientFlags struct {
 	S3Listen        string   `name:"s3-listen" env:"MAYFLY_S3_LISTEN" default:"127.0.0.1:9000" help:"Address of the S3 API."`
+	S3Advertise     string   `name:"s3-advertise" env:"MAYFLY_S3_ADVERTISE" help:"That address as agents dial it, if it is not on the host of --peer-advertise." placeholder:"ADDRESS"`
 	UsersFile       string   `required:"" help:"JSON list of {name, access_key, secret_key, buckets, read_only}." placeholder:"FILE"`
 	Domain          []string `help:"Also serve BUCKET.DOMAIN, in virtual-host style."`
 	AllowPublicACLs bool     `name:"allow-public-acls" help:"Let owners open their data to everyone."`

@@ -123,7 +123,8 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if g.etcd, err = links.Connect(g.network); err != nil {
 		return err
 	}
-	g.roster = roster.New(g.etcd.Client, roster.Member{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress()}, g.log)
+	self := roster.Member{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address()}
+	g.roster = roster.New(g.etcd.Client, self, g.log)
 	g.peerServer, g.peerClient = peer.NewServer(links.ClusterSecret), peer.NewClient(g.network, links.ClusterSecret)
 	return nil
 }
@@ -194,6 +195,7 @@ func (g *gateway) buildFront() error {
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Log: g.log, Observe: g.observe,
+		Agents: g.agentConfig(),
 	})
 	return err
 }

@@ -33,6 +33,7 @@ type Member struct {
 	Name     string `json:"name"`
 	Peer     string `json:"peer"` // host:port for calls from other gateways
 	Link     string `json:"link"` // host:port that instances dial
+	S3       string `json:"s3"`   // host:port that agents dial
 	Boot     string `json:"boot"` // set by New; differs after every restart
 	Draining bool   `json:"draining,omitempty"`
 }
@@ -81,10 +82,13 @@ func (r *Roster) Changed() <-chan struct{} {
 
 // Registered reports whether this gateway renewed its entry within the last
 // lease. If not, the others may be taking over its work.
-func (r *Roster) Registered() bool {
+func (r *Roster) Registered() bool { return r.Age() < leaseTTL }
+
+// Age is the time since this gateway last renewed its entry and read the list.
+func (r *Roster) Age() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.confirmed) < leaseTTL
+	return time.Since(r.confirmed)
 }
 
 // Drain tells the others that this gateway is about to leave.

@@ -45,7 +45,8 @@ type call struct {
 	held     int64         // of the budget for XML bodies
 	received *spool.Buffer // the body, if it is needed whole
 
-	keptAlive bool // the answer has begun, ahead of its outcome
+	keptAlive  bool // the answer has begun, ahead of its outcome
+	unobserved bool // it is an agent's upkeep, which would drown the clients' requests in the metrics
 }
 
 func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
@@ -78,6 +79,9 @@ func (c *call) run() error {
 		return err
 	}
 	c.user = c.users[c.identity.AccessKey]
+	if c.isAgentCall() {
+		return c.serveAgent()
+	}
 	if routeErr != nil {
 		return routeErr
 	}
@@ -163,7 +167,7 @@ func (c *call) promise() (payload.Promise, error) {
 func (c *call) report() {
 	c.releaseDocuments()
 	c.served.BytesIn, c.served.Duration = c.body.total, time.Since(c.start)
-	if c.config.Observe != nil {
+	if c.config.Observe != nil && !c.unobserved {
 		c.config.Observe(c.served)
 	}
 }

@@ -38,14 +38,16 @@ func (c *call) getObject() error {
 	if done || err != nil {
 		return err
 	}
+	if err := c.offerTicket(reading, part); err != nil {
+		return err
+	}
 	stream, err := reading.Open(c.ctx, part.offset, part.length, c.skims(part))
 	stopPrefetch()
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	c.beginObject(v, part)
-	c.sendBody(stream, part.length)
+	c.deliver(stream, part.length, c.ticketHolder(), func() { c.beginObject(v, part) })
 	return nil
 }
 
@@ -118,6 +120,7 @@ func (c *call) headObject() error {
 	}
 	part, done, err := c.selectBytes(v)
 	if !done && err == nil {
+		c.set("Content-Length", strconv.FormatInt(part.length, 10))
 		c.beginObject(v, part)
 	}
 	return err
@@ -182,7 +185,7 @@ func (c *call) judgeRead(v object.Version) (done bool, err error) {
 
 func overrideOf(header string) string { return "response-" + strings.ToLower(header) }
 
-// beginObject sends the status and headers of a GET or a HEAD.
+// beginObject sends the status and headers of a GET or a HEAD, whose Content-Length has been set.
 func (c *call) beginObject(v object.Version, part span) {
 	c.set("Content-Type", defaultContentType)
 	for _, name := range contentHeaders() {
@@ -195,7 +198,6 @@ func (c *call) beginObject(v object.Version, part span) {
 	c.set("ETag", quoted(v.ETag))
 	c.set("Last-Modified", httpTime(v.Modified))
 	c.set("Accept-Ranges", "bytes")
-	c.set("Content-Length", strconv.FormatInt(part.length, 10))
 	c.setExpiration(v)
 	if len(v.Tags) > 0 {
 		c.set("x-amz-tagging-count", strconv.Itoa(len(v.Tags)))

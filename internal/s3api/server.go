@@ -63,6 +63,7 @@ type Config struct {
 	Log   *slog.Logger
 	// Observe, if set, is told of every request once it has ended.
 	Observe func(Served)
+	Agents  AgentConfig
 }
 
 // Served describes a request that has ended. It holds no secret.
@@ -93,6 +94,7 @@ type Server struct {
 	documents  *semaphore.Weighted // bytes of large XML bodies being held
 	replies    *semaphore.Weighted // and of large answers
 	downloads  atomic.Int64        // GETs under way
+	agents     agentState
 }
 
 // New checks the configuration and returns a server that is not yet serving.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"mayfly/internal/stripe"
 )
@@ -14,6 +15,7 @@ type pins struct {
 	mu      sync.Mutex
 	counts  map[stripe.ContentID]int
 	lookups map[chan struct{}]bool // reads that do not know their content yet
+	leases  leases                 // reads that may be resumed here or elsewhere
 }
 
 func newPins() *pins {
@@ -34,6 +36,12 @@ func (p *pins) hold(content stripe.ContentID) (release func()) {
 	})
 }
 
+func (p *pins) lease(content stripe.ContentID, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leases.add(content, now)
+}
+
 // lookingUp marks a read from before its lookup until it holds what it found.
 func (p *pins) lookingUp() (done func()) {
 	lookup := make(chan struct{})
@@ -48,9 +56,9 @@ func (p *pins) lookingUp() (done func()) {
 	}
 }
 
-// InUse lists the contents that this gateway is reading or writing. A content
-// that was released before the call, and is not listed, will never be read here:
-// InUse waits for the lookups in flight, and later ones cannot find it.
+// InUse lists the contents that this gateway is reading, writing or has leased. A
+// content that was released before the call, and is not listed, will never be found
+// by a Get here: InUse waits for the lookups in flight, and later ones cannot find it.
 func (s *Store) InUse(ctx context.Context) ([]stripe.ContentID, error) {
 	p := s.pins
 	p.mu.Lock()
@@ -65,5 +73,6 @@ func (s *Store) InUse(ctx context.Context) ([]stripe.ContentID, error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.Collect(maps.Keys(p.counts)), nil
+	p.leases.sweep(time.Now())
+	return slices.AppendSeq(slices.Collect(maps.Keys(p.counts)), maps.Keys(p.leases.until)), nil
 }

@@ -1,0 +1,97 @@
+// Package protocol is what agents and gateways say to each other, on top of S3.
+//
+// An agent forwards each request with its client's own signature, so a gateway
+// judges it as it would without an agent. The headers named here are added outside
+// that signature. They change how an answer travels, never what it holds. The
+// calls under [Prefix] are signed with the agent's own key.
+//
+// docs/agent.md describes the whole exchange. The package does no I/O.
+package protocol
+
+// The calls that only agents make. No bucket's name can begin with an underscore.
+const (
+	Prefix = "/_mayfly/v1/"
+	// StatusPath answers a GET with a Status, from the gateway's memory.
+	StatusPath = Prefix + "status"
+	// ResumePath takes a POST of a ticket, and answers with the ticket's bytes from OffsetHeader on.
+	ResumePath = Prefix + "resume"
+	// RenewPath takes a POST of a ticket, keeps its bytes from being collected for
+	// a while longer, and answers with a fresh ticket in TicketHeader.
+	RenewPath = Prefix + "renew"
+	// JoinPath answers a GET with one flow of the transfer in TransferHeader.
+	JoinPath = Prefix + "join"
+)
+
+// HeaderPrefix begins every header of this protocol. An agent passes none of them
+// to its client, or from it.
+const HeaderPrefix = "Mayfly-"
+
+// Headers of requests.
+const (
+	// HolderHeader asks for a ticket, and names the access key that may use it.
+	HolderHeader = HeaderPrefix + "Holder"
+	// SplitHeader allows the gateway to split a long body over several flows.
+	SplitHeader = HeaderPrefix + "Split"
+	// SpillHeader allows the gateway to turn a read away if its object is in great demand.
+	SpillHeader = HeaderPrefix + "Spill"
+	// OffsetHeader is how many bytes of the body the agent has already.
+	OffsetHeader = HeaderPrefix + "Offset"
+	// FlowHeader is the number of the flow to join, from 1.
+	FlowHeader = HeaderPrefix + "Flow"
+)
+
+// Headers of answers.
+const (
+	// TicketHeader holds a ticket: the right to the rest of this body, on any gateway.
+	TicketHeader = HeaderPrefix + "Ticket"
+	// LengthHeader is the length of the body over all its flows.
+	LengthHeader = HeaderPrefix + "Length"
+	// TransferHeader says that the body is split, and names it for JoinPath.
+	TransferHeader = HeaderPrefix + "Transfer"
+	// CrowdedHeader says that a read was turned away, as SpillHeader allowed.
+	CrowdedHeader = HeaderPrefix + "Crowded"
+)
+
+const (
+	// SmallBody is the longest body that comes without a ticket. An agent takes it
+	// whole before it answers its client, and so can simply ask again.
+	SmallBody = 16 << 10
+	// SplitFrom is the shortest body that is split. See journal/agent.md.
+	SplitFrom = 16 << 20
+	// Flows is the number of connections that carry a split body. Four of 5 Gbit/s
+	// nearly fill a link of 25.
+	Flows = 4
+	// Frame is the unit in which a split body is dealt over its flows, in turn.
+	Frame = 256 << 10
+	// Block is the unit in which an object's ranges are assigned to gateways.
+	Block = 256 << 20
+	// MaxTicket is enough for the ticket of an object of 10,000 parts.
+	MaxTicket = 1 << 20
+)
+
+// Status is what a gateway says of itself and of the others.
+type Status struct {
+	// Cluster is the same on all gateways of one cluster, and differs between clusters.
+	Cluster string `json:"cluster"`
+	// InTouch means that the gateway can serve, and heard from the catalog a moment ago.
+	InTouch  bool `json:"in_touch"`
+	Draining bool `json:"draining"`
+	// Gateways has the S3 address, as host:port, of every live gateway that is not draining.
+	Gateways []string `json:"gateways"`
+}
+
+// Locate returns the flow that carries the byte at an offset of a body, and how
+// many bytes follow on that flow before the next one has its turn.
+func Locate(offset, length int64, flows int) (flow int, run int64) {
+	if flows == 1 {
+		return 0, length - offset
+	}
+	return int(offset / Frame % int64(flows)), min(Frame-offset%Frame, length-offset)
+}
+
+// Share returns how many bytes of a split body one flow carries.
+func Share(length int64, flow int) int64 {
+	const round = Frame * Flows
+	inLastRound := length%round - int64(flow)*Frame
+	return length/round*Frame + min(max(inLastRound, 0), Frame)
+}

@@ -1,0 +1,108 @@
+// Package ticket seals the right to finish one read.
+//
+// A gateway that has authorised a GET can give its caller a ticket for the body.
+// Any gateway of the cluster then serves the rest of that body to the ticket's
+// holder, even if the key has been overwritten or deleted since. An ETag could not
+// do this: it names neither the stored bytes nor, with copies and MD5 collisions,
+// a single version.
+//
+// A ticket cannot be forged, read or widened. It is good for the bytes of one
+// answer, for one access key, and for a limited time. The package does no I/O.
+package ticket
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"mayfly/internal/store"
+	"mayfly/internal/stripe"
+)
+
+// lifetime allows for as much skew between clocks as signatures do.
+const lifetime = 15 * time.Minute
+
+// saltSize is the random bytes from which each ticket's own key is derived. One
+// key for all tickets would be used more often than AES-GCM allows.
+const saltSize = 16
+
+// ErrInvalid means that a ticket is forged, damaged, expired or somebody else's.
+var ErrInvalid = errors.New("the ticket is not valid")
+
+// Ticket is what a ticket says.
+type Ticket struct {
+	store.Excerpt
+	// Skim says that the client will probably hang up early.
+	Skim bool
+}
+
+// head precedes the blobs in a sealed ticket.
+type head struct {
+	Expires, Offset, Length int64
+	Skim                    bool
+}
+
+// Sealer makes and opens tickets. Those with the same secret accept each other's.
+type Sealer struct{ Secret string }
+
+// Seal returns a ticket that only the access key called holder can use.
+func (s Sealer) Seal(t Ticket, holder string, now time.Time) (string, error) {
+	var plain bytes.Buffer
+	h := head{Expires: now.Add(lifetime).Unix(), Offset: t.Offset, Length: t.Length, Skim: t.Skim}
+	if err := errors.Join(binary.Write(&plain, binary.BigEndian, h), binary.Write(&plain, binary.BigEndian, t.Blobs)); err != nil {
+		return "", err
+	}
+	salt := make([]byte, saltSize)
+	rand.Read(salt)
+	aead, err := s.cipher(salt)
+	if err != nil {
+		return "", err
+	}
+	return base64.RawURLEncoding.EncodeToString(aead.Seal(salt, nil, plain.Bytes(), []byte(holder))), nil
+}
+
+// Open returns what a ticket says, if it is holder's and has not expired.
+func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
+	sealed, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(sealed) < saltSize {
+		return Ticket{}, ErrInvalid
+	}
+	aead, err := s.cipher(sealed[:saltSize])
+	if err != nil {
+		return Ticket{}, err
+	}
+	plain, err := aead.Open(nil, nil, sealed[saltSize:], []byte(holder))
+	if err != nil {
+		return Ticket{}, ErrInvalid
+	}
+	var h head
+	n, err := binary.Decode(plain, binary.BigEndian, &h)
+	if err != nil || now.Unix() > h.Expires {
+		return Ticket{}, ErrInvalid
+	}
+	blobs := make([]stripe.Blob, (len(plain)-n)/binary.Size(stripe.Blob{}))
+	if _, err := binary.Decode(plain[n:], binary.BigEndian, blobs); err != nil {
+		return Ticket{}, ErrInvalid
+	}
+	return Ticket{Excerpt: store.Excerpt{Blobs: blobs, Offset: h.Offset, Length: h.Length}, Skim: h.Skim}, nil
+}
+
+// cipher derives a ticket's key. Change the label if the layout of a ticket or of a blob changes.
+func (s Sealer) cipher(salt []byte) (cipher.AEAD, error) {
+	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v1", 32)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}

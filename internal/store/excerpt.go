@@ -1,0 +1,73 @@
+package store
+
+import (
+	"time"
+
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// leaseTime is the least time for which Lease keeps a content. Agents renew far more often.
+const leaseTime = 30 * time.Second
+
+// Excerpt is a range of one version's bytes, named in a way that does not depend
+// on what its key holds now. It lets another gateway finish a read.
+type Excerpt struct {
+	Blobs          []stripe.Blob // only those that the range touches
+	Offset, Length int64         // within them
+}
+
+// Excerpt names a range of the version, which must not be empty or inline.
+func (r *Reading) Excerpt(offset, length int64) Excerpt {
+	blobs := r.Version.Blobs
+	for offset >= blobs[0].Size {
+		offset -= blobs[0].Size
+		blobs = blobs[1:]
+	}
+	count := 0
+	for covered := int64(0); covered < offset+length; count++ {
+		covered += blobs[count].Size
+	}
+	return Excerpt{Blobs: blobs[:count], Offset: offset, Length: length}
+}
+
+// Lease keeps an excerpt's bytes from being collected for a while, if they are still there.
+func (s *Store) Lease(e Excerpt) { s.pins.lease(e.Blobs[0].Content, time.Now()) }
+
+// Resume is Get for an excerpt. It asks the catalog nothing, so it may only carry
+// on a read that began with Get. If every lease on the bytes lapsed in between, they
+// may have been collected. The read then fails: it cannot yield other bytes.
+func (s *Store) Resume(e Excerpt) *Reading {
+	v := object.Version{Content: e.Blobs[0].Content, Blobs: e.Blobs}
+	for _, b := range e.Blobs {
+		v.Size += b.Size
+	}
+	return &Reading{Version: v, tier: s.tier, release: s.pins.hold(v.Content)}
+}
+
+// leases is a set of contents that forgets each after leaseTime, or up to a second
+// more. It holds no more than this gateway can be asked for in that time.
+type leases struct {
+	until map[stripe.ContentID]time.Time
+	swept time.Time
+}
+
+func (l *leases) add(content stripe.ContentID, now time.Time) {
+	l.sweep(now)
+	if l.until == nil {
+		l.until = map[stripe.ContentID]time.Time{}
+	}
+	l.until[content] = now.Add(leaseTime)
+}
+
+func (l *leases) sweep(now time.Time) {
+	if now.Sub(l.swept) < time.Second {
+		return
+	}
+	l.swept = now
+	for content, until := range l.until {
+		if now.After(until) {
+			delete(l.until, content)
+		}
+	}
+}
