@@ -24,6 +24,7 @@ type commands struct {
 
 	Gateway gatewayCommand `cmd:"" group:"Run a node" help:"Run a gateway: an S3 endpoint."`
 	Catalog catalogCommand `cmd:"" group:"Run a node" help:"Run a member of the embedded catalog."`
+	Agent   agentCommand   `cmd:"" group:"Run a node" help:"Run an agent: an S3 endpoint on a pipeline's own machine."`
 
 	Status    statusCommand    `cmd:"" group:"Operate a cluster" help:"Show traffic, the fleet, recovery and cost."`
 	Stat      statCommand      `cmd:"" group:"Operate a cluster" help:"Show how much of a prefix is in memory, and how redundant."`

@@ -1,0 +1,173 @@
+// Package agent is `mayfly agent`: an S3 endpoint on a pipeline's own machine, which
+// forwards to the gateways in place of a load balancer.
+//
+// It guarantees that:
+//   - a request reaches a gateway with its client's own signature, so the agent lends
+//     no rights, unless it was told to sign for local callers (sign.go);
+//   - it answers nothing from memory, and keeps no object bytes but those in transit;
+//   - a read goes on at another gateway if its own fails, also in mid-stream, and
+//     every byte of it is of the version that the first gateway found (download.go);
+//   - a request that may change something is sent to a gateway once at most (write.go);
+//   - its memory is bounded, and no client ever waits for memory that another holds.
+//
+// Package route makes the decisions, package protocol is what it says to gateways,
+// and docs/agent.md is the user's guide.
+package agent
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/network"
+	"mayfly/internal/version"
+)
+
+// ReadyPath answers 200 to anyone while some gateway is ready, and otherwise 503.
+const ReadyPath = "/_mayfly/ready"
+
+const (
+	headerLimit    = 30 * time.Second
+	idleLimit      = 2 * time.Minute // longer than SDKs keep an idle connection, so that they close first
+	drainLimit     = 30 * time.Second
+	maxHeaderBytes = 32 << 10
+
+	// A quarter of the memory is for large buffers, and a quarter for split downloads.
+	// Each connection is allowed for at perConnection, of which it uses half or less.
+	perConnection = 128 << 10
+	perSplit      = protocol.Flows * flowBuffers * protocol.Frame
+)
+
+// Agent serves local clients.
+type Agent struct {
+	config  Config
+	log     *slog.Logger
+	signer  *signer
+	pool    *pool
+	monitor *monitor
+	buffers *buffers
+	splits  *semaphore.Weighted // downloads that may have several flows at once
+
+	// spilled counts the bytes of reads that were turned away. It starts at random, so
+	// that agents differ in where they send them.
+	spilled    atomic.Uint64
+	complaints rate.Sometimes
+}
+
+// Run serves until ctx ends, then lets running requests finish.
+func Run(ctx context.Context, c Config, log *slog.Logger) error {
+	a, err := New(c, log)
+	if err != nil {
+		return err
+	}
+	// The collector's limit is soft, and leaves out the program's own image.
+	debug.SetMemoryLimit(int64(c.MemoryLimit) * 70 / 100)
+	l, err := network.Listen(c.Listen)
+	if err != nil {
+		return err
+	}
+	log.Info("starting", "version", version.String(), "s3", l.Addr().String(), "trust_local", c.TrustLocal)
+	if !network.IsLoopback(c.Listen) {
+		log.Warn("serving plain HTTP off loopback")
+	}
+	return a.Serve(ctx, l)
+}
+
+// New checks the configuration and returns an agent that is not yet serving.
+func New(c Config, log *slog.Logger) (*Agent, error) {
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	secure, err := c.clientTLS()
+	if err != nil {
+		return nil, err
+	}
+	quarter := int64(c.MemoryLimit) / 4
+	a := &Agent{
+		config: c, log: log, signer: newSigner(c), pool: newPool(secure),
+		buffers: newBuffers(quarter), splits: semaphore.NewWeighted(quarter / perSplit),
+		complaints: rate.Sometimes{Interval: time.Second},
+	}
+	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, signer: a.signer, log: log}
+	a.spilled.Store(rand.Uint64())
+	return a, nil
+}
+
+// Serve answers requests on l, which must be a TCP listener, until ctx ends.
+func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
+	var monitoring sync.WaitGroup
+	defer a.pool.close()
+	defer monitoring.Wait()
+	background, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	monitoring.Go(func() { a.monitor.run(background) })
+
+	server := &http.Server{
+		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,
+		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	room := semaphore.NewWeighted(int64(a.config.MemoryLimit) / perConnection)
+	go func() { failed <- server.Serve(clientListener{l, room}) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	drain, cancel := context.WithTimeout(background, drainLimit)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		a.log.Warn("requests were still running at shutdown, and were cut off")
+	}
+	return nil
+}
+
+func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == ReadyPath {
+		a.tellReadiness(w)
+		return
+	}
+	request := forwarded(r)
+	if a.config.TrustLocal {
+		if err := a.signer.vouch(r, &request); err != nil {
+			refuse(w, r, http.StatusForbidden, "AccessDenied", err.Error())
+			return
+		}
+	}
+	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && r.ContentLength == 0 {
+		a.read(w, r, request)
+	} else {
+		a.write(w, r, request)
+	}
+}
+
+func (a *Agent) tellReadiness(w http.ResponseWriter) {
+	view := a.monitor.view()
+	if !view.AnyReady() {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprintln(w, "no gateway is ready:", a.monitor.lastProblem())
+	}
+	for _, g := range view {
+		fmt.Fprintf(w, "%s: %v\n", g.Address, g.Health)
+	}
+}
+
+// unavailable answers 503, and says why in the log.
+func (a *Agent) unavailable(w http.ResponseWriter, r *http.Request, why error) {
+	if r.Context().Err() == nil {
+		a.complaints.Do(func() { a.log.Warn("answering 503", "method", r.Method, "error", why) })
+	}
+	refuse(w, r, http.StatusServiceUnavailable, "ServiceUnavailable", "The Mayfly agent got no answer from a gateway. Please try again.")
+}

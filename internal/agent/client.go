@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// stallLimit is how long a client may send or take nothing at all. A stalled client
+// costs others nothing, so this is generous.
+const stallLimit = 5 * time.Minute
+
+// clientListener hands out a bounded number of connections.
+type clientListener struct {
+	net.Listener
+	room *semaphore.Weighted
+}
+
+func (l clientListener) Accept() (net.Conn, error) {
+	for {
+		c, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.room.TryAcquire(1) {
+			return &clientConn{TCPConn: c.(*net.TCPConn), leave: sync.OnceFunc(func() { l.room.Release(1) })}, nil
+		}
+		c.Close() // an SDK retries this at once, and would hang in the backlog
+	}
+}
+
+type clientConn struct {
+	*net.TCPConn
+	leave func()
+}
+
+func (c *clientConn) Close() error {
+	c.leave()
+	return c.TCPConn.Close()
+}
+
+func (c *clientConn) Write(p []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(stallLimit)) // a dead connection fails the write
+	return c.TCPConn.Write(p)
+}
+
+// ReadFrom is how net/http lets a body write to the socket itself.
+func (c *clientConn) ReadFrom(body io.Reader) (int64, error) {
+	if write, ok := body.(socketWriter); ok {
+		return write(c.TCPConn)
+	}
+	return io.Copy(struct{ io.Writer }{c}, body)
+}
+
+// socketWriter is a body that needs the client's socket. It is a Reader only so
+// that net/http will pass it on.
+type socketWriter func(*net.TCPConn) (int64, error)
+
+func (socketWriter) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+// writeToSocket sends the headers that have been set, and then has write send the body.
+func writeToSocket(w http.ResponseWriter, write socketWriter) error {
+	if err := http.NewResponseController(w).Flush(); err != nil {
+		return err
+	}
+	_, err := w.(io.ReaderFrom).ReadFrom(write)
+	return err
+}

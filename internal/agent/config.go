@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+
+	"mayfly/internal/bytesize"
+	"mayfly/internal/network"
+)
+
+const leastMemory = 64 << 20
+
+// Config is the flags of `mayfly agent`.
+type Config struct {
+	Gateway     []*url.URL    `required:"" placeholder:"URL" help:"S3 endpoint of any gateway, or a DNS name for several. The others are found from there."`
+	AccessKey   string        `required:"" help:"Access key of the user for whom the agent acts." placeholder:"KEY"`
+	SecretKey   string        `required:"" help:"Its secret key. Prefer the environment to this flag." placeholder:"SECRET"`
+	Region      string        `default:"us-east-1" help:"The gateways' region."`
+	CA          string        `name:"ca" help:"PEM authorities to trust for HTTPS, in place of the system's." placeholder:"FILE"`
+	Listen      string        `default:"127.0.0.1:9600" help:"Address at which clients on this machine find S3."`
+	TrustLocal  bool          `help:"Sign every request with the agent's key, whatever credentials its caller used. Every process on this machine can then act as that user."`
+	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for the whole process. It bounds connections and buffers."`
+}
+
+// check finds what is wrong with the flags before anything is opened.
+func (c Config) check() error {
+	for _, u := range c.Gateway {
+		if u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" {
+			return fmt.Errorf("--gateway %q is not of the form https://HOST:PORT or http://HOST:PORT", u)
+		}
+		if u.Scheme != c.Gateway[0].Scheme {
+			return errors.New("--gateway mixes http and https")
+		}
+	}
+	switch {
+	case c.TrustLocal && !network.IsLoopback(c.Listen):
+		return fmt.Errorf("--trust-local would lend the key to the network: --listen %s is not loopback", c.Listen)
+	case c.MemoryLimit < leastMemory:
+		return errors.New("--memory-limit must be at least 64MiB")
+	}
+	return nil
+}
+
+// seeds returns the operator's gateways as host:port.
+func (c Config) seeds() (addresses []string) {
+	for _, u := range c.Gateway {
+		port := u.Port()
+		if port == "" {
+			port = map[string]string{"http": "80", "https": "443"}[u.Scheme]
+		}
+		addresses = append(addresses, net.JoinHostPort(u.Hostname(), port))
+	}
+	return addresses
+}
+
+// clientTLS is nil for plain HTTP. Every gateway must have a certificate for the
+// first name that the operator gave, as it would behind DNS or a load balancer. So a
+// list of gateways cannot lead the agent to a stranger.
+func (c Config) clientTLS() (*tls.Config, error) {
+	if c.Gateway[0].Scheme != "https" {
+		return nil, nil
+	}
+	config := &tls.Config{ServerName: c.Gateway[0].Hostname(), ClientSessionCache: tls.NewLRUClientSessionCache(0)}
+	if c.CA == "" {
+		return config, nil
+	}
+	text, err := os.ReadFile(c.CA)
+	if err != nil {
+		return nil, fmt.Errorf("--ca: %w", err)
+	}
+	config.RootCAs = x509.NewCertPool()
+	if !config.RootCAs.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("--ca: %s holds no certificate", c.CA)
+	}
+	return config, nil
+}

@@ -1,0 +1,143 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/agent/route"
+)
+
+// probeLimit ends a probe, so that the next one tries a new connection. The gateway
+// has counted as silent since the first tick that the probe outlasted.
+const probeLimit = 2 * time.Second
+
+// monitor does the I/O for a route.Table: it probes the gateways, and publishes the view.
+type monitor struct {
+	seeds  []string
+	pool   *pool
+	signer *signer
+	log    *slog.Logger
+
+	probes  sync.WaitGroup
+	current atomic.Pointer[route.View]
+
+	mu      sync.Mutex
+	table   route.Table
+	problem error // of the last probe that failed, or whose gateway was out of touch
+}
+
+func (m *monitor) view() route.View {
+	if view := m.current.Load(); view != nil {
+		return *view
+	}
+	return nil
+}
+
+func (m *monitor) lastProblem() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.problem == nil {
+		return errors.New("no gateway has answered yet")
+	}
+	return m.problem
+}
+
+// run probes until ctx ends. The seeds are asked only while no gateway is ready.
+func (m *monitor) run(ctx context.Context) {
+	defer m.probes.Wait()
+	for ticks := 0; ctx.Err() == nil; ticks++ {
+		m.update(func() { m.probeAll(ctx, m.table.Tick()) })
+		if !m.view().AnyReady() {
+			for _, seed := range m.seeds {
+				m.probes.Go(func() { m.askSeed(ctx, seed, ticks) })
+			}
+		}
+		m.pool.expire()
+		select {
+		case <-time.After(route.Tick):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (m *monitor) askSeed(ctx context.Context, seed string, ticks int) {
+	const ticksPerComplaint = 20
+	status, err := m.ask(ctx, resolve(ctx, seed))
+	if err != nil && ctx.Err() == nil && ticks%ticksPerComplaint == 0 {
+		m.log.Warn("cannot learn the gateways", "from", seed, "error", err)
+	}
+	m.update(func() {
+		if err != nil {
+			m.problem = err
+		} else {
+			m.probeAll(ctx, m.table.Seeded(status))
+		}
+	})
+}
+
+func (m *monitor) probeAll(ctx context.Context, addresses []string) {
+	for _, address := range addresses {
+		m.probes.Go(func() { m.probe(ctx, address) })
+	}
+}
+
+func (m *monitor) probe(ctx context.Context, address string) {
+	status, err := m.ask(ctx, address)
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		m.pool.discard(address)
+	}
+	m.update(func() {
+		if err != nil {
+			m.problem = err
+			m.table.Unanswered(address, errors.Is(err, syscall.ECONNREFUSED))
+			return
+		}
+		if !status.InTouch {
+			m.problem = fmt.Errorf("gateway %s is starting, or cannot reach the catalog", address)
+		}
+		m.probeAll(ctx, m.table.Answered(address, status))
+	})
+}
+
+func (m *monitor) ask(ctx context.Context, address string) (status protocol.Status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	_, body, err := m.pool.call(ctx, address, m.signer.own(http.MethodGet, address, protocol.StatusPath, ""))
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	return status, err
+}
+
+// broke notes that a request's connection failed, unless it was cancelled.
+func (m *monitor) broke(ctx context.Context, address string) {
+	if ctx.Err() == nil {
+		m.update(func() { m.table.Broke(address) })
+	}
+}
+
+// update changes the table, publishes the new view, and logs how it differs.
+func (m *monitor) update(change func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change()
+	before, after := m.view(), m.table.View()
+	m.current.Store(&after)
+	for _, g := range after {
+		if g.Health != before.Find(g.Address).Health {
+			m.log.Info("a gateway's health changed", "gateway", g.Address, "health", g.Health.String())
+		}
+	}
+}

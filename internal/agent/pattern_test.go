@@ -1,0 +1,94 @@
+package agent_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"sync"
+
+	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
+)
+
+// Long objects here repeat a random block, and are never held whole. Under the race
+// detector, one touch of a large slice stops the whole test process for seconds.
+
+// period is a prime, so that a frame in the wrong place does not hold the right bytes.
+const period = 262_147
+
+// pattern reads the bytes [from, to) of a block that repeats for ever.
+type pattern struct {
+	block    []byte
+	from, to int64
+}
+
+func newPattern(size int64) *pattern { return &pattern{block: random(period), to: size} }
+
+func (p *pattern) cut(from, to int64) *pattern { return &pattern{p.block, from, to} }
+
+func (p *pattern) Read(buffer []byte) (int, error) {
+	if p.from == p.to {
+		return 0, io.EOF
+	}
+	n := copy(buffer[:min(int64(len(buffer)), p.to-p.from)], p.block[p.from%period:])
+	p.from += int64(n)
+	return n, nil
+}
+
+func (p *pattern) WriteTo(w io.Writer) (int64, error) {
+	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{p}, make([]byte, 100_000))
+}
+
+func (p *pattern) Close() error { return nil }
+
+// repeatingTier keeps only the first period of each blob.
+type repeatingTier struct {
+	storetest.Tier
+	blocks sync.Map // by stripe.Blob
+}
+
+func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, body io.Reader) error {
+	block := make([]byte, min(blob.Size, period))
+	if _, err := io.ReadFull(body, block); err != nil {
+		return err
+	}
+	t.blocks.Store(blob, block)
+	_, err := io.CopyN(io.Discard, body, blob.Size-int64(len(block)))
+	return err
+}
+
+func (t *repeatingTier) Open(_ context.Context, blobs []stripe.Blob, offset, length int64, _ bool) (store.Stream, error) {
+	block, _ := t.blocks.Load(blobs[0])
+	return &pattern{block.([]byte), offset, offset + length}, nil
+}
+
+func (s *site) longRequest(line string, body *pattern, headers ...string) *http.Request {
+	r := s.request(line, nil, headers...)
+	r.Body, r.GetBody, r.ContentLength = body.cut(body.from, body.to), nil, body.to-body.from
+	return r
+}
+
+func (s *site) putLong(path string, size int64) *pattern {
+	s.t.Helper()
+	data := newPattern(size)
+	s.send(s.longRequest("PUT "+path, data)).is(200)
+	return data
+}
+
+// expect reads an answer to its end.
+func (s *site) expect(response *http.Response, status int, want *pattern) {
+	s.t.Helper()
+	if response.StatusCode != status || response.ContentLength != want.to-want.from {
+		s.t.Fatalf("got %d with %d bytes, want %d with %d", response.StatusCode, response.ContentLength, status, want.to-want.from)
+	}
+	want = want.cut(want.from, want.to)
+	got, wanted := make([]byte, 64<<10), make([]byte, 64<<10)
+	for want.from < want.to {
+		n, _ := want.Read(wanted)
+		if _, err := io.ReadFull(response.Body, got[:n]); err != nil || !bytes.Equal(got[:n], wanted[:n]) {
+			s.t.Fatalf("the body is wrong just before byte %d: %v\n%s", want.from, err, s.log.String())
+		}
+	}
+}

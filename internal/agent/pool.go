@@ -1,0 +1,224 @@
+package agent
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	dialLimit = 2 * time.Second
+	// poolIdleLimit is well below the gateway's own, so that a write never meets a
+	// connection that the gateway is just closing.
+	poolIdleLimit = 30 * time.Second
+	mostIdle      = 128 // connections to one gateway
+	// mostCallBytes bounds the answer to one of the agent's own calls.
+	mostCallBytes = 64 << 10
+)
+
+// pool keeps connections to gateways. net/http's own client will not do: it repeats
+// some requests by itself, and it hides the socket, from which bodies are spliced.
+type pool struct {
+	dialer net.Dialer
+	tls    *tls.Config // nil for plain HTTP
+
+	mu   sync.Mutex
+	idle map[string][]*conn // by address, the oldest first
+}
+
+// conn is a connection to a gateway, which carries one request at a time.
+type conn struct {
+	net.Conn
+	socket  *net.TCPConn // the same as Conn, unless that is TLS
+	in      *bufio.Reader
+	address string
+	since   time.Time // when it became idle
+}
+
+func newPool(secure *tls.Config) *pool {
+	return &pool{tls: secure, idle: map[string][]*conn{}, dialer: net.Dialer{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
+	}}
+}
+
+// resolve picks one of a name's addresses at random, so that a dead gateway that is
+// still in DNS does not take every try. If it cannot, dialling the name will say why.
+func resolve(ctx context.Context, address string) string {
+	ctx, cancel := context.WithTimeout(ctx, dialLimit)
+	defer cancel()
+	host, port, _ := net.SplitHostPort(address)
+	hosts, err := net.DefaultResolver.LookupHost(ctx, host)
+	if err != nil {
+		return address
+	}
+	return net.JoinHostPort(hosts[rand.IntN(len(hosts))], port)
+}
+
+func (p *pool) get(ctx context.Context, address string) (*conn, error) {
+	for c := p.pop(address); c != nil; c = p.pop(address) {
+		if c.quiet() {
+			return c, nil
+		}
+		c.close()
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialLimit)
+	defer cancel()
+	plain, err := p.dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: plain, socket: plain.(*net.TCPConn), address: address}
+	if p.tls != nil {
+		secure := tls.Client(plain, p.tls)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			c.close()
+			return nil, fmt.Errorf("TLS with gateway %s: %w", address, err)
+		}
+		c.Conn = secure
+	}
+	c.in = bufio.NewReader(c.Conn)
+	return c, nil
+}
+
+func (p *pool) pop(address string) *conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	idle := p.idle[address]
+	if len(idle) == 0 {
+		return nil
+	}
+	p.idle[address] = idle[:len(idle)-1]
+	return idle[len(idle)-1]
+}
+
+// put takes back a connection whose answer has been read to its end.
+func (p *pool) put(c *conn, answer *http.Response) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if answer.Close || len(p.idle[c.address]) >= mostIdle || c.SetDeadline(time.Time{}) != nil {
+		c.close()
+		return
+	}
+	c.since = time.Now()
+	p.idle[c.address] = append(p.idle[c.address], c)
+}
+
+func (p *pool) expire() { p.drop(func(c *conn) bool { return time.Since(c.since) > poolIdleLimit }) }
+
+func (p *pool) discard(address string) { p.drop(func(c *conn) bool { return c.address == address }) }
+
+func (p *pool) close() { p.drop(func(*conn) bool { return true }) }
+
+func (p *pool) drop(unwanted func(*conn) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for address, idle := range p.idle {
+		p.idle[address] = slices.DeleteFunc(idle, func(c *conn) bool {
+			if !unwanted(c) {
+				return false
+			}
+			c.close()
+			return true
+		})
+		if len(p.idle[address]) == 0 {
+			delete(p.idle, address)
+		}
+	}
+}
+
+// send sends a request that has no streamed body, and returns the head of its answer.
+func (p *pool) send(ctx context.Context, address string, r request) (*conn, *http.Response, error) {
+	c, err := p.get(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer context.AfterFunc(ctx, c.close)()
+	var answer *http.Response
+	_, err = c.Write(r.encode())
+	if err == nil {
+		answer, err = c.finalAnswer(r.method)
+	}
+	if err != nil {
+		c.close()
+		return nil, nil, explain(ctx, address, err)
+	}
+	return c, answer, nil
+}
+
+// call makes one of the agent's own small calls, which fails unless it is answered 200.
+func (p *pool) call(ctx context.Context, address string, r request) (http.Header, []byte, error) {
+	c, answer, err := p.send(ctx, address, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if answer.ContentLength < 0 || answer.ContentLength > mostCallBytes {
+		c.close()
+		return nil, nil, fmt.Errorf("%s answered %s, but not as a gateway does", address, answer.Status)
+	}
+	body, err := p.readAll(ctx, c, answer, answer.ContentLength)
+	if err == nil && answer.StatusCode != http.StatusOK {
+		err = refusal(address, answer, body)
+	}
+	return answer.Header, body, err
+}
+
+// readAll reads a body of a known size, and gives up the connection either way.
+func (p *pool) readAll(ctx context.Context, c *conn, answer *http.Response, size int64) ([]byte, error) {
+	stop := context.AfterFunc(ctx, c.close)
+	body := make([]byte, size)
+	_, err := io.ReadFull(answer.Body, body)
+	if !stop() || err != nil {
+		c.close()
+		return nil, explain(ctx, c.address, err)
+	}
+	p.put(c, answer)
+	return body, nil
+}
+
+// explain prefers the reason for closing a connection to the error that closing it caused.
+func explain(ctx context.Context, address string, err error) error {
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return fmt.Errorf("gateway %s: %w", address, err)
+}
+
+// close never blocks, whereas closing a TLS connection may.
+func (c *conn) close() { c.socket.Close() }
+
+// quiet reports whether an idle connection is still open, and has nothing to say.
+func (c *conn) quiet() (quiet bool) {
+	raw, err := c.socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	err = raw.Control(func(fd uintptr) {
+		_, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		quiet = err == unix.EAGAIN
+	})
+	return quiet && err == nil
+}
+
+// nextAnswer reads the head of an answer, which may be an interim one.
+func (c *conn) nextAnswer(method string) (*http.Response, error) {
+	return http.ReadResponse(c.in, &http.Request{Method: method})
+}
+
+func (c *conn) finalAnswer(method string) (*http.Response, error) {
+	for {
+		answer, err := c.nextAnswer(method)
+		if err != nil || answer.StatusCode >= http.StatusOK {
+			return answer, err
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package agent_test
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mayfly/internal/agent/protocol"
+)
+
+// long is more than all the sockets between a gateway and a client hold.
+const long = 40<<20 + 12345
+
+func eachTransport(t *testing.T, test func(t *testing.T, tls bool)) {
+	t.Parallel()
+	t.Run("plain", func(t *testing.T) { test(t, false) })
+	t.Run("tls", func(t *testing.T) { test(t, true) })
+}
+
+func TestBodiesOfEverySizeArriveWhole(t *testing.T) {
+	eachTransport(t, func(t *testing.T, tls bool) {
+		s := newSite(t, options{gateways: 1, tls: tls})
+		data := s.putLong("/bkt/k", protocol.SplitFrom+3*protocol.Frame+1)
+		for _, size := range []int64{1, protocol.SmallBody, protocol.SmallBody + 1, protocol.Frame, protocol.SplitFrom - 1, protocol.SplitFrom} {
+			s.expect(s.open("GET /bkt/k", fmt.Sprint("Range: bytes=7-", 7+size-1)), 206, data.cut(7, 7+size))
+		}
+		s.expect(s.open("GET /bkt/k", "Range: bytes=100-"), 206, data.cut(100, data.to))
+		whole := s.open("GET /bkt/k")
+		s.expect(whole, 200, data)
+		for name := range whole.Header {
+			if strings.HasPrefix(name, protocol.HeaderPrefix) {
+				t.Errorf("the client was given %s", name)
+			}
+		}
+		// One more for each probe that met a request.
+		if n := s.gateways[0].connections(); n < protocol.Flows || n > protocol.Flows+3 {
+			t.Errorf("%d connections were made: bodies were not split, or connections not reused", n)
+		}
+		if n := s.count("ResumeRead OK"); n > 0 {
+			t.Errorf("%d reads were resumed, and nothing failed", n)
+		}
+	})
+}
+
+func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*gateway){"killed": (*gateway).kill, "paused": (*gateway).pause} {
+		for shape, header := range map[string]string{"split": "Accept: */*", "one flow": "Range: bytes=0-"} {
+			t.Run(name+", "+shape, func(t *testing.T) {
+				eachTransport(t, func(t *testing.T, tls bool) {
+					s := newSite(t, options{gateways: 2, tls: tls})
+					data := s.putLong("/bkt/k", long)
+					home := s.homeOf("/bkt/k")
+					response := s.open("GET /bkt/k", header)
+					s.do("PUT /bkt/k", random(100_000)).is(200)
+					s.do("DELETE /bkt/k", nil).is(204)
+					fault(home)
+					s.expect(response, response.StatusCode, data)
+					s.eventually("another gateway reports that it resumed the read", func() bool {
+						return s.count("ResumeRead OK") > home.count("ResumeRead OK")
+					})
+					s.do("GET /bkt/k", nil).is(404)
+				})
+			})
+		}
+	}
+}
+
+func TestAReadThatHasNotBegunMovesOn(t *testing.T) {
+	s := newSite(t, options{gateways: 3})
+	s.do("PUT /bkt/k", []byte("small")).is(200)
+	s.homeOf("/bkt/k").kill()
+	s.do("GET /bkt/k", nil).is(200).holds([]byte("small"))
+	s.homeOf("/bkt/k").pause()
+	s.do("GET /bkt/k", nil).is(200).holds([]byte("small"))
+}
+
+func TestADownloadKeepsItsBytesFromTheCollectorOnTwoGateways(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	s.putLong("/bkt/k", long)
+	s.open("GET /bkt/k")
+	s.eventually("both gateways say that the content is in use", func() bool {
+		return !slices.ContainsFunc(s.gateways, func(g *gateway) bool {
+			used, err := g.store.InUse(t.Context())
+			return err != nil || len(used) == 0
+		})
+	})
+}
+
+func TestAStalledClientGivesUpItsFlowsAndStillGetsEverything(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	data := s.putLong("/bkt/k", long)
+	response := s.open("GET /bkt/k")
+	s.eventually("the split answer has been dropped", func() bool { return s.count("GetObject OK") == 1 })
+	s.expect(response, response.StatusCode, data)
+}
+
+func TestAClientThatHangsUpStopsTheRead(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	s.putLong("/bkt/k", long)
+	response := s.open("GET /bkt/k", "Range: bytes=0-")
+	_, err := io.CopyN(io.Discard, response.Body, 1000)
+	must(t, err)
+	response.Body.Close()
+	s.eventually("the gateway's answer has ended", func() bool { return s.count("GetObject Partial Content") == 1 })
+	time.Sleep(200 * time.Millisecond)
+	if n := s.count("ResumeRead OK"); n > 0 {
+		t.Errorf("the hang-up was taken for the gateway's failure, %d times", n)
+	}
+}
+
+func TestRangesMeetAndObjectsSpreadAndACrowdSpills(t *testing.T) {
+	s := newSite(t, options{gateways: 3})
+	const size = 12 << 20
+	s.putLong("/bkt/k", size)
+	home := s.homeOf("/bkt/k")
+	for i := range 10 {
+		s.do("GET /bkt/k", nil, fmt.Sprintf("Range: bytes=%d-%d", i<<20, i<<20+50_000)).is(206)
+	}
+	s.eventually("one gateway has served all ranges", func() bool { return home.count("GetObject Partial Content") == 10 })
+
+	homes := map[*gateway]bool{}
+	for i := range 50 {
+		homes[s.homeOf(fmt.Sprint("/bkt/", i))] = true
+	}
+	if len(homes) != len(s.gateways) {
+		t.Errorf("50 objects went to only %d gateways", len(homes))
+	}
+
+	s.putLong("/bkt/crowded", 64<<20)
+	home = s.homeOf("/bkt/crowded")
+	s.eventually("a crowd has spilled to another gateway", func() bool {
+		s.open("GET /bkt/crowded").Body.Close()
+		return s.count("GetObject OK") > home.count("GetObject OK")
+	})
+}
+
+func TestGatewaysAreFollowedAsTheyComeAndGo(t *testing.T) {
+	s := newSite(t, options{gateways: 3})
+	home := s.homeOf("/bkt/k")
+	for _, unfit := range []func(bool){home.draining.Store, home.outOfTouch.Store, func(foreign bool) {
+		home.cluster.Store(map[bool]string{true: "another", false: "ours"}[foreign])
+	}} {
+		unfit(true)
+		s.awaitReady(2)
+		if s.homeOf("/bkt/k") == home {
+			t.Error("a request went to a gateway that is not fit for it")
+		}
+		unfit(false)
+		s.awaitReady(3)
+		if s.homeOf("/bkt/k") != home {
+			t.Error("a gateway that came back did not get its share again")
+		}
+	}
+}
+
+func TestWithNoGatewayEveryRequestGets503InTime(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*gateway){"killed": (*gateway).kill, "paused": (*gateway).pause} {
+		for _, line := range []string{"GET /bkt/k", "PUT /bkt/k"} {
+			t.Run(name+" "+line, func(t *testing.T) {
+				s := newSite(t, options{gateways: 2})
+				for _, g := range s.gateways {
+					fault(g)
+				}
+				began := time.Now()
+				s.do(line, nil).is(503)
+				if took := time.Since(began); took > 10*time.Second {
+					t.Errorf("the 503 took %v", took)
+				}
+				if log := s.log.String(); !strings.Contains(log, "answering 503") || !strings.Contains(log, "127.0.0.1") {
+					t.Errorf("the log does not say why:\n%s", log)
+				}
+			})
+		}
+	}
+}
+
+func TestATicketGivesOnlyWhatItsReadWasGiven(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	data := random(100_000)
+	s.do("PUT /bkt/k", data).is(200)
+	first, other := "http://"+s.gateways[0].address, "http://"+s.gateways[1].address
+	ask := func(headers ...string) answer {
+		return s.do("GET "+first+"/bkt/k", nil, append(headers, "Range: bytes=1000-50999")...)
+	}
+	if stranger := ask("As: bob", protocol.HolderHeader+": bob").is(403); stranger.Header.Get(protocol.TicketHeader) != "" {
+		t.Fatal("a refused read was given a ticket")
+	}
+	ticket := []byte(ask(protocol.HolderHeader + ": ada").is(206).Header.Get(protocol.TicketHeader))
+	resume := func(ticket []byte, user string, offset int) answer {
+		return s.do("POST "+other+protocol.ResumePath, ticket, "As: "+user, fmt.Sprint(protocol.OffsetHeader, ": ", offset))
+	}
+	resume(ticket, "ada", 10).is(200).holds(data[1010:51000])
+	resume(ticket, "ada", -1).is(400)
+	resume(ticket, "ada", 50_000).is(400)
+	resume(ticket, "bob", 0).is(403)
+	resume(ticket, "nobody", 0).is(403)
+	resume(ticket[:len(ticket)-4], "ada", 0).is(403)
+	s.do("GET "+other+protocol.StatusPath, nil, "As: nobody").is(403)
+}

@@ -1,0 +1,366 @@
+package agent_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"mayfly/internal/agent"
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/network"
+	"mayfly/internal/s3api"
+	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
+)
+
+// site is one store in memory, real S3 servers on it, and an agent in front of them.
+type site struct {
+	t        *testing.T
+	gateways []*gateway
+	listed   atomic.Int64 // how many of them the gateways know of
+	url      string       // of the agent
+	log      lockedBuffer
+	tier     repeatingTier
+	http     *http.Client
+}
+
+// gateway is an S3 server behind a relay, through which it can be killed or paused.
+type gateway struct {
+	address    string
+	store      *store.Store
+	outOfTouch atomic.Bool
+	draining   atomic.Bool
+	cluster    atomic.Value
+
+	mu       sync.Mutex
+	served   map[string]int // by operation and status
+	listener net.Listener
+	conns    []net.Conn
+	running  chan struct{} // closed unless it is paused
+}
+
+type options struct {
+	gateways   int
+	tls, trust bool
+}
+
+func newSite(t *testing.T, o options) *site {
+	t.Parallel()
+	s := &site{t: t, http: &http.Client{Transport: &http.Transport{DisableCompression: true, ExpectContinueTimeout: time.Minute}}}
+	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: 256e6, TrustLocal: o.trust}
+	seed := &url.URL{Scheme: "http"}
+	var serverTLS *tls.Config
+	if o.tls {
+		identity, err := network.New(network.Config{InternalTLS: true, ClusterSecret: strings.Repeat("s", 32)}, "127.0.0.1")
+		must(t, err)
+		files, err := identity.WriteFiles(t.TempDir())
+		must(t, err)
+		seed.Scheme, config.CA, serverTLS = "https", files.CA, &tls.Config{Certificates: identity.ClientTLS().Certificates}
+	}
+	rig := storetest.New(t)
+	for range o.gateways {
+		s.gateways = append(s.gateways, s.startGateway(rig, serverTLS))
+	}
+	s.listed.Store(int64(o.gateways))
+	seed.Host = s.gateways[0].address
+	config.Gateway = []*url.URL{seed}
+	a, err := agent.New(config, slog.New(slog.NewTextHandler(&s.log, nil)))
+	must(t, err)
+	s.url = "http://" + s.serve(a.Serve)
+	t.Cleanup(s.http.CloseIdleConnections)
+	s.awaitReady(o.gateways)
+	s.do("PUT /bkt", nil).is(200)
+	return s
+}
+
+func (s *site) serve(serve func(context.Context, net.Listener) error) (address string) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(s.t, err)
+	var running sync.WaitGroup
+	running.Go(func() { _ = serve(s.t.Context(), l) })
+	s.t.Cleanup(running.Wait)
+	return l.Addr().String()
+}
+
+func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config) *gateway {
+	g := &gateway{served: map[string]int{}, running: make(chan struct{})}
+	g.store = store.New(store.Config{Catalog: rig.Catalog, Log: rig.Log, Tier: &s.tier})
+	g.cluster.Store("ours")
+	close(g.running)
+	server, err := s3api.New(s3api.Config{
+		Store: g.store, Log: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe,
+		Users:  []s3api.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
+		Agents: s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }},
+	})
+	must(s.t, err)
+	inner := s.serve(server.Serve)
+	g.listener, err = net.Listen("tcp", "127.0.0.1:0")
+	must(s.t, err)
+	g.address = g.listener.Addr().String()
+	go g.relay(inner)
+	s.t.Cleanup(g.kill)
+	return g
+}
+
+func (s *site) status(g *gateway) protocol.Status {
+	status := protocol.Status{Cluster: g.cluster.Load().(string), InTouch: !g.outOfTouch.Load(), Draining: g.draining.Load()}
+	for i := range s.listed.Load() {
+		status.Gateways = append(status.Gateways, s.gateways[i].address)
+	}
+	return status
+}
+
+func (g *gateway) observe(served s3api.Served) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.served[served.Operation+" "+http.StatusText(served.Status)]++
+}
+
+func (g *gateway) count(what string) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.served[what]
+}
+
+func (g *gateway) connections() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.conns) / 2
+}
+
+func (g *gateway) relay(inner string) {
+	for {
+		outer, err := g.listener.Accept()
+		if err != nil {
+			return
+		}
+		server, err := net.Dial("tcp", inner)
+		if err != nil {
+			outer.Close()
+			continue
+		}
+		// Small buffers keep a whole body from slipping through before a fault strikes.
+		_ = outer.(*net.TCPConn).SetWriteBuffer(64 << 10)
+		g.mu.Lock()
+		g.conns = append(g.conns, outer, server)
+		g.mu.Unlock()
+		go g.pump(outer, server)
+		go g.pump(server, outer)
+	}
+}
+
+func (g *gateway) pump(from, to net.Conn) {
+	defer to.Close()
+	buffer := make([]byte, 64<<10)
+	for {
+		n, err := from.Read(buffer)
+		g.mu.Lock()
+		running := g.running
+		g.mu.Unlock()
+		<-running
+		if _, writeErr := to.Write(buffer[:n]); err != nil || writeErr != nil {
+			return
+		}
+	}
+}
+
+func (g *gateway) kill() {
+	g.listener.Close()
+	g.mu.Lock()
+	for _, c := range g.conns {
+		c.Close()
+	}
+	g.mu.Unlock()
+	g.resume()
+}
+
+func (g *gateway) pause() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.running = make(chan struct{})
+}
+
+func (g *gateway) resume() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	select {
+	case <-g.running:
+	default:
+		close(g.running)
+	}
+}
+
+// homeOf returns the gateway to which the agent sends an object's requests.
+func (s *site) homeOf(path string) *gateway {
+	s.t.Helper()
+	total := func(g *gateway) int { return g.count("HeadObject OK") + g.count("HeadObject Not Found") }
+	before := map[*gateway]int{}
+	for _, g := range s.gateways {
+		before[g] = total(g)
+	}
+	s.do("HEAD "+path, nil)
+	var home *gateway
+	s.eventually("a gateway reports the HEAD", func() bool {
+		for _, g := range s.gateways {
+			if total(g) > before[g] {
+				home = g
+			}
+		}
+		return home != nil
+	})
+	return home
+}
+
+func (s *site) count(what string) (n int) {
+	for _, g := range s.gateways {
+		n += g.count(what)
+	}
+	return n
+}
+
+func (s *site) awaitReady(gateways int) {
+	s.t.Helper()
+	s.eventually("the agent finds the right number of gateways ready", func() bool {
+		return bytes.Count(s.do("GET "+agent.ReadyPath, nil).body, []byte(": ready\n")) == gateways
+	})
+}
+
+func (s *site) eventually(what string, holds func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("still waiting until %s\n%s", what, s.log.String())
+		}
+	}
+}
+
+// request builds "METHOD /target" for the agent, with headers as "Name: value". It is
+// signed by ada, or by the user in a header "As", who may be nobody.
+func (s *site) request(line string, body []byte, headers ...string) *http.Request {
+	s.t.Helper()
+	method, target, _ := strings.Cut(line, " ")
+	if strings.HasPrefix(target, "/") {
+		target = s.url + target
+	}
+	r, err := http.NewRequestWithContext(s.t.Context(), method, target, bytes.NewReader(body))
+	must(s.t, err)
+	r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	user := "ada"
+	for _, header := range headers {
+		switch name, value, _ := strings.Cut(header, ": "); name {
+		case "As":
+			user = value
+		case "Host":
+			r.Host = value
+		default:
+			r.Header.Set(name, value)
+		}
+	}
+	if user != "nobody" {
+		must(s.t, newSigner().SignHTTP(s.t.Context(), keyOf(user), r, r.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now()))
+	}
+	return r
+}
+
+func newSigner() *v4.Signer {
+	return v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+}
+
+func keyOf(user string) aws.Credentials {
+	return aws.Credentials{AccessKeyID: user, SecretAccessKey: user + "-secret"}
+}
+
+// open returns an answer whose body has not been read.
+func (s *site) open(line string, headers ...string) *http.Response {
+	s.t.Helper()
+	response, err := s.http.Do(s.request(line, nil, headers...))
+	must(s.t, err)
+	s.t.Cleanup(func() { response.Body.Close() })
+	return response
+}
+
+func (s *site) do(line string, body []byte, headers ...string) answer {
+	s.t.Helper()
+	return s.send(s.request(line, body, headers...))
+}
+
+func (s *site) send(r *http.Request) answer {
+	s.t.Helper()
+	response, err := s.http.Do(r)
+	must(s.t, err)
+	return s.finish(response)
+}
+
+func (s *site) finish(response *http.Response) answer {
+	s.t.Helper()
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	must(s.t, err)
+	return answer{s.t, response, body}
+}
+
+type answer struct {
+	t *testing.T
+	*http.Response
+	body []byte
+}
+
+func (a answer) is(status int) answer {
+	a.t.Helper()
+	if a.StatusCode != status {
+		a.t.Fatalf("%s %s: got %d, want %d\n%.400s", a.Request.Method, a.Request.URL.Path, a.StatusCode, status, a.body)
+	}
+	return a
+}
+
+func (a answer) holds(want []byte) {
+	a.t.Helper()
+	if !bytes.Equal(a.body, want) {
+		a.t.Errorf("%s: got %d bytes, which are not the %d expected", a.Request.URL.Path, len(a.body), len(want))
+	}
+}
+
+type lockedBuffer struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(p)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.String()
+}
+
+func random(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,128 @@
+package route
+
+import "time"
+
+// These are set by the promises: a stall of 3 s at most, 503 within 10 s when no
+// gateway can be reached, and no hang of 30 s. See journal/agent.md.
+const (
+	// hedgeAfter is when a second gateway is asked although the first seems fit.
+	// Any sooner, and a cluster that is merely busy would be given twice the work.
+	hedgeAfter = 2 * time.Second
+	// retryAfter is how long a gateway that failed is left alone.
+	retryAfter = 250 * time.Millisecond
+	// unreachableLimit is how long to look for a gateway when none is ready.
+	unreachableLimit = 5 * time.Second
+	searchLimit      = 25 * time.Second
+
+	mostRunning  = 3
+	mostRefusals = 2
+)
+
+// Search finds a gateway that answers one request which is safe to repeat.
+//
+// Each gateway is untried, running, failed or refused. The search starts with the
+// first in rank. It moves on at once if that fails. If instead the gateway stops
+// being ready while it runs, the search asks a ready one as well, and whichever
+// answers first wins. For example, with a gateway that is paused:
+//
+//	0.0 s  ask A, which is ready
+//	0.7 s  A's probe is overdue, so A is silent: ask B too
+//	0.8 s  B answers, and the caller cancels A
+//
+// Times are measured from the start of the search.
+type Search struct {
+	Key Key
+
+	tries    map[string]try
+	refusals int
+}
+
+type try struct {
+	state tryState
+	at    time.Duration
+}
+
+type tryState int
+
+const (
+	untried tryState = iota
+	running
+	failed
+	refused
+)
+
+// Started notes that a gateway has been asked.
+func (s *Search) Started(address string, now time.Duration) { s.note(address, running, now) }
+
+// Failed notes that a gateway gave no answer. It may be asked again.
+func (s *Search) Failed(address string, now time.Duration) { s.note(address, failed, now) }
+
+// Refused notes that a gateway answered 500 or 503, which the client could be told.
+func (s *Search) Refused(address string, now time.Duration) {
+	s.refusals++
+	s.note(address, refused, now)
+}
+
+func (s *Search) note(address string, state tryState, now time.Duration) {
+	if s.tries == nil {
+		s.tries = map[string]try{}
+	}
+	s.tries[address] = try{state, now}
+}
+
+// Next returns a gateway to ask now, if any, or says to give up.
+func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
+	if now >= searchLimit {
+		return "", true
+	}
+	under := s.underWay(view, now)
+	next, found := s.candidate(view, now)
+	ready := found && next.Health == Ready
+	switch {
+	case ready && !under.anyReady && under.count < mostRunning:
+		return next.Address, false
+	case !under.anyHope && (s.refusals > 0 || now >= unreachableLimit):
+		return "", true
+	case found && (under.count == 0 || under.count == 1 && under.age >= hedgeAfter):
+		return next.Address, false
+	}
+	return "", false
+}
+
+// underWay sums up the tries that are running.
+type underWay struct {
+	count    int
+	age      time.Duration // of the oldest
+	anyReady bool
+	anyHope  bool // not all their gateways are lost
+}
+
+func (s *Search) underWay(view View, now time.Duration) (u underWay) {
+	for address, t := range s.tries {
+		if t.state != running {
+			continue
+		}
+		g := view.Find(address)
+		u.count++
+		u.age = max(u.age, now-t.at)
+		u.anyReady = u.anyReady || g.Health == Ready
+		u.anyHope = u.anyHope || !g.lost
+	}
+	return u
+}
+
+// candidate returns the best gateway that may be asked now. After a refusal, only a
+// ready one can be expected to do better.
+func (s *Search) candidate(view View, now time.Duration) (Gateway, bool) {
+	if s.refusals >= mostRefusals {
+		return Gateway{}, false
+	}
+	for _, g := range view.Rank(s.Key) {
+		t := s.tries[g.Address]
+		available := t.state == untried || t.state == failed && now-t.at >= retryAfter
+		if available && (s.refusals == 0 || g.Health == Ready) {
+			return g, true
+		}
+	}
+	return Gateway{}, false
+}

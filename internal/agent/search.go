@@ -1,0 +1,109 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"mayfly/internal/agent/route"
+)
+
+// lookAgain is how often a request that waits looks at the gateways' health.
+const lookAgain = 50 * time.Millisecond
+
+// attempt asks one gateway. Once it has returned, the end of its ctx must not harm its answer.
+type attempt func(ctx context.Context, address string) (*answer, error)
+
+// search does the I/O for a route.Search. It is for one goroutine.
+type search struct {
+	monitor *monitor
+	plan    route.Search
+	began   time.Time
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	outcomes chan outcome
+}
+
+type outcome struct {
+	address string
+	answer  *answer
+	err     error
+}
+
+func (a *Agent) newSearch(ctx context.Context, key route.Key) *search {
+	s := &search{monitor: a.monitor, plan: route.Search{Key: key}, began: time.Now(), outcomes: make(chan outcome)}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	return s
+}
+
+// start runs one attempt. If the search has ended by the time that it does, its answer is dropped.
+func (s *search) start(address string, try attempt) {
+	s.plan.Started(address, time.Since(s.began))
+	go func() {
+		o := outcome{address: address}
+		o.answer, o.err = try(s.ctx, address)
+		select {
+		case s.outcomes <- o:
+		case <-s.ctx.Done():
+			o.answer.close()
+		}
+	}()
+}
+
+// run returns the first answer that is not a 500 or a 503. Failing that it returns
+// the last that was, and failing that an error.
+func (s *search) run(try attempt) (*answer, error) {
+	defer s.cancel()
+	ticker := time.NewTicker(lookAgain)
+	defer ticker.Stop()
+	var refused *answer
+	var failure error
+	for s.ctx.Err() == nil {
+		address, giveUp := s.plan.Next(s.monitor.view(), time.Since(s.began))
+		if giveUp {
+			return s.giveUp(refused, failure)
+		}
+		if address != "" {
+			s.start(address, try)
+			continue
+		}
+		select {
+		case <-s.ctx.Done():
+		case <-ticker.C:
+		case o := <-s.outcomes:
+			if o.err != nil {
+				failure = o.err
+				s.failed(o)
+				continue
+			}
+			refused.close()
+			if status := o.answer.StatusCode; status != http.StatusInternalServerError && status != http.StatusServiceUnavailable {
+				return o.answer, nil
+			}
+			refused = o.answer
+			s.plan.Refused(o.address, time.Since(s.began))
+		}
+	}
+	refused.close()
+	return nil, s.ctx.Err()
+}
+
+func (s *search) failed(o outcome) {
+	s.plan.Failed(o.address, time.Since(s.began))
+	if !errors.Is(o.err, errDeclined) {
+		s.monitor.broke(s.ctx, o.address)
+	}
+}
+
+func (s *search) giveUp(refused *answer, failure error) (*answer, error) {
+	if refused != nil {
+		return refused, nil
+	}
+	if failure == nil {
+		failure = s.monitor.lastProblem()
+	}
+	return nil, fmt.Errorf("no gateway answered in %v: %w", time.Since(s.began).Round(time.Second), failure)
+}

@@ -1,0 +1,102 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"mayfly/internal/network"
+)
+
+const (
+	payloadHeader   = "X-Amz-Content-Sha256"
+	unsignedPayload = "UNSIGNED-PAYLOAD"
+	unsignedChunks  = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+)
+
+// signer holds the user's key.
+type signer struct {
+	v4     *v4.Signer
+	key    aws.Credentials
+	region string
+}
+
+func newSigner(c Config) *signer {
+	return &signer{
+		v4:     v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
+		key:    aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey},
+		region: c.Region,
+	}
+}
+
+// own returns one of the agent's own calls, signed.
+func (s *signer) own(method, address, path, body string) request {
+	r := request{method: method, host: address, body: body, header: http.Header{payloadHeader: {unsignedPayload}}}
+	if body != "" {
+		r.header.Set("Content-Length", strconv.Itoa(len(body)))
+	}
+	s.sign(&r, url.URL{Path: path})
+	return r
+}
+
+// sign adds a signature to r's headers, and sets its host and target to what was signed.
+func (s *signer) sign(r *request, target url.URL) {
+	signed := &http.Request{Method: r.method, Host: r.host, URL: &target, Header: r.header}
+	signed.ContentLength, _ = strconv.ParseInt(r.header.Get("Content-Length"), 10, 64) // absent is 0
+	// With a fixed key, and no I/O, this cannot fail.
+	_ = s.v4.SignHTTP(context.Background(), s.key, signed, r.header.Get(payloadHeader), "s3", s.region, time.Now())
+	r.host = signed.Host
+	r.target = target.RequestURI()
+}
+
+// vouch replaces whatever credentials a local caller used with the agent's own. A
+// presigned URL is left as it is, so that its expiry and its scope still hold.
+func (s *signer) vouch(from *http.Request, r *request) error {
+	if err := checkNotFromWeb(from); err != nil {
+		return err
+	}
+	target := url.URL{Path: from.URL.Path, RawQuery: strings.ReplaceAll(from.URL.RawQuery, ";", "%3B")}
+	query, err := url.ParseQuery(target.RawQuery)
+	if err != nil || query.Has("X-Amz-Signature") || query.Has("Signature") {
+		return nil // signing would drop a malformed parameter, so the gateway gets to refuse it
+	}
+	for _, name := range []string{"Authorization", "X-Amz-Date", "X-Amz-Security-Token", "X-Amz-Region-Set"} {
+		r.header.Del(name)
+	}
+	// Signatures of chunks were made with the caller's key. Declared unsigned, the body
+	// can pass as it is: gateways then skip them, and still check its checksum.
+	payload := cmp.Or(r.header.Get(payloadHeader), unsignedPayload)
+	if strings.HasPrefix(payload, "STREAMING-") {
+		payload = unsignedChunks
+	}
+	r.header.Set(payloadHeader, payload)
+	s.sign(r, target)
+	return nil
+}
+
+// checkNotFromWeb keeps a page in a local browser from using the agent's key. A page
+// cannot remove these headers. One whose own name was made to resolve to loopback
+// still sends that name as the Host.
+func checkNotFromWeb(r *http.Request) error {
+	for _, name := range []string{"Origin", "Referer", "Sec-Fetch-Site"} {
+		if _, present := r.Header[name]; present {
+			return errors.New("this agent signs for local programs, and not for web pages")
+		}
+	}
+	if strings.HasPrefix(r.UserAgent(), "Mozilla/") {
+		return errors.New("this agent signs for local programs, and not for browsers")
+	}
+	host := strings.ToLower((&url.URL{Host: r.Host}).Hostname())
+	if !network.IsLoopback(host) && !strings.HasSuffix(host, ".localhost") {
+		return errors.New("this agent signs only for requests that name it as localhost or by a loopback address")
+	}
+	return nil
+}

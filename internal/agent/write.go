@@ -1,0 +1,215 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"strconv"
+	"strings"
+	"time"
+
+	"mayfly/internal/agent/protocol"
+)
+
+const (
+	// usualPart is the AWS CLI's. It maps a part's number to the block in which it will be read.
+	usualPart = 8 << 20
+	// discardLimit is how long the rest of a refused body is read.
+	discardLimit = 30 * time.Second
+)
+
+var errAbandoned = errors.New("it has stopped answering, or has lost touch with the catalog")
+
+// write serves a request that may change something.
+//
+// The agent tries gateways until it has a connection, and then sends the request once.
+// It never sends it again: a gateway that dies or pauses may have applied it, or may
+// yet, and a second copy could land after a later delete and revive the key. The
+// client gets 503, and knows as much as it would without an agent.
+func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
+	u := &upload{w: w, r: r, control: http.NewResponseController(w), ended: r.ContentLength == 0}
+	_ = u.control.EnableFullDuplex() // HTTP/1 always can
+	defer u.discardRest()
+	c, err := a.connect(r)
+	if err != nil {
+		u.prepareAnswer()
+		a.unavailable(w, r, err)
+		return
+	}
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	keepOpen := context.AfterFunc(ctx, c.close)
+	go a.watchWrite(ctx, c.address, cancel)
+
+	response, err := u.exchange(c, request, a.buffers)
+	if err != nil {
+		a.failWrite(ctx, u, c, err)
+		return
+	}
+	u.prepareAnswer()
+	copyHeaders(w, response)
+	w.WriteHeader(response.StatusCode)
+	if relayBody(w, response.Body) != nil {
+		c.close()
+		panic(http.ErrAbortHandler) // net/http's way to break the connection
+	}
+	if u.sentAll() && keepOpen() {
+		a.pool.put(c, response)
+	}
+}
+
+// connect returns a connection on which nothing of the request has been sent.
+func (a *Agent) connect(r *http.Request) (*conn, error) {
+	part, _ := strconv.ParseUint(r.URL.Query().Get("partNumber"), 10, 64) // absent is 0
+	key := keyOf(r, (max(part, 1)-1)*usualPart/protocol.Block)
+	found, err := a.newSearch(r.Context(), key).run(func(ctx context.Context, address string) (*answer, error) {
+		c, err := a.pool.get(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return &answer{Response: &http.Response{}, conn: c}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return found.conn, nil
+}
+
+// watchWrite gives up on a write whose gateway has failed without closing its connections.
+func (a *Agent) watchWrite(ctx context.Context, address string, abandon context.CancelCauseFunc) {
+	ticker := time.NewTicker(lookAgain)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if a.monitor.view().Abandons(address) {
+			abandon(errAbandoned)
+		}
+	}
+}
+
+func (a *Agent) failWrite(ctx context.Context, u *upload, c *conn, err error) {
+	c.close()
+	u.prepareAnswer()
+	if u.clientFailed() {
+		refuse(u.w, u.r, http.StatusBadRequest, "IncompleteBody", "The request's body ended early, or stalled.")
+		return
+	}
+	a.monitor.broke(ctx, c.address)
+	a.unavailable(u.w, u.r, explain(ctx, c.address, err))
+}
+
+// upload passes a request's body to a gateway, byte for byte. It is neither decoded
+// nor hashed, so signed chunks and trailers arrive as their client made them.
+type upload struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	control *http.ResponseController
+
+	// sending is nil until the body is being sent, and is closed when that stops. In
+	// between, the fields below belong to the goroutine that sends.
+	sending   chan struct{}
+	ended     bool // the client's body has been read to its end
+	clientErr error
+	sendErr   error
+}
+
+// exchange sends the request and returns the head of the final answer. That may come
+// while the body is still being sent, if it is a refusal.
+func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response, error) {
+	if _, err := c.Write(r.encode()); err != nil {
+		return nil, err
+	}
+	if strings.EqualFold(u.r.Header.Get("Expect"), "100-continue") {
+		response, err := c.nextAnswer(r.method)
+		if err != nil || response.StatusCode != http.StatusContinue {
+			return response, err
+		}
+		u.w.WriteHeader(http.StatusContinue)
+	}
+	if !u.ended {
+		u.sending = make(chan struct{})
+		go u.send(c, r.chunked, buffers)
+	}
+	response, err := c.finalAnswer(r.method)
+	if err == nil && response.StatusCode/100 == 2 && u.sending != nil {
+		<-u.sending // the gateway has had it all, or is about to discard the rest
+	}
+	return response, err
+}
+
+func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
+	buffer, release := buffers.get()
+	defer release()
+	if chunked {
+		chunks := httputil.NewChunkedWriter(c)
+		_, u.sendErr = io.CopyBuffer(chunks, u, buffer)
+		if u.sendErr == nil {
+			_, u.sendErr = io.WriteString(c, "0\r\n\r\n")
+		}
+	} else {
+		_, u.sendErr = io.CopyBuffer(c, u, buffer)
+	}
+	cutShort := u.clientErr != nil
+	close(u.sending)
+	if cutShort {
+		c.close() // so the gateway commits nothing
+	}
+}
+
+// Read reads the client's body, within the stall limit.
+func (u *upload) Read(p []byte) (int, error) {
+	_ = u.control.SetReadDeadline(time.Now().Add(stallLimit)) // a dead connection fails the read
+	n, err := u.r.Body.Read(p)
+	if err == io.EOF {
+		u.ended = true
+	} else {
+		u.clientErr = err
+	}
+	return n, err
+}
+
+func (u *upload) stillSending() bool {
+	if u.sending == nil {
+		return false
+	}
+	select {
+	case <-u.sending:
+		return false
+	default:
+		return true
+	}
+}
+
+func (u *upload) sentAll() bool { return !u.stillSending() && u.ended && u.sendErr == nil }
+
+func (u *upload) clientFailed() bool { return !u.stillSending() && u.clientErr != nil }
+
+// prepareAnswer tells a client whose body has not been read that the connection will close.
+func (u *upload) prepareAnswer() {
+	if u.stillSending() || !u.ended {
+		u.w.Header().Set("Connection", "close")
+	}
+}
+
+// discardRest reads what is left of a refused body. Closing a socket with unread input
+// resets it, and a client that sends all before it reads would never see the answer.
+// The gateway's connection has been closed or given back, so the sender ends soon.
+func (u *upload) discardRest() {
+	if !u.stillSending() && u.ended {
+		return
+	}
+	_ = u.control.Flush() // a dead connection fails the reads below
+	if u.sending != nil {
+		<-u.sending
+	}
+	if !u.ended && u.clientErr == nil {
+		_ = u.control.SetReadDeadline(time.Now().Add(discardLimit))
+		_, _ = io.Copy(io.Discard, u.r.Body) // the connection closes either way
+	}
+}

@@ -1,0 +1,195 @@
+package agent_test
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"mayfly/internal/agent"
+)
+
+// If the agent had sent the PUT again elsewhere, the client would have been told 200,
+// and the first copy would then have overwritten the delete.
+func TestAWriteThatAPausedGatewayHasIsNotRepeated(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	home := s.homeOf("/bkt/k")
+	home.pause()
+	s.do("PUT /bkt/k", []byte("first")).is(503)
+	s.do("GET /bkt/k", nil).is(404)
+	s.do("PUT /bkt/k", []byte("second")).is(200)
+	s.do("GET /bkt/k", nil).is(200).holds([]byte("second"))
+}
+
+func TestAWriteThatNoGatewayHasSeenGoesElsewhere(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	s.homeOf("/bkt/k").kill()
+	s.do("PUT /bkt/k", []byte("data")).is(200)
+}
+
+func TestAnUploadWhoseGatewayDiesGets503(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	data, home := newPattern(long), s.homeOf("/bkt/k")
+	r := s.longRequest("PUT /bkt/k", data, "Expect: 100-continue")
+	r.Body = io.NopCloser(io.MultiReader(data.cut(0, 1<<20), then(home.kill), data.cut(1<<20, long)))
+	s.send(r).is(503)
+	s.do("GET /bkt/k", nil).is(404)
+}
+
+// then is a reader of nothing, which does something when it is reached.
+type then func()
+
+func (do then) Read([]byte) (int, error) {
+	do()
+	return 0, io.EOF
+}
+
+func TestRefusalsReachEveryKindOfSender(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	asksFirst := s.request("PUT /bkt/k", make([]byte, 1<<20), "As: bob", "Expect: 100-continue")
+	asksFirst.Body = io.NopCloser(iotest.ErrReader(fmt.Errorf("the body of a refused upload was asked for")))
+	s.send(asksFirst).is(403)
+
+	c := s.dial()
+	must(t, s.longRequest("PUT /bkt/k", newPattern(long), "As: bob").Write(c)) // all of it, before reading
+	s.answerOn(c).is(403)
+
+	var request bytes.Buffer
+	must(t, s.request("PUT /bkt/k", random(100_000)).Write(&request))
+	c = s.dial()
+	_, err := c.Write(request.Bytes()[:50_000])
+	must(t, err)
+	must(t, c.CloseWrite())
+	if cut := s.answerOn(c); cut.StatusCode < 400 {
+		t.Errorf("half a body was answered %d", cut.StatusCode)
+	}
+	s.do("GET /bkt/k", nil).is(404)
+}
+
+func (s *site) dial() *net.TCPConn {
+	c, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+	must(s.t, err)
+	s.t.Cleanup(func() { c.Close() })
+	must(s.t, c.SetDeadline(time.Now().Add(time.Minute)))
+	return c.(*net.TCPConn)
+}
+
+func (s *site) answerOn(c net.Conn) answer {
+	s.t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(c), &http.Request{URL: &url.URL{}})
+	must(s.t, err)
+	return s.finish(response)
+}
+
+func TestHeadersKeepTheirSpellingAndAnEmptyBodyIsToldToContinue(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	c := s.dial()
+	must(t, s.request("PUT /bkt/k", nil, "X-Amz-Meta-Colour: red", "Expect: 100-continue").Write(c))
+	must(t, s.request("HEAD /bkt/k", nil, "Connection: close").Write(c))
+	text, err := io.ReadAll(c)
+	must(t, err)
+	for _, want := range []string{"HTTP/1.1 100 Continue\r\n", "\r\nETag: ", "\r\nx-amz-meta-colour: red\r\n"} {
+		if !strings.Contains(string(text), want) {
+			t.Errorf("%q is not in\n%s", want, text)
+		}
+	}
+}
+
+// putInSignedChunks uploads as AWS's Java SDK does over plain HTTP. With a wrong
+// checksum it sends a trailer too, which is not signed rightly either.
+func (s *site) putInSignedChunks(path, user string, data []byte, wrongChecksum bool) answer {
+	s.t.Helper()
+	headers := []string{"As: " + user, "Content-Encoding: aws-chunked", fmt.Sprint("X-Amz-Decoded-Content-Length: ", len(data)),
+		"X-Amz-Content-Sha256: STREAMING-AWS4-HMAC-SHA256-PAYLOAD"}
+	trailer := ""
+	if wrongChecksum {
+		headers = append(headers, "X-Amz-Content-Sha256: STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER", "X-Amz-Trailer: x-amz-checksum-crc32")
+		sum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)+1))
+		trailer = fmt.Sprintf("x-amz-checksum-crc32:%s\r\nx-amz-trailer-signature:%x\r\n", sum, sha256.Sum256(nil))
+	}
+	r := s.request("PUT "+path, nil, headers...)
+	_, signature, _ := strings.Cut(r.Header.Get("Authorization"), "Signature=")
+	seed, err := hex.DecodeString(signature)
+	must(s.t, err)
+	at, err := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
+	must(s.t, err)
+	signer := v4.NewStreamSigner(keyOf(user), "s3", "us-east-1", seed)
+	var body bytes.Buffer
+	for _, chunk := range append(slices.Collect(slices.Chunk(data, 64<<10)), nil) {
+		signature, err := signer.GetSignature(s.t.Context(), nil, chunk, at)
+		must(s.t, err)
+		fmt.Fprintf(&body, "%x;chunk-signature=%x\r\n%s", len(chunk), signature, chunk)
+		if chunk == nil {
+			body.WriteString(trailer)
+		}
+		body.WriteString("\r\n")
+	}
+	r.Body, r.ContentLength = io.NopCloser(&body), -1 // so HTTP's own chunks go round them
+	return s.send(r)
+}
+
+func (s *site) presign(method, path, user string) string {
+	r, err := http.NewRequest(method, s.url+path+"?X-Amz-Expires=60", nil)
+	must(s.t, err)
+	signed, _, err := newSigner().PresignHTTP(s.t.Context(), keyOf(user), r, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now())
+	must(s.t, err)
+	return method + " " + signed
+}
+
+func TestEverySignatureIsJudgedByTheGateway(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	data := random(200_000)
+	s.putInSignedChunks("/bkt/chunks", "ada", data, false).is(200)
+	s.do(s.presign("GET", "/bkt/chunks", "ada"), nil, "As: nobody").is(200).holds(data)
+	s.do(s.presign("PUT", "/bkt/a%20b/../c", "ada"), data, "As: nobody").is(200)
+	s.do("GET /bkt/a%20b/../c", nil).is(200).holds(data)
+	for _, user := range []string{"nobody", "bob", "unknown"} {
+		s.do("GET /bkt/chunks", nil, "As: "+user).is(403)
+		s.do("DELETE /bkt/chunks", nil, "As: "+user).is(403)
+	}
+}
+
+func TestATrustingAgentSignsForLocalProgramsAndNotForWebPages(t *testing.T) {
+	s := newSite(t, options{gateways: 1, trust: true})
+	data := random(200_000)
+	s.do("PUT /bkt/a%20b+c", data, "As: cloud", "X-Amz-Security-Token: token", "X-Amz-Meta-Note: two  spaces").is(200)
+	s.do("GET /bkt/a%20b+c", nil, "As: nobody").is(200).holds(data)
+	s.do("GET /bkt?list-type=2&prefix=a%20b", nil, "As: cloud").is(200)
+	s.putInSignedChunks("/bkt/chunks", "cloud", data, false).is(200)
+	s.do("GET /chunks", nil, "As: cloud", "Host: bkt.localhost").is(200).holds(data)
+	s.putInSignedChunks("/bkt/chunks", "cloud", data, true).is(400)
+	s.do(s.presign("GET", "/bkt/chunks", "cloud"), nil, "As: nobody").is(403)
+
+	for _, header := range []string{
+		"Origin: https://evil.example", "Origin: null", "Referer: https://evil.example/", "Sec-Fetch-Site: cross-site",
+		"User-Agent: Mozilla/5.0", "Host: evil.example:9600", "Host: 127.0.0.1.evil.example",
+	} {
+		s.do("GET /bkt/chunks", nil, "As: nobody", header).is(403)
+		s.do("DELETE /bkt/chunks", nil, "As: nobody", header).is(403)
+	}
+}
+
+func TestTrustIsRefusedOffLoopback(t *testing.T) {
+	for _, listen := range []string{":9600", "0.0.0.0:9600", "10.0.0.1:9600", "[::]:9600"} {
+		config := agent.Config{Gateway: []*url.URL{{Scheme: "http", Host: "gateway:9000"}}, Listen: listen, TrustLocal: true, MemoryLimit: 256e6}
+		if _, err := agent.New(config, slog.Default()); err == nil || !strings.Contains(err.Error(), "not loopback") {
+			t.Errorf("%s: got %v", listen, err)
+		}
+	}
+}
