@@ -61,6 +61,7 @@ func (*Command) Help() string {
     mayfly check --duration 30m --idle --min-ops 1000000 --min-faults 1000
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
     mayfly check --rivals --settings --up=--gateway-cache=256MiB
+    mayfly check --up=--agents=3
     mayfly check --storm 400 --clients 400 --time-scale 1 --up=--gateways=8 --up=--min-instances=5000 --up=--max-instances=5000
     mayfly check --duration 10m --endpoints http://a:9000,http://b:9000`
 }

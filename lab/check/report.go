@@ -38,6 +38,9 @@ func reportLab(w io.Writer, h *history.History, v *validate.Verdict) {
 		stats.Instances.Killed, stats.Instances.ZombieCalls, stats.Instances.CorruptedBuffers,
 		float64(stats.Instances.BytesOut)/1e9, float64(stats.Backing.GetBytes)/1e9, stats.Backing.DeleteRequests)
 	fmt.Fprintf(w, "largest gateway %d MB; highest load average %.0f\n", v.GatewayMemory/1e6, busiest.Load)
+	if v.AgentMemory > 0 {
+		fmt.Fprintf(w, "largest agent %d MB\n", v.AgentMemory/1e6)
+	}
 	if slowest := v.SlowestRecovery; slowest.Episode != "" {
 		fmt.Fprintf(w, "slowest return to service %.1f s, after %s\n", (slowest.To - slowest.From).Seconds(), slowest.Episode)
 	}

@@ -113,7 +113,9 @@ func (c *Command) start(ctx context.Context, home string) (*harness.Cluster, err
 }
 
 func targetOf(cluster *harness.Cluster) traffic.Target {
-	return traffic.Target{Endpoints: cluster.S3, Region: cluster.Region, AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey}
+	return traffic.Target{
+		Endpoints: cluster.S3, Agents: cluster.Agents, Region: cluster.Region, AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey,
+	}
 }
 
 // keepOnlyBucket removes every disk but the object server's, and moves the logs to dir.

@@ -11,7 +11,7 @@ import (
 	"mayfly/lab/labapi"
 )
 
-// sample records the counters, the gateways' memory and the machine's load
+// sample records the counters, the nodes' memory and the machine's load
 // every second, until stop is first called.
 func sample(ctx context.Context, api labapi.Client, recorder *history.Recorder) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -19,7 +19,9 @@ func sample(ctx context.Context, api labapi.Client, recorder *history.Recorder) 
 	sampler.Go(func() {
 		for ticks := time.Tick(time.Second); ctx.Err() == nil; {
 			if stats, err := api.Stats(ctx); err == nil {
-				s := history.Sample{At: recorder.Now(), Stats: stats, Load: loadAverage(), GatewayMemory: largestGateway(ctx, api)}
+				s := history.Sample{At: recorder.Now(), Stats: stats, Load: loadAverage()}
+				s.GatewayMemory = largest(ctx, api, labapi.RoleGateway)
+				s.AgentMemory = largest(ctx, api, labapi.RoleAgent)
 				recorder.Update(func(h *history.History) { h.Samples = append(h.Samples, s) })
 			}
 			select {
@@ -43,11 +45,11 @@ func loadAverage() float64 {
 	return 0
 }
 
-// largestGateway returns the highest resident size that a live gateway has ever had.
-func largestGateway(ctx context.Context, api labapi.Client) (peak int64) {
+// largest returns the highest resident size that a live process of a role has ever had.
+func largest(ctx context.Context, api labapi.Client, role labapi.Role) (peak int64) {
 	processes, _ := api.Processes(ctx) // the next sample will see the same peak
 	for _, process := range processes {
-		if process.Role != labapi.RoleGateway {
+		if process.Role != role {
 			continue
 		}
 		if proc, err := procfs.NewProc(process.PID); err == nil {

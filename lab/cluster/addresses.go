@@ -16,7 +16,8 @@ const (
 	labOffset       = 100
 	backingOffset   = 200
 	moreAdminOffset = 300
-	portSpan        = moreAdminOffset + maxGateways
+	agentOffset     = 400
+	portSpan        = agentOffset + maxAgents
 )
 
 // What only nodes use is on the cluster's own subnet, 127.a.b.0/24, where each

@@ -171,6 +171,7 @@ func (c *cluster) targets() map[labapi.Role]target {
 	return map[labapi.Role]target{
 		labapi.RoleInstance:  fleet,
 		labapi.RoleGateway:   &nodeTarget{nodes: weather.gateways, weather: weather, actions: slices.Concat(onStore, onGateways)},
+		labapi.RoleAgent:     &nodeTarget{nodes: c.withRole(labapi.RoleAgent), actions: []labapi.Action{labapi.Kill, labapi.Pause}},
 		labapi.RoleCatalog:   &nodeTarget{nodes: c.withRole(labapi.RoleCatalog), weather: weather, actions: onStore},
 		labapi.RoleScheduler: &nodeTarget{nodes: schedulers, resumed: fleet.flush, actions: []labapi.Action{labapi.Kill, labapi.Pause}},
 		labapi.RoleBacking: &nodeTarget{nodes: c.withRole(labapi.RoleBacking), weather: weather, actions: []labapi.Action{
@@ -207,11 +208,11 @@ func (c *cluster) run(ctx context.Context) error {
 	return nil
 }
 
-// start brings up the stand-ins, then the store, then waits for the floor of instances.
+// start brings up the stand-ins, then the store, then the agents, and waits for the floor of instances.
 func (c *cluster) start(ctx context.Context) error {
 	standIns := append(c.withRole(labapi.RoleBacking), c.withRole(labapi.RoleScheduler)...)
 	store := append(c.withRole(labapi.RoleCatalog), c.withRole(labapi.RoleGateway)...)
-	for _, stage := range [][]*node{standIns, store} {
+	for _, stage := range [][]*node{standIns, store, c.withRole(labapi.RoleAgent)} {
 		for _, n := range stage {
 			if err := n.up(); err != nil {
 				return err
@@ -264,7 +265,7 @@ func (c *cluster) nodeCrashed(err error) {
 func (c *cluster) stop() error {
 	os.Remove(c.home.path(labapi.ClusterFile))
 	c.injector.close()
-	for _, role := range []labapi.Role{labapi.RoleGateway, labapi.RoleCatalog, labapi.RoleScheduler, labapi.RoleBacking} {
+	for _, role := range []labapi.Role{labapi.RoleAgent, labapi.RoleGateway, labapi.RoleCatalog, labapi.RoleScheduler, labapi.RoleBacking} {
 		var stopping sync.WaitGroup
 		for _, n := range c.withRole(role) {
 			stopping.Go(func() { n.stop(stopGrace) })
@@ -294,6 +295,9 @@ Try it from another terminal:
 `, len(d.S3), *c.flags.MaxInstances, c.flags.InstanceMemory, c.flags.Profile, *c.flags.Seed,
 		d.S3[0], d.Dashboard, d.Lab, c.home.path(labapi.ClusterFile),
 		c.home.path(shellFile), d.S3[len(d.S3)-1])
+	if len(d.Agents) > 0 {
+		fmt.Fprintf(w, "To go through an agent, use the endpoint %s.\n", d.Agents[0])
+	}
 	if d.CA != "" {
 		fmt.Fprintf(w, "For HTTPS, also: export AWS_CA_BUNDLE=%[1]s SSL_CERT_FILE=%[1]s\n", d.CA)
 	}

@@ -23,6 +23,7 @@ import (
 
 const (
 	maxGateways       = 90
+	maxAgents         = 400
 	minInstanceMemory = 64 << 20
 	// The default cap on instances stays between these: a stripe needs 14
 	// distinct ones, and a machine has only so many process ids.
@@ -35,6 +36,7 @@ type Command struct {
 	Dir            string  `required:"" placeholder:"DIR" help:"Where all state is kept. Started again on it, the cluster serves the same objects."`
 	Port           int     `default:"9000" help:"First port to use; 0 takes free ports."`
 	Gateways       int     `default:"2" help:"S3 endpoints; any of them serves any key."`
+	Agents         int     `default:"0" help:"Agents that act for the first user: further S3 endpoints, which forward to the gateways."`
 	MaxInstances   *int    `placeholder:"N" help:"Most function instances that the store may hold (default: what fits in half of this machine's memory)."`
 	MinInstances   int     `default:"0" help:"A floor of warm instances, kept even when idle."`
 	InstanceMemory string  `default:"1536MiB" help:"Memory of one instance, 64MiB or more."`
@@ -51,6 +53,7 @@ type Command struct {
 	CutBy             string   `default:"auto" enum:"auto,filters,relays,none" help:"How the cut fault parts nodes: filters need privilege, relays slow all traffic, auto takes filters where it may."`
 	GatewayFlag       []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway, as in --gateway-flag=--stripe=4+2. Repeatable."`
 	CatalogFlag       []string `sep:"none" placeholder:"FLAG" help:"The same for catalog members."`
+	AgentFlag         []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
 	SchedulerFlag     []string `sep:"none" placeholder:"FLAG" help:"The same for the scheduler."`
 }
 
@@ -87,6 +90,8 @@ func (c *Command) checkNumbers() error {
 		return fmt.Errorf("--port must be from 0 to %d", math.MaxUint16-portSpan)
 	case c.Gateways < 1 || c.Gateways > maxGateways:
 		return fmt.Errorf("--gateways must be from 1 to %d", maxGateways)
+	case c.Agents < 0 || c.Agents > maxAgents:
+		return fmt.Errorf("--agents must be from 0 to %d", maxAgents)
 	case c.MinInstances < 0:
 		return errors.New("--min-instances must not be negative")
 	case c.MaxInstances != nil && *c.MaxInstances < c.MinInstances:
@@ -129,6 +134,7 @@ func (c *Command) values() map[string]string {
 	return map[string]string{
 		"port":                strconv.Itoa(c.Port),
 		"gateways":            strconv.Itoa(c.Gateways),
+		"agents":              strconv.Itoa(c.Agents),
 		"max-instances":       strconv.Itoa(*c.MaxInstances),
 		"min-instances":       strconv.Itoa(c.MinInstances),
 		"instance-memory":     c.InstanceMemory,

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"mayfly/internal/agent"
 	"mayfly/lab/labapi"
 )
 
@@ -42,7 +43,7 @@ func (c *cluster) layOut(labURL string) error {
 		Region:    region,
 		AccessKey: secrets.User.AccessKey, SecretKey: secrets.User.SecretKey,
 		AltAccessKey: secrets.AltUser.AccessKey, AltSecretKey: secrets.AltUser.SecretKey,
-		Flags: c.flags.values(), Lab: labURL,
+		Flags: c.flags.values(), Lab: labURL, Agents: []string{},
 	}
 	l := &layout{cluster: c, bin: filepath.Dir(self)}
 	l.secure()
@@ -51,6 +52,9 @@ func (c *cluster) layOut(labURL string) error {
 	l.addCatalog()
 	for i := range c.flags.Gateways {
 		l.addGateway(i)
+	}
+	for i := range c.flags.Agents {
+		l.addAgent(i)
 	}
 	c.description.Dashboard = strings.TrimSuffix(c.description.Metrics[0], "/metrics")
 	return l.err
@@ -119,6 +123,20 @@ func (l *layout) addGateway(i int) {
 		"--etcd", strings.Join(l.description.Etcd, ","), "--lambda-endpoint", l.description.Lambda,
 		"--users-file", l.home.path(usersFile), "--allow-public-acls", "--lab-url", l.description.Lab)
 	n.ip = ip
+}
+
+// addAgent gives an agent the first user's key, and none of the cluster's secrets.
+// It is told of every gateway, so that it can restart while any of them is down.
+func (l *layout) addAgent(i int) {
+	address, user := l.public(agentOffset+i), l.home.secrets.User
+	l.description.Agents = append(l.description.Agents, url(address))
+	n := l.add(labapi.RoleAgent, fmt.Sprintf("agent-%d", i), follows(url(address)+agent.ReadyPath, l.flags.Gateways), l.flags.AgentFlag,
+		"mayfly", "agent", "--listen", address.String(), "--gateway", strings.Join(l.description.S3, ","),
+		"--region", region, "--ca="+l.description.CA)
+	n.env = slices.DeleteFunc(n.env, func(entry string) bool {
+		return strings.HasPrefix(entry, "AWS_") || strings.HasPrefix(entry, "MAYFLY_")
+	})
+	n.env = append(n.env, "MAYFLY_ACCESS_KEY="+user.AccessKey, "MAYFLY_SECRET_KEY="+user.SecretKey)
 }
 
 // storeFlags are what gateways and catalog members have in common.

@@ -66,6 +66,17 @@ func votes(web *http.Client, statusURL string) probe {
 	}
 }
 
+// follows waits until an agent has found every gateway ready.
+func follows(readyURL string, gateways int) probe {
+	return func(ctx context.Context) error {
+		body, err := get(ctx, http.DefaultClient, readyURL)
+		if err == nil && strings.Count(string(body), ": ready\n") < gateways {
+			err = fmt.Errorf("it has found only %q", body)
+		}
+		return err
+	}
+}
+
 func get(ctx context.Context, web *http.Client, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

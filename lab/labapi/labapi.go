@@ -14,7 +14,7 @@ import (
 const ClusterFile = "cluster.json"
 
 // Cluster tells clients where a running cluster is and how to sign for it.
-// S3[i] and Metrics[i] belong to the process named gateway-i.
+// S3[i] and Metrics[i] belong to the process named gateway-i, and Agents[i] to agent-i.
 type Cluster struct {
 	S3           []string          `json:"s3"`
 	Region       string            `json:"region"`
@@ -115,6 +115,7 @@ type Role string
 const (
 	RoleInstance  Role = "instance"
 	RoleGateway   Role = "gateway"
+	RoleAgent     Role = "agent"
 	RoleCatalog   Role = "catalog"
 	RoleBacking   Role = "backing"
 	RoleScheduler Role = "scheduler"

@@ -1,5 +1,5 @@
 // Package clients drives real, unmodified S3 clients against a real cluster.
-// Whatever one writes is read back through another gateway.
+// Whatever one writes is read back through another gateway, or another agent.
 package clients
 
 import (
@@ -21,7 +21,9 @@ import (
 )
 
 func TestClients(t *testing.T) {
-	cluster := labtest.Start(t, "--profile=brief")
+	cluster := labtest.Start(t, "--profile=brief", "--agents=2")
+	throughAgents := *cluster
+	throughAgents.S3 = cluster.Agents
 	for name, test := range map[string]func(*desk){
 		"awscli": awscli, "boto3": boto3, "rclone": rclone, "s3cmd": s3cmd,
 		"go-sdk": goSDK, "htslib": htslib, "snakemake": snakemake,
@@ -29,6 +31,10 @@ func TestClients(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(newDesk(t, cluster, name))
+		})
+		t.Run(name+" through agents", func(t *testing.T) {
+			t.Parallel()
+			test(newDesk(t, &throughAgents, name+"-agents"))
 		})
 	}
 }

@@ -60,8 +60,9 @@ func Every() []string {
 	}
 }
 
-func chosen(only *regexp.Regexp) (all, short []episode) {
-	all = slices.DeleteFunc(episodes(), func(e episode) bool { return only != nil && !only.MatchString(e.name) })
+func (in *Injector) chosen(only *regexp.Regexp) (all, short []episode) {
+	all = slices.Concat(agentEpisodes(len(in.Cluster.Agents)), episodes())
+	all = slices.DeleteFunc(all, func(e episode) bool { return only != nil && !only.MatchString(e.name) })
 	return all, slices.DeleteFunc(slices.Clone(all), func(e episode) bool { return e.long })
 }
 
@@ -69,7 +70,7 @@ func chosen(only *regexp.Regexp) (all, short []episode) {
 // serves again. If only is not nil, it picks episodes by name.
 func (in *Injector) Tour(ctx context.Context, only *regexp.Regexp) error {
 	random := rand.New(rand.NewPCG(in.Seed, 0))
-	_, short := chosen(only)
+	_, short := in.chosen(only)
 	sleep(ctx, 5*time.Second) // a rollback needs a past
 	// Faults in a row on two members would excuse an outage, so one takes them all.
 	cast := scene{hold: 1500 * time.Millisecond, gateway: random.IntN(len(in.Cluster.S3)), member: in.leader(ctx)}
@@ -90,7 +91,7 @@ func (in *Injector) Soak(ctx context.Context, only *regexp.Regexp, until history
 	random := rand.New(rand.NewPCG(in.Seed, 1))
 	for acts := []act(nil); in.Recorder.Now() < until; acts = acts[1:] {
 		if len(acts) == 0 {
-			acts = drawRound(only, random)
+			acts = in.drawRound(only, random)
 		}
 		cast := scene{
 			hold:    seconds([]float64{0.5, 2, 5, 8, 12}[random.IntN(5)]),
@@ -108,12 +109,12 @@ func (in *Injector) Soak(ctx context.Context, only *regexp.Regexp, until history
 
 // drawRound has every episode alone, and half as many pairs. The second of a
 // pair is of one node, or milder, so that the pair seldom excuses everything.
-func drawRound(only *regexp.Regexp, random *rand.Rand) (acts []act) {
-	all, short := chosen(only)
+func (in *Injector) drawRound(only *regexp.Regexp, random *rand.Rand) (acts []act) {
+	all, short := in.chosen(only)
 	for _, e := range all {
 		acts = append(acts, act{episodes: []episode{e}})
 	}
-	mild := short[:min(len(short), len(memoryEpisodes())+len(singleNodeEpisodes()))]
+	mild := short[:min(len(short), len(agentEpisodes(len(in.Cluster.Agents)))+len(memoryEpisodes())+len(singleNodeEpisodes()))]
 	for range len(short) / 2 {
 		first, second := short[random.IntN(len(short))], mild[random.IntN(len(mild))]
 		acts = append(acts, act{episodes: []episode{first, second}, drizzle: true})
@@ -213,7 +214,7 @@ func (in *Injector) Storm(ctx context.Context, kills int, lull time.Duration) er
 
 // Finale has destroy end the whole cluster, while writes queue for a slow
 // bucket: any that was acknowledged too early is then lost. It records that as
-// the death of every gateway.
+// the death of every gateway and agent.
 func (in *Injector) Finale(ctx context.Context, destroy func()) error {
 	fmt.Fprintf(in.Progress, "%7.1fs finale\n", in.Recorder.Now().Seconds())
 	return in.stage(ctx, history.Finale, scene{}, rand.New(rand.NewPCG(in.Seed, 3)), func(s *scene) {
@@ -225,6 +226,9 @@ func (in *Injector) Finale(ctx context.Context, destroy func()) error {
 		death.Began, death.Role, death.Action = in.Recorder.Now(), labapi.RoleGateway, labapi.Kill
 		for i := range in.Cluster.S3 {
 			death.Victims = append(death.Victims, fmt.Sprint("gateway-", i))
+		}
+		for i := range in.Cluster.Agents {
+			death.Victims = append(death.Victims, fmt.Sprint("agent-", i))
 		}
 		in.Recorder.Update(func(h *history.History) { h.Faults = append(h.Faults, death) })
 	})

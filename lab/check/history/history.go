@@ -89,10 +89,12 @@ func (o Outcome) Succeeded() bool { return o != Broken && o != Unsent && o != Fa
 
 // Op is one HTTP request and its answer.
 type Op struct {
-	Client  int    `json:"client"`
-	Gateway int    `json:"gateway"`
-	Kind    Kind   `json:"kind"`
-	Key     string `json:"key"` // for List, the prefix
+	Client  int `json:"client"`
+	Gateway int `json:"gateway"`
+	// Agent means that the request went to an agent, and Gateway is that agent's number.
+	Agent bool   `json:"agent,omitempty"`
+	Kind  Kind   `json:"kind"`
+	Key   string `json:"key"` // for List, the prefix
 	// Version is what a write offers, or what a read found.
 	Version Version `json:"version,omitzero"`
 	// IfMatch is the content that the key must hold; for a copy, its Source.
@@ -132,9 +134,17 @@ type Op struct {
 	Lie string `json:"lie,omitempty"`
 }
 
+// Endpoint names the process to which the request was sent.
+func (op Op) Endpoint() string {
+	if op.Agent {
+		return fmt.Sprint("agent-", op.Gateway)
+	}
+	return fmt.Sprint("gateway-", op.Gateway)
+}
+
 func (op Op) String() string {
-	text := fmt.Sprintf("%.3fs..%.3fs gateway-%d %s %s %v: %s", op.Call.Seconds(), op.Return.Seconds(),
-		op.Gateway, op.Kind, op.Key, op.Version, op.Outcome)
+	text := fmt.Sprintf("%.3fs..%.3fs %s %s %s %v: %s", op.Call.Seconds(), op.Return.Seconds(),
+		op.Endpoint(), op.Kind, op.Key, op.Version, op.Outcome)
 	if !op.Outcome.Succeeded() {
 		text += fmt.Sprintf(" (%d %s)", op.Status, op.Error)
 	}
@@ -185,7 +195,8 @@ const (
 type Sample struct {
 	At   Time    `json:"at"`
 	Load float64 `json:"load"`
-	// GatewayMemory is the resident size of the largest gateway.
+	// GatewayMemory and AgentMemory are the resident sizes of the largest of each.
+	AgentMemory   int64        `json:"agent_memory,omitempty"`
 	GatewayMemory int64        `json:"gateway_memory,omitempty"`
 	Stats         labapi.Stats `json:"stats"`
 }

@@ -36,6 +36,10 @@ func (t *Traffic) newClient(gateway int) *client {
 // do makes a request, and records it with its answer.
 func (c *client) do(ctx context.Context, op history.Op, send func(context.Context, *history.Op) error) history.Op {
 	op.Client, op.Gateway, op.Call = c.id, c.gateway, c.recorder.Now()
+	op.Agent = c.gateway < c.agents
+	if !op.Agent {
+		op.Gateway -= c.agents
+	}
 	ctx, w := startWatch(ctx)
 	err := send(ctx, &op)
 	if err != nil && ctx.Err() != nil {

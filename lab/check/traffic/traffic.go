@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,8 @@ type Config struct {
 type Traffic struct {
 	config   Config
 	recorder *history.Recorder
-	gateways []*s3.Client
+	gateways []*s3.Client // the agents, if any, come first
+	agents   int
 	bucket   string
 	contents contents
 	keys     *keyspace
@@ -97,8 +99,9 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 
 func (t *Traffic) connect(target Target) {
 	t.gateways = nil
-	for i := range target.Endpoints {
-		t.gateways = append(t.gateways, target.dial(i))
+	t.agents = len(target.Agents)
+	for _, endpoint := range slices.Concat(target.Agents, target.Endpoints) {
+		t.gateways = append(t.gateways, target.dial(endpoint))
 	}
 }
 

@@ -27,19 +27,19 @@ var (
 
 // Target is a store and the means to sign for it.
 type Target struct {
-	Endpoints                    []string
+	Endpoints, Agents            []string
 	Region, AccessKey, SecretKey string
 }
 
 // dial returns an SDK client that sends each request once.
-func (t Target) dial(gateway int) *s3.Client {
+func (t Target) dial(endpoint string) *s3.Client {
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{}).DialContext,
 		MaxIdleConnsPerHost: 1024, IdleConnTimeout: 10 * time.Second, ExpectContinueTimeout: time.Second,
 		DisableCompression: true,
 	}
 	return s3.New(s3.Options{
-		BaseEndpoint: &t.Endpoints[gateway], Region: t.Region, UsePathStyle: true,
+		BaseEndpoint: &endpoint, Region: t.Region, UsePathStyle: true,
 		Credentials:                credentials.NewStaticCredentialsProvider(t.AccessKey, t.SecretKey, ""),
 		Retryer:                    aws.NopRetryer{},
 		HTTPClient:                 watchedTransport{transport},

@@ -50,6 +50,9 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 		need(v.MemoryOnlyReads > 0, "no read was owed from memory without the bucket")
 		need(len(v.BacklogShares) > 0, "the bucket was never slower than the writers")
 	}
+	for _, name := range []string{"agent kill", "agent pause"} {
+		need(during[name] == nil || felt(h, during[name]), "no request failed or stalled during an %s", name)
+	}
 	var stats labapi.Stats
 	if len(h.Samples) > 0 {
 		stats = h.Samples[len(h.Samples)-1].Stats

@@ -50,11 +50,12 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 	switch {
 	case inMemory:
 		t.breach(RuleMemoryServes, op, "")
-	case row == NoMajority, row == NoBucket:
+	case row == NoMajority, row == NoBucket, row == NoGateway:
 		// Once a body has begun, breaking off is the only way to refuse.
 		if op.Status != http.StatusServiceUnavailable && op.Outcome != history.Broken {
 			t.breach(RuleRefusal, op, string(row))
 		}
+	case t.weather.excusesWrite(op):
 	case row == SlowBucket && !op.Kind.Reads():
 		if op.Code != "SlowDown" {
 			t.breach(RuleSlowDown, op, "")
@@ -81,10 +82,11 @@ func (t table) inMemory(op *history.Op) bool {
 }
 
 func (t table) checkWait(op *history.Op, row Row) {
-	if op.Stall >= hangLimit && !t.weather.paused[gatewayOf(op)].touch(op) {
+	if op.Stall >= hangLimit && !t.weather.paused[op.Endpoint()].touch(op) {
 		t.breach(RuleNoHang, op, string(row))
 	}
-	if row == OneNode && op.Stall > stallLimit {
+	oneNode := row == OneNode || row == BehindAgent && !t.weather.excusesWrite(op)
+	if oneNode && op.Stall > stallLimit {
 		t.breach(RuleStall, op, fmt.Sprintf("stalled %.2f s", op.Stall.Seconds()))
 	}
 }

@@ -36,6 +36,7 @@ const (
 	RuleRecovery      Rule = "every gateway serves within 20 s of the undoing"
 	RuleNoHang        Rule = "no request hangs for 30 s"
 	RuleMemoryLimit   Rule = "a gateway stays within its memory limit"
+	RuleAgentMemory   Rule = "an agent stays under 256 MB"
 	RuleNoCrash       Rule = "no node crashes by itself"
 )
 
@@ -96,7 +97,7 @@ type Verdict struct {
 	Keys  int
 	// StripedReads are finished GETs of objects above 128 KiB.
 	StripedReads, SlowReads, MemoryOnlyReads int
-	BytesChecked, GatewayMemory              int64
+	BytesChecked, GatewayMemory, AgentMemory int64
 	SlowestRecovery                          history.Phase
 	BacklogShares                            []float64
 	Chores                                   Chores
@@ -194,6 +195,10 @@ func (v *Verdict) checkNodes(h *history.History, demands Demands) {
 			v.add(RuleMemoryLimit, sample.At, fmt.Sprintf("%d MB resident", sample.GatewayMemory/1e6))
 		}
 		v.GatewayMemory = max(v.GatewayMemory, sample.GatewayMemory)
+		if sample.AgentMemory > max(v.AgentMemory, agentMemory) {
+			v.add(RuleAgentMemory, sample.At, fmt.Sprintf("%d MB resident", sample.AgentMemory/1e6))
+		}
+		v.AgentMemory = max(v.AgentMemory, sample.AgentMemory)
 		if sample.Stats.Nodes.Crashes > crashes {
 			crashes = sample.Stats.Nodes.Crashes
 			v.add(RuleNoCrash, sample.At, "see up.log")

@@ -1,7 +1,6 @@
 package validate
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -30,6 +29,8 @@ type weather struct {
 	catalogOutage, bucketOutage spans
 	// For certain.
 	noMajority, noBucket spans
+	// As agents see it: several gateways fail at once, or one may have been given a write in vain.
+	gatewayOutage, writeAtRisk spans
 	// disturbed is when memory may have been lost, or kept from being refilled.
 	disturbed spans
 }
@@ -44,6 +45,9 @@ func newWeather(faults []history.Fault) *weather {
 		case labapi.RoleGateway:
 			w.nodeFault = w.nodeFault.with(f.Asked, recovered)
 			w.addVictims(f)
+			w.addForAgents(f)
+		case labapi.RoleAgent:
+			w.addVictims(f)
 		case labapi.RoleCatalog:
 			w.nodeFault = w.nodeFault.with(f.Asked, recovered)
 			for _, other := range faults[:i+1] {
@@ -52,7 +56,7 @@ func newWeather(faults []history.Fault) *weather {
 		case labapi.RoleBacking:
 			w.addBacking(f)
 		}
-		if f.Role != labapi.RoleBacking {
+		if f.Role != labapi.RoleBacking && f.Role != labapi.RoleAgent {
 			w.disturbed = w.disturbed.with(f.Asked, f.Undone)
 		}
 	}
@@ -93,37 +97,41 @@ func (w *weather) addBacking(f history.Fault) {
 	w.bucketOutage = w.bucketOutage.with(f.Asked, f.Undone+recoveryLimit)
 }
 
-func gatewayOf(op *history.Op) string { return fmt.Sprint("gateway-", op.Gateway) }
-
 // Row is a row of the table: the weakest that applied while a request ran.
 type Row string
 
 // The rows, weakest first.
 const (
-	Victim      Row = "on the faulty gateway"
+	Victim      Row = "on the faulty gateway or agent"
+	NoGateway   Row = "no gateway, through an agent"
 	NoMajority  Row = "no catalog majority"
 	NoBucket    Row = "bucket unreachable or failing"
 	SlowBucket  Row = "bucket slow"
 	OneNode     Row = "another gateway, or one member"
+	BehindAgent Row = "one node, through an agent"
 	MemoryFault Row = "instances or scheduler"
 	NoFault     Row = "no fault"
 )
 
 // Rows lists them, strongest first.
 func Rows() []Row {
-	return []Row{NoFault, MemoryFault, OneNode, SlowBucket, NoBucket, NoMajority, Victim}
+	return []Row{NoFault, MemoryFault, BehindAgent, OneNode, SlowBucket, NoBucket, NoMajority, NoGateway, Victim}
 }
 
 func (w *weather) row(op *history.Op) Row {
 	switch {
-	case w.victim[gatewayOf(op)].touch(op):
+	case w.victim[op.Endpoint()].touch(op):
 		return Victim
+	case op.Agent && w.gatewayOutage.touch(op):
+		return NoGateway
 	case w.catalogOutage.touch(op):
 		return NoMajority
 	case w.bucketOutage.touch(op):
 		return NoBucket
 	case w.throttled.touch(op):
 		return SlowBucket
+	case op.Agent && w.nodeFault.touch(op):
+		return BehindAgent
 	case w.nodeFault.touch(op):
 		return OneNode
 	case w.memoryFault.touch(op):

@@ -1,0 +1,28 @@
+package validate
+
+import (
+	"net/http"
+
+	"mayfly/lab/check/history"
+)
+
+// agentMemory is the default limit, in bytes.
+const agentMemory = 256e6
+
+// addForAgents notes what a gateway's fault may do to requests through agents.
+//
+// Nobody outside can tell which gateway had a write. So it may have been the victim
+// until the agents have had their time to notice the fault, and again while the
+// victim recovers. In between, a write through an agent has no excuse.
+func (w *weather) addForAgents(f history.Fault) {
+	recovered := f.Undone + recoveryLimit
+	if len(f.Victims) > 1 {
+		w.gatewayOutage = w.gatewayOutage.with(f.Asked, recovered)
+	}
+	w.writeAtRisk = w.writeAtRisk.with(f.Asked, f.Began+stallLimit).with(f.Undoing, recovered)
+}
+
+// excusesWrite reports whether an agent answered 503 to a write that a faulty gateway may have had.
+func (w *weather) excusesWrite(op *history.Op) bool {
+	return op.Agent && !op.Kind.Reads() && op.Status == http.StatusServiceUnavailable && w.writeAtRisk.touch(op)
+}
