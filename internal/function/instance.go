@@ -70,6 +70,7 @@ type Instance struct {
 	dial   Dial
 	memory *memory
 	filler *filler
+	out    *outbox
 	// changed prompts the running invocation to consider sleeping.
 	changed chan struct{}
 
@@ -89,7 +90,7 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 		return nil, fmt.Errorf("reserving %d bytes for chunks: %w", capacity, err)
 	}
 	in := &Instance{
-		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial),
+		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
 		changed: make(chan struct{}, 1), links: map[string]*link{},
 	}
 	in.woken = sync.NewCond(&in.mu)

@@ -21,7 +21,8 @@ type link struct {
 	dialled time.Time
 	ctx     context.Context
 	close   context.CancelFunc
-	out     *outbox
+	// sendable prompts the sender to ask the outbox for a reply.
+	sendable chan struct{}
 
 	// Guarded by in.mu.
 	greeted bool      // the gateway has answered the hello
@@ -32,7 +33,7 @@ type link struct {
 
 func newLink(in *Instance, address string) *link {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &link{in: in, address: address, dialled: time.Now(), ctx: ctx, close: cancel, out: newOutbox()}
+	return &link{in: in, address: address, dialled: time.Now(), ctx: ctx, close: cancel, sendable: make(chan struct{}, 1)}
 }
 
 func (l *link) run(hello wire.Hello, ca string) {
@@ -106,18 +107,18 @@ func (l *link) handle(h wire.Header, meta []byte, body io.Reader) error {
 	}
 	switch h.Kind {
 	case wire.KindHold:
-		l.out.push(reply{kind: wire.KindAwake, call: h.Call})
+		l.in.out.push(reply{to: l, kind: wire.KindAwake, call: h.Call})
 	case wire.KindRelease:
 	case wire.KindGet:
 		want, err := wire.DecodeRange(meta)
 		if err != nil {
 			return err
 		}
-		l.out.push(reply{kind: wire.KindReply, call: h.Call, want: &want})
+		l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, want: &want, due: time.Now().Add(want.Slack)})
 	case wire.KindPut:
 		return l.put(h, meta, body)
 	case wire.KindInventory:
-		l.out.push(reply{kind: wire.KindReply, call: h.Call, body: l.in.memory.inventory()})
+		l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, body: l.in.memory.inventory()})
 	case wire.KindDrop, wire.KindFill:
 		if !current { // these are the owner's orders, and this is not the owner
 			l.answer(h, wire.Stale)
@@ -131,7 +132,7 @@ func (l *link) handle(h wire.Header, meta []byte, body io.Reader) error {
 }
 
 func (l *link) answer(h wire.Header, status wire.Status) {
-	l.out.push(reply{kind: wire.KindReply, call: h.Call, status: status})
+	l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, status: status})
 }
 
 func (l *link) put(h wire.Header, meta []byte, body io.Reader) error {
@@ -179,11 +180,19 @@ func (l *link) obey(h wire.Header, meta []byte) error {
 	return nil
 }
 
+func (l *link) prompt() {
+	select {
+	case l.sendable <- struct{}{}:
+	default:
+	}
+}
+
 // send writes replies until the link closes.
 func (l *link) send(conn net.Conn) {
+	defer l.in.out.forget(l)
 	defer l.close()
 	for {
-		r, ok := l.out.pop(l.ctx)
+		r, ok := l.in.out.pop(l)
 		if !ok || l.write(conn, r) != nil {
 			return
 		}

@@ -150,6 +150,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	g.tier = tier.New(tier.Config{
 		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: c.Tuning.WideParts,
 		BulkWindow: int64(c.Tuning.BulkWindow), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
+		Peers: tier.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Log: g.log,
 	})
 	return nil

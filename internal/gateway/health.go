@@ -84,6 +84,9 @@ func (g *gateway) observe(s s3api.Served) {
 	if s.Code == "ServiceUnavailable" || s.Code == "InternalError" {
 		g.watchdog.Suspect()
 	}
+	if limit := g.config.Operators.SlowRead; limit > 0 && s.Operation == "GetObject" && s.Duration > limit {
+		g.log.Info("slow read", "request", s.RequestID, "bytes", s.BytesOut, "duration", s.Duration, "waited", s.Waits)
+	}
 	if g.log.Enabled(context.Background(), slog.LevelDebug) {
 		g.log.Debug("S3 request", "request", s.RequestID, "operation", s.Operation, "bucket", s.Bucket, "status", s.Status,
 			"code", s.Code, "bytes_in", s.BytesIn, "bytes_out", s.BytesOut, "first_byte", s.FirstByte, "duration", s.Duration)

@@ -49,7 +49,7 @@ type calls struct {
 type (
 	locateRequest struct {
 		Stripe stripe.Stripe
-		Peek   bool
+		tier.Use
 	}
 	placeRequest struct {
 		Stripe stripe.Stripe
@@ -75,8 +75,8 @@ func newCalls(k *Keeper) calls {
 }
 
 // Locate implements tier.Directory.
-func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, peek bool) (tier.Location, error) {
-	return k.calls.locate.call(ctx, k.cfg.Fleet.ShardOf(s.ID), locateRequest{s, peek})
+func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, use tier.Use) (tier.Location, error) {
+	return k.calls.locate.call(ctx, k.cfg.Fleet.ShardOf(s.ID), locateRequest{s, use})
 }
 
 // Place implements tier.Directory.
@@ -111,11 +111,19 @@ func (k *Keeper) Evict(ctx context.Context, s stripe.Stripe) error {
 	return err
 }
 
-// locate fails rather than call a stripe absent while inventories are still awaited.
-func (s *shard) locate(ctx context.Context, r locateRequest) (loc tier.Location, err error) {
+func (s *shard) locate(ctx context.Context, r locateRequest) (tier.Location, error) {
 	if !r.Stripe.Valid() {
-		return loc, errBadStripe
+		return tier.Location{}, errBadStripe
 	}
+	loc, err := s.findHolders(ctx, r)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	loc.Referral = s.offers.Post(time.Since(s.start), r.Stripe.ID, r.Offer)
+	return loc, err
+}
+
+// findHolders fails rather than call a stripe absent while inventories are still awaited.
+func (s *shard) findHolders(ctx context.Context, r locateRequest) (loc tier.Location, err error) {
 	var unsure bool
 	look := func(peek bool) {
 		s.with(func(p *pool.Pool, now time.Duration) {

@@ -83,7 +83,10 @@ func (c *cluster) start(name string) *gateway {
 		Fleet: pool.Fleet{MaxInstances: 130, InstanceMemory: 64 << 20, Data: 4, Parity: 2},
 		Etcd:  c.etcd, Roster: g.roster, Server: server, Client: peer.NewClient(n, secret), Hub: hub, Bucket: c.bucket, Log: log,
 	})
-	g.tier = tier.New(tier.Config{Bucket: c.bucket, Hub: hub, Directory: g.Keeper, Shape: stripe.Shape{Data: 4, Rows: 8}, MemoryLimit: 1 << 30, Log: log})
+	g.tier = tier.New(tier.Config{
+		Bucket: c.bucket, Hub: hub, Directory: g.Keeper, Peers: tier.Peers{Server: server},
+		Shape: stripe.Shape{Data: 4, Rows: 8}, MemoryLimit: 1 << 30, Log: log,
+	})
 
 	ctx, cancel := context.WithCancel(c.Context())
 	var listed, running sync.WaitGroup
@@ -242,7 +245,7 @@ func TestJoiningAndDrainingKeepEveryStripeInMemory(t *testing.T) {
 	reader.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
 			// An error is a slow machine's doing. A miss would be the handover's.
-			if loc, err := a.Locate(ctx, c.blob.Stripe(i%c.blob.Stripes()), true); err == nil && len(loc.Holders) < 4 {
+			if loc, err := a.Locate(ctx, c.blob.Stripe(i%c.blob.Stripes()), tier.Use{Peek: true}); err == nil && len(loc.Holders) < 4 {
 				misses.Add(1)
 			}
 			lookups.Add(1)
@@ -296,7 +299,7 @@ func TestAnOwnerBehindABusyLinkIsWaitedFor(t *testing.T) {
 	c.write(a)
 	b.delay.Store(int64(150 * time.Millisecond))
 	c.eventually("a lookup outlasts the link's queue", func() bool {
-		loc, err := a.Locate(t.Context(), c.stripeOf(b), true)
+		loc, err := a.Locate(t.Context(), c.stripeOf(b), tier.Use{Peek: true})
 		return err == nil && len(loc.Holders) == 6
 	})
 }
@@ -308,18 +311,18 @@ func TestASilentOwnerIsRememberedUntilItAnswers(t *testing.T) {
 	c.write(a)
 	remote := c.stripeOf(b)
 	b.deaf.Store(true)
-	if _, err := a.Locate(t.Context(), remote, true); err == nil {
+	if _, err := a.Locate(t.Context(), remote, tier.Use{Peek: true}); err == nil {
 		t.Fatal("a silent owner answered")
 	}
 	// With no time at all to spend, the call still fails on what is remembered.
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := a.Locate(over, remote, true); err == nil || errors.Is(err, context.Canceled) {
+	if _, err := a.Locate(over, remote, tier.Use{Peek: true}); err == nil || errors.Is(err, context.Canceled) {
 		t.Errorf("the second call went out again: %v", err)
 	}
 	b.deaf.Store(false)
 	c.eventually("the owner is asked again", func() bool {
-		loc, err := a.Locate(t.Context(), remote, true)
+		loc, err := a.Locate(t.Context(), remote, tier.Use{Peek: true})
 		return err == nil && len(loc.Holders) == 6
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/sleep"
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier"
+	"mayfly/internal/tier/offers"
 )
 
 const (
@@ -27,6 +28,7 @@ type note struct {
 	Stored, Failed []tier.Holder // placed
 	Holder         tier.Holder   // troubled
 	Trouble        tier.Trouble  // troubled
+	Offer          offers.Offer  // offered
 }
 
 type noteKind uint8
@@ -36,6 +38,7 @@ const (
 	troubled
 	deleted
 	unplaced // written, but its writer gave up asking where to put it
+	offered
 )
 
 // outbox holds the notes for one shard, in order.
@@ -48,6 +51,11 @@ type outbox struct {
 // Placed implements tier.Directory.
 func (k *Keeper) Placed(s stripe.Stripe, stored, failed []tier.Holder) {
 	k.post(k.cfg.Fleet.ShardOf(s.ID), note{Kind: placed, Stripe: s, Stored: stored, Failed: failed})
+}
+
+// Offer implements tier.Directory.
+func (k *Keeper) Offer(s stripe.Stripe, offer offers.Offer) {
+	k.post(k.cfg.Fleet.ShardOf(s.ID), note{Kind: offered, Stripe: s, Offer: offer})
 }
 
 // Report implements tier.Directory. Only tier.Missing needs the stripe.
@@ -134,6 +142,8 @@ func (s *shard) note(_ context.Context, notes []note) (struct{}, error) {
 				p.Forget(now, n.Stripe.ID)
 			case unplaced:
 				p.Unplaced(now, n.Stripe)
+			case offered:
+				s.offers.Post(now, n.Stripe.ID, n.Offer)
 			}
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/pool"
 	"mayfly/internal/sleep"
 	"mayfly/internal/tenure"
+	"mayfly/internal/tier/offers"
 )
 
 const (
@@ -34,6 +35,7 @@ type shard struct {
 
 	mu         sync.Mutex
 	pool       *pool.Pool
+	offers     offers.Board
 	recovering time.Time // when it last was
 	flagged    time.Time // since when the catalog has said so; zero if it does not
 }

@@ -3,7 +3,8 @@
 // A call is sent once, is served only if the caller knows the cluster secret,
 // and fails within about two seconds if its connection dies silently. Requests
 // and replies are plain Go structs, encoded as CBOR: unknown fields are
-// ignored, so a field can be added during a rolling upgrade.
+// ignored, so a field can be added during a rolling upgrade. A Transfer is
+// a call whose answer is plain bytes.
 package peer
 
 import (
@@ -106,11 +107,15 @@ func (codec) Name() string                               { return "cbor" }
 func (c codec) Marshal(message any) ([]byte, error)      { return c.encoder.Marshal(message) }
 func (c codec) Unmarshal(data []byte, message any) error { return c.decoder.Unmarshal(data, message) }
 
-func messageOptions() connect.Option {
+func newCodec() codec {
 	encoder, encoderErr := cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
 	decoder, decoderErr := cbor.DecOptions{MaxArrayElements: 1 << 22, MaxMapPairs: 1 << 22, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 	if err := errors.Join(encoderErr, decoderErr); err != nil {
 		panic(err) // the options are constants
 	}
-	return connect.WithOptions(connect.WithCodec(codec{encoder, decoder}), connect.WithReadMaxBytes(maxMessage))
+	return codec{encoder, decoder}
+}
+
+func messageOptions() connect.Option {
+	return connect.WithOptions(connect.WithCodec(newCodec()), connect.WithReadMaxBytes(maxMessage))
 }

@@ -28,6 +28,7 @@ func NewServer(secret string) *Server {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: http.HandlerFunc(s.authenticate)}
 	server.Protocols, server.HTTP2 = http2Only()
+	server.Protocols.SetHTTP1(true) // for transfers
 	return network.ServeHTTP(ctx, listener, server, slog.Default())
 }
 

@@ -50,7 +50,6 @@ type instance struct {
 	drops          []stripe.ChunkID // held, but already counted as free
 	fills          int              // under way
 	filling        int              // bytes that those fills read
-	round          uint32           // it has had its turn in every earlier round
 
 	young    bool
 	retiring bool          // its survivors are moving out

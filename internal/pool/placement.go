@@ -20,8 +20,8 @@ const (
 	reserve = 0.04
 )
 
-// Place chooses distinct instances for the columns that a stripe lacks. If there
-// are too few, more are starting and the caller is patient, it decides nothing and
+// Place chooses distinct instances for the columns that a stripe lacks. If the
+// caller is patient and it is worth waiting for more instances, it decides nothing and
 // returns wait. It never gives targets that leave the stripe unreadable; what it
 // leaves out, recovery adds later.
 func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patient bool) (targets []tier.Target, wait bool) {
@@ -36,7 +36,7 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patien
 	}
 	p.resize()
 	open := p.candidates(e)
-	if len(open) < len(columns) && patient && p.growing() {
+	if patient && p.worthWaiting(len(open), len(columns)) {
 		return nil, true
 	}
 	open = p.makeRoom(e, open, len(columns))
@@ -48,7 +48,7 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patien
 	if why == tier.Written && len(e.copies) == 0 {
 		columns = append(columns, p.spareColumns(s, len(open)-len(columns))...)
 	}
-	chosen := p.deal(open, len(columns))
+	chosen := p.deal(s.ID.Content, open, len(columns))
 	p.noteCalls(len(chosen))
 	e.copies = slices.Grow(e.copies, len(chosen))
 	targets = make([]tier.Target, len(chosen))
@@ -58,6 +58,23 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patien
 	}
 	p.puts = append(p.puts, awaited{e, now + putTimeout})
 	return targets, false
+}
+
+// worthWaiting reports whether a placement that needs some of the open instances should
+// wait for those that are starting. It should if it cannot do without them, or if they would
+// widen the choice by a third: otherwise a burst of writes would all land on the first few
+// instances to start, and every later read of it would queue at those.
+func (p *Pool) worthWaiting(open, need int) bool {
+	if open < need {
+		return p.growing()
+	}
+	switch tier.Trial("wait", 1) {
+	case 0:
+		return false
+	case 1:
+		return open < p.cfg.BaseWidth && p.starting() > open/3
+	}
+	return p.starting() > open/3
 }
 
 // Unplaced has recovery load a stripe whose writer got no answer from Place.
@@ -95,15 +112,14 @@ func (p *Pool) admit(s stripe.Stripe, why tier.Reason) *entry {
 func (p *Pool) candidates(e *entry) []*instance { return p.withRoom(e, true) }
 
 func (p *Pool) withRoom(e *entry, onlyYoung bool) []*instance {
-	var taken [2]uint64
+	var taken slotSet
 	for _, c := range e.copies {
-		i := c.on.id.Slot.Index()
-		taken[i/64] |= 1 << (i % 64)
+		taken.add(c.on)
 	}
 	open := p.scratch[:0]
 	for i := range p.slots {
 		in := p.slots[i].instance
-		if in != nil && in.usable() && (in.young || !onlyYoung) && in.room() >= e.size && taken[i/64]&(1<<(i%64)) == 0 {
+		if in != nil && in.usable() && (in.young || !onlyYoung) && in.room() >= e.size && !taken.has(in) {
 			open = append(open, in)
 		}
 	}
@@ -142,34 +158,6 @@ func (p *Pool) makeRoom(e *entry, open []*instance, need int) []*instance {
 		}
 	}
 	return open
-}
-
-// deal picks up to n instances like cards: at random, but none again until all
-// have had a turn. So stripes that are written together, and will be read
-// together, share few instances.
-func (p *Pool) deal(open []*instance, n int) []*instance {
-	n = min(n, len(open))
-	for picked := 0; picked < n; {
-		fresh := picked
-		for i := picked; i < len(open); i++ {
-			if open[i].round <= p.round {
-				open[i], open[fresh] = open[fresh], open[i]
-				fresh++
-			}
-		}
-		for ; picked < min(n, fresh); picked++ {
-			i := picked + p.rng.IntN(fresh-picked)
-			open[i], open[picked] = open[picked], open[i]
-			open[picked].round = p.round + 1
-		}
-		if picked < n {
-			p.round++
-		}
-	}
-	for _, in := range open[:n] {
-		in.young = true
-	}
-	return open[:n]
 }
 
 // evictFor evicts the stripe that is worth least, unless that is e itself.

@@ -13,6 +13,7 @@
 //
 //	directory.go  stripes, their holders, and what readers report
 //	placement.go  choosing instances, and making room at the cap
+//	deal.go       spreading an object's chunks over them
 //	window.go     ageing of stripes and of instances
 //	sizing.go     how many instances are wanted
 //	instance.go   one instance's life: adoption, probes, loss
@@ -38,7 +39,7 @@ type Pool struct {
 	deposed bool
 
 	slots   []slot
-	round   uint32      // of dealing: see deal
+	dealer  dealer
 	scratch []*instance // reused by candidates
 
 	stripes map[stripe.ID]*entry

@@ -221,7 +221,7 @@ func bytesToFill(c stripe.Chunk) int {
 
 func (p *Pool) fill(e *entry, columns []uint8, open []*instance) bool {
 	open = slices.DeleteFunc(open, func(in *instance) bool { return in.fills >= fillsPerInstance || in.filling >= fillBytes })
-	for i, in := range p.deal(open, len(columns)) {
+	for i, in := range p.deal(e.stripe.ID.Content, open, len(columns)) {
 		p.addCopy(e, columns[i], in, false)
 		p.budget.spend(fillRequests(e, columns[i:i+1]))
 		in.fills++

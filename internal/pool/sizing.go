@@ -12,6 +12,10 @@ const (
 	// instance: a twelfth of what one can move. A sleeping instance costs next to
 	// nothing, and a read that queues behind another costs the tail.
 	ratePerInstance = 6e6
+	// burstRatePerInstance earns instances much sooner, up to Config.BurstWidth: one for
+	// every half megabyte that is written at once. Files that are written together are read
+	// together, far faster than the average rate says. See journal/bursts.md.
+	burstRatePerInstance = 0.25e6
 	// rateMemory is the time over which traffic is averaged.
 	rateMemory = 2 * time.Second
 	// coldStart is how long an adoption is worth waiting for.
@@ -40,7 +44,8 @@ func (p *Pool) width() int {
 	if peak == 0 && len(p.stripes) == p.queues[ghosts].len {
 		return 0
 	}
-	return min(p.cfg.Slots, max(p.cfg.BaseWidth, int(peak/ratePerInstance)))
+	forBursts := min(p.cfg.BurstWidth, int(peak/burstRatePerInstance))
+	return min(p.cfg.Slots, max(p.cfg.BaseWidth, forBursts, int(peak/ratePerInstance)))
 }
 
 // resize brings the young instances up to the width, and the pool up to its floor.
@@ -98,15 +103,20 @@ func (p *Pool) grow(n int) {
 
 // growing reports whether instances are expected in a moment.
 func (p *Pool) growing() bool {
+	return p.starting() > 0 || p.platform.failures == 0 && p.Inheriting()
+}
+
+// starting counts the adoptions that should end in a moment.
+func (p *Pool) starting() (n int) {
 	if p.platform.failures > 0 {
-		return false
+		return 0
 	}
 	for i := range p.slots {
 		if s := &p.slots[i]; s.busy && s.retry.failures == 0 && p.now < s.since+coldStart {
-			return true
+			n++
 		}
 	}
-	return p.Inheriting()
+	return n
 }
 
 // canGrow reports whether the pool is below its cap, on a platform that works.

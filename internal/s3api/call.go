@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/spool"
+	"mayfly/internal/trace"
 )
 
 const (
@@ -56,6 +57,7 @@ func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
 		c.body.err = io.EOF
 	}
 	c.served = Served{RequestID: rand.Text()[:16], Operation: "Unknown"}
+	c.ctx = trace.NewContext(c.ctx, &c.served.Waits)
 	c.set("x-amz-request-id", c.served.RequestID)
 	c.set("Server", "Mayfly")
 	return c

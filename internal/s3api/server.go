@@ -30,6 +30,7 @@ import (
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/spool"
 	"mayfly/internal/store"
+	"mayfly/internal/trace"
 )
 
 const (
@@ -77,6 +78,7 @@ type Served struct {
 	BytesOut  int64
 	FirstByte time.Duration // until the answer began
 	Duration  time.Duration
+	Waits     trace.Trace // what a read spent its time on
 	// Broken means that the answer's body failed half way through our fault,
 	// not because the client left.
 	Broken bool

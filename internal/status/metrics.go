@@ -12,11 +12,12 @@ import (
 	"mayfly/internal/pool"
 	"mayfly/internal/s3api"
 	"mayfly/internal/tier"
+	"mayfly/internal/trace"
 )
 
 type requestMetrics struct {
-	requests, failures, bytes *prometheus.CounterVec
-	seconds, readSeconds      *prometheus.HistogramVec
+	requests, failures, bytes, readWaits *prometheus.CounterVec
+	seconds, readSeconds                 *prometheus.HistogramVec
 }
 
 func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
@@ -31,6 +32,7 @@ func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
 		requests:    counter("s3_requests_total", "S3 requests answered.", "operation", "status"),
 		failures:    counter("s3_failures_total", "S3 requests that failed through the store's fault, in mid-body too.", "operation"),
 		bytes:       counter("s3_bytes_total", "Body bytes from and to S3 clients.", "direction"),
+		readWaits:   counter("read_wait_seconds_total", "Time that successful GETs stood still, by what they waited for.", "phase"),
 		seconds:     histogram("s3_request_seconds", "Time to answer an S3 request.", "operation"),
 		readSeconds: histogram("read_seconds", "Wait for the last byte of a successful GET.", "size"),
 	}
@@ -49,6 +51,9 @@ func (m *requestMetrics) observe(s s3api.Served) {
 		m.failures.WithLabelValues(s.Operation).Inc()
 	} else if isRead(s) {
 		m.readSeconds.WithLabelValues(sizeClass(s.BytesOut)).Observe(s.Duration.Seconds())
+		for phase, waited := range s.Waits {
+			m.readWaits.WithLabelValues(trace.Phase(phase).String()).Add(waited.Seconds())
+		}
 	}
 }
 

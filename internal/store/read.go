@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"mayfly/internal/object"
+	"mayfly/internal/trace"
 )
 
 // Reading is one version of a key, kept readable until Close.
@@ -19,7 +21,9 @@ type Reading struct {
 // Get resolves a key, in one linearizable read of the catalog.
 func (s *Store) Get(ctx context.Context, b object.BucketRef, key string) (*Reading, error) {
 	defer s.pins.lookingUp()()
+	began := time.Now()
 	found, err := s.catalog.Lookup(ctx, b, key)
+	trace.FromContext(ctx).Since(began, trace.Lookup)
 	if err != nil {
 		return nil, err
 	}

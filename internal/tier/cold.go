@@ -1,21 +1,14 @@
 package tier
 
 import (
-	"context"
 	"io"
 	"time"
 
 	"mayfly/internal/stripe"
 )
 
-const (
-	// bucketTries is how often a column is read again after breaking in mid-body.
-	bucketTries = 6
-	// A part of a cold stripe is borrowed if the stripe is read in the time of one
-	// request, and the part is large enough to suggest that the rest is wanted too.
-	borrowStripe = 12 << 20
-	borrowPart   = 768 << 10
-)
+// bucketTries is how often a column is read again after breaking in mid-body.
+const bucketTries = 6
 
 // Miss is why bytes were read from the bucket.
 type Miss int
@@ -78,37 +71,4 @@ func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bo
 		f.update(func() { f.keep(i, column, b, f.race.Delivered(time.Now(), i, column)) })
 	}
 	return end, false, nil
-}
-
-// borrow gets pieces of a cold stripe out of a fetch of all of it, which the other
-// ranges of the same read and the refill share. On their own, ten ranges would make
-// a hundred requests. It returns the pieces that it did not get.
-func (t *Tier) borrow(ctx context.Context, pieces []*piece) ([]*piece, error) {
-	s := pieces[0].span.Stripe
-	if s.Size > borrowStripe || sizeOf(pieces) < borrowPart {
-		return pieces, nil
-	}
-	spans := cut(s.Whole(), pieceRows)
-	for _, p := range pieces {
-		if p.span == spans[p.span.From/pieceRows] {
-			return pieces, nil // others may be waiting on this very piece
-		}
-	}
-	whole, _ := t.acquire(ctx, spans, demand{peek: true})
-	if whole == nil {
-		return pieces, nil
-	}
-	defer t.pieces.release(whole...)
-	for i, p := range pieces {
-		source := whole[p.span.From/pieceRows]
-		if err := source.await(ctx); err != nil {
-			return pieces[i:], err
-		}
-		columns := t.newColumns(p.span, int(s.Data))
-		for column := range columns {
-			copy(columns[column], source.columns[column][(p.span.From-source.span.From)*s.CellSize():])
-		}
-		t.pieces.finish(p, columns, nil)
-	}
-	return nil, nil
 }

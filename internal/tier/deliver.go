@@ -36,6 +36,7 @@ import (
 	"mayfly/internal/buffer"
 	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
+	"mayfly/internal/trace"
 )
 
 const (
@@ -126,6 +127,7 @@ func (s *Stream) writePiece(w io.Writer) (n int64, err error) {
 	} else {
 		n, err = s.writeCopies(w, cells)
 	}
+	trace.FromContext(s.ctx).Since(began, trace.Send)
 	s.paceBytes = s.paceBytes*0.8 + float64(n)
 	s.paceSeconds = s.paceSeconds*0.8 + time.Since(began).Seconds()
 	return n, err
@@ -246,16 +248,18 @@ func (s *Stream) dropSpooled() {
 // fairTurn cuts short the spans that a stream is waiting for, if there is a crowd of slow
 // clients. Many of those in line will be slow too, and whole stripes for them all would
 // take many seconds. A crowd of fast clients is better served by whole stripes.
-func (t *Tier) fairTurn(spans []stripe.Span) []stripe.Span {
+func (t *Tier) fairTurn(spans []stripe.Span, firstRow int) []stripe.Span {
 	if t.slowStreams.Load() < slowCrowd {
 		return spans
 	}
+	spans = slices.Clone(spans)
+	spans[0].From = firstRow
 	share := t.pieces.budget / max(1, t.openStreams())
 	rows := max(1, int(share)/spans[0].Stripe.RowSize())
 	for i, span := range spans {
 		if span.To-span.From >= rows {
 			span.To = span.From + rows
-			return append(slices.Clone(spans[:i]), span)
+			return append(spans[:i], span)
 		}
 		rows -= span.To - span.From
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier/offers"
 	"mayfly/internal/wire"
 )
 
@@ -12,7 +13,9 @@ import (
 type Directory interface {
 	// Locate returns a stripe's holders, those whose puts are still under way
 	// included, and counts as a use of the stripe unless it is only a peek.
-	Locate(ctx context.Context, s stripe.Stripe, peek bool) (Location, error)
+	Locate(ctx context.Context, s stripe.Stripe, use Use) (Location, error)
+	// Offer says that this gateway has cached a stripe that it wrote. It does not block.
+	Offer(s stripe.Stripe, offer offers.Offer)
 	// Place chooses distinct instances for the columns that the stripe lacks: all
 	// of them if it is new. With no room it returns no targets.
 	Place(ctx context.Context, s stripe.Stripe, why Reason) ([]Target, error)
@@ -22,6 +25,14 @@ type Directory interface {
 	Report(s stripe.Stripe, h Holder, t Trouble)
 	// Forget says that these blobs have left the catalog. It does not block.
 	Forget(blobs []stripe.Blob)
+}
+
+// Use is what a gateway means to do with a stripe that it locates.
+type Use struct {
+	// Peek is set when no client is reading it.
+	Peek bool
+	// Offer is the rows that it will fetch, if other gateways could use them.
+	Offer offers.Offer
 }
 
 // Holder is an instance and the column that it holds.
@@ -36,6 +47,8 @@ type Location struct {
 	// Refill asks this caller, and no other for a while, to bring the stripe
 	// back into memory.
 	Refill bool
+	// Referral answers the Offer.
+	Referral offers.Referral
 }
 
 // Target is where one column should go.

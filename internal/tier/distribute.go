@@ -84,7 +84,7 @@ func (t *Tier) Restore(ctx context.Context, s stripe.Stripe) error {
 		return err
 	}
 	defer t.restoring.Release(int64(s.Size))
-	pieces, err := t.acquire(ctx, cut(s.Whole(), pieceRows), demand{wait: true, peek: true})
+	pieces, err := t.acquire(ctx, cut(s.Whole(), pieceRows), demand{wait: true, peek: true, due: time.Now().Add(upkeepSlack)})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"mayfly/internal/link"
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier/race"
+	"mayfly/internal/trace"
 	"mayfly/internal/wire"
 )
 
@@ -19,56 +21,71 @@ const (
 	locateTimeout = time.Second
 	minPatience   = 100 * time.Millisecond
 	maxPatience   = time.Second
-	// fetchTries is how often a job starts over. The second try finds what the
-	// directory has learnt since the first.
-	fetchTries = 2
 )
 
 var errCorrupt = errors.New("chunk failed its checksum")
 
-// fetch gets a job's pieces from whichever columns come first, and finishes
-// every one of them, with bytes or with an error.
+// fetch gets a job's pieces, and finishes every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
-	leave, err := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk)
-	left := j.pieces
-	for try := 0; try < fetchTries && len(left) > 0 && ctx.Err() == nil; try++ {
-		holders, why := t.locate(ctx, left[0].span.Stripe, d.peek)
-		if len(holders) == 0 {
-			leave()
-			if left, err = t.borrow(ctx, left); len(left) == 0 || err != nil {
-				break
-			}
-		}
-		left, err = t.newFetcher(ctx, left, holders, why, leave).run()
+	leave := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk)
+	defer leave()
+
+	j.origin.timeline.Enter(trace.Locate, time.Now())
+	first, last := j.pieces[0].span, j.pieces[len(j.pieces)-1].span
+	location, miss := t.locate(ctx, first.Stripe, Use{Peek: d.peek, Offer: t.offer(first, last)})
+	j.origin.ticket = location.Referral.Ticket
+	close(j.origin.located)
+
+	fromHolders := func(pieces []*piece) { t.fetchFromHolders(ctx, pieces, location.Holders, miss, leave, d) }
+	if location.Referral.Gateway == "" {
+		fromHolders(j.pieces)
+	} else {
+		t.fetchFromPeer(ctx, location.Referral, j.pieces, fromHolders)
 	}
-	leave()
+}
+
+// fetchFromHolders gets pieces from whichever columns come first, out of instances or the
+// bucket. If that fails it tries once more, with what the directory has learnt meanwhile.
+func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []Holder, miss Miss, leaveLane func(), d demand) {
+	if len(pieces) == 0 {
+		return
+	}
+	pieces[0].origin.timeline.Enter(trace.Wake, time.Now())
+	left, err := t.newFetcher(ctx, pieces, holders, miss, leaveLane, d.due).run()
+	if len(left) > 0 && ctx.Err() == nil {
+		location, miss := t.locate(ctx, left[0].span.Stripe, Use{Peek: d.peek})
+		left, err = t.newFetcher(ctx, left, location.Holders, miss, leaveLane, d.due).run()
+	}
 	for _, p := range left {
-		t.pieces.finish(p, nil, fmt.Errorf("%w: %v", ErrUnavailable, err))
+		t.pieces.finish(p, nil, fmt.Errorf("%w: %v", ErrUnavailable, cmp.Or(err, ctx.Err())))
 	}
 }
 
 // patience is how long to wait for instances before racing the bucket. When all of
 // them are slow it is the gateway that is overloaded, and hedging would add to that.
 func (t *Tier) patience() time.Duration {
-	return min(max(minPatience, 5*time.Duration(t.usualWake.Load())), maxPatience)
+	return min(max(time.Duration(Trial("pat", 100))*time.Millisecond, 5*time.Duration(t.usualWake.Load())), maxPatience)
 }
 
 // locate returns a stripe's holders, and what to blame if the bucket is needed. No
 // answer is the same as no holders.
-func (t *Tier) locate(ctx context.Context, s stripe.Stripe, peek bool) ([]Holder, Miss) {
+func (t *Tier) locate(ctx context.Context, s stripe.Stripe, use Use) (Location, Miss) {
+	if ctx.Err() != nil {
+		return Location{}, Unlocated
+	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	location, err := t.cfg.Directory.Locate(ctx, s, peek)
+	location, err := t.cfg.Directory.Locate(ctx, s, use)
 	if location.Refill {
 		t.refill(s)
 	}
 	switch {
 	case err != nil:
-		return nil, Unlocated
+		return Location{}, Unlocated
 	case len(location.Holders) < int(s.Data):
-		return location.Holders, Absent
+		return location, Absent
 	}
-	return location.Holders, Lost
+	return location, Lost
 }
 
 // fetcher does the I/O of one try. Its race makes the decisions.
@@ -78,6 +95,7 @@ type fetcher struct {
 	end    context.CancelFunc
 	stripe stripe.Stripe
 	wanted []*piece
+	due    time.Time
 	// leaveLane is called when the bucket is needed: bytes that slow do not fill a link.
 	leaveLane  func()
 	assembling sync.WaitGroup
@@ -93,11 +111,11 @@ type fetcher struct {
 	err      error
 }
 
-func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder, miss Miss, leaveLane func()) *fetcher {
+func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder, miss Miss, leaveLane func(), due time.Time) *fetcher {
 	s := pieces[0].span.Stripe
 	width := int(s.Data) + stripe.MaxParity
 	f := &fetcher{
-		Tier: t, stripe: s, wanted: pieces, miss: miss, leaveLane: leaveLane, done: make([]bool, len(pieces)),
+		Tier: t, due: due, stripe: s, wanted: pieces, miss: miss, leaveLane: leaveLane, done: make([]bool, len(pieces)),
 		holders: make([]Holder, width), sessions: make([]*link.Session, width),
 	}
 	f.ctx, f.end = context.WithCancel(ctx)
@@ -110,7 +128,10 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder
 			f.holders[h.Column], held = h, held.With(int(h.Column))
 		}
 	}
-	f.race = race.New(time.Now(), int(s.Data), len(pieces), held, t.patience())
+	f.race = race.New(time.Now(), race.Plan{
+		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: due, Patience: t.patience(),
+		Depth: Trial("depth", 2), Lazy: Trial("lazy", 0) == 1,
+	})
 	return f
 }
 
@@ -164,6 +185,7 @@ func (f *fetcher) perform(a race.Action) {
 	case race.Ask:
 		f.ask(a.Piece, a.Column)
 	case race.ReadBucket:
+		f.wanted[0].origin.timeline.Enter(trace.Bucket, time.Now())
 		f.leaveLane()
 		go f.readBucket(a.Column, a.Piece, a.End, f.miss)
 	case race.Assemble:
@@ -194,6 +216,9 @@ func (f *fetcher) wake(column int) {
 			f.sleep(column)
 		} else {
 			f.race.Awake(column)
+			if f.race.EnoughAwake() {
+				f.wanted[0].origin.timeline.Enter(trace.Transfer, time.Now())
+			}
 		}
 	})
 }
@@ -216,6 +241,9 @@ func (f *fetcher) ask(i, column int) {
 	span := f.wanted[i].span
 	want := wire.Range{Chunk: stripe.ChunkID{Stripe: f.stripe.ID, Column: uint8(column)}}
 	want.Offset, want.Length = span.InChunk()
+	if Trial("edf", 1) == 1 {
+		want.Slack = max(time.Until(f.due), -time.Minute)
+	}
 	f.sessions[column].Get(want, func(b []byte, err error) {
 		if err == nil && column < int(f.stripe.Data) && !span.Verify(column, b) {
 			err = errCorrupt

@@ -35,12 +35,12 @@ func (l *lane) open(length, objectSize int64) (close func()) {
 	return func() { l.update(func() { l.earned -= share }) }
 }
 
-// enter waits for a fetch's turn. leave may be called more than once, and must be
-// called even after an error.
-func (l *lane) enter(ctx context.Context, size int64, bulk bool) (leave func(), err error) {
+// enter waits for a fetch's turn, or for ctx to end. leave must be called in either case,
+// and may be called more than once.
+func (l *lane) enter(ctx context.Context, size int64, bulk bool) (leave func()) {
 	if !bulk {
 		l.update(func() { l.short += size })
-		return sync.OnceFunc(func() { l.update(func() { l.short -= size }) }), nil
+		return sync.OnceFunc(func() { l.update(func() { l.short -= size }) })
 	}
 	t := &turn{size: size, granted: make(chan struct{})}
 	l.update(func() { l.waiting = append(l.waiting, t) })
@@ -56,7 +56,7 @@ func (l *lane) enter(ctx context.Context, size int64, bulk bool) (leave func(), 
 				l.bulk -= size
 			}
 		})
-	}), ctx.Err()
+	})
 }
 
 func (l *lane) update(change func()) {

@@ -9,6 +9,7 @@ import (
 
 	"mayfly/internal/buffer"
 	"mayfly/internal/stripe"
+	"mayfly/internal/trace"
 )
 
 // pieceRows is the size of a piece. Readers cut stripes at the same rows, so they
@@ -30,6 +31,7 @@ type piece struct {
 	ready   chan struct{} // closed once columns or err is set
 	columns [][]byte      // data only
 	err     error
+	origin  *origin
 
 	// Guarded by the table's lock.
 	readers int
@@ -40,6 +42,8 @@ type piece struct {
 }
 
 func (p *piece) await(ctx context.Context) error {
+	began := time.Now()
+	defer func() { trace.FromContext(ctx).Waited(&p.origin.timeline, began, time.Now()) }()
 	select {
 	case <-p.ready:
 		return p.err
@@ -70,15 +74,18 @@ type job struct {
 	pieces []*piece
 	wanted int // unfinished pieces that have a reader
 	cancel context.CancelFunc
+	origin *origin
 }
 
 // demand is how much a reader needs some pieces.
 type demand struct {
-	wait bool // it cannot go on without them; otherwise they are read-ahead
-	bulk bool // it is a long read, and lets short ones go first
-	peek bool // it is not a client, so this is not a use of the stripe
-	// divisible means that the start of the spans will do, if it has to wait for them.
+	wait bool      // it cannot go on without them; otherwise they are read-ahead
+	bulk bool      // it is a long read, and lets short ones go first
+	due  time.Time // see due.go
+	peek bool      // it is not a client, so this is not a use of the stripe
+	// divisible means that a few rows from firstRow on will do, if it has to wait for the spans.
 	divisible bool
+	firstRow  int
 }
 
 // pieceTable holds all pieces, within a budget for readers and another for the cache.
@@ -106,6 +113,16 @@ func cut(span stripe.Span, rows int) (spans []stripe.Span) {
 	}
 	return spans
 }
+
+// widen returns the smallest run of whole pieces that covers a span.
+func widen(span stripe.Span) stripe.Span {
+	span.From -= span.From % pieceRows
+	span.To = min((span.To+pieceRows-1)/pieceRows*pieceRows, span.Stripe.Rows())
+	return span
+}
+
+// isWhole reports whether a span is cut only where every reader may cut it.
+func isWhole(span stripe.Span) bool { return span == widen(span) }
 
 // claim is a reader's request for the pieces of some spans of one stripe.
 type claim struct {
@@ -136,7 +153,7 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 
 	c.granted, c.since = make(chan struct{}), time.Now()
 	if d.divisible {
-		c.shorten = t.fairTurn
+		c.shorten = func(spans []stripe.Span) []stripe.Span { return t.fairTurn(spans, d.firstRow) }
 	}
 	place := pt.waiting.PushBack(c)
 	pt.mu.Unlock()
@@ -145,6 +162,7 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	case <-time.After(roomWait):
 	case <-ctx.Done():
 	}
+	trace.FromContext(ctx).Since(c.since, trace.Queue)
 	pt.mu.Lock()
 	if c.pieces == nil {
 		pt.waiting.Remove(place)
@@ -199,16 +217,13 @@ func (pt *pieceTable) grant(c *claim, limit int64) bool {
 	}
 
 	pt.used += need
-	j := &job{}
+	j := &job{origin: &origin{located: make(chan struct{})}}
 	for i, p := range pieces {
 		if p == nil {
-			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, charge: int64(spans[i].Size())}
+			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, charge: int64(spans[i].Size())}
 			pieces[i], pt.pieces[p.span], j.pieces = p, p, append(j.pieces, p)
-		} else if p.idle != nil {
-			pt.idle.Remove(p.idle)
-			p.idle = nil
 		}
-		p.readers++
+		pt.addReader(p)
 	}
 	if j.wanted = len(j.pieces); j.wanted > 0 {
 		var ctx context.Context
@@ -217,6 +232,49 @@ func (pt *pieceTable) grant(c *claim, limit int64) bool {
 	}
 	c.pieces = pieces
 	return true
+}
+
+func (pt *pieceTable) addReader(p *piece) {
+	if p.idle != nil {
+		pt.idle.Remove(p.idle)
+		p.idle = nil
+	}
+	p.readers++
+}
+
+// join returns, for each span, its piece if that is in hand or on its way, and otherwise
+// nil. The caller must release the pieces.
+func (pt *pieceTable) join(spans []stripe.Span) []*piece {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	pieces := make([]*piece, len(spans))
+	for i, span := range spans {
+		if p := pt.pieces[span]; p != nil {
+			pt.addReader(p)
+			pieces[i] = p
+		}
+	}
+	return pieces
+}
+
+// keep takes over the buffers of a stripe that was written here, and puts them in the
+// cache as far as there is room. It reports whether all of them fitted.
+func (pt *pieceTable) keep(s stripe.Stripe, data grid) bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	kept := true
+	for i, span := range cut(s.Whole(), pieceRows) {
+		if pt.pieces[span] != nil || !pt.makeRoom(int64(span.Size())) {
+			pt.buffers.Put(data[i]...)
+			kept = false
+			continue
+		}
+		p := &piece{span: span, ready: make(chan struct{}), columns: data[i], origin: &origin{}, cached: true}
+		close(p.ready)
+		p.idle = pt.idle.PushFront(p)
+		pt.pieces[span] = p
+	}
+	return kept
 }
 
 // aheadLimit keeps read-ahead from starving a reader that has nothing.

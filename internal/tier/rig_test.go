@@ -11,10 +11,14 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/link"
 	"mayfly/internal/link/linktest"
+	"mayfly/internal/network"
+	"mayfly/internal/peer"
 	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier"
+	"mayfly/internal/tier/offers"
 	"mayfly/internal/wire"
 )
 
@@ -26,6 +30,7 @@ type directory struct {
 	placed    map[stripe.ID]bool
 	refilling map[stripe.ID]bool
 	reports   map[tier.Trouble][]uint8
+	board     offers.Board
 	lookups   atomic.Int64
 	stuck     bool // no instance ever starts
 }
@@ -37,16 +42,23 @@ func (d *directory) holders(s stripe.Stripe) (holders []tier.Holder) {
 	return holders
 }
 
-func (d *directory) Locate(_ context.Context, s stripe.Stripe, peek bool) (tier.Location, error) {
+func (d *directory) Locate(_ context.Context, s stripe.Stripe, use tier.Use) (tier.Location, error) {
 	d.lookups.Add(1)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	referral := d.board.Post(0, s.ID, use.Offer)
 	if d.placed[s.ID] {
-		return tier.Location{Holders: d.holders(s)}, nil
+		return tier.Location{Holders: d.holders(s), Referral: referral}, nil
 	}
-	refill := !peek && !d.refilling[s.ID]
+	refill := !use.Peek && !d.refilling[s.ID]
 	d.refilling[s.ID] = true
-	return tier.Location{Refill: refill}, nil
+	return tier.Location{Refill: refill, Referral: referral}, nil
+}
+
+func (d *directory) Offer(s stripe.Stripe, offer offers.Offer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.board.Post(0, s.ID, offer)
 }
 
 func (d *directory) Place(ctx context.Context, s stripe.Stripe, _ tier.Reason) (targets []tier.Target, _ error) {
@@ -95,6 +107,7 @@ type rig struct {
 	platform  *linktest.Platform
 	bucket    *backingtest.Fake
 	directory *directory
+	options   options
 	random    *rand.ChaCha8
 	blobs     []stripe.Blob
 	data      []byte
@@ -103,16 +116,14 @@ type rig struct {
 func newRig(t *testing.T, o options, sizes ...int64) *rig {
 	r := &rig{T: t, platform: linktest.New(t, 64<<20), bucket: backingtest.New(), random: rand.NewChaCha8([32]byte{1})}
 	r.directory = &directory{parity: o.parity, placed: map[stripe.ID]bool{}, refilling: map[stripe.ID]bool{}, reports: map[tier.Trouble][]uint8{}}
-	hub, _ := r.platform.NewHub()
+	r.options = o
+	first := r.addGateway()
+	r.Tier = first.Tier
 	for slot := range wire.Slot(o.slots) {
-		inst, _, err := hub.Adopt(t.Context(), slot, wire.Generation{Epoch: 1})
+		inst, _, err := first.hub.Adopt(t.Context(), slot, wire.Generation{Epoch: 1})
 		r.must(err)
 		r.directory.instances = append(r.directory.instances, inst)
 	}
-	r.Tier = tier.New(tier.Config{
-		Bucket: r.bucket, Hub: hub, Directory: r.directory, Shape: o.shape,
-		MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: t.TempDir(), Limit: o.disk}, Log: slog.New(slog.DiscardHandler),
-	})
 	for _, size := range sizes {
 		blob, b := r.NewBlob(stripe.NewContentID(), size), make([]byte, size)
 		r.random.Read(b)
@@ -121,6 +132,38 @@ func newRig(t *testing.T, o options, sizes ...int64) *rig {
 	}
 	r.settle()
 	return r
+}
+
+const clusterSecret = "the secret of this cluster"
+
+// gateway is a tier that shares the rig's instances, bucket and directory.
+type gateway struct {
+	*tier.Tier
+	hub *link.Hub
+}
+
+func (r *rig) addGateway() gateway {
+	n, err := network.New(network.Config{ClusterSecret: clusterSecret})
+	r.must(err)
+	listener, err := n.ListenForNodes("127.0.0.1:0")
+	r.must(err)
+	peers := tier.Peers{Address: listener.Addr().String(), Server: peer.NewServer(clusterSecret), Client: peer.NewClient(n, clusterSecret)}
+	hub, _ := r.platform.NewHub()
+	o := r.options
+	g := gateway{hub: hub, Tier: tier.New(tier.Config{
+		Bucket: r.bucket, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape,
+		MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: r.TempDir(), Limit: o.disk}, Log: slog.New(slog.DiscardHandler),
+	})}
+	go peers.Server.Serve(r.Context(), listener)
+	r.Cleanup(peers.Client.Close)
+	return g
+}
+
+// through returns the rig as seen from another gateway.
+func (r *rig) through(g gateway) *rig {
+	other := *r
+	other.Tier = g.Tier
+	return &other
 }
 
 func (r *rig) must(err error) {

@@ -18,6 +18,9 @@ const (
 	// firstSkim is the read-ahead of a client that will probably hang up. It
 	// grows with what the client takes.
 	firstSkim = 512 << 10
+	// leastWidened is the shortest range that is worth fetching whole pieces for. It is
+	// a little under a tenth of the smallest file that pipelines read in ten ranges.
+	leastWidened = 768 << 10
 	// lead is how much of a client's time the read-ahead covers. It is longer
 	// than a fetch from the bucket takes.
 	lead = 250 * time.Millisecond
@@ -32,6 +35,8 @@ type Stream struct {
 	blobs []stripe.Blob
 	skim  bool
 	class class
+	// objectSize is that of all the blobs together.
+	objectSize int64
 
 	// mu guards the rest against checkClient, which runs on a timer.
 	mu sync.Mutex
@@ -91,11 +96,7 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 	s := t.newStream(ctx, blobs, offset, length, skim)
 	s.counter().Add(1)
 	if s.class == long {
-		var size int64
-		for _, b := range blobs {
-			size += b.Size
-		}
-		s.closeLane = t.lane.open(length, size)
+		s.closeLane = t.lane.open(length, s.objectSize)
 	}
 	s.mu.Lock()
 	_, err := s.next(0)
@@ -118,8 +119,12 @@ func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (s
 }
 
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) *Stream {
+	var objectSize int64
+	for _, b := range blobs {
+		objectSize += b.Size
+	}
 	return &Stream{
-		tier: t, ctx: ctx, blobs: blobs, skim: skim, class: t.classOf(length),
+		objectSize: objectSize, tier: t, ctx: ctx, blobs: blobs, skim: skim, class: t.classOf(length),
 		start: offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
 }
@@ -220,9 +225,15 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		if len(s.window) > 0 && at+int64(to)-s.given > reach {
 			return nil
 		}
-		bulk := s.class == long && int64(to-from) > s.tier.cfg.Shape.StripeSize()/2
-		d := demand{wait: wait && len(s.window) == 0, bulk: bulk, divisible: true}
-		pieces, err := s.tier.acquire(s.ctx, cut(st.Cover(from, to), rows), d)
+		span := st.Cover(from, to)
+		d := demand{
+			wait: wait && len(s.window) == 0, bulk: s.isBulk(to - from), due: time.Now().Add(s.slack()),
+			divisible: true, firstRow: span.From,
+		}
+		if rows == pieceRows && s.takesWholePieces() {
+			span = widen(span)
+		}
+		pieces, err := s.tier.acquire(s.ctx, cut(span, rows), d)
 		if pieces == nil {
 			return err
 		}
@@ -235,6 +246,19 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		s.fetched = at + int64(to)
 	}
 	return nil
+}
+
+// isBulk reports whether a fetch of size bytes should wait its turn in the lane.
+func (s *Stream) isBulk(size int) bool {
+	large := s.class == long || Trial("lane", 0) == 1 && s.objectSize > readAhead && !s.skim
+	return Trial("lane", 0) >= 0 && large && int64(size) > s.tier.cfg.Shape.StripeSize()/2
+}
+
+// takesWholePieces reports whether the stream fetches a little beyond the ends of its
+// range. Its pieces are then the same as those of the neighbouring ranges, and of readers
+// who cut the object elsewhere, so that all of them share one fetch.
+func (s *Stream) takesWholePieces() bool {
+	return !s.skim && !s.slow && s.end-s.start >= leastWidened && Trial("widen", 1) == 1
 }
 
 // bite decides where a fetch of bytes [from, end) of a stripe stops, and how many

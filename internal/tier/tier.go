@@ -35,6 +35,7 @@ type Config struct {
 	Bucket    backing.Bucket // with retries
 	Hub       *link.Hub
 	Directory Directory
+	Peers     Peers
 	Shape     stripe.Shape
 	WideParts int // see Shapes
 	// MemoryLimit is for the whole process. CacheSize of it, half at most, may
@@ -72,7 +73,7 @@ type Tier struct {
 
 	fromBucket [misses]atomic.Int64
 
-	served, fromMemory, written               atomic.Int64
+	served, fromMemory, fromPeers, written    atomic.Int64
 	decoded, corrupt, late, restored, refused atomic.Int64
 }
 
@@ -82,6 +83,7 @@ type Stats struct {
 	SlowStreams   int64 // those of them whose clients are not keeping up
 	ServedBytes   int64 // given to readers
 	MemoryBytes   int64 // fetched from instances
+	PeerBytes     int64 // taken from other gateways
 	BucketBytes   int64 // fetched from the bucket
 	WrittenBytes  int64 // made durable
 	Decoded       int64 // pieces that needed parity
@@ -108,7 +110,7 @@ func New(cfg Config) *Tier {
 	cfg.Spool = cmp.Or(cfg.Spool, &spool.Disk{})
 	uploads := admission.NewGate(memory * 20 / 100)
 	uploads.DiskHasRoom = cfg.Spool.HasRoom
-	return &Tier{
+	t := &Tier{
 		cfg: cfg, buffers: buffers, lane: lane{width: cfg.BulkWindow}, cores: newHeadroom(coresCrowded),
 		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),
 		uploads:   uploads,
@@ -117,6 +119,8 @@ func New(cfg Config) *Tier {
 
 		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}
+	shareMethod.Handle(cfg.Peers.Server, t.share)
+	return t
 }
 
 // Stats returns the counters.
@@ -124,7 +128,7 @@ func (t *Tier) Stats() Stats {
 	used, cached := t.pieces.usage()
 	stats := Stats{
 		Streams: t.openStreams(), SlowStreams: t.slowStreams.Load(), ServedBytes: t.served.Load(), MemoryBytes: t.fromMemory.Load(),
-		WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
+		PeerBytes: t.fromPeers.Load(), WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
 		Spool: t.cfg.Spool.Stats(),

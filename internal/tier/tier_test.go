@@ -112,7 +112,7 @@ func TestAMissComesBackIntoMemory(t *testing.T) {
 	r.Forget(r.blobs)
 	r.must(r.readAll())
 	r.eventually("the stripe is placed", func() bool {
-		location, _ := r.directory.Locate(t.Context(), r.blobs[0].Stripe(0), true)
+		location, _ := r.directory.Locate(t.Context(), r.blobs[0].Stripe(0), tier.Use{Peek: true})
 		return location.Holders != nil
 	})
 	r.breakBucket()
@@ -236,7 +236,7 @@ func TestRangesOfAColdStripeShareOneFetch(t *testing.T) {
 			}
 		})
 	}
-	r.eventually("all ranges have missed", func() bool { return r.directory.lookups.Load() >= 11 })
+	r.eventually("all ranges are waiting", func() bool { return r.Stats().Streams == 10 })
 	time.Sleep(100 * time.Millisecond)
 	close(open)
 	readers.Wait()

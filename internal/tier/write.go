@@ -130,7 +130,7 @@ func (w *write) send(s stripe.Stripe, data grid, pass *admission.Pass) {
 		endCopy()
 		enough()
 		<-uploaded
-		w.free(data)
+		w.keep(s, data)
 		pass.Leave()
 	})
 }

@@ -38,18 +38,24 @@ func DecodeHello(b []byte) (Hello, error) {
 type Range struct {
 	Chunk          stripe.ChunkID
 	Offset, Length int
+	// Slack is how long from now the bytes are due, and is negative if they are overdue.
+	// An instance sends the earliest due first. It travels in whole microseconds.
+	Slack time.Duration
 }
 
 // Encode returns the frame's meta.
 func (r Range) Encode() []byte {
 	b := binary.BigEndian.AppendUint32(AppendChunkIDs(nil, r.Chunk), uint32(r.Offset))
-	return binary.BigEndian.AppendUint32(b, uint32(r.Length))
+	b = binary.BigEndian.AppendUint32(b, uint32(r.Length))
+	return binary.BigEndian.AppendUint32(b, uint32(r.Slack.Microseconds()))
 }
 
 // DecodeRange is the inverse of Range.Encode.
 func DecodeRange(b []byte) (Range, error) {
 	d := decoder{b: b}
-	return Range{Chunk: d.chunkID(), Offset: int(d.u32()), Length: int(d.u32())}, d.end()
+	r := Range{Chunk: d.chunkID(), Offset: int(d.u32()), Length: int(d.u32())}
+	r.Slack = time.Duration(int32(d.u32())) * time.Microsecond
+	return r, d.end()
 }
 
 // AppendChunkIDs encodes chunk ids.

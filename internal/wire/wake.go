@@ -3,7 +3,7 @@ package wire
 import "time"
 
 // Version is the version of the payload and of the frames.
-const Version = 2
+const Version = 3
 
 // Wake is the payload of an invocation. Invocations only wake an instance and
 // tell it who it is; all work goes over the sockets that it dials.

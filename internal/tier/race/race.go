@@ -45,8 +45,11 @@ type Action struct {
 
 // Race is the state of one fetch.
 type Race struct {
-	need   int
-	pieces []piece
+	need      int
+	depth     int
+	overdue   time.Duration
+	lazyUntil time.Time
+	pieces    []piece
 
 	live   Columns // holders not known to have failed
 	woken  Columns // those of them that are being woken, or are awake
@@ -67,10 +70,44 @@ type piece struct {
 
 func (p *piece) open() bool { return !p.assembling && !p.done }
 
-// New starts a race for pieces that each need that many columns. The bucket joins
-// it once instances have delivered nothing for patience.
-func New(now time.Time, need, pieces int, held Columns, patience time.Duration) *Race {
-	return &Race{need: need, pieces: make([]piece, pieces), live: held, start: now, progress: now, patience: patience}
+// Plan describes a fetch.
+type Plan struct {
+	Need   int // columns for each piece
+	Pieces int
+	Held   Columns // those that have a holder
+	// Due is when the pieces are wanted. Holders put off a fetch that is not due yet.
+	Due time.Time
+	// Patience is how long instances may deliver nothing before the bucket joins the race.
+	Patience time.Duration
+	Depth    int
+	Lazy     bool
+}
+
+// New starts a race.
+func New(now time.Time, plan Plan) *Race {
+	slack := max(0, plan.Due.Sub(now))
+	r := &Race{
+		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held, depth: plan.Depth,
+		start: now, progress: now, patience: plan.Patience, overdue: overdue + slack/8,
+	}
+	if plan.Lazy && slack > 60*time.Millisecond {
+		r.lazyUntil = now.Add(min(slack, 90*time.Millisecond))
+	}
+	return r
+}
+
+// wanted returns the holders that are worth waking now.
+func (r *Race) wanted(now time.Time) (wanted Columns) {
+	slowToWake := !r.EnoughAwake() && !now.Before(r.start.Add(30*time.Millisecond))
+	if slowToWake || !now.Before(r.lazyUntil) {
+		return r.live
+	}
+	for column := range r.live.all() {
+		if wanted.count() < r.need {
+			wanted = wanted.With(column)
+		}
+	}
+	return wanted
 }
 
 // Step returns what to do now.
@@ -93,13 +130,15 @@ func (r *Race) Step(now time.Time) (actions []Action) {
 // least busy, send the most, and no column is sent for nothing.
 func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 	for column := range r.live.all() {
-		useful, idle := false, r.awake.has(column)
+		useful, owed := false, 0
 		for _, p := range r.pieces {
 			useful = useful || p.open() && !p.have.has(column)
-			idle = idle && !p.asked.has(column)
+			if p.asked.has(column) {
+				owed++
+			}
 		}
 		switch {
-		case useful && !r.woken.has(column):
+		case useful && !r.woken.has(column) && r.wanted(now).has(column):
 			r.woken = r.woken.With(column)
 			actions = append(actions, Action{Kind: Wake, Column: column})
 		case !useful && r.awake.has(column):
@@ -108,9 +147,16 @@ func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 				r.pieces[i].asked = r.pieces[i].asked.without(column)
 			}
 			actions = append(actions, Action{Kind: Sleep, Column: column})
-		case idle && (column < r.need || !now.Before(r.start.Add(headStart))):
-			if i := r.shortOf(now, column); i >= 0 {
-				r.pieces[i].asked, r.askedAt[column] = r.pieces[i].asked.With(column), now
+		case r.awake.has(column) && (column < r.need || !now.Before(r.start.Add(headStart))):
+			for ; owed < r.depth; owed++ {
+				i := r.shortOf(now, column, owed)
+				if i < 0 {
+					break
+				}
+				if owed == 0 {
+					r.askedAt[column] = now
+				}
+				r.pieces[i].asked = r.pieces[i].asked.With(column)
 				actions = append(actions, Action{Kind: Ask, Column: column, Piece: i})
 			}
 		}
@@ -120,15 +166,18 @@ func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 
 // shortOf returns the first piece that could use a column, or -1. A holder that is
 // overdue is not counted on.
-func (r *Race) shortOf(now time.Time, column int) int {
+func (r *Race) shortOf(now time.Time, column, owed int) int {
 	prompt := r.live
 	for other := range r.live.all() {
-		if !now.Before(r.askedAt[other].Add(overdue)) {
+		if !now.Before(r.askedAt[other].Add(r.overdue)) {
 			prompt = prompt.without(other)
 		}
 	}
+	if owed > 0 && !prompt.has(column) {
+		return -1
+	}
 	for i, p := range r.pieces {
-		if p.open() && !p.have.has(column) && (p.have|p.asked&prompt).count() < r.need {
+		if p.open() && !(p.have | p.asked).has(column) && (p.have|p.asked&prompt).count() < r.need {
 			return i
 		}
 	}
@@ -180,9 +229,13 @@ func (r *Race) Deadline(now time.Time) time.Time {
 			deadline = t
 		}
 	}
+	if !r.lazyUntil.IsZero() {
+		consider(r.lazyUntil)
+		consider(r.start.Add(30 * time.Millisecond))
+	}
 	for column := range r.awake.all() {
 		consider(r.start.Add(headStart))
-		consider(r.askedAt[column].Add(overdue))
+		consider(r.askedAt[column].Add(r.overdue))
 	}
 	return deadline
 }
@@ -200,6 +253,9 @@ func (r *Race) Over() bool {
 // Awake reports that a holder is listening.
 func (r *Race) Awake(column int) { r.awake = r.awake.With(column) }
 
+// EnoughAwake reports whether as many holders are listening as a piece needs.
+func (r *Race) EnoughAwake() bool { return r.awake.count() >= r.need }
+
 // Lost reports that a holder has failed, and returns whether that is news.
 func (r *Race) Lost(column int) bool {
 	was := r.live.has(column)
@@ -210,6 +266,7 @@ func (r *Race) Lost(column int) bool {
 // Answered reports a column from its holder, and returns whether to keep it.
 func (r *Race) Answered(now time.Time, piece, column int) bool {
 	r.pieces[piece].asked = r.pieces[piece].asked.without(column)
+	r.askedAt[column] = now
 	return r.live.has(column) && r.Delivered(now, piece, column)
 }
 

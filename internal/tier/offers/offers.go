@@ -1,0 +1,115 @@
+// Package offers is a shard owner's memory of which gateways have a stripe's bytes,
+// or are about to. It lets the gateways that want one stripe at the same moment take it
+// from each other, so that the stripe's holders send it once.
+//
+// It guarantees that it refers a gateway only to one that made its offer earlier, and
+// that its memory is bounded. A referral is a hint: a wrong one costs one round trip.
+// The package does no I/O and reads no clock.
+package offers
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"mayfly/internal/stripe"
+)
+
+// journal/sharing-between-gateways.md has the reasons for these.
+const (
+	// fetchLife is about how long a gateway with no cache has the bytes that it fetches.
+	fetchLife = 100 * time.Millisecond
+	// cacheLife is how long a gateway's cache is hoped to keep them.
+	cacheLife = time.Minute
+	// perStripe bounds the offers that are remembered of one stripe.
+	perStripe = 16
+	// choices is how many of the newest offers a referral is drawn from. With one, the
+	// gateways would form a chain; with all, most would be sent to the first few.
+	choices = 3
+	// stripesRemembered is how many stripes are remembered at the least.
+	stripesRemembered = 4096
+)
+
+// Offer says that a gateway has the rows [From, To) of a stripe, or is fetching them.
+// The zero Offer offers nothing and asks for nothing.
+type Offer struct {
+	Gateway  string // its peer address
+	From, To int
+	Cached   bool // it has a cache, and so may keep them after its reader has left
+}
+
+// Referral is the answer to an Offer.
+type Referral struct {
+	// Gateway, unless empty, probably has some of the same rows.
+	Gateway string
+	// Ticket is larger than that of every earlier offer. A fetch waits only for fetches
+	// with smaller tickets, so no two can wait for each other.
+	Ticket uint64
+}
+
+// Board holds the recent offers of one shard. The zero value is empty. It is not safe
+// for concurrent use.
+type Board struct {
+	tickets uint64
+	// When newer is full, older is forgotten.
+	newer, older map[stripe.ID][]posted
+}
+
+type posted struct {
+	Offer
+	until time.Duration
+}
+
+// Post records an offer, and refers its gateway to another that has offered as many of
+// the same rows as any.
+func (b *Board) Post(now time.Duration, id stripe.ID, offer Offer) Referral {
+	if offer.Gateway == "" {
+		return Referral{}
+	}
+	current := slices.DeleteFunc(b.take(id), func(p posted) bool { return p.until <= now })
+	b.tickets++
+	referral := Referral{Gateway: choose(current, offer), Ticket: b.tickets}
+
+	life := fetchLife
+	if offer.Cached {
+		life = cacheLife
+	}
+	if len(current) == perStripe {
+		current = slices.Delete(current, 0, 1)
+	}
+	b.newer[id] = append(current, posted{offer, now + life})
+	return referral
+}
+
+// take returns a stripe's offers, oldest first, and leaves room for it in b.newer.
+func (b *Board) take(id stripe.ID) []posted {
+	if offers, found := b.newer[id]; found {
+		return offers
+	}
+	offers := b.older[id]
+	if b.newer == nil || len(b.newer) >= stripesRemembered {
+		b.older = b.newer
+		b.newer = map[stripe.ID][]posted{}
+	}
+	return offers
+}
+
+func choose(offers []posted, wanted Offer) (gateway string) {
+	var best []string
+	mostRows := 1
+	for _, p := range slices.Backward(offers) {
+		rows := min(p.To, wanted.To) - max(p.From, wanted.From)
+		switch {
+		case p.Gateway == wanted.Gateway || rows < mostRows:
+		case rows > mostRows:
+			mostRows = rows
+			best = []string{p.Gateway}
+		case len(best) < choices:
+			best = append(best, p.Gateway)
+		}
+	}
+	if len(best) == 0 {
+		return ""
+	}
+	return best[rand.IntN(len(best))]
+}

@@ -1,0 +1,43 @@
+package offers
+
+import (
+	"testing"
+	"time"
+
+	"mayfly/internal/stripe"
+)
+
+func TestAGatewayIsReferredToAnotherThatHasTheMostOfItsRows(t *testing.T) {
+	var b Board
+	var last Referral
+	for _, step := range []struct {
+		at    time.Duration
+		offer Offer
+		want  string
+	}{
+		{0, Offer{Gateway: "a", To: 32}, ""},
+		{0, Offer{Gateway: "a", To: 16}, ""},
+		{0, Offer{Gateway: "b", From: 32, To: 96}, ""},
+		{0, Offer{Gateway: "c", From: 16, To: 64, Cached: true}, "b"},
+		{fetchLife, Offer{Gateway: "d", From: 32, To: 96}, "c"},
+		{cacheLife, Offer{Gateway: "e", To: 96}, ""},
+	} {
+		got := b.Post(step.at, stripe.ID{}, step.offer)
+		if got.Gateway != step.want || got.Ticket <= last.Ticket {
+			t.Fatalf("%+v was referred to %+v after ticket %d, want %q", step.offer, got, last.Ticket, step.want)
+		}
+		last = got
+	}
+}
+
+func TestTheBoardIsBounded(t *testing.T) {
+	var b Board
+	for i := range uint32(3 * stripesRemembered) {
+		for range 2 * perStripe {
+			b.Post(0, stripe.ID{Index: i}, Offer{Gateway: "a", To: 1, Cached: true})
+		}
+		if len(b.newer)+len(b.older) > 2*stripesRemembered || len(b.newer[stripe.ID{Index: i}]) != perStripe {
+			t.Fatalf("after %d stripes it remembers %d", i+1, len(b.newer)+len(b.older))
+		}
+	}
+}
