@@ -27,3 +27,13 @@ func TestThePromisesHoldWhileGatewaysCannotReachEachOther(t *testing.T) {
 	t.Logf("%s", output)
 	must(t, err)
 }
+
+// Slow clients of every habit visit a gateway that has a quarter of the usual memory, so
+// that a quarter of the promised 1,000 are as hard on it.
+func TestThePromisesHoldBesideSlowClients(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--slow-clients=250", "--only=slow-mixed",
+		"--seed=1", "--clients=8", "--rate=30", "--min-ops=300", "--gateway-memory=0.5", "--up=--gateway-flag=--memory-limit=500MB",
+		"--up=--gateways=2", "--up=--max-instances=20", "--out=../results").CombinedOutput()
+	t.Logf("%s", output)
+	must(t, err)
+}

@@ -24,12 +24,13 @@ const fullSoak = 10 * time.Minute
 
 // Command holds the flags.
 type Command struct {
-	Duration time.Duration  `help:"Soak for so long. Without it, make one quick tour of every fault."`
-	Only     *regexp.Regexp `placeholder:"REGEXP" help:"Play only the episodes whose names match."`
-	Storm    int            `placeholder:"N" help:"Instead, kill N instances within a minute after a lull, with duplicates about."`
-	Lull     time.Duration  `default:"30s" help:"Rest of the clients before a storm."`
-	Rivals   bool           `help:"Instead, cut each gateway in turn from the other gateways alone. With --duration, go on to add other faults."`
-	Seed     uint64         `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
+	Duration    time.Duration  `help:"Soak for so long. Without it, make one quick tour of every fault."`
+	Only        *regexp.Regexp `placeholder:"REGEXP" help:"Play only the episodes whose names match."`
+	Storm       int            `placeholder:"N" help:"Instead, kill N instances within a minute after a lull, with duplicates about."`
+	Lull        time.Duration  `default:"30s" help:"Rest of the clients before a storm."`
+	Rivals      bool           `help:"Instead, cut each gateway in turn from the other gateways alone. With --duration, go on to add other faults."`
+	SlowClients int            `placeholder:"N" help:"Instead, have N slow, stalled and vanishing clients visit one gateway, with each habit in turn and then all mixed."`
+	Seed        uint64         `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
 
 	Clients   int     `default:"96" help:"Clients that race for keys."`
 	Rate      float64 `default:"800" help:"Most operations a second."`
@@ -62,6 +63,7 @@ func (*Command) Help() string {
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
     mayfly check --rivals --settings --up=--gateway-cache=256MiB
     mayfly check --up=--agents=3
+    mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
     mayfly check --storm 400 --clients 400 --time-scale 1 --up=--gateways=8 --up=--min-instances=5000 --up=--max-instances=5000
     mayfly check --duration 10m --endpoints http://a:9000,http://b:9000`
 }
@@ -138,6 +140,8 @@ func (c *Command) demands() validate.Demands {
 	}
 	if c.Storm > 0 {
 		demands.Faults = []string{"instance kill", "instance duplicate"}
+	} else if c.SlowClients > 0 {
+		demands.Faults, demands.Crowd = []string{"client stall"}, c.SlowClients
 	} else if c.Only == nil && !c.Rivals {
 		demands.Faults, demands.NeedsGC = faults.Every(), true
 		demands.Soak = c.Duration >= fullSoak

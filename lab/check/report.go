@@ -12,6 +12,9 @@ import (
 	"mayfly/lab/check/validate"
 )
 
+// largestOrdinary leaves out the few requests that write the objects of the dawdling readers.
+const largestOrdinary = 64 << 20
+
 func report(w io.Writer, h *history.History, v *validate.Verdict) {
 	fmt.Fprintf(w, "\nseed %d, started %s\n", h.Seed, h.Start)
 	fmt.Fprintf(w, "%d operations on %d keys, %d of which succeeded; %d faults\n", len(h.Ops), v.Keys, v.Total.Succeeded(), len(h.Faults))
@@ -28,7 +31,32 @@ func report(w io.Writer, h *history.History, v *validate.Verdict) {
 			reportWaits(w, h, phase)
 		}
 	}
+	for _, fault := range h.Faults {
+		if fault.Role == history.RoleClient {
+			reportCrowd(w, h, fault)
+		}
+	}
 	reportViolations(w, h, v.Violations)
+}
+
+// reportCrowd gives the worst that other clients met during one visit of slow clients.
+func reportCrowd(w io.Writer, h *history.History, visit history.Fault) {
+	var requests, failed int
+	var stall, longest time.Duration
+	for i := range h.Ops {
+		op := &h.Ops[i]
+		if op.Crowd || op.Slow || op.Bytes > largestOrdinary || op.Call < visit.Asked || op.Call > visit.Undone {
+			continue
+		}
+		requests++
+		if !op.Outcome.Succeeded() {
+			failed++
+		}
+		stall = max(stall, op.Stall)
+		longest = max(longest, op.Return-op.Call)
+	}
+	fmt.Fprintf(w, "%s, %d clients: %d of %d other requests failed; longest stall %.2f s, longest request %.2f s\n",
+		visit.Episode, visit.Count, failed, requests, stall.Seconds(), longest.Seconds())
 }
 
 func reportLab(w io.Writer, h *history.History, v *validate.Verdict) {

@@ -59,7 +59,7 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	defer stopSampling()
 
 	injector := &faults.Injector{Cluster: cluster.Cluster, Load: load, Recorder: recorder, Seed: c.Seed, Progress: os.Stdout}
-	if err := c.play(ctx, injector); err != nil {
+	if err := c.play(ctx, injector, load); err != nil {
 		return err
 	}
 	err = injector.Finale(ctx, func() {
@@ -86,7 +86,14 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	return errors.Join(err, fsck(ctx, restarted, c.Idle))
 }
 
-func (c *Command) play(ctx context.Context, injector *faults.Injector) error {
+func (c *Command) play(ctx context.Context, injector *faults.Injector, load *traffic.Traffic) error {
+	if c.SlowClients > 0 {
+		crowd, err := load.NewCrowd(ctx, 0, c.SlowClients)
+		if err != nil {
+			return err
+		}
+		return injector.Crowds(ctx, crowd, c.Only)
+	}
 	if c.Storm > 0 {
 		return injector.Storm(ctx, c.Storm, c.Lull)
 	}

@@ -118,6 +118,8 @@ type Op struct {
 	// whose client dawdles.
 	Hot  bool `json:"hot,omitempty"`
 	Slow bool `json:"slow,omitempty"`
+	// Crowd marks a request by one of the slow clients of a Stall fault.
+	Crowd bool `json:"crowd,omitempty"`
 
 	// The answer began to arrive at Answer, and had ended at Return.
 	Call   Time `json:"call"`
@@ -162,6 +164,13 @@ type Fault struct {
 	Undoing Time     `json:"undoing"`
 	Undone  Time     `json:"undone"`
 }
+
+// The checker makes this fault itself, not through the lab: a crowd of slow, stalled and
+// vanishing clients. Its Count is how many of them got as far as being slow.
+const (
+	RoleClient labapi.Role   = "client"
+	Stall      labapi.Action = "stall"
+)
 
 // Finale is the episode that ends every run by killing the cluster.
 const Finale = "finale"

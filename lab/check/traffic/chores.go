@@ -39,13 +39,21 @@ func (t *Traffic) startChores(ctx context.Context) {
 func (c *client) deleteSome(ctx context.Context) history.Op {
 	defer sleep(c.running, 500*time.Millisecond)
 	g, _ := c.keys.turn(c.random)
-	op, request := history.Op{Kind: history.DeleteMany}, new(types.Delete)
+	var deletes []history.Op
 	for _, i := range c.random.Perm(keysPerGroup)[:2+c.random.IntN(keysPerGroup-1)] {
 		each := history.Op{Kind: history.Delete, Key: g.keys[i].name}
 		if c.random.IntN(2) == 0 {
 			each.IfMatch = g.any(c.random).guess() // often a neighbour's, which must be refused
 		}
-		op.Key, op.Each = each.Key, append(op.Each, each)
+		deletes = append(deletes, each)
+	}
+	return c.deleteMany(ctx, deletes)
+}
+
+func (c *client) deleteMany(ctx context.Context, deletes []history.Op) history.Op {
+	op := history.Op{Kind: history.DeleteMany, Key: deletes[len(deletes)-1].Key, Each: deletes}
+	request := new(types.Delete)
+	for _, each := range deletes {
 		request.Objects = append(request.Objects, types.ObjectIdentifier{Key: &each.Key, ETag: c.contents.etag(each.IfMatch)})
 	}
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {

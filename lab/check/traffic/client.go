@@ -22,6 +22,7 @@ type client struct {
 	s3          *s3.Client
 	random      *rand.Rand
 	buffer      []byte
+	pace        *pace // set for a member of a crowd
 }
 
 func (t *Traffic) newClient(gateway int) *client {

@@ -61,7 +61,7 @@ func (c *client) get(ctx context.Context, op history.Op, s span, dawdle func()) 
 		if got := aws.ToString(object.ContentRange); op.Range != "" && got != fmt.Sprintf("bytes %d-%d/%d", from, to-1, size) {
 			op.Lie = fmt.Sprintf("Content-Range %q for %q", got, op.Range)
 		}
-		return c.drain(ctx, op, object.Body, from, dawdle)
+		return c.drain(ctx, op, c.slow(ctx, object.Body), from, dawdle)
 	})
 }
 

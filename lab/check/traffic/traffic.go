@@ -46,6 +46,7 @@ type Config struct {
 type Traffic struct {
 	config   Config
 	recorder *history.Recorder
+	target   Target
 	gateways []*s3.Client // the agents, if any, come first
 	agents   int
 	bucket   string
@@ -98,6 +99,7 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 }
 
 func (t *Traffic) connect(target Target) {
+	t.target = target
 	t.gateways = nil
 	t.agents = len(target.Agents)
 	for _, endpoint := range slices.Concat(target.Agents, target.Endpoints) {

@@ -23,7 +23,8 @@ func (c *client) put(ctx context.Context, op history.Op, size int64) history.Op 
 	op.Kind, op.Version, op.Bytes = history.Put, c.contents.fresh(size, false), size
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &c.bucket, Key: &op.Key, Body: section(op.Version.Content, 0, size), Metadata: describe(op.Version),
+			Bucket: &c.bucket, Key: &op.Key, Metadata: describe(op.Version),
+			Body: c.slow(ctx, section(op.Version.Content, 0, size)), ContentLength: &size,
 			IfMatch: c.contents.etag(op.IfMatch), IfNoneMatch: ifNoneMatch(op),
 		})
 		if err == nil {

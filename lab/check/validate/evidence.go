@@ -30,6 +30,9 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 	}
 	during, count := map[string]spans{}, 0
 	for _, f := range h.Faults {
+		if f.Role == history.RoleClient {
+			need(10*f.Count >= 9*demands.Crowd, "only %d of %d clients got as far as being slow in %s", f.Count, demands.Crowd, f.Episode)
+		}
 		if f.Episode != history.Finale {
 			during[f.Name()], count = during[f.Name()].with(f.Asked, f.Undone), count+1
 		}

@@ -89,6 +89,9 @@ func (t table) checkWait(op *history.Op, row Row) {
 	if oneNode && op.Stall > stallLimit {
 		t.breach(RuleStall, op, fmt.Sprintf("stalled %.2f s", op.Stall.Seconds()))
 	}
+	if row == SlowClients && !op.Crowd && op.Stall > stallLimit {
+		t.breach(RuleSlowClients, op, fmt.Sprintf("stalled %.2f s", op.Stall.Seconds()))
+	}
 }
 
 // checkRefusal is for what must not succeed.

@@ -26,6 +26,7 @@ const (
 	RuleReadsSucceed  Rule = "reads succeed"
 	RuleWritesSucceed Rule = "writes succeed"
 	RuleStall         Rule = "one node's fault stalls a request 3 s at most"
+	RuleSlowClients   Rule = "slow clients stall another client's request 3 s at most"
 	RuleRefusal       Rule = "an outage is answered with 503"
 	RuleNoMajority    Rule = "nothing is answered without a catalog majority"
 	RuleNoBucket      Rule = "no write is acknowledged without the bucket"
@@ -56,6 +57,8 @@ type Demands struct {
 	Soak bool
 	// Chores is for a run with those clients.
 	Chores bool
+	// Crowd is the size of each crowd of slow clients.
+	Crowd int
 }
 
 // Violation is one breach of a rule.

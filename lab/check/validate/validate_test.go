@@ -63,7 +63,10 @@ func TestEachRowOfTheTable(t *testing.T) {
 		majority  = slices.Concat(member, fault(labapi.RoleCatalog, labapi.Cut, "catalog-1"))
 		noBucket  = fault(labapi.RoleBacking, labapi.Pause, "backing")
 		throttle  = fault(labapi.RoleBacking, labapi.Throttle, "backing")
+		crowd     = fault(history.RoleClient, history.Stall)
 	)
+	ofTheCrowd := get(101, 110, 200)
+	ofTheCrowd.Crowd = true
 	slowDown, lie, stale := put(101, 102, 503), get(101, 102, 200), get(101, 102, 200)
 	slowDown.Code, lie.Lie, stale.Version.Write = "SlowDown", "wrong bytes", 7
 	for name, c := range map[string]struct {
@@ -83,6 +86,10 @@ func TestEachRowOfTheTable(t *testing.T) {
 		"bystander stalls":            {another, put(101, 103.9, 200), ""},
 		"bystander stalls too long":   {another, put(101, 104.1, 200), RuleStall},
 		"bystander fails":             {another, put(101, 102, 503), RuleWritesSucceed},
+		"slow clients, stall":         {crowd, put(101, 103.9, 200), ""},
+		"slow clients, long stall":    {crowd, put(101, 104.1, 200), RuleSlowClients},
+		"slow clients, read fails":    {crowd, get(101, 102, 503), RuleReadsSucceed},
+		"slow client itself stalls":   {crowd, ofTheCrowd, ""},
 		"member, stall too long":      {member, get(101, 104.1, 200), RuleStall},
 		"one member hit twice":        {slices.Concat(member, member), get(101, 102, 503), RuleReadsSucceed},
 		"no majority, 503":            {majority, get(101, 110, 503), ""},
@@ -120,6 +127,7 @@ func TestRulesOfTheWholeRun(t *testing.T) {
 		want  Rule
 	}{
 		"unreadable at the end": {func(h *history.History, d *Demands) { h.Ops[3].Outcome, d.SafetyOnly = history.Broken, true }, RuleDurable},
+		"no client was slow":    {func(h *history.History, d *Demands) { h.Faults, d.Crowd = fault(history.RoleClient, history.Stall), 10 }, RuleEvidence},
 		"no audit":              {func(h *history.History, _ *Demands) { h.Phases = nil }, RuleDurable},
 		"slow recovery":         {phase(history.Phase{Kind: history.Recovery, To: at(20.1)}), RuleRecovery},
 		"wasted bandwidth":      {phase(history.Phase{Kind: history.Backlog, To: at(10), Bandwidth: 1e6}), RuleGoodput},

@@ -25,6 +25,7 @@ type weather struct {
 	victim      map[string]spans
 	paused      map[string]spans
 	throttled   spans
+	slowClients spans
 	// With the time to recover: the catalog may lack a majority, or the bucket may fail.
 	catalogOutage, bucketOutage spans
 	// For certain.
@@ -55,6 +56,8 @@ func newWeather(faults []history.Fault) *weather {
 			}
 		case labapi.RoleBacking:
 			w.addBacking(f)
+		case history.RoleClient:
+			w.slowClients = w.slowClients.with(f.Asked, f.Undone)
 		}
 		if f.Role != labapi.RoleBacking && f.Role != labapi.RoleAgent {
 			w.disturbed = w.disturbed.with(f.Asked, f.Undone)
@@ -110,12 +113,13 @@ const (
 	OneNode     Row = "another gateway, or one member"
 	BehindAgent Row = "one node, through an agent"
 	MemoryFault Row = "instances or scheduler"
+	SlowClients Row = "slow clients"
 	NoFault     Row = "no fault"
 )
 
 // Rows lists them, strongest first.
 func Rows() []Row {
-	return []Row{NoFault, MemoryFault, BehindAgent, OneNode, SlowBucket, NoBucket, NoMajority, NoGateway, Victim}
+	return []Row{NoFault, SlowClients, MemoryFault, BehindAgent, OneNode, SlowBucket, NoBucket, NoMajority, NoGateway, Victim}
 }
 
 func (w *weather) row(op *history.Op) Row {
@@ -136,6 +140,8 @@ func (w *weather) row(op *history.Op) Row {
 		return OneNode
 	case w.memoryFault.touch(op):
 		return MemoryFault
+	case w.slowClients.touch(op):
+		return SlowClients
 	}
 	return NoFault
 }
