@@ -209,7 +209,7 @@ func (p *Pass) AwaitTurn(ctx context.Context) error {
 	w.gate.update(func(q *queue) {
 		q.markReceived(p)
 		onDisk = p.held == 0
-		w.job.appetite = min(maxClaim, p.size*int64(claimAhead)/int64(filling)*int64(w.job.open))
+		q.claim(w.job, min(maxClaim, p.size*int64(claimAhead)/int64(filling)*int64(w.job.open)))
 		if w.left-p.size > socketBuffers {
 			w.stalled = 0
 		}

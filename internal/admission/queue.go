@@ -50,21 +50,22 @@ func (l *line) withdraw(p *Pass) {
 }
 
 // next returns the first in line of those that are eligible, or nil: the client
-// that has least, then work that has begun, then the oldest.
-func (l *line) next(eligible func(*Pass) bool) (first *Pass) {
+// that has least, and then the first in the given order.
+func (l *line) next(eligible func(*Pass) bool, order func(a, b *Pass) int) (first *Pass) {
 	for _, p := range l.waiting {
-		if eligible(p) && (first == nil || l.compare(p.writer.job, first.writer.job) < 0) {
+		if eligible(p) && (first == nil || l.compare(p, first, order) < 0) {
 			first = p
 		}
 	}
 	return first
 }
 
-func (l *line) compare(a, b *job) int {
-	if a.client != b.client && l.clients[a.client] != l.clients[b.client] {
-		return cmp.Compare(l.clients[a.client], l.clients[b.client])
+func (l *line) compare(a, b *Pass, order func(a, b *Pass) int) int {
+	aClient, bClient := a.writer.job.client, b.writer.job.client
+	if aClient != bClient && l.clients[aClient] != l.clients[bClient] {
+		return cmp.Compare(l.clients[aClient], l.clients[bClient])
 	}
-	return a.compare(b)
+	return order(a, b)
 }
 
 // job is the writes that are of use only together: one PUT, or an upload's parts.
@@ -97,7 +98,7 @@ type queue struct {
 
 	room, turns line
 	unbegun     int64         // the part of room.used that work holds which has had no turn
-	running     map[*job]bool // those that have begun and want more turns
+	running     map[*job]bool // those that have begun and claim more turns
 
 	overdueBytes int64          // the size of all stripes that are overdue and still arriving
 	evictable    map[*Pass]bool // those of them that hold memory, and have not been evicted
@@ -132,10 +133,7 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 		return claimed == 0 || fits || deadlocked && q.turns.used == 0
 	}
 	for {
-		p := q.turns.next(eligible)
-		if p != nil && q.yields(now, p) {
-			p = cmp.Or(q.turns.next(func(p *Pass) bool { return p.onTime() && eligible(p) }), p)
-		}
+		p := q.choose(now, &q.turns, eligible)
 		if p == nil || q.turns.used > 0 && q.turns.used+p.size > limit {
 			return granted
 		}
@@ -186,10 +184,7 @@ func (q *queue) grantRoom(now time.Time) (granted []*Pass) {
 		return j.begun || q.room.clients[j.client] < ration && (q.unbegun == 0 || q.unbegun+p.size <= open)
 	}
 	for {
-		p := q.room.next(eligible)
-		if p != nil && q.yields(now, p) && slices.ContainsFunc(q.room.waiting, (*Pass).onTime) {
-			p = q.room.next(func(p *Pass) bool { return p.onTime() && eligible(p) })
-		}
+		p := q.choose(now, &q.room, eligible)
 		if p == nil || q.room.used > 0 && q.room.used+p.size > q.memory {
 			return granted
 		}
@@ -214,10 +209,17 @@ func (q *queue) farBack(now time.Time, p *Pass) bool {
 // expect changes the bytes that a write will yet ask turns for.
 func (q *queue) expect(w *Writer, bytes int64) {
 	w.left += bytes
-	if w.job.left += bytes; w.job.begun && w.job.left > 0 {
-		q.running[w.job] = true
+	w.job.left += bytes
+	q.claim(w.job, w.job.appetite)
+}
+
+// claim sets how many bytes a job could be ready to upload soon.
+func (q *queue) claim(j *job, appetite int64) {
+	j.appetite = appetite
+	if j.begun && j.left > 0 && appetite > 0 {
+		q.running[j] = true
 	} else {
-		delete(q.running, w.job)
+		delete(q.running, j)
 	}
 }
 

@@ -19,9 +19,13 @@ package admission
 // wait is evicted before it starts. A fast sender then pays for one copy through the
 // disk's cache, and waits only behind stripes that have arrived in full.
 //
+// Those can be many seconds' worth too: a crowd may all finish at once, or each send one whole
+// stripe and stop in the next. So such stripes go to the back of both lines; see demerits.
+//
 // See journal/slow-clients.md.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -35,7 +39,7 @@ func (q *queue) markOverdue(p *Pass) {
 		return
 	}
 	p.slow = true
-	p.writer.job.appetite = 0
+	q.claim(p.writer.job, 0)
 	q.overdueBytes += p.size
 	if p.held > 0 {
 		q.evictable[p] = true
@@ -51,12 +55,56 @@ func (q *queue) markReceived(p *Pass) {
 	delete(q.evictable, p)
 }
 
-func (p *Pass) onTime() bool { return !p.slow }
+// crowded reports whether slow senders are what other writers would wait for. When the
+// bucket is slow it is the bucket, and writers must be slowed rather than received.
+func (q *queue) crowded(now time.Time) bool {
+	return q.overdueBytes >= q.memory/4 && !q.window.slow(now)
+}
 
-// yields reports whether a pass lets those that were on time go first, in either line. Slow
-// senders may all finish at once, and would be older than everyone else. But when the bucket
-// is slow, the usual order is what turns its bandwidth into whole objects.
-func (q *queue) yields(now time.Time, p *Pass) bool { return p.slow && !q.window.slow(now) }
+// demerits counts the reasons to serve a pass after others:
+//
+//  1. It was overdue.
+//  2. There is a crowd of slow senders, and this is the first of several stripes. Its sender
+//     may well stop in the next, and uploading it gives no client an answer.
+//
+// When the bucket is slow neither counts, since the usual order is what turns its bandwidth
+// into whole objects.
+func (q *queue) demerits(now time.Time, p *Pass) (count int) {
+	if p.slow && !q.window.slow(now) {
+		count++
+	}
+	firstOfSeveral := !p.writer.job.begun && p.writer.left > p.size
+	if firstOfSeveral && q.crowded(now) {
+		count++
+	}
+	return count
+}
+
+// choose returns the eligible pass that is next in a line, or nil.
+//
+// The usual order is work that has begun, and then the oldest. Passes with demerits come
+// after all others, and among them the newest is first: it is the least likely to belong
+// to the crowd.
+func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass {
+	order := func(a, b *Pass) int {
+		aDemerits, bDemerits := q.demerits(now, a), q.demerits(now, b)
+		if aDemerits == 0 && bDemerits == 0 {
+			return a.writer.job.compare(b.writer.job)
+		}
+		return cmp.Or(cmp.Compare(aDemerits, bDemerits), cmp.Compare(b.writer.job.number, a.writer.job.number))
+	}
+	p := l.next(eligible, order)
+	if p == nil || q.demerits(now, p) == 0 {
+		return p
+	}
+	// A crowd's small stripes must not keep slipping past a larger one that does not fit
+	// yet. Work that has begun still may, since the larger one may be waiting for it to end.
+	first := l.next(func(*Pass) bool { return true }, order)
+	if p == first {
+		return p
+	}
+	return l.next(func(p *Pass) bool { return p.writer.job.begun && eligible(p) }, order)
+}
 
 // evict returns the passes that must give their memory to those in line, and the passes
 // in line that must start without any, which it takes out of the line.
@@ -69,8 +117,7 @@ func (q *queue) evict(now time.Time, diskHasRoom bool) (holders, waiters []*Pass
 	}
 	clear(q.evictable)
 
-	// When the bucket is what writers wait for, they must be slowed and not received.
-	if q.overdueBytes < q.memory/4 || q.window.slow(now) || !diskHasRoom {
+	if !q.crowded(now) || !diskHasRoom {
 		return holders, nil
 	}
 	q.room.waiting = slices.DeleteFunc(q.room.waiting, func(p *Pass) bool {

@@ -78,6 +78,47 @@ func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
 	}
 }
 
+func TestSendersThatStopInTheirSecondStripeKeepNobodyWaiting(t *testing.T) {
+	const senders, size = 600, 6 * mb
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(defaultMemory)
+		w.with(func() { w.rate = 600 * mb })
+		gate, resume := w.gates[0], make(chan struct{})
+		var crowd sync.WaitGroup
+		for i := range senders {
+			writer := gate.NewWriter("client", fmt.Sprint(i), 2*size)
+			crowd.Go(func() {
+				first, err := writer.Enter(t.Context(), size)
+				if err != nil || first.AwaitTurn(t.Context()) != nil {
+					t.Error("a first stripe was refused")
+					return
+				}
+				crowd.Go(func() {
+					w.upload(size)
+					first.Uploaded(true)
+					first.Leave()
+				})
+				w.stall(t, writer, size, resume)
+			})
+		}
+		synctest.Wait()
+		for _, healthy := range []int64{10 * mb, 30 * mb} {
+			began := time.Now()
+			err := w.write(gate, "client", fmt.Sprint("healthy", healthy), load{1, 1, healthy, 400 * mb})
+			if took := time.Since(began); err != nil || took > 2*time.Second {
+				t.Errorf("a write of %d bytes took %v: %v", healthy, took, err)
+			}
+		}
+		if gate.Stats().Waiting == 0 {
+			t.Error("the crowd was gone too soon to be in the way")
+		}
+		time.Sleep(10 * time.Second)
+		close(resume)
+		crowd.Wait()
+		w.stop(t)
+	})
+}
+
 func TestNoSenderIsEvictedForNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(2 * stripeSize)
