@@ -31,6 +31,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | entry | the question |
 | --- | --- |
 | [metadata-and-commits](metadata-and-commits.md) | Where does metadata live, and how does a write commit? |
+| [parts-beside-their-commit](parts-beside-their-commit.md) | How can an upload in parts be as quick as on the bare bucket? |
 | [rival-appenders](rival-appenders.md) | How do two gateways commit when they cannot reach each other? |
 | [checkpoints](checkpoints.md) | How does the log stay short, and a rebuild quick? |
 | [catalog-members](catalog-members.md) | Why does a catalog member never reuse its disk? |

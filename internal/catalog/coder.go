@@ -12,8 +12,12 @@ import (
 	"time"
 )
 
-// format is the first byte of every record and log entry.
-const format = 1
+const (
+	// format is the first byte of every log entry, and of every record but the one below.
+	format = 1
+	// unconfirmedPartFormat is the first byte of an unconfirmed part's record.
+	unconfirmedPartFormat = 2
+)
 
 var errMalformed = errors.New("malformed record")
 
@@ -24,6 +28,8 @@ type coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
+	// When reading, found is the record's format, and known the one that it is being read as.
+	found, known byte
 }
 
 func encode[T any](v T, code func(*coder, *T)) []byte {
@@ -37,14 +43,26 @@ func decode[T any](data []byte, code func(*coder, *T)) (T, error) {
 	if len(data) == 0 {
 		return zero, errMalformed
 	}
-	if data[0] != format {
-		return zero, fmt.Errorf("record has format %d, and this version of Mayfly reads format %d", data[0], format)
+	c := coder{buf: data[1:], reading: true, found: data[0], known: format}
+	code(&c, &v)
+	if c.found != c.known {
+		return zero, fmt.Errorf("record has format %d, and this version of Mayfly reads format %d", c.found, c.known)
 	}
-	c := coder{buf: data[1:], reading: true}
-	if code(&c, &v); c.failed || len(c.buf) > 0 {
+	if c.failed || len(c.buf) > 0 {
 		return zero, errMalformed
 	}
 	return v, nil
+}
+
+// otherFormat codes a flag in the first byte of a record, which is other if the flag is set.
+func (c *coder) otherFormat(other byte, flag *bool) {
+	switch {
+	case c.reading && c.found == other:
+		c.known = other
+		*flag = true
+	case !c.reading && *flag:
+		c.buf[0] = other
+	}
 }
 
 func (c *coder) fail() { c.buf, c.failed = nil, true }

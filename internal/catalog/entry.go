@@ -33,6 +33,7 @@ func opKinds() []Op {
 		CreateUpload{}, PutPart{}, undated[Complete]{}, Abort{},
 		Collected{}, Condemn{}, scanningHorizon{},
 		Put{}, Copy{}, Delete{}, Complete{}, DeleteBucket{}, DropUpload{}, Horizon{},
+		AnnouncePart{}, ConfirmPart{},
 	}
 }
 
@@ -151,7 +152,7 @@ func codeCommand(c *coder, command *Command) {
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
 func Grows(op Op) bool {
 	switch op.(type) {
-	case CreateBucket, Put, Copy, SetObject, CreateUpload, PutPart:
+	case CreateBucket, Put, Copy, SetObject, CreateUpload, PutPart, AnnouncePart:
 		return true
 	}
 	return false

@@ -60,6 +60,7 @@ func everyOp() Entry {
 		undated[Complete]{complete}, Abort{ref, "k", id},
 		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}}, scanningHorizon{6},
 		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
+		AnnouncePart{ref, "k", id, object.Part{Number: 2, Size: 3, Modified: at, Digest: v.Digest, Blob: v.Blobs[0]}, 8}, ConfirmPart{v.Content, 2, 5},
 	} {
 		e.Commands = append(e.Commands, Command{CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, op})
 	}
@@ -96,6 +97,20 @@ func compareWithStored(t *testing.T, golden string, want Entry) {
 func TestAnAverageObjectHasASmallRecord(t *testing.T) {
 	if size := len(encode(uploaded(), codeVersion)); size > 200 {
 		t.Fatalf("the record takes %d bytes", size)
+	}
+}
+
+// The first release reads every part's record with codePart, and would take it for durable.
+func TestOnlyAnUnconfirmedPartHasARecordThatTheFirstReleaseRefuses(t *testing.T) {
+	for _, unconfirmed := range []bool{false, true} {
+		part := object.Part{Number: 2, Blob: uploaded().Blobs[1], Unconfirmed: unconfirmed}
+		record := encode(part, codePartRecord)
+		if got, err := decode(record, codePartRecord); err != nil || !reflect.DeepEqual(got, part) {
+			t.Errorf("got %+v, want %+v: %v", got, part, err)
+		}
+		if _, err := decode(record, codePart); (err != nil) != unconfirmed {
+			t.Errorf("with unconfirmed=%v the first release gets the error %v", unconfirmed, err)
+		}
 	}
 }
 

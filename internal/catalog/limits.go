@@ -51,6 +51,8 @@ func withinLimits(op Op) bool {
 		return len(uploadKey(op.Bucket.Name, op.Upload.Key, op.Upload.ID)) <= maxKey
 	case PutPart:
 		return op.Part.Number >= 1 && op.Part.Number <= object.MaxParts // or a release could not hold them all
+	case AnnouncePart:
+		return withinLimits(PutPart(op))
 	case Put:
 		return len(encode(op.Version.Digest, codeDigest)) <= maxDigest
 	case Complete:

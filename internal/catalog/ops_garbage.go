@@ -39,7 +39,7 @@ func codeAttempt(c *coder, a *Attempt) {
 	number(c, &a.Attempt)
 }
 
-// Condemn makes every later Put or PutPart of up to object.MaxPage blobs fail.
+// Condemn makes every later Put, PutPart or AnnouncePart of up to object.MaxPage blobs fail.
 // It does nothing to a blob that is committed already, so a condemned blob is
 // garbage only if a snapshot taken afterwards does not name it.
 type Condemn struct{ Attempts []Attempt }

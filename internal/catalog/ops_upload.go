@@ -23,7 +23,7 @@ func (s *state) openUpload(b object.BucketRef, key, id string) (stripe.ContentID
 func (s *state) parts(content stripe.ContentID) []object.Part {
 	var parts []object.Part
 	for _, p := range s.all(partsOf(content)) {
-		parts = append(parts, *parse(s, p, codePart))
+		parts = append(parts, *parse(s, p, codePartRecord))
 	}
 	return parts
 }
@@ -121,16 +121,16 @@ func (o PutPart) apply(s *state) error {
 		return err
 	}
 	key := partKey(content, o.Part.Number)
-	if old := load(s, key, codePart); old != nil {
+	if old := load(s, key, codePartRecord); old != nil {
 		s.release(BlobsOf(*old))
 	}
-	s.put(key, encode(o.Part, codePart))
+	s.put(key, encode(o.Part, codePartRecord))
 	return nil
 }
 
 // Complete turns an upload into a version, and releases the parts left out. The
 // sender builds the version from the parts that it read; if one has been sent
-// again since, the answer is ErrInvalidPart. Completing twice succeeds.
+// again since, or is unconfirmed, the answer is ErrInvalidPart. Completing twice succeeds.
 type Complete struct {
 	Bucket  object.BucketRef
 	ID      string
@@ -166,6 +166,9 @@ func (o Complete) apply(s *state) error {
 	}
 	chosen, unused := choose(s.parts(content), v.Parts)
 	if len(chosen) == 0 || len(chosen) != len(v.Parts) || !slices.Equal(BlobsOf(chosen...), v.Blobs) || !bytes.Equal(chosen[0].Inline, v.Inline) {
+		return object.ErrInvalidPart
+	}
+	if slices.ContainsFunc(chosen, func(p object.Part) bool { return p.Unconfirmed }) {
 		return object.ErrInvalidPart
 	}
 	if err := o.If.Check(old); err != nil {

@@ -153,11 +153,11 @@ func (c *Catalog) Released(ctx context.Context, after uint64, limit int) ([]Rele
 	return collect(ctx, s, Range{releaseKey(after + 1), under(releaseKeys).To}, limit, codeRelease)
 }
 
-// Parts returns the first parts of an upload whose numbers are above after.
+// Parts returns the first parts of an upload whose numbers are above after, confirmed or not.
 func (s *Snapshot) Parts(ctx context.Context, u object.Upload, after, limit int) ([]object.Part, error) {
 	content, _ := object.UploadContent(u.ID)
 	first := partKey(content, min(max(after, 0), object.MaxParts)+1)
-	return collect(ctx, s, Range{first, under(partsOf(content)).To}, limit, codePart)
+	return collect(ctx, s, Range{first, under(partsOf(content)).To}, limit, codePartRecord)
 }
 
 // Buckets visits every bucket, by name.
@@ -247,12 +247,22 @@ func (s *Snapshot) Blobs(ctx context.Context, visit func(stripe.Blob) error) err
 	}
 	err := visitAll(ctx, s, versionKeys, skimVersion, func(v object.Version) error { return all(v.Blobs) })
 	if err == nil {
-		err = visitAll(ctx, s, partKeys, codePart, func(p object.Part) error { return all(BlobsOf(p)) })
+		err = visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error { return all(BlobsOf(p)) })
 	}
 	if err == nil {
 		err = visitAll(ctx, s, releaseKeys, codeRelease, func(r Release) error { return all(r.Blobs) })
 	}
 	return err
+}
+
+// UnconfirmedBlobs visits those of Blobs that the bucket may rightly lack.
+func (s *Snapshot) UnconfirmedBlobs(ctx context.Context, visit func(stripe.Blob)) error {
+	return visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error {
+		if p.Unconfirmed {
+			visit(p.Blob)
+		}
+		return nil
+	})
 }
 
 // Records visits all that a checkpoint must hold beside the head, in key order.

@@ -177,6 +177,13 @@ func codeUpload(c *coder, u *object.Upload) {
 	codeChecksum(c, &u.Checksum)
 }
 
+// codePartRecord gives an unconfirmed part a format of its own, so that a program which
+// would take it for a durable part refuses it.
+func codePartRecord(c *coder, p *object.Part) {
+	c.otherFormat(unconfirmedPartFormat, &p.Unconfirmed)
+	codePart(c, p)
+}
+
 func codePart(c *coder, p *object.Part) {
 	number(c, &p.Number)
 	number(c, &p.Size)

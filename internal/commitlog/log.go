@@ -69,6 +69,9 @@ type Log struct {
 
 	atRisk  atomic.Bool
 	repairs atomic.Int64
+
+	// background holds the ops of CommitInBackground.
+	background chan catalog.Op
 }
 
 // New returns a Log that commits nothing until Run is called.
@@ -79,7 +82,7 @@ func New(cfg Config) *Log {
 	if cfg.OnRelease == nil {
 		cfg.OnRelease = func([]stripe.Blob) {}
 	}
-	return &Log{cfg: cfg, appender: newAppender(cfg), standings: &standings{peers: map[string]standing{}}}
+	return &Log{cfg: cfg, appender: newAppender(cfg), standings: &standings{peers: map[string]standing{}}, background: make(chan catalog.Op, maxBackground)}
 }
 
 // Run appends entries, and writes checkpoints while this gateway leads, until ctx ends.
@@ -88,6 +91,7 @@ func (l *Log) Run(ctx context.Context) error {
 	upkeep.Go(func() { l.keepCheckpoints(ctx) })
 	upkeep.Go(func() { l.appender.marker.run(ctx) })
 	upkeep.Go(func() { l.appender.serveInbox(ctx) })
+	upkeep.Go(func() { l.serveBackground(ctx) })
 	l.appender.run(ctx)
 	upkeep.Wait()
 	return nil

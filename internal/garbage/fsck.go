@@ -72,6 +72,10 @@ func Audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cut
 	if err := before.Blobs(ctx, func(b stripe.Blob) error { books.of(attemptOf(b)).namedBefore = true; return nil }); err != nil {
 		return Report{}, err
 	}
+	// The segments of an unconfirmed part may arrive after the listing, or never.
+	if err := before.UnconfirmedBlobs(ctx, func(b stripe.Blob) { books.of(attemptOf(b)).namedBefore = false }); err != nil {
+		return Report{}, err
+	}
 	err = walkSegments(ctx, bucket, segmentRanges, func(a catalog.Attempt, e backing.Entry) error {
 		books.of(a).found(e, cutoff)
 		return nil

@@ -27,6 +27,9 @@ type Part struct {
 	// The bytes are Inline, or else in Blob. Both are empty in a Version's parts.
 	Blob   stripe.Blob
 	Inline []byte
+
+	// Unconfirmed means that the log does not say whether the bucket holds all of Blob.
+	Unconfirmed bool
 }
 
 // ChosenPart is a part as a client names it when it completes an upload.

@@ -28,45 +28,13 @@ func (s *Store) Uploads(ctx context.Context, b object.BucketRef, q object.Query)
 	return s.catalog.ListUploads(ctx, b, q)
 }
 
-// PutPart writes a part, in place of any earlier one of that number.
-func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string, number int, body Body) (object.Part, error) {
-	if number < 1 || number > object.MaxParts {
-		return object.Part{}, object.ErrInvalidPart
-	}
-	_, snapshot, err := s.catalog.Upload(ctx, b, key, id)
-	if err != nil {
-		return object.Part{}, err
-	}
-	content, _ := object.UploadContent(id)
-	defer s.pins.hold(content)()
-	blob := stripe.NewPart(content, number, body.Size, s.tier.PartShape(number, body.Size))
-	// A tiny first part is too small to be followed, so it is a whole tiny object.
-	part, err := s.receive(ctx, blob, body, number == 1)
-	if err != nil {
-		return object.Part{}, err
-	}
-	part.Number = number
-	return part, s.commit(ctx, catalog.PutPart{Bucket: b, Key: key, ID: id, Part: part, Began: snapshot.Head.Number})
-}
-
-// Parts returns an upload and the first of its parts whose numbers are above after.
-func (s *Store) Parts(ctx context.Context, b object.BucketRef, key, id string, after, limit int) (u object.Upload, parts []object.Part, truncated bool, err error) {
-	u, snapshot, err := s.catalog.Upload(ctx, b, key, id)
-	if err != nil || limit <= 0 {
-		return u, nil, false, err
-	}
-	limit = min(limit, object.MaxParts)
-	parts, err = snapshot.Parts(ctx, u, after, limit+1)
-	return u, parts[:min(limit, len(parts))], len(parts) > limit, err
-}
-
 // Complete makes the chosen parts the key's version; finish computes its digest.
 // Repeating it gives the same version, for as long as the key holds it.
 func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string, chosen []object.ChosenPart, c object.Condition,
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (object.Version, error) {
 
 	content, _ := object.UploadContent(id)
-	u, uploaded, _, err := s.Parts(ctx, b, key, id, 0, object.MaxParts)
+	u, uploaded, err := s.partRecords(ctx, b, key, id, 0, object.MaxParts)
 	if errors.Is(err, object.ErrNoSuchUpload) {
 		return s.completed(ctx, b, key, content, chosen)
 	}
@@ -87,15 +55,27 @@ func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string
 	if v.Digest, err = finish(u, parts); err != nil {
 		return object.Version{}, err
 	}
-	err = s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: v, If: c}, &v)
+	// The confirmations of the last parts are usually ahead of us in the log. See part.go.
+	err = s.commitComplete(ctx, b, id, &v, c)
+	if errors.Is(err, object.ErrInvalidPart) && slices.ContainsFunc(parts, unconfirmed) {
+		if err := s.confirmDurable(ctx, b, key, id); err != nil {
+			return object.Version{}, err
+		}
+		err = s.commitComplete(ctx, b, id, &v, c)
+	}
+	return v, err
+}
+
+func (s *Store) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition) error {
+	err := s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, v)
 	if errors.Is(err, object.ErrTooLarge) {
 		// The SHA-512s of nearly MaxParts parts overflow a record. Better lose them than the upload.
 		for i := range v.Parts {
 			v.Parts[i].Checksum = object.Checksum{}
 		}
-		err = s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: v, If: c}, &v)
+		err = s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, v)
 	}
-	return v, err
+	return err
 }
 
 // completed returns the key's version if it came from these parts of this upload.

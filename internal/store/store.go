@@ -1,9 +1,10 @@
 // Package store is the read path and the write path, as the S3 front end uses them.
 //
 // A write stores its bytes under a fresh id, waits until the bucket holds them,
-// commits a record that names them, and only then returns. A read looks its key
-// up once, and from then on asks only for the ids that it found, which stay
-// pinned against collection until it is closed.
+// commits a record that names them, and only then returns. A part of an upload does
+// the first two at once: see part.go. A read looks its key up once, and from then on
+// asks only for the ids that it found, which stay pinned against collection until it
+// is closed.
 //
 // An error that is an object.Refusal means that nothing changed. After any other,
 // a write may or may not have taken effect.
@@ -28,6 +29,8 @@ type Tier interface {
 	PartShape(number int, size int64) stripe.Shape
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
 	Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error
+	// Durable reports whether the bucket holds all of a blob.
+	Durable(ctx context.Context, blob stripe.Blob) (bool, error)
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (Stream, error)
 	// Prefetch starts on bytes that Open will probably be asked for, and returns at once.

@@ -19,6 +19,12 @@ func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, 
 	return translate(m.Tier.Write(ctx, blob, client, body))
 }
 
+// Durable implements Tier.
+func (m MemoryTier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
+	durable, err := m.Tier.Durable(ctx, blob)
+	return durable, translate(err)
+}
+
 // Open implements Tier.
 func (m MemoryTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (Stream, error) {
 	stream, err := m.Tier.Open(ctx, blobs, offset, length, skim)

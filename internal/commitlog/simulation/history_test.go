@@ -91,9 +91,13 @@ func newHistory(w *world) *history {
 	return &history{world: w, ref: b.BucketRef, start: time.Now()}
 }
 
+// justAfterNow is the time at which to record a call. The fake clock stands still between a
+// client's answer and its next call, and the checker takes equal times to mean an overlap.
+func (h *history) justAfterNow() time.Duration { return time.Since(h.start) + time.Nanosecond }
+
 // do performs and records a request, and reports whether it got a definite answer.
 func (h *history) do(gateway int, in request) bool {
-	p, called := h.gateway(gateway), time.Since(h.start)
+	p, called := h.gateway(gateway), h.justAfterNow()
 	ctx, cancel := context.WithTimeout(p.ctx, 15*time.Second)
 	defer cancel()
 	value, err := h.perform(ctx, p, in)

@@ -11,7 +11,9 @@ import (
 )
 
 // Each bug is an edit to a copy of one source file, which only the compiler's overlay ever sees.
-var plantedBugs = []struct{ name, file, right, wrong string }{
+type plantedBug struct{ name, file, right, wrong string }
+
+var plantedBugs = []plantedBug{
 	{"apply before the bucket has the entry", "../appender.go",
 		"f.err = claim(ctx, a.Bucket, f.entry.Number, data)", "go claim(ctx, a.Bucket, f.entry.Number, data)"},
 	{"acknowledge on winning a number", "../appender.go",
@@ -36,16 +38,55 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 		"s.share(v.Content, +1)", "s.share(v.Content, 0)"},
 }
 
+var plantedUploadBugs = []plantedBug{
+	{"acknowledge a part before it is announced", "../../store/part.go",
+		"return s.commit(ctx, op)\n\t}\n\tbody.Reader", "s.log.CommitInBackground(op); return nil\n\t}\n\tbody.Reader"},
+	{"announce a part with a bad checksum", "../../store/part.go",
+		"a.part.Digest, err = body.Finish()", "a.part.Digest, _ = body.Finish()"},
+	{"commit a part again after an announcement of unknown fate", "../../store/part.go",
+		"a.cancel == nil || refused {", "a.cancel == nil || refused || a.err != nil {"},
+	{"list a part that is not in the bucket", "../../store/part.go",
+		"if !durable {", "if !durable && false {"},
+	{"rely on the writer's confirmation", "../../store/multipart.go",
+		"slices.ContainsFunc(parts, unconfirmed) {", "false {"},
+	{"announce a part over an earlier one", "../../catalog/ops_announce.go",
+		"s.get(key) != nil {", "false {"},
+	{"announce a part that was swept", "../../catalog/ops_announce.go",
+		"s.admit(BlobsOf(o.Part), o.Began)", "s.admit(nil, o.Began)"},
+	{"sweep an unconfirmed part", "../../catalog/read.go",
+		"return all(BlobsOf(p))", "if p.Unconfirmed { return nil }; return all(BlobsOf(p))"},
+}
+
+// These show only after a sequence of events that random runs seldom produce.
+var plantedRareUploadBugs = []plantedBug{
+	{"leave out of a listing a part that was replaced", "../../store/part.go",
+		"if replaced == 0 {", "if replaced >= 0 {"},
+	{"confirm a part that is not in the bucket", "../../store/part.go",
+		"p.Unconfirmed && !missing[p.Blob] {", "p.Unconfirmed || missing[p.Blob] {"},
+	{"complete an upload with an unconfirmed part", "../../catalog/ops_upload.go",
+		"return p.Unconfirmed })", "return false })"},
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedBugs, "^(TestSeeds|TestACheckpointOvertakesARebuild)$")
+}
+
+func TestPlantedUploadBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedUploadBugs, "^TestUploadSeeds$")
+	expectCaught(t, plantedRareUploadBugs, "^(TestAPartIsReplacedUnderAListing|TestAnAnnouncedPartNeverArrives)$")
+}
+
+// expectCaught builds the simulation with each bug in turn, and expects one of tests to report a violation.
+func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 	if !thorough {
 		t.Skip("builds the simulation anew for each bug, so it runs without the race detector only")
 	}
 	violation := regexp.MustCompile(`violation .*`)
-	for _, bug := range plantedBugs {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			overlay := plant(t, bug.file, bug.right, bug.wrong)
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet", "off", "-ldflags", "-s -w", "-run", "^(TestSeeds|TestACheckpointOvertakesARebuild)$", "-failfast", ".").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet", "off", "-ldflags", "-s -w", "-run", tests, "-failfast", ".").CombinedOutput()
 			if !violation.Match(out) {
 				t.Fatalf("not caught:\n%s", out)
 			}

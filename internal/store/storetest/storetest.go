@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -78,6 +79,15 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ string, body io.Rea
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
 	return nil
+}
+
+// Durable implements store.Tier.
+func (t Tier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
+	_, err := t.Bucket.Get(ctx, blob.SegmentKeys()[0])
+	if err != nil && !errors.Is(err, backing.ErrNotFound) {
+		return false, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	}
+	return err == nil, nil
 }
 
 // Open implements store.Tier.

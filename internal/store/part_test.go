@@ -1,0 +1,123 @@
+package store_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
+)
+
+// trip is how long the bucket takes to answer in these tests.
+const trip = 50 * time.Millisecond
+
+// slowBucket makes each request take a trip, and then meet the fault that is given for its kind.
+func (f fixture) slowBucket(segments, log backingtest.Fault) {
+	f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+		time.Sleep(trip)
+		if strings.HasPrefix(c.Key, "log/") {
+			return log
+		}
+		return segments
+	})
+}
+
+// rest lets the commits that nobody waits for end, and makes the bucket quick and sound again.
+func (f fixture) rest() {
+	time.Sleep(time.Minute)
+	f.Backing.SetHook(nil)
+}
+
+// lists checks one page of the upload's parts.
+func (u upload) lists(limit int, wantMore bool, want ...object.Part) {
+	u.t.Helper()
+	_, got, more, err := u.Parts(u.t.Context(), u.b, "k", u.id, 0, limit)
+	u.want(err, nil)
+	same := func(a, b object.Part) bool {
+		return a.Blob == b.Blob && a.Digest == b.Digest && a.Modified == b.Modified
+	}
+	if more != wantMore || !slices.EqualFunc(got, want, same) {
+		u.t.Fatalf("listed %+v, with more=%v; want %+v", got, more, want)
+	}
+}
+
+func TestAPartAndItsCompletionEachWaitForTheBucketOnce(t *testing.T) {
+	run(t, func(f fixture) {
+		u := f.upload()
+		f.slowBucket(backingtest.None, backingtest.None)
+		began := time.Now()
+		part := u.send(1, large(1))
+		sent := time.Now()
+		time.Sleep(time.Millisecond) // the answer goes to the client, and its next request comes back
+		u.completes(nil, part)
+		if sending, completing := sent.Sub(began), time.Since(sent); max(sending, completing) >= 2*trip {
+			f.t.Errorf("the part took %v, and completing it %v", sending, completing)
+		}
+		f.rest()
+		f.holds("k", large(1))
+	})
+}
+
+func TestAPartIsRefusedUnlessTheBucketTakesBothItsSegmentsAndItsRecord(t *testing.T) {
+	for _, faults := range [][2]backingtest.Fault{{backingtest.Fail, backingtest.None}, {backingtest.None, backingtest.Fail}} {
+		run(t, func(f fixture) {
+			u := f.upload()
+			f.slowBucket(faults[0], faults[1])
+			_, err := f.PutPart(f.t.Context(), f.b, "k", u.id, 1, storetest.Body(large(1)))
+			f.want(err, object.ErrUnavailable)
+			f.rest()
+			u.lists(10, false)
+		})
+	}
+}
+
+func TestAPartIsRefusedIfItsUploadEndsWhileItArrives(t *testing.T) {
+	run(t, func(f fixture) {
+		u := f.upload()
+		body := during(large(1), func() { f.want(f.Abort(f.t.Context(), f.b, "k", u.id), nil) })
+		part, err := f.PutPart(f.t.Context(), f.b, "k", u.id, 1, body)
+		f.want(err, object.ErrNoSuchUpload)
+		f.released(part.Blob)
+	})
+}
+
+func TestFailedPartsNeitherShortenAPageNorDisplaceOthers(t *testing.T) {
+	run(t, func(f fixture) {
+		u := f.upload()
+		third, fourth := u.send(3, large(3)), u.send(4, large(4))
+		f.slowBucket(backingtest.Fail, backingtest.None)
+		for number := 1; number <= 3; number++ {
+			_, err := f.PutPart(f.t.Context(), f.b, "k", u.id, number, storetest.Body(large(9)))
+			f.want(err, object.ErrUnavailable)
+		}
+		f.rest()
+		u.lists(1, true, third)
+		u.lists(2, false, third, fourth)
+		first := u.send(1, large(1))
+		u.lists(10, false, first, third, fourth)
+	})
+}
+
+func TestAnUploadCompletesWithPartsThatNobodyConfirmedAndPartsOfTheFirstRelease(t *testing.T) {
+	run(t, func(f fixture) {
+		u := f.upload()
+		content, _ := object.UploadContent(u.id)
+		stored := func(number int, data []byte) catalog.PutPart {
+			tier, body := storetest.Tier{Bucket: f.Backing}, storetest.Body(data)
+			part := object.Part{Number: number, Size: body.Size, Blob: tier.NewBlob(content, body.Size)}
+			f.want(tier.Write(f.t.Context(), part.Blob, "", body.Reader), nil)
+			part.Digest, _ = body.Finish()
+			return catalog.PutPart{Bucket: f.b, Key: "k", ID: u.id, Part: part}
+		}
+		old, unconfirmed := stored(1, fullPart(1)), stored(2, large(2))
+		_, err := f.Log.CommitAll(f.t.Context(), []catalog.Op{old, catalog.AnnouncePart(unconfirmed)})
+		f.want(err, nil)
+		u.lists(10, false, old.Part, unconfirmed.Part)
+		u.completes(nil, old.Part, unconfirmed.Part)
+		f.holds("k", append(fullPart(1), large(2)...))
+	})
+}
