@@ -22,6 +22,7 @@ import (
 
 	"github.com/aws/aws-lambda-go/lambda"
 
+	"mayfly/internal/buffer"
 	"mayfly/internal/wire"
 )
 
@@ -34,6 +35,8 @@ const (
 	longestShift = 10 * time.Second
 	// heapLimit keeps the Go heap inside what wire.Capacity leaves for it.
 	heapLimit = 18 << 20
+	// idleBatches is how much of that heap may lie unused between encrypted replies.
+	idleBatches = 1 << 20
 )
 
 // ErrFenced is returned by Invoke when this copy must cease to exist.
@@ -71,6 +74,8 @@ type Instance struct {
 	memory *memory
 	filler *filler
 	out    *outbox
+	// batches is the memory in which encrypted replies are collected.
+	batches buffer.Pool
 	// changed prompts the running invocation to consider sleeping.
 	changed chan struct{}
 
@@ -91,7 +96,7 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 	}
 	in := &Instance{
 		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
-		changed: make(chan struct{}, 1), links: map[string]*link{},
+		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches},
 	}
 	in.woken = sync.NewCond(&in.mu)
 	return in, nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mayfly/internal/buffer"
+	"mayfly/internal/network/bulktls"
 	"mayfly/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (l *link) run(hello wire.Hello, ca string) {
 		return
 	}
 	context.AfterFunc(l.ctx, func() { conn.Close() })
-	secured := secure(conn, l.address, ca)
+	secured := l.secure(conn, ca)
 	if _, err := secured.Write(wire.Header{Kind: wire.KindHello}.Encode(hello.Encode())); err != nil {
 		return
 	}
@@ -57,14 +58,14 @@ func (l *link) run(hello wire.Hello, ca string) {
 	}
 }
 
-func secure(conn net.Conn, address, ca string) net.Conn {
+func (l *link) secure(conn net.Conn, ca string) net.Conn {
 	if ca == "" {
 		return conn
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(ca))
-	host, _, _ := net.SplitHostPort(address)
-	return tls.Client(conn, &tls.Config{RootCAs: roots, ServerName: host, MinVersion: tls.VersionTLS13})
+	host, _, _ := net.SplitHostPort(l.address)
+	return bulktls.Client(conn, &tls.Config{RootCAs: roots, ServerName: host, MinVersion: tls.VersionTLS13}, &l.in.batches)
 }
 
 // update changes the instance's state under its lock.

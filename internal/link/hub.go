@@ -13,7 +13,6 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -22,6 +21,7 @@ import (
 	"time"
 
 	"mayfly/internal/buffer"
+	"mayfly/internal/network/bulktls"
 	"mayfly/internal/wire"
 )
 
@@ -160,7 +160,7 @@ func (h *Hub) identify(conn net.Conn) *remote {
 
 // underlying strips TLS, whose Close waits on a peer that may be frozen.
 func underlying(conn net.Conn) net.Conn {
-	if secured, ok := conn.(*tls.Conn); ok {
+	if secured, ok := conn.(*bulktls.Conn); ok {
 		return secured.NetConn()
 	}
 	return conn

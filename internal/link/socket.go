@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/buffer"
 	"mayfly/internal/wire"
 )
 
@@ -160,7 +161,7 @@ func (r *remote) write(s *socket) {
 				return
 			}
 		}
-		_, err := frames.WriteTo(s.conn)
+		_, err := buffer.Write(s.conn, frames)
 		if put != nil {
 			close(put.written)
 		}

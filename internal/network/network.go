@@ -15,6 +15,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"mayfly/internal/network/bulktls"
 )
 
 const (
@@ -87,30 +89,39 @@ func (n *Network) CheckLink(address string) error {
 // ListenForNodes listens for other nodes. With TLS, both ends prove that they
 // know the cluster secret.
 func (n *Network) ListenForNodes(address string) (net.Listener, error) {
-	return n.listen(address, tls.RequireAndVerifyClientCert, "h2")
-}
-
-// ListenForInstances listens for function instances. They hold no certificate,
-// and prove themselves inside the connection instead.
-func (n *Network) ListenForInstances(address string) (net.Listener, error) {
-	return n.listen(address, tls.NoClientCert)
-}
-
-func (n *Network) listen(address string, clients tls.ClientAuthType, protocols ...string) (net.Listener, error) {
-	if err := n.CheckLink(address); err != nil {
-		return nil, err
-	}
-	listener, err := Listen(address)
+	listener, err := n.listenForLink(address)
 	if err != nil || n.identity == nil {
 		return listener, err
 	}
-	return tls.NewListener(listener, &tls.Config{
+	return tls.NewListener(listener, n.serverTLS(tls.RequireAndVerifyClientCert, "h2")), nil
+}
+
+// ListenForInstances listens for function instances. They hold no certificate,
+// and prove themselves inside the connection instead. With TLS, the connections
+// are of type *bulktls.Conn.
+func (n *Network) ListenForInstances(address string) (net.Listener, error) {
+	listener, err := n.listenForLink(address)
+	if err != nil || n.identity == nil {
+		return listener, err
+	}
+	return bulktls.NewListener(listener, n.serverTLS(tls.NoClientCert)), nil
+}
+
+func (n *Network) listenForLink(address string) (net.Listener, error) {
+	if err := n.CheckLink(address); err != nil {
+		return nil, err
+	}
+	return Listen(address)
+}
+
+func (n *Network) serverTLS(clients tls.ClientAuthType, protocols ...string) *tls.Config {
+	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{n.identity.certificate},
 		ClientAuth:   clients,
 		ClientCAs:    n.identity.roots,
 		NextProtos:   protocols,
-	}), nil
+	}
 }
 
 // Listen opens a plain listener, and words its failure for an operator.

@@ -130,9 +130,7 @@ func New(config Config) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	l = watchedListener{Listener: l, stall: readerStalls * s.config.StallLimit, room: semaphore.NewWeighted(maxConnections), downloads: &s.downloads}
 	if s.config.TLS != nil {
-		config := s.config.TLS.Clone()
-		config.NextProtos = []string{"http/1.1"} // as on S3: parallel ranges should not share one connection
-		l = tls.NewListener(l, config)
+		l = newSecureListener(l, s.config.TLS, s.config.Log)
 	}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(s.handle),

@@ -1,0 +1,57 @@
+package s3api
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+
+	"mayfly/internal/network/bulktls"
+)
+
+// secureListener hands out TLS connections that send a body's records in batches. net/http does
+// the handshake only for a *tls.Conn, so these do it themselves, and report a failure as it would.
+type secureListener struct {
+	net.Listener
+	log *slog.Logger
+}
+
+func newSecureListener(plain net.Listener, config *tls.Config, log *slog.Logger) secureListener {
+	config = config.Clone()
+	config.NextProtos = []string{"http/1.1"} // as on S3: parallel ranges should not share one connection
+	return secureListener{bulktls.NewListener(plain, config), log}
+}
+
+func (l secureListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &secureConn{Conn: conn.(*bulktls.Conn), log: l.log}, nil
+}
+
+type secureConn struct {
+	*bulktls.Conn
+	log      *slog.Logger
+	greeting sync.Once
+}
+
+// Read begins with the handshake, which so falls under net/http's deadline for a request's headers.
+func (c *secureConn) Read(p []byte) (int, error) {
+	c.greeting.Do(c.greet)
+	return c.Conn.Read(p)
+}
+
+// greet keeps no error, because crypto/tls returns it again from every read and write.
+func (c *secureConn) greet() {
+	err := c.Handshake()
+	if err == nil {
+		return
+	}
+	c.log.Warn("a TLS handshake failed", "client", c.RemoteAddr(), "error", err)
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
+	}
+}
