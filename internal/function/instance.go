@@ -86,6 +86,7 @@ type Instance struct {
 	links      map[string]*link // by gateway address
 	lingering  time.Time
 	fills      int
+	demand     demand
 }
 
 // New returns an empty instance that holds up to capacity bytes of chunks.
@@ -96,7 +97,7 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 	}
 	in := &Instance{
 		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
-		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches},
+		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches}, demand: demand{meanGap: 2 * wire.CallInterval},
 	}
 	in.woken = sync.NewCond(&in.mu)
 	return in, nil
@@ -163,6 +164,7 @@ func (in *Instance) forget(l *link) {
 // serve lets the links work until nothing keeps the instance awake.
 func (in *Instance) serve(w wire.Wake) {
 	start := time.Now()
+	in.demand.invoked(start, w)
 	in.awake = true
 	in.woken.Broadcast()
 	timer := time.NewTimer(longestShift)
@@ -191,6 +193,9 @@ func (in *Instance) serve(w wire.Wake) {
 // bedtime is when the instance may sleep if nothing more happens.
 func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
 	t := in.lingering
+	if stay := in.demand.stayUntil(); stay.After(t) {
+		t = stay
+	}
 	until := func(since time.Time) {
 		if end := since.Add(patience); end.After(t) {
 			t = end
@@ -211,6 +216,15 @@ func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
 		}
 	}
 	return t
+}
+
+func (in *Instance) held() bool {
+	for _, l := range in.links {
+		if l.held {
+			return true
+		}
+	}
+	return false
 }
 
 func (in *Instance) poke() {

@@ -35,6 +35,12 @@ var (
 	// ErrPlatform means that the platform would not invoke the function. It says
 	// nothing about the instance.
 	ErrPlatform = errors.New("function platform is unavailable")
+	// ErrRateLimited means that the account as a whole makes too many calls. The
+	// platform works, and so may the instance.
+	ErrRateLimited = errors.New("account is over its limit of invocations")
+	// ErrInactive means that the function went unused for so long that the platform
+	// needs minutes to restore it. The call that was refused has started that.
+	ErrInactive = errors.New("function is inactive")
 	// ErrMissing means that the instance does not hold the chunk.
 	ErrMissing = errors.New("instance lacks the chunk")
 	// ErrThrottled means that the bucket told the instance to slow down.
@@ -71,7 +77,7 @@ type Hub struct {
 	mu      sync.RWMutex
 	remotes map[wire.Slot]*remote
 
-	sockets, invocations, busy, fenced, refused, awake atomic.Int64
+	sockets, invocations, busy, limited, fenced, refused, awake atomic.Int64
 }
 
 // Stats are a hub's counters.
@@ -79,7 +85,8 @@ type Stats struct {
 	Sockets     int64         // open now
 	Invocations int64         // made, those that found the function busy included
 	Busy        int64         // invocations that found the function busy
-	Fenced      int64         // copies made to exit, and stale replies rejected
+	Limited     int64         // invocations that a rate limit refused
+	Fenced      int64         // invocations that landed on the wrong copy, and stale replies rejected
 	Refused     int64         // sockets that failed to prove themselves
 	Awake       time.Duration // how long its invocations ran
 }
@@ -92,7 +99,7 @@ func New(cfg Config) *Hub {
 // Stats returns the counters.
 func (h *Hub) Stats() Stats {
 	return Stats{
-		Sockets: h.sockets.Load(), Invocations: h.invocations.Load(), Busy: h.busy.Load(),
+		Sockets: h.sockets.Load(), Invocations: h.invocations.Load(), Busy: h.busy.Load(), Limited: h.limited.Load(),
 		Fenced: h.fenced.Load(), Refused: h.refused.Load(), Awake: time.Duration(h.awake.Load()),
 	}
 }
@@ -209,6 +216,8 @@ func (h *Hub) invoke(ctx context.Context, w wire.Wake) (wire.Woke, error) {
 	switch {
 	case errors.Is(err, ErrBusy):
 		h.busy.Add(1)
+	case errors.Is(err, ErrTooSoon), errors.Is(err, ErrRateLimited):
+		h.limited.Add(1)
 	case errors.Is(err, ErrExited):
 		h.fenced.Add(1)
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -23,12 +24,16 @@ import (
 var (
 	// ErrBusy means that the function is already running.
 	ErrBusy = errors.New("function is busy")
+	// ErrTooSoon means that the function has had all the calls that it may have for
+	// now. It takes another within wire.CallInterval.
+	ErrTooSoon = errors.New("function was called too recently")
 	// ErrExited means that the copy which took the invocation ended during it.
 	ErrExited = errors.New("function exited")
 )
 
 // Invoker invokes the function of w.Instance.Slot, once, and waits for it to
-// return. Its errors are ErrBusy, ErrExited and ErrPlatform.
+// return. Its errors are ErrBusy, ErrTooSoon, ErrExited, ErrRateLimited, ErrInactive
+// and ErrPlatform.
 type Invoker interface {
 	Invoke(ctx context.Context, w wire.Wake) (wire.Woke, error)
 }
@@ -80,14 +85,30 @@ func (l *Lambda) Invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err e
 	switch {
 	case err != nil:
 		return woke, fmt.Errorf("%w: %v", ErrPlatform, err)
-	case response.StatusCode == http.StatusTooManyRequests && bytes.Contains(answer, []byte(types.ThrottleReasonReservedFunctionConcurrentInvocationLimitExceeded)):
-		return woke, ErrBusy
 	case response.StatusCode != http.StatusOK:
-		return woke, fmt.Errorf("%w: %s: %.200s", ErrPlatform, response.Status, answer)
+		return woke, refusal(response, answer)
 	case response.Header.Get("X-Amz-Function-Error") != "" || json.Unmarshal(answer, &woke) != nil:
 		return woke, fmt.Errorf("%w: %.200s", ErrExited, answer)
 	}
 	return woke, nil
+}
+
+// refusal says why the platform did not deliver a call.
+func refusal(response *http.Response, answer []byte) error {
+	var body struct{ Reason types.ThrottleReason }
+	_ = json.Unmarshal(answer, &body) // an answer that is not JSON has no reason
+	switch body.Reason {
+	case types.ThrottleReasonReservedFunctionConcurrentInvocationLimitExceeded:
+		return ErrBusy
+	case types.ThrottleReasonReservedFunctionInvocationRateLimitExceeded:
+		return ErrTooSoon
+	case types.ThrottleReasonFunctionInvocationRateLimitExceeded, types.ThrottleReasonConcurrentInvocationLimitExceeded:
+		return ErrRateLimited
+	}
+	if strings.HasPrefix(response.Header.Get("X-Amzn-Errortype"), "ResourceNotReadyException") {
+		return ErrInactive
+	}
+	return fmt.Errorf("%w: %s: %.200s", ErrPlatform, response.Status, answer)
 }
 
 func (l *Lambda) post(ctx context.Context, w wire.Wake) (*http.Response, error) {

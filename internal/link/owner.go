@@ -51,14 +51,14 @@ func (h *Hub) Dismiss(ctx context.Context, slot wire.Slot, g wire.Generation) er
 	return err
 }
 
-// takeTurn invokes a function, waiting a while if it is busy.
+// takeTurn invokes a function, waiting a while if it is busy or was called too recently.
 func (h *Hub) takeTurn(ctx context.Context, w wire.Wake) (wire.Woke, error) {
 	ctx, cancel := context.WithTimeout(ctx, invokeTimeout)
 	defer cancel()
 	giveUp := time.Now().Add(turnTimeout)
 	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
 		woke, err := h.invoke(ctx, w)
-		if !errors.Is(err, ErrBusy) {
+		if !errors.Is(err, ErrBusy) && !errors.Is(err, ErrTooSoon) {
 			return woke, err
 		}
 		if time.Now().After(giveUp) {

@@ -2,7 +2,7 @@ package link
 
 import (
 	"context"
-	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -171,7 +171,7 @@ func (r *remote) fail(err error) {
 	}
 	// After a partition a fresh socket works at once, where the old one would
 	// sit out its retransmission backoff.
-	if r.socket != nil && (len(r.socket.calls) > 0 || !errors.Is(err, ErrPlatform)) {
+	if r.socket != nil && (len(r.socket.calls) > 0 || !undelivered(err)) {
 		r.socket.close(err)
 		r.socket = nil
 	}
@@ -211,6 +211,7 @@ func (r *remote) payload() wire.Wake {
 	w := wire.Wake{
 		Instance: wire.Instance{Slot: r.slot, Boot: r.boot, Generation: r.generation},
 		Caller:   r.hub.cfg.Advertise, Hold: r.hold, Redial: r.socket == nil,
+		Limited: r.shift.limited, Waited: time.Since(r.shift.heard), Trial: os.Getenv("TRIAL"),
 	}
 	if w.Redial || r.introduce {
 		w.Secret, w.CA, w.Gateways = r.hub.secret(w.Instance), r.hub.cfg.CA, r.hub.cfg.Gateways()

@@ -37,6 +37,7 @@ type waker struct {
 	retry     time.Duration
 	ignored   int
 	strangers int
+	limited   bool // an invocation was refused for coming too soon
 }
 
 type wakeAction int
@@ -81,6 +82,11 @@ func (w *waker) next(now time.Time, invoking, calling bool) (wakeAction, time.Ti
 // confirm notes that the instance is awake and has seen the latest hold.
 func (w *waker) confirm() { w.confirmed, w.ignored, w.strangers = true, 0, 0 }
 
+// undelivered reports whether an error is the platform's, and says nothing about the instance.
+func undelivered(err error) bool {
+	return errors.Is(err, ErrPlatform) || errors.Is(err, ErrRateLimited)
+}
+
 // returned takes the outcome of an invocation. It reports whether the hold must
 // be sent again, or an error if the instance cannot be had. hungUp is whether
 // the instance has closed its socket.
@@ -92,7 +98,11 @@ func (w *waker) returned(now time.Time, outcome error, hungUp bool) (again bool,
 		}
 		w.confirmed, w.invokeAt, w.strangers = false, now, 0
 		return true, nil
-	case errors.Is(outcome, ErrBusy), w.confirmed && errors.Is(outcome, ErrPlatform):
+	case errors.Is(outcome, ErrTooSoon):
+		w.invokeAt = now.Add(refusedRetry)
+		w.limited = true
+		return false, nil
+	case errors.Is(outcome, ErrBusy), w.confirmed && undelivered(outcome):
 		w.invokeAt, w.retry = now.Add(w.retry), min(2*w.retry, lastRetry)
 		return false, nil
 	case errors.Is(outcome, ErrExited):

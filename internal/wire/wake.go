@@ -5,6 +5,10 @@ import "time"
 // Version is the version of the payload and of the frames.
 const Version = 3
 
+// CallInterval is how often a function may be invoked in the long run. Lambda takes ten
+// calls a second for each unit of a function's reserved concurrency, and ours have one.
+const CallInterval = 100 * time.Millisecond
+
 // Wake is the payload of an invocation. Invocations only wake an instance and
 // tell it who it is; all work goes over the sockets that it dials.
 type Wake struct {
@@ -21,6 +25,11 @@ type Wake struct {
 	Hold   uint32 `json:",omitempty"`
 	// Redial says that the caller has no socket from this instance.
 	Redial bool `json:",omitempty"`
+	// Limited says that the platform refused the caller for coming too soon after the
+	// last invocation, and Waited is how long the caller has wanted the instance.
+	Limited bool          `json:",omitempty"`
+	Waited  time.Duration `json:",omitempty"`
+	Trial   string        `json:",omitempty"`
 	// Gateways, when given, are all the addresses to keep a socket to. A gateway
 	// that finds the instance busy can reach it in no other way.
 	Gateways []string `json:",omitempty"`
