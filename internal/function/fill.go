@@ -23,6 +23,12 @@ const (
 	fillMemory = 7 << 20
 	// fillRows is how much of a column is read at a time.
 	fillRows = 4
+	// Connections to the bucket are kept for the next fills. S3 closes an idle one after
+	// about 20 s, so we leave first.
+	idleConnections = 16
+	idleLifetime    = 15 * time.Second
+	// answerTimeout ends a request on a kept connection that has vanished without a reset.
+	answerTimeout = 2 * time.Second
 )
 
 var (
@@ -38,8 +44,9 @@ type filler struct {
 }
 
 func newFiller(dial Dial) *filler {
-	// A frozen instance cannot tell which idle connections have died.
-	transport := &http.Transport{DialContext: dial, DisableKeepAlives: true}
+	transport := &http.Transport{
+		DialContext: dial, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, ResponseHeaderTimeout: answerTimeout,
+	}
 	return &filler{client: &http.Client{Transport: transport}, room: semaphore.NewWeighted(fillMemory)}
 }
 
@@ -151,11 +158,16 @@ func (f *filler) get(ctx context.Context, url string, offset, length int) (io.Re
 	req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	resp, err := f.client.Do(req)
 	if err != nil {
+		if ctx.Err() == nil {
+			f.client.CloseIdleConnections() // they are probably as dead as this one
+		}
 		return nil, err
 	}
 	if resp.StatusCode == http.StatusPartialContent {
 		return resp.Body, nil
 	}
+	// Reading the refusal keeps the connection, which matters most when the bucket is refusing many.
+	_, _ = io.CopyN(io.Discard, resp.Body, 4<<10)
 	resp.Body.Close()
 	if resp.StatusCode == http.StatusServiceUnavailable {
 		return nil, errSlowDown

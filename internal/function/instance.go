@@ -30,6 +30,9 @@ const (
 	// patience is how long an instance stays awake for a gateway that has gone
 	// quiet. One that still needs it invokes it again.
 	patience = 250 * time.Millisecond
+	// longSilence is how long a gateway may say nothing during one invocation before its
+	// socket is replaced. See replaceSilent.
+	longSilence = 3 * time.Second
 	// longestShift ends even a busy invocation, so that a new owner or a new
 	// gateway gets its turn to invoke.
 	longestShift = 10 * time.Second
@@ -39,8 +42,8 @@ const (
 	idleBatches = 1 << 20
 )
 
-// ErrFenced is returned by Invoke when this copy must cease to exist.
-var ErrFenced = errors.New("this copy is fenced")
+// ErrDismissed is returned by Invoke when this process must exit.
+var ErrDismissed = errors.New("this copy is dismissed")
 
 // Dial opens an outgoing connection.
 type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -60,8 +63,8 @@ func Run(dial Dial) {
 		start := time.Now()
 		woke, err := in.Invoke(w)
 		woke.Ran = time.Since(start)
-		if errors.Is(err, ErrFenced) {
-			os.Exit(0) // the only way to make the platform discard a copy
+		if errors.Is(err, ErrDismissed) {
+			os.Exit(0) // the platform resets the copy: a new process takes its place
 		}
 		return woke, err
 	})
@@ -84,6 +87,8 @@ type Instance struct {
 	awake      bool
 	generation wire.Generation
 	links      map[string]*link // by gateway address
+	hello      wire.Hello       // with ca, what the latest caller to say so gave for dialling
+	ca         string
 	lingering  time.Time
 	fills      int
 	demand     demand
@@ -95,6 +100,7 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reserving %d bytes for chunks: %w", capacity, err)
 	}
+	dial = newResolver(dial, net.DefaultResolver.LookupHost).dial
 	in := &Instance{
 		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
 		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches}, demand: demand{meanGap: 2 * wire.CallInterval},
@@ -119,8 +125,10 @@ func (in *Instance) Invoke(w wire.Wake) (wire.Woke, error) {
 		// The caller is stale, and learns so from the answer.
 	case w.Mode == wire.Adopt:
 		in.raise(w.Instance.Generation)
+	case w.Mode == wire.Dismiss:
+		return wire.Woke{}, ErrDismissed
 	default:
-		return wire.Woke{}, ErrFenced
+		// The caller means another copy, and learns from the answer that it missed.
 	}
 	return wire.Woke{Boot: in.boot, Generation: in.generation, Capacity: int64(len(in.memory.arena))}, nil
 }
@@ -141,14 +149,40 @@ func (in *Instance) connect(w wire.Wake) {
 			in.forget(l)
 		}
 	}
-	if !w.Redial && w.Gateways == nil {
-		return // only these payloads say how to dial
+	if w.Secret != nil {
+		in.hello = wire.Hello{Instance: w.Instance, Secret: w.Secret}
+		in.ca = w.CA
 	}
 	for _, address := range append(w.Gateways, w.Caller) {
 		if in.links[address] == nil {
-			l := newLink(in, address)
-			in.links[address] = l
-			go l.run(wire.Hello{Instance: w.Instance, Secret: w.Secret}, w.CA)
+			in.open(address)
+		}
+	}
+}
+
+func (in *Instance) open(address string) {
+	l := newLink(in, address)
+	in.links[address] = l
+	go l.run(in.hello, in.ca)
+}
+
+// replaceSilent dials again where a socket may have vanished without a reset, as all do
+// when the platform recreates a network interface. Only an instance can dial, and only
+// while it runs, so it cannot leave the diagnosis to the gateway.
+//
+// The caller sent its hold before it invoked, so its socket is broken if nothing arrives
+// soon. Another gateway may simply need nothing. But while a long invocation lasts that
+// gateway cannot invoke, and so cannot complain: its socket is replaced on suspicion.
+func (in *Instance) replaceSilent(w wire.Wake, start time.Time) {
+	for address, l := range in.links {
+		limit := longSilence
+		if l.owesHold(w) {
+			limit = patience
+		}
+		silence := min(time.Since(start), time.Since(l.active))
+		if silence >= limit && l.dialled.Before(start) {
+			in.forget(l)
+			in.open(address)
 		}
 	}
 }
@@ -170,6 +204,7 @@ func (in *Instance) serve(w wire.Wake) {
 	timer := time.NewTimer(longestShift)
 	defer timer.Stop()
 	for {
+		in.replaceSilent(w, start)
 		wait := min(time.Until(in.bedtime(w, start)), longestShift-time.Since(start))
 		if wait <= 0 {
 			break
@@ -211,8 +246,8 @@ func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
 		if !l.greeted {
 			until(l.dialled)
 		}
-		if l.address == w.Caller && int32(l.hold-w.Hold) < 0 {
-			until(start) // the caller's hold is still on its way
+		if l.owesHold(w) {
+			until(start)
 		}
 	}
 	return t

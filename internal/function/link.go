@@ -38,6 +38,11 @@ func newLink(in *Instance, address string) *link {
 	return &link{in: in, address: address, dialled: time.Now(), ctx: ctx, close: cancel, sendable: make(chan struct{}, 1)}
 }
 
+// owesHold reports whether this is the caller's socket, and its hold has yet to arrive.
+func (l *link) owesHold(w wire.Wake) bool {
+	return l.address == w.Caller && int32(l.hold-w.Hold) < 0
+}
+
 func (l *link) run(hello wire.Hello, ca string) {
 	defer l.update(func() { l.in.forget(l) })
 	conn, err := l.in.dial(l.ctx, "tcp", l.address)

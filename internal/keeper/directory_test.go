@@ -25,6 +25,8 @@ func (h slowHub) Inventory(_ context.Context, in wire.Instance) ([]stripe.Chunk,
 	return []stripe.Chunk{{Stripe: h.stripe, Column: uint8(in.Slot.Index())}}, nil
 }
 
+func (slowHub) Duplicated(wire.Instance) bool { return false }
+
 func TestAHandoverNeverMakesAStripeSeemAbsent(t *testing.T) {
 	for name, c := range map[string]struct {
 		inventoriesTake time.Duration

@@ -34,6 +34,8 @@ type Hub interface {
 	Drop(ctx context.Context, in wire.Instance, chunks []stripe.ChunkID) error
 	Fill(ctx context.Context, in wire.Instance, order wire.Fill) error
 	Dismiss(ctx context.Context, slot wire.Slot, g wire.Generation) error
+	Duplicated(in wire.Instance) bool
+	KeepActive(ctx context.Context, slot wire.Slot) error
 	HungUp() <-chan wire.Instance
 }
 

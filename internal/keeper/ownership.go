@@ -154,6 +154,7 @@ func (k *Keeper) install(index int, s *shard) {
 	}
 	k.table.Took(k.now(), index, s.claim)
 	k.tasks.start(s.tick)
+	k.tasks.start(s.keepActive)
 	k.tasks.start(s.record)
 }
 

@@ -37,8 +37,10 @@ func (k *Keeper) perform(ctx context.Context, a pool.Action) (r pool.Result) {
 		}
 	case pool.Probe:
 		err = hub.Drop(ctx, in, a.Drop)
+		r.Duplicated = hub.Duplicated(in)
 	case pool.Audit:
 		r.Inventory, err = hub.Inventory(ctx, in)
+		r.Duplicated = hub.Duplicated(in)
 	case pool.Dismiss:
 		err = hub.Dismiss(ctx, in.Slot, in.Generation)
 	case pool.Fill:
@@ -86,8 +88,12 @@ func outcome(err error) pool.Outcome {
 		return pool.Superseded
 	case errors.Is(err, link.ErrPlatform):
 		return pool.PlatformDown
+	case errors.Is(err, link.ErrRateLimited):
+		return pool.RateLimited
 	case errors.Is(err, link.ErrThrottled), errors.Is(err, backing.ErrThrottled):
 		return pool.Throttled
 	}
+	// This includes link.ErrInactive, which is about one function. The pool goes on to other
+	// slots, and so starts the return of all that it needs at once.
 	return pool.Failed
 }

@@ -121,15 +121,6 @@ func TestManyGatewaysWakeOneInstanceWithoutLosingAWakeUp(t *testing.T) {
 	}
 }
 
-func TestADuplicateExitsAndTheOriginalServes(t *testing.T) {
-	r := newRig(t)
-	r.platform.Duplicate(7)
-	for len(r.platform.Copies(7)) > 1 {
-		r.must(r.read(r.hub, r.inst))
-	}
-	r.must(r.read(r.hub, r.inst))
-}
-
 func TestADeadInstanceIsGone(t *testing.T) {
 	r := newRig(t)
 	r.platform.Kill(7)
@@ -259,6 +250,10 @@ func TestFillRebuildsEveryColumnFromTheBucket(t *testing.T) {
 		r.chunk, r.bytes = stripe.Chunk{Stripe: s, Column: uint8(column)}, want
 		r.must(r.hub.Fill(t.Context(), r.inst, wire.Fill{Chunk: r.chunk, URLs: urls}))
 		r.must(r.read(r.hub, r.inst))
+	}
+	// One socket goes to the gateway, and a parity column reads all segments at once.
+	if dials := r.platform.Copies(7)[0].Dials.Load(); dials > int64(1+2*len(urls)) {
+		t.Errorf("%d fills opened %d connections", len(columns), dials)
 	}
 	urls[0] = urls[1] // right size, wrong columns
 	r.want(r.hub.Fill(t.Context(), r.inst, wire.Fill{Chunk: r.chunk, URLs: urls}), link.ErrFailed)

@@ -39,7 +39,26 @@ func (h *Hub) Adopt(ctx context.Context, slot wire.Slot, g wire.Generation) (wir
 	return inst, woke.Capacity, nil
 }
 
-// Dismiss makes the copy that answers exit, unless its generation is newer.
+// KeepActive calls a slot's function and asks nothing of it. Lambda deactivates a function
+// in a VPC after 14 days without a call, and then needs minutes to bring it back.
+func (h *Hub) KeepActive(ctx context.Context, slot wire.Slot) error {
+	_, err := h.takeTurn(ctx, wire.Wake{Instance: wire.Instance{Slot: slot}}) // no copy has boot id 0
+	return err
+}
+
+// Duplicated reports whether this gateway has seen a second copy live beside the instance.
+func (h *Hub) Duplicated(inst wire.Instance) bool {
+	r := h.learn(inst)
+	if r == nil {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.landings.duplicated
+}
+
+// Dismiss makes the copy that answers exit, unless its generation is newer. The platform
+// then resets that copy, which comes back empty and with another boot id.
 func (h *Hub) Dismiss(ctx context.Context, slot wire.Slot, g wire.Generation) error {
 	_, err := h.takeTurn(ctx, wire.Wake{Mode: wire.Dismiss, Instance: wire.Instance{Slot: slot, Generation: g}})
 	switch {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"errors"
 	"os"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ type remote struct {
 	shift      *shift          // nil while nobody wants the instance
 	hold       uint32          // the number of the latest hold
 	invoking   bool
+	landings   landings
 	introduce  bool      // the next invocation lists all gateways
 	lingering  time.Time // awake until then, since our last release
 	failure    error
@@ -200,6 +202,7 @@ func (r *remote) confirmed(hold uint32) {
 		return
 	}
 	s.confirm()
+	r.landings.onOurs()
 	r.failure = nil
 	if s.started.IsZero() {
 		s.started = time.Now()
@@ -220,20 +223,38 @@ func (r *remote) payload() wire.Wake {
 	return w
 }
 
+// judge works out what an invocation's answer says about this copy.
+func (r *remote) judge(w wire.Wake, woke wire.Woke, err error) error {
+	switch {
+	case errors.Is(err, ErrExited):
+		return r.landings.onOther(0, r.hungUp) // there is no telling which copy it was
+	case err != nil:
+		return err
+	case woke.Boot == r.boot:
+		r.landings.onOurs()
+		return nil
+	case woke.Generation.Compare(w.Instance.Generation) > 0:
+		return ErrSuperseded
+	}
+	r.hub.fenced.Add(1)
+	return r.landings.onOther(woke.Boot, r.hungUp)
+}
+
 // invoke runs one invocation, which may outlast the shift that asked for it.
 func (r *remote) invoke(w wire.Wake) {
 	ctx, cancel := context.WithTimeout(context.Background(), invokeTimeout)
 	defer cancel()
-	woke, outcome := r.hub.invoke(ctx, w)
-	if outcome == nil && woke.Boot != r.boot {
-		outcome = ErrSuperseded
-	}
+	woke, failure := r.hub.invoke(ctx, w)
 	r.update(func() {
 		r.invoking = false
+		outcome := r.judge(w, woke, failure)
 		if r.shift == nil {
+			if errors.Is(outcome, ErrGone) {
+				r.fail(outcome) // the next reader learns of it at once, and reports it
+			}
 			return
 		}
-		again, err := r.shift.returned(time.Now(), outcome, r.hungUp)
+		again, err := r.shift.returned(time.Now(), outcome)
 		if err != nil {
 			r.fail(err)
 		} else if again {

@@ -23,9 +23,6 @@ const (
 	// maxIgnored invocations that run without confirming a hold show that the
 	// instance's traffic is being dropped.
 	maxIgnored = 3
-	// maxStrangers invocations in a row that land on other copies show that the
-	// instance is gone. Each such copy exits, so a live instance answers next.
-	maxStrangers = 2
 )
 
 // waker decides when one instance must be invoked, for as long as it is wanted
@@ -36,7 +33,6 @@ type waker struct {
 	invokeAt  time.Time
 	retry     time.Duration
 	ignored   int
-	strangers int
 	limited   bool // an invocation was refused for coming too soon
 }
 
@@ -80,7 +76,10 @@ func (w *waker) next(now time.Time, invoking, calling bool) (wakeAction, time.Ti
 }
 
 // confirm notes that the instance is awake and has seen the latest hold.
-func (w *waker) confirm() { w.confirmed, w.ignored, w.strangers = true, 0, 0 }
+func (w *waker) confirm() {
+	w.confirmed = true
+	w.ignored = 0
+}
 
 // undelivered reports whether an error is the platform's, and says nothing about the instance.
 func undelivered(err error) bool {
@@ -88,15 +87,15 @@ func undelivered(err error) bool {
 }
 
 // returned takes the outcome of an invocation. It reports whether the hold must
-// be sent again, or an error if the instance cannot be had. hungUp is whether
-// the instance has closed its socket.
-func (w *waker) returned(now time.Time, outcome error, hungUp bool) (again bool, err error) {
+// be sent again, or an error if the instance cannot be had.
+func (w *waker) returned(now time.Time, outcome error) (again bool, err error) {
 	switch {
 	case outcome == nil: // it ran, and is asleep now
 		if !w.confirmed {
 			w.ignored++
 		}
-		w.confirmed, w.invokeAt, w.strangers = false, now, 0
+		w.confirmed = false
+		w.invokeAt = now
 		return true, nil
 	case errors.Is(outcome, ErrTooSoon):
 		w.invokeAt = now.Add(refusedRetry)
@@ -105,10 +104,7 @@ func (w *waker) returned(now time.Time, outcome error, hungUp bool) (again bool,
 	case errors.Is(outcome, ErrBusy), w.confirmed && undelivered(outcome):
 		w.invokeAt, w.retry = now.Add(w.retry), min(2*w.retry, lastRetry)
 		return false, nil
-	case errors.Is(outcome, ErrExited):
-		if w.strangers++; w.strangers >= maxStrangers || hungUp {
-			return false, ErrGone
-		}
+	case errors.Is(outcome, errOtherCopy):
 		w.invokeAt = now
 		return false, nil
 	}

@@ -15,7 +15,7 @@ func invocations(why purpose, confirms time.Duration) (at []time.Duration) {
 		action, next := w.next(now, false, false)
 		if now = next; action == invoke {
 			at = append(at, now.Sub(start))
-			w.returned(now, ErrBusy, false)
+			w.returned(now, ErrBusy)
 		}
 	}
 	return at

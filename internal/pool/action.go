@@ -19,7 +19,7 @@ const (
 	Probe
 	// Audit probes Instance and takes its inventory.
 	Audit
-	// Dismiss makes the copy of Instance.Slot that answers exit.
+	// Dismiss makes the copy of Instance.Slot that answers exit, and so lose its memory.
 	Dismiss
 	// Fill makes Instance discard Drop, then rebuild Chunk from the bucket.
 	Fill
@@ -56,6 +56,9 @@ const (
 	// PlatformDown means that the call did not get through, which says nothing
 	// about the instance.
 	PlatformDown
+	// RateLimited means that the account makes too many calls. The platform works, and the
+	// call may be tried again.
+	RateLimited
 	// Throttled means that the bucket answered SlowDown.
 	Throttled
 	// Failed is any other error.
@@ -63,7 +66,7 @@ const (
 )
 
 func (o Outcome) String() string {
-	return [...]string{"ok", "gone", "silent", "superseded", "platform-down", "throttled", "failed"}[o]
+	return [...]string{"ok", "gone", "silent", "superseded", "platform-down", "rate-limited", "throttled", "failed"}[o]
 }
 
 // Result is the answer to an action.
@@ -72,4 +75,6 @@ type Result struct {
 	Boot      wire.Boot      // Adopt
 	Capacity  int64          // Adopt
 	Inventory []stripe.Chunk // Adopt, Audit
+	// Duplicated says, after a probe or an audit, that a second copy shares the slot.
+	Duplicated bool
 }

@@ -121,7 +121,7 @@ type Config struct {
 
 	Window, Span time.Duration
 	ProbeEvery   time.Duration // at most; on average three quarters of it
-	Quarantine   time.Duration // for a slot whose copy serves someone else
+	Quarantine   time.Duration // for a slot whose copies must be reclaimed before it is used again
 
 	// TrialShare is the part of a full pool that data read only once may take from
 	// the rest. Zero treats such data like any other, which is plain LRU.

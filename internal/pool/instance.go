@@ -28,7 +28,9 @@ type slot struct {
 	since    time.Duration // when that began
 	retry    backoff
 	banned   wire.Boot // a copy that sent bad bytes
-	visited  bool      // this owner has seen what the slot holds
+	// restUntil is set while the slot is left alone, so that its copies are reclaimed.
+	restUntil time.Duration
+	visited   bool // this owner has seen what the slot holds
 }
 
 func (s *slot) free(now time.Duration) bool {
@@ -51,9 +53,10 @@ type instance struct {
 	fills          int              // under way
 	filling        int              // bytes that those fills read
 
-	young    bool
-	retiring bool          // its survivors are moving out
-	reviewAt time.Duration // if it is old
+	young      bool
+	retiring   bool          // its survivors are moving out
+	duplicated bool          // and then its slot will rest
+	reviewAt   time.Duration // if it is old
 
 	health     health
 	inherited  bool // its inventory is awaited
@@ -129,7 +132,7 @@ func (p *Pool) adopted(a Action, r Result) {
 	s := &p.slots[a.Instance.Slot.Index()]
 	s.busy = false
 	switch {
-	case r.Outcome == PlatformDown:
+	case r.Outcome == PlatformDown, r.Outcome == RateLimited:
 		p.platform.fail(p.now, 50*time.Millisecond, time.Second)
 		// Try other slots first: the refusal may be about this function alone.
 		s.retry.until = p.now + 2*time.Second
@@ -228,6 +231,8 @@ func (p *Pool) checked(a Action, r Result) {
 		return
 	case PlatformDown:
 		p.refused(in)
+	case RateLimited:
+		// This says nothing about the instance, however often it happens.
 	default:
 		in.health = unreachable
 		in.silent++
@@ -263,6 +268,9 @@ func (p *Pool) answered(in *instance, a Action, r Result) {
 			p.strikeMissing(in, r.Inventory, a.started)
 		}
 		p.takeStock(in, r.Inventory)
+	}
+	if r.Duplicated {
+		p.evacuate(in)
 	}
 }
 

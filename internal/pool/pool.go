@@ -17,6 +17,7 @@
 //	window.go     ageing of stripes and of instances
 //	sizing.go     how many instances are wanted
 //	instance.go   one instance's life: adoption, probes, loss
+//	duplicates.go resting a slot that has two copies
 //	recovery.go   rebuilding chunks, within budget.go's allowance
 package pool
 

@@ -88,7 +88,10 @@ func (p *Pool) age() {
 				p.seal(in)
 			}
 		case in.used == 0 || in.retiring && p.now >= in.reviewAt:
-			if spare > 0 {
+			if in.duplicated {
+				spare--
+				p.rest(in)
+			} else if spare > 0 {
 				spare--
 				p.release(in)
 			} else {
@@ -132,7 +135,13 @@ func (p *Pool) review(in *instance, canGo bool) {
 		p.seal(in)
 		return
 	}
-	in.retiring, in.reviewAt = true, p.now+p.cfg.Span
+	p.retire(in)
+}
+
+// retire has an instance's chunks rebuilt elsewhere. It goes once that is done, or after one span.
+func (p *Pool) retire(in *instance) {
+	in.retiring = true
+	in.reviewAt = p.now + p.cfg.Span
 	for e := range p.resident {
 		if e.find(in) >= 0 {
 			p.repairAfter(e, 0)

@@ -41,8 +41,8 @@ type Wake struct {
 type Mode uint8
 
 const (
-	// Serve wakes one particular copy. Any other copy exits, unless its
-	// generation is newer, which shows that the caller is the stale one.
+	// Serve wakes one particular copy. Any other copy does nothing but say who it
+	// is. If its generation is newer, that shows that the caller is the stale one.
 	Serve Mode = iota
 	// Adopt gives the generation to whichever copy answers.
 	Adopt

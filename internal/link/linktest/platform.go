@@ -8,9 +8,11 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mayfly/internal/function"
 	"mayfly/internal/link"
@@ -23,9 +25,12 @@ type Platform struct {
 	capacity int64
 
 	mu       sync.Mutex
-	copies   map[wire.Slot][]*Copy // invocations land on the last
+	copies   map[wire.Slot][]*Copy // invocations land on each in turn, the newest first
+	turn     map[wire.Slot]int
+	admitted map[wire.Slot]time.Time // the latest call that was
 	busy     map[wire.Slot]bool
 	down     bool
+	limited  bool
 	gateways []string
 }
 
@@ -38,6 +43,10 @@ type Copy struct {
 	// BeforeChunk, if set, runs while chunk bytes are on their way out.
 	BeforeChunk atomic.Pointer[func()]
 
+	// Dials counts the connections opened.
+	Dials atomic.Int64
+
+	flows    sync.Map // of *faultyConn
 	instance *function.Instance
 	ctx      context.Context
 	kill     context.CancelFunc
@@ -45,7 +54,10 @@ type Copy struct {
 
 // New returns a platform whose instances each hold capacity bytes.
 func New(t testing.TB, capacity int64) *Platform {
-	return &Platform{t: t, capacity: capacity, copies: map[wire.Slot][]*Copy{}, busy: map[wire.Slot]bool{}}
+	return &Platform{
+		t: t, capacity: capacity, copies: map[wire.Slot][]*Copy{}, busy: map[wire.Slot]bool{},
+		turn: map[wire.Slot]int{}, admitted: map[wire.Slot]time.Time{},
+	}
 }
 
 // NewHub starts a gateway's hub, and returns it with its address.
@@ -79,17 +91,23 @@ func (p *Platform) Invoke(_ context.Context, w wire.Wake) (wire.Woke, error) {
 		return wire.Woke{}, link.ErrPlatform
 	case p.busy[slot]:
 		return wire.Woke{}, link.ErrBusy
+	case p.limited && time.Since(p.admitted[slot]) < wire.CallInterval:
+		return wire.Woke{}, link.ErrTooSoon
 	case len(p.copies[slot]) == 0:
 		p.start(slot)
 	}
-	c := p.copies[slot][len(p.copies[slot])-1]
+	copies := p.copies[slot]
+	c := copies[len(copies)-1-p.turn[slot]%len(copies)]
+	p.turn[slot]++
+	p.admitted[slot] = time.Now()
 	p.busy[slot] = true
 	p.mu.Unlock()
 	woke, err := c.instance.Invoke(w)
 	p.mu.Lock()
 	p.busy[slot] = false
-	if errors.Is(err, function.ErrFenced) {
-		p.remove(slot)
+	if errors.Is(err, function.ErrDismissed) {
+		p.remove(slot, c)
+		p.start(slot) // a copy that exits is reset
 		return woke, link.ErrExited
 	}
 	return woke, err
@@ -102,18 +120,21 @@ func (p *Platform) Copies(slot wire.Slot) []*Copy {
 	return append([]*Copy(nil), p.copies[slot]...)
 }
 
-// Duplicate starts another copy, on which invocations land from now on.
+// Duplicate starts another copy, which takes the next invocation and its share of the rest.
 func (p *Platform) Duplicate(slot wire.Slot) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.start(slot)
+	p.turn[slot] = 0
 }
 
 // Kill ends the slot's newest copy.
 func (p *Platform) Kill(slot wire.Slot) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.remove(slot)
+	if copies := p.copies[slot]; len(copies) > 0 {
+		p.remove(slot, copies[len(copies)-1])
+	}
 }
 
 // SetDown makes all invocations fail, or work again.
@@ -121,6 +142,13 @@ func (p *Platform) SetDown(down bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.down = down
+}
+
+// LimitCalls makes each function refuse a call within wire.CallInterval of the last.
+func (p *Platform) LimitCalls() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.limited = true
 }
 
 func (p *Platform) start(slot wire.Slot) {
@@ -133,11 +161,19 @@ func (p *Platform) start(slot wire.Slot) {
 	p.copies[slot] = append(p.copies[slot], c)
 }
 
-func (p *Platform) remove(slot wire.Slot) {
-	if last := len(p.copies[slot]) - 1; last >= 0 {
-		p.copies[slot][last].kill()
-		p.copies[slot] = p.copies[slot][:last]
-	}
+func (p *Platform) remove(slot wire.Slot, c *Copy) {
+	c.kill()
+	p.copies[slot] = slices.DeleteFunc(p.copies[slot], func(other *Copy) bool { return other == c })
+}
+
+// Forget silently drops the copy's open flows to an address, for good and both ways.
+func (c *Copy) Forget(address string) {
+	c.flows.Range(func(flow, _ any) bool {
+		if conn := flow.(*faultyConn); conn.RemoteAddr().String() == address {
+			conn.forgotten.Store(true)
+		}
+		return true
+	})
 }
 
 func (c *Copy) dial(_ context.Context, network, address string) (net.Conn, error) {
@@ -145,17 +181,38 @@ func (c *Copy) dial(_ context.Context, network, address string) (net.Conn, error
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(c.ctx, func() { conn.Close() })
-	return faultyConn{Conn: conn, owner: c}, nil
+	flow := &faultyConn{Conn: conn, owner: c}
+	context.AfterFunc(c.ctx, func() { flow.Close() })
+	c.flows.Store(flow, nil)
+	c.Dials.Add(1)
+	return flow, nil
 }
 
 type faultyConn struct {
 	net.Conn
-	owner *Copy
+	owner     *Copy
+	forgotten atomic.Bool
 }
 
-func (c faultyConn) Write(b []byte) (int, error) {
-	if c.owner.Mute.Load() {
+func (c *faultyConn) Read(b []byte) (int, error) {
+	for {
+		n, err := c.Conn.Read(b)
+		if err != nil || !c.forgotten.Load() {
+			return n, err
+		}
+	}
+}
+
+// Close leaves a forgotten flow open, for its peer to close.
+func (c *faultyConn) Close() error {
+	if c.forgotten.Load() {
+		return c.Conn.SetDeadline(time.Now())
+	}
+	return c.Conn.Close()
+}
+
+func (c *faultyConn) Write(b []byte) (int, error) {
+	if c.owner.Mute.Load() || c.forgotten.Load() {
 		return len(b), nil
 	}
 	if hook := c.owner.BeforeChunk.Load(); hook != nil && len(b) > 1024 {

@@ -20,6 +20,8 @@ type Platform struct {
 	Capacity int64
 	// Down makes every call fail without reaching an instance.
 	Down bool
+	// OverLimit does the same to the calls that wake an instance, as the account's rate limit would.
+	OverLimit bool
 	// Bucket is how fills end: pool.OK, pool.Throttled or pool.Failed.
 	Bucket pool.Outcome
 	// Now is the platform's clock, which only Reclaim reads.
@@ -103,12 +105,16 @@ func (p *Platform) land(slot wire.Slot) *Copy {
 	return c
 }
 
-// wake invokes a function until the copy that is meant answers, fencing others.
+// wake invokes a function until the copy that is meant answers. It gives up when the hub would.
 func (p *Platform) wake(in wire.Instance) (*Copy, pool.Outcome) {
 	if p.Down {
 		return nil, pool.PlatformDown
 	}
-	for range 4 {
+	if p.OverLimit {
+		return nil, pool.RateLimited
+	}
+	others := map[*Copy]bool{}
+	for misses := 0; misses < 12*max(1, len(others)); misses++ {
 		switch c := p.land(in.Slot); {
 		case c.Refused:
 			return nil, pool.PlatformDown
@@ -120,7 +126,7 @@ func (p *Platform) wake(in wire.Instance) (*Copy, pool.Outcome) {
 			c.Instance.Generation = in.Generation
 			return c, pool.OK
 		default:
-			p.Kill(c)
+			others[c] = true
 		}
 	}
 	return nil, pool.Gone
@@ -168,7 +174,7 @@ func (p *Platform) Perform(a pool.Action) pool.Result {
 		return p.claim(a)
 	}
 	c, outcome := p.wake(a.Instance)
-	r := pool.Result{Outcome: outcome}
+	r := pool.Result{Outcome: outcome, Duplicated: len(p.slots[a.Instance.Slot]) > 1}
 	switch {
 	case outcome != pool.OK:
 	case a.Kind == pool.Audit:
@@ -197,6 +203,7 @@ func (p *Platform) claim(a pool.Action) pool.Result {
 		return pool.Result{Outcome: pool.Superseded}
 	case a.Kind == pool.Dismiss:
 		p.Kill(c)
+		p.Start(a.Instance.Slot) // a copy that exits is reset
 		return pool.Result{}
 	default:
 		c.Instance.Generation = a.Instance.Generation
