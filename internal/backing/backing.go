@@ -3,7 +3,7 @@
 // A write that returns nil is durable. A write that returns ErrExists or
 // ErrThrottled did not happen. After any other error its fate is unknown: it
 // may have landed, and may still land later. Nothing here sends a request
-// twice unless the bucket is wrapped by WithRetry.
+// twice unless the bucket is wrapped by WithRetry or WithHedging.
 package backing
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// WithMetrics counts and times every request. Put it inside WithRetry, so that
+// WithMetrics counts and times every request. Put it innermost, so that
 // each attempt counts, as it does on the bill.
 func WithMetrics(b Bucket, registry prometheus.Registerer) Bucket {
 	metrics := promauto.With(registry)

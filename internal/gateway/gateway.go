@@ -118,7 +118,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	g.bucket = backing.WithVetting(backing.WithRetry(backing.WithMetrics(bucket, g.registry)))
+	g.bucket = backing.WithVetting(backing.WithRetry(backing.WithHedging(backing.WithMetrics(bucket, g.registry))))
 
 	if g.etcd, err = links.Connect(g.network); err != nil {
 		return err

@@ -1,0 +1,106 @@
+package backing
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+)
+
+// journal/bucket-hedging.md gives the reasons for these numbers.
+const (
+	// A request is hedged once it has taken a fifth longer than the fourth slowest of the
+	// last 64 of its size, which is about their 95th percentile.
+	samples        = 64
+	slowestIgnored = 3
+	// Until there are fewestSamples, the delay is firstHedgeDelay.
+	fewestSamples   = 8
+	firstHedgeDelay = 500 * time.Millisecond
+	// leastHedgeDelay keeps a hiccup of our own process from passing for a slow request.
+	leastHedgeDelay = 50 * time.Millisecond
+
+	// So many hedges are earned by each request. Writes get fewer, because a PUT costs
+	// twelve times as much as a GET, and its body takes bandwidth from the others.
+	readHedges  = 1.0 / 8
+	writeHedges = 1.0 / 20
+	// One more is earned each second, for when every request hangs and so none begins.
+	// Up to savedHedges can be saved up.
+	savedHedges = 20
+)
+
+// hedgePolicy decides when a request is overdue, and whether a hedge can be afforded.
+// When the whole bucket is slow, the budget bounds the harm until the delay has caught
+// up. It does no I/O and reads no clock.
+type hedgePolicy struct {
+	perRequest float64
+
+	mu       sync.Mutex
+	budget   float64
+	earnedAt time.Time
+	// bySize has one history for each power of two of a body's size.
+	bySize map[int]*history
+}
+
+// history is how long the latest successful requests took.
+type history struct {
+	took  [samples]time.Duration
+	count int
+}
+
+func newHedgePolicy(perRequest float64) *hedgePolicy {
+	return &hedgePolicy{perRequest: perRequest, bySize: map[int]*history{}}
+}
+
+// historyOf puts all bodies under 1 MiB together: their time is the bucket's latency.
+func (p *hedgePolicy) historyOf(size int64) *history {
+	class := bits.Len64(uint64(size >> 20))
+	if p.bySize[class] == nil {
+		p.bySize[class] = &history{}
+	}
+	return p.bySize[class]
+}
+
+// begin notes a request, and returns how long to wait before hedging it.
+func (p *hedgePolicy) begin(size int64) time.Duration {
+	p.mu.Lock()
+	p.budget = min(p.budget+p.perRequest, savedHedges)
+	h := *p.historyOf(size)
+	p.mu.Unlock()
+
+	if h.count < fewestSamples {
+		return firstHedgeDelay
+	}
+	took := h.took[:min(h.count, samples)]
+	slices.Sort(took)
+	usual := took[len(took)-1-slowestIgnored*len(took)/samples]
+	return max(usual+usual/5, leastHedgeDelay)
+}
+
+// end notes how one copy of a request ended. A bucket that asks us to slow down gets no hedges.
+func (p *hedgePolicy) end(now time.Time, size int64, took time.Duration, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case err == nil:
+		h := p.historyOf(size)
+		h.took[h.count%samples] = took
+		h.count++
+	case errors.Is(err, ErrThrottled):
+		p.budget = 0
+		p.earnedAt = now
+	}
+}
+
+// spend takes one hedge from the budget, if it has one.
+func (p *hedgePolicy) spend(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.budget = min(p.budget+now.Sub(p.earnedAt).Seconds(), savedHedges)
+	p.earnedAt = now
+	if p.budget < 1 {
+		return false
+	}
+	p.budget--
+	return true
+}
