@@ -2,8 +2,8 @@
 // chunks, dials out to gateways, and answers them while it is awake.
 //
 // It guarantees that it stays within its memory size, that it sleeps as soon as
-// no gateway holds it, and that a copy which is not the one a caller means serves
-// nothing. It vouches for no byte: gateways check all that it sends.
+// no gateway holds it (demand.go has the one exception, and bounds it), and that a copy
+// which is not the one a caller means serves nothing. It vouches for no byte: gateways check all that it sends.
 package function
 
 import (
@@ -103,7 +103,7 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 	dial = newResolver(dial, net.DefaultResolver.LookupHost).dial
 	in := &Instance{
 		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
-		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches}, demand: demand{meanGap: 2 * wire.CallInterval},
+		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches}, demand: demand{meanGap: longestGap},
 	}
 	in.woken = sync.NewCond(&in.mu)
 	return in, nil
@@ -220,6 +220,7 @@ func (in *Instance) serve(w wire.Wake) {
 	// The process runs on for a moment before it is frozen. It must not confirm
 	// a hold in that moment, or the gateway would not invoke it again.
 	in.awake = false
+	in.demand.sleep(time.Now())
 	for _, l := range in.links {
 		l.held = false
 	}
@@ -253,6 +254,7 @@ func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
 	return t
 }
 
+// held reports whether any gateway wants the instance awake.
 func (in *Instance) held() bool {
 	for _, l := range in.links {
 		if l.held {

@@ -29,7 +29,6 @@ type link struct {
 	greeted bool      // the gateway has answered the hello
 	hold    uint32    // the newest hold seen
 	held    bool      // and whether it is still open
-	served  bool      // it has asked for or sent a chunk under that hold
 	active  time.Time // the last frame in or out
 }
 
@@ -102,14 +101,12 @@ func (l *link) admit(h wire.Header, meta []byte) (current bool, err error) {
 		if end := l.active.Add(linger); end.After(in.lingering) {
 			in.lingering = end
 		}
-		if l.served && !in.held() {
-			in.demand.idle(l.active)
+		if !in.held() {
+			in.demand.rest(l.active)
 		}
-		l.served = false
 		in.poke()
 	case wire.KindGet, wire.KindPut:
-		l.served = true
-		in.demand.wanted(l.active)
+		in.demand.work(l.active)
 	}
 	return h.Generation == in.generation, err
 }

@@ -102,3 +102,22 @@ func TestAFunctionThatWasCalledTooRecentlyIsWaitedFor(t *testing.T) {
 	}
 	r.adopt(r.hub, 2)
 }
+
+func TestAnInstanceThatIsWantedMoreOftenThanItMayBeCalledStaysAwake(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.platform.LimitCalls()
+	// Without staying awake each read takes an invocation of its own, and 100 ms.
+	for reads := int64(1); ; reads++ {
+		r.must(r.read(r.hub, r.inst))
+		stats := r.hub.Stats()
+		ran := stats.Invocations - stats.Limited - stats.Busy
+		if reads >= 3*ran && stats.Limited > 0 {
+			return
+		}
+		if ran > 100 {
+			t.Fatalf("%d reads took %d invocations", reads, ran)
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+}

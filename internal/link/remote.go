@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"time"
 
@@ -214,7 +213,7 @@ func (r *remote) payload() wire.Wake {
 	w := wire.Wake{
 		Instance: wire.Instance{Slot: r.slot, Boot: r.boot, Generation: r.generation},
 		Caller:   r.hub.cfg.Advertise, Hold: r.hold, Redial: r.socket == nil,
-		Limited: r.shift.limited, Waited: time.Since(r.shift.heard), Trial: os.Getenv("TRIAL"),
+		Limited: r.shift.limited, Waited: time.Since(r.shift.heard),
 	}
 	if w.Redial || r.introduce {
 		w.Secret, w.CA, w.Gateways = r.hub.secret(w.Instance), r.hub.cfg.CA, r.hub.cfg.Gateways()

@@ -17,7 +17,8 @@ type Session struct {
 	shift  *shift
 }
 
-// Wake returns once the instance is awake and listening.
+// Wake returns once the instance is awake and listening. If its function was called too
+// recently, that takes up to wire.CallInterval longer than usual.
 func (h *Hub) Wake(ctx context.Context, inst wire.Instance) (*Session, error) {
 	return h.wake(ctx, inst, urgent)
 }

@@ -98,6 +98,8 @@ func (w *waker) returned(now time.Time, outcome error) (again bool, err error) {
 		w.invokeAt = now
 		return true, nil
 	case errors.Is(outcome, ErrTooSoon):
+		// The wait does not grow: the function takes a call within wire.CallInterval, and if
+		// it is another gateway's, the instance finds our hold on its socket all the same.
 		w.invokeAt = now.Add(refusedRetry)
 		w.limited = true
 		return false, nil

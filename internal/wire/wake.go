@@ -29,7 +29,6 @@ type Wake struct {
 	// last invocation, and Waited is how long the caller has wanted the instance.
 	Limited bool          `json:",omitempty"`
 	Waited  time.Duration `json:",omitempty"`
-	Trial   string        `json:",omitempty"`
 	// Gateways, when given, are all the addresses to keep a socket to. A gateway
 	// that finds the instance busy can reach it in no other way.
 	Gateways []string `json:",omitempty"`
