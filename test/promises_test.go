@@ -3,6 +3,7 @@ package test
 import (
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"mayfly/lab/labtest"
@@ -34,6 +35,17 @@ func TestThePromisesHoldBesideSlowClients(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--slow-clients=250", "--only=slow-mixed",
 		"--seed=1", "--clients=8", "--rate=30", "--min-ops=300", "--gateway-memory=0.5", "--up=--gateway-flag=--memory-limit=500MB",
 		"--up=--gateways=2", "--up=--max-instances=20", "--out=../results").CombinedOutput()
+	t.Logf("%s", output)
+	must(t, err)
+}
+
+// Gateways and members disagree on the time by up to 20 minutes, while clients ask by date.
+func TestThePromisesHoldWhileClocksAreWrong(t *testing.T) {
+	if runtime.GOOS != "linux" || runtime.GOARCH != "amd64" {
+		t.Skip("the lab can set a process's clock only on linux/amd64")
+	}
+	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--clocks",
+		"--seed=1", "--clients=16", "--rate=60", "--min-ops=500", "--min-faults=12", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)
 	must(t, err)
 }

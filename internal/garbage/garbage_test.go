@@ -145,8 +145,9 @@ func TestAWriterThatWakesTooLateIsRefused(t *testing.T) {
 	if err := commit(); !errors.Is(err, object.ErrCondemned) {
 		t.Errorf("with its tombstone in place: %v", err)
 	}
-	if before := r.collector.horizon.due(time.Now()); before > 0 {
-		t.Errorf("the horizon moved at once: %v", before)
+	r.must(r.collector.dropTombstones(t.Context(), time.Now()))
+	if head, err := r.Catalog.Head(t.Context()); err != nil || head.Horizon > 0 {
+		t.Errorf("the horizon moved at once, to %d: %v", head.Horizon, err)
 	}
 	r.must(r.collector.dropTombstones(t.Context(), time.Now().Add(longestWrite+time.Second)))
 	if err := later(); !errors.Is(err, object.ErrCondemned) {

@@ -29,8 +29,9 @@ const (
 	// Younger segments mostly belong to writes that are about to commit.
 	orphanAge      = time.Minute
 	leastOrphanAge = 2 * time.Second // at any time scale
-	// longestWrite is how long a single PUT or part may take, in real time.
-	longestWrite = 24 * time.Hour
+	// longestWrite is how long a single PUT or part may take.
+	longestWrite      = 24 * time.Hour
+	leastLongestWrite = 30 * time.Second // at any time scale
 
 	// DefaultSweepLimit is the share of the bucket's segments that a sweep may take for orphans.
 	// One crash on a nearly empty store can exceed any share, so fewer blobs than

@@ -22,10 +22,10 @@ func (h *horizon) note(now time.Time, number uint64) {
 	h.marks = append(h.marks, mark{now, number})
 }
 
-// due returns an entry before which all tombstones are older than longestWrite, or 0
+// due returns an entry before which all tombstones are older than cutoff, or 0
 // if no more have become so since the last call.
-func (h *horizon) due(now time.Time) (before uint64) {
-	for len(h.marks) > 0 && now.Sub(h.marks[0].at) > longestWrite {
+func (h *horizon) due(cutoff time.Time) (before uint64) {
+	for len(h.marks) > 0 && h.marks[0].at.Before(cutoff) {
 		before = h.marks[0].number + 1
 		h.marks = h.marks[1:]
 	}
@@ -35,7 +35,7 @@ func (h *horizon) due(now time.Time) (before uint64) {
 // dropTombstones reads the tombstones once, and drops those that are due a page at a
 // time, so that users' commits pass in between. What a failure leaves goes with the next that are due.
 func (c *Collector) dropTombstones(ctx context.Context, now time.Time) error {
-	op := catalog.Horizon{Number: c.horizon.due(now)}
+	op := catalog.Horizon{Number: c.horizon.due(now.Add(-c.scaled(longestWrite, leastLongestWrite)))}
 	if op.Number == 0 {
 		return nil
 	}

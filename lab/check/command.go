@@ -22,6 +22,9 @@ import (
 // fullSoak is time enough for the tour and every long episode.
 const fullSoak = 10 * time.Minute
 
+// shortestDay is the least for which the store keeps a tombstone, at any time scale.
+const shortestDay = 30 * time.Second
+
 // Command holds the flags.
 type Command struct {
 	Duration    time.Duration  `help:"Soak for so long. Without it, make one quick tour of every fault."`
@@ -30,6 +33,8 @@ type Command struct {
 	Lull        time.Duration  `default:"30s" help:"Rest of the clients before a storm."`
 	Rivals      bool           `help:"Instead, cut each gateway in turn from the other gateways alone. With --duration, go on to add other faults."`
 	SlowClients int            `placeholder:"N" help:"Instead, have N slow, stalled and vanishing clients visit one gateway, with each habit in turn and then all mixed."`
+	Clocks      bool           `help:"Instead, set the clocks of gateways and members apart, while clients ask by date. With --duration, go on to add other faults."`
+	Days        int            `placeholder:"N" help:"Instead, let N platform days pass, three at least, with nights of rest. Give a --time-scale of up to 2880."`
 	Seed        uint64         `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
 
 	Clients   int     `default:"96" help:"Clients that race for keys."`
@@ -64,6 +69,8 @@ func (*Command) Help() string {
     mayfly check --rivals --settings --up=--gateway-cache=256MiB
     mayfly check --up=--agents=3
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
+    mayfly check --clocks
+    mayfly check --days 3 --time-scale 2880
     mayfly check --storm 400 --clients 400 --time-scale 1 --up=--gateways=8 --up=--min-instances=5000 --up=--max-instances=5000
     mayfly check --duration 10m --endpoints http://a:9000,http://b:9000`
 }
@@ -72,6 +79,9 @@ func (*Command) Help() string {
 func (c *Command) Run(ctx context.Context) error {
 	if len(c.Endpoints) > 0 && c.Duration == 0 && c.Replay == "" {
 		return errors.New("--endpoints needs --duration")
+	}
+	if c.Days > 0 && (c.Days < 3 || c.day() < shortestDay || c.Chores) {
+		return errors.New("--days needs 3 or more, a --time-scale of 2880 at most, and no --chores, whose lifecycle rule would replace its own")
 	}
 	if c.Seed == 0 {
 		c.Seed = 1 + rand.Uint64N(1e9)
@@ -125,10 +135,13 @@ func (c *Command) record(ctx context.Context) (h *history.History, dir string, e
 	return recorder.History(), dir, err
 }
 
+// day is how long a platform day takes.
+func (c *Command) day() time.Duration { return time.Duration(float64(24*time.Hour) / c.TimeScale) }
+
 func (c *Command) load() traffic.Config {
 	const platformDawdle = 20 * time.Minute
 	return traffic.Config{
-		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores,
+		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Dates: c.Clocks, Aging: c.Days > 0,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }
@@ -136,13 +149,13 @@ func (c *Command) load() traffic.Config {
 func (c *Command) demands() validate.Demands {
 	demands := validate.Demands{
 		SafetyOnly: len(c.Endpoints) > 0, MinOps: c.MinOps, MinFaults: c.MinFaults,
-		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil, Chores: c.Chores,
+		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil, Chores: c.Chores, Dates: c.Clocks,
 	}
 	if c.Storm > 0 {
 		demands.Faults = []string{"instance kill", "instance duplicate"}
 	} else if c.SlowClients > 0 {
 		demands.Faults, demands.Crowd = []string{"client stall"}, c.SlowClients
-	} else if c.Only == nil && !c.Rivals {
+	} else if c.Only == nil && !c.Clocks && c.Days == 0 && !c.Rivals {
 		demands.Faults, demands.NeedsGC = faults.Every(), true
 		demands.Soak = c.Duration >= fullSoak
 	}

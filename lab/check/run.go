@@ -98,6 +98,12 @@ func (c *Command) play(ctx context.Context, injector *faults.Injector, load *tra
 		return injector.Storm(ctx, c.Storm, c.Lull)
 	}
 	until := injector.Recorder.Now() + c.Duration
+	if c.Days > 0 {
+		return injector.Days(ctx, c.Days, c.day())
+	}
+	if c.Clocks {
+		return injector.Clocks(ctx, until)
+	}
 	if c.Rivals {
 		return injector.Rivals(ctx, until)
 	}

@@ -36,6 +36,8 @@ func (t *nodeTarget) admit(fault labapi.Fault) error {
 		return refuse("factor and total_mb_s must be above 0")
 	case fault.Action == labapi.Throttle && fault.Factor == 0 && fault.TotalMBPerS == 0:
 		return refuse("throttle needs a factor or a total_mb_s above 0")
+	case fault.ByS < -longestFault || fault.ByS > longestFault:
+		return refuse("by_s must be within %d of 0", longestFault)
 	case fault.Rate < 0 || fault.Rate > 1:
 		return refuse("rate must be from 0 to 1")
 	}
@@ -70,6 +72,8 @@ func (t *nodeTarget) hit(fault labapi.Fault, victims []string) (undo, error) {
 		return kill(nodes, fault.Action)
 	case labapi.Pause:
 		return t.pause(nodes), nil
+	case labapi.Skew:
+		return func() error { return setClocks(nodes, 0) }, setClocks(nodes, time.Duration(fault.ByS)*time.Second)
 	default:
 		return t.weather.add(&condition{fault, nodes})
 	}
@@ -96,6 +100,18 @@ func kill(nodes []*node, action labapi.Action) (undo, error) {
 		}
 		return err
 	}, err
+}
+
+// setClocks acts on the running processes. It does not carry over to the next ones.
+func setClocks(nodes []*node, ahead time.Duration) (err error) {
+	for _, n := range nodes {
+		resume := n.pause()
+		if p := n.current.Load(); p != nil {
+			err = errors.Join(err, p.SetClock(ahead))
+		}
+		resume()
+	}
+	return err
 }
 
 func (t *nodeTarget) pause(nodes []*node) undo {

@@ -144,6 +144,7 @@ const (
 	Throttle  Action = "throttle"
 	Wipe      Action = "wipe"
 	Rollback  Action = "rollback"
+	Skew      Action = "skew"
 
 	Errors      Action = "errors"
 	Resets      Action = "resets"
@@ -169,6 +170,8 @@ type Fault struct {
 	// Factor and TotalMBPerS are the arguments of Throttle.
 	Factor      float64 `json:"factor,omitempty"`
 	TotalMBPerS float64 `json:"total_mb_s,omitempty"`
+	// ByS is how many seconds Skew puts a clock ahead; it may be negative.
+	ByS int64 `json:"by_s,omitempty"`
 	// Rate is the share of requests, up to 1, that Errors, Resets, Hangs or LostReplies hits.
 	Rate float64 `json:"rate,omitempty"`
 }

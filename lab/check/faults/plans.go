@@ -48,7 +48,7 @@ func (a act) long() bool {
 }
 
 // Every lists each role and action of the lab API, as history.Fault names them,
-// but for the one that Rivals plays.
+// but for those that Rivals and Clocks play.
 func Every() []string {
 	return []string{
 		"instance kill", "instance pause", "instance cut", "instance duplicate", "instance corrupt", "instance forget",

@@ -114,6 +114,11 @@ type Op struct {
 	Parts  Version `json:"parts,omitzero"`
 	// Expires marks a version that a lifecycle rule may delete at any time.
 	Expires bool `json:"expires,omitempty"`
+	// Ages marks one that a rule deletes once it is a platform day old.
+	Ages bool `json:"ages,omitempty"`
+	// Modified is the Last-Modified that a read was given, and IfModifiedSince the one that it quoted.
+	Modified        time.Time `json:"modified,omitzero"`
+	IfModifiedSince time.Time `json:"if_modified_since,omitzero"`
 	// Hot marks a read of an object that is read all the time, and Slow one
 	// whose client dawdles.
 	Hot  bool `json:"hot,omitempty"`
@@ -186,6 +191,11 @@ type Phase struct {
 	To      Time      `json:"to"`
 	// Bandwidth is the object store's during a Backlog, in bytes a second.
 	Bandwidth float64 `json:"bandwidth,omitempty"`
+	// Day is the length of each of the Days. Tombstones is how many the catalog had
+	// on the first evening, and TombstonesLeft how many of those on the last.
+	Day            time.Duration `json:"day,omitempty"`
+	Tombstones     int           `json:"tombstones,omitempty"`
+	TombstonesLeft int           `json:"tombstones_left,omitempty"`
 }
 
 // PhaseKind says what a Phase measures.
@@ -197,6 +207,7 @@ const (
 	Backlog  PhaseKind = "backlog"  // writers offer more than the object store takes
 	Calm     PhaseKind = "calm"     // before a storm
 	Storm    PhaseKind = "storm"
+	Days     PhaseKind = "days"  // of platform time
 	Audit    PhaseKind = "audit" // every key is read once more
 )
 

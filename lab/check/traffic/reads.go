@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -52,7 +53,7 @@ func (c *client) get(ctx context.Context, op history.Op, s span, dawdle func()) 
 		}
 		defer object.Body.Close()
 		op.Answer = c.recorder.Now()
-		c.identify(op, object.Metadata, object.ETag)
+		c.identify(op, object.Metadata, object.ETag, object.LastModified)
 		size := op.Version.Content.Size()
 		from, to := s.within(size)
 		if got := aws.ToInt64(object.ContentLength); got != to-from {
@@ -87,7 +88,8 @@ func (c *client) drain(ctx context.Context, op *history.Op, body io.Reader, offs
 	}
 }
 
-func (c *client) identify(op *history.Op, metadata map[string]string, etag *string) {
+func (c *client) identify(op *history.Op, metadata map[string]string, etag *string, modified *time.Time) {
+	op.Modified = aws.ToTime(modified)
 	var err error
 	if op.Version, err = described(metadata); err != nil {
 		op.Lie = fmt.Sprintf("metadata %v, which nobody wrote", metadata)
@@ -102,7 +104,7 @@ func (c *client) head(ctx context.Context, key string) history.Op {
 		if err != nil {
 			return err
 		}
-		c.identify(op, object.Metadata, object.ETag)
+		c.identify(op, object.Metadata, object.ETag, object.LastModified)
 		if got := aws.ToInt64(object.ContentLength); got != op.Version.Content.Size() {
 			op.Lie = fmt.Sprintf("a length of %d", got)
 		}

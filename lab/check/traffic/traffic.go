@@ -40,6 +40,10 @@ type Config struct {
 	Settings bool
 	// Chores adds clients that delete in batches, copy parts, list uploads and parts, and have objects expire.
 	Chores bool
+	// Dates adds clients that ask by date whether their copy is current.
+	Dates bool
+	// Aging adds a rule that counts days, and a client whose objects it expires.
+	Aging bool
 }
 
 // Traffic is all the clients of one run, in a bucket of their own.
@@ -94,6 +98,16 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	}
 	if config.Chores {
 		t.startChores(ctx)
+	}
+	for i := 0; config.Dates && i < 2*len(t.gateways); i++ {
+		c := t.newClient(i)
+		t.repeat(func() history.Op { return c.revalidate(ctx) })
+	}
+	if config.Aging {
+		if err := t.startAging(ctx); err != nil {
+			t.Stop()
+			return nil, err
+		}
 	}
 	return t, nil
 }

@@ -25,6 +25,9 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 		need(min(c.Batches, c.CopiedParts, c.PartLists, c.UploadLists, c.Expiries) > 0, "a chore was never done: %v", c)
 		v.Chores = c
 	}
+	if d := v.Dates; demands.Dates {
+		need(min(d.NotModified, d.SameSecond, d.Skewed) > 0, "dates were not put to the test: %v", d)
+	}
 	if demands.SafetyOnly {
 		return
 	}

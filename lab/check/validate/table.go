@@ -121,6 +121,8 @@ func (t table) checkPhase(h *history.History, phase history.Phase) {
 		if length > recoveryLimit {
 			t.add(RuleRecovery, phase.From, fmt.Sprintf("%.1f s after %s", length.Seconds(), phase.Episode))
 		}
+	case history.Days:
+		t.checkDays(h, phase)
 	case history.Backlog:
 		var acknowledged int64
 		for i := range h.Ops {

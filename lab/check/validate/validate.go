@@ -19,6 +19,7 @@ const (
 	RuleLinearizable Rule = "every key is linearizable: nothing stale, lost or revived"
 	RuleRightBytes   Rule = "every byte and header belongs to one written version"
 	RuleDurable      Rule = "every key can be read at the end"
+	RuleDatesRise    Rule = "a key's Last-Modified never goes back"
 )
 
 // The table "What holds, and how soon".
@@ -39,6 +40,7 @@ const (
 	RuleMemoryLimit   Rule = "a gateway stays within its memory limit"
 	RuleAgentMemory   Rule = "an agent stays under 256 MB"
 	RuleNoCrash       Rule = "no node crashes by itself"
+	RuleDaysPass      Rule = "what lasts a day is gone within two, and not before"
 )
 
 // RuleEvidence fails a run that proves too little.
@@ -59,6 +61,8 @@ type Demands struct {
 	Chores bool
 	// Crowd is the size of each crowd of slow clients.
 	Crowd int
+	// Dates is for a run with skewed clocks.
+	Dates bool
 }
 
 // Violation is one breach of a rule.
@@ -104,6 +108,7 @@ type Verdict struct {
 	SlowestRecovery                          history.Phase
 	BacklogShares                            []float64
 	Chores                                   Chores
+	Dates                                    Dates
 }
 
 // Judge checks everything.
@@ -111,6 +116,7 @@ func Judge(h *history.History, demands Demands) *Verdict {
 	v := &Verdict{ByRow: map[Row]Tally{}}
 	v.checkAnswers(h)
 	v.checkOrder(h)
+	v.checkDates(h)
 	v.checkAudit(h)
 	if !demands.SafetyOnly {
 		v.checkTable(h)

@@ -38,6 +38,8 @@ type weather struct {
 
 func newWeather(faults []history.Fault) *weather {
 	w := &weather{victim: map[string]spans{}, paused: map[string]spans{}}
+	// No answer may depend on a clock, so a wrong one excuses nothing.
+	faults = slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return f.Action == labapi.Skew })
 	for i, f := range faults {
 		recovered := f.Undone + recoveryLimit
 		switch f.Role {
