@@ -38,6 +38,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [catalog-members](catalog-members.md) | Why does a catalog member never reuse its disk? |
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
+| [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
+| [last-modified](last-modified.md) | How does a date stay right when clocks are wrong? |
 
 ## The fleet
 
@@ -58,6 +60,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | --- | --- |
 | [s3-front-end](s3-front-end.md) | Why is the S3 front end our own? |
 | [s3-conformance](s3-conformance.md) | Whose S3 is it faithful to? |
+| [understood-requests](understood-requests.md) | What happens to a request that is only half understood? |
 | [internal-tls](internal-tls.md) | How are links encrypted with no certificate authority to run? |
 
 ## The lab, and the proof

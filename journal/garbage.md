@@ -33,10 +33,11 @@ asking the gateways) only chooses suspects, and may be wrong.
   ever would let one dead machine fill the bucket. A gateway that wakes later may fail the reads that it was serving,
   and have its unfinished writes refused. It cannot give wrong bytes, since segment names are never reused. A
   collector that started after the gateway fell silent does not know of it, and does not wait.
-- Tombstones are dropped after 24 real hours, by refusing every write that began before. So a single PUT or part that
+- Tombstones are dropped after 24 hours, by refusing every write that began before. So a single PUT or part that
   takes longer than a day may be refused. A multipart upload as a whole may take any time.
 
-Neither follows the time scale. These do:
+The first never follows the time scale. The second has done so, down to 30 s, since
+[the checker lets days pass](unappliable-entries.md#tombstones). These follow it too:
 
 | | at scale 1 | at least |
 | --- | --- | --- |

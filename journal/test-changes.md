@@ -142,3 +142,15 @@ These came with [the new protocol for parts](parts-beside-their-commit.md).
 | `TestSeeds` and the others that use `history.do` | A planted bug in listings was not caught, because a call counted as overlapping its client's previous one. | Calls are recorded 1 ns later, which is stricter. All seeds still pass. | not yet |
 | the draft of `TestAPartAndItsCompletionEachWaitForTheBucketOnce`, which injects no fault | With no time at all between the answer and Complete, Complete sometimes overtook the confirmation, and took four trips. | The store now reads the records again before it asks the bucket. The test's client takes 1 ms to answer, so **it no longer covers that race's speed**. The simulation covers its answers. | not yet |
 | `TestTheStoredFormatIsUnchanged` | There are two new kinds. | They were appended to the second stored entry. | not yet |
+
+## With the new kinds of ops, and the fault `skew`
+
+Not yet checked by another. No fault test had failed.
+
+| test | change |
+| --- | --- |
+| `store`: `ACondemnedWriteCannotCommit` | Its Horizon now names the tombstones, as the new kind needs. It failed until it did. The assertions are the same. |
+| `garbage`: `AWriterThatWakesTooLateIsRefused` | It calls `dropTombstones`, which replaced the list of ops. "The horizon moved at once" is now read from the catalog's head. |
+| `catalog`: `TheStoredFormatIsUnchanged` | The first 14 kinds are compared with the same bytes as before, and the later ones with a second file. |
+| `catalog`: `TheStateDependsOnlyOnTheLog` and others that draw a random log | The same draws now give the new kinds, and a Horizon names a tombstone. The old kinds are held by `AnOldLogReplaysToTheStateThatItsWriterSaw`. |
+| `mayfly check`, every run | Stricter: `RuleDatesRise` judges all reads. Without `--clocks` or `--days`, every client has the draws that it had. |
