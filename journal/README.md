@@ -36,6 +36,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [rival-appenders](rival-appenders.md) | How do two gateways commit when they cannot reach each other? |
 | [checkpoints](checkpoints.md) | How does the log stay short, and a rebuild quick? |
 | [catalog-members](catalog-members.md) | Why does a catalog member never reuse its disk? |
+| [store-identity](store-identity.md) | What stops a node with the wrong bucket, or a second catalog? |
+| [lost-history](lost-history.md) | What if the bucket loses an entry of the log, or part of a checkpoint? |
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |

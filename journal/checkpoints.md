@@ -20,7 +20,7 @@ Only the last was built. Ten million objects take 1.6 GB in the bucket.
 A fixed interval is wrong at one end or the other, so the interval grows with the catalog: a
 checkpoint is due when the replay work since the last reaches a quarter of the number of objects, and
 at least 20,000 commands. Each commit thus pays for about four records at most, and the tail stays in
-proportion to the checkpoint. An idle store touches the bucket not at all.
+proportion to the checkpoint. An idle store writes nothing. Since [lost-history](lost-history.md), every object of a checkpoint is stored twice.
 
 Truncation deletes 200 entries every 200 ms or more, because deletes share the `log/` prefix's
 request limit with appends.

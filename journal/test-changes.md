@@ -154,3 +154,16 @@ Not yet checked by another. No fault test had failed.
 | `catalog`: `TheStoredFormatIsUnchanged` | The first 14 kinds are compared with the same bytes as before, and the later ones with a second file. |
 | `catalog`: `TheStateDependsOnlyOnTheLog` and others that draw a random log | The same draws now give the new kinds, and a Horizon names a tombstone. The old kinds are held by `AnOldLogReplaysToTheStateThatItsWriterSaw`. |
 | `mayfly check`, every run | Stricter: `RuleDatesRise` judges all reads. Without `--clocks` or `--days`, every client has the draws that it had. |
+
+## The store's identity, and lost history (ad38d88)
+
+These await a reviewer who did not write them. No limit, load or seed was changed.
+
+| test | change | why |
+| --- | --- | --- |
+| `CheckpointsBoundTheBucketAndRebuildTheCatalog` | expects two manifests and at least four parts, in place of one and two | Every object of a checkpoint has a copy now. |
+| `DamageStopsARebuild` | flips the bit in both copies | Damage to one must no longer stop a rebuild. `Prove` holds that it is noticed. |
+| `EveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` | allows listings while all is well, and still no other request | It failed on the leader's new check for lost objects. The watchdog that it tests never lists. |
+| `AGatewaySaysWhyItWillNotStart` | the careless bucket moved to `AGatewayRefusesABucketThatIgnoresConditions`, with the same assertion | The probe is a write, so it now waits for a catalog that names the same store. |
+| planted bug "replay without looking at the checkpoint again" | also leaves out the check for lost entries | That check alone keeps the store right, so the old edit was no longer a bug that a client could see. |
+| `ClaimsRiseThroughEveryFailure`, `OtherMembersNeedTheOperatorsWord` | unchanged, but `claim` is now a helper in the test | The function was split, so that a challenge fits between its steps. |

@@ -36,6 +36,7 @@ type Command struct {
 	Clocks      bool           `help:"Instead, set the clocks of gateways and members apart, while clients ask by date. With --duration, go on to add other faults."`
 	Days        int            `placeholder:"N" help:"Instead, let N platform days pass, three at least, with nights of rest. Give a --time-scale of up to 2880."`
 	Seed        uint64         `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
+	Slips       bool           `help:"Instead, start nodes with the wrong bucket, and delete objects of the log and of checkpoints. With --duration, repeat that."`
 
 	Clients   int     `default:"96" help:"Clients that race for keys."`
 	Rate      float64 `default:"800" help:"Most operations a second."`
@@ -71,6 +72,7 @@ func (*Command) Help() string {
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
     mayfly check --clocks
     mayfly check --days 3 --time-scale 2880
+    mayfly check --slips
     mayfly check --storm 400 --clients 400 --time-scale 1 --up=--gateways=8 --up=--min-instances=5000 --up=--max-instances=5000
     mayfly check --duration 10m --endpoints http://a:9000,http://b:9000`
 }
@@ -155,6 +157,8 @@ func (c *Command) demands() validate.Demands {
 		demands.Faults = []string{"instance kill", "instance duplicate"}
 	} else if c.SlowClients > 0 {
 		demands.Faults, demands.Crowd = []string{"client stall"}, c.SlowClients
+	} else if c.Slips {
+		demands.Faults = faults.EverySlip()
 	} else if c.Only == nil && !c.Clocks && c.Days == 0 && !c.Rivals {
 		demands.Faults, demands.NeedsGC = faults.Every(), true
 		demands.Soak = c.Duration >= fullSoak

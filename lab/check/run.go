@@ -107,6 +107,9 @@ func (c *Command) play(ctx context.Context, injector *faults.Injector, load *tra
 	if c.Rivals {
 		return injector.Rivals(ctx, until)
 	}
+	if c.Slips {
+		return injector.Slips(ctx, until)
+	}
 	if c.Duration == 0 || c.Only == nil {
 		if err := injector.Tour(ctx, c.Only); err != nil {
 			return err

@@ -160,7 +160,7 @@ func (c *cluster) withRole(role labapi.Role) (nodes []*node) {
 // targets is the table of what can happen to whom.
 func (c *cluster) targets() map[labapi.Role]target {
 	weather := &weather{gateways: c.withRole(labapi.RoleGateway), setBacking: c.panel.SetFaults}
-	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Wipe, labapi.Rollback, labapi.Skew}
+	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Wipe, labapi.Rollback, labapi.Skew, labapi.WrongBucket}
 	var onGateways []labapi.Action
 	if c.network != nil {
 		weather.isolate = c.network.Isolate

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -85,6 +86,25 @@ func (n *node) up() error {
 	}
 	n.current.Store(p)
 	go n.restartIfCrashed(p)
+	return nil
+}
+
+// expectRefusal runs the program of a node that is down, with a wrong flag. It fails
+// unless the program exits by itself, and its last line names the store's bucket.
+func (n *node) expectRefusal(flag string) error {
+	const limit = 10 * time.Second
+	p, err := n.family.Start(append(slices.Clone(n.argv), flag), n.env, n.log)
+	if err != nil {
+		return err
+	}
+	overdue := time.AfterFunc(limit, p.Kill)
+	ending := p.Ending()
+	if !overdue.Stop() {
+		return fmt.Errorf("%s was still running %v after it started with %s", n.name, limit, flag)
+	}
+	if words := n.lastWords(); !strings.Contains(words, strconv.Quote(backingBucket)) {
+		return fmt.Errorf("%s, started with %s, ended (%s) without naming the right bucket: %s", n.name, flag, ending, words)
+	}
 	return nil
 }
 

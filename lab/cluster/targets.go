@@ -70,6 +70,12 @@ func (t *nodeTarget) hit(fault labapi.Fault, victims []string) (undo, error) {
 	switch fault.Action {
 	case labapi.Kill, labapi.Wipe, labapi.Rollback:
 		return kill(nodes, fault.Action)
+	case labapi.WrongBucket:
+		restart, err := kill(nodes, labapi.Kill)
+		for _, n := range nodes {
+			err = errors.Join(err, n.expectRefusal("--backing-bucket="+labapi.OtherBucket))
+		}
+		return restart, err
 	case labapi.Pause:
 		return t.pause(nodes), nil
 	case labapi.Skew:

@@ -145,12 +145,17 @@ const (
 	Wipe      Action = "wipe"
 	Rollback  Action = "rollback"
 	Skew      Action = "skew"
+	// WrongBucket kills a node, and starts it once with OtherBucket.
+	WrongBucket Action = "wrong_bucket"
 
 	Errors      Action = "errors"
 	Resets      Action = "resets"
 	Hangs       Action = "hangs"
 	LostReplies Action = "lost_replies"
 )
+
+// OtherBucket is what WrongBucket gives a node. It exists only if the caller has made it.
+const OtherBucket = "other"
 
 // All, as a Fault's Count, takes every live process of the role.
 const All = -1

@@ -177,6 +177,9 @@ const (
 	Stall      labapi.Action = "stall"
 )
 
+// Lose is the action of a Fault that the checker causes by itself: it deletes the Victims from the store's bucket.
+const Lose labapi.Action = "lose"
+
 // Finale is the episode that ends every run by killing the cluster.
 const Finale = "finale"
 

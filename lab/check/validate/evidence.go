@@ -73,6 +73,9 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 
 // stopsRequests reports whether clients must feel a fault: at the victim, or once it takes a majority.
 func stopsRequests(fault string) bool {
+	if fault == "catalog wrong_bucket" { // of one member only
+		return false
+	}
 	return strings.HasPrefix(fault, "gateway ") || strings.HasPrefix(fault, "catalog ") ||
 		fault == "backing kill" || fault == "backing pause"
 }

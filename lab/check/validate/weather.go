@@ -93,6 +93,8 @@ func (w *weather) addMajority(f, other history.Fault) {
 // addBacking takes a bucket that fails some requests for one that is now and then unreachable.
 func (w *weather) addBacking(f history.Fault) {
 	switch f.Action {
+	case history.Lose:
+		return // it excuses nothing while there is a catalog
 	case labapi.Throttle:
 		w.throttled = w.throttled.with(f.Asked, f.Undone)
 		return
