@@ -113,6 +113,35 @@ func TestEveryNodeWithTheWrongBucketExitsAndChangesNothing(t *testing.T) {
 	expectNoCrashes(t, c)
 }
 
+// All members restart with another bucket, and so open an empty store at the addresses that gateways know.
+func TestARunningGatewayLeavesACatalogThatHasChangedItsBucket(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t)
+	e := gateway(c, 0)
+	e.makeBucket(t)
+	must(t, e.put(t.Context(), "key", []byte("value")))
+	_, err := backing(c).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("staging")})
+	must(t, err)
+	strays := []stray{strayLike(t, c, "catalog-0"), strayLike(t, c, "catalog-1")}
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
+	for _, s := range strays {
+		member := exec.Command(s.args[0], append(s.args[1:], "--backing-bucket=staging")...)
+		member.Env = s.env
+		must(t, member.Start())
+		t.Cleanup(func() { _, _ = member.Process.Kill(), member.Wait() })
+	}
+	labtest.Eventually(t, patience, func() error {
+		if err := e.holds(t.Context(), "key", []byte("value")); httpStatus(err) == http.StatusNotFound {
+			t.Fatalf("an answer from the other store's catalog: %v", err)
+		}
+		log, err := os.ReadFile(c.Dir + "/logs/gateway-0.log")
+		if err == nil && !bytes.Contains(log, []byte(`the catalog belongs to bucket "staging"`)) {
+			err = errors.New("the gateway has not exited")
+		}
+		return err
+	})
+}
+
 func expectGone(t *testing.T, e endpoint, key string) {
 	t.Helper()
 	if err := e.holds(t.Context(), key, nil); httpStatus(err) != http.StatusNotFound {
