@@ -47,11 +47,11 @@ bucket is new, or if one of them was in the last epoch.
 
 ## What it costs
 
-One run each, on a busy shared machine.
+One or two runs each, on a busy shared machine.
 
 | | cost | from |
 | --- | --- | --- |
-| a restart of all members | 3 s more; the slowest return to service was 5.7 s, of the 20 s allowed | `mayfly check --slips` |
+| a restart of all members | 3 s more; the slowest return to service was 5.7 and 5.9 s, of the 20 s allowed | `mayfly check --slips` |
 | an idle cluster | 24 listings in 30 s, with those of [the check for lost objects](lost-history.md); $0.35 a day at list prices | the lab's `/stats` |
 | new peer addresses, or a new secret | `--old-catalog-stopped`, once. `mayfly up` passes it at its first start, since it holds the directory's lock | |
 
