@@ -18,7 +18,7 @@ what one command can add.
 **Skipping an entry that fails** was rejected. Whether it fails depends on the etcd and the moment, so two replays could differ.
 
 Working out the room found one more case. A Complete releases twice, the parts left out and the version that it replaces, and the
-400 KiB that had been set aside covered neither at its largest. S3's limits keep a client from building that command, but nothing in the
+400 KiB that had been set aside did not cover both at their largest. S3's limits keep a client from building that command, but nothing in the
 catalog did. `TestTheLargestCompleteFitsItsBatch` fails without the extra room.
 
 `go test ./internal/catalog/etcdkv -fuzz Largest` pads a field of each command until it is as large as a command may be, and applies
@@ -57,4 +57,4 @@ The second never reads one twice, and commits a page at a time, so users' writes
 
 Nobody had seen this because no test let a day go by. The tombstones' day now follows `--time-scale`, and
 `mayfly check --days 3 --time-scale 2880` passes three of them in 90 s: 9,679 operations and 225 faults, without a violation.
-That run leaves only a few dozen tombstones. Their cost is held by `TestDroppingTombstonesReadsEachAFewTimes`, which counts keys.
+That run leaves only 20 orphans on purpose. The cost of many is held by `TestDroppingTombstonesReadsEachAFewTimes`, which counts keys.
