@@ -167,3 +167,10 @@ These await a reviewer who did not write them. No limit, load or seed was change
 | `AGatewaySaysWhyItWillNotStart` | the careless bucket moved to `AGatewayRefusesABucketThatIgnoresConditions`, with the same assertion | The probe is a write, so it now waits for a catalog that names the same store. |
 | planted bug "replay without looking at the checkpoint again" | also leaves out the check for lost entries | That check alone keeps the store right, so the old edit was no longer a bug that a client could see. |
 | `ClaimsRiseThroughEveryFailure`, `OtherMembersNeedTheOperatorsWord` | unchanged, but `claim` is now a helper in the test | The function was split, so that a challenge fits between its steps. |
+
+## The agent's first tests
+
+| test | failure | change | checked by another |
+| --- | --- | --- | --- |
+| `agent`: `WithNoGatewayEveryRequestGets503InTime`, as a draft | A 503 took 16 s under the race detector. Other tests in the same process were touching slices of 40 MB. A profile showed 83 % of the time in the detector's range check, which cannot be preempted. We infer that this stopped the whole process, agent included. | That test and its limit are unchanged. Its neighbours now stream a repeating block of the same length, and check every byte as before. It thereby loses that accidental crowding. | not yet |
+| `test`: `ADownloadThroughAnAgentOutlivesItsGatewayAndTheCollector`, as a draft | None: it passed even with the leases switched off, because the agent noticed the kill at once. | It now waits 2 s for the sockets to fill before the kill, and fails without leases. | not yet |

@@ -6,7 +6,7 @@
 //  1. No commit can name its blob any more. The log says so: the blob was
 //     released, or it was condemned.
 //  2. No version or open upload names it, at a moment after that.
-//  3. No gateway has a read of it running, asked after that.
+//  3. No gateway has a read of it running, or leased to an agent, asked after that.
 //
 // Every step is safe to repeat, to abandon, and to run on two gateways at once,
 // so choosing one collector only saves work. Clocks say when to look, never

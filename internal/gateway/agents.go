@@ -18,15 +18,28 @@ import (
 // whereas agents only prefer those that are in touch.
 const touchLimit = 700 * time.Millisecond
 
+// agentNotice is two of an agent's ticks: time for every agent to hear of a drain. An
+// agent that had not might send a write just as its connection is closed, and answer 503.
+const agentNotice = time.Second
+
+// drainDelay is how long a draining gateway goes on accepting requests.
+func (g *gateway) drainDelay() time.Duration {
+	if g.hasAgents.Load() {
+		return max(g.config.DrainDelay, agentNotice)
+	}
+	return g.config.DrainDelay
+}
+
 func (g *gateway) agentConfig() s3api.AgentConfig {
 	secret := g.config.Links.ClusterSecret
 	mac := hmac.New(sha256.New, []byte(secret))
-	mac.Write([]byte("mayfly cluster name v1"))
+	mac.Write([]byte("mayfly cluster name v1: " + g.config.Bucket.BackingBucket))
 	cluster := hex.EncodeToString(mac.Sum(nil)[:8])
 	return s3api.AgentConfig{Tickets: ticket.Sealer{Secret: secret}, Status: func() protocol.Status { return g.agentStatus(cluster) }}
 }
 
 func (g *gateway) agentStatus(cluster string) protocol.Status {
+	g.hasAgents.Store(true)
 	status := protocol.Status{Cluster: cluster, Draining: g.draining.Load()}
 	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil)
 	for _, member := range g.roster.Members() {

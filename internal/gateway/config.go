@@ -30,7 +30,7 @@ type Config struct {
 	GatewayCache bytesize.Size `default:"256MiB" help:"Object bytes kept between requests, within the memory limit; 0 for none."`
 	ScratchDir   string        `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
 	ScratchLimit bytesize.Size `default:"48GB" help:"Most bytes kept there."`
-	DrainDelay   time.Duration `default:"0s" help:"On SIGTERM, keep accepting requests this long while /readyz fails, so that a load balancer notices."`
+	DrainDelay   time.Duration `default:"0s" help:"On SIGTERM, keep accepting requests this long while /readyz fails, so that DNS or a load balancer can follow. With agents it is 1s at least."`
 
 	Clients   ClientFlags   `embed:"" group:"S3 clients"`
 	Operators OperatorFlags `embed:"" group:"Operators"`

@@ -40,6 +40,8 @@ type gateway struct {
 	registry *prometheus.Registry
 	spool    *spool.Disk
 	draining atomic.Bool
+	// hasAgents is set once an agent has asked for this gateway's status.
+	hasAgents atomic.Bool
 	// catalogServes is what the last probe found.
 	catalogServes atomic.Bool
 	// obstacle is why the last probe found the catalog's rebuild stuck, or nil.

@@ -82,7 +82,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 func (g *gateway) handOver(ctx context.Context) {
 	g.log.Info("draining")
 	g.draining.Store(true)
-	noticed := time.After(g.config.DrainDelay)
+	noticed := time.After(g.drainDelay())
 	g.roster.Drain()
 	ctx, cancel := context.WithTimeout(ctx, handoverLimit)
 	defer cancel()
