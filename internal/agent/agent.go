@@ -29,7 +29,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/network"
 	"mayfly/internal/version"
 )
@@ -43,21 +42,22 @@ const (
 	drainLimit     = 30 * time.Second
 	maxHeaderBytes = 32 << 10
 
-	// A quarter of the memory is for large buffers, and a quarter for split downloads.
-	// Each connection is allowed for at perConnection, of which it uses half or less.
-	perConnection = 128 << 10
-	perSplit      = protocol.Flows * flowBuffers * protocol.Frame
+	// mostRenewals may run at once. Each needs connections, and a crowd of downloads
+	// that began together would otherwise open two more apiece.
+	mostRenewals = 16
 )
 
 // Agent serves local clients.
 type Agent struct {
-	config  Config
-	log     *slog.Logger
-	signer  *signer
-	pool    *pool
-	monitor *monitor
-	buffers *buffers
-	splits  *semaphore.Weighted // downloads that may have several flows at once
+	config      Config
+	log         *slog.Logger
+	signer      *signer
+	pool        *pool
+	monitor     *monitor
+	buffers     *buffers
+	splits      *semaphore.Weighted // downloads that may have several flows at once
+	renewals    *semaphore.Weighted
+	connections *semaphore.Weighted // from clients
 
 	// spilled counts the bytes of reads that were turned away. It starts at random, so
 	// that agents differ in where they send them.
@@ -71,8 +71,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	// The collector's limit is soft, and leaves out the program's own image.
-	debug.SetMemoryLimit(int64(c.MemoryLimit) * 70 / 100)
+	debug.SetMemoryLimit(int64(c.MemoryLimit) - programSize)
 	l, err := network.Listen(c.Listen)
 	if err != nil {
 		return err
@@ -93,10 +92,11 @@ func New(c Config, log *slog.Logger) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	quarter := int64(c.MemoryLimit) / 4
+	memory := divideMemory(int64(c.MemoryLimit), secure != nil)
 	a := &Agent{
 		config: c, log: log, signer: newSigner(c), pool: newPool(secure),
-		buffers: newBuffers(quarter), splits: semaphore.NewWeighted(quarter / perSplit),
+		buffers: newBuffers(memory.buffers), splits: semaphore.NewWeighted(memory.splits),
+		connections: semaphore.NewWeighted(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		complaints: rate.Sometimes{Interval: time.Second},
 	}
 	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, signer: a.signer, log: log}
@@ -119,8 +119,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	room := semaphore.NewWeighted(int64(a.config.MemoryLimit) / perConnection)
-	go func() { failed <- server.Serve(clientListener{l, room}) }()
+	go func() { failed <- server.Serve(clientListener{l, a.connections}) }()
 	select {
 	case err := <-failed:
 		return err

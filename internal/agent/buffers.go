@@ -13,6 +13,32 @@ const (
 	largeBuffer = protocol.Frame
 )
 
+// These were measured with 1,000 slow clients: see journal/agent.md.
+const (
+	// programSize is resident, but is not counted by the garbage collector.
+	programSize = 48 << 20
+	// A client's connection takes this much while it has a request under way, small buffers included.
+	perPlainConnection = 64 << 10
+	perTLSConnection   = 128 << 10
+	perSplit           = protocol.Flows * flowBuffers * largeBuffer
+)
+
+// allowances is how an agent's memory is divided.
+type allowances struct {
+	buffers             int64 // bytes
+	splits, connections int64
+}
+
+func divideMemory(limit int64, encrypted bool) allowances {
+	a := allowances{buffers: limit / 16, splits: limit / 8 / perSplit}
+	rest := limit - programSize - a.buffers - a.splits*perSplit
+	a.connections = rest / perPlainConnection
+	if encrypted {
+		a.connections = rest / perTLSConnection
+	}
+	return a
+}
+
 // buffers shares out the memory for bytes in transit. Nobody waits for it: when slow
 // clients hold it all, the others work in small buffers, at the cost of more system calls.
 type buffers struct {

@@ -9,11 +9,18 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"mayfly/internal/network"
 )
 
 // stallLimit is how long a client may send or take nothing at all. A stalled client
 // costs others nothing, so this is generous.
 const stallLimit = 5 * time.Minute
+
+// mostUnsent is what a client's socket takes beyond what the client has room for. The
+// default of 4 MB would be fetched in vain for each client that hangs up early, and
+// held in the kernel for each that is slow.
+const mostUnsent = 512 << 10
 
 // clientListener hands out a bounded number of connections.
 type clientListener struct {
@@ -28,6 +35,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if l.room.TryAcquire(1) {
+			network.LimitUnsent(c, mostUnsent)
 			return &clientConn{TCPConn: c.(*net.TCPConn), leave: sync.OnceFunc(func() { l.room.Release(1) })}, nil
 		}
 		c.Close() // an SDK retries this at once, and would hang in the backlog

@@ -13,7 +13,7 @@ import (
 	"mayfly/internal/network"
 )
 
-const leastMemory = 64 << 20
+const leastMemory = 128 << 20
 
 // Config is the flags of `mayfly agent`.
 type Config struct {
@@ -41,7 +41,7 @@ func (c Config) check() error {
 	case c.TrustLocal && !network.IsLoopback(c.Listen):
 		return fmt.Errorf("--trust-local would lend the key to the network: --listen %s is not loopback", c.Listen)
 	case c.MemoryLimit < leastMemory:
-		return errors.New("--memory-limit must be at least 64MiB")
+		return errors.New("--memory-limit must be at least 128MiB")
 	}
 	return nil
 }

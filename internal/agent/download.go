@@ -55,6 +55,7 @@ type download struct {
 	length, sent int64
 	source       *answer // nil when it has to be replaced
 	maySplit     bool    // it holds one of Agent.splits
+	slow         bool    // the client has been found slow, and not fast since
 	pace         route.Pace
 }
 
@@ -146,9 +147,9 @@ func (d *download) findSource() error {
 		d.source = nil // the search closes it, unless it wins
 		s.start(quiet.address, func(ctx context.Context, _ string) (*answer, error) { return await(ctx, quiet) })
 	}
-	offset, split := d.sent, d.maySplit
+	offset, split, slow := d.sent, d.maySplit, d.slow
 	found, err := s.run(func(ctx context.Context, address string) (*answer, error) {
-		return d.resume(ctx, address, offset, split)
+		return d.resume(ctx, address, offset, split, slow)
 	})
 	if err == nil {
 		d.adopt(found)
@@ -169,13 +170,13 @@ func await(ctx context.Context, source *answer) (*answer, error) {
 
 // resume asks a gateway for the body from an offset on. A refusal is an error and not
 // an answer, because it is too late to pass it to the client.
-func (d *download) resume(ctx context.Context, address string, offset int64, split bool) (*answer, error) {
+func (d *download) resume(ctx context.Context, address string, offset int64, split, slow bool) (*answer, error) {
 	r := d.signer.own(http.MethodPost, address, protocol.ResumePath, *d.ticket.Load())
 	r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 	if split {
 		r.header.Set(protocol.SplitHeader, "1")
 	}
-	found, err := d.fetch(ctx, address, r, true)
+	found, err := d.fetch(ctx, address, r, fetchMode{resumes: true, slow: slow})
 	if err != nil {
 		return nil, err
 	}
@@ -210,12 +211,13 @@ func (d *download) drain(client *net.TCPConn) error {
 }
 
 func (d *download) change(c route.Change) {
-	split := d.source.flows.split()
 	switch {
-	case c == route.Narrow && split:
+	case c == route.Narrow && d.source.flows.costly:
+		d.slow = true
 		d.dropSource()
 		d.releaseSplit()
-	case c == route.Widen && !split:
+	case c == route.Widen && !d.source.flows.split():
+		d.slow = false
 		d.reserveSplit()
 		if d.maySplit {
 			d.dropSource()
@@ -228,7 +230,7 @@ func (d *download) keepRenewing(ctx context.Context) {
 	key := route.KeyOf(*d.ticket.Load(), 0)
 	for {
 		pause := laterRenewal
-		if !d.renew(ctx, d.monitor.view().Rank(key)) {
+		if !d.renew(ctx, key) {
 			pause = firstRenewal
 		}
 		if !sleep.For(ctx, pause) {
@@ -238,7 +240,12 @@ func (d *download) keepRenewing(ctx context.Context) {
 }
 
 // renew asks the first few gateways at once, and reports whether they all agreed.
-func (d *download) renew(ctx context.Context, ranked route.View) bool {
+func (d *download) renew(ctx context.Context, key route.Key) bool {
+	if d.renewals.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer d.renewals.Release(1)
+	ranked := d.monitor.view().Rank(key)
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	holders := ranked[:min(leaseHolders, len(ranked))]

@@ -24,6 +24,9 @@ type flows struct {
 	given  int64 // to the client
 	held   int64 // by the reader whose turn it is
 	closed bool
+
+	costly   bool     // it has several flows, or large buffers
+	releases []func() // of those buffers
 }
 
 // flowReader moves one connection's bytes to the client, in two steps, so that a
@@ -37,9 +40,9 @@ type flowReader interface {
 	close()
 }
 
-// newFlows closes the connections if it fails.
-func (a *Agent) newFlows(length int64, conns []*conn, heads []*http.Response) (*flows, error) {
-	f := &flows{pool: a.pool, conns: conns, heads: heads, length: length}
+// newFlows closes the connections if it fails. For a slow client it takes no large buffers.
+func (a *Agent) newFlows(length int64, conns []*conn, heads []*http.Response, slow bool) (*flows, error) {
+	f := &flows{pool: a.pool, conns: conns, heads: heads, length: length, costly: len(conns) > 1}
 	for i, c := range conns {
 		reader, err := newSplicer(c)
 		if err != nil {
@@ -47,11 +50,32 @@ func (a *Agent) newFlows(length int64, conns []*conn, heads []*http.Response) (*
 			return nil, err
 		}
 		if reader == nil {
-			reader = newCopier(c.in, heads[i].ContentLength, a.buffers, f.split())
+			reader = newCopier(c.in, heads[i].ContentLength, f.takeBuffers(a.buffers, slow))
 		}
 		f.readers = append(f.readers, reader)
 	}
 	return f, nil
+}
+
+// takeBuffers returns the buffers for one copier. Those of a split body are paid for by Agent.splits.
+func (f *flows) takeBuffers(from *buffers, slow bool) (taken [][]byte) {
+	if !f.split() {
+		if slow {
+			return [][]byte{make([]byte, smallBuffer)}
+		}
+		release, ok := from.reserve(flowBuffers * largeBuffer)
+		if !ok {
+			return [][]byte{make([]byte, smallBuffer)}
+		}
+		f.releases = append(f.releases, release)
+	}
+	f.costly = true
+	for range flowBuffers {
+		buffer, release := from.getUncounted()
+		taken = append(taken, buffer)
+		f.releases = append(f.releases, release)
+	}
+	return taken
 }
 
 func (f *flows) split() bool { return len(f.conns) > 1 }
@@ -88,6 +112,9 @@ func (f *flows) close() {
 	for _, reader := range f.readers {
 		reader.close()
 	}
+	for _, release := range f.releases {
+		release()
+	}
 	for i, c := range f.conns {
 		if whole {
 			f.pool.put(c, f.heads[i])
@@ -106,24 +133,17 @@ type copier struct {
 	err        error // set before full is closed
 	stop       chan struct{}
 	reading    sync.WaitGroup
-	releases   []func()
 
 	buffer []byte // the one being given out
 	rest   []byte // of buffer, not yet held
 	held   []byte
 }
 
-// newCopier reads length bytes. The buffers of a split body are paid for by Agent.splits.
-func newCopier(from io.Reader, length int64, buffers *buffers, split bool) *copier {
-	c := &copier{free: make(chan []byte, flowBuffers), full: make(chan []byte, flowBuffers), stop: make(chan struct{})}
-	get := buffers.get
-	if split {
-		get = buffers.getUncounted
-	}
-	for range flowBuffers {
-		buffer, release := get()
+// newCopier reads length bytes.
+func newCopier(from io.Reader, length int64, buffers [][]byte) *copier {
+	c := &copier{free: make(chan []byte, len(buffers)), full: make(chan []byte, len(buffers)), stop: make(chan struct{})}
+	for _, buffer := range buffers {
 		c.free <- buffer
-		c.releases = append(c.releases, release)
 	}
 	c.reading.Go(func() {
 		defer close(c.full)
@@ -193,7 +213,4 @@ func (c *copier) drain(client *net.TCPConn) (int64, error) {
 func (c *copier) close() {
 	close(c.stop)
 	c.reading.Wait()
-	for _, release := range c.releases {
-		release()
-	}
 }

@@ -21,7 +21,7 @@ const (
 	// poolIdleLimit is well below the gateway's own, so that a write never meets a
 	// connection that the gateway is just closing.
 	poolIdleLimit = 30 * time.Second
-	mostIdle      = 128 // connections to one gateway
+	mostIdle      = 256 // connections, to all gateways together
 	// mostCallBytes bounds the answer to one of the agent's own calls.
 	mostCallBytes = 64 << 10
 )
@@ -105,7 +105,13 @@ func (p *pool) pop(address string) *conn {
 func (p *pool) put(c *conn, answer *http.Response) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if answer.Close || len(p.idle[c.address]) >= mostIdle || c.SetDeadline(time.Time{}) != nil {
+	count := 0
+	for _, idle := range p.idle {
+		count += len(idle)
+	}
+	// Each gateway may always keep one, for its probes.
+	full := count >= mostIdle && len(p.idle[c.address]) > 0
+	if answer.Close || full || c.SetDeadline(time.Time{}) != nil {
 		c.close()
 		return
 	}

@@ -93,7 +93,7 @@ func (d *download) begin(r request, path string) (*answer, error) {
 	}
 	ask := func(r request) (*answer, error) {
 		return d.newSearch(d.ctx, d.key).run(func(ctx context.Context, address string) (*answer, error) {
-			return d.fetch(ctx, address, r, false)
+			return d.fetch(ctx, address, r, fetchMode{})
 		})
 	}
 	found, err := ask(r.with(protocol.SpillHeader, "1"))
@@ -106,17 +106,22 @@ func (d *download) begin(r request, path string) (*answer, error) {
 	return ask(r)
 }
 
+type fetchMode struct {
+	resumes bool // the request is for the rest of a ticket's bytes
+	slow    bool // its client has been found slow
+}
+
 // fetch sends a request, and reads enough of the answer that a later failure of the
 // gateway can be hidden: all of it, unless it comes with a ticket or resumes one.
 // Only a long listing that finds the memory taken is passed on unprotected.
-func (a *Agent) fetch(ctx context.Context, address string, r request, resumes bool) (*answer, error) {
+func (a *Agent) fetch(ctx context.Context, address string, r request, mode fetchMode) (*answer, error) {
 	c, response, err := a.pool.send(ctx, address, r)
 	if err != nil {
 		return nil, err
 	}
 	found := &answer{Response: response, address: address}
-	if response.StatusCode/100 == 2 && (resumes || response.Header.Get(protocol.TicketHeader) != "") {
-		found.flows, err = a.joinFlows(ctx, c, response)
+	if response.StatusCode/100 == 2 && (mode.resumes || response.Header.Get(protocol.TicketHeader) != "") {
+		found.flows, err = a.joinFlows(ctx, c, response, mode.slow)
 		if err != nil {
 			return nil, err
 		}
@@ -141,10 +146,10 @@ func (a *Agent) fetch(ctx context.Context, address string, r request, resumes bo
 }
 
 // joinFlows opens the other flows of a body that is split. If it fails, it closes the first too.
-func (a *Agent) joinFlows(ctx context.Context, first *conn, head *http.Response) (*flows, error) {
+func (a *Agent) joinFlows(ctx context.Context, first *conn, head *http.Response, slow bool) (*flows, error) {
 	transfer := head.Header.Get(protocol.TransferHeader)
 	if transfer == "" {
-		return a.newFlows(head.ContentLength, []*conn{first}, []*http.Response{head})
+		return a.newFlows(head.ContentLength, []*conn{first}, []*http.Response{head}, slow)
 	}
 	conns, heads := [protocol.Flows]*conn{first}, [protocol.Flows]*http.Response{head}
 	var errs [protocol.Flows]error
@@ -165,7 +170,7 @@ func (a *Agent) joinFlows(ctx context.Context, first *conn, head *http.Response)
 		closeAll(conns[:])
 		return nil, err
 	}
-	return a.newFlows(length, conns[:], heads[:])
+	return a.newFlows(length, conns[:], heads[:], slow)
 }
 
 func closeAll(conns []*conn) {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/semaphore"
+
+	"mayfly/internal/network"
 )
 
 const (
@@ -100,9 +102,9 @@ func (c *watchedConn) adaptToCrowd() {
 	was := c.crowded.Swap(crowded)
 	switch {
 	case crowded && !was:
-		limitUnsent(c.Conn, crowdedUnsent)
+		network.LimitUnsent(c.Conn, crowdedUnsent)
 	case was && !crowded:
-		limitUnsent(c.Conn, 0)
+		network.LimitUnsent(c.Conn, 0)
 	}
 }
 

@@ -20,7 +20,7 @@ type Change int
 const (
 	// Keep means that they suit the client.
 	Keep Change = iota
-	// Narrow means that the client is so slow that more than one flow would only tie up buffers.
+	// Narrow means that the client is so slow that several flows, or large buffers, would be wasted on it.
 	Narrow
 	// Widen means that the client is so fast that one flow may be holding it back.
 	Widen

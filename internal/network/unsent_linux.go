@@ -1,4 +1,4 @@
-package s3api
+package network
 
 import (
 	"net"
@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// limitUnsent has the kernel accept only so many bytes that it cannot send yet; zero
+// LimitUnsent has the kernel accept only so many bytes that it cannot send yet; zero
 // restores the system's default. It serves speed alone, so failure is ignored.
-func limitUnsent(conn net.Conn, bytes int) {
+func LimitUnsent(conn net.Conn, bytes int) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return
