@@ -32,8 +32,9 @@ Signing for local callers then needs no work on bodies either. A body in signed 
 | Several requests to one gateway, each skipping the others' frames | It needs no state in the gateway, but shares fetches only while the streams stay close, and counts as four readers in every budget. |
 | **One stream in the gateway, dealt over four connections in fixed frames** | Chosen. Read-ahead stays where it was, and the invocations are exactly those of a direct read. The agent needs only the sockets' own buffers, so it can splice. One gateway's link is as fast as the client's, so more gateways would add nothing. |
 
-Four flows of 5 Gbit/s nearly fill a link of 25. Bodies under 16 MiB are not split, because their one stripe leaves the instances at 750 MB/s, which
-is hardly more than one flow carries. Neither number, nor the frame of 256 KiB, was tuned.
+Four flows of 5 Gbit/s nearly fill a link of 25. At first bodies under 16 MiB were not split: their one stripe leaves the instances at 750 MB/s, and we guessed
+that one flow would keep up. Under the cap, 10 MB then took 38 ms at the median against 27 without it, so whole objects are now split from 4 MiB. The number of flows and
+the frame of 256 KiB were not tuned.
 
 ### How a read stays with one version
 

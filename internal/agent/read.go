@@ -19,6 +19,10 @@ import (
 // picks another. Within a run, one client's ranges still meet.
 const spillRun = 64 << 20
 
+// longRange is the shortest range that is split. A client that asks for shorter ones,
+// as the AWS CLI does, has several flows of its own.
+const longRange = 16 << 20
+
 // errDeclined marks an attempt that a gateway answered, but not with what was asked for.
 var errDeclined = errors.New("declined")
 
@@ -59,7 +63,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 		// htslib hangs up after a header or a region, with or without a range. More flows
 		// would fetch more in vain. If it does read on fast, the download widens later.
 		skims := ranged && last < 0 || strings.Contains(r.UserAgent(), "htslib")
-		if !skims && (!ranged || last-first+1 >= protocol.SplitFrom) {
+		if !skims && (!ranged || last-first+1 >= longRange) {
 			d.reserveSplit()
 		}
 	}

@@ -23,8 +23,8 @@ func eachTransport(t *testing.T, test func(t *testing.T, tls bool)) {
 func TestBodiesOfEverySizeArriveWhole(t *testing.T) {
 	eachTransport(t, func(t *testing.T, tls bool) {
 		s := newSite(t, options{gateways: 1, tls: tls})
-		data := s.putLong("/bkt/k", protocol.SplitFrom+3*protocol.Frame+1)
-		for _, size := range []int64{1, protocol.SmallBody, protocol.SmallBody + 1, protocol.Frame, protocol.SplitFrom - 1, protocol.SplitFrom} {
+		data := s.putLong("/bkt/k", 16<<20+3*protocol.Frame+1)
+		for _, size := range []int64{1, protocol.SmallBody, protocol.SmallBody + 1, protocol.Frame, 16<<20 - 1, 16 << 20} {
 			s.expect(s.open("GET /bkt/k", fmt.Sprint("Range: bytes=7-", 7+size-1)), 206, data.cut(7, 7+size))
 		}
 		s.expect(s.open("GET /bkt/k", "Range: bytes=100-"), 206, data.cut(100, data.to))

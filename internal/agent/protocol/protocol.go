@@ -57,7 +57,7 @@ const (
 	// whole before it answers its client, and so can simply ask again.
 	SmallBody = 16 << 10
 	// SplitFrom is the shortest body that is split. See journal/agent.md.
-	SplitFrom = 16 << 20
+	SplitFrom = 4 << 20
 	// Flows is the number of connections that carry a split body. Four of 5 Gbit/s
 	// nearly fill a link of 25.
 	Flows = 4
