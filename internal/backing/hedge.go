@@ -22,7 +22,9 @@ import (
 // hedged, since its copies would take each other for rivals. GetRange is hedged until its
 // stream opens.
 func WithHedging(b Bucket) Bucket {
-	return hedging{Bucket: b, gets: newHedgePolicy(readHedges), ranges: newHedgePolicy(readHedges), puts: newHedgePolicy(writeHedges)}
+	return hedging{
+		Bucket: b, gets: newHedgePolicy(readAllowance()), ranges: newHedgePolicy(readAllowance()), puts: newHedgePolicy(writeAllowance()),
+	}
 }
 
 type hedging struct {

@@ -149,7 +149,7 @@ func TestABucketThatTurnsSlowGetsFewHedges(t *testing.T) {
 		timed.requests.Store(0)
 		timed.wait = func(dice *rand.Rand) time.Duration { return 50 * usual(dice) }
 		stripes(t, hedged, 100, putSegment)
-		if extra := timed.requests.Load() - 1000; extra > 30 {
+		if extra := timed.requests.Load() - 1000; extra > 10 {
 			t.Errorf("%d hedges for 1,000 requests", extra)
 		}
 	})

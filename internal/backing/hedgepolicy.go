@@ -2,6 +2,7 @@ package backing
 
 import (
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -19,21 +20,30 @@ const (
 	firstHedgeDelay = 500 * time.Millisecond
 	// leastHedgeDelay keeps a hiccup of our own process from passing for a slow request.
 	leastHedgeDelay = 50 * time.Millisecond
-
-	// So many hedges are earned by each request. Writes get fewer, because a PUT costs
-	// twelve times as much as a GET, and its body takes bandwidth from the others.
-	readHedges  = 1.0 / 8
-	writeHedges = 1.0 / 20
-	// One more is earned each second, for when every request hangs and so none begins.
-	// Up to savedHedges can be saved up.
-	savedHedges = 20
+	// A bucket whose requests usually take overloaded is short of bandwidth. Hedges would
+	// only take more of it, so it gets none.
+	overloaded = 750 * time.Millisecond
+	never      = time.Duration(math.MaxInt64)
 )
+
+// allowance bounds the hedges of one kind of request. Besides those that requests earn, one
+// is earned each second, for when every request hangs and so none begins.
+type allowance struct {
+	perRequest float64 // hedges earned
+	saved      float64 // the most that can be saved up
+}
+
+func readAllowance() allowance { return allowance{perRequest: 1.0 / 8, saved: 20} }
+
+// writeAllowance is smaller, because a PUT costs twelve times as much as a GET, and its body
+// takes bandwidth from the others.
+func writeAllowance() allowance { return allowance{perRequest: 1.0 / 20, saved: 5} }
 
 // hedgePolicy decides when a request is overdue, and whether a hedge can be afforded.
 // When the whole bucket is slow, the budget bounds the harm until the delay has caught
 // up. It does no I/O and reads no clock.
 type hedgePolicy struct {
-	perRequest float64
+	allowance
 
 	mu       sync.Mutex
 	budget   float64
@@ -48,8 +58,8 @@ type history struct {
 	count int
 }
 
-func newHedgePolicy(perRequest float64) *hedgePolicy {
-	return &hedgePolicy{perRequest: perRequest, bySize: map[int]*history{}}
+func newHedgePolicy(a allowance) *hedgePolicy {
+	return &hedgePolicy{allowance: a, bySize: map[int]*history{}}
 }
 
 // historyOf puts all bodies under 1 MiB together: their time is the bucket's latency.
@@ -64,7 +74,7 @@ func (p *hedgePolicy) historyOf(size int64) *history {
 // begin notes a request, and returns how long to wait before hedging it.
 func (p *hedgePolicy) begin(size int64) time.Duration {
 	p.mu.Lock()
-	p.budget = min(p.budget+p.perRequest, savedHedges)
+	p.budget = min(p.budget+p.perRequest, p.saved)
 	h := *p.historyOf(size)
 	p.mu.Unlock()
 
@@ -74,6 +84,9 @@ func (p *hedgePolicy) begin(size int64) time.Duration {
 	took := h.took[:min(h.count, samples)]
 	slices.Sort(took)
 	usual := took[len(took)-1-slowestIgnored*len(took)/samples]
+	if usual >= overloaded {
+		return never
+	}
 	return max(usual+usual/5, leastHedgeDelay)
 }
 
@@ -96,7 +109,7 @@ func (p *hedgePolicy) end(now time.Time, size int64, took time.Duration, err err
 func (p *hedgePolicy) spend(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.budget = min(p.budget+now.Sub(p.earnedAt).Seconds(), savedHedges)
+	p.budget = min(p.budget+now.Sub(p.earnedAt).Seconds(), p.saved)
 	p.earnedAt = now
 	if p.budget < 1 {
 		return false
