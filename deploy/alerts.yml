@@ -19,7 +19,7 @@ groups:
         annotations:
           summary: Hot data has been below full redundancy for five minutes.
 
-      # A death shows as about three fenced copies too, before it is believed.
+      # A death shows as a fenced copy too: the empty successor. Three for each leaves slack.
       - alert: MayflyZombieInstances
         expr: |
           sum(increase(mayfly_fenced_copies_total[10m])) - 3 * sum(increase(mayfly_instance_events_total{event="lost"}[10m]))

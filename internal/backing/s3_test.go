@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/test/bufconn"
 
 	"mayfly/internal/backing"
@@ -107,6 +108,31 @@ func TestASilentUploadIsJudgedByTheBucketsOtherAnswers(t *testing.T) {
 			if err := bucket.Put(t.Context(), "key", make([]byte, 1<<20)); !errors.Is(err, c.want) {
 				t.Errorf("%s: %v; want %v", name, err, c.want)
 			}
+		}
+	})
+}
+
+// Large uploads that all hang excuse each other, since that is how a slow bucket looks, and
+// a gateway that is full of them starts no other. A hedge that is quick shows them up.
+func TestHungUploadsEndSoonThoughNoOtherUploadFollows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploads = 16
+		var puts atomic.Int32
+		bucket := backing.WithRetry(backing.WithHedging(serve(t, func(_ http.ResponseWriter, r *http.Request) {
+			hangs := r.Method == http.MethodPut && puts.Add(1) <= uploads
+			io.Copy(io.Discard, r.Body)
+			if hangs {
+				<-r.Context().Done()
+			}
+		})))
+		start := time.Now()
+		var group errgroup.Group
+		for range uploads {
+			group.Go(func() error { return bucket.Put(t.Context(), "key", make([]byte, 1<<20)) })
+		}
+		err := group.Wait()
+		if took := time.Since(start); err != nil || took > 2*stall {
+			t.Errorf("%v after %v", err, took)
 		}
 	})
 }

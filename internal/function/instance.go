@@ -3,7 +3,8 @@
 //
 // It guarantees that it stays within its memory size, that it sleeps as soon as
 // no gateway holds it (demand.go has the one exception, and bounds it), and that a copy
-// which is not the one a caller means serves nothing. It vouches for no byte: gateways check all that it sends.
+// which is not the one a caller means serves nothing. It vouches for no byte: gateways
+// check all that it sends.
 package function
 
 import (
@@ -85,6 +86,7 @@ type Instance struct {
 	mu         sync.Mutex
 	woken      *sync.Cond
 	awake      bool
+	missed     bool // it has taken a call that was meant for another copy
 	generation wire.Generation
 	links      map[string]*link // by gateway address
 	hello      wire.Hello       // with ca, what the latest caller to say so gave for dialling
@@ -103,7 +105,8 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 	dial = newResolver(dial, net.DefaultResolver.LookupHost).dial
 	in := &Instance{
 		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
-		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches}, demand: demand{meanGap: longestGap},
+		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches},
+		demand: demand{meanGap: longestGap},
 	}
 	in.woken = sync.NewCond(&in.mu)
 	return in, nil
@@ -116,6 +119,7 @@ func (in *Instance) Invoke(w wire.Wake) (wire.Woke, error) {
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	firstMiss := false
 	switch {
 	case w.Mode == wire.Serve && w.Instance.Boot == in.boot:
 		in.raise(w.Instance.Generation)
@@ -129,8 +133,10 @@ func (in *Instance) Invoke(w wire.Wake) (wire.Woke, error) {
 		return wire.Woke{}, ErrDismissed
 	default:
 		// The caller means another copy, and learns from the answer that it missed.
+		firstMiss = !in.missed
+		in.missed = true
 	}
-	return wire.Woke{Boot: in.boot, Generation: in.generation, Capacity: int64(len(in.memory.arena))}, nil
+	return wire.Woke{Boot: in.boot, Generation: in.generation, Capacity: int64(len(in.memory.arena)), FirstMiss: firstMiss}, nil
 }
 
 func (in *Instance) raise(g wire.Generation) {

@@ -86,7 +86,7 @@ type Stats struct {
 	Invocations int64         // made, those that found the function busy included
 	Busy        int64         // invocations that found the function busy
 	Limited     int64         // invocations that a rate limit refused
-	Fenced      int64         // invocations that landed on the wrong copy, and stale replies rejected
+	Fenced      int64         // wrong copies found or dismissed, and stale replies rejected
 	Refused     int64         // sockets that failed to prove themselves
 	Awake       time.Duration // how long its invocations ran
 }

@@ -21,8 +21,12 @@ func TestTheOriginalServesBesideDuplicatesThatNeverExit(t *testing.T) {
 		r.platform.Duplicate(7)
 	}
 	copies := r.platform.Copies(7)
-	for r.hub.Stats().Fenced < 30 {
+	for ran := int64(0); ran < 60; {
 		r.must(r.read(r.hub, r.inst))
+		ran = r.hub.Stats().Invocations - r.hub.Stats().Busy
+	}
+	if n := r.hub.Stats().Fenced; n != 3 {
+		t.Errorf("%d wrong copies were counted", n)
 	}
 	if !slices.Equal(r.platform.Copies(7), copies) {
 		t.Error("a copy exited")

@@ -235,7 +235,9 @@ func (r *remote) judge(w wire.Wake, woke wire.Woke, err error) error {
 	case woke.Generation.Compare(w.Instance.Generation) > 0:
 		return ErrSuperseded
 	}
-	r.hub.fenced.Add(1)
+	if woke.FirstMiss {
+		r.hub.fenced.Add(1)
+	}
 	return r.landings.onOther(woke.Boot, r.hungUp)
 }
 

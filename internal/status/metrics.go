@@ -116,7 +116,7 @@ func (e emitter) links(l link.Stats) {
 	e.counter("invocations_total", "Function invocations made.", float64(l.Invocations))
 	e.counter("busy_invocations_total", "Invocations that found the instance already awake.", float64(l.Busy))
 	e.counter("limited_invocations_total", "Invocations that a rate limit of the platform refused.", float64(l.Limited))
-	e.counter("fenced_copies_total", "Answers of wrong copies that were ignored: duplicates, revived instances, and the empty successors of dead ones.", float64(l.Fenced))
+	e.counter("fenced_copies_total", "Wrong copies found or dismissed: duplicates, revived instances, and the empty successors of dead ones.", float64(l.Fenced))
 }
 
 func (e emitter) garbage(g garbage.Stats) {

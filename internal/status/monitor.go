@@ -47,7 +47,7 @@ type Totals struct {
 func (v Vitals) totals() Totals {
 	return Totals{
 		FromMemory: float64(v.Tier.MemoryBytes), FromBucket: float64(v.Tier.BucketBytes),
-		Invocations: float64(v.Links.Invocations - v.Links.Busy),
+		Invocations: float64(v.Links.Invocations - v.Links.Busy - v.Links.Limited),
 		GBSeconds:   v.Links.Awake.Seconds() * float64(v.InstanceMemory) / (1 << 30),
 	}
 }

@@ -54,6 +54,9 @@ type Woke struct {
 	Boot       Boot
 	Generation Generation
 	Capacity   int64
+	// FirstMiss is set the first time that a copy takes a call meant for another, so that
+	// gateways can count such copies once each.
+	FirstMiss bool `json:",omitempty"`
 	// Ran is how long the invocation took, which is what the platform bills.
 	Ran time.Duration
 }

@@ -98,8 +98,10 @@ func (s *site) scrape(ctx context.Context, url string, sum *report.Gateways) err
 	for _, metric := range families["mayfly_fenced_copies_total"].GetMetric() {
 		sum.Fenced += metric.GetCounter().GetValue()
 	}
-	for _, metric := range families["mayfly_busy_invocations_total"].GetMetric() {
-		sum.Refused += metric.GetCounter().GetValue()
+	for _, name := range []string{"mayfly_busy_invocations_total", "mayfly_limited_invocations_total"} {
+		for _, metric := range families[name].GetMetric() {
+			sum.Refused += metric.GetCounter().GetValue()
+		}
 	}
 	return err
 }
