@@ -16,7 +16,8 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return `Any gateway answers for the whole cluster. Rates cover the last five seconds.
+	return `Any gateway answers for the whole cluster. Rates cover the last five seconds, and
+a gateway's utilisation the last fifteen.
 
 Examples:
 
@@ -33,9 +34,10 @@ func (c *statusCommand) Run(ctx context.Context, out io.Writer) error {
 		printTraffic(w, s.Traffic)
 		printFleet(w, s.Fleet)
 		fmt.Fprintf(w, "Function bill\t$%.2f an hour, at list prices\n", s.DollarsPerHour)
-		fmt.Fprint(w, "\nGATEWAY\tSTATE\tSHARDS\tREAD\tWRITE\tMEMORY\tVERSION\n")
+		fmt.Fprintf(w, "Gateways\t%d; the load calls for %d\n", len(s.Gateways), s.GatewaysWanted)
+		fmt.Fprint(w, "\nGATEWAY\tSTATE\tUTILISATION\tSHARDS\tREAD\tWRITE\tMEMORY\tVERSION\n")
 		for _, g := range s.Gateways {
-			fmt.Fprintf(w, "%s\t%s\t%d\t%v/s\t%v/s\t%v\t%s\n", g.Name, g.State, g.Shards, size(g.ReadRate), size(g.WriteRate), size(g.Memory), g.Version)
+			fmt.Fprintf(w, "%s\t%s\t%.0f %%\t%d\t%v/s\t%v/s\t%v\t%s\n", g.Name, g.State, 100*g.Utilisation, g.Shards, size(g.ReadRate), size(g.WriteRate), size(g.Memory), g.Version)
 		}
 	})
 }

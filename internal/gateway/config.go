@@ -30,6 +30,7 @@ type Config struct {
 	GatewayCache bytesize.Size `default:"256MiB" help:"Object bytes kept between requests, within the memory limit; 0 for none."`
 	ScratchDir   string        `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
 	ScratchLimit bytesize.Size `default:"48GB" help:"Most bytes kept there."`
+	NetworkGbit  float64       `default:"25" help:"Speed that this machine's link sustains each way, in Gbit/s. It limits nothing: the gateway reports its utilisation against it."`
 	DrainDelay   time.Duration `default:"0s" help:"On SIGTERM, keep accepting requests this long while /readyz fails, so that DNS or a load balancer can follow. With agents it is 1s at least."`
 
 	Clients   ClientFlags   `embed:"" group:"S3 clients"`
@@ -116,6 +117,8 @@ func (c Config) check() error {
 		return errors.New("--instance-memory must be at least 64MiB")
 	case c.MemoryLimit < leastGatewayMemory:
 		return errors.New("--memory-limit must be at least 256MiB")
+	case c.NetworkGbit <= 0:
+		return errors.New("--network-gbit must be above zero")
 	case t.ChunkSize < stripe.MaxCell || t.ChunkSize > stripe.MaxCell*stripe.MaxRows:
 		return errors.New("--chunk-size must be from 16KiB to 4MiB")
 	case t.SweepLimit <= 0 || t.SweepLimit > 1:

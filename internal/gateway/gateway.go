@@ -32,6 +32,7 @@ import (
 	"mayfly/internal/status"
 	"mayfly/internal/store"
 	"mayfly/internal/tier"
+	"mayfly/internal/utilisation"
 )
 
 type gateway struct {
@@ -73,6 +74,7 @@ type gateway struct {
 	// buildFront
 	publicTLS *tls.Config
 	s3        *s3api.Server
+	meter     *utilisation.Meter
 	monitor   *status.Monitor
 	survey    *status.Survey
 }
@@ -193,6 +195,7 @@ func (g *gateway) buildFront() error {
 	if g.publicTLS, err = c.serverTLS(); err != nil {
 		return err
 	}
+	g.meter = utilisation.NewMeter(g.config.NetworkGbit*1e9/8, g.tier.ShortOfMemory)
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
 	g.survey = status.NewSurvey(g.monitor, g.roster, g.peerServer, g.peerClient)
 	g.s3, err = s3api.New(s3api.Config{

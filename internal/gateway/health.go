@@ -73,7 +73,7 @@ func (g *gateway) noteObstacle(ctx context.Context, probed error) {
 
 func (g *gateway) vitals() status.Vitals {
 	return status.Vitals{
-		Ready: g.ready() == nil, Shards: g.keeper.Snapshot(), Tier: g.tier.Stats(), Links: g.hub.Stats(),
+		Ready: g.ready() == nil, InUse: g.meter.Shares(), Shards: g.keeper.Snapshot(), Tier: g.tier.Stats(), Links: g.hub.Stats(),
 		Garbage: g.collector.Stats(), History: g.commits.Health(), InstanceMemory: int64(g.config.Functions.InstanceMemory),
 	}
 }

@@ -61,6 +61,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
+	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx) })
 	parts.Go(func() error { return admin.Serve(ctx, l.admin, g.adminConfig()) })
 

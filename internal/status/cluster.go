@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/peer"
 	"mayfly/internal/pool"
 	"mayfly/internal/roster"
+	"mayfly/internal/utilisation"
 	"mayfly/internal/version"
 )
 
@@ -29,8 +30,10 @@ const (
 // Cluster is the whole store over the last few seconds.
 type Cluster struct {
 	Gateways []Gateway `json:"gateways"`
-	Traffic  Traffic   `json:"traffic"`
-	Fleet    Fleet     `json:"fleet"`
+	// GatewaysWanted is how many the load calls for, with slack.
+	GatewaysWanted int     `json:"gateways_wanted"`
+	Traffic        Traffic `json:"traffic"`
+	Fleet          Fleet   `json:"fleet"`
 	// DollarsPerHour is the functions' bill at list prices: not the gateways' or the bucket's.
 	DollarsPerHour float64 `json:"dollars_per_hour"`
 }
@@ -44,6 +47,9 @@ type Gateway struct {
 	Memory    int64   `json:"memory_bytes"`
 	ReadRate  float64 `json:"read_bytes_per_second"`
 	WriteRate float64 `json:"write_bytes_per_second"`
+	// Utilisation is the greatest of the shares InUse.
+	Utilisation float64            `json:"utilisation"`
+	InUse       utilisation.Shares `json:"in_use"`
 }
 
 // Traffic is what clients see. A request counts when it ends.
@@ -158,8 +164,17 @@ func merge(members []roster.Member, reports []*Report) Cluster {
 	}
 	slices.SortFunc(c.Fleet.Instances, func(a, b Instance) int { return cmp.Compare(a.Slot, b.Slot) })
 	c.Traffic.set(rates, waits)
+	c.GatewaysWanted = gatewaysWanted(c.Gateways)
 	c.DollarsPerHour = time.Hour.Seconds() * (rates.GBSeconds*dollarsPerGBSecond + rates.Invocations*dollarsPerInvocation)
 	return c
+}
+
+func gatewaysWanted(rows []Gateway) int {
+	var total float64
+	for _, row := range rows {
+		total += row.Utilisation
+	}
+	return utilisation.Wanted(total)
 }
 
 func (r *Report) perSecond() float64 { return 1 / max(r.Recent.Seconds, samplePeriod.Seconds()) }
@@ -171,6 +186,7 @@ func gatewayRow(member roster.Member, r *Report) Gateway {
 	row := Gateway{
 		Name: member.Name, State: "ready", Version: r.Version, Shards: len(r.Vitals.Shards), Memory: r.Memory,
 		ReadRate: r.Recent.BytesOut * r.perSecond(), WriteRate: r.Recent.BytesIn * r.perSecond(),
+		Utilisation: r.Vitals.InUse.Utilisation(), InUse: r.Vitals.InUse,
 	}
 	if member.Draining {
 		row.State = "draining"

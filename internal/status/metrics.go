@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/s3api"
 	"mayfly/internal/tier"
 	"mayfly/internal/trace"
+	"mayfly/internal/utilisation"
 )
 
 type requestMetrics struct {
@@ -77,6 +78,7 @@ func (vitalsCollector) Describe(chan<- *prometheus.Desc) {} // its series come a
 func (vitals vitalsCollector) Collect(out chan<- prometheus.Metric) {
 	v, e := vitals(), emitter{out: out}
 	e.gauge("ready", "1 while this gateway should get requests.", truth(v.Ready))
+	e.utilisation(v.InUse)
 	e.tier(v.Tier)
 	e.links(v.Links)
 	e.garbage(v.Garbage)
@@ -85,6 +87,13 @@ func (vitals vitalsCollector) Collect(out chan<- prometheus.Metric) {
 	e.counter("instance_awake_seconds_total", "Time that the invocations ran. Times the size of an instance, it estimates the bill.", v.Links.Awake.Seconds())
 	for _, shard := range v.Shards {
 		e.with("shard", strconv.Itoa(shard.Shard)).shard(shard)
+	}
+}
+
+func (e emitter) utilisation(s utilisation.Shares) {
+	e.gauge("utilisation", "Share in use of this gateway's scarcest resource, over the last 15 s. Scale the gateways on it.", s.Utilisation())
+	for resource, share := range map[string]float64{"processor": s.Processor, "network": s.Network, "memory": s.Memory} {
+		e.with("resource", resource).gauge("resource_utilisation", "The same for each resource. Memory's is the share of the time in which a request waited for it.", share)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/pool"
 	"mayfly/internal/s3api"
 	"mayfly/internal/tier"
+	"mayfly/internal/utilisation"
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 // Vitals is what the parts of one gateway say of themselves at one moment.
 type Vitals struct {
 	Ready          bool
+	InUse          utilisation.Shares
 	Shards         []pool.Snapshot // those that it owns
 	Tier           tier.Stats
 	Links          link.Stats

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/roster"
 	"mayfly/internal/s3api"
 	"mayfly/internal/tier"
+	"mayfly/internal/utilisation"
 )
 
 func newMonitor() *Monitor { return NewMonitor(nil, prometheus.NewRegistry()) }
@@ -50,6 +51,19 @@ func TestReportsMergeIntoOneCluster(t *testing.T) {
 		if c.Gateways[i].State != want {
 			t.Errorf("gateway %d is %s; want %s", i, c.Gateways[i].State, want)
 		}
+	}
+}
+
+func TestTheGatewaysWantedFollowTheSumOfTheirUtilisations(t *testing.T) {
+	reports := []*Report{nil} // one is unreachable
+	for _, inUse := range []utilisation.Shares{{Processor: 0.9, Network: 0.4}, {Processor: 0.1, Network: 0.8}, {Memory: 0.5}} {
+		m := newMonitor()
+		m.sample(Vitals{InUse: inUse}, time.Second)
+		reports = append(reports, new(m.report()))
+	}
+	c := merge(make([]roster.Member, len(reports)), reports)
+	if c.Gateways[2].Utilisation != 0.8 || c.GatewaysWanted != 5 {
+		t.Errorf("%d wanted for %+v", c.GatewaysWanted, c.Gateways)
 	}
 }
 

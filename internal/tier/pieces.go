@@ -195,6 +195,12 @@ func (pt *pieceTable) scarce() bool {
 	return pt.used > pt.budget/2 || pt.waiting.Len() > 0
 }
 
+func (pt *pieceTable) hasWaiters() bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return pt.waiting.Len() > 0
+}
+
 // crowded reports whether the line for memory is full.
 func (pt *pieceTable) crowded() bool {
 	pt.mu.Lock()

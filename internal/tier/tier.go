@@ -140,6 +140,10 @@ func (t *Tier) Stats() Stats {
 	return stats
 }
 
+// ShortOfMemory reports whether a request is waiting for memory. Writers that wait
+// because the bucket is slow do not count, since more memory would not help them.
+func (t *Tier) ShortOfMemory() bool { return t.pieces.hasWaiters() || t.uploads.Starved() }
+
 func (t *Tier) openStreams() int64 {
 	return t.streams[short].Load() + t.streams[medium].Load() + t.streams[long].Load() + t.slowStreams.Load()
 }

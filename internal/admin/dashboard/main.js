@@ -23,7 +23,7 @@ function showVerdict([className, textContent]) {
 
 function showGateways(gateways) {
   byId("gateways").replaceChildren(...gateways.map(g => {
-    const rest = [g.shards, `${bytes(g.read_bytes_per_second)}/s`, `${bytes(g.write_bytes_per_second)}/s`, bytes(g.memory_bytes), g.version];
+    const rest = [`${Math.round(100 * g.utilisation)} %`, g.shards, `${bytes(g.read_bytes_per_second)}/s`, `${bytes(g.write_bytes_per_second)}/s`, bytes(g.memory_bytes), g.version];
     const state = element("td", { className: g.state === "ready" ? "good" : "wary" }, g.state);
     return element("tr", {}, element("td", {}, g.name), state, ...rest.map(text => element("td", {}, text)));
   }));

@@ -1,0 +1,64 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+	"sync"
+	"testing"
+
+	"mayfly/internal/status"
+	"mayfly/lab/labtest"
+)
+
+// The gateways are told that their links are so slow that one reader fills them.
+func TestUtilisationRisesAndFallsWithAGatewaysOwnLoad(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, "--gateway-cache=0", "--max-instances=16", "--gateway-flag=--network-gbit=0.1")
+	gateway(c, 0).makeBucket(t)
+	data := randomBytes(10 * mb)
+	must(t, gateway(c, 0).put(t.Context(), "object", data))
+
+	loaded, unload := context.WithCancel(t.Context())
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer unload()
+	reader.Go(func() {
+		for loaded.Err() == nil {
+			if err := gateway(c, 0).holds(loaded, "object", data); err != nil && loaded.Err() == nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	expect := func(holds func(status.Cluster, float64) bool) {
+		t.Helper()
+		labtest.Eventually(t, patience, func() error {
+			s, err := mayfly[status.Cluster](t, c, "status")
+			if err != nil {
+				return err
+			}
+			metric, err := exportedUtilisation(c.Metrics[0])
+			if err == nil && (len(s.Gateways) != 2 || !holds(s, metric)) {
+				return fmt.Errorf("the metric is %v, and %d gateways are wanted for %+v", metric, s.GatewaysWanted, s.Gateways)
+			}
+			return err
+		})
+	}
+	expect(func(s status.Cluster, metric float64) bool {
+		busy, idle := s.Gateways[0], s.Gateways[1]
+		return metric > 1 && busy.InUse.Network > 1 && busy.InUse.Processor > 0 && idle.Utilisation < 0.2 && s.GatewaysWanted > 2
+	})
+	unload()
+	expect(func(s status.Cluster, metric float64) bool { return metric < 0.2 && s.GatewaysWanted == 2 })
+}
+
+func exportedUtilisation(metricsURL string) (float64, error) {
+	_, text := fetch(metricsURL)
+	found := regexp.MustCompile(`(?m)^mayfly_utilisation (\S+)$`).FindStringSubmatch(text)
+	if found == nil {
+		return 0, fmt.Errorf("%s has no mayfly_utilisation", metricsURL)
+	}
+	return strconv.ParseFloat(found[1], 64)
+}
