@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mayfly/internal/stripe"
-	"mayfly/internal/tier"
 	"mayfly/internal/wire"
 )
 
@@ -53,10 +52,6 @@ const (
 	leastQuota   = 1000
 )
 
-// burstWidth is how many instances the whole fleet keeps young for bursts. Together they
-// send a gigabyte in 30 ms, and asleep they cost nothing but their keep-warm calls.
-const burstWidth = 480
-
 // Shards is the number of shards that the fleet is cut into.
 func (f Fleet) Shards() int {
 	return max(1, (f.MaxInstances+wire.SlotsPerShard-1)/wire.SlotsPerShard)
@@ -95,10 +90,9 @@ func (f Fleet) Shard(shard int) Config {
 		Parity:   f.Parity,
 		Spare:    f.Spare,
 		// Where there are many shards, they already keep an object's stripes apart.
-		BaseWidth:  min(3*columns, max(columns+max(2, f.Spare), 12*columns/n)),
-		BurstWidth: burstWidth / n * tier.Trial("burst", 0),
-		Window:     scaled(window),
-		Span:       scaled(min(window, cmp.Or(f.Span, DefaultSpan))),
+		BaseWidth: min(3*columns, max(columns+max(2, f.Spare), 12*columns/n)),
+		Window:    scaled(window),
+		Span:      scaled(min(window, cmp.Or(f.Span, DefaultSpan))),
 		// The platform reclaims an instance after 8 to 12 idle minutes. A large fleet is
 		// probed less often, so that its upkeep does not grow with it.
 		ProbeEvery:     min(time.Duration(max(20, n))*time.Second, scaled(3*time.Minute)),
@@ -117,7 +111,6 @@ type Config struct {
 	Capacity            int64 // expected of an instance; each reports its own
 	Data, Parity, Spare int
 	BaseWidth           int // young instances of a shard in use, however lightly
-	BurstWidth          int // and of one that has seen a burst
 
 	Window, Span time.Duration
 	ProbeEvery   time.Duration // at most; on average three quarters of it

@@ -61,20 +61,14 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patien
 }
 
 // worthWaiting reports whether a placement that needs some of the open instances should
-// wait for those that are starting. It should if it cannot do without them, or if they would
-// widen the choice by a third: otherwise a burst of writes would all land on the first few
-// instances to start, and every later read of it would queue at those.
+// wait for those that are starting. It should if it cannot do without them. It also should
+// while a shard is starting from nothing: otherwise the first files would all land on the
+// first few instances to start, and every read of them would queue at those.
 func (p *Pool) worthWaiting(open, need int) bool {
 	if open < need {
 		return p.growing()
 	}
-	switch tier.Trial("wait", 1) {
-	case 0:
-		return false
-	case 1:
-		return open < p.cfg.BaseWidth && p.starting() > open/3
-	}
-	return p.starting() > open/3
+	return open < p.cfg.BaseWidth && p.starting() > open/3 && tier.Trial("wait", 1) == 1
 }
 
 // Unplaced has recovery load a stripe whose writer got no answer from Place.

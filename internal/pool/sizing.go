@@ -12,10 +12,6 @@ const (
 	// instance: a twelfth of what one can move. A sleeping instance costs next to
 	// nothing, and a read that queues behind another costs the tail.
 	ratePerInstance = 6e6
-	// burstRatePerInstance earns instances much sooner, up to Config.BurstWidth: one for
-	// every half megabyte that is written at once. Files that are written together are read
-	// together, far faster than the average rate says. See journal/bursts.md.
-	burstRatePerInstance = 0.25e6
 	// rateMemory is the time over which traffic is averaged.
 	rateMemory = 2 * time.Second
 	// coldStart is how long an adoption is worth waiting for.
@@ -44,8 +40,7 @@ func (p *Pool) width() int {
 	if peak == 0 && len(p.stripes) == p.queues[ghosts].len {
 		return 0
 	}
-	forBursts := min(p.cfg.BurstWidth, int(peak/burstRatePerInstance))
-	return min(p.cfg.Slots, max(p.cfg.BaseWidth, forBursts, int(peak/ratePerInstance)))
+	return min(p.cfg.Slots, max(p.cfg.BaseWidth, int(peak/ratePerInstance)))
 }
 
 // resize brings the young instances up to the width, and the pool up to its floor.

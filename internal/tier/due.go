@@ -30,13 +30,17 @@ const (
 	upkeepSlack = 200 * time.Millisecond
 )
 
+// download guesses how many bytes the stream's client is reading, over all its ranges.
+func (s *Stream) download() int64 {
+	if s.skim {
+		return s.given - s.start // it may hang up at any moment
+	}
+	return min(s.objectSize, rangesPerDownload*(s.end-s.start))
+}
+
 // slack is how long the stream's next fetch can be put off without harm.
 func (s *Stream) slack() time.Duration {
-	download := min(s.objectSize, rangesPerDownload*(s.end-s.start))
-	if s.skim {
-		download = s.given - s.start // it may hang up at any moment
-	}
-	forSize := min(timeFor(max(0, download-promptSize), slackRate), maxSlack)
+	forSize := min(timeFor(max(0, s.download()-promptSize), slackRate), maxSlack)
 	return forSize + timeFor(s.fetched-s.given, streamRate)
 }
 

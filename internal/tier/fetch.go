@@ -27,7 +27,7 @@ var errCorrupt = errors.New("chunk failed its checksum")
 
 // fetch gets a job's pieces, and finishes every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
-	leave := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk)
+	leave := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk, d.due)
 	defer leave()
 
 	j.origin.timeline.Enter(trace.Locate, time.Now())
@@ -64,7 +64,7 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 // patience is how long to wait for instances before racing the bucket. When all of
 // them are slow it is the gateway that is overloaded, and hedging would add to that.
 func (t *Tier) patience() time.Duration {
-	return min(max(time.Duration(Trial("pat", 100))*time.Millisecond, 5*time.Duration(t.usualWake.Load())), maxPatience)
+	return min(max(minPatience, 5*time.Duration(t.usualWake.Load())), maxPatience)
 }
 
 // locate returns a stripe's holders, and what to blame if the bucket is needed. No
@@ -130,7 +130,7 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder
 	}
 	f.race = race.New(time.Now(), race.Plan{
 		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: due, Patience: t.patience(),
-		Depth: Trial("depth", 2), Lazy: Trial("lazy", 0) == 1,
+		Depth: Trial("depth", 2),
 	})
 	return f
 }
@@ -187,26 +187,36 @@ func (f *fetcher) perform(a race.Action) {
 	case race.ReadBucket:
 		f.wanted[0].origin.timeline.Enter(trace.Bucket, time.Now())
 		f.leaveLane()
-		go f.readBucket(a.Column, a.Piece, a.End, f.miss)
+		go f.readBucket(a.Column, a.Piece, a.End, f.whyBucket())
 	case race.Assemble:
 		columns := slices.Clone(f.columns[a.Piece])
 		clear(f.columns[a.Piece])
 		f.assembling.Go(func() { f.assemble(a.Piece, columns) })
 	case race.Late:
 		f.late.Add(1)
-		if f.miss == Lost {
-			f.miss = Late
-		}
 	}
 }
 
-func (f *fetcher) wake(column int) {
-	began, wake := time.Now(), f.cfg.Hub.WakeUnhurried
-	if f.stripe.ID.First() { // a read's first byte waits for it
-		wake = f.cfg.Hub.Wake
+// whyBucket says what to blame for a read from the bucket.
+func (f *fetcher) whyBucket() Miss {
+	if f.miss == Lost && f.race.EnoughLive() {
+		return Late
 	}
-	session, err := wake(f.ctx, f.holders[column].Instance)
-	if err == nil {
+	return f.miss
+}
+
+func (f *fetcher) wake(column int) {
+	began, delayed := time.Now(), false
+	session, err := f.cfg.Hub.WakeWith(f.ctx, f.holders[column].Instance, link.Waking{
+		Unhurried: !f.stripe.ID.First(), // a read's first byte waits for the first stripe
+		Delayed: func() {
+			delayed = true
+			if Trial("delay", 1) == 1 {
+				f.update(func() { f.race.Delayed(column) })
+			}
+		},
+	})
+	if err == nil && !delayed {
 		f.usualWake.Add((int64(time.Since(began)) - f.usualWake.Load()) / 64)
 	}
 	f.update(func() {

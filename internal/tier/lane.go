@@ -4,11 +4,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 )
 
 // lane keeps long reads from crowding out short ones. Left alone, one read of 2 GB
 // in ten ranges takes all the processor and link that a gateway has, and sets the
-// p99 of everyone else. So their fetches wait, in order, while too many bytes are
+// p99 of everyone else. So their fetches wait, earliest due first, while too many bytes are
 // being fetched. They wait before waking anyone, so the wait is not billed.
 //
 // A second long read makes the lane twice as wide, and a third does not. Two meet
@@ -24,6 +25,7 @@ type lane struct {
 
 type turn struct {
 	size    int64
+	due     time.Time
 	granted chan struct{}
 }
 
@@ -37,13 +39,19 @@ func (l *lane) open(length, objectSize int64) (close func()) {
 
 // enter waits for a fetch's turn, or for ctx to end. leave must be called in either case,
 // and may be called more than once.
-func (l *lane) enter(ctx context.Context, size int64, bulk bool) (leave func()) {
+func (l *lane) enter(ctx context.Context, size int64, bulk bool, due time.Time) (leave func()) {
 	if !bulk {
 		l.update(func() { l.short += size })
 		return sync.OnceFunc(func() { l.update(func() { l.short -= size }) })
 	}
-	t := &turn{size: size, granted: make(chan struct{})}
-	l.update(func() { l.waiting = append(l.waiting, t) })
+	t := &turn{size: size, due: due, granted: make(chan struct{})}
+	l.update(func() {
+		at := len(l.waiting)
+		for at > 0 && l.waiting[at-1].due.After(due) {
+			at--
+		}
+		l.waiting = slices.Insert(l.waiting, at, t)
+	})
 	select {
 	case <-t.granted:
 	case <-ctx.Done():

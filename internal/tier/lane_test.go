@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestTheLaneWidensForASecondReadAndNoMore(t *testing.T) {
@@ -12,7 +13,7 @@ func TestTheLaneWidensForASecondReadAndNoMore(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		for range 30 {
-			go l.enter(ctx, 10, true)
+			go l.enter(ctx, 10, true, time.Time{})
 		}
 		for _, step := range []struct {
 			what            string

@@ -250,15 +250,14 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 
 // isBulk reports whether a fetch of size bytes should wait its turn in the lane.
 func (s *Stream) isBulk(size int) bool {
-	large := s.class == long || Trial("lane", 0) == 1 && s.objectSize > readAhead && !s.skim
-	return Trial("lane", 0) >= 0 && large && int64(size) > s.tier.cfg.Shape.StripeSize()/2
+	return Trial("lane", 1) == 1 && s.download() > readAhead && int64(size) >= s.tier.cfg.Shape.StripeSize()/4
 }
 
 // takesWholePieces reports whether the stream fetches a little beyond the ends of its
 // range. Its pieces are then the same as those of the neighbouring ranges, and of readers
 // who cut the object elsewhere, so that all of them share one fetch.
 func (s *Stream) takesWholePieces() bool {
-	return !s.skim && !s.slow && s.end-s.start >= leastWidened && Trial("widen", 1) == 1
+	return !s.skim && !s.slow && s.end-s.start >= leastWidened
 }
 
 // bite decides where a fetch of bytes [from, end) of a stripe stops, and how many

@@ -16,6 +16,9 @@ const (
 	// overdue is how long an answer may take before an idle holder is asked as
 	// well. It is about twice what an instance needs to send a piece's column.
 	overdue = 7 * time.Millisecond
+	// callLimitWait is about how long the platform's call limit puts off a holder. A fetch
+	// with more slack than this waits, and spares the bucket.
+	callLimitWait = 50 * time.Millisecond
 )
 
 // Kind is what an Action asks for.
@@ -45,22 +48,23 @@ type Action struct {
 
 // Race is the state of one fetch.
 type Race struct {
-	need      int
-	depth     int
-	overdue   time.Duration
-	lazyUntil time.Time
-	pieces    []piece
+	need    int
+	depth   int
+	overdue time.Duration
+	pieces  []piece
 
-	live   Columns // holders not known to have failed
-	woken  Columns // those of them that are being woken, or are awake
-	awake  Columns
-	broken bool // the bucket has failed
+	live  Columns // holders not known to have failed
+	woken Columns // those of them that are being woken, or are awake
+	awake Columns
+	// delayed holders cannot be woken for a while, because of the platform's call limit.
+	delayed Columns
+	broken  bool // the bucket has failed
 
-	start    time.Time
-	askedAt  [32]time.Time // by column
-	progress time.Time
-	patience time.Duration
-	late     bool
+	start, due time.Time
+	askedAt    [32]time.Time // by column
+	progress   time.Time
+	patience   time.Duration
+	late       bool
 }
 
 type piece struct {
@@ -80,34 +84,15 @@ type Plan struct {
 	// Patience is how long instances may deliver nothing before the bucket joins the race.
 	Patience time.Duration
 	Depth    int
-	Lazy     bool
 }
 
 // New starts a race.
 func New(now time.Time, plan Plan) *Race {
 	slack := max(0, plan.Due.Sub(now))
-	r := &Race{
+	return &Race{
 		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held, depth: plan.Depth,
-		start: now, progress: now, patience: plan.Patience, overdue: overdue + slack/8,
+		start: now, due: plan.Due, progress: now, patience: plan.Patience, overdue: overdue + slack/8,
 	}
-	if plan.Lazy && slack > 60*time.Millisecond {
-		r.lazyUntil = now.Add(min(slack, 90*time.Millisecond))
-	}
-	return r
-}
-
-// wanted returns the holders that are worth waking now.
-func (r *Race) wanted(now time.Time) (wanted Columns) {
-	slowToWake := !r.EnoughAwake() && !now.Before(r.start.Add(30*time.Millisecond))
-	if slowToWake || !now.Before(r.lazyUntil) {
-		return r.live
-	}
-	for column := range r.live.all() {
-		if wanted.count() < r.need {
-			wanted = wanted.With(column)
-		}
-	}
-	return wanted
 }
 
 // Step returns what to do now.
@@ -122,7 +107,7 @@ func (r *Race) Step(now time.Time) (actions []Action) {
 			actions = append(actions, Action{Kind: Assemble, Piece: i})
 		}
 	}
-	return r.useBucket(r.useInstances(now, actions))
+	return r.useBucket(now, r.useInstances(now, actions))
 }
 
 // useInstances keeps awake the holders that could still help, and gives each idle
@@ -138,7 +123,7 @@ func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 			}
 		}
 		switch {
-		case useful && !r.woken.has(column) && r.wanted(now).has(column):
+		case useful && !r.woken.has(column):
 			r.woken = r.woken.With(column)
 			actions = append(actions, Action{Kind: Wake, Column: column})
 		case !useful && r.awake.has(column):
@@ -186,17 +171,14 @@ func (r *Race) shortOf(now time.Time, column, owed int) int {
 
 // useBucket asks the bucket for the columns that instances cannot be counted on
 // for, in one request for each run of pieces.
-func (r *Race) useBucket(actions []Action) []Action {
+func (r *Race) useBucket(now time.Time, actions []Action) []Action {
 	if r.broken {
 		return actions
 	}
 	data, first := Columns(1)<<r.need-1, len(actions)
 	for i := range r.pieces {
 		p := &r.pieces[i]
-		expected := p.have | p.bucket
-		if !r.late {
-			expected |= r.live
-		}
+		expected := p.have | p.bucket | r.countedOn(now)
 		// Columns that no awake instance has come first.
 		for _, candidates := range []Columns{data &^ r.awake, data & r.awake} {
 			for column := range (candidates &^ expected).all() {
@@ -209,6 +191,18 @@ func (r *Race) useBucket(actions []Action) []Action {
 		}
 	}
 	return actions
+}
+
+// countedOn returns the holders that should deliver before the bucket could, or at least
+// before the pieces are due.
+func (r *Race) countedOn(now time.Time) Columns {
+	switch {
+	case r.late:
+		return 0
+	case r.due.Sub(now) > callLimitWait:
+		return r.live
+	}
+	return r.live &^ r.delayed
 }
 
 func extend(actions []Action, first, column, piece int) []Action {
@@ -229,10 +223,6 @@ func (r *Race) Deadline(now time.Time) time.Time {
 			deadline = t
 		}
 	}
-	if !r.lazyUntil.IsZero() {
-		consider(r.lazyUntil)
-		consider(r.start.Add(30 * time.Millisecond))
-	}
 	for column := range r.awake.all() {
 		consider(r.start.Add(headStart))
 		consider(r.askedAt[column].Add(r.overdue))
@@ -251,7 +241,16 @@ func (r *Race) Over() bool {
 }
 
 // Awake reports that a holder is listening.
-func (r *Race) Awake(column int) { r.awake = r.awake.With(column) }
+func (r *Race) Awake(column int) {
+	r.awake = r.awake.With(column)
+	r.delayed = r.delayed.without(column)
+}
+
+// Delayed reports that the platform will not wake a holder yet.
+func (r *Race) Delayed(column int) { r.delayed = r.delayed.With(column) }
+
+// EnoughLive reports whether the holders that have not failed are as many as a piece needs.
+func (r *Race) EnoughLive() bool { return r.live.count() >= r.need }
 
 // EnoughAwake reports whether as many holders are listening as a piece needs.
 func (r *Race) EnoughAwake() bool { return r.awake.count() >= r.need }
