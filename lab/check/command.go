@@ -31,7 +31,7 @@ type Command struct {
 	Only        *regexp.Regexp `placeholder:"REGEXP" help:"Play only the episodes whose names match."`
 	Storm       int            `placeholder:"N" help:"Instead, kill N instances within a minute after a lull, with duplicates about."`
 	Lull        time.Duration  `default:"30s" help:"Rest of the clients before a storm."`
-	Rivals      bool           `help:"Instead, cut each gateway in turn from the other gateways alone. With --duration, go on to add other faults."`
+	Rivals      bool           `help:"Instead, cut each gateway in turn from the other gateways alone, and the catalog's leader from one kind of node. With --duration, go on to add other faults."`
 	SlowClients int            `placeholder:"N" help:"Instead, have N slow, stalled and vanishing clients visit one gateway, with each habit in turn and then all mixed."`
 	Clocks      bool           `help:"Instead, set the clocks of gateways and members apart, while clients ask by date. With --duration, go on to add other faults."`
 	Days        int            `placeholder:"N" help:"Instead, let N platform days pass, three at least, with nights of rest. Give a --time-scale of up to 2880."`

@@ -159,12 +159,13 @@ func (c *cluster) withRole(role labapi.Role) (nodes []*node) {
 
 // targets is the table of what can happen to whom.
 func (c *cluster) targets() map[labapi.Role]target {
-	weather := &weather{gateways: c.withRole(labapi.RoleGateway), setBacking: c.panel.SetFaults}
+	weather := &weather{gateways: c.withRole(labapi.RoleGateway), members: c.withRole(labapi.RoleCatalog), setBacking: c.panel.SetFaults}
 	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Wipe, labapi.Rollback, labapi.Skew, labapi.WrongBucket}
-	var onGateways []labapi.Action
+	var onGateways, onMembers []labapi.Action
 	if c.network != nil {
 		weather.isolate = c.network.Isolate
 		onStore, onGateways = append(onStore, labapi.Cut), []labapi.Action{labapi.CutPeers}
+		onMembers = []labapi.Action{labapi.CutPeers, labapi.CutGateways, labapi.CutBucket}
 	}
 	schedulers := c.withRole(labapi.RoleScheduler)
 	fleet := &fleet{scheduler: schedulers[0], control: c.control, ledger: c.ledger, depth: map[instanceFault]int{}}
@@ -172,7 +173,7 @@ func (c *cluster) targets() map[labapi.Role]target {
 		labapi.RoleInstance:  fleet,
 		labapi.RoleGateway:   &nodeTarget{nodes: weather.gateways, weather: weather, actions: slices.Concat(onStore, onGateways)},
 		labapi.RoleAgent:     &nodeTarget{nodes: c.withRole(labapi.RoleAgent), actions: []labapi.Action{labapi.Kill, labapi.Pause}},
-		labapi.RoleCatalog:   &nodeTarget{nodes: c.withRole(labapi.RoleCatalog), weather: weather, actions: onStore},
+		labapi.RoleCatalog:   &nodeTarget{nodes: weather.members, weather: weather, actions: slices.Concat(onStore, onMembers)},
 		labapi.RoleScheduler: &nodeTarget{nodes: schedulers, resumed: fleet.flush, actions: []labapi.Action{labapi.Kill, labapi.Pause}},
 		labapi.RoleBacking: &nodeTarget{nodes: c.withRole(labapi.RoleBacking), weather: weather, actions: []labapi.Action{
 			labapi.Kill, labapi.Pause, labapi.Cut, labapi.Throttle, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies,

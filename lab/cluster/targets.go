@@ -145,10 +145,10 @@ type condition struct {
 
 // weather keeps the network and the object server in line with the conditions in force.
 type weather struct {
-	gateways   []*node
-	isolate    func(partition.Cut) error
-	setBacking func(objectserver.Faults) error
-	conditions []*condition
+	gateways, members []*node
+	isolate           func(partition.Cut) error
+	setBacking        func(objectserver.Faults) error
+	conditions        []*condition
 }
 
 func (w *weather) add(c *condition) (undo, error) {
@@ -164,20 +164,40 @@ func (w *weather) apply(changed labapi.Role) error {
 	if changed == labapi.RoleBacking {
 		return w.setBacking(faults)
 	}
-	return errors.Join(w.setBacking(faults), w.isolate(w.cut(faults.CutSources)))
+	return errors.Join(w.setBacking(faults), w.isolate(w.cut()))
 }
 
-func (w *weather) cut(isolated []netip.Addr) partition.Cut {
-	cut := partition.Cut{Isolated: isolated}
-	for _, n := range w.gateways {
-		cut.Peers = append(cut.Peers, n.ip)
-		if slices.ContainsFunc(w.conditions, func(c *condition) bool {
-			return c.fault.Action == labapi.CutPeers && slices.Contains(c.nodes, n)
-		}) {
-			cut.Estranged = append(cut.Estranged, n.ip)
+func (w *weather) cut() partition.Cut {
+	everyone := slices.Concat(w.gateways, w.members)
+	cut := partition.Cut{Isolated: addressesOf(w.victims(labapi.Cut, everyone))}
+	estrange := func(victims, peers []*node) {
+		if len(victims) > 0 {
+			cut.Groups = append(cut.Groups, partition.Group{Estranged: addressesOf(victims), Peers: addressesOf(peers)})
 		}
 	}
+	estrange(w.victims(labapi.CutPeers, w.gateways), w.gateways)
+	estrange(w.victims(labapi.CutPeers, w.members), w.members)
+	for _, member := range w.victims(labapi.CutGateways, w.members) {
+		estrange([]*node{member}, append([]*node{member}, w.gateways...))
+	}
 	return cut
+}
+
+// victims returns those of the nodes that are under a condition with that action.
+func (w *weather) victims(action labapi.Action, nodes []*node) (hit []*node) {
+	for _, n := range nodes {
+		if slices.ContainsFunc(w.conditions, func(c *condition) bool { return c.fault.Action == action && slices.Contains(c.nodes, n) }) {
+			hit = append(hit, n)
+		}
+	}
+	return hit
+}
+
+func addressesOf(nodes []*node) (addresses []netip.Addr) {
+	for _, n := range nodes {
+		addresses = append(addresses, n.ip)
+	}
+	return addresses
 }
 
 // combine takes the harshest of overlapping conditions.
@@ -188,7 +208,7 @@ func combine(conditions []*condition) (faults objectserver.Faults) {
 			rate = defaultAccidentRate
 		}
 		switch c.fault.Action {
-		case labapi.Cut:
+		case labapi.Cut, labapi.CutBucket:
 			for _, n := range c.nodes {
 				if n.role == labapi.RoleBacking {
 					faults.Cut = true

@@ -134,17 +134,19 @@ type Action string
 // The actions. The last four make the object server misbehave on a share of
 // its requests.
 const (
-	Kill      Action = "kill"
-	Pause     Action = "pause"
-	Cut       Action = "cut"
-	CutPeers  Action = "cut_peers"
-	Duplicate Action = "duplicate"
-	Corrupt   Action = "corrupt"
-	Forget    Action = "forget"
-	Throttle  Action = "throttle"
-	Wipe      Action = "wipe"
-	Rollback  Action = "rollback"
-	Skew      Action = "skew"
+	Kill        Action = "kill"
+	Pause       Action = "pause"
+	Cut         Action = "cut"
+	CutPeers    Action = "cut_peers"
+	CutGateways Action = "cut_gateways"
+	CutBucket   Action = "cut_bucket"
+	Duplicate   Action = "duplicate"
+	Corrupt     Action = "corrupt"
+	Forget      Action = "forget"
+	Throttle    Action = "throttle"
+	Wipe        Action = "wipe"
+	Rollback    Action = "rollback"
+	Skew        Action = "skew"
 	// WrongBucket kills a node, and starts it once with OtherBucket.
 	WrongBucket Action = "wrong_bucket"
 

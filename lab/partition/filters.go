@@ -157,22 +157,27 @@ func program(cut Cut) []unix.SockFilter {
 		{Code: load, K: source}, {Code: unix.BPF_MISC | unix.BPF_TAX},
 		{Code: load, K: destination}, {Code: ifEqual | unix.BPF_X, Jf: 1}, accept,
 	}
-	dropEither := func(nodes []netip.Addr) {
+	dropEither := func(nodes []netip.Addr) (code []unix.SockFilter) {
 		for _, field := range []uint32{source, destination} {
 			code = append(code, unix.SockFilter{Code: load, K: field})
 			for _, node := range nodes {
 				code = append(code, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(node.AsSlice()), Jf: 1}, drop)
 			}
 		}
+		return code
 	}
-	dropEither(cut.Isolated)
-	for _, field := range []uint32{source, destination} { // accept unless both are peers
-		code = append(code, unix.SockFilter{Code: load, K: field})
-		for i, peer := range cut.Peers {
-			code = append(code, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(peer.AsSlice()), Jt: uint8(len(cut.Peers) - i)})
+	// ifAmong runs then if the field holds one of the nodes, and otherwise jumps past it.
+	ifAmong := func(field uint32, nodes []netip.Addr, then []unix.SockFilter) []unix.SockFilter {
+		code := []unix.SockFilter{{Code: load, K: field}}
+		for i, node := range nodes {
+			code = append(code, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(node.AsSlice()), Jt: uint8(len(nodes) - i)})
 		}
-		code = append(code, accept)
+		code = append(code, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JA, K: uint32(len(then))})
+		return append(code, then...)
 	}
-	dropEither(cut.Estranged)
+	code = append(code, dropEither(cut.Isolated)...)
+	for _, g := range cut.Groups {
+		code = append(code, ifAmong(source, g.Peers, ifAmong(destination, g.Peers, dropEither(g.Estranged)))...)
+	}
 	return append(code, accept)
 }

@@ -25,15 +25,20 @@ type Network interface {
 type Cut struct {
 	// Isolated nodes reach no other.
 	Isolated []netip.Addr
-	// Estranged nodes are those among Peers that reach everything but the other Peers.
-	Estranged, Peers []netip.Addr
+	// Groups cut nodes from some others only.
+	Groups []Group
 }
 
-func (c Cut) empty() bool { return len(c.Isolated)+len(c.Estranged) == 0 }
+// Group is a set of Peers. Those of them that are Estranged reach none of the rest.
+type Group struct{ Estranged, Peers []netip.Addr }
+
+func (c Cut) empty() bool { return len(c.Isolated)+len(c.Groups) == 0 }
 
 // severs reports whether the cut stops traffic between a and b.
 func (c Cut) severs(a, b netip.Addr) bool {
 	either := func(nodes []netip.Addr) bool { return slices.Contains(nodes, a) || slices.Contains(nodes, b) }
-	peers := slices.Contains(c.Peers, a) && slices.Contains(c.Peers, b)
-	return a != b && (either(c.Isolated) || peers && either(c.Estranged))
+	estranged := slices.ContainsFunc(c.Groups, func(g Group) bool {
+		return slices.Contains(g.Peers, a) && slices.Contains(g.Peers, b) && either(g.Estranged)
+	})
+	return a != b && (either(c.Isolated) || estranged)
 }

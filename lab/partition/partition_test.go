@@ -192,7 +192,10 @@ func TestCutCoversAListenerThatReopens(t *testing.T) {
 func TestAnEstrangedNodeLosesOnlyItsPeers(t *testing.T) {
 	eachNetwork(t, func(t *testing.T, network Network) {
 		a, victim, b, outsider := newNode(t, network), newNode(t, network), newNode(t, network), newNode(t, network)
-		if err := network.Isolate(Cut{Estranged: []netip.Addr{victim.ip}, Peers: []netip.Addr{a.ip, victim.ip, b.ip}}); err != nil {
+		if err := network.Isolate(Cut{Groups: []Group{
+			{Estranged: []netip.Addr{outsider.ip}, Peers: []netip.Addr{outsider.ip}}, // cuts nothing, and must not hide the next
+			{Estranged: []netip.Addr{victim.ip}, Peers: []netip.Addr{a.ip, victim.ip, b.ip}},
+		}}); err != nil {
 			t.Fatal(err)
 		}
 		for _, pair := range [][2]*node{{victim, a}, {a, victim}, {victim, b}, {b, victim}} {
