@@ -21,6 +21,9 @@ A gap is a loss only if the missing entry was applied. And a lost *last* entry l
 In 10 s of small PUTs, one client made 152 entries and 42 marks, and sixteen made 441 entries and 42 marks (counted in the bucket of a lab
 cluster, one run). Four requests a second are $1.73 a day at list prices. `markEvery` trades that against the window, and was not tuned.
 
+The appender has since moved into [the catalog's leader](appender.md), and dies with the catalog. So the gateway that sent a commit now writes a
+spare mark if the catalog does not answer 400 ms later.
+
 **What cannot be known.** An entry has no mark for up to 250 ms, plus the time of one or two PUTs. Suppose that in this window the process that
 owes the mark is killed, that the whole catalog is lost before the next leader's check writes the mark, and that the bucket then loses that very entry. The rebuild
 takes it for a write that never landed, and serves without it. Two of the three faults are not enough, and a gateway that stops on SIGTERM

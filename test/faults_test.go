@@ -171,22 +171,41 @@ func TestACutReallyCuts(t *testing.T) {
 	}
 }
 
-// A commit goes to gateway-0 first, which gets half a second before it is passed over.
 func TestCuttingPeersLeavesTheRestInReach(t *testing.T) {
 	for _, means := range []string{"auto", "relays"} {
 		t.Run(means, func(t *testing.T) {
 			c, data := loaded(t, "--cut-by="+means)
 			inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.CutPeers, Names: []string{"gateway-0"}})
-			began := time.Now()
-			must(t, gateway(c, 1).put(t.Context(), "small", []byte("x")))
-			if took := time.Since(began); took < 500*time.Millisecond {
-				t.Errorf("a commit took only %v: it must have reached gateway-0", took)
+			for _, metrics := range c.Metrics {
+				_, survey := fetch(strings.TrimSuffix(metrics, "metrics") + "api/v1/status")
+				if strings.Count(survey, `"unreachable"`) != 1 {
+					t.Errorf("a gateway must have reached the other: %s", survey)
+				}
 			}
+			must(t, gateway(c, 1).put(t.Context(), "small", []byte("x")))
 			must(t, gateway(c, 0).put(t.Context(), "large", data))
 			must(t, gateway(c, 0).holds(t.Context(), "small", []byte("x")))
 			must(t, gateway(c, 1).holds(t.Context(), "large", data))
 		})
 	}
+}
+
+// Each of these cuts hits all three members, so that it is sure to stop a commit.
+func TestCuttingMembersFromOneKindOfNode(t *testing.T) {
+	t.Parallel()
+	c, data := loaded(t)
+	for _, action := range []labapi.Action{labapi.CutBucket, labapi.CutGateways, labapi.CutPeers} {
+		inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: action, Count: labapi.All})
+		if gateway(c, 0).put(within(t, silence), "small", []byte("x")) == nil {
+			t.Errorf("%s: a write was acknowledged", action)
+		}
+		if action == labapi.CutBucket {
+			must(t, gateway(c, 0).holds(t.Context(), "key", data))
+		}
+		must(t, c.API.Heal(t.Context()))
+		labtest.Eventually(t, patience, func() error { return gateway(c, 0).put(t.Context(), "small", []byte("y")) })
+	}
+	expectNoCrashes(t, c)
 }
 
 func cutGateway(t *testing.T, c *harness.Cluster, data []byte) {

@@ -19,8 +19,8 @@ func TestThePromisesHoldThroughEveryFault(t *testing.T) {
 	must(t, err)
 }
 
-// Each of three gateways in turn, the appender first, reaches everything but the other
-// two. Unlike the tour, this has the default cache, and calls on buckets, tags and ACLs.
+// Each of three gateways in turn reaches everything but the other two. Meanwhile the
+// appender loses the other members, then the gateways, then the bucket. Unlike the tour, this has the default cache, and calls on buckets, tags and ACLs.
 func TestThePromisesHoldWhileGatewaysCannotReachEachOther(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--rivals", "--settings",
 		"--seed=1", "--clients=24", "--rate=100", "--time-scale=60", "--min-ops=3000", "--min-faults=3",

@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/identity"
 	"mayfly/internal/member"
 	"mayfly/internal/network"
+	"mayfly/internal/peer"
 )
 
 type catalogCommand struct {
@@ -56,11 +57,18 @@ func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	m, err := member.New(member.Config{
+	vetted := backing.WithVetting(backing.WithRetry(bucket))
+	calls := peer.NewClient(nw, c.Network.ClusterSecret)
+	defer calls.Close()
+	var m *member.Member
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Logger: log, Others: commitlog.RemoteOthers{
+		Addresses: c.others(), Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
+	}})
+	m, err = member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
-		TakeOver: c.OldCatalogStopped, Log: log,
+		TakeOver: c.OldCatalogStopped, Log: log, Appender: c.appender(host, vetted, log),
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)
 			if err != nil {
@@ -82,6 +90,38 @@ func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	return m.Serve(ctx, peers, clients)
+}
+
+// others returns the other members' peer addresses.
+func (c *catalogCommand) others() (addresses []string) {
+	for _, name := range slices.Sorted(maps.Keys(c.Members)) {
+		if name != c.Name {
+			addresses = append(addresses, c.Members[name])
+		}
+	}
+	return addresses
+}
+
+// appender connects the commit log's part of this process to the member.
+func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, log *slog.Logger) *member.Appender {
+	server := peer.NewServer(c.Network.ClusterSecret)
+	host.Register(server)
+	return &member.Appender{
+		Admit: func(ctx context.Context, store identity.Store) (err error) {
+			if !bucket.Passed() {
+				err = bucket.Vet(ctx, log)
+			}
+			if bucket.Passed() {
+				host.Admit(store.Tag())
+			}
+			return err
+		},
+		Lead: func(ctx context.Context, etcd *clientv3.Client, store identity.Store) {
+			host.Lead(ctx, catalogIn(etcd, store))
+		},
+		Commit: host.Serve,
+		Peers:  server,
+	}
 }
 
 func catalogIn(etcd *clientv3.Client, store identity.Store) *catalog.Catalog {

@@ -70,7 +70,6 @@ type Batch struct {
 const (
 	stallKey     = "!" // the entry after which commits were found stuck; not among the records
 	obstacleKey  = "!" // why a rebuild is stuck; not among the records
-	inboxKeys    = "#" // a random name; not among the records
 	headKey      = "@" // sorts before the rest, so that they can be cleared without it
 	bucketKeys   = "b" // bucket
 	releaseKeys  = "g" // id

@@ -1,13 +1,17 @@
 package commitlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"log/slog"
+	"sync"
 	"time"
 
 	"mayfly/internal/catalog"
+	"mayfly/internal/object"
 	"mayfly/internal/sleep"
+	"mayfly/internal/stripe"
 )
 
 const (
@@ -21,6 +25,10 @@ const (
 	// An appender that loses this many streaks in a row has a rival. One loss may be
 	// only to an entry that a dead appender left.
 	maxLosses = 2
+
+	// maxReleased bounds the released blobs that wait for a reply to carry them. Any
+	// beyond it stay in the instances' memory until they have gone unused for long enough.
+	maxReleased = 100_000
 )
 
 // appender turns queued requests into entries.
@@ -31,33 +39,73 @@ const (
 // streak; the next one first applies whatever the log holds, its own entries or
 // not, and asks the catalog what became of the requests.
 type appender struct {
-	Config
+	catalog *catalog.Catalog
+	paths   paths
+	depth   int
+	logger  *slog.Logger
+	hedge   hedgeDelay
+	marker  *marker
 	queue
-	wins   wins
-	marker *marker
+
+	releasedMu sync.Mutex
+	released   []stripe.Blob // since the last reply
 }
 
-func newAppender(cfg Config) *appender {
-	return &appender{Config: cfg, queue: queue{wake: make(chan struct{}, 1)}, wins: wins{news: make(chan struct{}, 1)}, marker: newMarker(cfg.Bucket)}
+func newAppender(c *catalog.Catalog, ps paths, m *marker, depth int, logger *slog.Logger) *appender {
+	return &appender{
+		catalog: c, paths: ps, marker: m, depth: cmp.Or(depth, defaultDepth),
+		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		hedge:  hedgeDelay{delay: firstHedgeDelay}, queue: queue{wake: make(chan struct{}, 1)},
+	}
 }
 
-func (a *appender) run(ctx context.Context) {
+// append queues commands and waits for their results. Only gateways can free the
+// memory of released blobs, so each reply also carries those that no earlier reply has.
+func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	if offer.Store != a.catalog.Store() {
+		return catalog.Outcome{}, catalog.ErrOtherStore
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitLimit)
+	defer cancel()
+	results, err := a.submit(ctx, offer.Commands)
+	if errors.Is(err, object.ErrBusy) {
+		return catalog.Outcome{Busy: true}, nil
+	}
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	applied := a.marker.newest()
+	a.releasedMu.Lock()
+	defer a.releasedMu.Unlock()
+	outcome := catalog.Outcome{Results: results, Number: applied.number, Hash: applied.hash, Released: a.released}
+	a.released = nil
+	return outcome, nil
+}
+
+// run appends until ctx ends. If inherits is set, it begins by applying what an earlier appender left.
+func (a *appender) run(ctx context.Context, inherits bool) {
+	var marking sync.WaitGroup
+	defer marking.Wait()
+	marking.Go(func() { a.marker.run(ctx) })
+	if inherits {
+		a.drain(ctx, true)
+	}
 	for {
 		select {
 		case <-a.wake:
 		case <-ctx.Done():
 			return
 		}
-		a.drain(ctx)
+		a.drain(ctx, false)
 	}
 }
 
-// drain returns once the log is applied to its end, even if nobody waits any more,
-// or once a rival is seeing to that.
-func (a *appender) drain(ctx context.Context) {
+// drain returns once the log is applied to its end, even if nobody waits any more.
+// If surprised is set, it first looks for entries that the catalog lacks.
+func (a *appender) drain(ctx context.Context, surprised bool) {
 	backoff, losses := firstBackoff, 0
-	for surprised := false; ctx.Err() == nil; surprised = true {
-		p := pipeline{depth: a.Depth}
+	for ; ctx.Err() == nil; surprised = true {
+		p := pipeline{depth: a.depth}
 		err := a.streak(ctx, &p, surprised)
 		a.abandon(&p)
 		if p.won {
@@ -66,17 +114,17 @@ func (a *appender) drain(ctx context.Context) {
 		switch {
 		case err == nil:
 			return
-		case errors.Is(err, errUnread):
-			a.Log.Warn("not appending for a moment, in case another gateway is waiting", "error", err)
-			a.wins.forget()
-			sleep.For(ctx, standBack)
 		case contended(err):
-			if losses++; losses >= maxLosses && a.relay(ctx) {
-				return
+			// A busy rival takes each number before this appender can learn that it is
+			// next, so the queue could wait for ever. Its senders look for the appender afresh.
+			losses++
+			if losses >= maxLosses {
+				a.handBack()
 			}
 		default:
-			if backoff == firstBackoff && ctx.Err() == nil {
-				a.Log.Warn("commit log append failed, and will be tried again", "error", err)
+			rebuilding := errors.Is(err, catalog.ErrNotReady)
+			if backoff == firstBackoff && ctx.Err() == nil && !rebuilding {
+				a.logger.Warn("commit log append failed, and will be tried again", "error", err)
 			}
 			sleep.For(ctx, jitter(backoff))
 			backoff = min(2*backoff, maxBackoff)
@@ -101,11 +149,6 @@ type flight struct {
 	err      error // valid once landed is closed
 }
 
-// direct reports whether it has a command that was not relayed.
-func (f *flight) direct() bool {
-	return slices.ContainsFunc(f.requests, func(r request) bool { return !r.relayed })
-}
-
 // pipeline is the state of one streak.
 type pipeline struct {
 	head    catalog.Head
@@ -117,20 +160,19 @@ type pipeline struct {
 
 // streak returns nil once the queue is empty and all its entries are applied.
 func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) error {
-	snapshot, err := a.Catalog.Snapshot(ctx)
+	snapshot, err := a.catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	p.head = snapshot.Head
-	if surprised || a.usurps() {
-		p.depth = 1 // until it wins a number: entries sent after a lost one are void
-	}
+	a.marker.note(p.head.Position) // an earlier appender may have died before it wrote its mark
 	if surprised {
+		p.depth = 1 // until it wins a number: entries sent after a lost one are void
 		if p.head, err = a.catchUp(ctx, p.head); err != nil {
 			return err
 		}
 	}
-	p.catalog = a.Catalog.Lookahead(p.head)
+	p.catalog = a.catalog.Lookahead(p.head)
 	var launched time.Time
 	var gapEnds <-chan time.Time
 	var applying <-chan landing // nil unless the leading flights are being applied
@@ -161,18 +203,9 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 				return done.err
 			}
 			p.flights = p.flights[done.head.Number-p.head.Number:]
-			p.head, p.depth, p.won = done.head, a.Depth, true
-			if a.wins.deaf() {
-				return errUnread
-			}
+			p.head, p.depth, p.won = done.head, a.depth, true
 		}
 	}
-}
-
-// usurps reports whether this gateway has passed over a better appender, which may still
-// be at work. Void entries would knock that one out too, and then nobody would append.
-func (a *appender) usurps() bool {
-	return a.Peers != nil && len(a.Peers.Ahead()) > 0 && !a.wins.recent()
 }
 
 func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) {
@@ -190,7 +223,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 	p.catalog.Expect(ctx, f.entry)
 	go func() {
 		defer close(f.landed)
-		f.err = claim(ctx, a.Bucket, f.entry.Number, data)
+		f.err = a.paths.claim(ctx, f.entry.Number, data, &a.hedge)
 	}()
 }
 
@@ -218,9 +251,6 @@ func (a *appender) land(ctx context.Context, to *catalog.Lookahead, flights []*f
 		// Winning a number is not committing: it may be one that truncation has
 		// freed. Then the head has moved on, and Apply says so.
 		applied, err := a.apply(ctx, to, entries)
-		if err == nil && slices.ContainsFunc(flights, (*flight).direct) {
-			a.wins.note()
-		}
 		for _, f := range flights {
 			f.requests = settle(f.requests, applied.Results)
 		}
@@ -232,9 +262,10 @@ func (a *appender) land(ctx context.Context, to *catalog.Lookahead, flights []*f
 func (a *appender) apply(ctx context.Context, to *catalog.Lookahead, entries []catalog.Entry) (catalog.Applied, error) {
 	applied, err := to.Apply(ctx, entries)
 	a.marker.note(applied.Head.Position)
-	if len(applied.Released) > 0 {
-		a.OnRelease(applied.Released)
-	}
+	a.releasedMu.Lock()
+	defer a.releasedMu.Unlock()
+	room := maxReleased - len(a.released)
+	a.released = append(a.released, applied.Released[:min(room, len(applied.Released))]...)
 	return applied, err
 }
 
@@ -251,12 +282,12 @@ func (a *appender) abandon(p *pipeline) {
 // catchUp applies the entries beyond head, and answers the queued requests that are done.
 func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head, error) {
 	for more := true; more; {
-		entries, err := fetch(ctx, a.Bucket, head.Number+1, a.Depth+1)
+		entries, err := a.paths.fetch(ctx, head.Number+1, a.depth+1)
 		if err != nil {
 			return head, err
 		}
-		if more = len(entries) > a.Depth; len(entries) > 0 {
-			applied, err := a.apply(ctx, a.Catalog.Lookahead(head), entries)
+		if more = len(entries) > a.depth; len(entries) > 0 {
+			applied, err := a.apply(ctx, a.catalog.Lookahead(head), entries)
 			if head = applied.Head; err != nil {
 				return head, errors.Join(err, a.collectReceipts(ctx))
 			}
@@ -274,7 +305,7 @@ func (a *appender) collectReceipts(ctx context.Context) error {
 	for i, r := range requests {
 		ids[i] = r.ID
 	}
-	results, err := a.Catalog.Receipts(ctx, ids)
+	results, err := a.catalog.Receipts(ctx, ids)
 	a.putBack(settle(requests, results))
 	return err
 }

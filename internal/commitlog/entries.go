@@ -10,33 +10,54 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/catalog"
-	"mayfly/internal/sleep"
 )
 
-const (
-	logPrefix = "log/"
-
-	// A request that is this late is sent again beside the first, for up to requestLimit.
-	hedgeAfter   = 250 * time.Millisecond
-	requestLimit = 5 * time.Second
-	retryPause   = 5 * time.Millisecond
-)
+const logPrefix = "log/"
 
 var errTaken = errors.New("another appender has this entry's number")
 
 func numbered(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }
 
+// Path is one way to the log's entries in the bucket. Both calls are safe to repeat.
+type Path interface {
+	// Claim creates the entry unless it exists, and reports whether it now holds data.
+	Claim(ctx context.Context, number uint64, data []byte) (won bool, err error)
+	// Read returns the entry's bytes, if it exists.
+	Read(ctx context.Context, number uint64) (data []byte, found bool, err error)
+}
+
+// direct is a process's own Path.
+type direct struct{ bucket backing.Bucket }
+
+func (d direct) Claim(ctx context.Context, number uint64, data []byte) (bool, error) {
+	key := numbered(logPrefix, number)
+	if err := d.bucket.Create(ctx, key, data); !errors.Is(err, backing.ErrExists) {
+		return err == nil, err
+	}
+	found, err := d.bucket.Get(ctx, key)
+	return bytes.Equal(found, data), err
+}
+
+func (d direct) Read(ctx context.Context, number uint64) ([]byte, bool, error) {
+	data, err := d.bucket.Get(ctx, numbered(logPrefix, number))
+	if errors.Is(err, backing.ErrNotFound) {
+		return nil, false, nil
+	}
+	return data, err == nil, err
+}
+
+// paths lists the ways to the bucket that a process has, its own first.
+type paths []Path
+
+// straightTo returns the paths of a process that has only its own.
+func straightTo(bucket backing.Bucket) paths { return paths{direct{bucket}} }
+
 // claim returns nil if the bucket holds data as the entry of that number. Every
 // try sends the same bytes, so it does not matter which of them lands, or when.
-func claim(ctx context.Context, bucket backing.Bucket, number uint64, data []byte) error {
-	key := numbered(logPrefix, number)
-	won, err := insist(ctx, func(ctx context.Context) (bool, error) {
-		if err := bucket.Create(ctx, key, data); !errors.Is(err, backing.ErrExists) {
-			return true, err
-		}
-		found, err := bucket.Get(ctx, key)
-		return bytes.Equal(found, data), err
-	})
+func (ps paths) claim(ctx context.Context, number uint64, data []byte, hedge *hedgeDelay) error {
+	began, delay := time.Now(), hedge.get()
+	won, err := insist(ctx, ps, delay, func(ctx context.Context, p Path) (bool, error) { return p.Claim(ctx, number, data) })
+	hedge.learn(time.Since(began) > delay)
 	if err == nil && !won {
 		return errTaken
 	}
@@ -44,11 +65,11 @@ func claim(ctx context.Context, bucket backing.Bucket, number uint64, data []byt
 }
 
 // fetch returns up to count consecutive entries, stopping at the first that is missing.
-func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) ([]catalog.Entry, error) {
+func (ps paths) fetch(ctx context.Context, first uint64, count int) ([]catalog.Entry, error) {
 	entries, errs := make([]*catalog.Entry, count), make([]error, count)
 	var requests sync.WaitGroup
 	for i := range count {
-		requests.Go(func() { entries[i], errs[i] = fetchOne(ctx, bucket, first+uint64(i)) })
+		requests.Go(func() { entries[i], errs[i] = ps.fetchOne(ctx, first+uint64(i)) })
 	}
 	requests.Wait()
 	var run []catalog.Entry
@@ -65,11 +86,11 @@ func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) 
 }
 
 // fetchOne returns nil if there is no such entry.
-func fetchOne(ctx context.Context, bucket backing.Bucket, number uint64) (*catalog.Entry, error) {
-	data, err := insist(ctx, func(ctx context.Context) (*[]byte, error) {
-		data, err := bucket.Get(ctx, numbered(logPrefix, number))
-		if errors.Is(err, backing.ErrNotFound) {
-			return nil, nil
+func (ps paths) fetchOne(ctx context.Context, number uint64) (*catalog.Entry, error) {
+	data, err := insist(ctx, ps, maxHedgeDelay, func(ctx context.Context, p Path) (*[]byte, error) {
+		data, found, err := p.Read(ctx, number)
+		if !found {
+			return nil, err
 		}
 		return &data, err
 	})
@@ -81,38 +102,4 @@ func fetchOne(ctx context.Context, bucket backing.Bucket, number uint64) (*catal
 		return nil, fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	return &e, nil
-}
-
-// insist returns the first success of a request that is safe to repeat. It tries
-// again after a failure, and beside a try that is late, at growing intervals.
-func insist[T any](ctx context.Context, request func(context.Context) (T, error)) (T, error) {
-	type outcome struct {
-		value T
-		err   error
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	outcomes := make(chan outcome)
-	var last outcome
-	for hedge, pause := hedgeAfter, retryPause; ctx.Err() == nil; {
-		go func() {
-			value, err := request(ctx)
-			select {
-			case outcomes <- outcome{value, err}:
-			case <-ctx.Done():
-			}
-		}()
-		select {
-		case last = <-outcomes:
-			if last.err == nil || errors.Is(last.err, backing.ErrRejected) {
-				return last.value, last.err
-			}
-			sleep.For(ctx, pause)
-			pause = min(2*pause, hedgeAfter)
-		case <-time.After(hedge):
-			hedge *= 2
-		case <-ctx.Done():
-		}
-	}
-	return last.value, errors.Join(ctx.Err(), last.err)
 }

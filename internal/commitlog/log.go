@@ -11,9 +11,11 @@
 //   - a rebuild refuses to serve if the bucket shows that something is lost (see marks.go),
 //     and the leading gateway repairs such a loss while it still has the catalog.
 //
-// Gateways pass their commits to one appender so as not to race for numbers.
-// That is for speed only: any number of them may append at once, and those
-// that lose then relay their commits to the winner.
+// Gateways pass their commits to one appender so as not to race for numbers. It runs
+// in the catalog's leader, which serves no clients. That choice is for speed only: any
+// number of appenders may be at work at once, and no answer is wrong for it.
+//
+// deliver.go is a gateway's half of a commit, and host.go is a catalog member's.
 // docs/format.md gives the formats and the ordering rules.
 package commitlog
 
@@ -48,9 +50,12 @@ const (
 type Config struct {
 	Catalog *catalog.Catalog
 	Bucket  backing.Bucket
-	// Peers are the other gateways. Nil means that this one always appends.
-	Peers Peers
-	// OnRelease, if set, hears of blobs that an entry applied here has released. It must not block.
+	// Members run the appender. Nil means that there are none, as beside an outside etcd.
+	Members Members
+	// Gateways are the other gateways. Nil means that this one is alone.
+	Gateways Gateways
+	// OnRelease, if set, hears of some of the blobs that the log has released. Each is
+	// told to one gateway at most. It must not block.
 	OnRelease func([]stripe.Blob)
 	Log       *slog.Logger
 
@@ -63,9 +68,9 @@ type Config struct {
 
 // Log is one gateway's access to the commit log.
 type Log struct {
-	cfg       Config
-	appender  *appender
-	standings *standings
+	cfg         Config
+	appender    *appender
+	spareMarker *marker
 
 	atRisk  atomic.Bool
 	repairs atomic.Int64
@@ -74,25 +79,28 @@ type Log struct {
 	background chan catalog.Op
 }
 
-// New returns a Log that commits nothing until Run is called.
+// New returns a Log. Call Run before committing.
 func New(cfg Config) *Log {
-	cfg.Depth = cmp.Or(cfg.Depth, defaultDepth)
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, defaultCheckpointEvery)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.OnRelease == nil {
 		cfg.OnRelease = func([]stripe.Blob) {}
 	}
-	return &Log{cfg: cfg, appender: newAppender(cfg), standings: &standings{peers: map[string]standing{}}, background: make(chan catalog.Op, maxBackground)}
+	return &Log{
+		cfg:         cfg,
+		appender:    newAppender(cfg.Catalog, straightTo(cfg.Bucket), newMarker(cfg.Bucket), cfg.Depth, cfg.Log),
+		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
+		background:  make(chan catalog.Op, maxBackground),
+	}
 }
 
-// Run appends entries, and writes checkpoints while this gateway leads, until ctx ends.
+// Run writes checkpoints while this gateway leads, and keeps its own appender ready, until ctx ends.
 func (l *Log) Run(ctx context.Context) error {
 	var upkeep sync.WaitGroup
 	upkeep.Go(func() { l.keepCheckpoints(ctx) })
-	upkeep.Go(func() { l.appender.marker.run(ctx) })
-	upkeep.Go(func() { l.appender.serveInbox(ctx) })
 	upkeep.Go(func() { l.serveBackground(ctx) })
-	l.appender.run(ctx)
+	upkeep.Go(func() { l.spareMarker.run(ctx) })
+	l.appender.run(ctx, false)
 	upkeep.Wait()
 	return nil
 }
@@ -126,14 +134,7 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 			return nil, object.ErrCatalogFull
 		}
 	}
-	return l.deliver(ctx, commands)
-}
-
-// Append commits commands through this gateway's own appender. Peers call it.
-func (l *Log) Append(ctx context.Context, commands []catalog.Command) ([]catalog.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, commitLimit)
-	defer cancel()
-	return l.appender.submit(ctx, commands, false)
+	return l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Commands: commands})
 }
 
 func unconfirmed(cause error) error {

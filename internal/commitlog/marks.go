@@ -29,15 +29,21 @@ import (
 // For example, the log holds entries 1 to 7 and 9. With a mark at 7, entry 8 never landed,
 // and the rebuild ends at 7. With a mark at 8 or 9, entry 8 is lost.
 //
-// No commit waits for its mark. So one loss cannot be known: that of an entry from the last
-// moments before its appender and the whole catalog died together. See journal/lost-history.md.
+// No commit waits for its mark. The appender dies with the catalog, so the gateway that sent a
+// commit writes a spare mark if the catalog falls silent just afterwards. One loss cannot be known:
+// that of an entry from the last moments before that gateway and the whole catalog died together.
+// See journal/lost-history.md.
 
 const (
 	markPrefix = "marks/"
 	// markEvery bounds the bill at four requests a second.
 	markEvery = 250 * time.Millisecond
-	// lastMarkLimit is how long a gateway puts off its exit for a mark.
+	// lastMarkLimit is how long a process puts off its exit for a mark.
 	lastMarkLimit = 500 * time.Millisecond
+	// A gateway gives the appender spareMarkAfter to write a mark, and then gives the
+	// catalog spareProbeLimit to show that it has lived that long.
+	spareMarkAfter  = markEvery + 150*time.Millisecond
+	spareProbeLimit = 200 * time.Millisecond
 	// witnesses is how many of the log's last entries are asked what they had seen applied.
 	witnesses = 16
 )
@@ -119,7 +125,7 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		return applied, err
 	}
 	for _, number := range later[max(0, len(later)-witnesses):] {
-		e, err := fetchOne(ctx, bucket, number)
+		e, err := straightTo(bucket).fetchOne(ctx, number)
 		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return 0, err
 		}
@@ -145,10 +151,12 @@ func listNumbers(ctx context.Context, bucket backing.Bucket, prefix string, from
 }
 
 // marker writes a mark as soon as it hears of an applied entry, but at most one in markEvery.
-// It needs nothing but the bucket, so the last mark is written even if the catalog is lost first.
+// It needs nothing but the bucket, so a gateway's is written even if the catalog is lost first.
 type marker struct {
 	bucket backing.Bucket
 	news   chan struct{}
+	// needless, if set, is asked first whether another marker has had time to write this mark.
+	needless func(context.Context, mark) bool
 
 	mu     sync.Mutex
 	latest mark
@@ -156,6 +164,25 @@ type marker struct {
 
 func newMarker(bucket backing.Bucket) *marker {
 	return &marker{bucket: bucket, news: make(chan struct{}, 1)}
+}
+
+// newSpareMarker returns a marker that writes only what may have died with the appender.
+func newSpareMarker(bucket backing.Bucket, c *catalog.Catalog) *marker {
+	m := newMarker(bucket)
+	m.needless = func(ctx context.Context, due mark) bool {
+		sleep.For(ctx, spareMarkAfter)
+		ctx, cancel := context.WithTimeout(ctx, spareProbeLimit)
+		defer cancel()
+		head, err := c.Head(ctx)
+		return err == nil && head.Ready && head.Number >= due.number
+	}
+	return m
+}
+
+func (m *marker) newest() mark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.latest
 }
 
 func (m *marker) note(applied catalog.Position) {
@@ -172,12 +199,14 @@ func (m *marker) run(ctx context.Context) {
 		select {
 		case <-m.news:
 			next := time.Now().Add(markEvery)
-			m.write(ctx)
+			if m.needless == nil || !m.needless(ctx, m.newest()) {
+				m.write(ctx)
+			}
 			sleep.For(ctx, time.Until(next))
 		case <-ctx.Done():
 		}
 	}
-	// A gateway that is told to stop leaves no entry without a mark.
+	// A process that is told to stop leaves no entry without a mark.
 	if len(m.news) > 0 {
 		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastMarkLimit)
 		defer cancel()
@@ -186,10 +215,7 @@ func (m *marker) run(ctx context.Context) {
 }
 
 func (m *marker) write(ctx context.Context) {
-	m.mu.Lock()
-	key := m.latest.key()
-	m.mu.Unlock()
-	if err := m.bucket.Put(ctx, key); err != nil {
+	if err := m.bucket.Put(ctx, m.newest().key()); err != nil {
 		signal(m.news)
 	}
 }

@@ -2,9 +2,10 @@ package commitlog
 
 import (
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
@@ -17,15 +18,14 @@ const (
 	maxBatchBytes  = 256 << 10 // passed by one command at most
 )
 
+var errOutrun = errors.New("another appender is at work")
+
 // request is a command and the caller who waits for it.
 type request struct {
 	catalog.Command
 	size   int
 	caller context.Context
-	result chan catalog.Result
-
-	posted  time.Time // when it last went to the inbox
-	relayed bool      // it came from there
+	result chan catalog.Result // closed if the request is handed back
 }
 
 // queue holds the requests that are in no entry on its way.
@@ -38,10 +38,10 @@ type queue struct {
 }
 
 // submit queues commands and waits for all their results.
-func (q *queue) submit(ctx context.Context, commands []catalog.Command, relayed bool) ([]catalog.Result, error) {
+func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catalog.Result, error) {
 	requests := make([]request, len(commands))
 	for i, c := range commands {
-		requests[i] = request{Command: c, size: c.Size(), caller: ctx, result: make(chan catalog.Result, 1), relayed: relayed}
+		requests[i] = request{Command: c, size: c.Size(), caller: ctx, result: make(chan catalog.Result, 1)}
 	}
 	if len(requests) > 0 && !q.add(requests) {
 		return nil, object.ErrBusy
@@ -49,9 +49,13 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command, relayed 
 	results := make([]catalog.Result, len(requests))
 	for i, r := range requests {
 		select {
-		case results[i] = <-r.result:
+		case result, settled := <-r.result:
+			if !settled {
+				return nil, errOutrun
+			}
+			results[i] = result
 		case <-ctx.Done():
-			return nil, unconfirmed(ctx.Err())
+			return nil, ctx.Err()
 		}
 	}
 	return results, nil
@@ -99,10 +103,11 @@ func (q *queue) take(count, size int) []request {
 	return taken
 }
 
-func (q *queue) idle() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return len(q.requests) == 0
+// handBack fails every request in the queue with errOutrun.
+func (q *queue) handBack() {
+	for _, r := range q.take(math.MaxInt, math.MaxInt) {
+		close(r.result)
+	}
 }
 
 func sizeOf(requests []request) (size int) {

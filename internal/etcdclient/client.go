@@ -47,6 +47,7 @@ type Config struct {
 // ignore their endpoint, and go to the member in use.
 type Client struct {
 	*clientv3.Client
+	router *router
 	probes sync.WaitGroup
 }
 
@@ -64,7 +65,7 @@ func New(cfg Config) (*Client, error) {
 	etcd.Cluster = clientv3.NewClusterFromClusterClient(pb.NewClusterClient(r), etcd)
 	etcd.Maintenance = clientv3.NewMaintenanceFromMaintenanceClient(pb.NewMaintenanceClient(r), etcd)
 
-	c := &Client{Client: etcd}
+	c := &Client{Client: etcd, router: r}
 	for _, e := range endpoints {
 		c.probes.Go(func() { e.probe(etcd.Ctx(), r) })
 	}

@@ -173,8 +173,8 @@ func (g *gateway) buildStore() {
 	g.catalog = catalog.New(g.kv)
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
-		Catalog: g.catalog, Bucket: g.bucket, Peers: commitlog.Gateways{Roster: g.roster, Client: g.peerClient},
-		OnRelease: g.tier.Forget, Log: g.log,
+		Catalog: g.catalog, Bucket: g.bucket, Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
+		Gateways: commitlog.RemoteGateways{Roster: g.roster, Client: g.peerClient}, OnRelease: g.tier.Forget, Log: g.log,
 	})
 	g.commits.Register(g.peerServer)
 	g.watchdog = commitlog.NewWatchdog(g.commits)

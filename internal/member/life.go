@@ -99,6 +99,10 @@ func (l *life) run(ctx context.Context) error {
 		return err
 	}
 	defer s.stop()
+	if appender := l.member.cfg.Appender; appender != nil {
+		etcdclient.HandleCommits(s.rpc, appender.Commit)
+	}
+	go s.rpc.Serve(s.clients) // returns only once stopped
 	l.server.Store(s)
 	defer l.server.Store(nil)
 
@@ -114,6 +118,10 @@ func (l *life) run(ctx context.Context) error {
 	duties.Go(func() { l.rebuild(ctx, s) })
 	duties.Go(func() { l.watchBucket(ctx, s) })
 	duties.Go(func() { l.reclaimSpace(ctx, s) })
+	if appender := l.member.cfg.Appender; appender != nil {
+		duties.Go(func() { l.admit(ctx, s, appender) })
+		duties.Go(func() { l.appendWhileLeading(ctx, s, appender) })
+	}
 	s.open.Store(true)
 	select {
 	case <-ctx.Done():

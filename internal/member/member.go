@@ -75,7 +75,9 @@ type Config struct {
 	// Rebuild fills an epoch's etcd from the bucket. Each new leader calls it
 	// until it succeeds, so it must cope with finding the work half or all done.
 	Rebuild func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error
-	Log     *slog.Logger
+	// Appender, if set, is the commit log's part of this process.
+	Appender *Appender
+	Log      *slog.Logger
 }
 
 // Member is one catalog process.

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"mayfly/internal/peer"
 )
 
 // Both ports stay open for as long as the process runs. What stands behind
@@ -22,13 +24,21 @@ import (
 const (
 	statusPath     = "/status"
 	maxStatusBytes = 16 << 10
+	// maxPeerCalls lets the commits that a member passes to its leader share one connection.
+	maxPeerCalls = 4096
 	// deadLinkAfter ends a peer's connection whose data goes unacknowledged.
 	// Left to TCP's back-off, a link stays dead long after a cut has healed.
 	deadLinkAfter = 3 * time.Second
 )
 
 func (m *Member) peerServer() *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
+		Protocols:         &protocols,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxPeerCalls},
 		Handler:           http.HandlerFunc(m.servePeer),
 		ReadHeaderTimeout: 5 * time.Second,
 		IdleTimeout:       deadLinkAfter,
@@ -47,6 +57,10 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == statusPath {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(m.Status()) // the poller hung up
+		return
+	}
+	if m.cfg.Appender != nil && strings.HasPrefix(r.URL.Path, peer.PathPrefix) {
+		m.cfg.Appender.Peers.ServeHTTP(w, r)
 		return
 	}
 	s := m.life.Load().running()

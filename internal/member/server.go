@@ -43,6 +43,8 @@ const (
 	// maxRequestBytes is also the size at which etcd cuts a scan's replies, and
 	// several of those are read for nothing at the end of each page.
 	maxRequestBytes = 2 << 20
+	// maxCallBytes leaves room for the commands of one commit, such as a thousand deletes.
+	maxCallBytes = 64 << 20
 	// maxLearners leaves room for requests that outlived their sender.
 	maxLearners = 16
 
@@ -161,10 +163,9 @@ func newServer(cfg config.ServerConfig, epoch uint64) (*server, error) {
 	s := &server{
 		etcd:    etcd,
 		peers:   etcdhttp.NewPeerHandler(cfg.Logger, etcd),
-		rpc:     v3rpc.Server(etcd, nil, nil, grpc.WaitForHandlers(true)),
+		rpc:     v3rpc.Server(etcd, nil, nil, grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes)),
 		clients: newHandoff(),
 	}
-	go s.rpc.Serve(s.clients) // returns only once stopped
 	return s, nil
 }
 

@@ -1,4 +1,4 @@
-// Package peer carries small typed calls between gateways.
+// Package peer carries small typed calls between gateways, or between catalog members.
 //
 // A call is sent once, is served only if the caller knows the cluster secret,
 // and fails within about two seconds if its connection dies silently. Requests
@@ -21,8 +21,10 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
+// PathPrefix starts the URL path of every call.
+const PathPrefix = "/mayfly.peer.v1/"
+
 const (
-	pathPrefix  = "/mayfly.peer.v1/"
 	tokenHeader = "Mayfly-Token"
 	maxMessage  = 64 << 20
 )
@@ -54,13 +56,13 @@ func (m Method[Request, Reply]) Handle(s *Server, handler func(context.Context, 
 		}
 		return connect.NewResponse(reply), nil
 	}
-	path := pathPrefix + string(m)
+	path := PathPrefix + string(m)
 	s.mux.Handle(path, connect.NewUnaryHandler(path, serve, s.options, connect.WithCompression("gzip", nil, nil)))
 }
 
 // Call invokes the method on the gateway whose peer address is given.
 func (m Method[Request, Reply]) Call(ctx context.Context, c *Client, address string, request *Request) (*Reply, error) {
-	url := c.scheme + address + pathPrefix + string(m)
+	url := c.scheme + address + PathPrefix + string(m)
 	stub, found := c.stubs.Load(url)
 	if !found {
 		stub = connect.NewClient[Request, Reply](c.http, url, c.options, connect.WithAcceptCompression("gzip", nil, nil))

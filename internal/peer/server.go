@@ -26,13 +26,15 @@ func NewServer(secret string) *Server {
 
 // Serve answers calls on listener until ctx ends, then closes it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: http.HandlerFunc(s.authenticate)}
+	server := &http.Server{Handler: s}
 	server.Protocols, server.HTTP2 = http2Only()
 	server.Protocols.SetHTTP1(true) // for transfers
 	return network.ServeHTTP(ctx, listener, server, slog.Default())
 }
 
-func (s *Server) authenticate(w http.ResponseWriter, r *http.Request) {
+// ServeHTTP answers one call. It is for a process that serves other things on the same
+// port, which must pass on the paths under PathPrefix and accept HTTP/2.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !hmac.Equal([]byte(r.Header.Get(tokenHeader)), s.token) {
 		http.Error(w, "wrong cluster secret", http.StatusUnauthorized)
 		return

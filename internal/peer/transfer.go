@@ -33,7 +33,7 @@ type Sender interface {
 // all that it announced, the caller's read fails.
 func (t Transfer[Request]) Handle(s *Server, handler func(context.Context, *Request, Sender)) {
 	codec := newCodec()
-	s.mux.HandleFunc(pathPrefix+string(t), func(w http.ResponseWriter, r *http.Request) {
+	s.mux.HandleFunc(PathPrefix+string(t), func(w http.ResponseWriter, r *http.Request) {
 		var request Request
 		body, err := io.ReadAll(io.LimitReader(r.Body, maxTransferRequest))
 		if err != nil || codec.Unmarshal(body, &request) != nil {
@@ -53,7 +53,7 @@ func (t Transfer[Request]) Open(ctx context.Context, c *Client, address string, 
 	if err != nil {
 		return nil, err
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.scheme+address+pathPrefix+string(t), bytes.NewReader(body))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.scheme+address+PathPrefix+string(t), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -45,9 +45,7 @@ func (kv *countingKV) Get(ctx context.Context, keys ...string) ([][]byte, int64,
 }
 
 func (kv *countingKV) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
-	if q.From != "#" { // the log looks at its inbox in the background
-		kv.reads.Add(1)
-	}
+	kv.reads.Add(1)
 	return kv.KV.Scan(ctx, q)
 }
 

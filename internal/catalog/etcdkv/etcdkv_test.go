@@ -45,7 +45,6 @@ func TestEtcdAndTheFakeBehaveAlike(t *testing.T) {
 		t.Run(name+"/guards", func(t *testing.T) { testGuards(t, kv) })
 		t.Run(name+"/largest batch", func(t *testing.T) { testLargestBatch(t, kv) })
 		t.Run(name+"/scans", func(t *testing.T) { testScans(t, kv) })
-		t.Run(name+"/inbox", func(t *testing.T) { testInbox(t, catalog.New(kv)) })
 		t.Run(name+"/usage", func(t *testing.T) {
 			if used, quota, err := kv.Usage(t.Context()); err != nil || used <= 0 || quota <= used {
 				t.Fatalf("used %d of %d: %v", used, quota, err)
@@ -66,25 +65,6 @@ func testGuards(t *testing.T, kv catalog.KV) {
 		if err := write(step.from, step.to); !errors.Is(err, step.want) {
 			t.Fatalf("step %d: got %v, want %v", i, err, step.want)
 		}
-	}
-}
-
-func testInbox(t *testing.T, c *catalog.Catalog) {
-	const letters = 300 // more than are taken at once
-	for i := range uint64(letters) {
-		must(t, c.Post(t.Context(), []catalog.Command{{ID: catalog.CommandID{Seen: i}, Op: catalog.Delete{Key: "k"}}}))
-	}
-	seen := map[uint64]bool{}
-	for more := true; more; {
-		commands, rest, err := c.TakePosted(t.Context())
-		must(t, err)
-		for _, command := range commands {
-			seen[command.ID.Seen] = true
-		}
-		more = rest
-	}
-	if left, _, err := c.TakePosted(t.Context()); len(seen) != letters || len(left) > 0 || err != nil {
-		t.Fatalf("took %d of %d, and then %d more: %v", len(seen), letters, len(left), err)
 	}
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,9 +11,13 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/catalog"
 	"mayfly/internal/catalog/memkv"
+	"mayfly/internal/commitlog"
+	"mayfly/internal/object"
+	"mayfly/internal/peer"
+	"mayfly/internal/sleep"
 )
 
-// The three things that a process talks to, each through call.
+// The things that a process talks to, each through call. The catalog's members are in members_test.go.
 
 type remoteBucket struct {
 	backing.Bucket
@@ -100,35 +105,54 @@ func (r remoteKV) Write(ctx context.Context, b catalog.Batch) error {
 
 func (r remoteKV) Usage(ctx context.Context) (int64, int64, error) { return r.kv().Usage(ctx) }
 
-// peers never learns that a gateway is dead or paused, as a roster would.
-type peers struct {
+// callOn is a call on another of our own processes.
+func callOn[T any](ctx context.Context, from, to *process, verb string, perform func() (T, error)) (T, error) {
+	return call(ctx, from, verb+" "+to.name, time.Millisecond/5, time.Millisecond, func() (value T, err error) {
+		if from.host != nil {
+			time.Sleep(max(from.rejoins.left(), to.rejoins.left()))
+		}
+		if !to.awake() {
+			return value, errLost
+		}
+		value, err = perform()
+		if !to.awake() {
+			return value, errLost
+		}
+		return value, err
+	})
+}
+
+// A connection between gateways is pinged after pingAfter of silence, and closed pingLimit later.
+const pingAfter, pingLimit = 500 * time.Millisecond, 1500 * time.Millisecond
+
+// otherGateways never learns that a gateway is dead or paused, as a roster would.
+type otherGateways struct {
 	from *process
 	rank int
 }
 
-func (p peers) Ahead() (ahead []string) {
-	for i := range p.rank {
+func (o otherGateways) Ahead() (ahead []string) {
+	for i := range o.rank {
 		ahead = append(ahead, strconv.Itoa(i))
-	}
-	if p.rank == gateways-1 {
-		for i := range p.from.world.strangers.Load() {
-			ahead = append(ahead, fmt.Sprint("stranger-", i))
-		}
 	}
 	return ahead
 }
 
-func (p peers) Forward(ctx context.Context, peer string, commands []catalog.Command) ([]catalog.Result, error) {
-	i, _ := strconv.Atoi(peer)
-	return call(ctx, p.from, "forward "+peer, time.Millisecond/5, time.Millisecond, func() ([]catalog.Result, error) {
-		to := p.from.world.gateway(i)
-		if !to.awake() {
-			return nil, errLost
+func (o otherGateways) Append(ctx context.Context, gateway string, offer commitlog.Offer) (catalog.Outcome, error) {
+	i, _ := strconv.Atoi(gateway)
+	to := o.from.world.gateway(i)
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	go func() {
+		for sleep.For(ctx, pingAfter) {
+			if to.resumes.left() > pingLimit && sleep.For(ctx, pingLimit) {
+				hangUp()
+			}
 		}
-		results, err := to.log.Append(to.ctx, commands)
-		if !to.awake() {
-			return nil, errLost
-		}
-		return results, err
-	})
+	}()
+	outcome, err := callOn(ctx, o.from, to, "forward", func() (catalog.Outcome, error) { return to.log.Append(to.ctx, offer) })
+	if errors.Is(err, object.ErrUnavailable) {
+		err = peer.ErrUnreachable
+	}
+	return outcome, err
 }

@@ -15,12 +15,16 @@ type plantedBug struct{ name, file, right, wrong string }
 
 var plantedBugs = []plantedBug{
 	{"apply before the bucket has the entry", "../appender.go",
-		"f.err = claim(ctx, a.Bucket, f.entry.Number, data)", "go claim(ctx, a.Bucket, f.entry.Number, data)"},
+		"f.err = a.paths.claim(ctx, f.entry.Number, data, &a.hedge)", "go a.paths.claim(ctx, f.entry.Number, data, &a.hedge)"},
 	{"acknowledge on winning a number", "../appender.go",
 		"settle(f.requests, applied.Results)",
 		"settle(f.requests, func() map[catalog.CommandID]catalog.Result { for _, r := range f.requests { if _, ok := applied.Results[r.ID]; !ok { applied.Results[r.ID] = catalog.Result{Copied: &catalog.Copied{}} } }; return applied.Results }())"},
 	{"take another's entry for one's own", "../entries.go",
 		"bytes.Equal(found, data), err", "bytes.Equal(found, found), err"},
+	{"take a try that failed for one that won", "../entries.go",
+		"return err == nil, err\n	}\n	found", "return true, nil\n	}\n	found"},
+	{"send a commit again under a new id", "../deliver.go",
+		"if !sleep.For(ctx, pause) {", "offer.Commands = append([]catalog.Command(nil), offer.Commands...); offer.Commands[0].ID.Nonce[0]++; if !sleep.For(ctx, pause) {"},
 	{"refuse a write of unknown fate", "../log.go",
 		`confirmed: %w", object.ErrUnavailable`, `confirmed: %w", object.ErrPreconditionFailed`},
 	// The check for lost entries would stop this bug too, so that is left out as well.

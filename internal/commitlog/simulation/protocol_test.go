@@ -40,9 +40,10 @@ func randomRun(seed uint64) (*history, error) {
 
 	h := newHistory(newWorld(seed, tuning))
 	defer h.close()
+	h.outsideEtcd.Store(seed%3 == 0)
 	h.inject(func(p *process, _ string, dice *rand.Rand) fault {
 		f := fault(kinds[dice.IntN(len(kinds))])
-		if dice.Float64() >= rate || f == loseCatalog && (p.log == nil || dice.IntN(4) > 0) {
+		if dice.Float64() >= rate || f == loseCatalog && (p.log == nil && p.host == nil || dice.IntN(4) > 0) {
 			return none // a catalog lost as often as a packet would never be rebuilt
 		}
 		return f
@@ -132,11 +133,12 @@ func TestEveryStepOfAWrite(t *testing.T) {
 		writes = writes[:1]
 	}
 	for _, write := range writes {
-		for gateway := range 2 { // the appender, and one that forwards
+		// Gateway 0 uses the leader, and gateway 1 a follower. Beside an outside etcd, 0 appends and 1 calls it.
+		for _, via := range []way{{0, false}, {1, false}, {0, true}, {1, true}} {
 			try := func(at nthCall, f fault) (made []nthCall) {
-				h, err := inBubble(t, func() (*history, error) { return faultAt(at, f, gateway, write, &made) })
+				h, err := inBubble(t, func() (*history, error) { return faultAt(at, f, via, write, &made) })
 				if err != nil {
-					t.Fatalf("violation in %v through gateway %d, with fault %d at %v: %v\n%v", write, gateway, f, at, err, h)
+					t.Fatalf("violation in %v through %+v, with fault %d at %v: %v\n%v", write, via, f, at, err, h)
 				}
 				return made
 			}
@@ -151,9 +153,15 @@ func TestEveryStepOfAWrite(t *testing.T) {
 					}
 				}
 			}
-			t.Logf("%v through gateway %d: %d steps", write, gateway, len(steps))
+			t.Logf("%v through %+v: %d steps", write, via, len(steps))
 		}
 	}
+}
+
+// way is how a write reaches the log.
+type way struct {
+	gateway     int
+	outsideEtcd bool
 }
 
 // nthCall counts a process's calls of one kind. Its place among all calls would not
@@ -163,9 +171,10 @@ type nthCall struct {
 	nth           int
 }
 
-func faultAt(at nthCall, f fault, gateway int, write request, made *[]nthCall) (*history, error) {
+func faultAt(at nthCall, f fault, via way, write request, made *[]nthCall) (*history, error) {
 	h := newHistory(newWorld(1, eager))
 	defer h.close()
+	h.outsideEtcd.Store(via.outsideEtcd)
 	h.do(0, request{put, 0, 1})
 	var mu sync.Mutex
 	var writing sync.WaitGroup
@@ -181,7 +190,7 @@ func faultAt(at nthCall, f fault, gateway int, write request, made *[]nthCall) (
 		}
 		return f
 	})
-	writing.Go(func() { h.do(gateway, write) })
+	writing.Go(func() { h.do(via.gateway, write) })
 	time.Sleep(500 * time.Millisecond) // longer than an undisturbed write
 	h.heal()
 	for _, next := range []request{{get, write.key, 0}, {put, write.key, 2}, {get, write.key, 0}, {remove, write.key, 0}, {put, 1 - write.key, 4}} {

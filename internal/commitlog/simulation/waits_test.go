@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/catalog"
 	"mayfly/internal/commitlog"
 	"mayfly/internal/object"
 )
@@ -71,44 +73,119 @@ func TestACommitWaitsForOneTripToTheBucket(t *testing.T) {
 	}
 }
 
-func TestAFaultOfTheAppenderStallsTheOthersUnderThreeSeconds(t *testing.T) {
+// One bucket request in a hundred takes 200 to 1,000 ms longer. Unhedged, each would delay
+// all the commits behind it.
+func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 	t.Parallel()
-	only := func(from, call string, f fault) func(*world) {
-		return func(w *world) {
-			w.inject(func(p *process, name string, _ *rand.Rand) fault {
-				if p.name == from && strings.HasPrefix(name, call) {
-					return f
-				}
-				return none
+	for _, slow := range []float64{0, 0.01} {
+		for _, rate := range []int{5, 50, 150, 1000} {
+			var creates atomic.Int64
+			var entries uint64
+			seconds := max(20, 4000/rate)
+			w := load(t, commitlog.Config{}, rate, seconds, 0, func(w *world) {
+				w.inject(func(_ *process, call string, dice *rand.Rand) fault {
+					if strings.HasPrefix(call, "bucket create log/") {
+						creates.Add(1)
+					}
+					if strings.HasPrefix(call, "bucket") && dice.Float64() < slow {
+						time.Sleep(between(dice, 200*time.Millisecond, time.Second))
+					}
+					return none
+				})
+				time.Sleep(time.Duration(2*seconds) * time.Second)
+				kv, _ := w.catalogNow()
+				head, _ := catalog.New(kv).Head(w.ctx)
+				entries = head.Number
 			})
-			time.Sleep(6 * time.Second)
-			w.heal()
-		}
-	}
-	for name, disturb := range map[string]func(*world){
-		"killed": func(w *world) { w.gateway(0).crash() },
-		"paused": func(w *world) { w.gateway(0).pause(6 * time.Second) },
-		"paused briefly, and again": func(w *world) { // the first makes it look starved
-			w.gateway(0).pause(850 * time.Millisecond)
-			time.Sleep(time.Second)
-			w.gateway(0).pause(6 * time.Second)
-		},
-		"cut from the bucket":  only("gateway-0", "bucket", loseRequest),
-		"cut from the catalog": only("gateway-0", "catalog", loseRequest),
-		"cut from one gateway": only("gateway-1", "forward", loseRequest),
-	} {
-		w := load(t, commitlog.Config{}, 200, 12, 1, func(w *world) {
-			time.Sleep(time.Second)
-			disturb(w)
-		})
-		if t.Logf("%s: %v", name, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
-			t.Errorf("%s: too slow", name)
+			price := float64(creates.Load()) / float64(entries)
+			t.Logf("%v slow, %4d a second: %v; %.1f PUTs a second, %.2f for each entry", slow, rate, w, float64(creates.Load())/float64(seconds), price)
+			if w.failed > 0 || w.quantile(.99) > 180*time.Millisecond || price > 1.08 {
+				t.Errorf("%v slow, %d a second: too slow or too dear", slow, rate)
+			}
 		}
 	}
 }
 
-// An election stalls the appender, which is alive. If the others take over
-// from it, it must still get its own commits through.
+// only has the calls of one kind from one process meet a fault, for 6 s. They first hang for a time.
+func only(from, call string, hang time.Duration) func(*world) {
+	return func(w *world) {
+		w.inject(func(p *process, name string, _ *rand.Rand) fault {
+			if p.name == from && strings.HasPrefix(name, call) {
+				time.Sleep(hang)
+				return loseRequest
+			}
+			return none
+		})
+		time.Sleep(6 * time.Second)
+		w.heal()
+	}
+}
+
+// stallsUnderThreeSeconds times the commits of the gateways from first on, through each disturbance.
+func stallsUnderThreeSeconds(t *testing.T, first int, outsideEtcd bool, disturbances map[string]func(*world)) {
+	for name, disturb := range disturbances {
+		var worst waits
+		for i := range 4 { // elections differ in length
+			w := load(t, commitlog.Config{}, 200, 12, first, func(w *world) {
+				w.outsideEtcd.Store(outsideEtcd)
+				time.Sleep(time.Second + time.Duration(i)*7*time.Millisecond)
+				disturb(w)
+			})
+			if w.failed > 0 || w.quantile(1) > 3*time.Second {
+				t.Errorf("%s: too slow: %v", name, w)
+			}
+			if i == 0 || w.quantile(1) > worst.quantile(1) {
+				worst = w
+			}
+		}
+		t.Logf("%s: %v", name, worst)
+	}
+}
+
+func TestAFaultOfTheAppenderStallsTheOthersUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
+	stallsUnderThreeSeconds(t, 0, false, map[string]func(*world){
+		"killed": func(w *world) { w.leader().crash() },
+		"paused": func(w *world) { w.leader().pause(6 * time.Second) },
+		"paused briefly, and again": func(w *world) {
+			w.leader().pause(850 * time.Millisecond)
+			time.Sleep(time.Second)
+			w.leader().pause(6 * time.Second)
+		},
+		"refused by the bucket":      only("member-0", "bucket", 0),
+		"cut from the bucket":        only("member-0", "bucket", 10*time.Second),
+		"cut from the other members": func(w *world) { w.leader().estrange(6 * time.Second) },
+	})
+}
+
+func TestAFaultOfAFollowerOrAGatewayStallsTheOthersUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
+	stallsUnderThreeSeconds(t, 1, false, map[string]func(*world){
+		"a follower killed":        func(w *world) { w.member(1).crash() },
+		"a follower paused":        func(w *world) { w.member(1).pause(6 * time.Second) },
+		"a follower cut off":       func(w *world) { w.member(1).estrange(6 * time.Second) },
+		"the first gateway killed": func(w *world) { w.gateway(0).crash() },
+		"the first gateway paused": func(w *world) { w.gateway(0).pause(6 * time.Second) },
+		"gateways cut from gateways": func(w *world) {
+			w.inject(func(_ *process, call string, _ *rand.Rand) fault {
+				if strings.HasPrefix(call, "forward gateway") {
+					return loseRequest
+				}
+				return none
+			})
+		},
+	})
+}
+
+func TestBesideAnOutsideEtcdTheFirstGatewayMayStop(t *testing.T) {
+	t.Parallel()
+	stallsUnderThreeSeconds(t, 1, true, map[string]func(*world){
+		"killed": func(w *world) { w.gateway(0).crash() },
+		"paused": func(w *world) { w.gateway(0).pause(6 * time.Second) },
+	})
+}
+
+// The catalog stalls for the length of an election, and the same member leads afterwards.
 func TestAnElectionInTheCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, lag := range []time.Duration{0, 10 * time.Millisecond, 40 * time.Millisecond} { // of every call, on a busy machine
@@ -145,8 +222,7 @@ func TestABucketThatErrsNowAndThenFailsNoCommit(t *testing.T) {
 	}
 }
 
-// An election makes the appender look slow, so another gateway starts to append
-// too. The first has nobody to pass its own commits to, and must not starve.
+// An election ends with another leader, which must find out what the old one left in the log.
 func TestAnElectionStallsEveryGatewayUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for election := 600 * time.Millisecond; election <= 1800*time.Millisecond; election += 100 * time.Millisecond {
@@ -159,6 +235,8 @@ func TestAnElectionStallsEveryGatewayUnderThreeSeconds(t *testing.T) {
 				}
 				return none
 			})
+			time.Sleep(election)
+			w.replace(w.leader(), noticeLimit)
 		})
 		if t.Logf("election of %v: %v", election, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
 			t.Errorf("election of %v: too slow", election)
@@ -166,8 +244,7 @@ func TestAnElectionStallsEveryGatewayUnderThreeSeconds(t *testing.T) {
 	}
 }
 
-// On a starved machine the appender is slow, but a rival would be no faster, and
-// each would undo the other's work.
+// On a starved machine every call is slow.
 func TestASlowAppenderFailsNoCommit(t *testing.T) {
 	t.Parallel()
 	for _, most := range []map[string]time.Duration{ // that is added to a call
@@ -191,81 +268,22 @@ func TestASlowAppenderFailsNoCommit(t *testing.T) {
 	}
 }
 
-// The patience that a starved appender has earned must leave time for a commit before its
-// fault and another after it, which are as slow.
+// An election must leave time for a slow commit before the fault, and another after it.
 func TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
 	most := map[string]time.Duration{"catalog": 150 * time.Millisecond, "bucket": 150 * time.Millisecond, "forward": 250 * time.Millisecond}
 	for stops := 3 * time.Second; stops < 4*time.Second; stops += 125 * time.Millisecond {
-		w := load(t, commitlog.Config{}, 100, 8, 1, func(w *world) {
+		w := load(t, commitlog.Config{}, 100, 8, 0, func(w *world) {
 			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 				callee, _, _ := strings.Cut(call, " ")
 				time.Sleep(between(dice, 0, most[callee]+1))
 				return none
 			})
 			time.Sleep(stops)
-			w.gateway(0).pause(6 * time.Second)
+			w.leader().pause(6 * time.Second)
 		})
 		if t.Logf("after %v: %v", stops, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
 			t.Errorf("after %v: too slow", stops)
 		}
-	}
-}
-
-// A gateway that cannot reach the others appends by itself for as long as that
-// lasts, so there are two appenders.
-func TestRivalAppendersStallNobodyForLong(t *testing.T) {
-	t.Parallel()
-	for _, rate := range []int{30, 60, 150, 500} {
-		w := load(t, commitlog.Config{}, rate, 12000/rate, 0, func(w *world) {
-			w.inject(func(p *process, call string, dice *rand.Rand) fault {
-				if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
-					return loseRequest
-				}
-				time.Sleep(between(dice, 0, 10*time.Millisecond)) // separate, busy machines
-				return none
-			})
-		})
-		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 2*time.Second { // the rest of 3 s is for segments
-			t.Errorf("%d a second: too slow", rate)
-		}
-	}
-}
-
-func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
-	t.Parallel()
-	for _, rate := range []int{60, 150} {
-		w := load(t, commitlog.Config{}, rate, 6000/rate, 0, func(w *world) {
-			w.inject(func(p *process, call string, dice *rand.Rand) fault {
-				if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
-					return loseRequest
-				}
-				if p.name == "gateway-0" && strings.HasPrefix(call, "catalog") {
-					time.Sleep(between(dice, 0, 60*time.Millisecond))
-				}
-				return none
-			})
-		})
-		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
-			t.Errorf("%d a second: too slow", rate)
-		}
-	}
-}
-
-// Its slow commits must not buy the silent gateways ahead of it more patience.
-func TestAGatewayThatHearsNothingFromTheOthersFailsNoCommit(t *testing.T) {
-	t.Parallel()
-	w := load(t, commitlog.Config{}, 150, 60, 0, func(w *world) {
-		w.inject(func(p *process, call string, dice *rand.Rand) fault {
-			if p.name == "gateway-2" && strings.HasPrefix(call, "forward") {
-				time.Sleep(10 * time.Second)
-				return loseRequest
-			}
-			time.Sleep(between(dice, 0, 10*time.Millisecond))
-			return none
-		})
-	})
-	if t.Log("cut off silently:", w); w.failed > 0 || w.quantile(1) > 4*time.Second {
-		t.Fail()
 	}
 }

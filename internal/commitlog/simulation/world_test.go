@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ const (
 	crashBefore // the calling process dies, and is started again
 	crashAfter
 	loseCatalog // every catalog disk is lost just after the call
+	newLeader   // another member is elected just after the call, and the old one appends for seconds more
 	faultKinds
 )
 
@@ -42,11 +44,12 @@ var errLost = errors.New("lost in the network")
 
 // world is a bucket, a catalog and the processes that use them.
 type world struct {
-	seed   uint64
-	tuning commitlog.Config
-	bucket *backingtest.Fake
-	// strangers rank ahead of the last gateway too. A judge must lose every call to them.
-	strangers atomic.Int64
+	seed    uint64
+	tuning  commitlog.Config
+	bucket  *backingtest.Fake
+	council council
+	// outsideEtcd hides the members from the gateways, which then append.
+	outsideEtcd atomic.Bool
 	// judge picks the fault of a call. dice is for it to draw from.
 	judge atomic.Pointer[func(p *process, call string, dice *rand.Rand) fault]
 
@@ -68,6 +71,7 @@ func newWorld(seed uint64, tuning commitlog.Config) *world {
 	if err := commitlog.Recover(w.ctx, catalog.New(w.kv), w.bucket, w.epoch); err != nil {
 		panic(err)
 	}
+	w.startCouncil()
 	for i := range gateways {
 		w.startGateway(i)
 	}
@@ -123,7 +127,8 @@ func (w *world) gateway(i int) *process {
 func (w *world) startGateway(i int) {
 	p := w.newProcess(fmt.Sprint("gateway-", i), func() { w.startGateway(i) })
 	cfg := w.tuning
-	cfg.Catalog, cfg.Bucket, cfg.Peers = catalog.New(remoteKV{p, nil}), remoteBucket{w.bucket, p}, peers{p, i}
+	cfg.Catalog, cfg.Bucket = catalog.New(remoteKV{p, nil}), remoteBucket{w.bucket, p}
+	cfg.Members, cfg.Gateways = catalogMembers{p, i}, otherGateways{p, i}
 	p.log = commitlog.New(cfg)
 	p.store = store.New(store.Config{Catalog: cfg.Catalog, Log: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket}})
 	w.mu.Lock()
@@ -157,31 +162,43 @@ func (w *world) startRebuilder(name string, kv *memkv.KV, epoch uint64) {
 	})
 }
 
-// process is one life of a gateway or a rebuilder.
+// process is one life of a gateway, a catalog member or a rebuilder.
 type process struct {
 	world   *world
 	name    string
 	ctx     context.Context
 	crash   func()
-	resumes atomic.Int64 // the end of its pause, in Unix nanoseconds
+	resumes moment // the end of its pause
 
+	// Of a member.
+	host         *commitlog.Host
+	rejoins      moment // the end of its cut from the other members
+	deludedUntil moment // it believes that it leads, though another does
+
+	// Of a gateway.
 	log   *commitlog.Log
 	store *store.Store
 }
 
 func (w *world) newProcess(name string, restart func()) *process {
 	ctx, kill := context.WithCancel(w.ctx)
-	return &process{world: w, name: name, ctx: ctx, crash: sync.OnceFunc(func() {
+	p := &process{world: w, name: name, ctx: ctx}
+	p.crash = sync.OnceFunc(func() {
 		kill()
+		w.miss(p, time.Hour) // a member that starts again is a new one to raft
 		w.later(between(w.dice(name, "restart"), 0, 2*time.Second), restart)
-	})}
+	})
+	return p
 }
 
-func (p *process) pause(d time.Duration) { p.resumes.Store(time.Now().Add(d).UnixNano()) }
+func (p *process) pause(d time.Duration) {
+	p.resumes.set(d)
+	p.world.miss(p, d)
+}
 
 // awake waits out a pause, and reports whether the process is alive.
 func (p *process) awake() bool {
-	if left := time.Until(time.Unix(0, p.resumes.Load())); left > 0 {
+	if left := p.resumes.left(); left > 0 {
 		time.Sleep(left + left/1000) // so that goroutines wake in an order that the seed decides
 	}
 	return p.ctx.Err() == nil
@@ -232,6 +249,9 @@ func (p *process) carry(name string, least, most time.Duration, perform func() e
 		return errLost
 	}
 	time.Sleep(there)
+	if strings.HasPrefix(name, "catalog") {
+		time.Sleep(max(w.council.resumes.left(), p.rejoins.left()))
+	}
 	switch f {
 	case loseRequest:
 		return errLost
@@ -247,6 +267,8 @@ func (p *process) carry(name string, least, most time.Duration, perform func() e
 		p.crash()
 	case loseCatalog:
 		w.replaceCatalog()
+	case newLeader:
+		w.depose(long)
 	}
 	time.Sleep(trip - there)
 	if !p.awake() || f == loseReply {

@@ -1,0 +1,50 @@
+package catalog
+
+import "mayfly/internal/stripe"
+
+// Outcome is an appender's answer to some commands. It is sent, and never stored.
+type Outcome struct {
+	// Busy means that the appender's queue was full, so it took none of the commands.
+	Busy bool
+	// Results holds one result for each command, unless Busy is set.
+	Results []Result
+	// Number and Hash are those of a head at which the commands had been applied.
+	Number uint64
+	Hash   Hash
+	// Released lists blobs that recent entries have released, whoever sent their commands.
+	Released []stripe.Blob
+}
+
+// Encode returns the bytes that DecodeOutcome reads.
+func (o Outcome) Encode() []byte { return encode(o, codeOutcome) }
+
+// DecodeOutcome is the inverse of Encode.
+func DecodeOutcome(data []byte) (Outcome, error) { return decode(data, codeOutcome) }
+
+func codeOutcome(c *coder, o *Outcome) {
+	c.flag(&o.Busy)
+	list(c, &o.Results, codeNestedResult)
+	number(c, &o.Number)
+	c.fixed(o.Hash[:])
+	list(c, &o.Released, func(c *coder, b *stripe.Blob) {
+		c.fixed(b.Content[:])
+		number(c, &b.Attempt)
+		number(c, &b.Size)
+		number(c, &b.Shape.Data)
+		number(c, &b.Shape.Rows)
+	})
+}
+
+// codeNestedResult gives a result its length, because its last field is known only by where it ends.
+func codeNestedResult(c *coder, r *Result) {
+	record := encode(*r, codeResult)
+	c.bytes(&record)
+	if !c.reading {
+		return
+	}
+	result, err := decode(record, codeResult)
+	if err != nil {
+		c.fail()
+	}
+	*r = result
+}

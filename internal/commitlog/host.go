@@ -1,0 +1,132 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/catalog"
+)
+
+// This file is a catalog member's half of a commit.
+//
+// A commit waits for several replies in a row, and in a process that is busy copying
+// object bytes each of them queues for a core. So the appender runs where no client is
+// served: in the member that leads the catalog. Raft has already chosen exactly one such
+// member, and replaces it when it fails, so the log needs no failure detector of its own.
+//
+// A member is in one of two states. While it leads, it runs an appender. Otherwise it
+// passes what gateways send to the member that it takes for the leader.
+//
+// Two members can believe that they lead. Suppose that A is cut from the others just after
+// it has sent entries 7 and 8 to the bucket. B is elected, finds those two, applies them,
+// and goes on with 9. A cannot apply anything, since it has no majority, and so it answers
+// nobody. The gateways send its commands again, and B answers from their receipts. If A
+// wins number 9 first, B applies A's entry and takes number 10.
+
+var (
+	errNotLeader   = errors.New("this catalog member does not lead")
+	errNotAdmitted = errors.New("this catalog member's bucket is not known to be that store's, and fit for the log")
+)
+
+// OtherMembers is how a catalog member reaches the others.
+type OtherMembers interface {
+	// Leader returns the one that leads, if another member is known to.
+	Leader() (member string, known bool)
+	// Append calls Host.Append on one.
+	Append(ctx context.Context, member string, offer Offer) (catalog.Outcome, error)
+	// Paths returns the Host.Path of each.
+	Paths(store uint64) []Path
+}
+
+// HostConfig is what a Host needs.
+type HostConfig struct {
+	Bucket backing.Bucket
+	Others OtherMembers
+	Logger *slog.Logger
+	// Depth is as in Config.
+	Depth int
+}
+
+// Host is the part of the commit log that runs in a catalog member.
+type Host struct {
+	cfg   HostConfig
+	term  atomic.Pointer[term]   // nil unless the member leads
+	store atomic.Pointer[uint64] // the tag of the bucket's store, once admitted
+}
+
+// term is one spell of leading.
+type term struct {
+	appender *appender
+	over     context.Context
+}
+
+// NewHost returns a Host that appends only during calls of Lead.
+func NewHost(cfg HostConfig) *Host { return &Host{cfg: cfg} }
+
+// Lead appends to the log, and applies it to c, until ctx ends. The member calls it
+// when it is elected, and ends ctx when it finds that it no longer leads.
+func (h *Host) Lead(ctx context.Context, c *catalog.Catalog) {
+	paths := append([]Path{h.Path(c.Store())}, h.cfg.Others.Paths(c.Store())...)
+	t := &term{appender: newAppender(c, paths, newMarker(h.cfg.Bucket), h.cfg.Depth, h.cfg.Logger), over: ctx}
+	h.term.Store(t)
+	defer h.term.CompareAndSwap(t, nil)
+	// The last leader may have left entries that it never applied. They are
+	// applied now, while the gateways are still learning of the election.
+	t.appender.run(ctx, true)
+}
+
+// Submit commits commands that a gateway has sent, here or through the leader.
+func (h *Host) Submit(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	if leader, known := h.cfg.Others.Leader(); known {
+		return h.cfg.Others.Append(ctx, leader, offer)
+	}
+	return h.Append(ctx, offer)
+}
+
+// Append commits commands if this member leads. It never passes them on, so
+// members that disagree about the leader cannot send them round in a circle.
+func (h *Host) Append(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	t := h.term.Load()
+	if t == nil {
+		return catalog.Outcome{}, errNotLeader
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stop := context.AfterFunc(t.over, cancel)
+	defer stop()
+	return t.appender.append(ctx, offer)
+}
+
+// Admit tells the Host which store its bucket holds, and that the bucket honours conditional writes.
+func (h *Host) Admit(store uint64) { h.store.Store(&store) }
+
+// Path returns this member's own way to a store's log, which the leader may borrow. Its calls
+// fail until that store is admitted: an entry in the wrong bucket would be a lost write.
+func (h *Host) Path(store uint64) Path { return guardedPath{h, store} }
+
+type guardedPath struct {
+	host  *Host
+	store uint64
+}
+
+func (p guardedPath) admitted() bool {
+	store := p.host.store.Load()
+	return store != nil && *store == p.store
+}
+
+func (p guardedPath) Claim(ctx context.Context, number uint64, data []byte) (bool, error) {
+	if !p.admitted() {
+		return false, errNotAdmitted
+	}
+	return direct{p.host.cfg.Bucket}.Claim(ctx, number, data)
+}
+
+func (p guardedPath) Read(ctx context.Context, number uint64) ([]byte, bool, error) {
+	if !p.admitted() {
+		return nil, false, errNotAdmitted
+	}
+	return direct{p.host.cfg.Bucket}.Read(ctx, number)
+}

@@ -1,0 +1,184 @@
+package commitlog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"mayfly/internal/catalog"
+	"mayfly/internal/etcdclient"
+	"mayfly/internal/peer"
+	"mayfly/internal/roster"
+)
+
+// This file puts the calls between processes on real connections. An Offer travels as its store's
+// tag and an entry without a number. The reply is an encoded catalog.Outcome.
+
+const (
+	appendCall peer.Method[[]byte, []byte]               = "AppendCommands"
+	claimCall  peer.Method[numberedEntry, bool]          = "ClaimEntry"
+	readCall   peer.Method[numberedEntry, optionalEntry] = "ReadEntry"
+)
+
+type numberedEntry struct {
+	Store  uint64
+	Number uint64
+	Data   []byte // empty in a read
+}
+
+type optionalEntry struct {
+	Found bool
+	Data  []byte
+}
+
+type appendFunc func(context.Context, Offer) (catalog.Outcome, error)
+
+// callAppend encodes an offer for send, and decodes its reply.
+func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog.Outcome, error) {
+	entry := catalog.Entry{Commands: offer.Commands}
+	reply, err := send(append(binary.BigEndian.AppendUint64(nil, offer.Store), entry.Seal()...))
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	outcome, err := catalog.DecodeOutcome(reply)
+	if err == nil && !outcome.Busy && len(outcome.Results) != len(offer.Commands) {
+		err = fmt.Errorf("the appender gave %d results for %d commands", len(outcome.Results), len(offer.Commands))
+	}
+	return outcome, err
+}
+
+// serveAppend is the other end of callAppend.
+func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byte, error) {
+	const tagSize = 8
+	entry, err := catalog.DecodeEntry(request[min(tagSize, len(request)):])
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := perform(ctx, Offer{Store: binary.BigEndian.Uint64(request), Commands: entry.Commands})
+	return outcome.Encode(), err
+}
+
+func appendAt(ctx context.Context, client *peer.Client, address string, offer Offer) (catalog.Outcome, error) {
+	return callAppend(offer, func(request []byte) ([]byte, error) {
+		reply, err := appendCall.Call(ctx, client, address, &request)
+		if err != nil {
+			return nil, err
+		}
+		return *reply, nil
+	})
+}
+
+func handleAppend(server *peer.Server, perform appendFunc) {
+	appendCall.Handle(server, func(ctx context.Context, request *[]byte) (*[]byte, error) {
+		reply, err := serveAppend(ctx, *request, perform)
+		return &reply, err
+	})
+}
+
+// RemoteMembers implements Members over the connections that lookups use.
+type RemoteMembers struct {
+	Client *etcdclient.Client
+	// Vetted reports whether this gateway's own bucket has passed its checks. Until then it changes nothing.
+	Vetted func() bool
+}
+
+// Submit implements Members.
+func (m RemoteMembers) Submit(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	if !m.Vetted() {
+		return catalog.Outcome{}, errors.New("waiting for the backing bucket's first answer")
+	}
+	outcome, err := callAppend(offer, func(request []byte) ([]byte, error) { return m.Client.Commit(ctx, request) })
+	if errors.Is(err, etcdclient.ErrPlainEtcd) {
+		return outcome, ErrNoAppender
+	}
+	return outcome, err
+}
+
+// Serve answers what RemoteMembers sends.
+func (h *Host) Serve(ctx context.Context, request []byte) ([]byte, error) {
+	return serveAppend(ctx, request, h.Submit)
+}
+
+// RemoteGateways implements Gateways over the roster. They rank by name, the draining ones last.
+type RemoteGateways struct {
+	Roster *roster.Roster
+	Client *peer.Client
+}
+
+// Ahead implements Gateways.
+func (g RemoteGateways) Ahead() []string {
+	var ahead []string
+	self := g.Roster.Self()
+	for _, m := range g.Roster.Members() {
+		if m.Name != self.Name && !m.Draining && (self.Draining || m.Name < self.Name) {
+			ahead = append(ahead, m.Peer)
+		}
+	}
+	return ahead
+}
+
+// Append implements Gateways.
+func (g RemoteGateways) Append(ctx context.Context, address string, offer Offer) (catalog.Outcome, error) {
+	return appendAt(ctx, g.Client, address, offer)
+}
+
+// Register makes server answer what RemoteGateways sends.
+func (l *Log) Register(server *peer.Server) { handleAppend(server, l.Append) }
+
+// RemoteOthers implements OtherMembers over the members' peer ports.
+type RemoteOthers struct {
+	// Addresses are the other members' peer addresses.
+	Addresses []string
+	// LeaderAddress returns one of them, if that member is known to lead.
+	LeaderAddress func() (address string, known bool)
+	Client        *peer.Client
+}
+
+// Leader implements OtherMembers.
+func (o RemoteOthers) Leader() (string, bool) { return o.LeaderAddress() }
+
+// Append implements OtherMembers.
+func (o RemoteOthers) Append(ctx context.Context, address string, offer Offer) (catalog.Outcome, error) {
+	return appendAt(ctx, o.Client, address, offer)
+}
+
+// Paths implements OtherMembers.
+func (o RemoteOthers) Paths(store uint64) (paths []Path) {
+	for _, address := range o.Addresses {
+		paths = append(paths, remotePath{o.Client, address, store})
+	}
+	return paths
+}
+
+type remotePath struct {
+	client  *peer.Client
+	address string
+	store   uint64
+}
+
+func (p remotePath) Claim(ctx context.Context, number uint64, data []byte) (bool, error) {
+	won, err := claimCall.Call(ctx, p.client, p.address, &numberedEntry{Store: p.store, Number: number, Data: data})
+	return err == nil && *won, err
+}
+
+func (p remotePath) Read(ctx context.Context, number uint64) ([]byte, bool, error) {
+	entry, err := readCall.Call(ctx, p.client, p.address, &numberedEntry{Store: p.store, Number: number})
+	if err != nil {
+		return nil, false, err
+	}
+	return entry.Data, entry.Found, nil
+}
+
+// Register makes server answer what RemoteOthers sends.
+func (h *Host) Register(server *peer.Server) {
+	handleAppend(server, h.Append)
+	claimCall.Handle(server, func(ctx context.Context, entry *numberedEntry) (*bool, error) {
+		won, err := h.Path(entry.Store).Claim(ctx, entry.Number, entry.Data)
+		return &won, err
+	})
+	readCall.Handle(server, func(ctx context.Context, entry *numberedEntry) (*optionalEntry, error) {
+		data, found, err := h.Path(entry.Store).Read(ctx, entry.Number)
+		return &optionalEntry{found, data}, err
+	})
+}
