@@ -27,12 +27,12 @@ func (s *site) stats(ctx context.Context) *labapi.Stats {
 	return &stats
 }
 
-// usage returns the CPU seconds that each role has used, and the highest gateway's peak memory.
-func (s *site) usage(ctx context.Context) (cpu map[string]float64, gatewayPeak int64) {
+// addUsage adds to a snapshot what the kernel says of the cluster's processes.
+func (s *site) addUsage(ctx context.Context, to *report.Snapshot) {
 	ctx, cancel := context.WithTimeout(ctx, labTimeout)
 	defer cancel()
 	processes, _ := s.api().Processes(ctx) // without a lab, only the client is known
-	cpu = map[string]float64{}
+	cpu := map[string]float64{}
 	for _, p := range append(processes, labapi.Process{Role: "client", PID: os.Getpid()}) {
 		process, err := procfs.NewProc(p.PID)
 		if err != nil {
@@ -47,14 +47,16 @@ func (s *site) usage(ctx context.Context) (cpu map[string]float64, gatewayPeak i
 			cpu[string(labapi.RoleInstance)] += procfs.ProcStat{UTime: uint(stat.CUTime), STime: uint(stat.CSTime)}.CPUTime()
 		case labapi.RoleGateway:
 			status, _ := process.NewStatus()
-			gatewayPeak = max(gatewayPeak, int64(status.VmHWM))
+			to.GatewayPeak = max(to.GatewayPeak, int64(status.VmHWM))
+			moved, _ := process.IO()
+			to.GatewaysSent += int64(moved.WChar)
 		}
 		s.used[p] = stat.CPUTime()
 	}
 	for p, seconds := range s.used {
 		cpu[string(p.Role)] += seconds
 	}
-	return cpu, gatewayPeak
+	to.CPU = cpu
 }
 
 // gateways returns nil unless every gateway's metrics could be read.

@@ -133,7 +133,7 @@ func (c *Command) measurePipelines(ctx context.Context, site *site, target strin
 	snapshot := func() report.Snapshot {
 		s := report.Snapshot{At: time.Since(began).Seconds(), Lab: site.stats(ctx), Gateways: site.gateways(ctx)}
 		s.Read, s.Written = player.Moved()
-		s.CPU, s.GatewayPeak = site.usage(ctx)
+		site.addUsage(ctx, &s)
 		return s
 	}
 	var instanceGB float64

@@ -96,7 +96,7 @@ func (r *recorder) tick(ctx context.Context) report.Snapshot {
 // edge is a tick with the figures that cost too much to take every second.
 func (r *recorder) edge(ctx context.Context) report.Snapshot {
 	snapshot := r.tick(ctx)
-	snapshot.CPU, snapshot.GatewayPeak = r.site.usage(ctx)
+	r.site.addUsage(ctx, &snapshot)
 	return snapshot
 }
 

@@ -39,6 +39,9 @@ func figures(from, to Snapshot, instanceGB float64) Figures {
 	if to.GatewayPeak > 0 && instanceGB > 0 {
 		f["gateway_peak_mb"] = float64(to.GatewayPeak) / 1e6
 	}
+	if sent := to.GatewaysSent - from.GatewaysSent; sent > 0 && instanceGB > 0 {
+		f.ratio("gateways_sent_gb_per_gb", float64(sent)/1e9, read+written)
+	}
 	return f
 }
 
@@ -51,6 +54,7 @@ func (f Figures) addBucket(before, after labapi.BackingStats, seconds, movedGB f
 	f.ratio("bucket_throttled_pct", 100*float64(after.Throttled-before.Throttled), requests)
 	f.ratio("bucket_puts_per_gb", float64(after.PutRequests-before.PutRequests), movedGB)
 	f.ratio("bucket_gets_per_gb", float64(after.GetRequests-before.GetRequests), movedGB)
+	f.ratio("bucket_lists_s", float64(after.ListRequests-before.ListRequests), seconds)
 	f["bucket_stored_gb"] = float64(after.StoredBytes) / 1e9
 }
 

@@ -26,10 +26,12 @@ type Snapshot struct {
 	Lab           *labapi.Stats
 	Gateways      *Gateways // nil unless they all answered
 	Cached        int64     // the size of a rival's cache, if it has one
-	// CPU is the seconds that each role has used, and GatewayPeak the most memory that any
-	// gateway has. They are known only for a cluster on this machine.
-	CPU         map[string]float64
-	GatewayPeak int64
+	// CPU is the seconds that each role has used, GatewayPeak the most memory that any gateway
+	// has, and GatewaysSent the bytes that the running ones have sent to anyone.
+	// They are known only for a cluster on this machine.
+	CPU          map[string]float64
+	GatewayPeak  int64
+	GatewaysSent int64
 }
 
 // Gateways is what the gateways say of themselves, summed. Unlike the lab's counts, it is the
