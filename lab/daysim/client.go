@@ -56,6 +56,7 @@ func (w *world) anyGateway() gateway { return gateway(w.rng.IntN(w.Gateways)) }
 // write stores an object, and calls done once it is acknowledged.
 func (w *world) write(o *object, done func()) {
 	w.meter.written += o.size
+	w.countUpload(o)
 	g := w.anyGateway()
 	var next func(i int)
 	next = func(i int) {
@@ -100,6 +101,7 @@ func (w *world) read(o *object, kind readKind) {
 			next()
 		}
 	}
+	w.countDownload(o)
 	if w.RangeSize > 0 {
 		w.after(overhead, begin) // a HEAD comes first
 	} else {

@@ -16,6 +16,7 @@ import (
 
 	"mayfly/internal/bytesize"
 	"mayfly/internal/pool"
+	"mayfly/lab/daysim/bill"
 )
 
 // Command is `mayfly-lab simulate`. Its defaults are Larkspur's.
@@ -40,6 +41,8 @@ type Command struct {
 	Window         time.Duration `default:"60m" help:"How long data stays after its last use."`
 	TrialShare     float64       `default:"0.1" help:"Share of a full pool for data read only once. 0, with an endless window, is plain LRU."`
 	RecoverySource pool.Source   `default:"both" enum:"both,bucket,parity" help:"Where lost chunks come from: both, bucket or parity."`
+
+	Terms bill.Terms `embed:"" group:"The bill"`
 
 	Seed uint64 `default:"1" help:"Seed of every random draw."`
 	JSON bool   `help:"Print the report as JSON."`
@@ -74,6 +77,7 @@ func (c *Command) Simulate(ctx context.Context) (*Report, error) {
 		}
 		w.runUntil(minute)
 		w.sample()
+		w.recordMinute()
 	}
 	return w.report(), nil
 }

@@ -1,6 +1,7 @@
 package daysim_test
 
 import (
+	"math"
 	"reflect"
 	"testing"
 
@@ -64,5 +65,15 @@ func TestOnlyAnotherGatewaysInvocationIsRefused(t *testing.T) {
 	one, many := day(t, "--duration=10m", "--steady", "--gateways=1"), day(t, "--duration=10m", "--steady")
 	if one.Refused.Total != 0 || many.Refused.Total == 0 {
 		t.Errorf("%d refused with one gateway, and %d with many", one.Refused.Total, many.Refused.Total)
+	}
+}
+
+func TestTheBillIsForTheFullSizeWhateverTheScale(t *testing.T) {
+	t.Parallel()
+	r := day(t, "--duration=60m", "--steady", "--read-lag=5s", "--part-size=8MiB", "--range-size=8MiB")
+	mayfly, plain := r.Bill.Offers[0].Total, r.Bill.Offers[1].Total
+	// So small a sample has few objects of 2 GB, and its traffic varies with them.
+	if written := r.Bill.PeakWrittenGBs; written < 4 || written > 8 || math.Abs(mayfly.Day-mayfly.PeakHour) > 0.01 || mayfly.Day < 2*plain.Day {
+		t.Errorf("%.1f GB/s written, for %+v on Mayfly and %+v on S3", written, mayfly, plain)
 	}
 }

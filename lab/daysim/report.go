@@ -13,15 +13,11 @@ import (
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier"
 	"mayfly/internal/wire"
+	"mayfly/lab/daysim/bill"
 )
 
-// US list prices, and the platform's limits.
+// The platform's limits.
 const (
-	dollarsPerGBSecond = 0.0000166667
-	dollarsPerCall     = 0.20 / 1e6
-	dollarsPerPut      = 0.005 / 1000
-	dollarsPerGet      = 0.0004 / 1000
-
 	callsPerInstance = 10 // a second, for each unit of the account's concurrency
 	prefixPuts       = 3500
 	prefixGets       = 5500
@@ -59,6 +55,10 @@ type meter struct {
 	written, killed                                        int64
 	invocations, refused, upkeep, puts, gets, recoveryGets rate
 	awake                                                  time.Duration
+
+	requests requests
+	minutes  []bill.Minute
+	billed   bill.Usage // the sum of the minutes, at the scale played
 
 	hours           []Hour
 	before, soFar   struct{ read, missed, written int64 } // this hour, and the last sample
@@ -115,8 +115,10 @@ type Report struct {
 	// DirectoryMB is the memory of the largest shard's directory.
 	DirectoryMB float64
 
-	GBSecondsPerGB                             float64
-	TimeDollars, CallDollars, BucketRequestFee float64
+	// GBSecondsPerGB and CallsPerGB are the model's own, for each GB read or written. The Bill
+	// corrects them by the model's known error.
+	GBSecondsPerGB, CallsPerGB float64
+	Bill                       bill.Bill
 }
 
 // Hour is one row of the day's timeline.
@@ -171,8 +173,7 @@ func share(read, missed int64) float64 { return 100 - 100*float64(missed)/float6
 
 func (w *world) report() *Report {
 	m := w.meter
-	// Billed as instances of 1.5 GB, whatever their size.
-	gbSeconds := m.awake.Seconds() * 1.5
+	movedGB := float64(max(1, m.written+sum(m.read))) / 1e9
 	r := &Report{
 		Hours: m.hours, WrittenTB: float64(m.written) / 1e12, ReadTB: float64(sum(m.read)) / 1e12, PeakMemoryTB: float64(m.peakBytes) / 1e12,
 		FromMemory:           share(sum(m.read), sum(m.missed)),
@@ -181,9 +182,8 @@ func (w *world) report() *Report {
 		InstanceHours:        float64(m.instanceMinutes) / 60, Killed: m.killed, DegradedMinutes: m.degradedMinutes,
 		Invocations: m.invocations, Refused: m.refused, Upkeep: m.upkeep, Puts: m.puts, Gets: m.gets, RecoveryGets: m.recoveryGets,
 		InvocationLimit: callsPerInstance * w.MaxInstances,
-		GBSecondsPerGB:  gbSeconds / (float64(max(1, m.written+sum(m.read))) / 1e9),
-		TimeDollars:     gbSeconds * dollarsPerGBSecond, CallDollars: float64(m.invocations.Total-m.refused.Total) * dollarsPerCall,
-		BucketRequestFee: float64(m.puts.Total)*dollarsPerPut + float64(m.gets.Total)*dollarsPerGet,
+		GBSecondsPerGB:  m.billed.InstanceGBSeconds / movedGB, CallsPerGB: m.billed.Calls / movedGB,
+		Bill: w.Terms.Price(m.minutes),
 	}
 	for i, c := range classes() {
 		for p, name := range [periods]string{"off peak", "peak", "storm"} {
@@ -235,7 +235,9 @@ func (r *Report) Print(out io.Writer) error {
 	fmt.Fprintf(w, "Bucket writes\t%d in the busiest second; one prefix takes %d\n", r.Puts.Peak, prefixPuts)
 	fmt.Fprintf(w, "Bucket reads\t%d in the busiest second (recovery alone: %d); one prefix takes %d\n", r.Gets.Peak, r.RecoveryGets.Peak, prefixGets)
 	fmt.Fprintf(w, "Directory\t%.1f MB of a gateway's memory for each shard that it owns\n", r.DirectoryMB)
-	fmt.Fprintf(w, "Cost\t$%.0f: $%.0f of time (%.1f GB-s per GB), $%.0f of calls, $%.0f of bucket requests\n",
-		r.TimeDollars+r.CallDollars+r.BucketRequestFee, r.TimeDollars, r.GBSecondsPerGB, r.CallDollars, r.BucketRequestFee)
-	return w.Flush()
+	fmt.Fprintf(w, "For each GB\t%.1f GB-seconds and %.0f calls, before the model's error\n", r.GBSecondsPerGB, r.CallsPerGB)
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	return r.Bill.Print(out)
 }
