@@ -37,7 +37,7 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	close(j.origin.located)
 
 	fromHolders := func(pieces []*piece) { t.fetchFromHolders(ctx, pieces, location.Holders, miss, leave, d) }
-	if location.Referral.Gateway == "" {
+	if other := location.Referral.Gateway; other == "" || t.silentPeers.has(other) {
 		fromHolders(j.pieces)
 	} else {
 		t.fetchFromPeer(ctx, location.Referral, j.pieces, fromHolders)

@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"mayfly/internal/peer"
@@ -29,9 +30,12 @@ import (
 // See journal/sharing-between-gateways.md.
 
 const (
-	// promiseTimeout is how long another gateway may take to say which pieces it has.
-	promiseTimeout = 25 * time.Millisecond
-	// promisedPieceTimeout is how long it may then take over each. It outlasts a
+	// promiseTimeout is how long another gateway may take to say which pieces it has. It is
+	// long, because a gateway is mostly slow when it is busy, and fetching the pieces a second
+	// time would add to that. One that lets it pass is not asked again for silentPeerRest.
+	promiseTimeout = 100 * time.Millisecond
+	silentPeerRest = 5 * time.Second
+	// promisedPieceTimeout is how long it may then take over each piece. It outlasts a
 	// fetch from the bucket.
 	promisedPieceTimeout = 200 * time.Millisecond
 	// maxSharedPieces is the most pieces that a stripe can have.
@@ -109,10 +113,13 @@ func (t *Tier) share(ctx context.Context, request *shareRequest, to peer.Sender)
 func (t *Tier) fetchFromPeer(ctx context.Context, referral offers.Referral, pieces []*piece, fetchRest func([]*piece)) {
 	transfer, abandon := context.WithCancel(ctx)
 	defer abandon()
-	timeout := time.AfterFunc(promiseTimeout, abandon)
+	timeout := time.AfterFunc(time.Duration(Trial("promise", 100))*promiseTimeout/100, abandon)
 	defer timeout.Stop()
 	body, promised, others := t.askPeer(transfer, referral, pieces)
 	if body == nil {
+		if ctx.Err() == nil && Trial("promise", 100) == 100 {
+			t.silentPeers.add(referral.Gateway)
+		}
 		fetchRest(pieces)
 		return
 	}
@@ -176,6 +183,21 @@ func (t *Tier) receivePiece(body io.Reader, p *piece) error {
 	t.fromPeers.Add(int64(p.span.Size()))
 	t.pieces.finish(p, columns, nil)
 	return nil
+}
+
+// silentPeers is the set of gateways that have lately failed to answer.
+type silentPeers struct{ addresses sync.Map }
+
+func (s *silentPeers) add(address string) {
+	_, known := s.addresses.LoadOrStore(address, struct{}{})
+	if !known {
+		time.AfterFunc(silentPeerRest, func() { s.addresses.Delete(address) })
+	}
+}
+
+func (s *silentPeers) has(address string) bool {
+	_, found := s.addresses.Load(address)
+	return found
 }
 
 // origin is what can be known of the fetch that brings a piece, by those who wait for it.

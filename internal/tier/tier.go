@@ -64,7 +64,8 @@ type Tier struct {
 	restoring *semaphore.Weighted
 	refills   *semaphore.Weighted
 
-	usualWake atomic.Int64 // a moving average, in nanoseconds
+	silentPeers silentPeers
+	usualWake   atomic.Int64 // a moving average, in nanoseconds
 
 	streams     [classes]atomic.Int64 // those that are keeping up
 	slowStreams atomic.Int64
