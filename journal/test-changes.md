@@ -174,3 +174,10 @@ These await a reviewer who did not write them. No limit, load or seed was change
 | --- | --- | --- | --- |
 | `agent`: `WithNoGatewayEveryRequestGets503InTime`, as a draft | A 503 took 16 s under the race detector. Other tests in the same process were touching slices of 40 MB. A profile showed 83 % of the time in the detector's range check, which cannot be preempted. We infer that this stopped the whole process, agent included. | That test and its limit are unchanged. Its neighbours now stream a repeating block of the same length, and check every byte as before. It thereby loses that accidental crowding. | not yet |
 | `test`: `ADownloadThroughAnAgentOutlivesItsGatewayAndTheCollector`, as a draft | None: it passed even with the leases switched off, because the agent noticed the kill at once. | It now waits 2 s for the sockets to fill before the kill, and fails without leases. | not yet |
+
+## Reads that share whole pieces
+
+`TestRangesOfAColdStripeShareOneFetch` waited for eleven lookups of the directory, as a sign that all ten ranges had missed. Ranges
+now share whole pieces, so most of them make no lookup. It waits for ten open streams instead, and still allows 40 requests to the
+bucket. The transcript `pool/testdata/recovery.txt` was recorded again, because chunks are dealt in another order: two lines' counts moved.
+The race's random test has a new kind of holder, one that the call limit delays, so its seeds draw other cases than before.

@@ -111,6 +111,7 @@ func (e emitter) tier(t tier.Stats) {
 	for source, n := range map[string]int64{"memory": t.MemoryBytes, "bucket": t.BucketBytes} {
 		e.with("source", source).counter("fetched_bytes_total", "Object bytes fetched for readers.", float64(n))
 	}
+	e.counter("shared_bytes_total", "Object bytes taken from other gateways, in place of a fetch.", float64(t.PeerBytes))
 	for miss, n := range t.MissedBytes {
 		e.with("reason", tier.Miss(miss).String()).counter("missed_bytes_total", "Those of them that came from the bucket, by why.", float64(n))
 	}
