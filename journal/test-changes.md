@@ -181,3 +181,9 @@ These await a reviewer who did not write them. No limit, load or seed was change
 now share whole pieces, so most of them make no lookup. It waits for ten open streams instead, and still allows 40 requests to the
 bucket. The transcript `pool/testdata/recovery.txt` was recorded again, because chunks are dealt in another order: two lines' counts moved.
 The race's random test has a new kind of holder, one that the call limit delays, so its seeds draw other cases than before.
+
+`TestThePromisesHoldWhileGatewaysCannotReachEachOther` failed once gateways cached what they wrote and took pieces from each other.
+No promise was broken. The rule that failed is the one that makes a run prove something: at least a tenth of the bytes read must come
+from instances, and only 0.5 of 15 GB did, because the run's 133 MB of objects fitted in each cache of 256 MiB. The rule, the load, the seed
+and the faults are unchanged. The cache is now 24 MiB, so that the cache, other gateways and the instances all serve: 3.3 of 14.8 GB
+came from instances in its first run, which passed.

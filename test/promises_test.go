@@ -20,11 +20,13 @@ func TestThePromisesHoldThroughEveryFault(t *testing.T) {
 }
 
 // Each of three gateways in turn reaches everything but the other two. Meanwhile the
-// appender loses the other members, then the gateways, then the bucket. Unlike the tour, this has the default cache, and calls on buckets, tags and ACLs.
+// appender loses the other members, then the gateways, then the bucket. Unlike the tour, this
+// has calls on buckets, tags and ACLs, and a cache. That is small, or it would hold all that is
+// read, and the instances would go untested.
 func TestThePromisesHoldWhileGatewaysCannotReachEachOther(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--rivals", "--settings",
 		"--seed=1", "--clients=24", "--rate=100", "--time-scale=60", "--min-ops=3000", "--min-faults=3",
-		"--up=--gateway-cache=256MiB", "--up=--max-instances=20", "--out=../results").CombinedOutput()
+		"--up=--gateway-cache=24MiB", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)
 	must(t, err)
 }

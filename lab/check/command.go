@@ -67,7 +67,7 @@ func (*Command) Help() string {
     mayfly check
     mayfly check --duration 30m --idle --min-ops 1000000 --min-faults 1000
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
-    mayfly check --rivals --settings --up=--gateway-cache=256MiB
+    mayfly check --rivals --settings --up=--gateway-cache=24MiB
     mayfly check --up=--agents=3
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
     mayfly check --clocks
