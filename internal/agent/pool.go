@@ -14,6 +14,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"mayfly/internal/buffer"
+	"mayfly/internal/network/bulktls"
 )
 
 const (
@@ -21,7 +24,8 @@ const (
 	// poolIdleLimit is well below the gateway's own, so that a write never meets a
 	// connection that the gateway is just closing.
 	poolIdleLimit = 30 * time.Second
-	mostIdle      = 256 // connections, to all gateways together
+	mostIdle      = 256     // connections, to all gateways together
+	idleBatches   = 4 << 20 // bytes
 	// mostCallBytes bounds the answer to one of the agent's own calls.
 	mostCallBytes = 64 << 10
 )
@@ -29,8 +33,9 @@ const (
 // pool keeps connections to gateways. net/http's own client will not do: it repeats
 // some requests by itself, and it hides the socket, from which bodies are spliced.
 type pool struct {
-	dialer net.Dialer
-	tls    *tls.Config // nil for plain HTTP
+	dialer  net.Dialer
+	tls     *tls.Config // nil for plain HTTP
+	batches buffer.Pool // for the records of uploads
 
 	mu   sync.Mutex
 	idle map[string][]*conn // by address, the oldest first
@@ -46,7 +51,7 @@ type conn struct {
 }
 
 func newPool(secure *tls.Config) *pool {
-	return &pool{tls: secure, idle: map[string][]*conn{}, dialer: net.Dialer{
+	return &pool{tls: secure, batches: buffer.Pool{Limit: idleBatches}, idle: map[string][]*conn{}, dialer: net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
 	}}
 }
@@ -79,7 +84,7 @@ func (p *pool) get(ctx context.Context, address string) (*conn, error) {
 	}
 	c := &conn{Conn: plain, socket: plain.(*net.TCPConn), address: address}
 	if p.tls != nil {
-		secure := tls.Client(plain, p.tls)
+		secure := bulktls.Client(plain, p.tls, &p.batches)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			c.close()
 			return nil, fmt.Errorf("TLS with gateway %s: %w", address, err)
