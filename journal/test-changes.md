@@ -187,3 +187,4 @@ No promise was broken. The rule that failed is the one that makes a run prove so
 from instances, and only 0.5 of 15 GB did, because the run's 133 MB of objects fitted in each cache of 256 MiB. The rule, the load, the seed
 and the faults are unchanged. The cache is now 24 MiB, so that the cache, other gateways and the instances all serve: 3.3 of 14.8 GB
 came from instances in its first run, which passed.
+| `agent/route`: `Search` | None. | The rule was changed on reading: a quick 503 is now checked with a gateway that is not ready, which may only be busy. The case that expected it to stand now has a slow refusal. | not yet |

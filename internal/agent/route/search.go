@@ -81,7 +81,7 @@ func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
 	switch {
 	case ready && !under.anyReady && under.count < mostRunning:
 		return next.Address, false
-	case !under.anyHope && (s.refusals > 0 || now >= unreachableLimit):
+	case !under.anyHope && (s.refusals > 0 && !found || now >= unreachableLimit):
 		return "", true
 	case found && (under.count == 0 || under.count == 1 && under.age >= hedgeAfter):
 		return next.Address, false
@@ -111,8 +111,8 @@ func (s *Search) underWay(view View, now time.Duration) (u underWay) {
 	return u
 }
 
-// candidate returns the best gateway that may be asked now. After a refusal, only a
-// ready one can be expected to do better.
+// candidate returns the best gateway that may be asked now. After a refusal, one that
+// is not ready is worth asking only while there is plenty of time.
 func (s *Search) candidate(view View, now time.Duration) (Gateway, bool) {
 	if s.refusals >= mostRefusals {
 		return Gateway{}, false
@@ -120,7 +120,7 @@ func (s *Search) candidate(view View, now time.Duration) (Gateway, bool) {
 	for _, g := range view.Rank(s.Key) {
 		t := s.tries[g.Address]
 		available := t.state == untried || t.state == failed && now-t.at >= retryAfter
-		if available && (s.refusals == 0 || g.Health == Ready) {
+		if available && (s.refusals == 0 || g.Health == Ready || t.state == untried && now < hedgeAfter) {
 			return g, true
 		}
 	}

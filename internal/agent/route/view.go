@@ -31,6 +31,15 @@ type Gateway struct {
 	lost    bool // it has been silent for so long that waiting is pointless
 }
 
+// unfitness puts a gateway that has been failing for seconds behind one that is merely
+// busy, and so was late with a probe.
+func (g Gateway) unfitness() Health {
+	if g.failing {
+		return g.Health + Silent
+	}
+	return g.Health
+}
+
 // View is all gateways at one moment. It is never changed.
 type View []Gateway
 
@@ -48,7 +57,7 @@ func KeyOf(path string, share uint64) Key {
 func (v View) Rank(key Key) View {
 	ranked := slices.Clone(v)
 	slices.SortFunc(ranked, func(a, b Gateway) int {
-		return cmp.Or(cmp.Compare(a.Health, b.Health), cmp.Compare(KeyOf(a.Address, uint64(key)), KeyOf(b.Address, uint64(key))))
+		return cmp.Or(cmp.Compare(a.unfitness(), b.unfitness()), cmp.Compare(KeyOf(a.Address, uint64(key)), KeyOf(b.Address, uint64(key))))
 	})
 	return ranked
 }
