@@ -23,7 +23,7 @@ const (
 	minColumn = 128 << 10
 	// segmentSize is small enough that a stripe uploads over several connections
 	// and large enough that 6 GB/s fits one prefix's request limit.
-	segmentSize = 10 << 20
+	segmentSize = 4 << 20
 )
 
 // Stripe is a run of a blob's bytes that is coded together.
