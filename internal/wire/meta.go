@@ -78,7 +78,11 @@ func DecodeChunkIDs(b []byte) (ids []stripe.ChunkID, err error) {
 
 // AppendChunk encodes a chunk's name and its stripe's shape.
 func AppendChunk(b []byte, c stripe.Chunk) []byte {
-	return append(binary.BigEndian.AppendUint32(AppendChunkIDs(b, c.ID()), c.Stripe.Size), c.Stripe.Data)
+	var longSegments byte
+	if c.Stripe.LongSegments {
+		longSegments = 1
+	}
+	return append(binary.BigEndian.AppendUint32(AppendChunkIDs(b, c.ID()), c.Stripe.Size), c.Stripe.Data, longSegments)
 }
 
 // DecodeChunks is the inverse of repeated AppendChunk.
