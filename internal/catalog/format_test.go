@@ -114,23 +114,6 @@ func TestOnlyAnUnconfirmedPartHasARecordThatTheFirstReleaseRefuses(t *testing.T)
 	}
 }
 
-func TestABlobKeepsItsLayoutAndAnUnknownOneIsRefused(t *testing.T) {
-	for _, layout := range []stripe.Layout{stripe.LongSegmentsFirst, stripe.Layouts} {
-		v := uploaded()
-		v.Blobs[1].Shape.Layout = layout
-		part := object.Part{Number: 2, Blob: v.Blobs[1]}
-		gotVersion, versionErr := decode(encode(v, codeVersion), codeVersion)
-		gotPart, partErr := decode(encode(part, codePartRecord), codePartRecord)
-		if layout == stripe.Layouts {
-			if versionErr == nil || partErr == nil {
-				t.Errorf("an unknown layout gave the errors %v and %v", versionErr, partErr)
-			}
-		} else if !reflect.DeepEqual(gotVersion, v) || !reflect.DeepEqual(gotPart, part) {
-			t.Errorf("got %+v (%v) and %+v (%v)", gotVersion, versionErr, gotPart, partErr)
-		}
-	}
-}
-
 func TestALaterFormatIsRefusedByName(t *testing.T) {
 	record := encode(uploaded(), codeVersion)
 	record[0]++

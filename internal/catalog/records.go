@@ -129,21 +129,8 @@ func codeBlobs(c *coder, content stripe.ContentID, p *[]stripe.Blob) {
 		func(_ int, b *stripe.Blob) uint64 { return uint64(b.Size) },
 		func(_ int, b *stripe.Blob, v uint64) { b.Size = int64(v) })
 	column(c, *p,
-		func(_ int, b *stripe.Blob) uint64 { return rowsAndLayout(b.Shape)<<8 | uint64(b.Shape.Data) },
-		func(_ int, b *stripe.Blob, v uint64) { b.Shape = c.shape(uint8(v), v>>8) })
-}
-
-// rowsAndLayout makes one number of two. The first layout is zero, so records from before there
-// were others read as they always did.
-func rowsAndLayout(s stripe.Shape) uint64 { return uint64(s.Layout)<<16 | uint64(s.Rows) }
-
-// shape is the inverse of rowsAndLayout. It refuses a layout that this program does not know.
-func (c *coder) shape(data uint8, packed uint64) stripe.Shape {
-	layout := packed >> 16
-	if c.reading && layout >= uint64(stripe.Layouts) {
-		c.fail()
-	}
-	return stripe.Shape{Data: data, Rows: uint16(packed), Layout: stripe.Layout(layout)}
+		func(_ int, b *stripe.Blob) uint64 { return uint64(b.Shape.Rows)<<8 | uint64(b.Shape.Data) },
+		func(_ int, b *stripe.Blob, v uint64) { b.Shape = stripe.Shape{Data: uint8(v), Rows: uint16(v >> 8)} })
 }
 
 // likeBlobs, in place of a count, says that the parts are numbered from 1 and have the blobs' sizes.
@@ -207,8 +194,7 @@ func codePart(c *coder, p *object.Part) {
 	number(c, &p.Blob.Attempt)
 	number(c, &p.Blob.Size)
 	number(c, &p.Blob.Shape.Data)
-	packed := c.value(rowsAndLayout(p.Blob.Shape))
-	set(c, &p.Blob.Shape, c.shape(p.Blob.Shape.Data, packed))
+	number(c, &p.Blob.Shape.Rows)
 }
 
 func codeRelease(c *coder, r *Release) {

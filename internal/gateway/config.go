@@ -161,7 +161,7 @@ func (c Config) fleet() pool.Fleet {
 }
 
 func (c Config) shape() stripe.Shape {
-	return stripe.Shape{Data: uint8(c.fleet().Data), Rows: uint16(c.Tuning.ChunkSize / stripe.MaxCell), Layout: stripe.LongSegmentsFirst}
+	return stripe.Shape{Data: uint8(c.fleet().Data), Rows: uint16(c.Tuning.ChunkSize / stripe.MaxCell)}
 }
 
 // serverTLS is nil for plain HTTP.

@@ -48,30 +48,9 @@ func ParseContentID(s string) (id ContentID, ok bool) {
 // Shape is the part of the layout that a writer chooses. It is recorded with
 // each blob, so the setting can change without rewriting old data.
 type Shape struct {
-	Data   uint8  // data columns of a full stripe
-	Rows   uint16 // rows of a full stripe
-	Layout Layout
+	Data uint8  // data columns of a full stripe
+	Rows uint16 // rows of a full stripe
 }
-
-// Layout is the version of the rule that cuts a blob's stripes into segments.
-//
-// The bucket charges for each request, so segments should be long. But a segment travels on one
-// connection, and a write is answered only when the last has arrived, so they should be short.
-// The wait matters only at a blob's end: earlier stripes are stored while later ones are still
-// being received. See journal/the-bill.md.
-type Layout uint8
-
-const (
-	// ShortSegments are used throughout a blob. The first release knew no other layout.
-	ShortSegments Layout = iota
-	// LongSegmentsFirst gives long segments to all but a blob's last two stripes. So 100 MB are
-	// eight stripes of one segment and two of three, and a part of 8 MiB is still two segments.
-	LongSegmentsFirst
-	// Layouts is how many there are.
-	Layouts
-
-	shortStripesAtEnd = 2
-)
 
 // StripeSize is the most object bytes that one stripe holds.
 func (s Shape) StripeSize() int64 { return int64(s.Data) * int64(s.Rows) * MaxCell }
@@ -116,8 +95,6 @@ func (b Blob) Stripe(i int) Stripe {
 		ID:   ID{Content: b.Content, Attempt: b.Attempt, Index: uint32(i)},
 		Size: uint32(size),
 		Data: uint8(min(int64(b.Shape.Data), ceilDiv(size, minColumn))),
-
-		LongSegments: b.Shape.Layout == LongSegmentsFirst && i < b.Stripes()-shortStripesAtEnd,
 	}
 }
 

@@ -21,11 +21,9 @@ const (
 	// minColumn keeps small objects narrow: waking an instance for less than
 	// this costs more than it saves.
 	minColumn = 128 << 10
-	// shortSegment is small enough that a stripe uploads over several connections
+	// segmentSize is small enough that a stripe uploads over several connections
 	// and large enough that 6 GB/s fits one prefix's request limit.
-	shortSegment = 4 << 20
-	// longSegment is a whole stripe of the usual shape.
-	longSegment = 10 << 20
+	segmentSize = 4 << 20
 )
 
 // Stripe is a run of a blob's bytes that is coded together.
@@ -33,8 +31,6 @@ type Stripe struct {
 	ID   ID
 	Size uint32 // object bytes
 	Data uint8  // data columns: any this many columns suffice
-	// LongSegments says how it is cut in the bucket: see Layout.
-	LongSegments bool
 }
 
 // Valid reports whether s could have come from a Blob. Check it on any stripe
@@ -114,13 +110,7 @@ type Segment struct {
 }
 
 // SegmentCount is the number of objects that the stripe has in the bucket.
-func (s Stripe) SegmentCount() int {
-	size := shortSegment
-	if s.LongSegments {
-		size = longSegment
-	}
-	return min(int(s.Data), ceilDiv(int(s.Size), size))
-}
+func (s Stripe) SegmentCount() int { return min(int(s.Data), ceilDiv(int(s.Size), segmentSize)) }
 
 // Segments lists them, in column order.
 func (s Stripe) Segments() []Segment {

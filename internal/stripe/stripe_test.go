@@ -3,7 +3,6 @@ package stripe
 import (
 	"bytes"
 	"math/rand/v2"
-	"slices"
 	"testing"
 )
 
@@ -110,29 +109,4 @@ func FuzzParseSegmentKey(f *testing.F) {
 			t.Fatalf("%q is not a key of %v", key, id)
 		}
 	})
-}
-
-// This too pins what is in buckets: a reader finds a column only by this rule.
-func TestEachLayoutCutsBlobsAsItAlwaysHas(t *testing.T) {
-	for _, c := range []struct {
-		size        int64
-		rows        uint16
-		short, long []int // segments in each stripe
-	}{
-		{8 << 20, 64, []int{2}, []int{2}},
-		{20 << 20, 64, []int{3, 3}, []int{3, 3}},
-		{40 << 20, 64, []int{3, 3, 3, 3}, []int{1, 1, 3, 3}},
-		{120 << 20, 256, []int{10, 10, 10}, []int{4, 10, 10}},
-	} {
-		for layout, want := range map[Layout][]int{ShortSegments: c.short, LongSegmentsFirst: c.long} {
-			blob := NewBlob(NewContentID(), c.size, Shape{Data: 10, Rows: c.rows, Layout: layout})
-			var got []int
-			for i := range blob.Stripes() {
-				got = append(got, len(blob.Stripe(i).Segments()))
-			}
-			if !slices.Equal(got, want) {
-				t.Errorf("%+v has %v segments; want %v", blob, got, want)
-			}
-		}
-	}
 }

@@ -28,7 +28,7 @@ func (s Shapes) Of(part int, size int64) stripe.Shape {
 		shape.Rows *= 2
 	}
 	if part > max(1, s.WideParts) && shape == s.Full && shape.Data >= fewestHalved && 2*shape.Rows <= stripe.MaxRows {
-		shape = stripe.Shape{Data: (shape.Data + 1) / 2, Rows: 2 * shape.Rows, Layout: shape.Layout}
+		shape = stripe.Shape{Data: (shape.Data + 1) / 2, Rows: 2 * shape.Rows}
 	}
 	return shape
 }

@@ -67,19 +67,3 @@ func TestPartsOfBothShapesAreOneObject(t *testing.T) {
 		}
 	}
 }
-
-func TestLongSegmentsAreReadBackFromMemoryAndFromTheBucket(t *testing.T) {
-	o := usual()
-	o.shape = stripe.Shape{Data: 4, Rows: 96, Layout: stripe.LongSegmentsFirst}
-	r := newRig(t, o, 18<<20)
-	if first, last := r.blobs[0].Stripe(0), r.blobs[0].Stripe(2); first.SegmentCount() != 1 || last.SegmentCount() != 2 {
-		t.Fatalf("the stripes %+v and %+v are cut alike", first, last)
-	}
-	r.must(r.readAll())
-	r.Forget(r.blobs)
-	r.must(r.readAll())
-	if stats := r.Stats(); stats.MemoryBytes == 0 || stats.BucketBytes < 18<<20 {
-		t.Errorf("only one source was read: %+v", stats)
-	}
-	r.settle()
-}

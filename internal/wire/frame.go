@@ -125,12 +125,6 @@ func (d *decoder) u8() uint8   { return d.take(1)[0] }
 func (d *decoder) u32() uint32 { return binary.BigEndian.Uint32(d.take(4)) }
 func (d *decoder) u64() uint64 { return binary.BigEndian.Uint64(d.take(8)) }
 
-func (d *decoder) flag() bool {
-	v := d.u8()
-	d.bad = d.bad || v > 1
-	return v == 1
-}
-
 func (d *decoder) generation() Generation {
 	return Generation{Epoch: d.u64(), Term: d.u64(), Seq: d.u32()}
 }
@@ -142,7 +136,7 @@ func (d *decoder) chunkID() stripe.ChunkID {
 
 func (d *decoder) chunk() stripe.Chunk {
 	id := d.chunkID()
-	c := stripe.Chunk{Stripe: stripe.Stripe{ID: id.Stripe, Size: d.u32(), Data: d.u8(), LongSegments: d.flag()}, Column: id.Column}
+	c := stripe.Chunk{Stripe: stripe.Stripe{ID: id.Stripe, Size: d.u32(), Data: d.u8()}, Column: id.Column}
 	d.bad = d.bad || !c.Valid()
 	return c
 }

@@ -78,11 +78,7 @@ func DecodeChunkIDs(b []byte) (ids []stripe.ChunkID, err error) {
 
 // AppendChunk encodes a chunk's name and its stripe's shape.
 func AppendChunk(b []byte, c stripe.Chunk) []byte {
-	var longSegments byte
-	if c.Stripe.LongSegments {
-		longSegments = 1
-	}
-	return append(binary.BigEndian.AppendUint32(AppendChunkIDs(b, c.ID()), c.Stripe.Size), c.Stripe.Data, longSegments)
+	return append(binary.BigEndian.AppendUint32(AppendChunkIDs(b, c.ID()), c.Stripe.Size), c.Stripe.Data)
 }
 
 // DecodeChunks is the inverse of repeated AppendChunk.

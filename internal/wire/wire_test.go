@@ -38,13 +38,3 @@ func FuzzParsers(f *testing.F) {
 		}
 	})
 }
-
-// A shard's new owner learns of stripes from inventories, and orders their refills from the bucket.
-func TestAnInventoryTellsHowAStripeIsCutInTheBucket(t *testing.T) {
-	blob := stripe.NewBlob(stripe.NewContentID(), 100e6, stripe.Shape{Data: 10, Rows: 64, Layout: stripe.LongSegmentsFirst})
-	long, short := stripe.Chunk{Stripe: blob.Stripe(0)}, stripe.Chunk{Stripe: blob.Stripe(9)}
-	got, err := DecodeChunks(AppendChunk(AppendChunk(nil, long), short))
-	if err != nil || len(got) != 2 || got[0] != long || got[1] != short {
-		t.Errorf("got %+v: %v", got, err)
-	}
-}

@@ -30,7 +30,7 @@ type object struct {
 
 func (w *world) newObject(size int64) *object {
 	o, part := &object{}, cmp.Or(int64(w.PartSize), size)
-	shapes := tier.Shapes{Full: stripe.Shape{Data: dataColumns, Rows: 64, Layout: stripe.LongSegmentsFirst}, WideParts: w.WideParts, Largest: readAhead}
+	shapes := tier.Shapes{Full: stripe.Shape{Data: dataColumns, Rows: 64}, WideParts: w.WideParts, Largest: readAhead}
 	w.objects++
 	for number := 1; o.size < size; number++ {
 		b := stripe.Blob{Attempt: w.objects<<16 | uint64(number), Size: min(part, size-o.size)}

@@ -20,7 +20,6 @@ type change struct {
 	size  uint32 // of the stripe; zero for a drop
 	order uint16
 	data  uint8
-	long  bool
 }
 
 func (v *inventory) store(c stripe.Chunk, drop []stripe.ChunkID) {
@@ -37,7 +36,7 @@ func (v *inventory) drop(ids []stripe.ChunkID) {
 func (v *inventory) add(id stripe.ChunkID, s stripe.Stripe) {
 	const unsettled = 4096
 	chunk := id.Stripe.Attempt<<24 | uint64(id.Stripe.Index)<<8 | uint64(id.Column)
-	v.log = append(v.log, change{chunk: chunk, size: s.Size, data: s.Data, long: s.LongSegments, order: uint16(len(v.log) - v.settled + 1)})
+	v.log = append(v.log, change{chunk: chunk, size: s.Size, data: s.Data, order: uint16(len(v.log) - v.settled + 1)})
 	if len(v.log) >= v.settled+unsettled {
 		v.settle()
 	}
@@ -66,7 +65,7 @@ func (v *inventory) list() []stripe.Chunk {
 	chunks := make([]stripe.Chunk, len(v.log))
 	for i, c := range v.log {
 		id := stripe.ID{Attempt: c.chunk >> 24, Index: uint32(uint16(c.chunk >> 8))}
-		chunks[i] = stripe.Chunk{Stripe: stripe.Stripe{ID: id, Size: c.size, Data: c.data, LongSegments: c.long}, Column: uint8(c.chunk)}
+		chunks[i] = stripe.Chunk{Stripe: stripe.Stripe{ID: id, Size: c.size, Data: c.data}, Column: uint8(c.chunk)}
 	}
 	return chunks
 }

@@ -71,7 +71,7 @@ func (s *site) version(key string, stamp uint64) object.Version {
 		Attributes: object.Attributes{Headers: map[string]string{"Content-Type": "binary/octet-stream"}},
 		Parts:      make([]object.Part, s.Parts), Blobs: make([]stripe.Blob, s.Parts),
 	}
-	shapes := tier.Shapes{Full: stripe.Shape{Data: 10, Rows: 64, Layout: stripe.LongSegmentsFirst}}
+	shapes := tier.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}
 	for i := range s.Parts {
 		size := int64(objectSize/s.Parts + 1)
 		size = min(size, objectSize-int64(i)*size)
