@@ -35,7 +35,7 @@ connection, so nothing in a function's code or settings is secret.
 Each run had 1,200 reads, and none failed. By the medians, internal TLS adds 0.7 CPU seconds per GB to gateways (17 %)
 and 0.6 to instances (19 %). Its effect on the wait is within this machine's noise. HTTPS was slower in all three
 rounds, by 12 to 63 ms at the median: one core at each end encrypts a whole stream, and here had to wait for its turn.
-The waits need measuring again on a quiet machine.
+[encryption-cost.md](encryption-cost.md) has the waits on a quiet machine, and what was done about them.
 
 A call between gateways took 370 µs plain and 362 µs with TLS (`go test -bench . ./internal/peer`, one run, same machine).
 
