@@ -43,9 +43,9 @@ const (
 	deliveryDelay = 5 * time.Millisecond
 )
 
-// demand decides how long an idle instance stays awake. It does no I/O and reads no clock.
+// Demand decides how long an idle instance stays awake. It does no I/O and reads no clock.
 // An instance works from a request for a chunk until no gateway holds it any more.
-type demand struct {
+type Demand struct {
 	invokedAt time.Time
 	limitedAt time.Time
 	awake     bool
@@ -55,9 +55,12 @@ type demand struct {
 	credit    time.Duration
 }
 
-// invoked notes the start of an invocation, which the caller has wanted for w.Waited.
-func (d *demand) invoked(now time.Time, w wire.Wake) {
-	d.work(now.Add(-w.Waited))
+// NewDemand returns that of an instance which nobody has wanted yet.
+func NewDemand() Demand { return Demand{meanGap: longestGap} }
+
+// Invoked notes the start of an invocation, which the caller has wanted for w.Waited.
+func (d *Demand) Invoked(now time.Time, w wire.Wake) {
+	d.Work(now.Add(-w.Waited))
 	d.since = now
 	d.invokedAt = now
 	d.awake = true
@@ -67,8 +70,8 @@ func (d *demand) invoked(now time.Time, w wire.Wake) {
 	}
 }
 
-// work notes that the instance is wanted.
-func (d *demand) work(now time.Time) {
+// Work notes that the instance is wanted.
+func (d *Demand) Work(now time.Time) {
 	if d.working {
 		return
 	}
@@ -81,8 +84,8 @@ func (d *demand) work(now time.Time) {
 	d.since = now
 }
 
-// rest notes that no gateway holds the instance.
-func (d *demand) rest(now time.Time) {
+// Rest notes that no gateway holds the instance.
+func (d *Demand) Rest(now time.Time) {
 	if !d.working {
 		return
 	}
@@ -91,17 +94,17 @@ func (d *demand) rest(now time.Time) {
 	d.since = now
 }
 
-// sleep notes the end of an invocation.
-func (d *demand) sleep(now time.Time) {
-	d.rest(now)
+// Sleep notes the end of an invocation.
+func (d *Demand) Sleep(now time.Time) {
+	d.Rest(now)
 	d.earn(-now.Sub(d.since))
 	d.awake = false
 }
 
-func (d *demand) earn(amount time.Duration) { d.credit = min(max(d.credit+amount, 0), mostCredit) }
+func (d *Demand) earn(amount time.Duration) { d.credit = min(max(d.credit+amount, 0), mostCredit) }
 
-// stayUntil is how long to stay awake if nothing more is asked. It may be in the past.
-func (d *demand) stayUntil() time.Time {
+// StayUntil is how long to stay awake if nothing more is asked. It may be in the past.
+func (d *Demand) StayUntil() time.Time {
 	limitBites := d.invokedAt.Sub(d.limitedAt) < limitMemory
 	if d.working || !limitBites || d.meanGap >= shortGap {
 		return time.Time{}

@@ -14,7 +14,7 @@ const ms = time.Millisecond
 // the mean wait for the instance, and the mean time awake, for each read.
 func loop(work, pause time.Duration, limited bool) (wait, awake time.Duration) {
 	const reads, delay = 1000, 13 * ms
-	d := demand{meanGap: longestGap}
+	d := NewDemand()
 	now := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
 	var admitted time.Time
 	for range reads {
@@ -26,14 +26,14 @@ func loop(work, pause time.Duration, limited bool) (wait, awake time.Duration) {
 			admitted = now.Add(waited)
 			now = admitted.Add(delay)
 			wait += waited + delay
-			d.invoked(now, wire.Wake{Limited: waited > 0, Waited: waited})
+			d.Invoked(now, wire.Wake{Limited: waited > 0, Waited: waited})
 		}
-		d.work(now)
+		d.Work(now)
 		now = now.Add(work)
-		d.rest(now)
-		stay := max(d.stayUntil().Sub(now), 0)
+		d.Rest(now)
+		stay := max(d.StayUntil().Sub(now), 0)
 		if stay < pause {
-			d.sleep(now.Add(stay))
+			d.Sleep(now.Add(stay))
 		}
 		awake += work + min(stay, pause)
 		now = now.Add(pause)

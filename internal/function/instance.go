@@ -93,7 +93,7 @@ type Instance struct {
 	ca         string
 	lingering  time.Time
 	fills      int
-	demand     demand
+	demand     Demand
 }
 
 // New returns an empty instance that holds up to capacity bytes of chunks.
@@ -106,7 +106,7 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 	in := &Instance{
 		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
 		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches},
-		demand: demand{meanGap: longestGap},
+		demand: NewDemand(),
 	}
 	in.woken = sync.NewCond(&in.mu)
 	return in, nil
@@ -204,7 +204,7 @@ func (in *Instance) forget(l *link) {
 // serve lets the links work until nothing keeps the instance awake.
 func (in *Instance) serve(w wire.Wake) {
 	start := time.Now()
-	in.demand.invoked(start, w)
+	in.demand.Invoked(start, w)
 	in.awake = true
 	in.woken.Broadcast()
 	timer := time.NewTimer(longestShift)
@@ -226,7 +226,7 @@ func (in *Instance) serve(w wire.Wake) {
 	// The process runs on for a moment before it is frozen. It must not confirm
 	// a hold in that moment, or the gateway would not invoke it again.
 	in.awake = false
-	in.demand.sleep(time.Now())
+	in.demand.Sleep(time.Now())
 	for _, l := range in.links {
 		l.held = false
 	}
@@ -235,7 +235,7 @@ func (in *Instance) serve(w wire.Wake) {
 // bedtime is when the instance may sleep if nothing more happens.
 func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
 	t := in.lingering
-	if stay := in.demand.stayUntil(); stay.After(t) {
+	if stay := in.demand.StayUntil(); stay.After(t) {
 		t = stay
 	}
 	until := func(since time.Time) {

@@ -102,11 +102,11 @@ func (l *link) admit(h wire.Header, meta []byte) (current bool, err error) {
 			in.lingering = end
 		}
 		if !in.held() {
-			in.demand.rest(l.active)
+			in.demand.Rest(l.active)
 		}
 		in.poke()
 	case wire.KindGet, wire.KindPut:
-		in.demand.work(l.active)
+		in.demand.Work(l.active)
 	}
 	return h.Generation == in.generation, err
 }

@@ -50,6 +50,12 @@ func (p *Pool) Locate(now time.Duration, s stripe.Stripe, peek bool) tier.Locati
 	return loc
 }
 
+// Holds reports whether a read of the stripe would find enough holders. It is not a use.
+func (p *Pool) Holds(s stripe.Stripe) bool {
+	e := p.stripes[s.ID]
+	return e != nil && e.held() >= int(s.Data)
+}
+
 func (p *Pool) holders(e *entry) []tier.Holder {
 	var best [stripe.MaxData + stripe.MaxParity]struct {
 		on    *instance
@@ -81,6 +87,9 @@ func (p *Pool) holders(e *entry) []tier.Holder {
 }
 
 func (p *Pool) shouldRefill(e *entry) bool {
+	if tier.Trial("norefill", 0) == 1 && e.position() == tails && !p.canGrow() && e.queue == ghosts {
+		return false
+	}
 	return e.queue != forgotten && e.held() < int(e.stripe.Data) && p.now >= e.refillUntil &&
 		!e.repair.restoring && !p.Inheriting()
 }
@@ -214,11 +223,12 @@ func (p *Pool) merge(in *instance, c stripe.Chunk, inherited bool) {
 
 func (p *Pool) adoptStripe(e *entry) {
 	if e.queue == ghosts {
-		p.use(e, proven)
+		p.use(e, e.position())
 		return
 	}
-	e.hearsay, e.queue, e.lastUse = true, proven, p.inheritedUse
-	p.queues[proven].insert(e, p.queues[proven].oldest, nil)
+	e.hearsay, e.queue, e.lastUse = true, e.position(), p.inheritedUse
+	q := &p.queues[e.queue]
+	q.insert(e, q.oldest, nil)
 }
 
 func (e *entry) copiesOf(column uint8) (n int) {

@@ -105,7 +105,9 @@ const (
 	ghosts                   // missed once, and not in memory
 	forgotten                // deleted, and kept a moment for running reads
 	onTrial                  // brought back by one read
-	proven                   // written, or read again
+	tails                    // written, or read again: these three by position.go
+	bodies
+	heads
 	pins                     // not to be evicted
 	queueCount
 )

@@ -29,6 +29,9 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patien
 	if p.deposed || p.cfg.Slots < int(s.Data) {
 		return nil, false
 	}
+	if tier.Trial("nokeep", 0) == 1 && (&entry{stripe: s}).position() == tails && p.counters.Evicted > 0 && why == tier.Written {
+		return nil, false
+	}
 	e := p.admit(s, why)
 	columns := e.lacking(p.cfg.columns(s))
 	if e.queue == forgotten || len(columns) == 0 {
@@ -92,7 +95,7 @@ func (p *Pool) admit(s stripe.Stripe, why tier.Reason) *entry {
 	}
 	p.want(int64(s.Size))
 	if why == tier.Written || p.cfg.TrialShare == 0 {
-		p.use(e, proven)
+		p.use(e, e.position())
 	} else {
 		p.use(e, onTrial)
 	}
@@ -179,11 +182,11 @@ func (p *Pool) victim(e *entry) *entry {
 	if gone := p.queues[forgotten].oldest; gone != nil {
 		return gone
 	}
-	trial, rest := &p.queues[onTrial], &p.queues[proven]
-	victim := rest.oldest
+	trial := &p.queues[onTrial]
+	victim := p.stalest()
 	if trial.oldest != nil && trial.oldest != e {
-		overShare := float64(trial.bytes) > p.cfg.TrialShare*float64(trial.bytes+rest.bytes)
-		if overShare || victim == nil || trial.oldest.lastUse < victim.lastUse {
+		overShare := float64(trial.bytes) > p.cfg.TrialShare*float64(trial.bytes+p.provenBytes())
+		if overShare || victim == nil || p.staleness(trial.oldest) > p.staleness(victim) {
 			victim = trial.oldest
 		}
 	}

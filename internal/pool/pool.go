@@ -15,6 +15,7 @@
 //	placement.go  choosing instances, and making room at the cap
 //	deal.go       spreading an object's chunks over them
 //	window.go     ageing of stripes and of instances
+//	position.go   which parts of an object are evicted first
 //	sizing.go     how many instances are wanted
 //	instance.go   one instance's life: adoption, probes, loss
 //	duplicates.go resting a slot that has two copies

@@ -35,7 +35,7 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 		e = p.newEntry(s)
 		p.haunt(e)
 	case (e.queue == ghosts || e.queue == onTrial) && p.now-e.firstMiss >= oneRead:
-		p.use(e, proven)
+		p.use(e, e.position())
 	default:
 		p.use(e, e.queue)
 	}
@@ -47,14 +47,14 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 // out of mind before it comes round again.
 func (p *Pool) haunt(e *entry) {
 	p.use(e, ghosts)
-	for q := &p.queues[ghosts]; q.len > max(minGhosts, p.queues[proven].len); {
+	for q := &p.queues[ghosts]; q.len > max(minGhosts, p.provenStripes()); {
 		p.remove(q.oldest)
 	}
 }
 
 // expire lets go of stripes that have fallen out of the window.
 func (p *Pool) expire() {
-	for q := ghosts; q <= proven; q++ {
+	for q := ghosts; q < pins; q++ {
 		keep := p.cfg.Window
 		if q == forgotten {
 			keep = min(keep, forgottenFor)
@@ -175,7 +175,7 @@ func (p *Pool) warm(e *entry) {
 	}
 	e.extra = uint8(extra)
 	if e.queue == onTrial {
-		p.use(e, proven)
+		p.use(e, e.position())
 	}
 	p.repairAfter(e, 0)
 	p.recover()

@@ -118,8 +118,11 @@ type ID struct {
 
 func (id ID) String() string { return fmt.Sprintf("%s/%016x/%d", id.Content, id.Attempt, id.Index) }
 
+// Part is the number of the part that the stripe was uploaded in. A PUT is part 1.
+func (id ID) Part() int { return int(uint16(id.Attempt)) }
+
 // First reports whether the stripe is likely to be the start of an object.
-func (id ID) First() bool { return id.Index == 0 && uint16(id.Attempt) == 1 }
+func (id ID) First() bool { return id.Index == 0 && id.Part() == 1 }
 
 // Hash spreads stripes evenly over shards and bucket prefixes.
 func (id ID) Hash() uint64 {

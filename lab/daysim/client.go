@@ -16,9 +16,10 @@ const (
 	// uploadRate is one writer, in bytes a second.
 	uploadRate = 400e6
 	// rangesAtOnce is the AWS CLI's.
-	rangesAtOnce = 10
-	readAhead    = 128 << 20
-	pieceRows    = 16
+	rangesAtOnce  = 10
+	readAhead     = 128 << 20
+	coldReadAhead = 320 << 20
+	pieceRows     = 16
 )
 
 // object is the stripes of all its parts, and where each starts.
@@ -81,6 +82,7 @@ func (w *world) write(o *object, done func()) {
 func (w *world) read(o *object, kind readKind) {
 	start, waits := w.now, w.meter.waitsOf(o.size, kind, w.period())
 	step, g := cmp.Or(int64(w.RangeSize), o.size), w.anyGateway()
+	d := w.newDownload(o, kind)
 	var (
 		asked   int64
 		running int
@@ -90,7 +92,8 @@ func (w *world) read(o *object, kind readKind) {
 		if asked < o.size {
 			from := asked
 			asked, g = min(asked+step, o.size), w.balance(g)
-			w.stream(g, o, from, asked, kind, next)
+			w.readAhead(g, d, from, asked)
+			w.stream(g, d, from, asked, next)
 		} else if running--; running == 0 && waits != nil {
 			_ = waits.RecordValue(min(w.now-start, longestWait).Microseconds())
 		}
@@ -110,34 +113,54 @@ func (w *world) read(o *object, kind readKind) {
 }
 
 // stream answers one request, for the bytes [from, to).
-func (w *world) stream(g gateway, o *object, from, to int64, kind readKind, done func()) {
-	first, exact := slices.BinarySearch(o.starts, from)
-	if !exact {
-		first--
-	}
-	end, _ := slices.BinarySearch(o.starts, to)
+func (w *world) stream(g gateway, d *download, from, to int64, done func()) {
+	first, end := d.stripesOf(from, to)
 	var (
-		window    = min(end-first, max(1, readAhead/int(o.stripes[first].Size)))
-		delivered = make([]time.Duration, window) // when each recent stripe reached the client
+		reach     = readAhead
+		delivered = make([]time.Duration, end-first) // when each stripe reaches the client
 		rate      = float64(w.StreamRate)
 		last      time.Duration
 		i         = first
 		next      func()
 	)
 	next = func() {
-		s := o.stripes[i]
-		size := min(to, o.starts[i]+int64(s.Size)) - max(from, o.starts[i])
-		f := w.fetch(caller{gateway: g}, s, size)
-		w.meter.read[kind] += size
-		w.meter.missed[kind] += size * int64(f.fromBucket) / int64(s.Data)
+		s := d.stripes[i]
+		start, size := d.overlap(i, from, to)
+		f := w.fetchForClient(g, d, i, start, size)
+		w.meter.read[d.kind] += size
+		w.meter.missed[d.kind] += size * int64(f.fromBucket) / int64(s.Data)
+		if f.absent && tier.Trial("cold", 1) == 1 {
+			reach = coldReadAhead
+		}
 		piece := min(int64(pieceRows*s.RowSize()), size)
 		last = max(max(last, f.firstPiece)+transfer(size, rate), f.lastPiece+transfer(piece, rate))
-		delivered[i%window] = last
-		if i++; i < end {
-			w.at(delivered[i%window], next)
-		} else {
+		delivered[i-first] = last
+		i++
+		// The next stripe is fetched once the one that is a window before it has been delivered.
+		switch before := i - first - max(1, reach/int(s.Size)); {
+		case i == end:
 			w.at(last, done)
+		case before >= 0:
+			w.at(delivered[before], next)
+		default:
+			w.after(0, next)
 		}
 	}
 	w.after(overhead, next)
+}
+
+// stripesOf returns the stripes [first, end) that hold the bytes [from, to).
+func (o *object) stripesOf(from, to int64) (first, end int) {
+	first, exact := slices.BinarySearch(o.starts, from)
+	if !exact {
+		first--
+	}
+	end, _ = slices.BinarySearch(o.starts, to)
+	return first, end
+}
+
+// overlap returns the part of the bytes [from, to) that is in the i-th stripe.
+func (o *object) overlap(i int, from, to int64) (start, size int64) {
+	start = max(from, o.starts[i])
+	return start, min(to, o.starts[i]+int64(o.stripes[i].Size)) - start
 }

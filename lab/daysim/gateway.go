@@ -65,6 +65,7 @@ func (w *world) distribute(c caller, s stripe.Stripe, why tier.Reason, patientUn
 type fetched struct {
 	firstPiece, lastPiece time.Duration
 	fromBucket            int
+	absent                bool // the directory said that memory lacks it
 }
 
 // sender is a holder in one fetch. It can send from ready on, as if since linkFree.
@@ -98,6 +99,7 @@ func (w *world) fetch(c caller, s stripe.Stripe, size int64) fetched {
 	}
 	bytes := size / int64(s.Data)
 	f, column := w.race(senders, int(s.Data), len(loc.Holders), bytes), transfer(bytes, instanceRate)
+	f.absent = len(loc.Holders) < int(s.Data)
 	for _, from := range senders {
 		if sent := from.sent(f.lastPiece, column); sent > 0 {
 			from.sending = from.linkFree + sent

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"mayfly/internal/function"
 	"mayfly/internal/wire"
 )
 
@@ -21,6 +22,8 @@ const (
 	listening    = time.Millisecond
 	refusedRetry = 16 * time.Millisecond
 	maxGateways  = 32
+	// callBurst is how many calls a function that has rested takes at once.
+	callBurst = 10
 )
 
 // instance is the copy that runs in a slot. Duplicates are not modelled.
@@ -31,6 +34,11 @@ type instance struct {
 	// Its link is busy until then, each way.
 	sending, receiving time.Duration
 	chunks             inventory
+	// demand is the product's own rule for staying awake. It has been told of everything
+	// but the end of the work that lasts until awakeUntil.
+	demand function.Demand
+	// callsDue is when the function's allowance of calls will be whole again.
+	callsDue time.Duration
 	// A gateway does not invoke it while its own invocation runs, or while it has it in use.
 	invoker gateway
 	inUse   [maxGateways]time.Duration // until
@@ -65,9 +73,10 @@ func (w *world) wake(c caller, in *instance) time.Duration {
 		invoked = w.now
 	}
 	if w.now > in.awakeUntil {
-		w.meter.invoke(w.now, c, 1)
-		in.awakeFrom = invoked + w.invocationDelay()
-		in.awakeUntil, in.invoker = in.awakeFrom, g
+		w.endIdleness(in)
+	}
+	if w.now > in.awakeUntil {
+		w.invoke(c, in, invoked)
 	} else if g != in.invoker && w.now > in.inUse[g] && (c.urgent || in.awakeFrom > invoked) {
 		refused := 1
 		for retry := refusedRetry; invoked+2*retry-refusedRetry < in.awakeFrom; retry *= 2 {
@@ -78,6 +87,42 @@ func (w *world) wake(c caller, in *instance) time.Duration {
 	}
 	return max(w.now, in.awakeFrom)
 }
+
+// endIdleness bills an instance that had no work for as long as it chose to stay awake.
+// If that is until now, it is at work again, and otherwise it is asleep.
+func (w *world) endIdleness(in *instance) {
+	in.demand.Rest(asTime(in.awakeUntil - linger))
+	stay := in.awakeUntil
+	if until := in.demand.StayUntil(); until.After(asTime(stay)) {
+		stay = min(until.Sub(asTime(0)), w.now)
+	}
+	w.meter.awake += stay - in.awakeUntil
+	in.awakeUntil = stay
+	if stay == w.now {
+		in.demand.Work(asTime(w.now))
+	} else {
+		in.demand.Sleep(asTime(stay))
+	}
+}
+
+// invoke wakes a sleeping instance. The caller first tries at the given time, and again
+// for as long as the function's limit of calls refuses it.
+func (w *world) invoke(c caller, in *instance, at time.Duration) {
+	refused := 0
+	for ; at < in.callsDue-(callBurst-1)*wire.CallInterval; at += refusedRetry {
+		refused++
+	}
+	w.meter.invoke(w.now, c, 1+refused)
+	w.meter.refused.add(w.now, refused)
+	in.callsDue = max(in.callsDue, at) + wire.CallInterval
+	in.awakeFrom = at + w.invocationDelay()
+	in.awakeUntil = in.awakeFrom
+	in.invoker = c.gateway
+	in.demand.Invoked(asTime(in.awakeFrom), wire.Wake{Limited: refused > 0, Waited: at - w.now})
+}
+
+// asTime converts the simulation's time for code that takes a time.Time.
+func asTime(t time.Duration) time.Time { return time.Unix(0, int64(t)) }
 
 // hold keeps an instance awake, and billed, until a moment after t.
 func (w *world) hold(g gateway, in *instance, t time.Duration) {

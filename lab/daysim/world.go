@@ -4,8 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"mayfly/internal/function"
 	"mayfly/internal/pool"
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier/downloads"
 	"mayfly/internal/wire"
 )
 
@@ -29,6 +31,8 @@ type world struct {
 	instances  []instance                   // by slot
 	boots      wire.Boot
 	objects    uint64
+	clients    int
+	trackers   [maxGateways]downloads.Tracker
 	stormUntil time.Duration
 	meter      *meter
 }
@@ -102,7 +106,7 @@ func (w *world) adopt(a pool.Action) (time.Duration, pool.Result) {
 	if in == nil {
 		w.boots++
 		in, delay = &w.instances[a.Instance.Slot], delay+w.coldStart()
-		*in = instance{boot: w.boots}
+		*in = instance{boot: w.boots, demand: function.NewDemand(), awakeUntil: w.now - 1}
 	}
 	owner := w.ownerOf(a.Instance.Slot.Shard())
 	w.meter.invoke(w.now, owner, 1)
