@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/stripe"
 	"mayfly/internal/tenure"
 	"mayfly/internal/tier"
+	"mayfly/internal/tier/offers"
 )
 
 const (
@@ -39,6 +40,7 @@ var (
 // calls are the routes to a shard.
 type calls struct {
 	locate route[locateRequest, tier.Location]
+	claim  route[claimRequest, bool]
 	place  route[placeRequest, []tier.Target]
 	notes  route[[]note, struct{}]
 	stat   route[stripe.Stripe, pool.StripeState]
@@ -50,6 +52,10 @@ type (
 	locateRequest struct {
 		Stripe stripe.Stripe
 		tier.Use
+	}
+	claimRequest struct {
+		Stripe stripe.Stripe
+		Offer  offers.Offer
 	}
 	placeRequest struct {
 		Stripe stripe.Stripe
@@ -66,6 +72,7 @@ func newCalls(k *Keeper) calls {
 	recallMethod.Handle(k.cfg.Server, k.recall)
 	return calls{
 		locate: newRoute(k, "Locate", readPatience, (*shard).locate),
+		claim:  newRoute(k, "ClaimRows", readPatience, (*shard).claimRows),
 		place:  newRoute(k, "Place", writePatience, (*shard).place),
 		notes:  newRoute(k, "Notes", writePatience, (*shard).note),
 		stat:   newRoute(k, "StatStripe", operatorPatience, (*shard).stat),
@@ -77,6 +84,11 @@ func newCalls(k *Keeper) calls {
 // Locate implements tier.Directory.
 func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, use tier.Use) (tier.Location, error) {
 	return k.calls.locate.call(ctx, k.cfg.Fleet.ShardOf(s.ID), locateRequest{s, use})
+}
+
+// Claim implements tier.Directory.
+func (k *Keeper) Claim(ctx context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
+	return k.calls.claim.call(ctx, k.cfg.Fleet.ShardOf(s.ID), claimRequest{s, offer})
 }
 
 // Place implements tier.Directory.
@@ -120,6 +132,15 @@ func (s *shard) locate(ctx context.Context, r locateRequest) (tier.Location, err
 	defer s.mu.Unlock()
 	loc.Referral = s.offers.Post(time.Since(s.start), r.Stripe.ID, r.Offer)
 	return loc, err
+}
+
+func (s *shard) claimRows(_ context.Context, r claimRequest) (granted bool, err error) {
+	s.with(func(p *pool.Pool, now time.Duration) {
+		if !p.Holds(r.Stripe) && !p.Inheriting() {
+			granted = s.offers.Claim(now, r.Stripe.ID, r.Offer)
+		}
+	})
+	return granted, nil
 }
 
 // findHolders fails rather than call a stripe absent while inventories are still awaited.

@@ -87,7 +87,7 @@ func (p *Pool) holders(e *entry) []tier.Holder {
 }
 
 func (p *Pool) shouldRefill(e *entry) bool {
-	if tier.Trial("norefill", 0) == 1 && e.position() == tails && !p.canGrow() && e.queue == ghosts {
+	if e.queue == ghosts && p.leavesToBucket(e.stripe) {
 		return false
 	}
 	return e.queue != forgotten && e.held() < int(e.stripe.Data) && p.now >= e.refillUntil &&

@@ -108,7 +108,7 @@ const (
 	tails                    // written, or read again: these three by position.go
 	bodies
 	heads
-	pins                     // not to be evicted
+	pins // not to be evicted
 	queueCount
 )
 

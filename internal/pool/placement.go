@@ -29,7 +29,7 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why tier.Reason, patien
 	if p.deposed || p.cfg.Slots < int(s.Data) {
 		return nil, false
 	}
-	if tier.Trial("nokeep", 0) == 1 && (&entry{stripe: s}).position() == tails && p.counters.Evicted > 0 && why == tier.Written {
+	if why == tier.Written && p.leavesToBucket(s) {
 		return nil, false
 	}
 	e := p.admit(s, why)
@@ -77,7 +77,7 @@ func (p *Pool) worthWaiting(open, need int) bool {
 // Unplaced has recovery load a stripe whose writer got no answer from Place.
 func (p *Pool) Unplaced(now time.Duration, s stripe.Stripe) {
 	p.now = now
-	if p.deposed || !s.Valid() || p.cfg.Slots < int(s.Data) {
+	if p.deposed || !s.Valid() || p.cfg.Slots < int(s.Data) || p.leavesToBucket(s) {
 		return
 	}
 	p.repairAfter(p.admit(s, tier.Written), topUpDelay)
@@ -165,6 +165,7 @@ func (p *Pool) evictFor(e *entry) bool {
 	}
 	if victim.queue != forgotten {
 		p.counters.Evicted++
+		p.notePressure(victim)
 	}
 	if victim.queue != onTrial {
 		p.remove(victim)

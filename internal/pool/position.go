@@ -51,3 +51,13 @@ func (p *Pool) provenStripes() int {
 func (p *Pool) provenBytes() int64 {
 	return p.queues[tails].bytes + p.queues[bodies].bytes + p.queues[heads].bytes
 }
+
+func (p *Pool) notePressure(victim *entry) {
+	if victim.queue != onTrial && p.now-victim.lastUse < p.cfg.Window/2 {
+		p.pressedUntil = p.now + p.cfg.Span/time.Duration(tier.Trial("hold", 2))
+	}
+}
+
+func (p *Pool) leavesToBucket(s stripe.Stripe) bool {
+	return tier.Trial("leave", 0) == 1 && p.now < p.pressedUntil && leastOffset(s) >= 128<<20
+}

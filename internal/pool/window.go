@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier"
 )
 
 // The window has two halves. A stripe stays for Config.Window after its last use.
@@ -34,6 +35,9 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 	case e == nil:
 		e = p.newEntry(s)
 		p.haunt(e)
+	case e.queue == ghosts && p.leavesToBucket(s) && p.now-e.lastUse > time.Duration(tier.Trial("reuse", 10))*time.Second:
+		e.firstMiss = p.now
+		p.use(e, ghosts)
 	case (e.queue == ghosts || e.queue == onTrial) && p.now-e.firstMiss >= oneRead:
 		p.use(e, e.position())
 	default:

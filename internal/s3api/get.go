@@ -41,6 +41,9 @@ func (c *call) getObject() error {
 	if err := c.offerTicket(reading, part); err != nil {
 		return err
 	}
+	if !c.skims(part) {
+		reading.ReadAhead(c.client(), part.offset, part.length)
+	}
 	stream, err := reading.Open(c.ctx, part.offset, part.length, c.skims(part))
 	stopPrefetch()
 	if err != nil {
@@ -49,6 +52,12 @@ func (c *call) getObject() error {
 	defer stream.Close()
 	c.deliver(stream, part.length, c.ticketHolder(), func() { c.beginObject(v, part) })
 	return nil
+}
+
+// client names the user and machine that sent the request, whichever connection it came on.
+func (c *call) client() string {
+	host, _, _ := net.SplitHostPort(c.r.RemoteAddr)
+	return c.user.AccessKey + "@" + host
 }
 
 // skims reports whether the client will probably hang up early. htslib does so after

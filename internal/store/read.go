@@ -54,6 +54,14 @@ func (r *Reading) Open(ctx context.Context, offset, length int64, skim bool) (St
 	return pinnedStream{stream, r}, nil
 }
 
+// ReadAhead says that a client wants a range of the version, so that the ranges which
+// usually follow it can be fetched early.
+func (r *Reading) ReadAhead(client string, offset, length int64) {
+	if len(r.Version.Blobs) > 0 {
+		r.tier.ReadAhead(client, r.Version.Blobs, offset, length)
+	}
+}
+
 // Close lets the version be collected. It may be called more than once.
 func (r *Reading) Close() error {
 	r.release()

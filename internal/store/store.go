@@ -35,6 +35,8 @@ type Tier interface {
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (Stream, error)
 	// Prefetch starts on bytes that Open will probably be asked for, and returns at once.
 	Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (stop func())
+	// ReadAhead notes a client's range, starts on those that will probably follow, and returns at once.
+	ReadAhead(client string, blobs []stripe.Blob, offset, length int64)
 	// Forget is a hint that blobs will not be read.
 	Forget(blobs []stripe.Blob)
 }

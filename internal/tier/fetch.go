@@ -34,6 +34,7 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	first, last := j.pieces[0].span, j.pieces[len(j.pieces)-1].span
 	location, miss := t.locate(ctx, first.Stripe, Use{Peek: d.peek, Offer: t.offer(first, last)})
 	j.origin.ticket = location.Referral.Ticket
+	j.origin.absent.Store(miss == Absent)
 	close(j.origin.located)
 
 	fromHolders := func(pieces []*piece) { t.fetchFromHolders(ctx, pieces, location.Holders, miss, leave, d) }

@@ -35,6 +35,7 @@ type piece struct {
 
 	// Guarded by the table's lock.
 	readers int
+	holds   int           // those of its readers that only keep it for a later range; see ahead.go
 	job     *job          // nil once ready
 	charge  int64         // against the readers' budget
 	cached  bool          // counted against the cache instead

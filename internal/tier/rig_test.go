@@ -55,6 +55,12 @@ func (d *directory) Locate(_ context.Context, s stripe.Stripe, use tier.Use) (ti
 	return tier.Location{Refill: refill, Referral: referral}, nil
 }
 
+func (d *directory) Claim(_ context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.placed[s.ID] && d.board.Claim(0, s.ID, offer), nil
+}
+
 func (d *directory) Offer(s stripe.Stripe, offer offers.Offer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

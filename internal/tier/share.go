@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/peer"
@@ -96,6 +97,7 @@ func (t *Tier) share(ctx context.Context, request *shareRequest, to peer.Sender)
 			promised = append(promised, p)
 		}
 	}
+	t.pieces.endHolds(promised)
 	to.Begin(size)
 	if to.Send(answer) != nil {
 		return
@@ -206,6 +208,8 @@ type origin struct {
 	// located is closed once the shard's owner has answered the fetch, or failed to.
 	located chan struct{}
 	ticket  uint64 // set by then; 0 if there was no answer
+	// absent is set by then if the answer was that memory lacks the stripe.
+	absent atomic.Bool
 }
 
 // precedes reports whether the fetch can be waited for by one with the given ticket,

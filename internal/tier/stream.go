@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +14,11 @@ import (
 )
 
 const (
-	// readAhead is the most bytes that one stream fetches ahead of its client.
+	// readAhead is the most bytes that one stream fetches ahead of its client from memory.
 	readAhead = 128 << 20
+	// coldReadAhead is the same for a stream that needs the bucket, which takes three times
+	// as long over a stripe. See journal/misses.md.
+	coldReadAhead = 320 << 20
 	// firstSkim is the read-ahead of a client that will probably hang up. It
 	// grows with what the client takes.
 	firstSkim = 512 << 10
@@ -32,7 +36,6 @@ const (
 type Stream struct {
 	tier  *Tier
 	ctx   context.Context
-	blobs []stripe.Blob
 	skim  bool
 	class class
 	// objectSize is that of all the blobs together.
@@ -44,9 +47,9 @@ type Stream struct {
 	start, given, fetched, end int64
 	window                     []part
 	cells                      [][]byte // reused by next
-	// The blob that holds the next byte to fetch, and where it starts.
-	blob      int
-	blobStart int64
+	stripes                    stripeWalk
+	// cold is set once memory has turned out to lack some of the range.
+	cold bool
 	// How long the reader has taken over what it was given lately.
 	paceBytes, paceSeconds float64
 	closed                 bool
@@ -119,12 +122,8 @@ func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (s
 }
 
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) *Stream {
-	var objectSize int64
-	for _, b := range blobs {
-		objectSize += b.Size
-	}
 	return &Stream{
-		objectSize: objectSize, tier: t, ctx: ctx, blobs: blobs, skim: skim, class: t.classOf(length),
+		objectSize: sizeOfBlobs(blobs), tier: t, ctx: ctx, stripes: stripeWalk{blobs: blobs}, skim: skim, class: t.classOf(length),
 		start: offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
 }
@@ -169,6 +168,10 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 	if err := s.topUp(s.reach(), true); err != nil {
 		return nil, err
 	}
+	if s.turnsCold() {
+		s.cold = true
+		_ = s.topUp(s.reach(), true) // the window is not empty, so this does not wait or fail
+	}
 	head := s.window[0]
 	if err := head.piece.await(s.ctx); err != nil {
 		return nil, err
@@ -176,6 +179,21 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 	s.cells = head.piece.span.Cells(s.cells[:0], head.piece.columns, head.from, head.from+min(limit, head.to-head.from))
 	s.awaitClient()
 	return s.cells, nil
+}
+
+// turnsCold reports whether a long stream has just learnt that memory lacks part of its
+// window. It waits for the directory's answer about the head, which comes before the bytes.
+func (s *Stream) turnsCold() bool {
+	if s.cold || s.class != long || Trial("cold", 1) == 0 {
+		return false
+	}
+	if head := s.window[0].piece; !head.arrived() {
+		select {
+		case <-head.origin.located:
+		case <-s.ctx.Done():
+		}
+	}
+	return slices.ContainsFunc(s.window, func(p part) bool { return p.piece.origin.absent.Load() })
 }
 
 func (s *Stream) advance(n int) {
@@ -195,11 +213,15 @@ func (s *Stream) reach() int64 {
 		return min(whole, budget/16, firstSkim+s.given-s.rampStart)
 	}
 	share := budget / 2 / max(1, s.tier.streams[s.class].Load())
-	appetite := int64(readAhead)
-	if s.paceSeconds > 0 {
-		appetite = int64(min(s.paceBytes/s.paceSeconds*lead.Seconds(), readAhead))
+	most := int64(readAhead)
+	if s.cold {
+		most = coldReadAhead
 	}
-	reach := min(readAhead, share, max(appetite, whole))
+	appetite := most
+	if s.paceSeconds > 0 {
+		appetite = int64(min(s.paceBytes/s.paceSeconds*lead.Seconds(), float64(most)))
+	}
+	reach := min(most, share, max(appetite, whole))
 	// Smaller fetches wake instances more often. For a crowd of readers that would
 	// add work just when there is too much, so they take turns at whole stripes,
 	// unless they are slow enough to sit on them.
@@ -219,7 +241,7 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		s.shed(reach) // it turned out slow, and others need the room
 	}
 	for s.fetched < s.end {
-		st, at := s.locate(s.fetched)
+		st, at := s.stripes.locate(s.fetched)
 		from := int(s.fetched - at)
 		to, rows := s.bite(st, from, int(min(s.end-at, int64(st.Size))), reach)
 		if len(s.window) > 0 && at+int64(to)-s.given > reach {
@@ -236,6 +258,9 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		pieces, err := s.tier.acquire(s.ctx, cut(span, rows), d)
 		if pieces == nil {
 			return err
+		}
+		if wait { // a guess does not wait, and leaves early pieces held for the real read
+			s.tier.pieces.endHolds(pieces)
 		}
 		last := pieces[len(pieces)-1].span
 		to = min(to, last.Start()+last.Size())
@@ -284,18 +309,4 @@ func (s *Stream) shed(keep int64) {
 		s.tier.pieces.release(s.window[last].piece)
 		s.window = s.window[:last]
 	}
-}
-
-// locate returns the stripe that holds an offset of the object, and where it starts.
-func (s *Stream) locate(offset int64) (stripe.Stripe, int64) {
-	if offset < s.blobStart {
-		s.blob, s.blobStart = 0, 0
-	}
-	for offset >= s.blobStart+s.blobs[s.blob].Size {
-		s.blobStart += s.blobs[s.blob].Size
-		s.blob++
-	}
-	blob := s.blobs[s.blob]
-	index := (offset - s.blobStart) / blob.Stride()
-	return blob.Stripe(int(index)), s.blobStart + index*blob.Stride()
 }

@@ -53,13 +53,14 @@ type Config struct {
 
 // Tier is one gateway's data path.
 type Tier struct {
-	cfg     Config
-	coder   stripe.Coder
-	buffers *buffer.Pool
-	pieces  *pieceTable
-	lane    lane
-	cores   headroom
-	uploads *admission.Gate
+	cfg       Config
+	coder     stripe.Coder
+	buffers   *buffer.Pool
+	pieces    *pieceTable
+	lane      lane
+	downloads downloadTracker
+	cores     headroom
+	uploads   *admission.Gate
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
 	refills   *semaphore.Weighted
@@ -72,7 +73,8 @@ type Tier struct {
 	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
 	directWrites *semaphore.Weighted
 
-	fromBucket [misses]atomic.Int64
+	fromBucket         [misses]atomic.Int64
+	early, earlyUnused atomic.Int64
 
 	served, fromMemory, fromPeers, written    atomic.Int64
 	decoded, corrupt, late, restored, refused atomic.Int64
@@ -80,22 +82,24 @@ type Tier struct {
 
 // Stats are a tier's counters.
 type Stats struct {
-	Streams       int64 // reads under way
-	SlowStreams   int64 // those of them whose clients are not keeping up
-	ServedBytes   int64 // given to readers
-	MemoryBytes   int64 // fetched from instances
-	PeerBytes     int64 // taken from other gateways
-	BucketBytes   int64 // fetched from the bucket
-	WrittenBytes  int64 // made durable
-	Decoded       int64 // pieces that needed parity
-	Corrupt       int64 // replies that failed their checksum
-	Late          int64 // fetches that raced the bucket against slow instances
-	Restored      int64 // stripes put back into memory
-	RefusedWrites int64 // answered SlowDown
-	ReadBuffers   int64 // bytes held for readers now
-	CachedBytes   int64 // bytes kept between requests now
-	Backlog       admission.Stats
-	Spool         spool.Stats
+	Streams          int64 // reads under way
+	SlowStreams      int64 // those of them whose clients are not keeping up
+	ServedBytes      int64 // given to readers
+	MemoryBytes      int64 // fetched from instances
+	PeerBytes        int64 // taken from other gateways
+	BucketBytes      int64 // fetched from the bucket
+	WrittenBytes     int64 // made durable
+	Decoded          int64 // pieces that needed parity
+	Corrupt          int64 // replies that failed their checksum
+	Late             int64 // fetches that raced the bucket against slow instances
+	Restored         int64 // stripes put back into memory
+	RefusedWrites    int64 // answered SlowDown
+	ReadBuffers      int64 // bytes held for readers now
+	CachedBytes      int64 // bytes kept between requests now
+	EarlyBytes       int64 // read ahead for later ranges
+	UnusedEarlyBytes int64 // those of them that nobody came for
+	Backlog          admission.Stats
+	Spool            spool.Stats
 	// MissedBytes is BucketBytes by Miss.
 	MissedBytes [misses]int64
 }
@@ -132,7 +136,7 @@ func (t *Tier) Stats() Stats {
 		PeerBytes: t.fromPeers.Load(), WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
-		Spool: t.cfg.Spool.Stats(),
+		Spool: t.cfg.Spool.Stats(), EarlyBytes: t.early.Load(), UnusedEarlyBytes: t.earlyUnused.Load(),
 	}
 	for miss := range misses {
 		stats.MissedBytes[miss] = t.fromBucket[miss].Load()

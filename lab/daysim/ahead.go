@@ -9,12 +9,9 @@ import (
 )
 
 // A model of tier/ahead.go, around the product's own package downloads.
-const (
-	// aheadLife is how long a gateway holds what it has read ahead.
-	aheadLife = 2 * time.Second
-	// peerDelay is a question to a shard's owner or to another gateway.
-	peerDelay = time.Millisecond
-)
+
+// peerDelay is a question to a shard's owner or to another gateway.
+const peerDelay = time.Millisecond
 
 // download is one client's read of one object, in one request or many.
 type download struct {
@@ -59,7 +56,7 @@ func (w *world) fetchEarly(g gateway, d *download, from, to int64) {
 		if d.early == nil {
 			d.early = map[int64]earlyFetch{}
 		}
-		d.early[start] = earlyFetch{w.fetch(caller{gateway: g}, s, size), g, w.now + aheadLife}
+		d.early[start] = earlyFetch{w.fetch(caller{gateway: g}, s, size), g, w.now + tier.EarlyLife}
 	}
 }
 

@@ -105,6 +105,9 @@ func (t Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int6
 // Prefetch implements store.Tier.
 func (Tier) Prefetch([]stripe.Blob, int64, int64, bool) func() { return func() {} }
 
+// ReadAhead implements store.Tier.
+func (Tier) ReadAhead(string, []stripe.Blob, int64, int64) {}
+
 // Forget implements store.Tier.
 func (Tier) Forget([]stripe.Blob) {}
 

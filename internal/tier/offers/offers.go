@@ -21,6 +21,8 @@ const (
 	fetchLife = 100 * time.Millisecond
 	// cacheLife is how long a gateway's cache is hoped to keep them.
 	cacheLife = time.Minute
+	// claimLife is how soon the rows that a gateway reads ahead are expected to be wanted.
+	claimLife = 1500 * time.Millisecond
 	// perStripe bounds the offers that are remembered of one stripe.
 	perStripe = 16
 	// choices is how many of the newest offers a referral is drawn from. With one, the
@@ -58,6 +60,7 @@ type Board struct {
 type posted struct {
 	Offer
 	until time.Duration
+	claim bool
 }
 
 // Post records an offer, and refers its gateway to another that has offered as many of
@@ -66,7 +69,7 @@ func (b *Board) Post(now time.Duration, id stripe.ID, offer Offer) Referral {
 	if offer.Gateway == "" {
 		return Referral{}
 	}
-	current := slices.DeleteFunc(b.take(id), func(p posted) bool { return p.until <= now })
+	current := b.current(now, id)
 	b.tickets++
 	referral := Referral{Gateway: choose(current, offer), Ticket: b.tickets}
 
@@ -74,11 +77,37 @@ func (b *Board) Post(now time.Duration, id stripe.ID, offer Offer) Referral {
 	if offer.Cached {
 		life = cacheLife
 	}
-	if len(current) == perStripe {
-		current = slices.Delete(current, 0, 1)
-	}
-	b.newer[id] = append(current, posted{offer, now + life})
+	b.add(id, posted{Offer: offer, until: now + life})
 	return referral
+}
+
+// Claim records the offer of a gateway that wants to read the rows ahead of a client. It
+// reports false, and records nothing, if another gateway has claimed all of them.
+func (b *Board) Claim(now time.Duration, id stripe.ID, offer Offer) (granted bool) {
+	for _, p := range b.current(now, id) {
+		covers := p.From <= offer.From && offer.To <= p.To
+		if p.claim && covers && p.Gateway != offer.Gateway {
+			return false
+		}
+	}
+	b.add(id, posted{Offer: offer, until: now + claimLife, claim: true})
+	return true
+}
+
+// current forgets a stripe's offers that have run out, and returns the rest, oldest first.
+func (b *Board) current(now time.Duration, id stripe.ID) []posted {
+	offers := slices.DeleteFunc(b.take(id), func(p posted) bool { return p.until <= now })
+	b.newer[id] = offers
+	return offers
+}
+
+// add must follow a call of current.
+func (b *Board) add(id stripe.ID, p posted) {
+	offers := b.newer[id]
+	if len(offers) == perStripe {
+		offers = slices.Delete(offers, 0, 1)
+	}
+	b.newer[id] = append(offers, p)
 }
 
 // take returns a stripe's offers, oldest first, and leaves room for it in b.newer.
