@@ -223,10 +223,10 @@ func (p *Pool) merge(in *instance, c stripe.Chunk, inherited bool) {
 
 func (p *Pool) adoptStripe(e *entry) {
 	if e.queue == ghosts {
-		p.use(e, e.position())
+		p.use(e, e.provenQueue())
 		return
 	}
-	e.hearsay, e.queue, e.lastUse = true, e.position(), p.inheritedUse
+	e.hearsay, e.queue, e.lastUse = true, e.provenQueue(), p.inheritedUse
 	q := &p.queues[e.queue]
 	q.insert(e, q.oldest, nil)
 }

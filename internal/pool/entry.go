@@ -105,10 +105,9 @@ const (
 	ghosts                   // missed once, and not in memory
 	forgotten                // deleted, and kept a moment for running reads
 	onTrial                  // brought back by one read
-	tails                    // written, or read again: these three by position.go
-	bodies
-	heads
-	pins // not to be evicted
+	bodies                   // written, or read again
+	heads                    // the same, but at the start of their objects; see position.go
+	pins                     // not to be evicted
 	queueCount
 )
 

@@ -158,7 +158,7 @@ func (p *Pool) Pin(now time.Duration, s stripe.Stripe, d time.Duration) bool {
 		p.use(e, pins)
 		p.nextUnpin = min(p.nextUnpin, e.pinnedUntil)
 	} else {
-		p.use(e, e.position())
+		p.use(e, e.provenQueue())
 	}
 	p.want(int64(s.Size))
 	p.resize()
@@ -181,7 +181,7 @@ func (p *Pool) unpin() {
 		case p.now-e.lastUse >= p.cfg.Window:
 			p.remove(e)
 		default:
-			p.use(e, e.position())
+			p.use(e, e.provenQueue())
 		}
 		e = older
 	}

@@ -95,7 +95,7 @@ func (p *Pool) admit(s stripe.Stripe, why tier.Reason) *entry {
 	}
 	p.want(int64(s.Size))
 	if why == tier.Written || p.cfg.TrialShare == 0 {
-		p.use(e, e.position())
+		p.use(e, e.provenQueue())
 	} else {
 		p.use(e, onTrial)
 	}
@@ -184,9 +184,10 @@ func (p *Pool) victim(e *entry) *entry {
 		return gone
 	}
 	trial := &p.queues[onTrial]
-	victim := p.stalest()
+	victim := p.stalestProven()
 	if trial.oldest != nil && trial.oldest != e {
-		overShare := float64(trial.bytes) > p.cfg.TrialShare*float64(trial.bytes+p.provenBytes())
+		all := trial.bytes + p.queues[heads].bytes + p.queues[bodies].bytes
+		overShare := float64(trial.bytes) > p.cfg.TrialShare*float64(all)
 		if overShare || victim == nil || p.staleness(trial.oldest) > p.staleness(victim) {
 			victim = trial.oldest
 		}

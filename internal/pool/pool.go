@@ -50,7 +50,7 @@ type Pool struct {
 	hot     []*entry  // stripes that want extra copies
 	spares  spares
 	pinned  int64 // bytes
-	// pressedUntil is how long memory counts as short. See position.go.
+	// pressedUntil is when the pool stops being under pressure. See position.go.
 	pressedUntil time.Duration
 	// inheritedUse stands in for the last use of stripes learned from inventories.
 	inheritedUse time.Duration

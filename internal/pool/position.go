@@ -1,63 +1,85 @@
 package pool
 
+// This file decides which parts of an object keep their memory when there is too little.
+//
+// The problem: a full pool holds about fifteen minutes of writes, and over 1 % of reads come
+// later than that. But misses are not equally bad. A read of 10 MB takes four times as long
+// from the bucket, while one of 2 GB takes no longer, because its later stripes are fetched
+// while the earlier ones are sent. So a stripe is treated by where it starts in its object:
+//
+//	head  Before headSize. It may stay idle headAdvantage times as long as the rest.
+//	body  Before tailStart.
+//	tail  The rest. It is like a body while the pool has room. Under pressure it is not placed
+//	      when it is written, and is brought back only if it is read twice within tailReuse.
+//
+// For example, a full pool is evicting bodies that have been idle for 12 minutes. Its heads then
+// stay for 36. Of a new object of 2 GB, it takes the first 128 MiB and leaves the rest to the bucket.
+//
+// See journal/misses.md.
+
 import (
 	"time"
 
 	"mayfly/internal/stripe"
-	"mayfly/internal/tier"
 )
 
-func (e *entry) position() queueID {
-	switch offset := leastOffset(e.stripe); {
-	case offset < int64(tier.Trial("head", 30))<<20:
-		return heads
-	case offset < int64(tier.Trial("body", 128))<<20:
-		return bodies
-	}
-	return tails
-}
+const (
+	headSize      = 30 << 20 // the first four parts of the AWS CLI
+	headAdvantage = 3
+	// tailStart is as far as a read from memory looks ahead.
+	tailStart = 128 << 20
+	tailReuse = 20 * time.Second
+	// pressureLasts is how long after an early eviction the pool counts as under pressure.
+	pressureLasts = 10 * time.Second
+	// smallestPart is S3's limit for every part but the last.
+	smallestPart = 5 << 20
+)
 
-func leastOffset(s stripe.Stripe) int64 {
-	earlierParts := max(0, int64(s.ID.Part())-1)
+// likelyOffset estimates where a stripe starts in its object. It needs only the stripe's name
+// and size, so a new owner comes to the same answer. The estimate assumes equal parts,
+// and is too low if they have several stripes each.
+func likelyOffset(s stripe.Stripe) int64 {
 	inPart := int64(s.ID.Index) * int64(s.Size)
-	return earlierParts*max(5<<20, inPart+int64(s.Size)) + inPart
+	partSize := max(smallestPart, inPart+int64(s.Size))
+	earlierParts := max(0, int64(s.ID.Part())-1)
+	return earlierParts*partSize + inPart
 }
 
+// provenQueue is where a stripe belongs once it has been written, or read again.
+func (e *entry) provenQueue() queueID {
+	if likelyOffset(e.stripe) < headSize {
+		return heads
+	}
+	return bodies
+}
+
+// staleness orders stripes for eviction: the stalest goes first.
 func (p *Pool) staleness(e *entry) time.Duration {
 	idle := p.now - e.lastUse
-	switch e.position() {
-	case heads:
-		return idle
-	case bodies:
-		return idle * time.Duration(tier.Trial("wb", 20)) / 10
+	if e.provenQueue() == heads {
+		return idle / headAdvantage
 	}
-	return idle * time.Duration(tier.Trial("wt", 60)) / 10
+	return idle
 }
 
-func (p *Pool) stalest() (stalest *entry) {
-	for q := tails; q <= heads; q++ {
-		e := p.queues[q].oldest
-		if e != nil && (stalest == nil || p.staleness(e) > p.staleness(stalest)) {
-			stalest = e
-		}
+// stalestProven returns nil if there are no heads and no bodies.
+func (p *Pool) stalestProven() *entry {
+	head, body := p.queues[heads].oldest, p.queues[bodies].oldest
+	if body == nil || head != nil && p.staleness(head) > p.staleness(body) {
+		return head
 	}
-	return stalest
+	return body
 }
 
-func (p *Pool) provenStripes() int {
-	return p.queues[tails].len + p.queues[bodies].len + p.queues[heads].len
-}
-
-func (p *Pool) provenBytes() int64 {
-	return p.queues[tails].bytes + p.queues[bodies].bytes + p.queues[heads].bytes
-}
-
+// notePressure is told of each eviction. One from trial is no sign of pressure, because a
+// scan causes those however large the pool is. Nor is one that was soon to expire anyway.
 func (p *Pool) notePressure(victim *entry) {
 	if victim.queue != onTrial && p.now-victim.lastUse < p.cfg.Window/2 {
-		p.pressedUntil = p.now + p.cfg.Span/time.Duration(tier.Trial("hold", 2))
+		p.pressedUntil = p.now + pressureLasts
 	}
 }
 
+// leavesToBucket reports whether s is a tail, and the pool is under pressure.
 func (p *Pool) leavesToBucket(s stripe.Stripe) bool {
-	return tier.Trial("leave", 0) == 1 && p.now < p.pressedUntil && leastOffset(s) >= 128<<20
+	return p.now < p.pressedUntil && likelyOffset(s) >= tailStart
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mayfly/internal/stripe"
-	"mayfly/internal/tier"
 )
 
 // The window has two halves. A stripe stays for Config.Window after its last use.
@@ -35,11 +34,11 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 	case e == nil:
 		e = p.newEntry(s)
 		p.haunt(e)
-	case e.queue == ghosts && p.leavesToBucket(s) && p.now-e.lastUse > time.Duration(tier.Trial("reuse", 10))*time.Second:
-		e.firstMiss = p.now
+	case e.queue == ghosts && p.leavesToBucket(s) && p.now-e.lastUse > tailReuse:
+		e.firstMiss = p.now // the last miss was too long ago to count
 		p.use(e, ghosts)
 	case (e.queue == ghosts || e.queue == onTrial) && p.now-e.firstMiss >= oneRead:
-		p.use(e, e.position())
+		p.use(e, e.provenQueue())
 	default:
 		p.use(e, e.queue)
 	}
@@ -51,7 +50,7 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 // out of mind before it comes round again.
 func (p *Pool) haunt(e *entry) {
 	p.use(e, ghosts)
-	for q := &p.queues[ghosts]; q.len > max(minGhosts, p.provenStripes()); {
+	for q := &p.queues[ghosts]; q.len > max(minGhosts, p.queues[heads].len+p.queues[bodies].len); {
 		p.remove(q.oldest)
 	}
 }
@@ -179,7 +178,7 @@ func (p *Pool) warm(e *entry) {
 	}
 	e.extra = uint8(extra)
 	if e.queue == onTrial {
-		p.use(e, e.position())
+		p.use(e, e.provenQueue())
 	}
 	p.repairAfter(e, 0)
 	p.recover()
