@@ -64,11 +64,22 @@ func (s *script) start(t *testing.T) {
 	clear(s.objects)
 }
 
-// object returns the stripes of the object that the first argument names.
+// object returns the stripes that the first argument names. Each is a small file of its own,
+// unless they were first named with one-put or in-parts, which make them one large object.
 func (s *script) object() []stripe.Stripe {
 	name := s.CmdArgs[0].Key
 	for i := len(s.objects[name]); i < arg(s, "stripes", 0); i++ {
-		s.objects[name] = append(s.objects[name], pooltest.Stripe(name, i, 10))
+		st := pooltest.Stripe(name, 0, 10)
+		switch {
+		case s.HasArg("one-put"):
+			st.ID.Attempt = st.ID.Attempt<<16 | 1
+			st.ID.Index = uint32(i)
+		case s.HasArg("in-parts"):
+			st.ID.Attempt = st.ID.Attempt<<16 | uint64(i+1)
+		default:
+			st.ID.Attempt = (st.ID.Attempt+uint64(i))<<16 | 1
+		}
+		s.objects[name] = append(s.objects[name], st)
 	}
 	return s.objects[name]
 }

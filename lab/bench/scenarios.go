@@ -124,15 +124,30 @@ func peakScenarios() []scenario {
 		}),
 		peak("cold", "objects that are only in the bucket, each read once", func(s *scenario) {
 			s.plan.Mix = []load.Class{{Size: 10 * mb, Share: 70}, {Size: 100 * mb, Share: 30}}
-			s.plan.Once, s.plan.ReadRate, s.plan.WriteRate = true, 250*mb, 0
-			// The gateways go too, or they would rebuild what the instances held.
-			forget := stage{Phase: load.Phase{Length: 20 * time.Second}, faults: []fault{
-				{Fault: labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All, ForS: 1}},
-				{Fault: labapi.Fault{Role: labapi.RoleInstance, Action: labapi.Kill, Count: labapi.All}},
-			}}
-			s.stages = []stage{forget, steady("cold", 1)}
+			s.onlyInTheBucket()
+		}),
+		peak("cold-ranges", "the same for 10 to 64 MB, read as the AWS CLI does and in ten ranges", func(s *scenario) {
+			s.plan.Mix = []load.Class{{Size: 10 * mb, Share: 25}, {Size: 30 * mb, Share: 35}, {Size: 64 * mb, Share: 40}}
+			s.plan.Shapes = append(inStreams(10), asTheCLI())
+			s.onlyInTheBucket()
+		}),
+		peak("overflow", "the simulated peak in parts and ranges, with a working set twice the fleet's memory", func(s *scenario) {
+			s.cluster = append(s.cluster, "--instance-memory=96MiB") // room for 9 GB of objects
+			s.plan.PartSize, s.plan.Shapes = cliPart, []load.Shape{asTheCLI()}
+			s.plan.Hot, s.plan.Lag = 18*gb, 8*time.Second
 		}),
 	}
+}
+
+// onlyInTheBucket has each object read once, after memory has lost all of them.
+func (s *scenario) onlyInTheBucket() {
+	s.plan.Once, s.plan.ReadRate, s.plan.WriteRate = true, 250*mb, 0
+	// The gateways go too, or they would rebuild what the instances held.
+	forget := stage{Phase: load.Phase{Length: 20 * time.Second}, faults: []fault{
+		{Fault: labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All, ForS: 1}},
+		{Fault: labapi.Fault{Role: labapi.RoleInstance, Action: labapi.Kill, Count: labapi.All}},
+	}}
+	s.stages = []stage{forget, steady("cold", 1)}
 }
 
 func shapeScenarios() []scenario {

@@ -127,8 +127,7 @@ func (w *world) stream(g gateway, d *download, from, to int64, done func()) {
 		s := d.stripes[i]
 		start, size := d.overlap(i, from, to)
 		f := w.fetchForClient(g, d, i, start, size)
-		w.meter.read[d.kind] += size
-		w.meter.missed[d.kind] += size * int64(f.fromBucket) / int64(s.Data)
+		w.meter.countRead(d, size, size*int64(f.fromBucket)/int64(s.Data))
 		if f.absent && tier.Trial("cold", 1) == 1 {
 			reach = coldReadAhead
 		}

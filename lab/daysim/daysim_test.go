@@ -28,8 +28,12 @@ func TestTheDayIsServedFromAPoolThatFollowsTheLoad(t *testing.T) {
 	t.Parallel()
 	r := day(t, "--duration=14h", "--churn=50")
 	night, peak, noon := r.Hours[5].Instances, r.Hours[10].Instances, r.Hours[13].Instances
-	if r.StagesFromMemory < 95 || r.Killed < 100 || peak < 500 || max(night, noon) > peak*3/4 {
-		t.Errorf("%.1f %% from memory with %d killed; %d instances at night, %d at the peak, %d after it", r.StagesFromMemory, r.Killed, night, peak, noon)
+	if r.Killed < 100 || peak < 500 || max(night, noon) > peak*3/4 {
+		t.Errorf("%d killed; %d instances at night, %d at the peak, %d after it", r.Killed, night, peak, noon)
+	}
+	// A full pool leaves the tails of large objects to the bucket, for the sake of small ones.
+	if small, medium, large := r.StagesBySize[0], r.StagesBySize[1], r.StagesBySize[2]; small < 99 || medium < 95 || large < 75 {
+		t.Errorf("%.1f, %.1f and %.1f %% from memory, by size", small, medium, large)
 	}
 }
 
@@ -75,5 +79,14 @@ func TestTheBillIsForTheFullSizeWhateverTheScale(t *testing.T) {
 	// So small a sample has few objects of 2 GB, and its traffic varies with them.
 	if written := r.Bill.PeakWrittenGBs; written < 4 || written > 8 || math.Abs(mayfly.Day-mayfly.PeakHour) > 0.01 || mayfly.Day < 2*plain.Day {
 		t.Errorf("%.1f GB/s written, for %+v on Mayfly and %+v on S3", written, mayfly, plain)
+	}
+}
+
+func TestAFunctionTakesTenCallsASecond(t *testing.T) {
+	t.Parallel()
+	const instances, burst = 14, 10
+	r := day(t, "--duration=2m", "--steady", "--read-lag=1s", "--max-instances=14", "--instance-memory=8GiB", "--churn=0", "--gateways=1")
+	if ran := r.Invocations.Total - r.Refused.Total; r.Refused.Total == 0 || ran > instances*(120*10+burst) {
+		t.Errorf("%d calls ran, and %d were refused", ran, r.Refused.Total)
 	}
 }

@@ -52,6 +52,7 @@ func (r *rate) add(now time.Duration, n int) {
 type meter struct {
 	waits                                                  [3][periods]*hdrhistogram.Histogram
 	read, missed                                           [readKinds]int64
+	stagesRead, stagesMissed                               [3]int64 // by class
 	written, killed                                        int64
 	invocations, refused, upkeep, puts, gets, recoveryGets rate
 	awake                                                  time.Duration
@@ -85,6 +86,18 @@ func (m *meter) invoke(now time.Duration, c caller, n int) {
 	}
 }
 
+// countRead counts bytes of a download, of which some came from the bucket.
+func (m *meter) countRead(d *download, bytes, missed int64) {
+	m.read[d.kind] += bytes
+	m.missed[d.kind] += missed
+	for i, c := range classes() {
+		if c.size == d.size && d.kind == stageRead {
+			m.stagesRead[i] += bytes
+			m.stagesMissed[i] += missed
+		}
+	}
+}
+
 // waitsOf returns nil for reads that are not the main job.
 func (m *meter) waitsOf(size int64, kind readKind, p period) *hdrhistogram.Histogram {
 	for i, c := range classes() {
@@ -103,6 +116,8 @@ type Report struct {
 	WrittenTB, ReadTB, PeakMemoryTB float64
 	// Percentages of the bytes read that came from memory.
 	FromMemory, StagesFromMemory, ReferencesFromMemory float64
+	// StagesBySize is StagesFromMemory for objects of 10 MB, 100 MB and 2 GB.
+	StagesBySize [3]float64
 
 	InstanceHours float64
 	Killed        int64
@@ -186,6 +201,7 @@ func (w *world) report() *Report {
 		Bill: w.Terms.Price(m.minutes),
 	}
 	for i, c := range classes() {
+		r.StagesBySize[i] = share(m.stagesRead[i], m.stagesMissed[i])
 		for p, name := range [periods]string{"off peak", "peak", "storm"} {
 			if h := m.waits[i][p]; h.TotalCount() > 0 {
 				r.Waits = append(r.Waits, Wait{c.name, name, h.TotalCount(), float64(h.ValueAtQuantile(50)) / 1e3, float64(h.ValueAtQuantile(99)) / 1e3})
@@ -230,6 +246,7 @@ func (r *Report) Print(out io.Writer) error {
 	}
 	fmt.Fprintf(w, "\nTraffic\t%.1f TB written, %.1f TB read; at most %.2f TB in memory\n", r.WrittenTB, r.ReadTB, r.PeakMemoryTB)
 	fmt.Fprintf(w, "From memory\t%.2f %% of all bytes: %.2f %% of stages' reads, %.2f %% of references\n", r.FromMemory, r.StagesFromMemory, r.ReferencesFromMemory)
+	fmt.Fprintf(w, "By size\t%.2f %% of stages' reads of 10 MB, %.2f %% of 100 MB, %.2f %% of 2 GB\n", r.StagesBySize[0], r.StagesBySize[1], r.StagesBySize[2])
 	fmt.Fprintf(w, "Instances\t%.0f instance-hours, %d killed; over 5 %% of stripes degraded for %d minutes\n", r.InstanceHours, r.Killed, r.DegradedMinutes)
 	fmt.Fprintf(w, "Invocations\t%d in the busiest second (refused alone: %d; probes and recovery alone: %d); the limit is %d\n", r.Invocations.Peak, r.Refused.Peak, r.Upkeep.Peak, r.InvocationLimit)
 	fmt.Fprintf(w, "Bucket writes\t%d in the busiest second; one prefix takes %d\n", r.Puts.Peak, prefixPuts)

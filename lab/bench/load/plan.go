@@ -34,6 +34,9 @@ type Plan struct {
 	// Zipf is the exponent of popularity over recency: with 1, the newest object is read twice
 	// as often as the second newest.
 	Zipf float64
+	// Lag, if set, takes the place of Zipf. The age of the object that a read picks is then
+	// log-normal, with this median, as in the simulated day.
+	Lag time.Duration
 	// Once ignores Hot and Zipf: every read gets an object of its own, written beforehand.
 	Once bool
 	// Retire is the fate of an object that was pushed out.
@@ -97,6 +100,9 @@ func (p Plan) Validate() error {
 		if class.Size <= 0 || class.Share <= 0 {
 			return fmt.Errorf("sizes and shares must be positive, not %d and %g", class.Size, class.Share)
 		}
+	}
+	if p.Lag > 0 && p.WriteRate <= 0 {
+		return errors.New("a load that reads after a lag needs writes")
 	}
 	if p.Once && slices.ContainsFunc(p.Phases, func(phase Phase) bool { return phase.Clients > 0 }) {
 		return errors.New("a load that reads each object once needs an open loop")
@@ -179,6 +185,16 @@ func draw(flows []flow, dice *rand.Rand) arrival {
 		left -= flows[i].perSecond
 	}
 	return arrival{kind: flows[i].kind, luck: dice.Float64()}
+}
+
+// popularity is the weight of the object of a class that has rank newer ones.
+func (p Plan) popularity(class Class, rank int) float64 {
+	if p.Lag == 0 {
+		return math.Pow(float64(rank+1), -p.Zipf)
+	}
+	medianRank := p.Lag.Seconds() * p.WriteRate * p.share(class) / float64(class.Size)
+	below := func(rank int) float64 { return math.Erf(math.Log(float64(rank)/medianRank) / math.Sqrt2) }
+	return below(rank+1) - below(rank)
 }
 
 // capacities is how many objects of each class readers choose among.

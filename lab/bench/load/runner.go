@@ -78,8 +78,8 @@ type Runner struct {
 // NewRunner takes a valid plan.
 func NewRunner(plan Plan, store Store) *Runner {
 	r := &Runner{plan: plan, store: store, reader: NewReader(store), keys: map[string]bool{}}
-	for _, capacity := range plan.capacities() {
-		r.shelves = append(r.shelves, newShelf(plan, capacity))
+	for class, capacity := range plan.capacities() {
+		r.shelves = append(r.shelves, newShelf(plan, plan.Mix[class], capacity))
 	}
 	return r
 }

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"math"
 	"sort"
 	"sync"
 	"time"
@@ -29,11 +28,11 @@ type shelf struct {
 	objects []*object // oldest first
 }
 
-func newShelf(plan Plan, capacity int) *shelf {
+func newShelf(plan Plan, class Class, capacity int) *shelf {
 	s := &shelf{once: plan.Once, hotFor: plan.HotFor}
 	var total float64
 	for rank := range capacity {
-		total += math.Pow(float64(rank+1), -plan.Zipf)
+		total += plan.popularity(class, rank)
 		s.popularity = append(s.popularity, total)
 	}
 	return s
