@@ -188,3 +188,13 @@ from instances, and only 0.5 of 15 GB did, because the run's 133 MB of objects f
 and the faults are unchanged. The cache is now 24 MiB, so that the cache, other gateways and the instances all serve: 3.3 of 14.8 GB
 came from instances in its first run, which passed.
 | `agent/route`: `Search` | None. | The rule was changed on reading: a quick 503 is now checked with a gateway that is not ready, which may only be busy. The case that expected it to stand now has a slow refusal. | not yet |
+
+
+## Eviction by position
+
+These await a reviewer who did not write them. No load or seed was changed. [misses.md](misses.md) has the policy.
+
+| test | change | why |
+| --- | --- | --- |
+| `daysim`: `TheDayIsServedFromAPoolThatFollowsTheLoad` | It wanted 95 % of stages' bytes from memory, and failed at 94.1 %. It now wants 99 % for objects of 10 MB, 95 % for 100 MB and 75 % for 2 GB. | A full pool now leaves the tails of large objects to the bucket on purpose. The test is stricter for small objects and looser for large ones. |
+| `pool`: the transcripts | Their stripes had random part numbers, so nearly all counted as tails, and two transcripts failed. Each stripe is now a small file of its own. | Every expected output is as it was. `position.txt` covers large objects. |

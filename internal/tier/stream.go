@@ -184,7 +184,7 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 // turnsCold reports whether a long stream has just learnt that memory lacks part of its
 // window. It waits for the directory's answer about the head, which comes before the bytes.
 func (s *Stream) turnsCold() bool {
-	if s.cold || s.class != long || Trial("cold", 1) == 0 {
+	if s.cold || s.class != long {
 		return false
 	}
 	if head := s.window[0].piece; !head.arrived() {

@@ -35,9 +35,6 @@ func (w *world) newDownload(o *object, kind readKind) *download {
 
 // readAhead starts on the later ranges that a request for [from, to) vouches for.
 func (w *world) readAhead(g gateway, d *download, from, to int64) {
-	if tier.Trial("ahead", 1) == 0 {
-		return
-	}
 	asked := downloads.Range{Client: d.client, ObjectSize: d.size, Offset: from, Length: to - from}
 	for _, offset := range w.trackers[g].Note(asTime(w.now), asked) {
 		w.after(overhead+peerDelay, func() { w.fetchEarly(g, d, offset, min(offset+asked.Length, d.size)) })

@@ -128,7 +128,7 @@ func (w *world) stream(g gateway, d *download, from, to int64, done func()) {
 		start, size := d.overlap(i, from, to)
 		f := w.fetchForClient(g, d, i, start, size)
 		w.meter.countRead(d, size, size*int64(f.fromBucket)/int64(s.Data))
-		if f.absent && tier.Trial("cold", 1) == 1 {
+		if f.absent {
 			reach = coldReadAhead
 		}
 		piece := min(int64(pieceRows*s.RowSize()), size)

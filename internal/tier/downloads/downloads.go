@@ -11,9 +11,9 @@
 //
 // How many rounds ahead a range vouches for depends on what came before it on this gateway:
 //
-//	nothing        One round if it is in the first round, and otherwise none.
-//	ranges in order  Up to mostRounds, and only those that the client will reach within Horizon.
-//	a jump         None, until ordersAfterJump more ranges have come in order.
+//	nothing          One round if it is in the first round, and otherwise none.
+//	ranges in order  Up to mostRounds, and only those that the client will reach within horizon.
+//	a jump           None, until ordersAfterJump more ranges have come in order.
 //
 // The package guarantees that it names no range twice for one download, and that its memory
 // is bounded. Its answers are guesses, and a wrong one costs a needless fetch. It does no
@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// Horizon is how soon a range must be wanted to be worth fetching early.
-	Horizon = time.Second
+	// horizon is how soon a range must be wanted to be worth fetching early.
+	horizon = time.Second
 
 	perRound   = 10
 	mostRounds = 3
@@ -139,12 +139,12 @@ func (d *download) advance(now time.Time, number int64) {
 	}
 }
 
-// roundsAhead is how many rounds the client will take within Horizon, at its pace so far.
+// roundsAhead is how many rounds the client will take within horizon, at its pace so far.
 func (d *download) roundsAhead(now time.Time) int64 {
 	if d.ordersOwed > 0 {
 		return 0
 	}
 	// Ranges of one round start together, so less than a round says little about the pace.
 	eachRound := now.Sub(d.began) * perRound / time.Duration(max(perRound, d.furthest-d.first))
-	return min(mostRounds, int64(Horizon/max(eachRound, time.Millisecond)))
+	return min(mostRounds, int64(horizon/max(eachRound, time.Millisecond)))
 }

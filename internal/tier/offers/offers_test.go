@@ -50,8 +50,10 @@ func TestRowsAreClaimedByOneGatewayAtATime(t *testing.T) {
 	}
 	board.Post(0, id, Offer{Gateway: "cache", To: 16, Cached: true}) // it may be long gone
 	switch {
-	case !claim(0, "a", 0, 32) || !claim(0, "a", 0, 32):
+	case !claim(0, "a", 0, 32):
 		t.Error("the first gateway was refused")
+	case !claim(0, "a", 16, 32):
+		t.Error("its own claim stood in its way")
 	case claim(0, "b", 16, 32):
 		t.Error("two gateways claimed the same rows")
 	case board.Post(time.Second, id, Offer{Gateway: "c", To: 32}).Gateway != "a":
