@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// blockSize is what a stalled upload holds. See journal/slow-clients.md.
-	blockSize = 128 << 10
-	maxQueued = 8 // blocks: how far the receiver may run ahead of the slowest hash
+	blockSize = 256 << 10
+	maxQueued = 4 // blocks: how far the receiver may run ahead of the slowest hash
 )
 
 type block struct {
