@@ -35,6 +35,12 @@ groups:
         annotations:
           summary: The bucket takes writes more slowly than they arrive, so writers wait or get SlowDown.
 
+      - alert: MayflyScratchDiskFailing
+        expr: sum(increase(mayfly_scratch_failures_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway's scratch disk is full or broken, so slow clients may be refused or delay others.
+
       - alert: MayflyBucketUnreachable
         expr: |
           sum(rate(mayfly_backing_requests_total{outcome="failed"}[1m]))

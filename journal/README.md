@@ -24,6 +24,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [read-path](read-path.md) | What made reads faster, and what did not? |
 | [before-the-first-byte](before-the-first-byte.md) | Can the wake-up and the lookup be hidden? |
 | [admission-control](admission-control.md) | What happens when the bucket is slower than the writers? |
+| [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
 | [gateway-resident-memory](gateway-resident-memory.md) | How does a gateway move 2 GB in under 512 MB? |
 

@@ -25,7 +25,8 @@ acknowledged. With the bucket cut, the last of them got its 503 after 18 s. Four
   held for 2 s, to keep its tries few. While the bucket keeps up, a write waits up to 22 s instead. None waits beyond 27 s
   for its bytes to be durable.
 - **A dead bucket** fails one upload, which turns away everyone who is waiting.
-- **A sender that pauses** for a second gives back the memory that it has not filled.
+- **A sender that pauses** for a second gives back the memory that it has not filled. (This was later
+  replaced: see [slow clients](slow-clients.md).)
 
 ## Options, in a model
 
@@ -95,3 +96,4 @@ and the last 46 MB/s. The load differed too, so I cannot say how much of the gai
   303 ms, against a goal of 290. Segments of 2 MiB should save about 20 ms, but the peak would then take 3,000 PUTs a
   second and as many deletes, against a limit of 3,500 for both. I left them at 4 MiB.
 - Senders that stall hold a piece each until their 30 s are up, so about a hundred of them still fill a gateway.
+  [Since mended](slow-clients.md).

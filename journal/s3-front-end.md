@@ -54,6 +54,7 @@ refusal, pays a second read. `TestAHotReadCostsOneCatalogRead` and `TestACachedB
 
 **Stalls.** A deadline on each write would drop a client that is merely slow, since writes are megabytes. The
 connection instead looks every 3 s at whether anything went out, and gives up after ten empty looks.
+([Later](slow-clients.md) it became every 30 s.)
 
 ## What a PUT costs
 

@@ -198,3 +198,15 @@ These await a reviewer who did not write them. No load or seed was changed. [mis
 | --- | --- | --- |
 | `daysim`: `TheDayIsServedFromAPoolThatFollowsTheLoad` | It wanted 95 % of stages' bytes from memory, and failed at 94.1 %. It now wants 99 % for objects of 10 MB, 95 % for 100 MB and 75 % for 2 GB. | A full pool now leaves the tails of large objects to the bucket on purpose. The test is stricter for small objects and looser for large ones. |
 | `pool`: the transcripts | Their stripes had random part numbers, so nearly all counted as tails, and two transcripts failed. Each stripe is now a small file of its own. | Every expected output is as it was. `position.txt` covers large objects. |
+
+
+## Slow clients (52bb3b9, 02f1b6f)
+
+Not yet checked by another. Three drafts failed, and each time the store was changed and the test was not; see
+[slow clients](slow-clients.md#what-failed).
+
+| test | change | why |
+| --- | --- | --- |
+| `admission`: `SendersThatStopKeepNobodyWaiting` | Replaced. It had 70 senders stall, and asked only that the next write succeed, which allowed 22 s. It now has up to 1,000, allows 1.5 s, and lets them finish. The sender that has begun now ends its first upload before it stalls; before, that upload never ended. | It called `Pass.Fill`, which is gone. |
+| `tier`: the rig | It has a scratch disk, and settling now also waits for that to be empty. | The tier needs one. |
+| `s3api`: `AClientThatStallsIsDropped` | None, but it takes 10 s in place of 1 s, of the 20 that it allows. | A reader may now take nothing for ten times the stall limit. |
