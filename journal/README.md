@@ -22,6 +22,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [stripe-shape-and-linger](stripe-shape-and-linger.md) | How wide is a stripe, and how long does an instance stay awake? |
 | [waking-instances](waking-instances.md) | How does a gateway reach an instance that sleeps and cannot listen? |
 | [read-path](read-path.md) | What made reads faster, and what did not? |
+| [bursts](bursts.md) | Why was the tail no better than the bucket's on pipeline traffic? |
+| [sharing-between-gateways](sharing-between-gateways.md) | How do many gateways read one file without queueing at its holders? |
 | [before-the-first-byte](before-the-first-byte.md) | Can the wake-up and the lookup be hidden? |
 | [admission-control](admission-control.md) | What happens when the bucket is slower than the writers? |
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |

@@ -71,7 +71,7 @@ func (p *Pool) worthWaiting(open, need int) bool {
 	if open < need {
 		return p.growing()
 	}
-	return open < p.cfg.BaseWidth && p.starting() > open/3 && tier.Trial("wait", 1) == 1
+	return open < p.cfg.BaseWidth && p.starting() > open/3
 }
 
 // Unplaced has recovery load a stripe whose writer got no answer from Place.

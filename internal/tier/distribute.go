@@ -25,9 +25,6 @@ const (
 func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why Reason, enough func()) error {
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
-	for until := time.Now().Add(time.Duration(Trial("yield", 0)) * time.Millisecond); time.Now().Before(until) && t.lane.hurrying(); {
-		time.Sleep(5 * time.Millisecond)
-	}
 	targets, err := t.cfg.Directory.Place(ctx, s, why)
 	if err != nil || len(targets) == 0 {
 		return err

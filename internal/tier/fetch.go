@@ -131,7 +131,6 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder
 	}
 	f.race = race.New(time.Now(), race.Plan{
 		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: due, Patience: t.patience(),
-		Depth: Trial("depth", 2),
 	})
 	return f
 }
@@ -212,9 +211,7 @@ func (f *fetcher) wake(column int) {
 		Unhurried: !f.stripe.ID.First(), // a read's first byte waits for the first stripe
 		Delayed: func() {
 			delayed = true
-			if Trial("delay", 1) == 1 {
-				f.update(func() { f.race.Delayed(column) })
-			}
+			f.update(func() { f.race.Delayed(column) })
 		},
 	})
 	if err == nil && !delayed {
@@ -250,11 +247,8 @@ func (f *fetcher) lose(column int, err error) {
 
 func (f *fetcher) ask(i, column int) {
 	span := f.wanted[i].span
-	want := wire.Range{Chunk: stripe.ChunkID{Stripe: f.stripe.ID, Column: uint8(column)}}
+	want := wire.Range{Chunk: stripe.ChunkID{Stripe: f.stripe.ID, Column: uint8(column)}, Slack: time.Until(f.due)}
 	want.Offset, want.Length = span.InChunk()
-	if Trial("edf", 1) == 1 {
-		want.Slack = max(time.Until(f.due), -time.Minute)
-	}
 	f.sessions[column].Get(want, func(b []byte, err error) {
 		if err == nil && column < int(f.stripe.Data) && !span.Verify(column, b) {
 			err = errCorrupt

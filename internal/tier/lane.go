@@ -79,10 +79,3 @@ func (l *lane) update(change func()) {
 		l.waiting = l.waiting[1:]
 	}
 }
-
-// hurrying reports whether a burst of short reads is being fetched.
-func (l *lane) hurrying() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.short > 16<<20
-}

@@ -62,7 +62,7 @@ type shareRequest struct {
 // offer describes pieces to the shard's owner. Those that are cut to fit one reader's
 // range are of no use to other gateways.
 func (t *Tier) offer(first, last stripe.Span) offers.Offer {
-	if !isWhole(first) || !isWhole(last) || Trial("share", 1) == 0 {
+	if !isWhole(first) || !isWhole(last) {
 		return offers.Offer{}
 	}
 	return offers.Offer{Gateway: t.cfg.Peers.Address, From: first.From, To: last.To, Cached: t.cfg.CacheSize > 0}
@@ -115,11 +115,11 @@ func (t *Tier) share(ctx context.Context, request *shareRequest, to peer.Sender)
 func (t *Tier) fetchFromPeer(ctx context.Context, referral offers.Referral, pieces []*piece, fetchRest func([]*piece)) {
 	transfer, abandon := context.WithCancel(ctx)
 	defer abandon()
-	timeout := time.AfterFunc(time.Duration(Trial("promise", 100))*promiseTimeout/100, abandon)
+	timeout := time.AfterFunc(promiseTimeout, abandon)
 	defer timeout.Stop()
 	body, promised, others := t.askPeer(transfer, referral, pieces)
 	if body == nil {
-		if ctx.Err() == nil && Trial("promise", 100) == 100 {
+		if ctx.Err() == nil {
 			t.silentPeers.add(referral.Gateway)
 		}
 		fetchRest(pieces)

@@ -275,7 +275,7 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 
 // isBulk reports whether a fetch of size bytes should wait its turn in the lane.
 func (s *Stream) isBulk(size int) bool {
-	return Trial("lane", 1) == 1 && s.download() > readAhead && int64(size) >= s.tier.cfg.Shape.StripeSize()/4
+	return s.download() > readAhead && int64(size) >= s.tier.cfg.Shape.StripeSize()/4
 }
 
 // takesWholePieces reports whether the stream fetches a little beyond the ends of its

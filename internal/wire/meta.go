@@ -39,7 +39,8 @@ type Range struct {
 	Chunk          stripe.ChunkID
 	Offset, Length int
 	// Slack is how long from now the bytes are due, and is negative if they are overdue.
-	// An instance sends the earliest due first. It travels in whole microseconds.
+	// An instance sends the earliest due first. It travels in whole microseconds, which
+	// allows for half an hour either way.
 	Slack time.Duration
 }
 

@@ -14,7 +14,8 @@ const (
 	// decoded. It matters only when the holders are awake already.
 	headStart = time.Millisecond
 	// overdue is how long an answer may take before an idle holder is asked as
-	// well. It is about twice what an instance needs to send a piece's column.
+	// well. It is about twice what an instance needs to send a piece's column. A
+	// fetch with slack is put off by its holders on purpose, and waits an eighth of that longer.
 	overdue = 7 * time.Millisecond
 	// callLimitWait is about how long the platform's call limit puts off a holder. A fetch
 	// with more slack than this waits, and spares the bucket.
@@ -49,7 +50,6 @@ type Action struct {
 // Race is the state of one fetch.
 type Race struct {
 	need    int
-	depth   int
 	overdue time.Duration
 	pieces  []piece
 
@@ -83,14 +83,13 @@ type Plan struct {
 	Due time.Time
 	// Patience is how long instances may deliver nothing before the bucket joins the race.
 	Patience time.Duration
-	Depth    int
 }
 
 // New starts a race.
 func New(now time.Time, plan Plan) *Race {
 	slack := max(0, plan.Due.Sub(now))
 	return &Race{
-		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held, depth: plan.Depth,
+		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held,
 		start: now, due: plan.Due, progress: now, patience: plan.Patience, overdue: overdue + slack/8,
 	}
 }
@@ -115,12 +114,10 @@ func (r *Race) Step(now time.Time) (actions []Action) {
 // least busy, send the most, and no column is sent for nothing.
 func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 	for column := range r.live.all() {
-		useful, owed := false, 0
+		useful, idle := false, r.awake.has(column)
 		for _, p := range r.pieces {
 			useful = useful || p.open() && !p.have.has(column)
-			if p.asked.has(column) {
-				owed++
-			}
+			idle = idle && !p.asked.has(column)
 		}
 		switch {
 		case useful && !r.woken.has(column):
@@ -132,16 +129,10 @@ func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 				r.pieces[i].asked = r.pieces[i].asked.without(column)
 			}
 			actions = append(actions, Action{Kind: Sleep, Column: column})
-		case r.awake.has(column) && (column < r.need || !now.Before(r.start.Add(headStart))):
-			for ; owed < r.depth; owed++ {
-				i := r.shortOf(now, column, owed)
-				if i < 0 {
-					break
-				}
-				if owed == 0 {
-					r.askedAt[column] = now
-				}
+		case idle && (column < r.need || !now.Before(r.start.Add(headStart))):
+			if i := r.shortOf(now, column); i >= 0 {
 				r.pieces[i].asked = r.pieces[i].asked.With(column)
+				r.askedAt[column] = now
 				actions = append(actions, Action{Kind: Ask, Column: column, Piece: i})
 			}
 		}
@@ -151,18 +142,15 @@ func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 
 // shortOf returns the first piece that could use a column, or -1. A holder that is
 // overdue is not counted on.
-func (r *Race) shortOf(now time.Time, column, owed int) int {
+func (r *Race) shortOf(now time.Time, column int) int {
 	prompt := r.live
 	for other := range r.live.all() {
 		if !now.Before(r.askedAt[other].Add(r.overdue)) {
 			prompt = prompt.without(other)
 		}
 	}
-	if owed > 0 && !prompt.has(column) {
-		return -1
-	}
 	for i, p := range r.pieces {
-		if p.open() && !(p.have | p.asked).has(column) && (p.have|p.asked&prompt).count() < r.need {
+		if p.open() && !p.have.has(column) && (p.have|p.asked&prompt).count() < r.need {
 			return i
 		}
 	}
@@ -265,7 +253,6 @@ func (r *Race) Lost(column int) bool {
 // Answered reports a column from its holder, and returns whether to keep it.
 func (r *Race) Answered(now time.Time, piece, column int) bool {
 	r.pieces[piece].asked = r.pieces[piece].asked.without(column)
-	r.askedAt[column] = now
 	return r.live.has(column) && r.Delivered(now, piece, column)
 }
 

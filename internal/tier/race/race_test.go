@@ -85,7 +85,7 @@ func playWithSlack(t *testing.T, draw *rand.Rand, need, pieces int, fates []fate
 			held = held.With(column)
 		}
 	}
-	w.race = New(w.now, Plan{Need: need, Pieces: pieces, Held: held, Due: w.now.Add(slack), Patience: 100 * time.Millisecond, Depth: 2})
+	w.race = New(w.now, Plan{Need: need, Pieces: pieces, Held: held, Due: w.now.Add(slack), Patience: 100 * time.Millisecond})
 	for limit := w.now.Add(2 * time.Second); ; {
 		for _, a := range w.race.Step(w.now) {
 			w.perform(a)
