@@ -105,6 +105,7 @@ func hedge[T any](ctx context.Context, policy *hedgePolicy, size int64, send fun
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	start()
+	overdue := false
 	for decider == nil {
 		select {
 		case a := <-ended:
@@ -113,6 +114,11 @@ func hedge[T any](ctx context.Context, policy *hedgePolicy, size int64, send fun
 				decider = a
 			}
 		case <-timer.C:
+			if !overdue {
+				overdue = true
+				policy.countOverdue(1)
+				defer policy.countOverdue(-1)
+			}
 			allowed := policy.spend(time.Now())
 			if allowed {
 				start()

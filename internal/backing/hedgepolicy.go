@@ -23,7 +23,10 @@ const (
 	// A bucket whose requests usually take overloaded is short of bandwidth. Hedges would
 	// only take more of it, so it gets none.
 	overloaded = 750 * time.Millisecond
-	never      = time.Duration(math.MaxInt64)
+	// When many requests are overdue together, that is not chance either: the bucket has just
+	// turned slow, or all of them hang. One hedge in every probeGap is enough to tell which.
+	probeGap = 4 * time.Second
+	never    = time.Duration(math.MaxInt64)
 )
 
 // allowance bounds the hedges of one kind of request. Besides those that requests earn, one
@@ -31,13 +34,16 @@ const (
 type allowance struct {
 	perRequest float64 // hedges earned
 	saved      float64 // the most that can be saved up
+	byChance   int     // the most requests that can be overdue together by chance
 }
 
-func readAllowance() allowance { return allowance{perRequest: 1.0 / 8, saved: 20} }
+func readAllowance() allowance {
+	return allowance{perRequest: 1.0 / 8, saved: 20, byChance: math.MaxInt}
+}
 
 // writeAllowance is smaller, because a PUT costs twelve times as much as a GET, and its body
 // takes bandwidth from the others.
-func writeAllowance() allowance { return allowance{perRequest: 1.0 / 20, saved: 5} }
+func writeAllowance() allowance { return allowance{perRequest: 1.0 / 20, saved: 5, byChance: 3} }
 
 // hedgePolicy decides when a request is overdue, and whether a hedge can be afforded.
 // When the whole bucket is slow, the budget bounds the harm until the delay has caught
@@ -48,6 +54,8 @@ type hedgePolicy struct {
 	mu       sync.Mutex
 	budget   float64
 	earnedAt time.Time
+	spentAt  time.Time
+	overdue  int // requests that have passed their delay, and are still undecided
 	// bySize has one history for each power of two of a body's size.
 	bySize map[int]*history
 }
@@ -105,15 +113,24 @@ func (p *hedgePolicy) end(now time.Time, size int64, took time.Duration, err err
 	}
 }
 
+// countOverdue changes the number of requests that are overdue.
+func (p *hedgePolicy) countOverdue(change int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.overdue += change
+}
+
 // spend takes one hedge from the budget, if it has one.
 func (p *hedgePolicy) spend(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.budget = min(p.budget+now.Sub(p.earnedAt).Seconds(), p.saved)
 	p.earnedAt = now
-	if p.budget < 1 {
+	probesOnly := p.overdue > p.byChance
+	if p.budget < 1 || probesOnly && now.Sub(p.spentAt) < probeGap {
 		return false
 	}
+	p.spentAt = now
 	p.budget--
 	return true
 }
