@@ -40,6 +40,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,22 +55,29 @@ const (
 	maxAnnounced = 256 << 20
 	// parallelChecks is how many unconfirmed parts one request looks for at once.
 	parallelChecks = 16
+	// beganWithin is how old a reading of the log's position may be that says when a part
+	// began. An older one is safe too: the collector only refuses the part that much sooner.
+	beganWithin = time.Second
 )
 
-// PutPart writes a part, in place of any earlier one of that number.
+// PutPart writes a part, in place of any earlier one of that number. The log judges whether
+// the upload is open, so a caller should look first if it wants to spare a body that is bound to fail.
 func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string, number int, body Body) (object.Part, error) {
 	if number < 1 || number > object.MaxParts {
 		return object.Part{}, object.ErrInvalidPart
 	}
-	_, snapshot, err := s.catalog.Upload(ctx, b, key, id)
+	content, wellFormed := object.UploadContent(id)
+	if !wellFormed {
+		return object.Part{}, object.ErrNoSuchUpload
+	}
+	began, err := s.catalog.RecentEntry(ctx, beganWithin)
 	if err != nil {
 		return object.Part{}, err
 	}
-	content, _ := object.UploadContent(id)
 	defer s.pins.hold(content)()
 	blob := stripe.NewPart(content, number, body.Size, s.tier.PartShape(number, body.Size))
 	op := catalog.PutPart{
-		Bucket: b, Key: key, ID: id, Began: snapshot.Head.Number,
+		Bucket: b, Key: key, ID: id, Began: began,
 		Part: object.Part{Number: number, Size: body.Size, Blob: blob},
 	}
 
