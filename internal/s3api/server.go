@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/s3api/auth"
+	"mayfly/internal/s3api/payload"
 	"mayfly/internal/spool"
 	"mayfly/internal/store"
 	"mayfly/internal/trace"
@@ -41,6 +42,8 @@ const (
 	// checked later, where it can get S3's answer.
 	maxHeaderBytes = 32 << 10
 	maxConnections = 16 << 10
+	// hashingBudget bounds the bytes that all uploads together may have received ahead of their hashes.
+	hashingBudget = 64 << 20
 )
 
 // Config says what to serve, and to whom.
@@ -95,7 +98,8 @@ type Server struct {
 	buckets    bucketCache
 	documents  *semaphore.Weighted // bytes of large XML bodies being held
 	replies    *semaphore.Weighted // and of large answers
-	downloads  atomic.Int64        // GETs under way
+	hashing    payload.Headroom
+	downloads  atomic.Int64 // GETs under way
 	agents     agentState
 }
 
@@ -118,6 +122,7 @@ func New(config Config) (*Server, error) {
 		vocabulary: newVocabulary(),
 		documents:  semaphore.NewWeighted(documentBudget),
 		replies:    semaphore.NewWeighted(replyBudget),
+		hashing:    payload.NewHeadroom(hashingBudget),
 	}
 	for _, u := range config.Users {
 		s.users[u.AccessKey], s.verifier.Secrets[u.AccessKey] = u, u.SecretKey

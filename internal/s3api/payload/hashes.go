@@ -8,12 +8,24 @@ import (
 
 const (
 	blockSize = 256 << 10
-	maxQueued = 4 // blocks: how far the receiver may run ahead of the slowest hash
+	// The receiver of a body may always be ownBlocks ahead of its slowest hash, and up to
+	// maxQueued with blocks that it borrows. See journal/what-a-write-waits-for.md.
+	ownBlocks = 4
+	maxQueued = 32
 )
+
+// Headroom is memory that bodies borrow so as to be received faster than they are hashed. The
+// bytes of a part can then leave for the bucket while its MD5 is still being computed. A body
+// that finds none left is received at the speed of its hashes.
+type Headroom chan struct{}
+
+// NewHeadroom returns room for so many bytes, to be shared by any number of bodies.
+func NewHeadroom(bytes int) Headroom { return make(Headroom, bytes/blockSize) }
 
 type block struct {
 	bytes [blockSize]byte
 	users atomic.Int32
+	room  Headroom // which counts it while it is queued
 }
 
 var blockPool = sync.Pool{New: func() any { return new(block) }}
@@ -23,11 +35,12 @@ var blockPool = sync.Pool{New: func() any { return new(block) }}
 // receiving, coding and every other hash. The price is one copy of the bytes.
 // An upload that is waiting for its turn holds one block at most.
 type hashes struct {
-	all     []hash.Hash
-	queues  []chan *block // started by the first full block; a small body needs none
-	running sync.WaitGroup
-	current *block
-	filled  int
+	all         []hash.Hash
+	queues      []chan *block // started by the first full block; a small body needs none
+	own, shared Headroom      // shared may be nil
+	running     sync.WaitGroup
+	current     *block
+	filled      int
 }
 
 func (h *hashes) add(one hash.Hash) hash.Hash {
@@ -51,6 +64,7 @@ func (h *hashes) handOver() {
 	if h.queues == nil {
 		h.start()
 	}
+	h.current.room = h.takeRoom()
 	h.current.users.Store(int32(len(h.queues)))
 	for _, queue := range h.queues {
 		queue <- h.current
@@ -58,7 +72,23 @@ func (h *hashes) handOver() {
 	h.current = nil
 }
 
+// takeRoom waits for room for one more block, and prefers the body's own.
+func (h *hashes) takeRoom() Headroom {
+	select {
+	case h.own <- struct{}{}:
+		return h.own
+	default:
+	}
+	select {
+	case h.own <- struct{}{}:
+		return h.own
+	case h.shared <- struct{}{}:
+		return h.shared
+	}
+}
+
 func (h *hashes) start() {
+	h.own = make(Headroom, ownBlocks)
 	for _, one := range h.all {
 		queue := make(chan *block, maxQueued)
 		h.queues = append(h.queues, queue)
@@ -66,6 +96,7 @@ func (h *hashes) start() {
 			for b := range queue {
 				one.Write(b.bytes[:])
 				if b.users.Add(-1) == 0 {
+					<-b.room
 					blockPool.Put(b)
 				}
 			}

@@ -54,6 +54,9 @@ func (p Promise) Open(r io.Reader) *Body {
 	return b
 }
 
+// RunAhead lets the body borrow from room. Call it before the first Read.
+func (b *Body) RunAhead(room Headroom) { b.hashes.shared = room }
+
 // Read yields at most the promised size, and fails if the body is shorter.
 func (b *Body) Read(p []byte) (int, error) {
 	if b.err != nil {
