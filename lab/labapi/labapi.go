@@ -106,6 +106,8 @@ type BackingStats struct {
 	PutBytes       int64 `json:"put_bytes"`
 	Throttled      int64 `json:"throttled"`
 	StoredBytes    int64 `json:"stored_bytes"`
+	// Overruns counts the PUTs that the server's own disk or processors made much later than it meant to.
+	Overruns int64 `json:"overruns"`
 }
 
 // Role is a kind of process.

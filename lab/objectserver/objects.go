@@ -12,7 +12,12 @@ import (
 	"mayfly/lab/objectserver/disk"
 )
 
-const maxPartNumber = 10000
+const (
+	maxPartNumber = 10000
+	// overrun is how long after its drawn wait a write must end for the machine to be at fault.
+	// S3 has no disk that fills up with work, so a benchmark with overruns has measured the lab.
+	overrun = 100 * time.Millisecond
+)
 
 func quote(etag string) string   { return `"` + etag + `"` }
 func unquote(etag string) string { return strings.Trim(etag, `"`) }
@@ -62,6 +67,9 @@ func (x *exchange) store(commit func(disk.Object) error) error {
 	record := disk.Object{Size: size, ETag: etag, Modified: time.Now(), Headers: x.keptHeaders(), Pieces: []disk.Piece{piece}}
 	if err := commit(record); err != nil {
 		return err
+	}
+	if time.Since(x.received) > x.wait+overrun {
+		x.panel.overruns.Add(1)
 	}
 	x.setETag(etag)
 	return x.answer(http.StatusOK)

@@ -44,6 +44,8 @@ type panelFile struct {
 	cutSources                         [maxCutSources]atomic.Uint32
 	factor, totalMBps                  atomicFloat
 	errors, resets, hangs, lostReplies atomicFloat
+
+	overruns atomic.Int64
 }
 
 type atomicFloat struct{ bits atomic.Uint64 }
@@ -67,7 +69,7 @@ func (p *Panel) Stats() labapi.BackingStats {
 		GetRequests: s.gets.Load(), PutRequests: s.puts.Load(),
 		DeleteRequests: s.deletes.Load(), ListRequests: s.lists.Load(),
 		GetBytes: s.getBytes.Load(), PutBytes: s.putBytes.Load(),
-		Throttled: s.throttled.Load(), StoredBytes: s.storedBytes.Load(),
+		Throttled: s.throttled.Load(), StoredBytes: s.storedBytes.Load(), Overruns: s.overruns.Load(),
 	}
 }
 

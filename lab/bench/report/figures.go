@@ -52,6 +52,7 @@ func (f Figures) addBucket(before, after labapi.BackingStats, seconds, movedGB f
 	requests := float64(count(after) - count(before))
 	f.ratio("bucket_requests_s", requests, seconds)
 	f.ratio("bucket_throttled_pct", 100*float64(after.Throttled-before.Throttled), requests)
+	f["bucket_overruns"] = float64(after.Overruns - before.Overruns)
 	f.ratio("bucket_puts_per_gb", float64(after.PutRequests-before.PutRequests), movedGB)
 	f.ratio("bucket_gets_per_gb", float64(after.GetRequests-before.GetRequests), movedGB)
 	f.ratio("bucket_lists_s", float64(after.ListRequests-before.ListRequests), seconds)
