@@ -158,7 +158,7 @@ type pipeline struct {
 	won     bool // some entry of the streak has been applied
 }
 
-// streak returns nil once the queue is empty and all its entries are applied.
+// streak returns nil once nothing in the queue is due and all its entries are applied.
 func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) error {
 	snapshot, err := a.catalog.Snapshot(ctx)
 	if err != nil {
@@ -177,7 +177,8 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 	var gapEnds <-chan time.Time
 	var applying <-chan landing // nil unless the leading flights are being applied
 	for {
-		if len(p.flights) == 0 || len(p.flights) < p.depth && time.Since(launched) >= gap {
+		mayLaunch := len(p.flights) == 0 || len(p.flights) < p.depth && time.Since(launched) >= gap
+		if mayLaunch && a.anyDue() {
 			if requests := a.take(maxBatch, maxBatchBytes); len(requests) > 0 {
 				a.launch(ctx, p, requests)
 				launched, gapEnds = time.Now(), time.After(gap)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
@@ -16,6 +17,11 @@ const (
 	maxQueuedBytes = 64 << 20
 	maxBatch       = 1000
 	maxBatchBytes  = 256 << 10 // passed by one command at most
+
+	// maxLinger is how long the confirmation of a part waits for a command to share an entry
+	// with. Its writer does not wait for it, and an entry of its own would cost a request and delay the
+	// Complete that often follows it. See journal/what-a-write-waits-for.md.
+	maxLinger = 100 * time.Millisecond
 )
 
 var errOutrun = errors.New("another appender is at work")
@@ -24,6 +30,7 @@ var errOutrun = errors.New("another appender is at work")
 type request struct {
 	catalog.Command
 	size   int
+	due    time.Time // from then on it is worth an entry
 	caller context.Context
 	result chan catalog.Result // closed if the request is handed back
 }
@@ -39,12 +46,19 @@ type queue struct {
 
 // submit queues commands and waits for all their results.
 func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catalog.Result, error) {
-	requests := make([]request, len(commands))
+	linger := lingerOf(commands)
+	requests, due := make([]request, len(commands)), time.Now().Add(linger)
 	for i, c := range commands {
-		requests[i] = request{Command: c, size: c.Size(), caller: ctx, result: make(chan catalog.Result, 1)}
+		requests[i] = request{Command: c, size: c.Size(), due: due, caller: ctx, result: make(chan catalog.Result, 1)}
 	}
 	if len(requests) > 0 && !q.add(requests) {
 		return nil, object.ErrBusy
+	}
+	if linger == 0 {
+		signal(q.wake)
+	} else {
+		alarm := time.AfterFunc(linger, func() { signal(q.wake) })
+		defer alarm.Stop()
 	}
 	results := make([]catalog.Result, len(requests))
 	for i, r := range requests {
@@ -61,6 +75,24 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catal
 	return results, nil
 }
 
+// lingerOf returns how long commands may wait for others.
+func lingerOf(commands []catalog.Command) time.Duration {
+	for _, c := range commands {
+		if _, confirms := c.Op.(catalog.ConfirmPart); !confirms {
+			return 0
+		}
+	}
+	return maxLinger
+}
+
+// anyDue reports whether some request is worth an entry now.
+func (q *queue) anyDue() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	return slices.ContainsFunc(q.requests, func(r request) bool { return !now.Before(r.due) })
+}
+
 func (q *queue) add(requests []request) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -68,7 +100,6 @@ func (q *queue) add(requests []request) bool {
 		return false
 	}
 	q.requests, q.size = append(q.requests, requests...), q.size+sizeOf(requests)
-	signal(q.wake)
 	return true
 }
 

@@ -26,7 +26,8 @@ package store
 //     one, and leave the part out.
 //  3. At 100 ms the last segment is durable. The gateway sends the confirmation and answers.
 //  4. At 102 ms the client completes the upload. Its gateway sees part 3 unconfirmed, and commits
-//     Complete anyway. That follows the confirmation in the log, so it succeeds.
+//     Complete anyway. The confirmation has been waiting for an entry to share, and goes
+//     into the log just ahead of it, so it succeeds.
 //
 // Had the writer died in step 3 with its confirmation unsent, the log would have refused
 // Complete. The second gateway would then have found the segments in the bucket, confirmed the

@@ -54,11 +54,22 @@ func TestAPartAndItsCompletionEachWaitForTheBucketOnce(t *testing.T) {
 		sent := time.Now()
 		time.Sleep(time.Millisecond) // the answer goes to the client, and its next request comes back
 		u.completes(nil, part)
-		if sending, completing := sent.Sub(began), time.Since(sent); max(sending, completing) >= 2*trip {
+		if sending, completing := sent.Sub(began), time.Since(sent); max(sending, completing) > trip+time.Millisecond {
 			f.t.Errorf("the part took %v, and completing it %v", sending, completing)
 		}
 		f.rest()
 		f.holds("k", large(1))
+	})
+}
+
+func TestAPartIsConfirmedEvenIfNothingFollowsIt(t *testing.T) {
+	run(t, func(f fixture) {
+		u := f.upload()
+		part := u.send(1, large(1))
+		time.Sleep(time.Second)
+		f.slowBucket(backingtest.Fail, backingtest.None)
+		u.lists(10, false, part)
+		f.rest()
 	})
 }
 
