@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"mayfly/internal/trial"
 	"slices"
 	"sync"
 	"time"
@@ -82,7 +83,7 @@ func lingerOf(commands []catalog.Command) time.Duration {
 			return 0
 		}
 	}
-	return maxLinger
+	return time.Duration(trial.N("LAZY", int(maxLinger/time.Millisecond))) * time.Millisecond
 }
 
 // anyDue reports whether some request is worth an entry now.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"fmt"
+	"mayfly/internal/trial"
 	"strconv"
 	"strings"
 
@@ -25,6 +26,7 @@ type completion struct {
 }
 
 func (c *call) completeUpload() error {
+	defer trial.T("complete")()
 	asked, err := c.readCompletion()
 	if err != nil {
 		return err
