@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"mayfly/internal/trial"
 	"sync"
 	"time"
 
@@ -174,7 +173,6 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 		}
 	}
 	p.catalog = a.catalog.Lookahead(p.head)
-	gap := time.Duration(trial.N("GAP", int(gap/time.Millisecond))) * time.Millisecond
 	var launched time.Time
 	var gapEnds <-chan time.Time
 	var applying <-chan landing // nil unless the leading flights are being applied

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"mayfly/internal/trial"
 	"sync"
 	"time"
 
@@ -57,26 +56,7 @@ func straightTo(bucket backing.Bucket) paths { return paths{direct{bucket}} }
 // try sends the same bytes, so it does not matter which of them lands, or when.
 func (ps paths) claim(ctx context.Context, number uint64, data []byte, hedge *hedgeDelay) error {
 	began, delay := time.Now(), hedge.get()
-	won, err := insist(ctx, ps, delay, func(ctx context.Context, p Path) (bool, error) {
-		if trial.N("TWIN", 0) == 0 {
-			return p.Claim(ctx, number, data)
-		}
-		type answer struct {
-			won bool
-			err error
-		}
-		answers := make(chan answer, 2)
-		for range 2 {
-			go func() {
-				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestLimit)
-				defer cancel()
-				won, err := p.Claim(ctx, number, data)
-				answers <- answer{won, err}
-			}()
-		}
-		a := <-answers
-		return a.won, a.err
-	})
+	won, err := insist(ctx, ps, delay, func(ctx context.Context, p Path) (bool, error) { return p.Claim(ctx, number, data) })
 	hedge.learn(time.Since(began) > delay)
 	if err == nil && !won {
 		return errTaken

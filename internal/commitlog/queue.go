@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"mayfly/internal/trial"
 	"slices"
 	"sync"
 	"time"
@@ -83,7 +82,7 @@ func lingerOf(commands []catalog.Command) time.Duration {
 			return 0
 		}
 	}
-	return time.Duration(trial.N("LAZY", int(maxLinger/time.Millisecond))) * time.Millisecond
+	return maxLinger
 }
 
 // anyDue reports whether some request is worth an entry now.

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"fmt"
-	"mayfly/internal/trial"
 	"strconv"
 	"strings"
 
@@ -26,7 +25,6 @@ type completion struct {
 }
 
 func (c *call) completeUpload() error {
-	defer trial.T("complete")()
 	asked, err := c.readCompletion()
 	if err != nil {
 		return err

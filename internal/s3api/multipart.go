@@ -1,8 +1,6 @@
 package s3api
 
 import (
-	"context"
-	"mayfly/internal/trial"
 	"net/http"
 	"strconv"
 	"strings"
@@ -15,7 +13,6 @@ import (
 )
 
 func (c *call) createUpload() (err error) {
-	defer trial.T("create")()
 	u := object.Upload{Key: c.key, Initiator: c.user.Name}
 	if u.Initiator == "" {
 		return s3err.GetAPIError(s3err.ErrAnonymousCreateMp)
@@ -67,7 +64,6 @@ func (c *call) partNumber() (int, error) {
 }
 
 func (c *call) putOrCopyPart() error {
-	defer trial.T("part")()
 	number, err := c.partNumber()
 	if err != nil {
 		return err
@@ -95,7 +91,7 @@ func (c *call) putPart(u object.Upload, number int) error {
 	}
 	body, release := c.upload(promise, from)
 	defer release()
-	part, err := c.store.PutPart(context.WithValue(c.ctx, trial.K{}, c.key), c.bucket.BucketRef, c.key, u.ID, number, body)
+	part, err := c.store.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"io"
-	"mayfly/internal/trial"
 	"net/http"
 	"strconv"
 
@@ -82,9 +81,7 @@ func (c *call) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
 // upload hands bytes to the store, which commits them only if they keep the promise.
 func (c *call) upload(promise payload.Promise, from io.Reader) (_ store.Body, release func()) {
 	body := promise.Open(from)
-	if trial.N("AHEAD", 1) == 1 {
-		body.RunAhead(c.hashing)
-	}
+	body.RunAhead(c.hashing)
 	finish := func() (object.Digest, error) {
 		verified, err := body.Verify()
 		digest := object.Digest{ETag: verified.ETag}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
@@ -55,11 +54,6 @@ func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string
 	}
 	if v.Digest, err = finish(u, parts); err != nil {
 		return object.Version{}, err
-	}
-	if strings.Contains(key, "verify") {
-		if err := s.verify(ctx, parts); err != nil {
-			return v, err
-		}
 	}
 	// The confirmations of the last parts are usually ahead of us in the log. See part.go.
 	err = s.commitComplete(ctx, b, id, &v, c)

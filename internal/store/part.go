@@ -39,7 +39,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"mayfly/internal/trial"
 	"slices"
 	"sync"
 	"time"
@@ -78,22 +77,13 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	}
 	defer s.pins.hold(content)()
 	blob := stripe.NewPart(content, number, body.Size, s.tier.PartShape(number, body.Size))
-	if trial.Has(ctx, "E") && blob.Shape.Data == 5 {
-		blob.Shape.Data = 6
-	}
-	blob.Attempt |= uint64(trial.N("SEG", 0)) << 56
-	for _, n := range []uint64{1, 3, 5} {
-		if trial.Has(ctx, "S"+string(rune('0'+n))) {
-			blob.Attempt |= n << 56
-		}
-	}
 	op := catalog.PutPart{
 		Bucket: b, Key: key, ID: id, Began: began,
 		Part: object.Part{Number: number, Size: body.Size, Blob: blob},
 	}
 
 	early := &announcement{}
-	if body.Size > object.MaxInline && body.Size <= maxAnnounced && !trial.Has(ctx, "serial") {
+	if body.Size > object.MaxInline && body.Size <= maxAnnounced {
 		body, early = s.announceAtEnd(ctx, catalog.AnnouncePart(op), body)
 	}
 	// A tiny first part is too small to be followed, so it is a whole tiny object.
@@ -103,9 +93,6 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, err
 	}
 	op.Part.Number = number
-	if trial.N("EACH", 0) == 1 || trial.Has(ctx, "each") {
-		s.tier.AwaitMemory(ctx, content)
-	}
 
 	announced, err := early.wait()
 	if err != nil {
@@ -114,9 +101,7 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	if !announced {
 		return op.Part, s.commit(ctx, op)
 	}
-	if !trial.Has(ctx, "verify") {
-		s.log.CommitInBackground(catalog.Confirmation(early.part))
-	}
+	s.log.CommitInBackground(catalog.Confirmation(early.part))
 	return early.part, nil
 }
 
@@ -282,7 +267,6 @@ func (s *Store) missingBlobs(ctx context.Context, parts []object.Part) (map[stri
 // confirmDurable confirms those of an upload's unconfirmed parts that the bucket holds whole.
 // It reads their records afresh, since their writers' confirmations may only have been late.
 func (s *Store) confirmDurable(ctx context.Context, b object.BucketRef, key, id string) error {
-	defer trial.T("overtaken")()
 	_, parts, err := s.partRecords(ctx, b, key, id, 0, object.MaxParts)
 	if errors.Is(err, object.ErrNoSuchUpload) {
 		return nil
@@ -307,16 +291,5 @@ func (s *Store) confirmDurable(ctx context.Context, b object.BucketRef, key, id 
 	for _, r := range results {
 		err = errors.Join(err, r.Err())
 	}
-	return err
-}
-
-func (s *Store) verify(ctx context.Context, parts []object.Part) error {
-	missing, err := s.missingBlobs(ctx, parts)
-	for _, p := range parts {
-		if err == nil && !missing[p.Blob] {
-			s.log.CommitInBackground(catalog.Confirmation(p))
-		}
-	}
-	time.Sleep(time.Millisecond)
 	return err
 }

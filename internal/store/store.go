@@ -15,7 +15,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"mayfly/internal/trial"
 	"time"
 
 	"mayfly/internal/catalog"
@@ -30,8 +29,6 @@ type Tier interface {
 	PartShape(number int, size int64) stripe.Shape
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
 	Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error
-	// AwaitMemory gives what was written here a little time to become readable from memory.
-	AwaitMemory(ctx context.Context, content stripe.ContentID)
 	// Durable reports whether the bucket holds all of a blob.
 	Durable(ctx context.Context, blob stripe.Blob) (bool, error)
 	// Open returns a range of the blobs laid end to end.
@@ -77,16 +74,10 @@ func (s *Store) commit(ctx context.Context, op catalog.Op) error {
 }
 
 // commitVersion commits an op that makes v, and gives v the date that the catalog settled on.
-// It then lets the copies of v's bytes reach memory, which they mostly have during the commit.
 func (s *Store) commitVersion(ctx context.Context, op catalog.Op, v *object.Version) error {
 	result, err := s.log.Commit(ctx, op)
-	if err != nil {
-		return err
-	}
 	v.Modified = cmp.Or(result.Modified, v.Modified)
-	defer trial.T("memory")()
-	s.tier.AwaitMemory(ctx, v.Content)
-	return nil
+	return err
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.

@@ -110,12 +110,7 @@ type Segment struct {
 }
 
 // SegmentCount is the number of objects that the stripe has in the bucket.
-func (s Stripe) SegmentCount() int {
-	if n := int(s.ID.Attempt >> 56); n > 0 {
-		return min(n, int(s.Data), ceilDiv(int(s.Size), 1<<20))
-	}
-	return min(int(s.Data), ceilDiv(int(s.Size), segmentSize))
-}
+func (s Stripe) SegmentCount() int { return min(int(s.Data), ceilDiv(int(s.Size), segmentSize)) }
 
 // Segments lists them, in column order.
 func (s Stripe) Segments() []Segment {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"mayfly/internal/trial"
 	"sync"
 
 	"mayfly/internal/admission"
@@ -42,16 +41,12 @@ func (w *write) receive(s stripe.Stripe, body io.Reader, pass *admission.Pass) (
 	} else {
 		defer context.AfterFunc(pass.Evicted(), in.evict)()
 	}
-	d := trial.T("receive")
 	err := in.readFrom(w.ctx, body)
-	d()
 	if err == nil {
 		err = in.end()
 	}
 	if err == nil {
-		d = trial.T("turn")
 		err = pass.AwaitTurn(w.ctx)
-		d()
 	}
 	if err != nil {
 		return nil, err

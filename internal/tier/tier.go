@@ -61,7 +61,6 @@ type Tier struct {
 	downloads downloadTracker
 	cores     headroom
 	uploads   *admission.Gate
-	arrivals  arrivals
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
 	refills   *semaphore.Weighted

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"mayfly/internal/trial"
 	"sync"
 	"time"
 
@@ -22,11 +21,14 @@ const (
 	putTimeout = 4 * time.Second
 	// copyGrace is how long that copy may outlast the upload when memory is short.
 	copyGrace = 750 * time.Millisecond
+	// warmWait is how long a durable write waits to be readable from memory too,
+	// since its reader is usually next in line.
+	warmWait = 2 * time.Second
 )
 
 // Write reads exactly blob.Size bytes. When it returns nil they are durable in
-// the bucket. They may still be on their way into memory: see AwaitMemory. Writes
-// share a slow bucket fairly by client.
+// the bucket, and most likely in memory as well. Writes share a slow bucket
+// fairly by client.
 func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
 	w := &write{Tier: t, blob: blob, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
@@ -35,9 +37,10 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body 
 	err := w.makeDurable(body)
 	if err == nil {
 		t.written.Add(blob.Size)
+		w.awaitReadable()
 		return nil
 	}
-	if w.sentAny {
+	if len(w.readable) > 0 {
 		go func() { // only once the copies have landed is there something to forget
 			w.copies.Wait()
 			t.Forget([]stripe.Blob{blob})
@@ -58,9 +61,9 @@ type write struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc // the first cause is the write's error
 
-	sent    sync.WaitGroup // stripes on their way to the bucket
-	copies  sync.WaitGroup // and to memory
-	sentAny bool
+	sent     sync.WaitGroup  // stripes on their way to the bucket
+	copies   sync.WaitGroup  // and to memory
+	readable []chan struct{} // by stripe; closed when memory has enough of it, or never will
 }
 
 func (w *write) makeDurable(body io.Reader) error {
@@ -80,6 +83,17 @@ func (w *write) makeDurable(body io.Reader) error {
 	return context.Cause(w.ctx)
 }
 
+func (w *write) awaitReadable() {
+	patience := time.After(warmWait)
+	for _, readable := range w.readable {
+		select {
+		case <-readable:
+		case <-patience:
+			return
+		}
+	}
+}
+
 // admit waits for memory, receives a stripe, waits for its turn, and sends it off.
 func (w *write) admit(s stripe.Stripe, body io.Reader) error {
 	pass, err := w.gate.Enter(w.ctx, int64(s.Size))
@@ -97,8 +111,8 @@ func (w *write) admit(s stripe.Stripe, body io.Reader) error {
 
 // send puts a stripe into the bucket and into memory at once, in the background.
 func (w *write) send(s stripe.Stripe, data grid, pass *admission.Pass) {
-	w.sentAny = true
-	uploaded, enough := make(chan struct{}), w.arrivals.expect(s.ID.Content)
+	uploaded, readable := make(chan struct{}), make(chan struct{})
+	w.readable = append(w.readable, readable)
 	copying, endCopy := context.WithCancel(context.WithoutCancel(w.ctx))
 	w.sent.Go(func() {
 		defer close(uploaded)
@@ -110,6 +124,7 @@ func (w *write) send(s stripe.Stripe, data grid, pass *admission.Pass) {
 		go w.endIfInTheWay(copying, endCopy)
 	})
 	w.copies.Go(func() {
+		enough := sync.OnceFunc(func() { close(readable) })
 		// Best effort: a stripe that misses memory is read from the bucket.
 		_ = w.distribute(copying, s, data, Written, enough)
 		endCopy()
@@ -136,7 +151,6 @@ func (t *Tier) endIfInTheWay(copying context.Context, end func()) {
 }
 
 func (w *write) upload(s stripe.Stripe, data grid) error {
-	defer trial.T("g.upload")()
 	g, together := errgroup.WithContext(w.ctx)
 	for _, segment := range s.Segments() {
 		g.Go(func() error {

@@ -81,9 +81,6 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ string, body io.Rea
 	return nil
 }
 
-// AwaitMemory implements store.Tier.
-func (Tier) AwaitMemory(context.Context, stripe.ContentID) {}
-
 // Durable implements store.Tier.
 func (t Tier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
 	_, err := t.Bucket.Get(ctx, blob.SegmentKeys()[0])

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"mayfly/internal/trial"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -95,9 +94,7 @@ func (f *files) create() (file *os.File, number int64, err error) {
 // sync makes a file and its name durable. One sync of the folder serves all the files before it.
 func (f *files) sync(file *os.File, number int64) error {
 	f.syncs <- struct{}{}
-	d := trial.T("fsync")
 	err := file.Sync()
-	d()
 	<-f.syncs
 	if err != nil || number == 0 {
 		return err
