@@ -36,7 +36,9 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | --- | --- |
 | [metadata-and-commits](metadata-and-commits.md) | Where does metadata live, and how does a write commit? |
 | [parts-beside-their-commit](parts-beside-their-commit.md) | How can an upload in parts be as quick as on the bare bucket? |
-| [rival-appenders](rival-appenders.md) | How do two gateways commit when they cannot reach each other? |
+| [appender](appender.md) | Who appends to the log, and what does a full gateway then cost? |
+| [log-hedge](log-hedge.md) | When is a slow PUT of the log sent again? |
+| [rival-appenders](rival-appenders.md) | While gateways appended, how did two commit when they could not reach each other? |
 | [checkpoints](checkpoints.md) | How does the log stay short, and a rebuild quick? |
 | [catalog-members](catalog-members.md) | Why does a catalog member never reuse its disk? |
 | [store-identity](store-identity.md) | What stops a node with the wrong bucket, or a second catalog? |

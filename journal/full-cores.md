@@ -46,7 +46,7 @@ With the busy loops, a gateway has about half its cores, and **the 3 s are still
 
 | not built | because |
 | --- | --- |
-| an appender in a process of its own, such as a catalog member | the kernel would favour it, but it is a new role, and one more thing lost with a member. A gateway that is left out of the balancer does the same today |
+| an appender in a process of its own, such as a catalog member | the kernel would favour it, but it is a new role, and one more thing lost with a member. A gateway that is left out of the balancer does the same today. [It was built later](appender.md) |
 | more `GOMAXPROCS` than cores | 8 gave 3.1 s in one run beside the busy loops, probably only by taking processor from them |
 | a turn for each read of an instance's socket | it would cost every read something, and a goroutine that blocks with its turn stops the rest |
 

@@ -40,6 +40,8 @@ Chosen: the pipeline. It takes a third off the p99, for up to five times the req
 
 ## Who appends
 
+This section and the next describe the first design. [The catalog's leader](appender.md) appends now.
+
 Gateways forward to the first in the roster by name. There is no lease to wait out: a gateway that
 gets no answer offers the same command to the next, and in the end appends it itself. Receipts in the
 catalog make that safe. The longest wait of any commit, simulated (`-run Stalls`):

@@ -1,5 +1,7 @@
 # Two appenders that cannot reach each other
 
+The relay was removed when the appender moved into [the catalog's leader](appender.md).
+
 ## The problem
 
 A gateway that cannot reach the appender appends by itself. I expected the two to share the log, and they do not: a

@@ -210,3 +210,30 @@ Not yet checked by another. Three drafts failed, and each time the store was cha
 | `admission`: `SendersThatStopKeepNobodyWaiting` | Replaced. It had 70 senders stall, and asked only that the next write succeed, which allowed 22 s. It now has up to 1,000, allows 1.5 s, and lets them finish. The sender that has begun now ends its first upload before it stalls; before, that upload never ended. | It called `Pass.Fill`, which is gone. |
 | `tier`: the rig | It has a scratch disk, and settling now also waits for that to be empty. | The tier needs one. |
 | `s3api`: `AClientThatStallsIsDropped` | None, but it takes 10 s in place of 1 s, of the 20 that it allows. | A reader may now take nothing for ten times the stall limit. |
+
+
+## The appender in the catalog's leader (c8512c3)
+
+None of these has been checked by another yet. [The design changed](appender.md), so tests of the removed mechanisms went with them. No limit was loosened.
+
+| test | change |
+| --- | --- |
+| `commitlog/simulation`: the world | It has three members that run the product's `Host`, with elections modelled by their timing. A new fault, `newLeader`, leaves the old leader appending for seconds. It acts at most once in 200 ms, since unbounded elections made one seed run for minutes. A third of the seeds have gateways append, as beside an outside etcd. So a seed draws other faults than it did. |
+| `TestEveryStepOfAWrite` | Four ways to the log in place of two: through the leader, through a follower, and both of an outside etcd's. |
+| `TestAFaultOfTheAppender…`, `TestAStarvedAppenderThatStops…` | The victim is the leader, and all gateways are timed, not two. The same 3 s. "Cut from one gateway" became faults of a follower and of gateways, in a new test, and `cut_gateways` in the checker. |
+| `TestAnElectionStallsEveryGateway…` | The election now ends with another leader. |
+| `TestRivalAppendersStallNobodyForLong`, `TestARivalBehindASlowCatalog…`, `TestANewRivalLeavesTheLogMoving` | The rival is a leader that is cut from the other members. The same 2, 3 and 2.5 s. The first two run for other lengths. |
+| `TestThreeRivals…`, `TestAGatewayCutOffFromMany…`, `TestAGatewayThatHearsNothingFromTheOthers…` | Removed. Gateways do not call each other to commit, which the case "gateways cut from gateways" holds. **Beside an outside etcd nothing replaces them, and what they held is no longer promised there.** |
+| `TestAWinnerWithASecondFault…` | Removed with the inbox. Its flickering cut is now `TestACutThatComesAndGoes…`; its lost bucket and catalog are cases of `TestAFaultOfTheAppender…`. |
+| `TestARelayEndsWithTheFault` | Replaced by `TestAnOldLeaderStopsAppending`. |
+| `TestAnOldLetterIsThrownAway`; `etcdkv`'s test of the inbox | Removed with the inbox. `s3api`'s count of catalog reads no longer excuses scans of it. |
+| the simulation's planted bugs | One moved with its line. Two are new: a failed try taken for a win, and a commit sent again under a new id. "Apply a repeated command again" first crashed the test's set-up, so gateways no longer meet an election at the very start. |
+| the drafts of `TestBesideAnOutsideEtcd…` and `TestASlowRequest…` | The first failed twice, and the second once. Each time the product was fixed, and the limits stayed. The first one's network now reports a lost call as `peer.ErrUnreachable`, as the real one does. |
+| `mayfly check --rivals` | Stricter. During each cut of a gateway, the leader is also cut from the members, the gateways or the bucket. Three more complications follow the old ones. |
+| planted bug "an appender that never serves its rivals" | Replaced by two: a new leader that is slow to append, and a leader that knows only its own way to the bucket. `--rivals` caught both. |
+| `TestCuttingPeersLeavesTheRestInReach` | It showed that the cut bites by a commit's delay, and commits are no longer delayed. Now each gateway's survey must call the other unreachable. |
+| `partition`: `TestAnEstrangedNodeLosesOnlyItsPeers` | The same assertions, on a cut that now holds several groups. |
+
+Two runs of the checker failed meanwhile, for reasons outside the log. After 1.5 s of `backing-hangs` a gateway answered SlowDown for 21 s, apparently because hung segment uploads
+excused each other; the same run passed once segments were hedged. And `--rivals` with a cache of 256 MiB kept every promise, but failed the rule that a tenth of the bytes must come from instances:
+the gateways' shared caches served 94 %. That rule and that workload were left as they were.

@@ -77,6 +77,9 @@ func TestACommitWaitsForOneTripToTheBucket(t *testing.T) {
 // all the commits behind it.
 func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 	t.Parallel()
+	if !thorough {
+		t.Skip("times 60,000 commits, so it runs without the race detector only")
+	}
 	for _, slow := range []float64{0, 0.01} {
 		for _, rate := range []int{5, 50, 150, 1000} {
 			var creates atomic.Int64
@@ -123,9 +126,13 @@ func only(from, call string, hang time.Duration) func(*world) {
 
 // stallsUnderThreeSeconds times the commits of the gateways from first on, through each disturbance.
 func stallsUnderThreeSeconds(t *testing.T, first int, outsideEtcd bool, disturbances map[string]func(*world)) {
+	elections := 4 // they differ in length
+	if !thorough {
+		elections = 1
+	}
 	for name, disturb := range disturbances {
 		var worst waits
-		for i := range 4 { // elections differ in length
+		for i := range elections {
 			w := load(t, commitlog.Config{}, 200, 12, first, func(w *world) {
 				w.outsideEtcd.Store(outsideEtcd)
 				time.Sleep(time.Second + time.Duration(i)*7*time.Millisecond)
