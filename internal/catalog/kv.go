@@ -68,7 +68,7 @@ type Batch struct {
 
 // The first byte of a key says what it holds.
 const (
-	stallKey     = "!" // the entry after which commits were found stuck; not among the records
+	stallKey     = "?" // the entry after which commits were found stuck; not among the records
 	obstacleKey  = "!" // why a rebuild is stuck; not among the records
 	headKey      = "@" // sorts before the rest, so that they can be cleared without it
 	bucketKeys   = "b" // bucket
