@@ -15,17 +15,13 @@ import (
 // beside those of its successor.
 func TestRivalAppendersStallNobodyForLong(t *testing.T) {
 	t.Parallel()
-	for _, rate := range []int{3, 10, 30, 60, 150, 500} {
-		w := load(t, commitlog.Config{}, rate, 24, 0, func(w *world) {
+	for rate, seconds := range map[int]int{3: 500, 10: 150, 30: 400, 60: 200, 150: 80, 500: 24} {
+		w := load(t, commitlog.Config{}, rate, seconds, 0, func(w *world) {
 			w.inject(func(_ *process, _ string, dice *rand.Rand) fault {
 				time.Sleep(between(dice, 0, 10*time.Millisecond)) // separate, busy machines
 				return none
 			})
-			for range members {
-				time.Sleep(time.Second)
-				w.leader().estrange(5 * time.Second)
-				time.Sleep(6 * time.Second)
-			}
+			estrangeEachLeader(w, 5*time.Second, seconds)
 		})
 		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 2*time.Second { // the rest of 3 s is for segments
 			t.Errorf("%d a second: too slow", rate)
@@ -33,21 +29,47 @@ func TestRivalAppendersStallNobodyForLong(t *testing.T) {
 	}
 }
 
+// estrangeEachLeader cuts one leader after another from the other members, for so many seconds in all.
+func estrangeEachLeader(w *world, cut time.Duration, seconds int) {
+	for range time.Duration(seconds) * time.Second / (cut + 2*time.Second) {
+		time.Sleep(time.Second)
+		w.leader().estrange(cut)
+		time.Sleep(cut + time.Second)
+	}
+}
+
 func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{60, 150} {
-		w := load(t, commitlog.Config{}, rate, 12, 0, func(w *world) {
+		seconds := 6000 / rate
+		w := load(t, commitlog.Config{}, rate, seconds, 0, func(w *world) {
 			w.inject(func(p *process, call string, dice *rand.Rand) fault {
 				if p.host != nil && strings.HasPrefix(call, "catalog") {
 					time.Sleep(between(dice, 0, 60*time.Millisecond))
 				}
 				return none
 			})
-			time.Sleep(time.Second)
-			w.leader().estrange(6 * time.Second)
+			estrangeEachLeader(w, 6*time.Second, seconds)
 		})
 		if t.Logf("%d a second: %v", rate, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
 			t.Errorf("%d a second: too slow", rate)
+		}
+	}
+}
+
+// The leader is cut from the other members, and its successor has lost the bucket.
+func TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds(t *testing.T) {
+	t.Parallel()
+	for name, hang := range map[string]time.Duration{"refused by the bucket": 0, "cut from the bucket": 10 * time.Second} {
+		for _, rate := range []int{15, 20, 30, 35, 60, 75, 140} {
+			w := load(t, commitlog.Config{}, rate, 12, 0, func(w *world) {
+				time.Sleep(time.Second)
+				w.leader().estrange(10 * time.Second)
+				only("member-1", "bucket", hang)(w)
+			})
+			if t.Logf("%s, at %d a second: %v", name, rate, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
+				t.Errorf("%s: too slow", name)
+			}
 		}
 	}
 }
