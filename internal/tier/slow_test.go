@@ -2,6 +2,7 @@ package tier_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier"
 )
@@ -171,4 +174,36 @@ func TestWithNoDiskAStalledWriterIsRefusedSoThatOthersPass(t *testing.T) {
 		t.Errorf("the stalled write got %v", err)
 	}
 	r.settle()
+}
+
+// A long stream learns that it is cold only after a crowd has taken the memory, so it gives up
+// its window and joins the line. Its client leaves while it waits there.
+func TestAStreamThatTurnsColdInACrowdCanBeAbandoned(t *testing.T) {
+	const crowd, size = 60, 200 << 20
+	o := usual()
+	o.memory, o.slots = 32<<20, 0
+	r := newRig(t, o)
+	r.bucket.SetHook(func(backingtest.Call) (none backingtest.Fault) { <-t.Context().Done(); return none })
+	open := func(ctx context.Context) error {
+		_, err := r.Open(ctx, []stripe.Blob{r.NewBlob(stripe.NewContentID(), size)}, 0, size, false)
+		return err
+	}
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	opened := make(chan error)
+
+	r.directory.mu.Lock()
+	go func() { opened <- open(ctx) }()
+	r.eventually("the stream has its window", func() bool { return r.directory.lookups.Load() > 0 })
+	for range crowd {
+		go open(t.Context())
+	}
+	r.eventually("the crowd has come", func() bool { return r.Stats().Streams == crowd+1 })
+	time.Sleep(100 * time.Millisecond)
+	r.directory.mu.Unlock()
+	time.Sleep(100 * time.Millisecond)
+	hangUp()
+	if err := <-opened; !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -170,7 +170,10 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 	}
 	if s.turnsCold() {
 		s.cold = true
-		_ = s.topUp(s.reach(), true) // the window is not empty, so this does not wait or fail
+		// Memory may have run short meanwhile, and then this gives up the window and waits in line.
+		if err := s.topUp(s.reach(), true); err != nil {
+			return nil, err
+		}
 	}
 	head := s.window[0]
 	if err := head.piece.await(s.ctx); err != nil {
