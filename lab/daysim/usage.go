@@ -14,11 +14,12 @@ const (
 )
 
 // requests counts what the clients ask, and what that puts in the log.
-type requests struct{ objects, writes, reads, commits int64 }
+type requests struct{ objects, stripes, writes, reads, commits int64 }
 
 func (w *world) countUpload(o *object) {
 	r := &w.meter.requests
 	r.objects++
+	r.stripes += int64(len(o.stripes))
 	if w.PartSize == 0 || o.size <= int64(w.PartSize) {
 		r.writes++
 		r.commits++
@@ -44,7 +45,7 @@ func (w *world) recordMinute() {
 	m := w.meter
 	total := bill.Usage{
 		ReadGB: float64(sum(m.read)) / 1e9, WrittenGB: float64(m.written) / 1e9, MissedGB: float64(sum(m.missed)) / 1e9,
-		Objects: float64(m.requests.objects), Commits: float64(m.requests.commits),
+		Objects: float64(m.requests.objects), Stripes: float64(m.requests.stripes), Commits: float64(m.requests.commits),
 		ClientWrites: float64(m.requests.writes), ClientReads: float64(m.requests.reads),
 		InstanceGBSeconds: m.awake.Seconds() * billedGB,
 		Calls:             float64(m.invocations.Total - m.refused.Total), RefusedCalls: float64(m.refused.Total),

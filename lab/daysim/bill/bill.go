@@ -7,10 +7,14 @@
 package bill
 
 import (
+	"slices"
 	"time"
 
 	"mayfly/internal/utilisation"
 )
+
+// scaleInMinutes is how long docs/deploy.md says to keep a gateway after it was last wanted.
+const scaleInMinutes = 10
 
 // Terms are the assumptions that matter most. They are flags of `mayfly-lab simulate`.
 type Terms struct {
@@ -26,8 +30,8 @@ type Usage struct {
 	// MissedGB is the part of ReadGB that was not in memory.
 	MissedGB float64
 
-	// Objects were written. Commits counts the commands that this put in the log.
-	Objects, Commits float64
+	// Objects were written, in so many Stripes. Commits counts the commands that this put in the log.
+	Objects, Stripes, Commits float64
 	// ClientWrites and ClientReads are the clients' requests, which S3 would charge for.
 	ClientWrites, ClientReads float64
 
@@ -44,6 +48,7 @@ func (u *Usage) Add(v Usage, times float64) {
 	u.WrittenGB += times * v.WrittenGB
 	u.MissedGB += times * v.MissedGB
 	u.Objects += times * v.Objects
+	u.Stripes += times * v.Stripes
 	u.Commits += times * v.Commits
 	u.ClientWrites += times * v.ClientWrites
 	u.ClientReads += times * v.ClientReads
@@ -90,20 +95,23 @@ type Offer struct {
 type Bill struct {
 	// PeakReadGBs and PeakWrittenGBs are the traffic that PeakHour pays for, in GB a second.
 	PeakReadGBs, PeakWrittenGBs float64
-	// Gateways is how many are paid for in each hour.
+	// Gateways is how many are paid for in each hour: as many as its busiest minute wants.
 	Gateways []int
 	// Offers starts with Mayfly's.
 	Offers []Offer
 	// Avoidable is what a deployment pays besides, if it ignores the advice of docs/deploy.md.
 	Avoidable []Item
+	// Savings are what other choices would take off Mayfly's total. Each has a catch: see docs/cost.md.
+	Savings []Item
 }
 
 // period is a minute, with what is paid for by the hour.
 type period struct {
 	Terms
 	Usage
-	atPeak   bool
-	gateways int
+	atPeak bool
+	// gateways are paid for in this hour. An autoscaler would be running gatewaysNow.
+	gateways, gatewaysNow int
 	// storedGB and storedSegments are what the bucket holds, once as much is deleted as written.
 	storedGB, storedSegments float64
 }
@@ -117,12 +125,17 @@ type charge struct {
 // Price returns the bill for consecutive minutes, the first of which starts an hour.
 func (t Terms) Price(minutes []Minute) Bill {
 	var all, peak Usage
-	b := Bill{Gateways: gatewaysByHour(minutes)}
-	for _, m := range minutes {
+	wanted := make([]int, len(minutes))
+	for i, m := range minutes {
+		wanted[i] = m.gatewaysWanted()
 		all.Add(m.Usage, 1)
 		if m.AtPeak {
 			peak.Add(m.Usage, 1)
 		}
+	}
+	var b Bill
+	for hour := range slices.Chunk(wanted, 60) {
+		b.Gateways = append(b.Gateways, slices.Max(hour))
 	}
 	if peak.Seconds > 0 {
 		b.PeakReadGBs = peak.ReadGB / peak.Seconds
@@ -132,7 +145,8 @@ func (t Terms) Price(minutes []Minute) Bill {
 	periods := make([]period, len(minutes))
 	for i, m := range minutes {
 		periods[i] = period{
-			Terms: t, Usage: m.Usage, atPeak: m.AtPeak, gateways: b.Gateways[i/60],
+			Terms: t, Usage: m.Usage, atPeak: m.AtPeak,
+			gateways: b.Gateways[i/60], gatewaysNow: slices.Max(wanted[max(0, i-scaleInMinutes) : i+1]),
 			storedGB: kept * all.WrittenGB, storedSegments: kept * all.SegmentPuts,
 		}
 	}
@@ -145,6 +159,7 @@ func (t Terms) Price(minutes []Minute) Bill {
 		b.Offers = append(b.Offers, offer)
 	}
 	b.Avoidable = sumUp(periods, peak.hours(), period.avoidable)
+	b.Savings = sumUp(periods, peak.hours(), period.savings)
 	return b
 }
 
@@ -164,16 +179,10 @@ func sumUp(periods []period, peakHours float64, charges func(period) []charge) (
 	return items
 }
 
-// gatewaysByHour applies the rule that `mayfly status` does. Each hour pays in full for as many
-// as its busiest minute wants, which is more than an autoscaler that bills by the second would.
-func gatewaysByHour(minutes []Minute) []int {
-	gateways := make([]int, (len(minutes)+59)/60)
-	for i, m := range minutes {
-		used := utilisation.Usage{
-			Seconds: m.Seconds, ProcessorSeconds: m.movedGB() * gatewayCoreSecondsPerGB, Sent: m.movedGB() * gatewaySentGBPerGB * 1e9,
-		}
-		total := used.Shares(utilisation.Capacity{Cores: gatewayCores, Link: gatewayLink}).Utilisation()
-		gateways[i/60] = max(gateways[i/60], utilisation.Wanted(total))
+// gatewaysWanted applies the rule that `mayfly status` does. Waits for memory are not modelled.
+func (u Usage) gatewaysWanted() int {
+	used := utilisation.Usage{
+		Seconds: u.Seconds, ProcessorSeconds: u.movedGB() * gatewayCoreSecondsPerGB, Sent: u.movedGB() * gatewaySentGBPerGB * 1e9,
 	}
-	return gateways
+	return utilisation.Wanted(used.Shares(utilisation.Capacity{Cores: gatewayCores, Link: gatewayLink}).Utilisation())
 }

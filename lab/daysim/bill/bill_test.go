@@ -61,6 +61,10 @@ func TestAnHourPaysForTheGatewaysOfItsBusiestMinute(t *testing.T) {
 	if got := find(t, b.Offers[0].Items, "gateways").Day; math.Abs(got-want) > 0.01 {
 		t.Errorf("they cost $%.2f; want $%.2f", got, want)
 	}
+	want = 0.70 * float64(b.Gateways[1]-2) * 59 / 60
+	if got := find(t, b.Savings, "gateways paid by the minute").Day; math.Abs(got-want) > 0.01 {
+		t.Errorf("paying by the minute saves $%.2f; want $%.2f", got, want)
+	}
 }
 
 func TestADayWithNoTrafficStillPaysForItsMachines(t *testing.T) {

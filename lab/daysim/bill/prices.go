@@ -22,13 +22,16 @@ const (
 
 // These prices are from memory, as is a gateway's in Terms.
 const (
+	lambdaArmGBSecond = 0.0000133334
+
 	expressWrite = 0.00113 / 1000
 	expressRead  = 0.00003 / 1000
 
 	crossZoneGB = 0.02
 	// An interface endpoint carries the gateways' calls to Lambda. The one for S3 is free.
-	endpointHour = 0.01
-	endpointGB   = 0.01
+	endpointHour      = 0.01
+	endpointGB        = 0.01
+	publicAddressHour = 0.005
 	// catalogMemberHour is for 4 cores, 16 GB and a small disk.
 	catalogMemberHour = 0.20
 	// coreHour is for a core of a pipeline's machine, which an agent takes from its tasks.

@@ -24,7 +24,7 @@ func (p period) mayfly() []charge {
 	return []charge{
 		{"instances' time", p.InstanceGBSeconds * p.TimeError * lambdaGBSecond},
 		{"calls", p.Calls * callError * lambdaCall},
-		{"the endpoint for calls", (p.Calls+p.RefusedCalls)*callError*callGB*endpointGB + p.hours()*endpointHour},
+		{"the endpoint for calls", p.endpoint()},
 		{"bucket: segments", p.SegmentPuts * (1 + putHedges) * s3Write},
 		{"bucket: the log and its marks", p.logPuts() * s3Write},
 		{"bucket: checkpoints", p.checkpointPuts() * s3Write},
@@ -36,6 +36,10 @@ func (p period) mayfly() []charge {
 		{"catalog, and its traffic between zones", catalogMembers*p.hours()*catalogMemberHour + requests*lookupGB*otherZones*crossZoneGB},
 		{"the way in: agents' cores", p.movedGB() * agentCoreSecondsPerGB / time.Hour.Seconds() * coreHour},
 	}
+}
+
+func (p period) endpoint() float64 {
+	return (p.Calls+p.RefusedCalls)*callError*callGB*endpointGB + p.hours()*endpointHour
 }
 
 func (p period) plainS3() []charge {
@@ -76,5 +80,14 @@ func (p period) avoidable() []charge {
 	return []charge{
 		{"a load balancer as the way in", p.movedGB() * balancerGB},
 		{"pipelines spread over three zones", p.movedGB() * otherZones * crossZoneGB},
+	}
+}
+
+func (p period) savings() []charge {
+	return []charge{
+		{"gateways paid by the minute", float64(p.gateways-p.gatewaysNow) * p.hours() * p.GatewayPrice},
+		{"functions on Arm", p.InstanceGBSeconds * p.TimeError * (lambdaGBSecond - lambdaArmGBSecond)},
+		{"public addresses in place of the endpoint", p.endpoint() - float64(p.gateways)*p.hours()*publicAddressHour},
+		{"one segment for each stripe", (p.SegmentPuts - p.Stripes) * (1 + putHedges) * s3Write},
 	}
 }
