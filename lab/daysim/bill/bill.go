@@ -20,7 +20,7 @@ const scaleInMinutes = 10
 type Terms struct {
 	Keep         time.Duration `default:"24h" help:"How long an object is stored before it is deleted. Only the bill heeds it."`
 	GatewayPrice float64       `default:"0.70" help:"Dollars an hour for a gateway of 8 cores and 25 Gbit/s."`
-	TimeError    float64       `default:"1.3" help:"Real instances are billed for this many times the model's time."`
+	TimeError    float64       `default:"1.4" help:"Real instances are billed for this many times the model's time."`
 }
 
 // Usage is what the simulation counted in some time.

@@ -5,25 +5,27 @@ import "math"
 // What real processes use, with TLS on every link and uploads in parts. A GB is one that a client
 // reads or writes, in Larkspur's ratio of 25 to 6. journal/the-bill.md has the runs.
 const (
-	gatewayCoreSecondsPerGB = 3.6
+	gatewayCoreSecondsPerGB = 3.1
 	gatewaySentGBPerGB      = 1.3
 	agentCoreSecondsPerGB   = 1.0
 
 	// callError is real calls over the model's.
 	callError = 1.1
-	// putHedges and getHedges are the extra copies of slow requests, for each request.
-	putHedges = 0.02
-	getHedges = 0.05
 	// listsPerSecond are the checks of the log's history and of the charter.
 	listsPerSecond = 0.8
 	// sweepSecondsPerSegment is how long the collector takes to list the bucket.
 	sweepSecondsPerSegment = 18e-6
-	// commandsPerBurst come so close together that they share an entry of the log.
-	commandsPerBurst = 1.7
+	// commandsPerBurst share an entry of the log however idle it is: the parts of an upload come
+	// together, and their confirmations wait for company.
+	commandsPerBurst = 2.5
 )
 
-// Sizes that were estimated and not measured, in GB.
+// These were estimated, and not measured.
 const (
+	// putHedges and getHedges are the extra copies of slow requests, for each request. They are
+	// two fifths of what package backing allows, since the real bucket's tail is not known.
+	putHedges = 0.02
+	getHedges = 0.05
 	// callGB is one invocation with its answer: signed headers with a role's token, the
 	// gateways' addresses and the cluster's certificate.
 	callGB = 3e3 / 1e9
