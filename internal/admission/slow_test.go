@@ -34,7 +34,13 @@ func (w *world) stall(t *testing.T, writer *Writer, size int64, resume <-chan st
 }
 
 func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
-	for _, crowd := range []struct{ senders, size int64 }{{35, stripeSize}, {70, stripeSize}, {1000, 2 * mb}, {1000, stripeSize}, {300, 4 * stripeSize}} {
+	for _, crowd := range []struct {
+		senders, size int64
+		besideHung    bool // one upload hangs throughout
+	}{
+		{35, stripeSize, false}, {70, stripeSize, false}, {70, stripeSize, true},
+		{1000, 2 * mb, false}, {1000, stripeSize, false}, {300, 4 * stripeSize, false},
+	} {
 		t.Run(fmt.Sprint(crowd), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(defaultMemory)
@@ -54,8 +60,13 @@ func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
 				if err := first.AwaitTurn(t.Context()); err != nil {
 					t.Fatal(err)
 				}
-				first.Uploaded(true)
-				first.Leave()
+				endFirst := sync.OnceFunc(func() {
+					first.Uploaded(true)
+					first.Leave()
+				})
+				if !crowd.besideHung {
+					endFirst()
+				}
 				var stalled sync.WaitGroup
 				stalled.Go(func() { w.stall(t, begun, stripeSize, resume) })
 				for i := range crowd.senders {
@@ -69,6 +80,7 @@ func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
 				close(resume)
 				expectQuickWrite("when all of the crowd finish at once")
 				stalled.Wait()
+				endFirst()
 				w.stop(t)
 				if q := gate.queue; q.overdueBytes != 0 || len(q.evictable) != 0 {
 					t.Errorf("not back to normal: %+v", *q)
