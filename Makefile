@@ -34,7 +34,8 @@ lint:
 
 RACE = go test -race -p $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )) -timeout 15m
 # These run on a fake clock or on none: they take every core, and no delay can fail them.
-MODELS := ./internal/admission ./internal/commitlog/... ./internal/pool ./internal/tenure ./lab/bench/load ./lab/daysim
+# The commit log's simulation is not among them, because under the race detector it takes one core.
+MODELS := ./internal/admission ./internal/commitlog ./internal/pool ./internal/tenure ./lab/bench/load ./lab/daysim
 
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build

@@ -237,3 +237,9 @@ None of these has been checked by another yet. [The design changed](appender.md)
 Two runs of the checker failed meanwhile, for reasons outside the log. After 1.5 s of `backing-hangs` a gateway answered SlowDown for 21 s, apparently because hung segment uploads
 excused each other; the same run passed once segments were hedged. And `--rivals` with a cache of 256 MiB kept every promise, but failed the rule that a tenth of the bytes must come from instances:
 the gateways' shared caches served 94 %. That rule and that workload were left as they were.
+
+## The simulation under the race detector
+
+The commit log's simulation crashed once inside the race detector (`ThreadSanitizer: CHECK failed`), before any test had failed. That is an open
+bug of Go 1.26 (golang/go#78156): threads that fire the timers of one fake clock share a context. Under the detector the package now runs on one thread,
+with the same tests and seeds. `make simulate` still runs it on all cores.

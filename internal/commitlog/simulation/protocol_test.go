@@ -23,6 +23,13 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if !thorough {
+		// This keeps the race detector from crashing. In Go 1.26 all timers of one fake clock
+		// share a context of the detector's, which two threads may then use at once (golang/go#78156).
+		// One thread finds the same races, because the detector judges the order of events by their
+		// synchronisation and not by their timing.
+		runtime.GOMAXPROCS(1)
+	}
 	debug.SetGCPercent(1000) // runs are short and their heaps tiny; this halves the time
 	m.Run()
 }
