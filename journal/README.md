@@ -28,6 +28,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [admission-control](admission-control.md) | What happens when the bucket is slower than the writers? |
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
+| [bucket-hedging](bucket-hedging.md) | When is a slow request to the bucket sent again? |
 | [gateway-resident-memory](gateway-resident-memory.md) | How does a gateway move 2 GB in under 512 MB? |
 
 ## What exists
@@ -60,6 +61,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [full-cores](full-cores.md) | Why did a commit take seconds when a gateway's cores were full? |
 | [simulated-day](simulated-day.md) | What does a whole day at full size need, and cost? |
 | [fewer-invocations](fewer-invocations.md) | How does a day written in parts fit Lambda's rate limit? |
+| [platform-as-documented](platform-as-documented.md) | What did a limit on calls, resets and vanishing flows break? |
 
 ## Clients and security
 

@@ -189,7 +189,6 @@ and the faults are unchanged. The cache is now 24 MiB, so that the cache, other 
 came from instances in its first run, which passed.
 | `agent/route`: `Search` | None. | The rule was changed on reading: a quick 503 is now checked with a gateway that is not ready, which may only be busy. The case that expected it to stand now has a slow refusal. | not yet |
 
-
 ## Eviction by position
 
 These await a reviewer who did not write them. No load or seed was changed. [misses.md](misses.md) has the policy.
@@ -198,7 +197,6 @@ These await a reviewer who did not write them. No load or seed was changed. [mis
 | --- | --- | --- |
 | `daysim`: `TheDayIsServedFromAPoolThatFollowsTheLoad` | It wanted 95 % of stages' bytes from memory, and failed at 94.1 %. It now wants 99 % for objects of 10 MB, 95 % for 100 MB and 75 % for 2 GB. | A full pool now leaves the tails of large objects to the bucket on purpose. The test is stricter for small objects and looser for large ones. |
 | `pool`: the transcripts | Their stripes had random part numbers, so nearly all counted as tails, and two transcripts failed. Each stripe is now a small file of its own. | Every expected output is as it was. `position.txt` covers large objects. |
-
 
 ## Slow clients (52bb3b9, 02f1b6f)
 
@@ -210,7 +208,6 @@ Not yet checked by another. Three drafts failed, and each time the store was cha
 | `admission`: `SendersThatStopKeepNobodyWaiting` | Replaced. It had 70 senders stall, and asked only that the next write succeed, which allowed 22 s. It now has up to 1,000, allows 1.5 s, and lets them finish. The sender that has begun now ends its first upload before it stalls; before, that upload never ended. | It called `Pass.Fill`, which is gone. |
 | `tier`: the rig | It has a scratch disk, and settling now also waits for that to be empty. | The tier needs one. |
 | `s3api`: `AClientThatStallsIsDropped` | None, but it takes 10 s in place of 1 s, of the 20 that it allows. | A reader may now take nothing for ten times the stall limit. |
-
 
 ## The appender in the catalog's leader (c8512c3)
 
@@ -243,3 +240,18 @@ the gateways' shared caches served 94 %. That rule and that workload were left a
 The commit log's simulation crashed once inside the race detector (`ThreadSanitizer: CHECK failed`), before any test had failed. That is an open
 bug of Go 1.26 (golang/go#78156): threads that fire the timers of one fake clock share a context. Under the detector the package now runs on one thread,
 with the same tests and seeds. `make simulate` still runs it on all cores.
+
+## The platform as AWS documents it (d6147a2, b32ff18)
+
+These await a reviewer who did not write them. [The entry](platform-as-documented.md) has the reasons.
+
+| test | change | why |
+| --- | --- | --- |
+| `link`: `ADuplicateExitsAndTheOriginalServes` | Replaced by `TheOriginalServesBesideDuplicatesThatNeverExit`: three duplicates, at least 60 invocations, every read right, no exit, and no socket from a duplicate. | It relied on the platform discarding a copy that exits, which Lambda does not do. That a slot returns to one copy is now held by `pool`: `SlotsWithDuplicatesRestAFewAtATimeUntilNoneIsLeft`. |
+| `linktest`, `pooltest` | Calls land on every copy, other copies stay, and a dismissed copy is reset. | The same. Every test that uses these fakes now has the harder platform. |
+| `pool`: `testdata/recovery.txt` | After `duplicate`, three states show 28 copies where they showed 14. Instances, stripes and chunks are as before. | The same. A pool of 14 has no slot to rest. |
+| `pool`: `AnyHistoryConverges` | None. It failed on seed 35, and the product was fixed. | A slot with five copies kept being given up for dead. |
+| `scheduler`: `AWSProfileDelaysCallsAndDoesNotBillTheDelay`, and the benchmarks | The function has no reserved concurrency. The assertions are the same. | They call one function more than ten times a second. |
+| `mayfly check` | The tour has one more episode, `instances-forget`, and a drizzle draws from six faults, not five. A seed therefore gives another drizzle, and another order in a soak, than before. | The new fault. |
+| `function`: `AnInstanceStaysAwakeOnlyWhereThatPays`, as a draft | It failed for small chunks, and the product was fixed: a refused call now earns credit. That raised the budget, so the most that the last case may bill went from 14.5 to 21 ms a read. | The bound follows the rule: 10 ms of work, three tenths of that, and 8 ms. |
+| `backing`: `ABucketThatTurnsSlowGetsFewHedges` | Stricter: 10 hedges, not 30. | The budget was cut. |

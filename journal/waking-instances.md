@@ -1,5 +1,8 @@
 # Who may wake an instance
 
+The handling of duplicates and of the limit on calls has since changed: see
+[platform-as-documented](platform-as-documented.md).
+
 ## The problem
 
 An instance is frozen between invocations, so each read must invoke its holders. Invoking a busy function starts a

@@ -1,0 +1,61 @@
+# Hedging requests to the bucket
+
+## The problem
+
+A stripe that misses memory takes up to ten GETs, and a written stripe up to five PUTs. It waits for the slowest. In the
+profile `rough`, 1 % of requests wait 200 to 1,000 ms more, so one missed stripe in ten is that late. A request that
+hangs was given up only after 4 s. Large uploads that hang together were given 28 s, because they look like a slow bucket
+([bucket-client](bucket-client.md)): after 1.5 s of hangs, a gateway once answered SlowDown for 21 s.
+
+## The design
+
+`backing.WithHedging` sends a late request again, and takes the first answer. It sits below the retries and above the
+counters, so every caller in a gateway gains, and each copy is counted as it is billed.
+
+- **When.** After 1.2 times the 95th percentile of the last 64 requests of that kind and size, and again at doubling
+  intervals. The percentile alone would hedge 5 % of requests for nothing, on a bucket whose waits end at 80 ms. A fixed
+  delay would suit one bucket and one size. Neither was built.
+- **How many.** One for every 8 reads, and one for every 20 writes. One more is earned each second, so that a gateway whose
+  uploads all hang can still send one. A SlowDown empties the budget.
+- **Not conditional writes**, whose copies would take each other for rivals. The log hedges its entries in its own way.
+- **Not a body that stalls halfway.** That still takes 4 s to notice. Reopening the range was not built.
+
+## What it gains
+
+**Simulated**, on a fake clock: the wait for the slowest of ten requests, over 1,000 such stripes.
+
+    go test ./internal/backing -run HedgingCutsTheTail -v
+
+| bucket | p99 without | p99 with | extra requests |
+| --- | --- | --- | --- |
+| 30 to 80 ms | 80 ms | 80 ms | none |
+| `rough` | 977 ms | 170 ms | 1.2 % |
+| 2 % hang | until the stall limit | 172 ms | 2.2 % |
+
+**Measured** under `rough`, with the scaled `peak` of [platform-as-documented](platform-as-documented.md): short runs on a
+shared machine, each with about 70 writes of 10 MB and 20 of 100 MB, so these p99s are the slowest write. They are of
+several builds, which differ in how instances are woken.
+
+| writes | 10 MB, in ms | 100 MB, in ms |
+| --- | --- | --- |
+| without hedging, six runs | 321, 801, 855, 856, 911, 965 | 599, 1,040, 1,080, 1,100, 1,116, 1,165 |
+| with it, three runs | 277, 442, 525 | 577, 646, 673 |
+
+So segment PUTs are hedged too. These runs predate the hedging of the log's own PUT. Sixteen uploads that hang together,
+with no other to follow, now end within two stall limits, where they took seven (`HungUploadsEndSoonThoughNoOtherUploadFollows`).
+
+## The first version cost a slow bucket its bandwidth
+
+The store promises that 70 % of a slow bucket's bandwidth becomes acknowledged writes, and hedges are waste.
+
+    bin/mayfly check --duration 50s --only '^backlog' --seed 12
+
+| | acknowledged, in the run's two backlogs |
+| --- | --- |
+| no hedging | 77 %, 78 % |
+| `b925abb`: 20 hedges saved up, and the delay follows the bucket however slow it is | 73 %, 73 % |
+| **5 saved up for writes, and none once the percentile passes 750 ms** | 79 %, 80 % |
+
+I had guessed that a delay which follows the bucket would be protection enough. It is not: the savings are spent in the
+first moment of a backlog, and after that the slowest twentieth of uploads still earn a copy that cannot be any quicker.
+The two changes were made together, so their shares of the gain are not known.

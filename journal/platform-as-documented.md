@@ -1,0 +1,109 @@
+# The platform as AWS documents it
+
+## The problem
+
+The first stand-in for Lambda was kinder than AWS's own documents in four ways. It let a function be called without
+limit, discarded a copy that exited, never lost a flow silently, and never let a function go inactive. `d6147a2` corrects
+all four, and adds the profile `rough` ([docs/lab.md](../docs/lab.md#the-stand-ins)). Three tests on a real cluster under
+`rough` then failed. One run each, with the store of `d6147a2` and with the fixes below:
+
+    go test ./test -run 'ReadMoreOften|FlowsVanishing|NoFalseDeaths' -v
+
+| | before | after |
+| --- | --- | --- |
+| one object read 40 times in a row | 51 % of bytes from memory | passes, at 85 % or more |
+| every instance's flows vanish | still reading from the bucket after 20 s | memory serves again after 0.7 s |
+| every instance is duplicated, and 150 calls or more land on the duplicates | 135 exits, 3 false deaths | none of either |
+
+## Ten calls a second
+
+A gateway took the limit's 429 for an outage, and remembered it for half a second. But the function takes another call within
+100 ms, and the bucket needs about as long. So the gateway now tries again every 16 ms. A 429 for the account as a whole is
+not retried by readers, and no longer counts against the instance.
+
+That leaves the question of when an idle instance should stay awake until it may be called again. `6b9388b` has four rules,
+chosen by the variable `TRIAL`. These are **single short runs on a shared machine**: trust the bills, and read the waits
+(median / p99, in ms, from about 150 and 45 reads) as rough. The load is `peak` at two fifths of its size:
+
+    TRIAL='gap 80 8' bin/mayfly bench peak --against none --mix 10MB=25,100MB=75 --read-rate 400MB --write-rate 96MB \
+        --hot 3GB --duration 30s --up='--profile=rough --max-instances=80'
+
+| under `rough`, an idle instance stays | 10 MB | 100 MB | from memory | GB-s per GB |
+| --- | --- | --- | --- | --- |
+| (before: a 429 is an outage) | 84 / 982 | 152 / 1,111 | 17 % | 25.6 |
+| never (`none`) | 32 / 102 | 95 / 142 | 100 % | 22.5 |
+| if this call's caller was refused first (`flag`) | 28 / 103 | 82 / 204 | 100 % | 40.9 |
+| for 6 ms (`linger 6`) | 32 / 101 | 87 / 147 | 100 % | 28.7 |
+| if its gaps average under 80 ms (`gap 80 8`) | 32 / 112 | 85 / 155 | 100 % | 23.0 |
+| always (`always`) | 23 / 47 | 64 / 151 | 99 % | 89.0 |
+| **if its gaps are short and it has credit** (`af8ef83`) | 35 / 100 | 87 / 191 | 100 % | 27.4 |
+| (before, under `aws`) | 26 / 47 | 68 / 97 | 100 % | 24.0 |
+
+Waiting is nearly the whole cure. Only staying awake always brings small reads back to their wait under `aws`, at four times
+the bill. The other rules show no gain on this traffic. They matter for one object that is read again and again, with no
+gateway cache (`--mix 10MB=1 --hot 10MB --write-rate 0 --streams 1`), where the limit bites under `aws` too:
+
+| | one client in a loop, `aws` | the same, `rough` | 20 reads a second at random, `rough` |
+| --- | --- | --- | --- |
+| never | 90 / 111 ms, 19 GB-s | 90 / 131 ms, 19 GB-s | 61 / 123 ms, 9 GB-s |
+| gaps under 40 ms | 26 / 52 ms, 33 GB-s | 89 / 126 ms, 22 GB-s | 55 / 111 ms, 8 GB-s |
+| gaps under 80 ms | 13 / 22 ms, 24 GB-s | 14 / 42 ms, 25 GB-s | 23 / 110 ms, 45 GB-s |
+| **gaps under 80 ms, with credit** | 13 / 22 ms, 25 GB-s | 13 / 24 ms, 25 GB-s | 54 / 126 ms, 12 GB-s |
+
+(The last row is of a draft that earned four tenths of its working time, and nothing for a refused call.)
+
+A threshold of 40 ms seldom starts, because a sleeping instance's gaps include the wait for the other holders. One of 80 ms
+starts, but has no bound: at Larkspur's peak an instance is wanted about nine times a second, which is close to it. The
+credit is that bound. It gives up the gain at 20 random reads a second, which had cost five times the bill.
+[`function/demand.go`](../internal/function/demand.go) states the rule.
+
+**What it costs.** Under `rough` the rule adds a fifth to the bill of `peak`, for no gain that those runs can show. With the
+same load on 48 instances it added a quarter (23.9 to 30.3), and took 9 to 25 ms off the medians. The retries are free, but
+under `rough` they double the calls that count against the account's limit: 845 refused for 814 that ran, for each GB. A fleet
+at that limit under `aws` would need twice the quota under `rough`. Telling gateways when a function can be called again
+would save them, but a frozen instance can tell nobody, and telling all gateways before each sleep was not tried.
+
+## Duplicates
+
+A copy that exits is reset, so exiting only made the next call that landed on it as slow as a cold start, and two such
+calls in a row passed for a death. Now the other copy says who it is, and the gateway invokes again. Death takes one miss
+after a closed socket, or twelve in a row. [`link/copies.go`](../internal/link/copies.go) explains it.
+
+- A flat twelve was the first version. The pool's test of random histories then found a slot with five copies, which was given
+  up for dead in about one probe of fifteen. It is now twelve for each other copy seen.
+- A silent death costs twelve calls, not two. By calculation it is believed after 0.4 s under `aws` and 1.3 s under `rough`,
+  where two cold starts took 0.35 s.
+- Trusting a copy that says "I was started by this very call" would be quicker. It was not built, because Lambda also starts
+  copies beside a live one: that is where duplicates come from.
+- Every call that lands on a duplicate keeps it warm, so they would pile up. The owner therefore rests the slot
+  ([`pool/duplicates.go`](../internal/pool/duplicates.go)), one slot in sixteen at a time. A pool whose floor is its cap
+  rests none. Updating the function would also remove both copies, but gateways have no right to the control plane.
+
+## Flows that vanish
+
+The gateway closed a silent socket only after 1.5 s, and every reader had left for the bucket after 100 ms. Having the
+gateway remember across readers would cure the simple case. But while another gateway keeps the instance awake, this one
+cannot invoke it, and so cannot ask for a new socket. So the instance decides: it dials again if its caller's hold has not
+come within 250 ms, or if any gateway has been silent for 3 s of one invocation.
+
+## Refills, and inactive functions
+
+An instance now keeps its connections to the bucket for 15 s, and a DNS answer for 30 s. Fourteen refills, four of them of
+parity, open three connections in the test, where they opened one for each of their 22 requests. The lab has no DNS
+server, so the queries are counted only in a unit test. A storm that reaches 1,000 instances which have not refilled lately
+still makes one lookup for each.
+
+The owner of a shard in use calls one vacant slot every 15 minutes, so no function goes 14 days without a call. A store with
+no traffic at all makes none, since it must cost nothing. When traffic returns, an inactive function counts against its own
+slot and not against the platform, so the pool starts the return of all its slots at once. No test plays those 14 days on a
+real cluster.
+
+## The goal
+
+GOAL
+
+## Wrong guesses
+
+- That staying awake would be the main cure, and waiting a stopgap. It is the other way round.
+- That the limit would hit holders at random, so that spare columns would hide it. A read of 100 MB wakes most of a shard at
+  once, and a small read that follows within 100 ms finds all its holders refused together. This is inferred, not traced.
