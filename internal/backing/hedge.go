@@ -119,7 +119,7 @@ func hedge[T any](ctx context.Context, policy *hedgePolicy, size int64, send fun
 				policy.countOverdue(1)
 				defer policy.countOverdue(-1)
 			}
-			allowed := policy.spend(time.Now())
+			allowed := policy.spend(time.Now(), size)
 			if allowed {
 				start()
 			}

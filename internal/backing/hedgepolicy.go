@@ -26,24 +26,25 @@ const (
 	// When many requests are overdue together, that is not chance either: the bucket has just
 	// turned slow, or all of them hang. One hedge in every probeGap is enough to tell which.
 	probeGap = 4 * time.Second
-	never    = time.Duration(math.MaxInt64)
 )
 
-// allowance bounds the hedges of one kind of request. Besides those that requests earn, one
-// is earned each second, for when every request hangs and so none begins.
+// allowance bounds the hedges of one kind of request.
 type allowance struct {
 	perRequest float64 // hedges earned
+	perSecond  float64 // and by waiting, for when every request hangs and so none begins
 	saved      float64 // the most that can be saved up
 	byChance   int     // the most requests that can be overdue together by chance
 }
 
 func readAllowance() allowance {
-	return allowance{perRequest: 1.0 / 8, saved: 20, byChance: math.MaxInt}
+	return allowance{perRequest: 1.0 / 8, perSecond: 1, saved: 20, byChance: math.MaxInt}
 }
 
 // writeAllowance is smaller, because a PUT costs twelve times as much as a GET, and its body
-// takes bandwidth from the others.
-func writeAllowance() allowance { return allowance{perRequest: 1.0 / 20, saved: 5, byChance: 3} }
+// takes bandwidth from the others. When the bucket slows down suddenly, all that is saved is wasted.
+func writeAllowance() allowance {
+	return allowance{perRequest: 1.0 / 20, perSecond: 0.2, saved: 2, byChance: 3}
+}
 
 // hedgePolicy decides when a request is overdue, and whether a hedge can be afforded.
 // When the whole bucket is slow, the budget bounds the harm until the delay has caught
@@ -79,6 +80,17 @@ func (p *hedgePolicy) historyOf(size int64) *history {
 	return p.bySize[class]
 }
 
+// usual is about the 95th percentile of a history that has samples, and 0 of one that has none.
+func (h *history) usual() time.Duration {
+	if h.count == 0 {
+		return 0
+	}
+	sorted := h.took
+	took := sorted[:min(h.count, samples)]
+	slices.Sort(took)
+	return took[len(took)-1-slowestIgnored*len(took)/samples]
+}
+
 // begin notes a request, and returns how long to wait before hedging it.
 func (p *hedgePolicy) begin(size int64) time.Duration {
 	p.mu.Lock()
@@ -89,13 +101,7 @@ func (p *hedgePolicy) begin(size int64) time.Duration {
 	if h.count < fewestSamples {
 		return firstHedgeDelay
 	}
-	took := h.took[:min(h.count, samples)]
-	slices.Sort(took)
-	usual := took[len(took)-1-slowestIgnored*len(took)/samples]
-	if usual >= overloaded {
-		return never
-	}
-	return max(usual+usual/5, leastHedgeDelay)
+	return max(h.usual()*6/5, leastHedgeDelay)
 }
 
 // end notes how one copy of a request ended. A bucket that asks us to slow down gets no hedges.
@@ -120,12 +126,15 @@ func (p *hedgePolicy) countOverdue(change int) {
 	p.overdue += change
 }
 
-// spend takes one hedge from the budget, if it has one.
-func (p *hedgePolicy) spend(now time.Time) bool {
+// spend takes one hedge from the budget, if it has one and the bucket is not overloaded.
+func (p *hedgePolicy) spend(now time.Time, size int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.budget = min(p.budget+now.Sub(p.earnedAt).Seconds(), p.saved)
+	p.budget = min(p.budget+now.Sub(p.earnedAt).Seconds()*p.perSecond, p.saved)
 	p.earnedAt = now
+	if p.historyOf(size).usual() >= overloaded {
+		return false
+	}
 	probesOnly := p.overdue > p.byChance
 	if p.budget < 1 || probesOnly && now.Sub(p.spentAt) < probeGap {
 		return false
