@@ -15,8 +15,8 @@ counters, so every caller in a gateway gains, and each copy is counted as it is 
 - **When.** After 1.2 times the 95th percentile of the last 64 requests of that kind and size, and again at doubling
   intervals. The percentile alone would hedge 5 % of requests for nothing, on a bucket whose waits end at 80 ms. A fixed
   delay would suit one bucket and one size. Neither was built.
-- **How many.** One for every 8 reads, and one for every 20 writes. One more is earned each second, so that a gateway whose
-  uploads all hang can still send one. A SlowDown empties the budget.
+- **How many.** One for every 8 reads, and one for every 20 writes. More are earned by waiting, so that a gateway whose
+  uploads all hang can still send one. A SlowDown empties the budget. A bucket that is slow for all gets next to none (below).
 - **Not conditional writes**, whose copies would take each other for rivals. The log hedges its entries in its own way.
 - **Not a body that stalls halfway.** That still takes 4 s to notice. Reopening the range was not built.
 
@@ -44,7 +44,7 @@ several builds, which differ in how instances are woken.
 So segment PUTs are hedged too. These runs predate the hedging of the log's own PUT. Sixteen uploads that hang together,
 with no other to follow, now end within two stall limits, where they took seven (`HungUploadsEndSoonThoughNoOtherUploadFollows`).
 
-## The first version cost a slow bucket its bandwidth
+## The first versions cost a slow bucket its bandwidth
 
 The store promises that 70 % of a slow bucket's bandwidth becomes acknowledged writes, and hedges are waste.
 
@@ -54,8 +54,28 @@ The store promises that 70 % of a slow bucket's bandwidth becomes acknowledged w
 | --- | --- |
 | no hedging | 77 %, 78 % |
 | `b925abb`: 20 hedges saved up, and the delay follows the bucket however slow it is | 73 %, 73 % |
-| **5 saved up for writes, and none once the percentile passes 750 ms** | 79 %, 80 % |
+| `0913743`: 5 saved up for writes, and none for a request that begins once the percentile has passed 750 ms | 79 %, 80 % |
 
 I had guessed that a delay which follows the bucket would be protection enough. It is not: the savings are spent in the
 first moment of a backlog, and after that the slowest twentieth of uploads still earn a copy that cannot be any quicker.
 The two changes were made together, so their shares of the gain are not known.
+
+I took that for the cure, and had not run the test of a *sudden* slowdown. It then failed, at 0.69 against 0.70. It lasts some
+18 s at 20 MB/s, so a few wasted segments are a large share.
+
+    go test ./test -run ABucketThatSlowsDownSuddenlyIsNotTakenForDead
+
+| on a shared machine | share of the bandwidth that became objects |
+| --- | --- |
+| no hedged PUTs | 0.98, 0.98, 0.98, 0.98 |
+| `0913743` | 0.69 in the run that failed, and about 0.70 in others |
+| `b21d904`: while over three uploads are overdue together, one hedge in 4 s | 0.88, 0.84, 0.85, 0.85 |
+| and 2 saved up, one more in 5 s | 0.90, 0.87, 0.90, 0.93, 0.87, 0.88, 0.89, 0.90 |
+| **and the 750 ms are checked at each hedge** | 0.89, 0.91, 0.90, 0.90 |
+
+So hedged PUTs still cost about eight points in the first seconds of a slowdown. The last step shows no gain in this test. It
+is there for longer backlogs, in which uploads that began earlier went on being hedged.
+
+**The checker's backlog is marginal for another reason too, which is not found.** On the same later code it gave 84, 73, 67
+and 79 % with the fourth row's hedging, 82, 83 and 80 % with the last row's, and 68, 87 and 71 % with no hedged segments at all.
+The 67 and the 68 failed their runs.

@@ -100,7 +100,36 @@ real cluster.
 
 ## The goal
 
-GOAL
+Under `rough` no request may fail, 85 % of bytes must come from memory, and each read p99 of the pipelines may be 1.5 times
+that under `aws`. **Measured** at `068fa11` on a 32-core virtual machine of its own, the two profiles in turn, seeds 1 to 3:
+
+    bin/mayfly bench --against none --duration 10s --seed N --scratch /dev/shm --up='--profile rough'
+
+The runs are short. A p99 is of 126 to 207 reads of 10 to 64 MB, and for 64 to 512 MB it is the slowest of 17 to 38. During
+the third run under `rough` the machine's processors waited 398 s for their host, against 2 to 28 s in the other five. It is
+shown and counted all the same. That commit also asks the bucket at once for holders that the limit delays.
+
+| p99, ms | `aws` | `rough` | ratio of the medians |
+| --- | --- | --- | --- |
+| scatter, one stream, 10 to 64 MB | 180, 104, 135 | 167, 179, 149 | 1.24 |
+| 64 to 512 MB | 485, 403, 435 | 372, 433, 471 | 1.00 |
+| scatter, ten ranges, 10 to 64 MB | 264, 132, 148 | 193, 140, 211 | 1.30 |
+| 64 to 512 MB | 325, 389, 316 | 309, 469, 463 | 1.42 |
+| shared, one stream, 10 to 64 MB | 80, 129, 110 | 96, 187, 240 | **1.70** |
+| 64 to 512 MB | 235, 276, 375 | 288, 342, 889 | 1.24 |
+| shared, ten ranges, 10 to 64 MB | 78, 291, 152 | 96, 167, 808 | 1.10 |
+| 64 to 512 MB | 224, 386, 356 | 221, 322, 1,232 | 0.90 |
+| as the CLI, 10 to 64 MB | 92, 68, 85 | 185, 110, 438 | **2.18** |
+| 64 to 512 MB | 338, 315, 436 | 564, 382, 565 | **1.67** |
+
+- **No request failed**, and no byte was wrong. Met.
+- **91 to 100 % of bytes came from memory** under `rough`, as the gateways count it, and at least 89 % as the stand-ins do. Met.
+- **The waits: seven rows of ten are met, and three are missed.** The CLI's small reads miss with every seed. A part needs five
+  of seven holders, a read needs all its parts, and so nearly every slow read has waited out the limit once. The bucket is no
+  quicker than that wait. Only staying awake always came near the goal (81 ms against 62, in one short run), at 64 GB-seconds
+  per GB. The shared row is 1.20 and 1.45 in the two undisturbed runs. With the same seeds, scatter in one stream was 1.72 once.
+- **The bill** under `rough` was 6 to 33 GB-seconds per GB in the two undisturbed runs, and up to 51 in the third, against 5
+  to 27 under `aws`. The aim was 35.
 
 ## Wrong guesses
 
