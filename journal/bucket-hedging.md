@@ -76,6 +76,9 @@ I took that for the cure, and had not run the test of a *sudden* slowdown. It th
 So hedged PUTs still cost about eight points in the first seconds of a slowdown. The last step shows no gain in this test. It
 is there for longer backlogs, in which uploads that began earlier went on being hedged.
 
-**The checker's backlog is marginal for another reason too, which is not found.** On the same later code it gave 84, 73, 67
+**The checker's backlog is marginal for another reason too.** On the same later code it gave 84, 73, 67
 and 79 % with the fourth row's hedging, 82, 83 and 80 % with the last row's, and 68, 87 and 71 % with no hedged segments at all.
-The 67 and the 68 failed their runs.
+The 67 and the 68 failed their runs. In both histories, and in that of the 71, a write of 160 MB had been under way for most
+of the backlog, and was acknowledged only after it. The checker counts none of its bytes. Writes under way at the end
+came to 19, 19 and 26 % of the bandwidth in those three, against 6 and 12 % in the backlogs that gave 87 and 79. The checker has not
+been changed, so it can still fail in this way.
