@@ -23,6 +23,9 @@ func report(w io.Writer, h *history.History, v *validate.Verdict) {
 	if v.Chores != (validate.Chores{}) {
 		fmt.Fprintln(w, v.Chores)
 	}
+	if v.Transfers != (validate.Transfers{}) {
+		fmt.Fprintln(w, v.Transfers)
+	}
 	if v.Dates != (validate.Dates{}) {
 		fmt.Fprintln(w, v.Dates)
 	}

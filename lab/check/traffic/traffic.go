@@ -40,6 +40,8 @@ type Config struct {
 	Settings bool
 	// Chores adds clients that delete in batches, copy parts, list uploads and parts, and have objects expire.
 	Chores bool
+	// Transfers adds clients that finish each other's uploads, and one that downloads in ranges.
+	Transfers bool
 	// Dates adds clients that ask by date whether their copy is current.
 	Dates bool
 	// Aging adds a rule that counts days, and a client whose objects it expires.
@@ -57,6 +59,9 @@ type Traffic struct {
 	contents contents
 	keys     *keyspace
 	clients  atomic.Int64
+	// handovers are the uploads of Config.Transfers that wait for a finisher, and forAudit
+	// those that stay open until the end.
+	handovers, forAudit handovers
 
 	running context.Context
 	stop    context.CancelFunc
@@ -98,6 +103,9 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	}
 	if config.Chores {
 		t.startChores(ctx)
+	}
+	if config.Transfers {
+		t.startTransfers(ctx)
 	}
 	for i := 0; config.Dates && i < 2*len(t.gateways); i++ {
 		c := t.newClient(i)
@@ -212,6 +220,7 @@ func (t *Traffic) AwaitService(ctx context.Context, limit time.Duration) error {
 func (t *Traffic) Audit(ctx context.Context, target Target, limit time.Duration) {
 	t.connect(target)
 	from, deadline := t.recorder.Now(), time.Now().Add(limit)
+	t.finishAll(ctx, deadline)
 	keys := make(chan string)
 	var readers sync.WaitGroup
 	for i := range auditors {

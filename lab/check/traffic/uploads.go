@@ -67,13 +67,7 @@ func (c *client) copyInParts(ctx context.Context, uploads *watchedUploads) histo
 		return from
 	}
 	version := c.contents.copyOf(from.Version.Content)
-	last := c.do(ctx, history.Op{Kind: history.Begin, Key: target.name, Parts: versionOf(nil)}, func(ctx context.Context, op *history.Op) error {
-		answer, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.bucket, Key: &op.Key, Metadata: describe(version)})
-		if err == nil {
-			op.Upload = op.Key + uploadMark + aws.ToString(answer.UploadId)
-		}
-		return err
-	})
+	last := c.beginWatched(ctx, target.name, version)
 	if last.Outcome != history.Done {
 		return last
 	}
@@ -91,6 +85,17 @@ func (c *client) copyInParts(ctx context.Context, uploads *watchedUploads) histo
 	}
 	c.abort(ctx, op, &id)
 	return last
+}
+
+// beginWatched opens an upload that is judged as a key of its own.
+func (c *client) beginWatched(ctx context.Context, key string, version history.Version) history.Op {
+	return c.do(ctx, history.Op{Kind: history.Begin, Key: key, Parts: versionOf(nil)}, func(ctx context.Context, op *history.Op) error {
+		answer, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.bucket, Key: &op.Key, Metadata: describe(version)})
+		if err == nil {
+			op.Upload = op.Key + uploadMark + aws.ToString(answer.UploadId)
+		}
+		return err
+	})
 }
 
 // copyParts stops at the first part that is not done, so the lists that an upload can have are

@@ -25,6 +25,10 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 		need(min(c.Batches, c.CopiedParts, c.PartLists, c.UploadLists, c.Expiries) > 0, "a chore was never done: %v", c)
 		v.Chores = c
 	}
+	if demands.Transfers {
+		v.Transfers = countTransfers(h)
+		need(min(v.Transfers.AfterFinale, v.Transfers.Ranges) > 0, "a kind of transfer was never done: %v", v.Transfers)
+	}
 	if d := v.Dates; demands.Dates {
 		need(min(d.NotModified, d.SameSecond, d.Skewed) > 0, "dates were not put to the test: %v", d)
 	}

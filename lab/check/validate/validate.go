@@ -57,8 +57,8 @@ type Demands struct {
 	NeedsMemory, NeedsGC bool
 	// Soak is for a run that has had time for every long episode.
 	Soak bool
-	// Chores is for a run with those clients.
-	Chores bool
+	// Chores and Transfers are for a run with those clients.
+	Chores, Transfers bool
 	// Crowd is the size of each crowd of slow clients.
 	Crowd int
 	// Dates is for a run with skewed clocks.
@@ -108,6 +108,7 @@ type Verdict struct {
 	SlowestRecovery                          history.Phase
 	BacklogShares                            []float64
 	Chores                                   Chores
+	Transfers                                Transfers
 	Dates                                    Dates
 }
 
