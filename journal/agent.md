@@ -80,6 +80,86 @@ Each figure is one short run on a shared machine.
 
 ## Measurements
 
+Waits are in ms. The runs are short: each has about 100 reads of 100 MB and 3 or 4 of 2 GB, so a p99 is little more than a maximum. Without an agent, the benchmark keeps each
+client's requests on one gateway and never sends one to a gateway that is known to be dead. That is DNS at its best.
+
+### One stream
+
+Three runs of each in turn, on an idle machine of 32 cores, at `d94b3ec`. No request failed.
+
+    mayfly bench peak --against none --warmup 2s --hot 5GB --streams 1 --duration 19s --seed N --up='FLAGS'
+
+| FLAGS | 10 MB, p50 | 100 MB, p50 | 100 MB, p99 | 2 GB, slowest | agent's CPU-s per GB |
+| --- | --- | --- | --- | --- | --- |
+| none | 28, 28, 28 | 65, 64, 66 | 101, 82, 90 | 1,254, 1,065, 1,402 | |
+| `--flow-gbit 5` (one run of 8 s, on a shared machine) | 37 | 191 | 202 | 3,467 | |
+| `--flow-gbit 5 --agents 4` (25 s) | 30, 31, 30 | 73, 75, 77 | 100, 109, 127 | 1,119, 1,472, 1,111 | 0.46, 0.51, 0.50 |
+| `--tls --https --agents 4` | 31, 34, 33 | 88, 95, 96 | 153, 153, 166 | 1,476, 1,524, 1,664 | 1.4, 1.6, 1.7 |
+
+**Under the cap, the goals are met.** The bare bucket's p99s are 1,193 and 22,304 ([measured earlier](../docs/performance.md); its 90 MB/s are far below the cap). The worst runs beat those
+by 9.4 and 15.2 times, where 8 and 12 were asked.
+
+**With TLS, the goal of 1.25 times the plain figures is missed** at 100 MB: 1.35 to 1.5 times at the median, and 1.5 to 1.9 at p99. One short run of each on another machine, which was shared, gave medians of 59 plain, 93 with TLS
+and no agent, and 63 with TLS through agents, but p99s of 81, 132 and 132. We did not find out why the two machines differ. The agent's profile is flat: decryption is 23 %, and three copies are 26 %. Lifting the limit on a client
+socket's unsent bytes changed nothing. Splicing a long download takes about 0.2 CPU-seconds per GB; uploads and small requests make up the rest of the plain figure.
+
+### After a kill
+
+    mayfly bench gateway-killed --against none --warmup 2s --hot 5GB --duration 10s --seed N --up='--agents 4 --gateway-flag=--slow-read=110ms'
+
+No request failed. The slowest read of 10 MB took 118, 93 and **181**, where the slowest calm one in one stream took 56, 58 and 45. **So the goal of three times the calm p99 was missed in one run of three**, and also in an earlier
+run on a shared machine (192 against 41). The trace puts that time in the surviving gateway, not in the agent: it waited 25 to 45 ms for the dead owner of a shard, and then 86 to 130 for the bucket. A read of the bucket is itself
+twice the calm p99, so the goal needs a second gateway that knows where a shard's stripes are. That is not built.
+
+### Pipelines
+
+One short run of each on a shared machine, at `b5f235a`. The table has p50/p99. No request failed.
+
+    mayfly bench --against none --seed 1 --duration 9s --rows scatter.x1,scatter.x10,shared.x10,cli --up='--agents N'
+
+| row | 10 to 64 MB: no agent | 8 agents | 64 to 512 MB: no agent | 8 agents | GB-seconds per GB: no agent | 8 agents |
+| --- | --- | --- | --- | --- | --- | --- |
+| `scatter.x1` | 64/155 | 53/112 | 143/517 | 107/276 | 21.7 | 18.3 |
+| `scatter.x10` | 91/349 | 82/139 | 126/313 | 125/314 | 29.1 | 23.8 |
+| `shared.x10` | 45/87 | **61/188** | 88/267 | **150**/293 | 7.4 | 8.0 |
+| `cli` | 39/69 | 39/64 | 92/254 | 110/277 | 24.9 | 24.1 |
+
+The agents took 0.40 to 0.47 CPU-seconds per GB, which is as much as the benchmark's clients. Writes were no slower through them.
+
+### On several machines
+
+Ten virtual machines at `b5f235a`: three gateways of 6 cores, two for 80 instances, one each for the catalog and the object server, and three clients of 4 cores, each with an agent and its own benchmark. Their links are tunnels that carry a
+few hundred MB/s and use the machines' own cores, and the machines differ in speed, so only the comparison means anything. The table has p50/p99 of the reads of 10 to 64 MB, 28 to 79 in each run. No request failed.
+
+    mayfly bench --endpoint URLS --against none --rows scatter.x1,shared.x10,cli --duration 14s --read-rate 45MB --deaths 0 --seed N
+
+| row | straight to the gateways | through agents |
+| --- | --- | --- |
+| `scatter.x1` | 768/1,745, 673/1,028, 878/1,436 | 584/1,375, 541/1,285, 618/1,291 |
+| `shared.x10` | 1,041/2,143, 1,651/5,384, 1,198/5,229 | **1,450**/2,178, **2,239/11,442**, **1,510**/3,351 |
+| `cli` | 234/723, 255/960, 268/931 | **402**/778, 174/**6,317**, 273/792 |
+
+An agent took 1.2 CPU-seconds per GB there, and 0.4 % of a core when idle. One stream gains a quarter from its four flows. A shared file loses a third, probably because its readers meet on one slow link. We did not trace the
+two reads of over 6 s.
+
 ## Faults
 
+Every episode of the checker's tour was played with three agents, in three runs of `mayfly check --seed 1 --clients 20 --rate 80 --time-scale 60 --only … --up=--agents=3 --up=--gateways=2`. A fourth had `--settings --chores`,
+a gateway cache, and the faults of agents and gateways. All four passed. While one gateway or member was faulty, none of 7,825 reads through agents failed or stalled for 3 s, and 14 of 2,883 writes got 503. No agent passed 43 MB.
+
+`mayfly check --slow-clients 1000 --only slow-mixed --seed 1 --clients 12 --rate 40 --up=--agents=2 --up=--gateways=2` sends the crowd to an agent. **Its first run failed**: five writes stalled for up to 3.8 s while the crowd arrived. The machine
+was shared, at a load average of 80 on 32 cores, both gateways lost touch with the catalog, and clients without an agent stalled alike. To tell the agent's part from the machine's, the same run was made once with agents and once without, while other heavy work was held back.
+The longest stalls were 0.9 s in both. That does not cancel the failure: the 3 s are not kept on a machine that is so short of processors.
+
+On the ten machines, three checkers ran through agents with `--endpoints`. The gateway from which the agents had started was cut off from everything, its clients too, for 12 s. Then a second was paused for 8 s, and the third lost power. No answer was wrong.
+None of 12,974 reads failed, and the longest stall of one was 0.81 s. Fourteen writes got 503, each within 2.4 s.
+
 ## Which to use
+
+The agent does not lose outright, so it stays.
+
+- **Use agents** where a read must outlive its gateway, which matters most for clients that do not retry a broken body, such as `samtools`. Use them too for tools that read large objects in one stream, which
+  are 2.5 to 3 times faster under the flow cap, and for tools that cannot be given a key of their own. The price is half a core for each GB/s, or one and a half with TLS.
+- **Use DNS alone** for clients that read in parallel ranges and retry, such as the AWS CLI. An agent makes them no faster. It is also the better way for an array job that starts on one shared file, and for machines that have no processor to spare.
+
+We expected the meeting of readers to be the agent's main gain. But gateways have since learnt to take pieces from each other, so for a shared file it saves nothing, and the crowd on one gateway waits longer.
