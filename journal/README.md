@@ -60,6 +60,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [busy-links](busy-links.md) | What goes wrong when a gateway's own link is full? |
 | [full-cores](full-cores.md) | Why did a commit take seconds when a gateway's cores were full? |
 | [simulated-day](simulated-day.md) | What does a whole day at full size need, and cost? |
+| [the-bill](the-bill.md) | What would Larkspur pay in all, why are the targets missed, and what should an autoscaler watch? |
 | [fewer-invocations](fewer-invocations.md) | How does a day written in parts fit Lambda's rate limit? |
 | [platform-as-documented](platform-as-documented.md) | What did a limit on calls, resets and vanishing flows break? |
 
