@@ -46,7 +46,7 @@ simulate: ## all the seeds, which the race detector makes too slow, and the plan
 	go test ./internal/commitlog/simulation
 
 e2e: build ## real clients against real clusters, one package at a time
-	MAYFLY_TEST_BIN=$(CURDIR)/bin go test -count 1 -p 1 -timeout 20m ./test/...
+	MAYFLY_TEST_BIN=$(CURDIR)/bin go test -count 1 -p 1 -timeout 45m ./test/...
 
 planted: ## build the store with one bug at a time, and see each caught (about a quarter of an hour)
 	go test -count 1 -tags planted -timeout 30m -v ./test/planted

@@ -30,9 +30,6 @@ Waking, which the first round had worked hardest on, took 10 to 25 ms in nearly 
   the instance's link. The lane now also takes the ranges of a large download, which used to pass it because each is short.
 - **Gateways share fetches**, and ranges are widened to whole pieces so that they can. That has [its own entry](sharing-between-gateways.md). It
   replaced the special case by which ranges of a cold stripe borrowed from one fetch.
-- **Holders that the call limit delays are not counted on.** A fetch that is due asks the bucket for their columns at once, and takes whichever
-  comes first. Under `rough`, in one short run on a shared machine, the CLI's p99 fell from 114 to 98 (58 under `aws`), and the share
-  from memory from 98 to 90 %.
 
 ## Each mechanism by itself
 
@@ -66,6 +63,11 @@ kept had 48, 89, 131, 159 in those runs, and that commit's default, whose lane i
 | Two requests outstanding at each holder | see above | We were sure that a holder idles between requests when the processors are short. If it does, it does not show. |
 | Copies of new data yield to reads | see above | Better at p97 and worse at p99, which is too little for one more mechanism. |
 
+One more design was kept for an hour (`d94b3ec`). When the call limit delayed a holder, a fetch that was due asked the bucket for that column at
+once. Under `rough`, in one short run on a shared machine, the CLI's p99 fell from 114 to 98 (58 under `aws`), and the share from memory from 98 to
+90 %. But the test of a client that reads one object in a loop then failed, with 75 % from memory against the required 85. A budget would have
+saved the share and lost the gain, since a p99 improves only if nearly every delayed read is helped. So it was removed, and the test was not touched.
+
 ## What remains
 
 The processors. In the benchmark's largest bursts, 1.1 GB is read at one instant while other tasks write, and all 32 cores are full for 100 to 200 ms.
@@ -78,5 +80,5 @@ share would be elsewhere, but that has not been measured at this rate.
 
 - That the fleet was too narrow. It was narrow only for the first quarter of a second, but what was placed then stayed there.
 - That the cure was one estimate of each source's arrival time. The queues were at the holders, where no gateway can see them, and ordering
-  them there was simpler than predicting them. The bucket needs 45 to 100 ms, so it helps only when that is known at once, as with the call limit.
+  them there was simpler than predicting them. The bucket needs 45 to 100 ms, so asking it seldom shortens a wait of 100.
 - That the first comparison's figures could be trusted. Its first variant always ran first, on cold memory, and looked worst.

@@ -107,7 +107,8 @@ that under `aws`. **Measured** at `068fa11` on a 32-core virtual machine of its 
 
 The runs are short. A p99 is of 126 to 207 reads of 10 to 64 MB, and for 64 to 512 MB it is the slowest of 17 to 38. During
 the third run under `rough` the machine's processors waited 398 s for their host, against 2 to 28 s in the other five. It is
-shown and counted all the same. That commit also asks the bucket at once for holders that the limit delays.
+shown and counted all the same. That commit also asked the bucket at once for holders that the limit delays. That was [removed afterwards](bursts.md#what-lost), so the
+final code takes more from memory under `rough`, and the small reads of the CLI probably wait about 15 ms longer at p99.
 
 | p99, ms | `aws` | `rough` | ratio of the medians |
 | --- | --- | --- | --- |

@@ -180,7 +180,7 @@ These await a reviewer who did not write them. No limit, load or seed was change
 `TestRangesOfAColdStripeShareOneFetch` waited for eleven lookups of the directory, as a sign that all ten ranges had missed. Ranges
 now share whole pieces, so most of them make no lookup. It waits for ten open streams instead, and still allows 40 requests to the
 bucket. The transcript `pool/testdata/recovery.txt` was recorded again, because chunks are dealt in another order: two lines' counts moved.
-The race's random test has a new kind of holder, one that the call limit delays, so its seeds draw other cases than before.
+The race's tests had cases for holders that the call limit delays, for as long as the race treated those apart; they are now as at `e720583`.
 
 `TestThePromisesHoldWhileGatewaysCannotReachEachOther` failed once gateways cached what they wrote and took pieces from each other.
 No promise was broken. The rule that failed is the one that makes a run prove something: at least a tenth of the bytes read must come

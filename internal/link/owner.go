@@ -128,7 +128,7 @@ func (h *Hub) Fill(ctx context.Context, inst wire.Instance, fill wire.Fill) erro
 }
 
 func (h *Hub) order(ctx context.Context, inst wire.Instance, kind wire.Kind, meta []byte) ([]byte, error) {
-	s, err := h.wake(ctx, inst, probing, nil)
+	s, err := h.wake(ctx, inst, probing)
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,6 @@ type shift struct {
 	started time.Time     // when it was first confirmed
 	ready   chan struct{} // closed then, or on failure
 	err     error
-	tooSoon chan struct{} // closed once an invocation has been refused for coming too soon
 }
 
 func newRemote(h *Hub, inst wire.Instance) *remote {
@@ -125,7 +124,7 @@ func (r *remote) join(why purpose) (s *shift, err error) {
 		}
 		r.introduce = r.introduce || why == probing
 		if r.shift == nil {
-			r.shift = &shift{waker: newWaker(now, r.putOff(now, why)), ready: make(chan struct{}), tooSoon: make(chan struct{})}
+			r.shift = &shift{waker: newWaker(now, r.putOff(now, why)), ready: make(chan struct{})}
 			r.sendHold()
 		}
 		s = r.shift
@@ -255,9 +254,6 @@ func (r *remote) invoke(w wire.Wake) {
 				r.fail(outcome) // the next reader learns of it at once, and reports it
 			}
 			return
-		}
-		if errors.Is(outcome, ErrTooSoon) && !r.shift.limited {
-			close(r.shift.tooSoon)
 		}
 		again, err := r.shift.returned(time.Now(), outcome)
 		if err != nil {

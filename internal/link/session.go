@@ -20,28 +20,16 @@ type Session struct {
 // Wake returns once the instance is awake and listening. If its function was called too
 // recently, that takes up to wire.CallInterval longer than usual.
 func (h *Hub) Wake(ctx context.Context, inst wire.Instance) (*Session, error) {
-	return h.wake(ctx, inst, urgent, nil)
+	return h.wake(ctx, inst, urgent)
 }
 
-// Waking changes how an instance is woken.
-type Waking struct {
-	// Unhurried takes a millisecond longer, and makes no invocation if another gateway
-	// has the instance awake.
-	Unhurried bool
-	// Delayed, if set, is called on learning that the function was called too recently.
-	Delayed func()
+// WakeUnhurried takes a millisecond longer, and makes no invocation if another
+// gateway has the instance awake.
+func (h *Hub) WakeUnhurried(ctx context.Context, inst wire.Instance) (*Session, error) {
+	return h.wake(ctx, inst, unhurried)
 }
 
-// WakeWith is Wake with options.
-func (h *Hub) WakeWith(ctx context.Context, inst wire.Instance, how Waking) (*Session, error) {
-	why := urgent
-	if how.Unhurried {
-		why = unhurried
-	}
-	return h.wake(ctx, inst, why, how.Delayed)
-}
-
-func (h *Hub) wake(ctx context.Context, inst wire.Instance, why purpose, delayed func()) (*Session, error) {
+func (h *Hub) wake(ctx context.Context, inst wire.Instance, why purpose) (*Session, error) {
 	r := h.learn(inst)
 	if r == nil {
 		return nil, ErrSuperseded
@@ -49,14 +37,6 @@ func (h *Hub) wake(ctx context.Context, inst wire.Instance, why purpose, delayed
 	s, err := r.join(why)
 	if err != nil {
 		return nil, err
-	}
-	if delayed != nil {
-		select {
-		case <-s.tooSoon:
-			delayed()
-		case <-s.ready:
-		case <-ctx.Done():
-		}
 	}
 	select {
 	case <-s.ready:

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"mayfly/internal/link"
 	"mayfly/internal/stripe"
 )
 
@@ -70,7 +69,7 @@ func (t *Tier) put(ctx context.Context, s stripe.Stripe, target Target, all grid
 	if column >= len(all[0]) {
 		return errors.New("the directory asked for a column that cannot exist")
 	}
-	session, err := t.cfg.Hub.WakeWith(ctx, target.Instance, link.Waking{Unhurried: true})
+	session, err := t.cfg.Hub.WakeUnhurried(ctx, target.Instance)
 	if err != nil {
 		return err
 	}

@@ -187,34 +187,26 @@ func (f *fetcher) perform(a race.Action) {
 	case race.ReadBucket:
 		f.wanted[0].origin.timeline.Enter(trace.Bucket, time.Now())
 		f.leaveLane()
-		go f.readBucket(a.Column, a.Piece, a.End, f.whyBucket())
+		go f.readBucket(a.Column, a.Piece, a.End, f.miss)
 	case race.Assemble:
 		columns := slices.Clone(f.columns[a.Piece])
 		clear(f.columns[a.Piece])
 		f.assembling.Go(func() { f.assemble(a.Piece, columns) })
 	case race.Late:
 		f.late.Add(1)
+		if f.miss == Lost {
+			f.miss = Late
+		}
 	}
-}
-
-// whyBucket says what to blame for a read from the bucket.
-func (f *fetcher) whyBucket() Miss {
-	if f.miss == Lost && f.race.EnoughLive() {
-		return Late
-	}
-	return f.miss
 }
 
 func (f *fetcher) wake(column int) {
-	began, delayed := time.Now(), false
-	session, err := f.cfg.Hub.WakeWith(f.ctx, f.holders[column].Instance, link.Waking{
-		Unhurried: !f.stripe.ID.First(), // a read's first byte waits for the first stripe
-		Delayed: func() {
-			delayed = true
-			f.update(func() { f.race.Delayed(column) })
-		},
-	})
-	if err == nil && !delayed {
+	began, wake := time.Now(), f.cfg.Hub.WakeUnhurried
+	if f.stripe.ID.First() { // a read's first byte waits for it
+		wake = f.cfg.Hub.Wake
+	}
+	session, err := wake(f.ctx, f.holders[column].Instance)
+	if err == nil {
 		f.usualWake.Add((int64(time.Since(began)) - f.usualWake.Load()) / 64)
 	}
 	f.update(func() {

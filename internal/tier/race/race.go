@@ -17,9 +17,6 @@ const (
 	// well. It is about twice what an instance needs to send a piece's column. A
 	// fetch with slack is put off by its holders on purpose, and waits an eighth of that longer.
 	overdue = 7 * time.Millisecond
-	// callLimitWait is about how long the platform's call limit puts off a holder. A fetch
-	// with more slack than this waits, and spares the bucket.
-	callLimitWait = 50 * time.Millisecond
 )
 
 // Kind is what an Action asks for.
@@ -53,18 +50,16 @@ type Race struct {
 	overdue time.Duration
 	pieces  []piece
 
-	live  Columns // holders not known to have failed
-	woken Columns // those of them that are being woken, or are awake
-	awake Columns
-	// delayed holders cannot be woken for a while, because of the platform's call limit.
-	delayed Columns
-	broken  bool // the bucket has failed
+	live   Columns // holders not known to have failed
+	woken  Columns // those of them that are being woken, or are awake
+	awake  Columns
+	broken bool // the bucket has failed
 
-	start, due time.Time
-	askedAt    [32]time.Time // by column
-	progress   time.Time
-	patience   time.Duration
-	late       bool
+	start    time.Time
+	askedAt  [32]time.Time // by column
+	progress time.Time
+	patience time.Duration
+	late     bool
 }
 
 type piece struct {
@@ -90,7 +85,7 @@ func New(now time.Time, plan Plan) *Race {
 	slack := max(0, plan.Due.Sub(now))
 	return &Race{
 		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held,
-		start: now, due: plan.Due, progress: now, patience: plan.Patience, overdue: overdue + slack/8,
+		start: now, progress: now, patience: plan.Patience, overdue: overdue + slack/8,
 	}
 }
 
@@ -106,7 +101,7 @@ func (r *Race) Step(now time.Time) (actions []Action) {
 			actions = append(actions, Action{Kind: Assemble, Piece: i})
 		}
 	}
-	return r.useBucket(now, r.useInstances(now, actions))
+	return r.useBucket(r.useInstances(now, actions))
 }
 
 // useInstances keeps awake the holders that could still help, and gives each idle
@@ -159,14 +154,17 @@ func (r *Race) shortOf(now time.Time, column int) int {
 
 // useBucket asks the bucket for the columns that instances cannot be counted on
 // for, in one request for each run of pieces.
-func (r *Race) useBucket(now time.Time, actions []Action) []Action {
+func (r *Race) useBucket(actions []Action) []Action {
 	if r.broken {
 		return actions
 	}
 	data, first := Columns(1)<<r.need-1, len(actions)
 	for i := range r.pieces {
 		p := &r.pieces[i]
-		expected := p.have | p.bucket | r.countedOn(now)
+		expected := p.have | p.bucket
+		if !r.late {
+			expected |= r.live
+		}
 		// Columns that no awake instance has come first.
 		for _, candidates := range []Columns{data &^ r.awake, data & r.awake} {
 			for column := range (candidates &^ expected).all() {
@@ -179,18 +177,6 @@ func (r *Race) useBucket(now time.Time, actions []Action) []Action {
 		}
 	}
 	return actions
-}
-
-// countedOn returns the holders that should deliver before the bucket could, or at least
-// before the pieces are due.
-func (r *Race) countedOn(now time.Time) Columns {
-	switch {
-	case r.late:
-		return 0
-	case r.due.Sub(now) > callLimitWait:
-		return r.live
-	}
-	return r.live &^ r.delayed
 }
 
 func extend(actions []Action, first, column, piece int) []Action {
@@ -229,16 +215,7 @@ func (r *Race) Over() bool {
 }
 
 // Awake reports that a holder is listening.
-func (r *Race) Awake(column int) {
-	r.awake = r.awake.With(column)
-	r.delayed = r.delayed.without(column)
-}
-
-// Delayed reports that the platform will not wake a holder yet.
-func (r *Race) Delayed(column int) { r.delayed = r.delayed.With(column) }
-
-// EnoughLive reports whether the holders that have not failed are as many as a piece needs.
-func (r *Race) EnoughLive() bool { return r.live.count() >= r.need }
+func (r *Race) Awake(column int) { r.awake = r.awake.With(column) }
 
 // EnoughAwake reports whether as many holders are listening as a piece needs.
 func (r *Race) EnoughAwake() bool { return r.awake.count() >= r.need }

@@ -13,11 +13,10 @@ type fate int
 const (
 	healthy fate = iota
 	absent
-	dead    // fails to wake
-	mute    // never wakes
-	stalls  // wakes, and never answers
-	dies    // wakes, and fails its first answer
-	delayed // held up by the call limit
+	dead   // fails to wake
+	mute   // never wakes
+	stalls // wakes, and never answers
+	dies   // wakes, and fails its first answer
 	fates
 )
 
@@ -48,16 +47,13 @@ func (w *world) perform(a Action) {
 	switch fate := w.fates[a.Column]; {
 	case a.Kind == Wake && fate == dead, a.Kind == Ask && fate == dies:
 		w.after(1, 300, func() { w.race.Lost(a.Column) })
-	case a.Kind == Wake && fate == delayed:
-		w.after(1, 2, func() { w.race.Delayed(a.Column) })
-		w.after(90, 95, func() { w.awake = w.awake.With(a.Column); w.race.Awake(a.Column) })
 	case a.Kind == Wake && fate != mute:
 		w.after(0, 50, func() { w.awake = w.awake.With(a.Column); w.race.Awake(a.Column) })
 	case a.Kind == Sleep:
 		w.awake = w.awake.without(a.Column)
 	case a.Kind == Ask && !w.awake.has(a.Column):
 		w.t.Fatal("asked a holder that is not awake")
-	case a.Kind == Ask && (fate == healthy || fate == delayed):
+	case a.Kind == Ask && fate == healthy:
 		w.after(1, 4, func() { w.sent++; w.race.Answered(w.now, a.Piece, a.Column) })
 	case a.Kind == ReadBucket && w.broken:
 		w.after(30, 80, func() { w.race.BucketFailed(a.Column, a.Piece, a.End) })
@@ -74,10 +70,6 @@ func (w *world) perform(a Action) {
 }
 
 func play(t *testing.T, draw *rand.Rand, need, pieces int, fates []fate, broken bool) *world {
-	return playWithSlack(t, draw, need, pieces, fates, broken, 0)
-}
-
-func playWithSlack(t *testing.T, draw *rand.Rand, need, pieces int, fates []fate, broken bool, slack time.Duration) *world {
 	w := &world{t: t, draw: draw, now: time.Unix(1, 0), fates: fates, broken: broken}
 	var held Columns
 	for column, fate := range fates {
@@ -85,7 +77,7 @@ func playWithSlack(t *testing.T, draw *rand.Rand, need, pieces int, fates []fate
 			held = held.With(column)
 		}
 	}
-	w.race = New(w.now, Plan{Need: need, Pieces: pieces, Held: held, Due: w.now.Add(slack), Patience: 100 * time.Millisecond})
+	w.race = New(w.now, Plan{Need: need, Pieces: pieces, Held: held, Patience: 100 * time.Millisecond})
 	for limit := w.now.Add(2 * time.Second); ; {
 		for _, a := range w.race.Step(w.now) {
 			w.perform(a)
@@ -136,15 +128,5 @@ func TestTheBucketSuppliesOnlyWhatParityCannot(t *testing.T) {
 	holders := slices.Concat(slices.Repeat([]fate{absent}, 5), make([]fate, 9))
 	if w := play(t, rand.New(rand.NewPCG(1, 0)), 10, 4, holders, false); w.bucket != 1 || w.assembled != 4 {
 		t.Fatalf("%d requests to the bucket, %d pieces", w.bucket, w.assembled)
-	}
-}
-
-func TestTheBucketStandsInForDelayedHoldersOnlyIfTheFetchIsDue(t *testing.T) {
-	holders := slices.Concat(slices.Repeat([]fate{delayed}, 3), make([]fate, 4))
-	for slack, requests := range map[time.Duration]int{0: 1, time.Second: 0} {
-		w := playWithSlack(t, rand.New(rand.NewPCG(1, 0)), 5, 7, holders, false, slack)
-		if w.bucket != requests || w.assembled != 7 {
-			t.Errorf("with a slack of %v: %d requests to the bucket, %d pieces", slack, w.bucket, w.assembled)
-		}
 	}
 }
