@@ -131,6 +131,15 @@ func peakScenarios() []scenario {
 			s.plan.Shapes = append(inStreams(10), asTheCLI())
 			s.onlyInTheBucket()
 		}),
+		peak("cold-long", "one client reads 2 GB from the bucket: in one stream, in ten, and as the AWS CLI does", func(s *scenario) {
+			s.only(2 * gb)
+			s.cluster = append(s.cluster, "--gateways=4", "--max-instances=0")
+			spread := asTheCLI()
+			spread.Name, spread.Spread = "spread", true
+			s.plan.Shapes = append(s.plan.Shapes, asTheCLI(), spread)
+			s.plan.Hot, s.plan.WriteRate, s.plan.PartSize = 2*gb, 0, cliPart
+			s.stages, s.headline = []stage{steady("cold", 1).by(1)}, []string{"moved_per_byte_read", "gateway_peak_mb"}
+		}),
 		peak("overflow", "the simulated peak in parts and ranges, with a working set twice the fleet's memory", func(s *scenario) {
 			s.cluster = append(s.cluster, "--instance-memory=96MiB") // room for 9 GB of objects
 			s.plan.PartSize, s.plan.Shapes = cliPart, []load.Shape{asTheCLI()}

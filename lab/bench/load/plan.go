@@ -70,6 +70,8 @@ type Shape struct {
 	// Streams, above 1, reads so many ranges at once: equal ones, or each of RangeSize.
 	Streams   int
 	RangeSize int64
+	// Spread sends each of those ranges to an endpoint drawn at random.
+	Spread bool
 	// Head asks for the object's size first.
 	Head bool
 	// Region asks for everything from a random offset on, and hangs up after so many bytes.

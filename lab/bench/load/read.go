@@ -110,8 +110,12 @@ func (r *reading) run(ctx context.Context) error {
 
 // fetch makes one request, and checks the length bytes that it should begin with.
 func (r *reading) fetch(ctx context.Context, byteRange string, offset, length int64) error {
+	endpoint := r.endpoint
+	if r.shape.Spread {
+		endpoint = rand.IntN(r.store.Endpoints())
+	}
 	request := Request{Range: byteRange, Sent: time.Now()}
-	body, announced, err := r.store.Get(ctx, r.endpoint, r.object.Key, byteRange)
+	body, announced, err := r.store.Get(ctx, endpoint, r.object.Key, byteRange)
 	if err != nil {
 		return err
 	}
