@@ -125,7 +125,7 @@ func (t *Tracker) take(k key) *download {
 
 // isOver reports whether a range belongs to a new download of the same object.
 func (d *download) isOver(now time.Time, number int64) bool {
-	startsAgain := number == 0 && d.furthest > mostBehind && d.ordersOwed == 0
+	startsAgain := number < mostBehind && number < d.furthest-mostBehind && d.ordersOwed == 0
 	return startsAgain || now.Sub(d.latest) >= forgetAfter
 }
 

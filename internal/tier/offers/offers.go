@@ -23,6 +23,9 @@ const (
 	cacheLife = time.Minute
 	// claimLife is how soon the rows that a gateway reads ahead are expected to be wanted.
 	claimLife = 1500 * time.Millisecond
+	// claimExcludes is how long a claim keeps other gateways from making the same one. It is
+	// short, because the rows may soon be taken and gone, and a second download may want them.
+	claimExcludes = 250 * time.Millisecond
 	// perStripe bounds the offers that are remembered of one stripe.
 	perStripe = 16
 	// choices is how many of the newest offers a referral is drawn from. With one, the
@@ -82,11 +85,12 @@ func (b *Board) Post(now time.Duration, id stripe.ID, offer Offer) Referral {
 }
 
 // Claim records the offer of a gateway that wants to read the rows ahead of a client. It
-// reports false, and records nothing, if another gateway has claimed all of them.
+// reports false, and records nothing, if another gateway has just claimed all of them.
 func (b *Board) Claim(now time.Duration, id stripe.ID, offer Offer) (granted bool) {
 	for _, p := range b.current(now, id) {
 		covers := p.From <= offer.From && offer.To <= p.To
-		if p.claim && covers && p.Gateway != offer.Gateway {
+		recent := p.claim && now < p.until-claimLife+claimExcludes
+		if recent && covers && p.Gateway != offer.Gateway {
 			return false
 		}
 	}
@@ -133,6 +137,7 @@ func choose(offers []posted, wanted Offer) (gateway string) {
 		case rows > mostRows:
 			mostRows = rows
 			best = []string{p.Gateway}
+		case p.claim: // a newer offer has the same rows, and this one may have been taken
 		case len(best) < choices:
 			best = append(best, p.Gateway)
 		}

@@ -56,11 +56,11 @@ func TestRowsAreClaimedByOneGatewayAtATime(t *testing.T) {
 		t.Error("its own claim stood in its way")
 	case claim(0, "b", 16, 32):
 		t.Error("two gateways claimed the same rows")
+	case !claim(0, "b", 16, 48):
+		t.Error("other rows were refused")
 	case board.Post(time.Second, id, Offer{Gateway: "c", To: 32}).Gateway != "a":
 		t.Error("a reader was not referred to the claim")
-	case !claim(time.Second, "b", 16, 48):
-		t.Error("other rows were refused")
-	case !claim(2*time.Second, "d", 0, 32):
-		t.Error("the claim did not run out")
+	case !claim(time.Second, "d", 0, 32):
+		t.Error("an old claim stood in the way")
 	}
 }
