@@ -22,13 +22,31 @@ do not, and the design is in how everyone else finds that out.
 
 [The format](../docs/format.md#parts) has the rules, and `internal/store/part.go` has a worked example.
 
-**Only a part's first attempt is announced.** The first draft kept a list of pending attempts for each part, with the newest whole one
+**Only a part's first attempt is announced.** My first design, which was never built, kept a list of pending attempts for each part, with the newest whole one
 in effect. That list needs a bound, and nothing on it may be dropped, since any entry may have been acknowledged. Clients send a part
 again only after a failure, so later attempts simply take the old path. A failed attempt then cannot displace an acknowledged one,
 and no ordering of attempts is needed.
 
 **CreateMultipartUpload still waits for its commit.** An id that carries its own command could be answered at once. But a listing of
 uploads would then miss it, and it would be acknowledged with the bucket unreachable.
+
+## The figures
+
+The three designs that were built, as medians in ms. Each cell has two runs on an idle machine, of about 19 uploads each. They are the variants `serial`,
+`verify` and `new` of `403b404`, run before it was rebased: `uploads 60s direct serial verify new`.
+
+| | one part of 5 MiB | Complete | CLI, 16 MiB | CLI, 100 MB | htslib, 21 MB |
+| --- | --- | --- | --- | --- | --- |
+| the bare bucket | 117, 113 | 53, 56 | 274, 269 | 404, 384 | 578, 571 |
+| segments, then the commit | 177, 176 | 80, 77 | 366, 364 | 542, 536 | 843, 868 |
+| Complete verifies | 116, 112 | 159, 157 | 364, 363 | 491, 494 | 690, 692 |
+| **the writer confirms** | 112, 108 | 82, 80 | 296, 291 | 411, 422 | 599, 599 |
+
+[The next entry](what-a-write-waits-for.md) goes after what was left.
+
+The costs are a second command for each part, and a listing that may need the bucket: ListParts answers 503 if a part is unconfirmed and the bucket is
+unreachable. The segments of a first attempt that failed stay until the part is sent again or the upload ends. If Complete overtakes a confirmation, it
+takes up to four trips and the confirmation's wait. That happened in none of the 1,600 uploads that were traced.
 
 ## How it is tested
 

@@ -140,7 +140,7 @@ These came with [the new protocol for parts](parts-beside-their-commit.md).
 | --- | --- | --- | --- |
 | the draft of `TestUploadSeeds` | It found no violation, but failed its own guard that fewer parts be of unknown fate than acknowledged. So did the old protocol. Half of those parts had been sent to a gateway that was already dead. | Such a request is no longer of unknown fate: it must have no effect, which is stricter. The workload, seeds and guard are the same. | not yet |
 | `TestSeeds` and the others that use `history.do` | A planted bug in listings was not caught, because a call counted as overlapping its client's previous one. | Calls are recorded 1 ns later, which is stricter. All seeds still pass. | not yet |
-| the draft of `TestAPartAndItsCompletionEachWaitForTheBucketOnce`, which injects no fault | With no time at all between the answer and Complete, Complete sometimes overtook the confirmation, and took four trips. | The store now reads the records again before it asks the bucket. The test's client takes 1 ms to answer, so **it no longer covers that race's speed**. The simulation covers its answers. | not yet |
+| the draft of `TestAPartAndItsCompletionEachWaitForTheBucketOnce`, which injects no fault | With no time at all between the answer and Complete, Complete sometimes overtook the confirmation, and took four trips. | The store now reads the records again before it asks the bucket. The test's client takes 1 ms to answer, so **it no longer covers that race's speed**. The simulation covers its answers. Its limit was later tightened from two trips to one. | not yet |
 | `TestTheStoredFormatIsUnchanged` | There are two new kinds. | They were appended to the second stored entry. | not yet |
 
 ## With the new kinds of ops, and the fault `skew`
