@@ -80,7 +80,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) error {
 	if holder == "" || part.length <= protocol.SmallBody {
 		return nil
 	}
-	if !c.agents.demand.admit(c.bucketName, c.key, part, c.header(protocol.SpillHeader) != "", time.Now()) {
+	if !c.agents.demand.admit(c.bucketName, c.key, reading.Version.Size, part, c.header(protocol.SpillHeader) != "", time.Now()) {
 		c.set(protocol.CrowdedHeader, strconv.FormatInt(part.length, 10))
 		return apiError(http.StatusMisdirectedRequest, "Crowded", "This object has many readers here. Ask another gateway.")
 	}

@@ -14,10 +14,10 @@ import (
 // object has an allowance here, and readers beyond it are told to go elsewhere.
 // See journal/agent.md.
 const (
-	demandBurst = 256 << 20 // bytes: about 80 ms of a link of 25 Gbit/s
+	// The allowance is the block's own size, so that one client's ranges always meet,
+	// and demandBurst more, which is about 20 ms of a link of 25 Gbit/s.
+	demandBurst = 64 << 20
 	demandRate  = 256 << 20 // bytes a second
-	// demandPerRead is the most that one read counts for, so that a few long ones always meet.
-	demandPerRead = 64 << 20
 )
 
 // demand is a leaky bucket for each block. Blocks that hash alike share one, which
@@ -28,8 +28,8 @@ type demand struct {
 }
 
 // admit counts a read, unless its block is crowded and the reader has somewhere else to go.
-func (d *demand) admit(bucket, key string, part span, maySpill bool, now time.Time) bool {
-	const full = demandBurst * time.Second / demandRate
+func (d *demand) admit(bucket, key string, size int64, part span, maySpill bool, now time.Time) bool {
+	full := drainTime(min(size, protocol.Block) + demandBurst)
 	index := (xxhash.Sum64String(bucket+"/"+key) + uint64(part.offset/protocol.Block)) % uint64(len(d.drained))
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -37,6 +37,8 @@ func (d *demand) admit(bucket, key string, part span, maySpill bool, now time.Ti
 	if level >= full {
 		return !maySpill
 	}
-	d.drained[index] = now.Add(level + time.Duration(min(part.length, demandPerRead))*time.Second/demandRate)
+	d.drained[index] = now.Add(level + drainTime(min(part.length, protocol.Block)))
 	return true
 }
+
+func drainTime(bytes int64) time.Duration { return time.Duration(bytes) * time.Second / demandRate }
