@@ -126,6 +126,18 @@ One short run of each on a shared machine, at `b5f235a`. The table has p50/p99. 
 
 The agents took 0.40 to 0.47 CPU-seconds per GB, which is as much as the benchmark's clients. Writes were no slower through them.
 
+Then three runs of each in turn, with seeds 1 to 3, on a machine of its own whose host was short of processors. The first run without agents was also that machine's first, and paid for its page faults. The allowance for a crowd
+was at first a flat 256 MiB, as in all the other runs of this entry (`e8c0751`). It is now the object's size and 64 MiB more, which gave a better p99 for the smaller files in all three runs. No request failed.
+
+| row | no agent | 8 agents | 8 agents, flat 256 MiB |
+| --- | --- | --- | --- |
+| `scatter.x1`, 10 to 64 MB | 76/747, 54/96, 62/125 | 63/151, 64/116, 62/103 | |
+| `scatter.x1`, 64 to 512 MB | 223/1,067, 147/215, 98/445 | 134/377, 152/279, 102/470 | |
+| `shared.x10`, 10 to 64 MB | 58/196, 57/286, 61/106 | 64/110, 75/280, 75/124 | 69/153, 78/335, 65/186 |
+| `shared.x10`, 64 to 512 MB | 127/247, 92/332, 208/343 | 124/370, 86/322, 285/385 | 125/296, 82/425, 300/391 |
+
+**So on one machine, with no cap and no fault, agents show no gain that exceeds the noise**, and a shared file's median is 10 to 30 % worse. They took 0.7 CPU-seconds per GB in these runs, and the clients 0.5 to 0.6.
+
 ### On several machines
 
 Ten virtual machines at `b5f235a`: three gateways of 6 cores, two for 80 instances, one each for the catalog and the object server, and three clients of 4 cores, each with an agent and its own benchmark. Their links are tunnels that carry a
@@ -156,10 +168,10 @@ None of 12,974 reads failed, and the longest stall of one was 0.81 s. Fourteen w
 
 ## Which to use
 
-The agent does not lose outright, so it stays.
+The agent wins under the flow cap and when gateways fail, and otherwise draws or loses a little. It stays.
 
 - **Use agents** where a read must outlive its gateway, which matters most for clients that do not retry a broken body, such as `samtools`. Use them too for tools that read large objects in one stream, which
-  are 2.5 to 3 times faster under the flow cap, and for tools that cannot be given a key of their own. The price is half a core for each GB/s, or one and a half with TLS.
+  are 2.5 to 3 times faster under the flow cap, and for tools that cannot be given a key of their own. The price is half a core or a little more for each GB/s, or one and a half with TLS.
 - **Use DNS alone** for clients that read in parallel ranges and retry, such as the AWS CLI. An agent makes them no faster. It is also the better way for an array job that starts on one shared file, and for machines that have no processor to spare.
 
 We expected the meeting of readers to be the agent's main gain. But gateways have since learnt to take pieces from each other, so for a shared file it saves nothing, and the crowd on one gateway waits longer.
