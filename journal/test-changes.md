@@ -138,14 +138,14 @@ These came with [the new protocol for parts](parts-beside-their-commit.md).
 
 | test | what happened | change | checked by another |
 | --- | --- | --- | --- |
-| the draft of `TestUploadSeeds` | It found no violation, but failed its own guard that fewer parts be of unknown fate than acknowledged. So did the old protocol. Half of those parts had been sent to a gateway that was already dead. | Such a request is no longer of unknown fate: it must have no effect, which is stricter. The workload, seeds and guard are the same. | not yet |
-| `TestSeeds` and the others that use `history.do` | A planted bug in listings was not caught, because a call counted as overlapping its client's previous one. | Calls are recorded 1 ns later, which is stricter. All seeds still pass. | not yet |
-| the draft of `TestAPartAndItsCompletionEachWaitForTheBucketOnce`, which injects no fault | With no time at all between the answer and Complete, Complete sometimes overtook the confirmation, and took four trips. | The store now reads the records again before it asks the bucket. The test's client takes 1 ms to answer, so **it no longer covers that race's speed**. The simulation covers its answers. Its limit was later tightened from two trips to one. | not yet |
-| `TestTheStoredFormatIsUnchanged` | There are two new kinds. | They were appended to the second stored entry. | not yet |
+| the draft of `TestUploadSeeds` | It found no violation, but failed its own guard that fewer parts be of unknown fate than acknowledged. So did the old protocol. Half of those parts had been sent to a gateway that was already dead. | Such a request is no longer of unknown fate: it must have no effect, which is stricter. The workload, seeds and guard are the same. | see the sixth review |
+| `TestSeeds` and the others that use `history.do` | A planted bug in listings was not caught, because a call counted as overlapping its client's previous one. | Calls are recorded 1 ns later, which is stricter. All seeds still pass. | see the sixth review |
+| the draft of `TestAPartAndItsCompletionEachWaitForTheBucketOnce`, which injects no fault | With no time at all between the answer and Complete, Complete sometimes overtook the confirmation, and took four trips. | The store now reads the records again before it asks the bucket. The test's client takes 1 ms to answer, so **it no longer covers that race's speed**. The simulation covers its answers. Its limit was later tightened from two trips to one. | see the sixth review |
+| `TestTheStoredFormatIsUnchanged` | There are two new kinds. | They were appended to the second stored entry. | see the sixth review |
 
 ## With the new kinds of ops, and the fault `skew`
 
-Not yet checked by another. No fault test had failed.
+These are judged in [the sixth review](#a-sixth-review-after-e720583). No fault test had failed.
 
 | test | change |
 | --- | --- |
@@ -157,7 +157,7 @@ Not yet checked by another. No fault test had failed.
 
 ## The store's identity, and lost history (ad38d88)
 
-These await a reviewer who did not write them. No limit, load or seed was changed.
+These are judged in [the sixth review](#a-sixth-review-after-e720583). No limit, load or seed was changed.
 
 | test | change | why |
 | --- | --- | --- |
@@ -172,8 +172,9 @@ These await a reviewer who did not write them. No limit, load or seed was change
 
 | test | failure | change | checked by another |
 | --- | --- | --- | --- |
-| `agent`: `WithNoGatewayEveryRequestGets503InTime`, as a draft | A 503 took 16 s under the race detector. Other tests in the same process were touching slices of 40 MB. A profile showed 83 % of the time in the detector's range check, which cannot be preempted. We infer that this stopped the whole process, agent included. | That test and its limit are unchanged. Its neighbours now stream a repeating block of the same length, and check every byte as before. It thereby loses that accidental crowding. | not yet |
-| `test`: `ADownloadThroughAnAgentOutlivesItsGatewayAndTheCollector`, as a draft | None: it passed even with the leases switched off, because the agent noticed the kill at once. | It now waits 2 s for the sockets to fill before the kill, and fails without leases. | not yet |
+| `agent`: `WithNoGatewayEveryRequestGets503InTime`, as a draft | A 503 took 16 s under the race detector. Other tests in the same process were touching slices of 40 MB. A profile showed 83 % of the time in the detector's range check, which cannot be preempted. We infer that this stopped the whole process, agent included. | That test and its limit are unchanged. Its neighbours now stream a repeating block of the same length, and check every byte as before. It thereby loses that accidental crowding. | see the sixth review |
+| `test`: `ADownloadThroughAnAgentOutlivesItsGatewayAndTheCollector`, as a draft | None: it passed even with the leases switched off, because the agent noticed the kill at once. | It now waits 2 s for the sockets to fill before the kill, and fails without leases. | see the sixth review |
+| `agent/route`: `Search` | None. | The rule was changed on reading: a quick 503 is now checked with a gateway that is not ready, which may only be busy. The case that expected it to stand now has a slow refusal. | see the sixth review |
 
 ## Reads that share whole pieces
 
@@ -187,11 +188,10 @@ No promise was broken. The rule that failed is the one that makes a run prove so
 from instances, and only 0.5 of 15 GB did, because the run's 133 MB of objects fitted in each cache of 256 MiB. The rule, the load, the seed
 and the faults are unchanged. The cache is now 24 MiB, so that the cache, other gateways and the instances all serve: 3.3 of 14.8 GB
 came from instances in its first run, which passed.
-| `agent/route`: `Search` | None. | The rule was changed on reading: a quick 503 is now checked with a gateway that is not ready, which may only be busy. The case that expected it to stand now has a slow refusal. | not yet |
 
 ## Eviction by position
 
-These await a reviewer who did not write them. No load or seed was changed. [misses.md](misses.md) has the policy.
+These are judged in [the sixth review](#a-sixth-review-after-e720583). No load or seed was changed. [misses.md](misses.md) has the policy.
 
 | test | change | why |
 | --- | --- | --- |
@@ -200,7 +200,7 @@ These await a reviewer who did not write them. No load or seed was changed. [mis
 
 ## Slow clients (52bb3b9, 02f1b6f)
 
-Not yet checked by another. Three drafts failed, and each time the store was changed and the test was not; see
+These are judged in [the sixth review](#a-sixth-review-after-e720583). Three drafts failed, and each time the store was changed and the test was not; see
 [slow clients](slow-clients.md#what-failed).
 
 | test | change | why |
@@ -211,7 +211,7 @@ Not yet checked by another. Three drafts failed, and each time the store was cha
 
 ## The appender in the catalog's leader (c8512c3)
 
-None of these has been checked by another yet. [The design changed](appender.md), so tests of the removed mechanisms went with them. No limit was loosened.
+These are judged in [the sixth review](#a-sixth-review-after-e720583). [The design changed](appender.md), so tests of the removed mechanisms went with them. No limit was loosened.
 
 | test | change |
 | --- | --- |
@@ -243,7 +243,7 @@ with the same tests and seeds. `make simulate` still runs it on all cores.
 
 ## The platform as AWS documents it (d6147a2, b32ff18)
 
-These await a reviewer who did not write them. [The entry](platform-as-documented.md) has the reasons.
+These are judged in [the sixth review](#a-sixth-review-after-e720583). [The entry](platform-as-documented.md) has the reasons.
 
 | test | change | why |
 | --- | --- | --- |
@@ -255,3 +255,37 @@ These await a reviewer who did not write them. [The entry](platform-as-documente
 | `mayfly check` | The tour has one more episode, `instances-forget`, and a drizzle draws from six faults, not five. A seed therefore gives another drizzle, and another order in a soak, than before. | The new fault. |
 | `function`: `AnInstanceStaysAwakeOnlyWhereThatPays`, as a draft | It failed for small chunks, and the product was fixed: a refused call now earns credit. That raised the budget, so the most that the last case may bill went from 14.5 to 21 ms a read. | The bound follows the rule: 10 ms of work, three tenths of that, and 8 ms. |
 | `backing`: `ABucketThatTurnsSlowGetsFewHedges` | Stricter: 10 hedges, not 30. | The budget was cut. |
+
+## A sixth review, after e720583
+
+By a reviewer who wrote none of these changes. It covers every section above from "Parts beside their commit" on, and the whole
+difference in tests, in `lab/check` and in `test` since e720583.
+
+### Not accepted as they were
+
+| test | verdict |
+| --- | --- |
+| `daysim`: `TheDayIsServedFromAPoolThatFollowsTheLoad` | **Weaker, and not restored.** Its limit was changed after it failed, and the test was not wrong: the store does serve less from memory. The old limit of 95 % passes, at 99.1 %, if tails are not left to the bucket, and fails with tails from 128, 192, 256 or 512 MiB (94.1, 92.7, 93.4 and 93.9 %). The new limits hold small objects more tightly, but allow about 90 % in all. So this records [a choice of design](misses.md), and is no replacement of equal strictness. |
+| the tests of rival gateways and of the relay | **Weaker beside an outside etcd, and not restored.** Gateways still append there, and nothing replaces the relay. I replayed the removed faults in that mode, for 12 to 20 s each. One gateway that is cut from the others fails no commit at 10 a second, 205 of 1,200 at 60, and 1,442 of 3,000 at 150. A first gateway that loses the bucket fails 78 of the others' 2,400, and one that loses etcd 35. At e720583 the tests allowed none. No answer is wrong, and [the documents say so](../docs/catalog.md#an-outside-etcd). With embedded members these tests went rightly. |
+| `TestRivalAppendersStallNobodyForLong`, `TestARivalBehindASlowCatalog…` | Weaker: most cases ran for a third to a twentieth of their old length. **Restored**, with one leader after another cut off. They pass, at 1.5 s against 2 s and 1.6 s against 3 s. |
+| `TestAWinnerWithASecondFault…` | Weaker: its successors have one fault at a time. **Restored** for the new design: the leader is cut off, and its successor has lost the bucket. It passes, at 1.4 s against 3 s. |
+| `admission`: `SendersThatStopKeepNobodyWaiting` | Much stricter, but it had lost the upload that never ends. **That case is back**, with its old 70 senders and the new 1.5 s, and passes. I also tried it with 1,000 senders, and that fails: the hung upload makes the bucket look slow, so when the crowd finishes, writes are refused. The real client gives up on an upload after 4 s without progress, which bounds this. No test holds it. |
+| `TestThePromisesHoldWhileGatewaysCannotReachEachOther` | Accepted, with a loss. A setting was changed after a failure, but what failed was the proof that instances were tested, and the smaller cache tests more: instances, peers and eviction. **No run of the checker in `make test` has the default cache any more.** |
+| `TestAPartAndItsCompletionEachWaitForTheBucketOnce` | **Weaker than its draft, and not restored.** It injects no fault, and its limit is now tighter, but its client was given 1 ms after the draft failed. Without that delay Complete overtakes the confirmation in 294 runs of 300, and nearly always takes four or six trips in place of one. The answer is right. A busy gateway can be that late with a confirmation, and nobody has measured how often. |
+| `function`: `AnInstanceStaysAwakeOnlyWhereThatPays` | **Looser than its draft** in one case of five: 21 ms billed for 10 ms of work, not 14.5. It injects no fault, and the new bound is exactly the new rule's. Accepted as the recorded price of that rule. |
+| `agent`: `WithNoGatewayEveryRequestGets503InTime` | Accepted. Its limit stands, but the cause of its failure was inferred and not shown. |
+
+### Changes that were not listed
+
+| test | verdict |
+| --- | --- |
+| `bench`: `TestMeasuresAnyS3Endpoint` names `peak` | The same workload, which is no longer the default. |
+| `TestASlowRequest…` and three elections of four are left out under the race detector | As strict in limits and cases: `make test` runs them all without it. The detector still sees every kind of fault once, and the hedge in the other tests. |
+| `offers`: `RowsAreClaimedByOneGatewayAtATime` | It follows a change of design, by which a claim excludes others for 250 ms. It injects no fault. |
+
+All the other changes are accepted as strict or stricter. That includes the two to the draft of `TestUploadSeeds` and to `history.do`,
+the planted bugs that moved or were replaced, the fake platforms whose duplicates stay, and the single thread under the race detector.
+
+The review found two defects in the product, and each has a test that failed first. The note of a stall and the reason for a stuck
+rebuild shared a key, so `mayfly salvage` could have run beneath a catalog that was serving (`AStallIsNotTakenForAStuckRebuild`). And a read
+could panic if it turned cold just as memory ran short (`AStreamThatTurnsColdInACrowdCanBeAbandoned`).
