@@ -67,6 +67,9 @@ The whole day with 5,000 instances, 50 % churn and three storms, at `5243688`. E
 | bucket reads (one prefix: 5,500) | 10,800 | 12,200 | 12,100 | 7,100 |
 | those of recovery (its budget: 3,000) | 2,979 | 2,969 | **3,418** | **3,883** |
 
+Single PUTs that are read as the CLI does, up to 11:00, give 42, 100 and 927 ms. They still make too many calls when their ranges are
+spread: 76,400 in the busiest second, with 25,300 bucket reads.
+
 At a lag of 300 s, 2.4 % of small reads miss, and their p99 is the bucket's. One stream carries 1.4 GB/s in the model, so the last
 column cannot go below 1,430 ms; it was 2,068.
 
@@ -76,7 +79,75 @@ the bucket early for a holder that the limit delays, as the product does.
 
 ## On real processes
 
-REAL
+"Old" is `49d76cd`, the commit before these mechanisms. Old and new ran alternately.
+
+### A working set twice the fleet's memory
+
+200 instances of 96 MiB hold 9 GB of objects, and readers choose among 18 GB, with a median lag of 8 s. That misses more often than
+Larkspur's peak, so that a short run has misses to count. Three runs each of `49d76cd` and `5243688`, on a machine that ran nothing else.
+
+    bin/mayfly bench overflow --against none --warmup 14s --duration 25s --scratch /dev/shm
+    bin/mayfly-lab simulate --steady --sticky --gateways 2 --scale 0.04 --max-instances 200 --instance-memory 96MiB \
+      --read-lag 8s --churn 0 --stream-rate 2280MB --part-size 8MiB --range-size 8MiB --duration 60m
+
+| | old: model | measured | new: model | measured, runs 1 and 3 | run 2 |
+| --- | --- | --- | --- | --- | --- |
+| reads of 10 MB that miss (measured: over 65 ms, of 375) | 13 % of all bytes | 9 to 12 % | 4.6 % | 3.5, 4.0 % | **91 %** |
+| 100 MB, p50 in ms | 63 | 76 to 82 | 63 | 74, 79 | **1,556** |
+| 100 MB, p99 of 138 | 192 | 203 to 206 | 106 | 132, 132 | **18,490** |
+| 2 GB: the model's p99, and the slowest of 4 | 2,294 | 2,351 to 2,391 | 944 | 1,035, 1,051 | **20,921** |
+| from memory | 87 % | 87 to 88 % | 71 % | 85 % | 58 % |
+| GB-s per GB | 20.1 | 24.3 to 26.7 | 16.9 | 21.0, 21.6 | 120 |
+
+**The second run of the new code collapsed, and we do not know why.** No read failed or was wrong, and 19 writes were refused. It took
+181 s by an outside clock, and yet a limit of 130 s did not end it. It used no more processor time than the others, and the old
+code's run just before it took 21 s too long. So we suspect the virtual machine, but its logs are gone.
+
+Two more pairs at half the size, on a shared machine, did not collapse. Reads of 10 MB over 65 ms fell from 24 and 28 of 225 to 7 and 9,
+and the slowest of 2 GB from 1.6 s to 1.1. The slowest of 82 reads of 100 MB hardly moved: 193 and 195 ms, then 190 and 160.
+The gateways' share from memory fell from 80 % to 52 %, and the bucket sent a quarter more than that accounts for. Probably a download that
+reads ahead outruns its refills, which then read the bucket again. The model does not count those reads.
+
+**The model's error.** Its share of small reads that miss is right to about one point. Real medians are 1.2 to 1.3 times its own, real p99s that are
+misses 1.05 to 1.25 times, and the bill 1.2 to 1.3 times. With those factors the peak's 107 and 823 ms become about 133 and 920, so the goal of 130 is
+borderline. The 37 ms is a p99 of hits, where [the model is kinder still](simulated-day.md#the-models-error), so 45 ms is met in simulation only.
+
+### Each way of reading ahead, by itself
+
+One client reads 2 GB with no instances, so eviction plays no part. Medians in ms, of three short runs each on a shared machine.
+
+    bin/mayfly bench cold-long --against none --duration 16s --warmup 0s --seed 2 --scratch /dev/shm
+
+| | old | new, `6b8a6df` |
+| --- | --- | --- |
+| as the CLI, on one gateway | 2,248 to 2,283 | 640 to 645 |
+| as the CLI, each range to any of four gateways | 2,256 to 2,278 | 671 to 673 |
+| one stream | 1,506 to 1,525 | 686 to 735 |
+| ten ranges, which were already limited by memory | 680 to 734 | 661 to 679 |
+| bytes fetched for each byte read | 1.002 | 1.012 to 1.015 |
+| a gateway's peak memory, MB | 506 to 607 | 692 to 712 |
+
+At first the CLI's slowest reads took 1,700 ms. A claim kept other gateways off its rows for 1.5 s, long after they had been taken, so a second
+download of the object found neither a claim to make nor bytes to take. A claim now excludes others for 250 ms. Random ranges were tried only on the
+tracker, which names one range or fewer for every fifty.
+
+### A miss against the bare bucket
+
+Objects that are only in the bucket, on a fleet that starts empty and refills. One short run each on a shared machine, with 11 to 47 reads
+in a cell, so each figure is the slowest read, in ms.
+
+    bin/mayfly bench cold-ranges --duration 15s --warmup 0s --up=--gateways=4 [--part-size 5MiB]
+
+| 10, 30 and 64 MB | as the CLI | in ten ranges |
+| --- | --- | --- |
+| the bare bucket | 243 to 256 | 95 to 104, 117 to 119, 153 to 155 |
+| Mayfly, written in one PUT | 101, 107, 137 | 103, 102, 130 |
+| Mayfly, written in parts of 5 MiB | 100, 98, 126 | 92, 95, 133 |
+| the first round's product, one PUT | 112, 130, 135 | 112, 108, 115 |
+| Mayfly, at a load of 146 on 32 cores, in any shape | 249 to 420 | 211 to 440 |
+
+A review had seen about 400 ms for the CLI. No shape of upload gave that here, not even with the first round's product. We saw it only when the
+machine's cores were full, so nothing was changed for it. At 10 MB in ten ranges Mayfly is level with the bucket, and no better.
 
 ## What it costs
 
@@ -94,3 +165,4 @@ REAL
 - We expected eviction by position to do most of the work. For the CLI it helps only objects that are all head, since a download waits
   for the slowest of its ten ranges.
 - We expected read-ahead to need all of a client's ranges on one gateway. Spread over twenty, the simulated p99s were within 2 ms of that.
+- We expected the shape of an upload to explain the slow cold reads. All three shapes behave alike.

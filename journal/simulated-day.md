@@ -18,6 +18,8 @@ Larkspur gave the totals. The rest is assumed, and the hit rate depends on it.
 
 ## Results
 
+These are from before eviction by position and read-ahead across ranges. [misses.md](misses.md) has the days since.
+
 All at full size, with the pool of `4cca84c`. "Parts" is `--part-size 8MiB`, and "ranges" `--range-size 8MiB`: a HEAD, then
 ten at a time. Together they are the AWS CLI.
 

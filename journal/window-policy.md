@@ -7,6 +7,8 @@ minutes of the last request. A sleeping instance costs one call every 15 s or so
 in calls, so the window saves few dollars. What it decides is what is evicted at the cap, and how many
 instances the platform has to keep.
 
+[misses.md](misses.md) later refined the order of eviction by a stripe's position in its object.
+
 ## The policy
 
 - **Stripes** stay for one window after their last use. At the cap the order of eviction is: deleted,

@@ -8,7 +8,8 @@ import (
 	"mayfly/internal/tier/downloads"
 )
 
-// A model of tier/ahead.go, around the product's own package downloads.
+// A model of tier/ahead.go, around the product's own package downloads. It is kinder in one
+// way: a gateway always has the memory to read ahead.
 
 // peerDelay is a question to a shard's owner or to another gateway.
 const peerDelay = time.Millisecond
