@@ -175,3 +175,9 @@ The agent wins under the flow cap and when gateways fail, and otherwise draws or
 - **Use DNS alone** for clients that read in parallel ranges and retry, such as the AWS CLI. An agent makes them no faster. It is also the better way for an array job that starts on one shared file, and for machines that have no processor to spare.
 
 We expected the meeting of readers to be the agent's main gain. But gateways have since learnt to take pieces from each other, so for a shared file it saves nothing, and the crowd on one gateway waits longer.
+
+## A late finding: whose date an answer carries
+
+`mayfly check --clocks --up=--agents=3` failed with some 790 refusals for a skewed clock, all through agents. The agent passed on each gateway's `Date`, and the AWS SDK sets its
+signing clock by that header. After an answer from a gateway that was ten minutes fast, the next request was twenty minutes off for one that was ten minutes slow. The
+agent now dates its answers itself, except for a 403.

@@ -108,6 +108,10 @@ and the slowest of 2 GB from 1.6 s to 1.1. The slowest of 82 reads of 100 MB har
 The gateways' share from memory fell from 80 % to 52 %, and the bucket sent a quarter more than that accounts for. Probably a download that
 reads ahead outruns its refills, which then read the bucket again. The model does not count those reads.
 
+Four later runs of the full-size command, two of `67375d4` and two of the variant below, on an otherwise idle machine, did not collapse. Their p99s were 92 to 94 ms
+at 10 MB and 107 to 148 at 100 MB, and the slowest read of 2 GB took 957. In the variant a refill kept its reader's pieces while it waited for its turn. That changed
+nothing, because at this size the bucket sent only what readers had missed (85 % came from memory by both counts), so it was not kept.
+
 **The model's error.** Its share of small reads that miss is right to about one point. Real medians are 1.2 to 1.3 times its own, real p99s that are
 misses 1.05 to 1.25 times, and the bill 1.2 to 1.3 times. With those factors the peak's 107 and 823 ms become about 133 and 920, so the goal of 130 is
 borderline. The 37 ms is a p99 of hits, where [the model is kinder still](simulated-day.md#the-models-error), so 45 ms is met in simulation only.
