@@ -91,3 +91,10 @@ a loss to a paused gateway's leftovers sent commits back to wait for it a second
 
 The first run on real machines committed nothing. A result had meanwhile gained a last field that is known only by where its record ends, and a reply holds several results. The simulation passes
 values and not bytes, so it could not see that. The reply's encoding now has a test of its own.
+
+## A late finding: two spells of leading at once
+
+`TestUploadSeeds` failed at seed 1325: after the faults, the leader answered for good that it did not lead. With that seed it failed 49 runs of 1,200, because the order of
+goroutines within one instant is left to chance. The simulation can elect one member twice, so that two calls of `Host.Lead` overlap. The host remembered only the call that
+began last, and when that one ended first it forgot the other. A real member makes its calls one after another, so it should not meet this. The host now remembers every
+call that is under way. The test is unchanged, and that seed passed 2,400 runs of 2,400.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"mayfly/internal/backing"
@@ -53,8 +55,10 @@ type HostConfig struct {
 // Host is the part of the commit log that runs in a catalog member.
 type Host struct {
 	cfg   HostConfig
-	term  atomic.Pointer[term]   // nil unless the member leads
 	store atomic.Pointer[uint64] // the tag of the bucket's store, once admitted
+
+	mu    sync.Mutex
+	terms []*term // one for each call of Lead that is under way
 }
 
 // term is one spell of leading.
@@ -67,15 +71,38 @@ type term struct {
 func NewHost(cfg HostConfig) *Host { return &Host{cfg: cfg} }
 
 // Lead appends to the log, and applies it to c, until ctx ends. The member calls it
-// when it is elected, and ends ctx when it finds that it no longer leads.
+// when it is elected, and ends ctx when it finds that it no longer leads. If calls overlap,
+// the Host appends for as long as any of them lasts.
 func (h *Host) Lead(ctx context.Context, c *catalog.Catalog) {
 	paths := append([]Path{h.Path(c.Store())}, h.cfg.Others.Paths(c.Store())...)
 	t := &term{appender: newAppender(c, paths, newMarker(h.cfg.Bucket), h.cfg.Depth, h.cfg.Logger), over: ctx}
-	h.term.Store(t)
-	defer h.term.CompareAndSwap(t, nil)
+	h.begin(t)
+	defer h.end(t)
 	// The last leader may have left entries that it never applied. They are
 	// applied now, while the gateways are still learning of the election.
 	t.appender.run(ctx, true)
+}
+
+func (h *Host) begin(t *term) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.terms = append(h.terms, t)
+}
+
+func (h *Host) end(t *term) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.terms = slices.DeleteFunc(h.terms, func(other *term) bool { return other == t })
+}
+
+// currentTerm returns the latest term to begin, or nil if the member does not lead.
+func (h *Host) currentTerm() *term {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.terms) == 0 {
+		return nil
+	}
+	return h.terms[len(h.terms)-1]
 }
 
 // Submit commits commands that a gateway has sent, here or through the leader.
@@ -89,7 +116,7 @@ func (h *Host) Submit(ctx context.Context, offer Offer) (catalog.Outcome, error)
 // Append commits commands if this member leads. It never passes them on, so
 // members that disagree about the leader cannot send them round in a circle.
 func (h *Host) Append(ctx context.Context, offer Offer) (catalog.Outcome, error) {
-	t := h.term.Load()
+	t := h.currentTerm()
 	if t == nil {
 		return catalog.Outcome{}, errNotLeader
 	}
