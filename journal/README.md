@@ -11,6 +11,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [job-and-target](job-and-target.md) | What is the one number, and how could it be gamed? Start here. |
 | [several-machines](several-machines.md) | Why is one machine not enough? |
 | [baseline](baseline.md) | How fast was the first version that worked? |
+| [first-round-results](first-round-results.md) | How fast was the first round's store on smooth traffic? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
 | [benchmark-method](benchmark-method.md) | How does the benchmark avoid flattering the store? |
 

@@ -80,7 +80,7 @@ median and a p99, in ms. The three runs of Mayfly are of `403b404`'s code before
 
 `e720583` took 1.5 times the bucket's median for the CLI, and 1.7 times for htslib ([benchmarks.md](../docs/benchmarks.md)). The runs made about 365 bucket PUTs for each
 GB written, the log's included. In a burst, receiving a part takes 30 ms at the 90th percentile and 70 to 90 at the 99th, probably for want of processors. The slowest uploads
-also wait about 100 ms for instances. [The performance](../docs/performance.md) has the figures from an idle machine.
+also wait about 100 ms for instances. [The performance](../docs/performance.md) has later runs, which were worse.
 
 ## The one-second stalls
 
