@@ -87,6 +87,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [cutting-nodes-off](cutting-nodes-off.md) | How is a node cut off, with and without root? |
 | [soak](soak.md) | What did long runs under faults find? |
 | [final-check](final-check.md) | Do the promises hold after the last fix? |
+| [second-round-check](second-round-check.md) | Do the promises still hold after the second round's changes? |
 | [review](review.md) | What did reading the code find that the tests had missed? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |
