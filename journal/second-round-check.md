@@ -1,7 +1,8 @@
 # The check of the second round
 
 A reviewer who wrote none of the store listed its promises afresh, read the checker, and recorded clients under load and faults.
-There were two passes: one while bugs could still be fixed, and one on fab8562, the round's last change to the product.
+There were two passes: one while bugs could still be fixed, and a final one on fab8562.
+One more change to the product followed, and has had [only short runs](#after-the-last-fix).
 
 **No run found a wrong, stale, lost or revived answer. But two promises of speed are missed on fab8562, and are not fixed:**
 the 3 s beside 1,000 slow clients on a machine of 8 cores, and 70 % of a slow bucket's bandwidth while reads need the bucket too.
@@ -88,6 +89,18 @@ Runs 2, 4, 10, 12, 14 and 15 repeat the first pass's failures, with their seeds 
 **The machine that first had runs 15 and 16 stopped answering, and its records were lost unread.** The cause is not known, and
 running out of memory cannot be ruled out. The table has the second attempt at both, on other machines.
 
+## After the last fix
+
+8fd4f06 changes how a member keeps track of its spells of leading, and nothing else. It had five runs of about three minutes each.
+
+| seed | flags, on 8fd4f06 | operations | faults | stall, s | result |
+| --- | --- | --- | --- | --- | --- |
+| 9601 | L `--transfers` | 49,306 | 135 | 1.01 | passed |
+| 9602 | L A R | 35,507 | 188 | 1.32, 3.50 | passed |
+| 9603 | L `--rivals --duration 3m` | 43,950 | 12 | 1.02 | passed |
+| 9604 | L `--only '^(member-\|blink)' --duration 3m` | 46,286 | 270 | 1.11 | passed |
+| 9605 | L `--only '^(flicker\|alone\|amnesia\|majority-\|catalog-)' --duration 3m` | 31,764 | 355 | 0.90 | passed |
+
 ## The first pass
 
 The first two runs were on a shared machine of 32 cores, and the others as above.
@@ -133,6 +146,7 @@ visits. No bystander's request failed, but seven of the crowd's own uploads got 
 got as far as being slow. The likely cause is that the crowd, which arrives all at once, shares the cores with the whole cluster: the load
 average reached 30. The first pass was worse. A gateway could not reach the catalog for 2.6 s, and seven bystanders' requests got 503.
 After 135 s that run filled its 16 GB of tmpfs, which was the reviewer's mistake. Members then crashed, and there was no audit.
+The store's authors ran the same command once on 32 cores, on 3dca613, and report a pass with a longest stall of 2.14 s.
 
 **A slow bucket gave writers 64 and 66 % of its bandwidth. This is not fixed.** The bucket was fully busy both times, but reads and refills
 took 28 and 27 %. Nine tenths of the rest became acknowledged writes. So the promise holds only while reads take less than about a fifth of the bucket.
@@ -148,7 +162,7 @@ where half are required. Neither rule was changed. Nothing was fixed for these, 
 - A soak of 30 minutes, as [the first round had](final-check.md). The longest run took 15.
 - A cluster spread over several machines, cuts that go one way, and loss of power.
 - HTTPS to clients and agents, an outside etcd, a gateway that drains, and a store written by e720583, under faults.
-- Slow clients through agents or together with other faults, and whether their 3 s hold on 32 cores.
+- Slow clients through agents or together with other faults.
 - Parts of one upload that are sent at the same time. The checker sends them one after another.
 - Whether a write that got 503 through an agent was really on the victim. Nobody outside can tell, so the checker excuses any in the
   fault's first 3 s and while the victim recovers.
