@@ -72,6 +72,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | entry | the question |
 | --- | --- |
 | [agent](agent.md) | How do pipelines reach the gateways for nothing, and outlive one's death? |
+| [strangers](strangers.md) | How does an agent know a gateway, and what may a ticket or a caller with no key hold? |
 | [s3-front-end](s3-front-end.md) | Why is the S3 front end our own? |
 | [s3-conformance](s3-conformance.md) | Whose S3 is it faithful to? |
 | [understood-requests](understood-requests.md) | What happens to a request that is only half understood? |

@@ -176,6 +176,11 @@ These are judged in [the sixth review](#a-sixth-review-after-e720583). No limit,
 | `test`: `ADownloadThroughAnAgentOutlivesItsGatewayAndTheCollector`, as a draft | None: it passed even with the leases switched off, because the agent noticed the kill at once. | It now waits 2 s for the sockets to fill before the kill, and fails without leases. | see the sixth review |
 | `agent/route`: `Search` | None. | The rule was changed on reading: a quick 503 is now checked with a gateway that is not ready, which may only be busy. The case that expected it to stand now has a slow refusal. | see the sixth review |
 
+## Strangers at a gateway's address
+
+`route`'s table of faults lost its case "foreign", because the table no longer sees another store's status: the greeting refuses it first.
+`GatewaysAreFollowedAsTheyComeAndGo` holds the same case on a running agent and is unchanged, and `AnAgentNeverMovesToAnotherStore` is new.
+
 ## Reads that share whole pieces
 
 `TestRangesOfAColdStripeShareOneFetch` waited for eleven lookups of the directory, as a sign that all ten ranges had missed. Ranges

@@ -4,6 +4,8 @@
 // It guarantees that:
 //   - a request reaches a gateway with its client's own signature, so the agent lends
 //     no rights, unless it was told to sign for local callers (sign.go);
+//   - nothing of a client's request is sent, and no answer is passed on, but on a
+//     connection whose other end has proved to be a gateway of this store (greet.go);
 //   - it answers nothing from memory, and keeps no object bytes but those in transit;
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
 //     every byte of it is of the version that the first gateway found (download.go);
@@ -93,13 +95,14 @@ func New(c Config, log *slog.Logger) (*Agent, error) {
 		return nil, err
 	}
 	memory := divideMemory(int64(c.MemoryLimit), secure != nil)
+	signer := newSigner(c)
 	a := &Agent{
-		config: c, log: log, signer: newSigner(c), pool: newPool(secure),
+		config: c, log: log, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), splits: semaphore.NewWeighted(memory.splits),
 		connections: semaphore.NewWeighted(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		complaints: rate.Sometimes{Interval: time.Second},
 	}
-	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, signer: a.signer, log: log}
+	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, log: log}
 	a.spilled.Store(rand.Uint64())
 	return a, nil
 }

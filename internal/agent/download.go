@@ -252,7 +252,7 @@ func (d *download) renew(ctx context.Context, key route.Key) bool {
 	errs := make(chan error, len(holders))
 	for _, g := range holders {
 		go func() {
-			header, _, err := d.pool.call(ctx, g.Address, d.signer.own(http.MethodPost, g.Address, protocol.RenewPath, *d.ticket.Load()))
+			header, err := d.pool.call(ctx, g.Address, d.signer.own(http.MethodPost, g.Address, protocol.RenewPath, *d.ticket.Load()))
 			if err == nil {
 				d.ticket.Store(new(header.Get(protocol.TicketHeader)))
 			}

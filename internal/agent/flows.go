@@ -17,7 +17,6 @@ import (
 type flows struct {
 	pool    *pool
 	conns   []*conn
-	heads   []*http.Response
 	readers []flowReader
 
 	length int64
@@ -42,7 +41,7 @@ type flowReader interface {
 
 // newFlows closes the connections if it fails. For a slow client it takes no large buffers.
 func (a *Agent) newFlows(length int64, conns []*conn, heads []*http.Response, slow bool) (*flows, error) {
-	f := &flows{pool: a.pool, conns: conns, heads: heads, length: length, costly: len(conns) > 1}
+	f := &flows{pool: a.pool, conns: conns, length: length, costly: len(conns) > 1}
 	for i, c := range conns {
 		reader, err := newSplicer(c)
 		if err != nil {
@@ -115,9 +114,9 @@ func (f *flows) close() {
 	for _, release := range f.releases {
 		release()
 	}
-	for i, c := range f.conns {
+	for _, c := range f.conns {
 		if whole {
-			f.pool.put(c, f.heads[i])
+			f.pool.put(c)
 		}
 	}
 }

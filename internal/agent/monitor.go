@@ -2,11 +2,9 @@ package agent
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,10 +20,9 @@ const probeLimit = 2 * time.Second
 
 // monitor does the I/O for a route.Table: it probes the gateways, and publishes the view.
 type monitor struct {
-	seeds  []string
-	pool   *pool
-	signer *signer
-	log    *slog.Logger
+	seeds []string
+	pool  *pool
+	log   *slog.Logger
 
 	probes  sync.WaitGroup
 	current atomic.Pointer[route.View]
@@ -71,7 +68,10 @@ func (m *monitor) run(ctx context.Context) {
 
 func (m *monitor) askSeed(ctx context.Context, seed string, ticks int) {
 	const ticksPerComplaint = 20
-	status, err := m.ask(ctx, resolve(ctx, seed))
+	address := resolve(ctx, seed)
+	limited, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	status, err := m.pool.askSeed(limited, address)
 	if err != nil && ctx.Err() == nil && ticks%ticksPerComplaint == 0 {
 		m.log.Warn("cannot learn the gateways", "from", seed, "error", err)
 	}
@@ -111,12 +111,12 @@ func (m *monitor) probe(ctx context.Context, address string) {
 	})
 }
 
-func (m *monitor) ask(ctx context.Context, address string) (status protocol.Status, err error) {
+func (m *monitor) ask(ctx context.Context, address string) (protocol.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
-	_, body, err := m.pool.call(ctx, address, m.signer.own(http.MethodGet, address, protocol.StatusPath, ""))
+	c, status, err := m.pool.probe(ctx, address)
 	if err == nil {
-		err = json.Unmarshal(body, &status)
+		m.pool.put(c)
 	}
 	return status, err
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,9 +31,12 @@ const (
 	mostCallBytes = 64 << 10
 )
 
-// pool keeps connections to gateways. net/http's own client will not do: it repeats
+// pool keeps connections to gateways, and hands out only those whose other end has
+// proved to be one (greet.go). net/http's own client will not do: it repeats
 // some requests by itself, and it hides the socket, from which bodies are spliced.
 type pool struct {
+	signer  *signer
+	store   atomic.Value // the Cluster of the first status that was proved
 	dialer  net.Dialer
 	tls     *tls.Config // nil for plain HTTP
 	batches buffer.Pool // for the records of uploads
@@ -48,10 +52,11 @@ type conn struct {
 	in      *bufio.Reader
 	address string
 	since   time.Time // when it became idle
+	last    bool      // the gateway closes it after the present answer
 }
 
-func newPool(secure *tls.Config) *pool {
-	return &pool{tls: secure, batches: buffer.Pool{Limit: idleBatches}, idle: map[string][]*conn{}, dialer: net.Dialer{
+func newPool(signer *signer, secure *tls.Config) *pool {
+	return &pool{signer: signer, tls: secure, batches: buffer.Pool{Limit: idleBatches}, idle: map[string][]*conn{}, dialer: net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
 	}}
 }
@@ -70,12 +75,26 @@ func resolve(ctx context.Context, address string) string {
 }
 
 func (p *pool) get(ctx context.Context, address string) (*conn, error) {
+	if c := p.reuse(address); c != nil {
+		return c, nil
+	}
+	c, _, err := p.probe(ctx, address)
+	return c, err
+}
+
+// reuse returns an idle connection that is still open, or nil.
+func (p *pool) reuse(address string) *conn {
 	for c := p.pop(address); c != nil; c = p.pop(address) {
 		if c.quiet() {
-			return c, nil
+			return c
 		}
 		c.close()
 	}
+	return nil
+}
+
+// dial returns a connection to whatever listens at an address.
+func (p *pool) dial(ctx context.Context, address string) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialLimit)
 	defer cancel()
 	plain, err := p.dialer.DialContext(ctx, "tcp", address)
@@ -107,7 +126,7 @@ func (p *pool) pop(address string) *conn {
 }
 
 // put takes back a connection whose answer has been read to its end.
-func (p *pool) put(c *conn, answer *http.Response) {
+func (p *pool) put(c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	count := 0
@@ -116,7 +135,7 @@ func (p *pool) put(c *conn, answer *http.Response) {
 	}
 	// Each gateway may always keep one, for its probes.
 	full := count >= mostIdle && len(p.idle[c.address]) > 0
-	if answer.Close || full || c.SetDeadline(time.Time{}) != nil {
+	if c.last || full || c.SetDeadline(time.Time{}) != nil {
 		c.close()
 		return
 	}
@@ -153,38 +172,61 @@ func (p *pool) send(ctx context.Context, address string, r request) (*conn, *htt
 	if err != nil {
 		return nil, nil, err
 	}
+	answer, err := c.send(ctx, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c, answer, nil
+}
+
+// call makes one of the agent's own small calls, and returns the headers of its answer.
+func (p *pool) call(ctx context.Context, address string, r request) (http.Header, error) {
+	c, err := p.get(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	header, _, err := c.call(ctx, r)
+	if err == nil {
+		p.put(c)
+	}
+	return header, err
+}
+
+// send returns the head of the answer to a request. If it fails, it closes the connection.
+func (c *conn) send(ctx context.Context, r request) (*http.Response, error) {
 	defer context.AfterFunc(ctx, c.close)()
 	var answer *http.Response
-	_, err = c.Write(r.encode())
+	_, err := c.Write(r.encode())
 	if err == nil {
 		answer, err = c.finalAnswer(r.method)
 	}
 	if err != nil {
 		c.close()
-		return nil, nil, explain(ctx, address, err)
+		return nil, explain(ctx, c.address, err)
 	}
-	return c, answer, nil
+	return answer, nil
 }
 
-// call makes one of the agent's own small calls, which fails unless it is answered 200.
-func (p *pool) call(ctx context.Context, address string, r request) (http.Header, []byte, error) {
-	c, answer, err := p.send(ctx, address, r)
+// call fails, and closes the connection, unless the answer is a 200 with a small body.
+func (c *conn) call(ctx context.Context, r request) (http.Header, []byte, error) {
+	answer, err := c.send(ctx, r)
 	if err != nil {
 		return nil, nil, err
 	}
 	if answer.ContentLength < 0 || answer.ContentLength > mostCallBytes {
 		c.close()
-		return nil, nil, fmt.Errorf("%s answered %s, but not as a gateway does", address, answer.Status)
+		return nil, nil, fmt.Errorf("%s answered %s, but not as a gateway does", c.address, answer.Status)
 	}
-	body, err := p.readAll(ctx, c, answer, answer.ContentLength)
+	body, err := c.readAll(ctx, answer, answer.ContentLength)
 	if err == nil && answer.StatusCode != http.StatusOK {
-		err = refusal(address, answer, body)
+		c.close()
+		err = refusal(c.address, answer, body)
 	}
 	return answer.Header, body, err
 }
 
-// readAll reads a body of a known size, and gives up the connection either way.
-func (p *pool) readAll(ctx context.Context, c *conn, answer *http.Response, size int64) ([]byte, error) {
+// readAll reads a body of a known size. If it fails, it closes the connection.
+func (c *conn) readAll(ctx context.Context, answer *http.Response, size int64) ([]byte, error) {
 	stop := context.AfterFunc(ctx, c.close)
 	body := make([]byte, size)
 	_, err := io.ReadFull(answer.Body, body)
@@ -192,7 +234,6 @@ func (p *pool) readAll(ctx context.Context, c *conn, answer *http.Response, size
 		c.close()
 		return nil, explain(ctx, c.address, err)
 	}
-	p.put(c, answer)
 	return body, nil
 }
 
@@ -222,7 +263,9 @@ func (c *conn) quiet() (quiet bool) {
 
 // nextAnswer reads the head of an answer, which may be an interim one.
 func (c *conn) nextAnswer(method string) (*http.Response, error) {
-	return http.ReadResponse(c.in, &http.Request{Method: method})
+	answer, err := http.ReadResponse(c.in, &http.Request{Method: method})
+	c.last = err != nil || answer.Close
+	return answer, err
 }
 
 func (c *conn) finalAnswer(method string) (*http.Response, error) {

@@ -141,11 +141,12 @@ func (a *Agent) fetch(ctx context.Context, address string, r request, mode fetch
 		return found, nil
 	}
 	found.release = release
-	found.whole, err = a.pool.readAll(ctx, c, response, size)
+	found.whole, err = c.readAll(ctx, response, size)
 	if err != nil {
 		release()
 		return nil, err
 	}
+	a.pool.put(c)
 	return found, nil
 }
 

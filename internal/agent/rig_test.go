@@ -118,7 +118,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config) *gateway {
 }
 
 func (s *site) status(g *gateway) protocol.Status {
-	status := protocol.Status{Cluster: g.cluster.Load().(string), InTouch: !g.outOfTouch.Load(), Draining: g.draining.Load()}
+	status := protocol.Status{Cluster: g.cluster.Load().(string), Address: g.address, InTouch: !g.outOfTouch.Load(), Draining: g.draining.Load()}
 	for i := range s.listed.Load() {
 		status.Gateways = append(status.Gateways, s.gateways[i].address)
 	}

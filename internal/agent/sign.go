@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/network"
 )
 
@@ -44,6 +45,14 @@ func (s *signer) own(method, address, path, body string) request {
 		r.header.Set("Content-Length", strconv.Itoa(len(body)))
 	}
 	s.sign(&r, url.URL{Path: path})
+	return r
+}
+
+// greeting asks for a gateway's status. The challenge is signed, so a stranger who receives
+// this request cannot use it to have other challenges answered.
+func (s *signer) greeting(address, challenge string) request {
+	r := request{method: http.MethodGet, host: address, header: http.Header{payloadHeader: {unsignedPayload}}}
+	s.sign(&r, url.URL{Path: protocol.StatusPath, RawQuery: protocol.ChallengeParameter + "=" + challenge})
 	return r
 }
 

@@ -56,7 +56,7 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 		panic(http.ErrAbortHandler) // net/http's way to break the connection
 	}
 	if u.sentAll() && keepOpen() {
-		a.pool.put(c, response)
+		a.pool.put(c)
 	}
 }
 

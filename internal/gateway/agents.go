@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"net"
+	"strconv"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -31,16 +29,15 @@ func (g *gateway) drainDelay() time.Duration {
 }
 
 func (g *gateway) agentConfig() s3api.AgentConfig {
-	secret := g.config.Links.ClusterSecret
-	mac := hmac.New(sha256.New, []byte(secret))
-	mac.Write([]byte("mayfly cluster name v1: " + g.config.Bucket.BackingBucket))
-	cluster := hex.EncodeToString(mac.Sum(nil)[:8])
-	return s3api.AgentConfig{Tickets: ticket.Sealer{Secret: secret}, Status: func() protocol.Status { return g.agentStatus(cluster) }}
+	return s3api.AgentConfig{Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus}
 }
 
-func (g *gateway) agentStatus(cluster string) protocol.Status {
+func (g *gateway) agentStatus() protocol.Status {
 	g.hasAgents.Store(true)
-	status := protocol.Status{Cluster: cluster, Draining: g.draining.Load()}
+	status := protocol.Status{Address: g.config.s3Address(), Draining: g.draining.Load()}
+	if tag := g.storeTag.Load(); tag != 0 {
+		status.Cluster = strconv.FormatUint(tag, 16)
+	}
 	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil)
 	for _, member := range g.roster.Members() {
 		if member.S3 != "" && !member.Draining {

@@ -41,6 +41,8 @@ type gateway struct {
 	registry *prometheus.Registry
 	spool    *spool.Disk
 	draining atomic.Bool
+	// storeTag names the store to agents. It is zero until the gateway is admitted.
+	storeTag atomic.Uint64
 	// hasAgents is set once an agent has asked for this gateway's status.
 	hasAgents atomic.Bool
 	// catalogServes is what the last probe found.

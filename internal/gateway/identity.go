@@ -32,6 +32,7 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	}
 	admit := sync.OnceFunc(func() {
 		g.catalog.Expect(inCatalog.Tag())
+		g.storeTag.Store(inCatalog.Tag())
 		close(g.admitted)
 	})
 	if inCatalog.SameAddress(identity.At(g.config.Bucket)) {

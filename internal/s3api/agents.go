@@ -58,6 +58,7 @@ func (c *call) tellStatus() error {
 	c.unobserved = true
 	text, err := json.Marshal(c.config.Agents.Status())
 	if err == nil {
+		c.set(protocol.ProofHeader, protocol.Proof(c.user.SecretKey, c.query.Get(protocol.ChallengeParameter), text))
 		c.set("Content-Length", strconv.Itoa(len(text)))
 		c.begin(http.StatusOK)
 		_, _ = c.w.Write(text) // an agent that has left needs no answer

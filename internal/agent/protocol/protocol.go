@@ -8,10 +8,18 @@
 // docs/agent.md describes the whole exchange. The package does no I/O.
 package protocol
 
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
+
 // The calls that only agents make. No bucket's name can begin with an underscore.
 const (
 	Prefix = "/_mayfly/v1/"
-	// StatusPath answers a GET with a Status, from the gateway's memory.
+	// StatusPath answers a GET with a Status, from the gateway's memory, and with
+	// its Proof for the query's ChallengeParameter.
 	StatusPath = Prefix + "status"
 	// ResumePath takes a POST of a ticket, and answers with the ticket's bytes from OffsetHeader on.
 	ResumePath = Prefix + "resume"
@@ -21,6 +29,9 @@ const (
 	// JoinPath answers a GET with one flow of the transfer in TransferHeader.
 	JoinPath = Prefix + "join"
 )
+
+// ChallengeParameter is a random text that the agent has never sent before.
+const ChallengeParameter = "challenge"
 
 // HeaderPrefix begins every header of this protocol. An agent passes none of them
 // to its client, or from it.
@@ -42,6 +53,8 @@ const (
 
 // Headers of answers.
 const (
+	// ProofHeader holds the Proof of a status.
+	ProofHeader = HeaderPrefix + "Proof"
 	// TicketHeader holds a ticket: the right to the rest of this body, on any gateway.
 	TicketHeader = HeaderPrefix + "Ticket"
 	// LengthHeader is the length of the body over all its flows.
@@ -71,13 +84,23 @@ const (
 
 // Status is what a gateway says of itself and of the others.
 type Status struct {
-	// Cluster is the same on all gateways of one cluster, and differs between clusters.
+	// Cluster names the store. It is empty while a gateway that is starting does not know it.
 	Cluster string `json:"cluster"`
+	// Address is the gateway's own S3 address, as it appears in Gateways.
+	Address string `json:"address"`
 	// InTouch means that the gateway can serve, and heard from the catalog a moment ago.
 	InTouch  bool `json:"in_touch"`
 	Draining bool `json:"draining"`
 	// Gateways has the S3 address, as host:port, of every live gateway that is not draining.
 	Gateways []string `json:"gateways"`
+}
+
+// Proof shows that an encoded status was sent in answer to a challenge, by somebody who
+// knows the agent's secret key. The label keeps it from being any signature of S3's.
+func Proof(secretKey, challenge string, status []byte) string {
+	mac := hmac.New(sha256.New, []byte(secretKey))
+	fmt.Fprintf(mac, "mayfly status v1\n%q\n%s", challenge, status)
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // Locate returns the flow that carries the byte at an offset of a body, and how

@@ -10,7 +10,7 @@ import (
 )
 
 func fit(gateways ...string) protocol.Status {
-	return protocol.Status{Cluster: "ours", InTouch: true, Gateways: gateways}
+	return protocol.Status{InTouch: true, Gateways: gateways}
 }
 
 // tableOf returns a table in which every gateway is ready.
@@ -43,11 +43,10 @@ func TestWhenAGatewayIsAvoidedAndWhenItsWritesAreAbandoned(t *testing.T) {
 	}{
 		"well":         {func(t *Table) { t.Answered("a", fit()) }, never, never},
 		"paused":       {func(*Table) {}, 2, 5},
-		"out of touch": {func(t *Table) { t.Answered("a", protocol.Status{Cluster: "ours"}) }, 1, 6},
-		"draining":     {func(t *Table) { t.Answered("a", protocol.Status{Cluster: "ours", InTouch: true, Draining: true}) }, 1, never},
+		"out of touch": {func(t *Table) { t.Answered("a", protocol.Status{}) }, 1, 6},
+		"draining":     {func(t *Table) { t.Answered("a", protocol.Status{InTouch: true, Draining: true}) }, 1, never},
 		"port closed":  {func(t *Table) { t.Unanswered("a", true) }, 1, never},
 		"unreachable":  {func(t *Table) { t.Unanswered("a", false) }, 1, 5},
-		"foreign":      {func(t *Table) { t.Answered("a", protocol.Status{Cluster: "theirs", InTouch: true}) }, 1, never},
 	} {
 		table := tableOf("a", "b")
 		avoided, abandoned := never, never
@@ -68,7 +67,7 @@ func TestWhenAGatewayIsAvoidedAndWhenItsWritesAreAbandoned(t *testing.T) {
 
 func TestWritesSitOutAnOutageOfTheCatalog(t *testing.T) {
 	table := tableOf("a")
-	pass(table, 30, func() { table.Answered("a", protocol.Status{Cluster: "ours"}) })
+	pass(table, 30, func() { table.Answered("a", protocol.Status{}) })
 	if table.View().Abandons("a") {
 		t.Error("a write was abandoned although no gateway could do better")
 	}

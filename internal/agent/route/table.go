@@ -35,7 +35,6 @@ const (
 // fit is judged by its own answers, because those tell within a second of a pause
 // or a partition, and the lists take three.
 type Table struct {
-	cluster  string
 	gateways map[string]*record
 }
 
@@ -50,11 +49,10 @@ type record struct {
 	troubled int // ticks since it should have been in touch
 }
 
-// Seeded takes the status that one of the operator's addresses gave, which decides
-// what cluster the agent serves. It returns the gateways to probe at once.
+// Seeded takes the status that one of the operator's addresses gave. It returns the
+// gateways to probe at once.
 func (t *Table) Seeded(status protocol.Status) (probe []string) {
-	if t.gateways == nil || status.Cluster != t.cluster {
-		t.cluster = status.Cluster
+	if t.gateways == nil {
 		t.gateways = map[string]*record{}
 	}
 	return t.discover(status.Gateways)
@@ -74,10 +72,6 @@ func (t *Table) discover(addresses []string) (probe []string) {
 func (t *Table) Answered(address string, status protocol.Status) (probe []string) {
 	r := t.gateways[address]
 	if r == nil {
-		return nil
-	}
-	if status.Cluster != t.cluster { // the address has passed to another cluster
-		delete(t.gateways, address)
 		return nil
 	}
 	troubled := r.troubled
