@@ -9,7 +9,8 @@
 //   - it answers nothing from memory, and keeps no object bytes but those in transit;
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
 //     every byte of it is of the version that the first gateway found (download.go);
-//   - a request that may change something is sent to a gateway once at most (write.go);
+//   - a request that may change something is sent to a gateway once at most (write.go), and
+//     once it has been answered with an error, it cannot undo a later write (waiting.go);
 //   - its memory is bounded, and no client ever waits for memory that another holds.
 //
 // Package route makes the decisions, package protocol is what it says to gateways,
@@ -118,7 +119,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 
 	server := &http.Server{
 		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,
-		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
+		ConnContext: withConn, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
 	failed := make(chan error, 1)

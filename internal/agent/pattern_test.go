@@ -46,10 +46,13 @@ func (p *pattern) Close() error { return nil }
 // repeatingTier keeps only the first period of each blob.
 type repeatingTier struct {
 	storetest.Tier
-	blocks sync.Map // by stripe.Blob
+	hold   sync.RWMutex // keeps writes waiting while it is locked
+	blocks sync.Map     // by stripe.Blob
 }
 
 func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, body io.Reader) error {
+	t.hold.RLock()
+	defer t.hold.RUnlock()
 	block := make([]byte, min(blob.Size, period))
 	if _, err := io.ReadFull(body, block); err != nil {
 		return err

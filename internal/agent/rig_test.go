@@ -47,6 +47,9 @@ type gateway struct {
 	draining   atomic.Bool
 	cluster    atomic.Value
 
+	hidesHangUps atomic.Bool  // the relay keeps one end open when the other closes
+	relayed      atomic.Value // a func([]byte), which sees what the relay is about to pass on
+
 	mu       sync.Mutex
 	served   map[string]int // by operation and status
 	listener net.Listener
@@ -57,6 +60,7 @@ type gateway struct {
 type options struct {
 	gateways   int
 	tls, trust bool
+	stallLimit time.Duration // of the gateways
 }
 
 func newSite(t *testing.T, o options) *site {
@@ -74,7 +78,7 @@ func newSite(t *testing.T, o options) *site {
 	}
 	rig := storetest.New(t)
 	for range o.gateways {
-		s.gateways = append(s.gateways, s.startGateway(rig, serverTLS))
+		s.gateways = append(s.gateways, s.startGateway(rig, serverTLS, o.stallLimit))
 	}
 	s.listed.Store(int64(o.gateways))
 	seed.Host = s.gateways[0].address
@@ -97,13 +101,13 @@ func (s *site) serve(serve func(context.Context, net.Listener) error) (address s
 	return l.Addr().String()
 }
 
-func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config) *gateway {
+func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, stallLimit time.Duration) *gateway {
 	g := &gateway{served: map[string]int{}, running: make(chan struct{})}
 	g.store = store.New(store.Config{Catalog: rig.Catalog, Log: rig.Log, Tier: &s.tier})
 	g.cluster.Store("ours")
 	close(g.running)
 	server, err := s3api.New(s3api.Config{
-		Store: g.store, Log: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe,
+		Store: g.store, Log: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: stallLimit,
 		Users:  []s3api.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
 		Agents: s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }},
 	})
@@ -165,10 +169,17 @@ func (g *gateway) relay(inner string) {
 }
 
 func (g *gateway) pump(from, to net.Conn) {
-	defer to.Close()
+	defer func() {
+		if !g.hidesHangUps.Load() {
+			to.Close()
+		}
+	}()
 	buffer := make([]byte, 64<<10)
 	for {
 		n, err := from.Read(buffer)
+		if see, ok := g.relayed.Load().(func([]byte)); ok {
+			see(buffer[:n])
+		}
 		g.mu.Lock()
 		running := g.running
 		g.mu.Unlock()

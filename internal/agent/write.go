@@ -25,9 +25,9 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 // write serves a request that may change something.
 //
 // The agent tries gateways until it has a connection, and then sends the request once.
-// It never sends it again: a gateway that dies or pauses may have applied it, or may
-// yet, and a second copy could land after a later delete and revive the key. The
-// client gets 503, and knows as much as it would without an agent.
+// It never sends it again: a gateway that dies or pauses may have applied it, and a second
+// copy could then undo what another client has written since. The client gets 503. The
+// first copy may still take effect, but not after a later write: see waiting.go.
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := &upload{w: w, r: r, control: http.NewResponseController(w), ended: r.ContentLength == 0}
 	_ = u.control.EnableFullDuplex() // HTTP/1 always can
@@ -43,7 +43,7 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	keepOpen := context.AfterFunc(ctx, c.close)
 	go a.watchWrite(ctx, c.address, cancel)
 
-	response, err := u.exchange(c, request, a.buffers)
+	response, err := u.exchange(c, request.with(protocol.AskHeader, "1"), a.buffers)
 	if err != nil {
 		a.failWrite(ctx, u, c, err)
 		return
@@ -51,7 +51,8 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u.prepareAnswer()
 	copyHeaders(w, response)
 	w.WriteHeader(response.StatusCode)
-	if relayBody(w, response.Body) != nil {
+	body := questionedBody{response.Body, func() error { return u.replyWaiting(c) }}
+	if relayBody(w, body) != nil {
 		c.close()
 		panic(http.ErrAbortHandler) // net/http's way to break the connection
 	}
@@ -100,7 +101,9 @@ func (a *Agent) failWrite(ctx context.Context, u *upload, c *conn, err error) {
 		refuse(u.w, u.r, http.StatusBadRequest, "IncompleteBody", "The request's body ended early, or stalled.")
 		return
 	}
-	a.monitor.broke(ctx, c.address)
+	if !errors.Is(err, errClientLeft) {
+		a.monitor.broke(ctx, c.address)
+	}
 	a.unavailable(u.w, u.r, explain(ctx, c.address, err))
 }
 
@@ -126,7 +129,7 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 		return nil, err
 	}
 	if strings.EqualFold(u.r.Header.Get("Expect"), "100-continue") {
-		response, err := c.nextAnswer(r.method)
+		response, err := u.nextAnswer(c)
 		if err != nil || response.StatusCode != http.StatusContinue {
 			return response, err
 		}
@@ -136,7 +139,10 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 		u.sending = make(chan struct{})
 		go u.send(c, r.chunked, buffers)
 	}
-	response, err := c.finalAnswer(r.method)
+	response, err := u.nextAnswer(c)
+	for err == nil && response.StatusCode < http.StatusOK {
+		response, err = u.nextAnswer(c)
+	}
 	if err == nil && response.StatusCode/100 == 2 && u.sending != nil {
 		<-u.sending // the gateway has had it all, or is about to discard the rest
 	}

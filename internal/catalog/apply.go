@@ -65,6 +65,7 @@ func (a *applier) entry(e Entry) error {
 		a.head.Hash = e.Hash
 	}
 	a.head.Number = e.Number
+	a.forgetOutlived()
 	if e.Number%receiptSweep == 0 && e.Number > Window {
 		a.clear(Range{receiptsAt(e.Number - Window - receiptSweep), receiptsAt(e.Number - Window)})
 	}
@@ -82,7 +83,7 @@ func (a *applier) command(command Command, entry uint64) Result {
 	a.head.Stamp++
 	a.copied = nil
 	a.dated = time.Time{}
-	refusal, _ := errors.AsType[object.Refusal](command.Op.apply(a.state))
+	refusal, _ := errors.AsType[object.Refusal](a.perform(command))
 	result := Result{Refusal: refusal, Copied: a.copied, Modified: a.dated}
 	a.put(key, encode(result, codeResult))
 	return result

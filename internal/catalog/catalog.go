@@ -7,6 +7,7 @@
 //     compare-and-swap on the head;
 //   - a command takes effect at most once, however often the log repeats it;
 //   - conditions are judged on the state just before their command;
+//   - a write that its client gave up does nothing once a later one has been judged (fence.go);
 //   - every read is linearizable, and fails with object.ErrUnavailable unless
 //     the head, read in the same transaction, says that the catalog is whole.
 //

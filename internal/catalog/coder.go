@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	// format is the first byte of every log entry, and of every record but the one below.
+	// format is the first byte of every log entry and record but those below.
 	format = 1
 	// unconfirmedPartFormat is the first byte of an unconfirmed part's record.
 	unconfirmedPartFormat = 2
+	// fencedEntryFormat is the first byte of an entry in which some command has a Fence.
+	fencedEntryFormat = 2
 )
 
 var errMalformed = errors.New("malformed record")

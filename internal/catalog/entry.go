@@ -50,6 +50,8 @@ func (id CommandID) receiptKey() string { return receiptsAt(id.Seen) + string(id
 type Command struct {
 	ID CommandID
 	Op Op
+	// Fence is set if the op is a client's, who may give it up.
+	Fence *Fence
 }
 
 // Size is the bytes that the command takes in an entry.
@@ -130,6 +132,8 @@ func hashOf(data []byte) Hash {
 }
 
 func codeEntry(c *coder, e *Entry) {
+	fenced := slices.ContainsFunc(e.Commands, func(command Command) bool { return command.Fence != nil })
+	c.otherFormat(fencedEntryFormat, &fenced)
 	number(c, &e.Number)
 	c.fixed(e.Previous[:])
 	codeCommands(c, &e.Commands)
@@ -140,6 +144,7 @@ func codeCommands(c *coder, commands *[]Command) { list(c, commands, codeCommand
 func codeCommand(c *coder, command *Command) {
 	number(c, &command.ID.Seen)
 	c.fixed(command.ID.Nonce[:])
+	codeOptionalFence(c, &command.Fence)
 	kinds := opKinds()
 	if c.reading {
 		command.Op = kinds[c.count(0, len(kinds)-1)].code(c)
@@ -147,6 +152,20 @@ func codeCommand(c *coder, command *Command) {
 	}
 	c.value(uint64(slices.IndexFunc(kinds, func(op Op) bool { return reflect.TypeOf(op) == reflect.TypeOf(command.Op) })))
 	command.Op.code(c)
+}
+
+// fenceFollows stands where a command's kind would, and no kind may be given its number.
+const fenceFollows = 127
+
+// codeOptionalFence adds nothing to a command that has no fence, whose bytes are those of format 1.
+func codeOptionalFence(c *coder, fence **Fence) {
+	if c.reading && len(c.buf) > 0 && c.buf[0] == fenceFollows {
+		*fence = new(Fence)
+	}
+	if *fence != nil {
+		c.value(fenceFollows)
+		codeFence(c, *fence)
+	}
 }
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.

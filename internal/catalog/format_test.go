@@ -62,7 +62,7 @@ func everyOp() Entry {
 		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
 		AnnouncePart{ref, "k", id, object.Part{Number: 2, Size: 3, Modified: at, Digest: v.Digest, Blob: v.Blobs[0]}, 8}, ConfirmPart{v.Content, 2, 5},
 	} {
-		e.Commands = append(e.Commands, Command{CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, op})
+		e.Commands = append(e.Commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op})
 	}
 	return e
 }
@@ -77,6 +77,16 @@ func TestTheStoredFormatIsUnchanged(t *testing.T) {
 	first.Commands, later.Commands = first.Commands[:firstKinds], later.Commands[firstKinds:]
 	compareWithStored(t, "testdata/entry-v1.hex", first)
 	compareWithStored(t, "testdata/entry-v1-later-kinds.hex", later)
+}
+
+func TestAnEntryWithAFenceHasFormatTwo(t *testing.T) {
+	e := everyOp()
+	e.Commands = e.Commands[:2]
+	e.Commands[0].Fence = &Fence{Began: 7, Wanted: 300, Stamp: 9}
+	compareWithStored(t, "testdata/entry-v2.hex", e)
+	if first := e.Seal()[0]; first != 2 {
+		t.Errorf("it has format %d", first)
+	}
 }
 
 func compareWithStored(t *testing.T, golden string, want Entry) {

@@ -79,6 +79,7 @@ const (
 	shareKeys    = "s" // content; present only while it has more than one version
 	deletedKeys  = "t" // slot; the latest date of the deleted versions that hash to it
 	uploadKeys   = "u" // bucket / key NUL upload id
+	beganKeys    = "w" // span of entries, hash of a subject; see fence.go
 	condemnedKey = "x" // content, attempt
 )
 

@@ -64,6 +64,8 @@ func (s *state) fetchFor(entries []Entry) {
 	for _, e := range entries {
 		for _, command := range e.Commands {
 			keys = append(append(keys, command.ID.receiptKey()), command.Op.touches()...)
+			checked, raised := command.Fence.keys(command.Op)
+			keys = append(append(keys, checked...), raised...)
 			parts = append(parts, partsRead(command.Op)...)
 		}
 	}

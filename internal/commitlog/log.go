@@ -117,6 +117,11 @@ func (l *Log) Commit(ctx context.Context, op catalog.Op) (catalog.Result, error)
 
 // CommitAll commits ops that do not depend on each other, each by itself and in no set order.
 func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
+	return l.CommitFenced(ctx, nil, ops)
+}
+
+// CommitFenced is CommitAll for the ops of a client, which the fence may refuse.
+func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, ops []catalog.Op) ([]catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
 	seen, err := l.cfg.Catalog.RecentEntry(ctx, seenFor)
@@ -125,7 +130,7 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 	}
 	commands := make([]catalog.Command, len(ops))
 	for i, op := range ops {
-		commands[i] = catalog.Command{ID: catalog.CommandID{Seen: seen}, Op: op}
+		commands[i] = catalog.Command{ID: catalog.CommandID{Seen: seen}, Op: op, Fence: fence}
 		rand.Read(commands[i].ID.Nonce[:])
 		if commands[i], err = commands[i].AsLogged(); err != nil {
 			return nil, err

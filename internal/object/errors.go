@@ -31,6 +31,9 @@ const (
 	ErrTooLarge
 	// ErrUploadsRemain refuses a bucket's name until the uploads of the last bucket that had it are dropped.
 	ErrUploadsRemain
+	// ErrOvertaken refuses a write that could undo a later one, because its client may have
+	// given it up. Sending it again works.
+	ErrOvertaken
 )
 
 func (r Refusal) Error() string {
@@ -65,6 +68,8 @@ func (r Refusal) Error() string {
 		return "the metadata is too large"
 	case ErrUploadsRemain:
 		return "the uploads of a deleted bucket of this name are still being dropped"
+	case ErrOvertaken:
+		return "a later write may have overtaken this one; send it again"
 	}
 	return fmt.Sprintf("refusal %d", uint8(r))
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -17,6 +18,7 @@ import (
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/spool"
+	"mayfly/internal/store"
 	"mayfly/internal/trace"
 )
 
@@ -46,6 +48,8 @@ type call struct {
 	held     int64         // of the budget for XML bodies
 	received *spool.Buffer // the body, if it is needed whole
 
+	// interim is held to send anything ahead of the outcome, which two goroutines may do.
+	interim    sync.Mutex
 	keptAlive  bool // the answer has begun, ahead of its outcome
 	unobserved bool // it is an agent's upkeep, which would drown the clients' requests in the metrics
 }
@@ -89,6 +93,9 @@ func (c *call) run() error {
 	}
 	if err := c.refuseUnknown(route); err != nil {
 		return err
+	}
+	if route.changes() {
+		c.ctx = store.WithWaiting(c.ctx, c.checkWaiting)
 	}
 	return c.authorizeAndServe(route)
 }

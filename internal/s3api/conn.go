@@ -59,6 +59,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 
 type watchedConn struct {
 	net.Conn
+	replyCatcher
 	stall time.Duration
 	leave func()
 
@@ -70,6 +71,10 @@ func (c *watchedConn) Close() error {
 	c.leave()
 	return c.Conn.Close()
 }
+
+func (c *watchedConn) Read(p []byte) (int, error) { return c.read(c.Conn, p) }
+
+func (c *watchedConn) socket() net.Conn { return c.Conn }
 
 func (c *watchedConn) Write(p []byte) (int, error) {
 	n, err := c.WriteBuffers(&net.Buffers{p})

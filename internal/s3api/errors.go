@@ -61,7 +61,7 @@ func (c *call) translateRefusal(refusal object.Refusal) s3err.S3Error {
 		return s3err.GetAPIError(s3err.ErrInvalidPartOrder)
 	case object.ErrEntityTooSmall:
 		return s3err.GetAPIError(s3err.ErrEntityTooSmall)
-	case object.ErrCondemned:
+	case object.ErrCondemned, object.ErrOvertaken:
 		return errUnavailable()
 	case object.ErrCatalogFull:
 		return apiError(http.StatusInsufficientStorage, "InsufficientStorage", refusal.Error())

@@ -13,7 +13,7 @@ import (
 // receive. As S3 does, it answers 200 once the copy has taken a third of the stall
 // limit, and then sends spaces. The result, or the error, follows in the body.
 //
-// Until stop has returned, nothing else may touch the answer.
+// Until stop has returned, nothing but sendQuestion may touch the answer.
 func (c *call) keepAlive() (stop func()) {
 	stopped := make(chan struct{})
 	var running sync.WaitGroup
@@ -37,6 +37,8 @@ func (c *call) keepAlive() (stop func()) {
 
 // showLife ignores errors: a client that has left cancels the call.
 func (c *call) showLife() {
+	c.interim.Lock()
+	defer c.interim.Unlock()
 	filler := " "
 	if !c.keptAlive {
 		c.set("Content-Type", "application/xml")

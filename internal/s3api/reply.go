@@ -19,7 +19,7 @@ func (c *call) begin(status int) {
 	if c.r.ContentLength == 0 && status < 300 && strings.EqualFold(c.header("Expect"), "100-continue") {
 		// net/http skips this for an empty body, and botocore then misreads the
 		// next answer on the connection.
-		c.sendContinue()
+		c.sendInterim(http.StatusContinue)
 	}
 	if c.body.err == nil {
 		// net/http is about to read whatever is left of the body.
@@ -28,10 +28,10 @@ func (c *call) begin(status int) {
 	c.w.WriteHeader(status)
 }
 
-func (c *call) sendContinue() {
+func (c *call) sendInterim(status int) {
 	final := c.w.Header().Clone()
 	clear(c.w.Header())
-	c.w.WriteHeader(http.StatusContinue)
+	c.w.WriteHeader(status)
 	for name, values := range final {
 		c.w.Header()[name] = values
 	}

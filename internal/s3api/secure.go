@@ -34,6 +34,7 @@ func (l secureListener) Accept() (net.Conn, error) {
 
 type secureConn struct {
 	*bulktls.Conn
+	replyCatcher
 	log      *slog.Logger
 	greeting sync.Once
 }
@@ -41,8 +42,10 @@ type secureConn struct {
 // Read begins with the handshake, which so falls under net/http's deadline for a request's headers.
 func (c *secureConn) Read(p []byte) (int, error) {
 	c.greeting.Do(c.greet)
-	return c.Conn.Read(p)
+	return c.read(c.Conn, p)
 }
+
+func (c *secureConn) socket() net.Conn { return c.NetConn().(clientConn).socket() }
 
 // greet keeps no error, because crypto/tls returns it again from every read and write.
 func (c *secureConn) greet() {

@@ -4,6 +4,7 @@
 //   - a request reaches the store only if its signer may do it, judged on a
 //     bucket record that is still the current one (access.go);
 //   - nothing is committed from a body that differs from what was promised;
+//   - a write is committed only just after its client was seen to be waiting (waiting.go);
 //   - a GET by a bucket's owner costs one catalog read, and its bytes go from
 //     the store's stream to the socket; a body that fails half way breaks the
 //     connection, so that it never looks whole;
@@ -140,6 +141,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	server := &http.Server{
 		Handler:           http.HandlerFunc(s.handle),
 		ReadHeaderTimeout: s.config.StallLimit,
+		ConnContext:       withConn,
 		IdleTimeout:       idleLimit,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelWarn),

@@ -7,11 +7,11 @@
 // is closed.
 //
 // An error that is an object.Refusal means that nothing changed. After any other,
-// a write may or may not have taken effect.
+// a write may or may not have taken effect. It may even do so later, but never after a
+// write of the same key that was sent once the error was known (commit.go).
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -66,18 +66,6 @@ type Store struct {
 // New returns a Store.
 func New(cfg Config) *Store {
 	return &Store{catalog: cfg.Catalog, log: cfg.Log, tier: cfg.Tier, pins: newPins()}
-}
-
-func (s *Store) commit(ctx context.Context, op catalog.Op) error {
-	_, err := s.log.Commit(ctx, op)
-	return err
-}
-
-// commitVersion commits an op that makes v, and gives v the date that the catalog settled on.
-func (s *Store) commitVersion(ctx context.Context, op catalog.Op, v *object.Version) error {
-	result, err := s.log.Commit(ctx, op)
-	v.Modified = cmp.Or(result.Modified, v.Modified)
-	return err
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.

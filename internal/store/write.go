@@ -83,7 +83,7 @@ func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInl
 // returns the key, size, time and digest.
 func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
 	op := catalog.Copy{Bucket: b, Key: key, If: c, Source: from, Time: now()}
-	result, err := s.log.Commit(ctx, op)
+	result, err := s.commitOne(ctx, op)
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -106,7 +106,7 @@ func (s *Store) DeleteMany(ctx context.Context, b object.BucketRef, deletions []
 	for i, d := range deletions {
 		ops[i] = catalog.Delete{Bucket: b, Key: d.Key, If: d.If}
 	}
-	results, err := s.log.CommitAll(ctx, ops)
+	results, err := s.commitAll(ctx, ops)
 	if err != nil {
 		return nil, err
 	}

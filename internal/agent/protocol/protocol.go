@@ -49,7 +49,15 @@ const (
 	OffsetHeader = HeaderPrefix + "Offset"
 	// FlowHeader is the number of the flow to join, from 1.
 	FlowHeader = HeaderPrefix + "Flow"
+	// AskHeader forbids the gateway to commit a write without first asking whether the agent
+	// still waits for it. The question is the interim answer 102, or the byte Waiting in an
+	// answer that has begun. The agent says yes by sending that byte after the request's
+	// body, and never does so once it has given up. A gateway may ask several times.
+	AskHeader = HeaderPrefix + "Ask"
 )
+
+// Waiting is a byte that no XML document holds, and that begins no request. See AskHeader.
+const Waiting = 0
 
 // Headers of answers.
 const (

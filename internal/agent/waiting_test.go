@@ -1,0 +1,74 @@
+package agent_test
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// The gateway is paused before it reads the request, or just after the agent's reply has been
+// sent. It never learns that the agent has hung up, so no closed socket can save the delete.
+func TestAWriteThatTheAgentGaveUpCannotReviveADeletedKey(t *testing.T) {
+	for name, pauseAt := range map[string]string{"before the request": "PUT /bkt/k ", "after the reply": "\x00"} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, options{gateways: 2})
+			home := s.homeOf("/bkt/k")
+			var asked atomic.Bool
+			var pausing sync.Once
+			home.hidesHangUps.Store(true)
+			home.relayed.Store(func(data []byte) {
+				if bytes.HasPrefix(data, []byte(pauseAt)) {
+					pausing.Do(home.pause)
+				}
+				if bytes.HasPrefix(data, []byte("HTTP/1.1 102 ")) {
+					asked.Store(true)
+				}
+			})
+			s.do("PUT /bkt/k", []byte("data")).is(503)
+			s.do("PUT /bkt/k", []byte("data")).is(200)
+			s.do("DELETE /bkt/k", nil).is(204)
+			asked.Store(false)
+			home.resume()
+			s.eventually("the gateway has committed the first copy, or asks about it in vain", func() bool {
+				return asked.Load() || home.count("PutObject OK") > 0
+			})
+			s.do("GET /bkt/k", nil).is(404)
+		})
+	}
+}
+
+func TestWritersOfOneKeyAllSucceed(t *testing.T) {
+	for name, secure := range map[string]bool{"plain": false, "TLS": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, options{gateways: 2, tls: secure})
+			var writers sync.WaitGroup
+			for range 8 {
+				writers.Go(func() {
+					for range 5 {
+						s.do("PUT /bkt/k", random(10_000), "Expect: 100-continue").is(200)
+						s.do("PUT /bkt/k", nil, "Expect: 100-continue").is(200)
+						s.do("DELETE /bkt/k", []byte("a body that nobody needs")).is(204)
+					}
+				})
+			}
+			writers.Wait()
+		})
+	}
+}
+
+// A long copy is answered 200 before it is committed, so the question comes in the body.
+func TestALongCopyIsAskedAboutInItsAnswer(t *testing.T) {
+	s := newSite(t, options{gateways: 1, stallLimit: 3 * time.Second})
+	data := random(10_000)
+	s.do("PUT /bkt/source", data).is(200)
+	s.tier.hold.Lock()
+	response := s.open("PUT /bkt/copy", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
+	s.tier.hold.Unlock()
+	body := s.finish(response).is(200).body
+	if !bytes.Contains(body, []byte("<CopyObjectResult")) || bytes.IndexByte(body, 0) >= 0 {
+		t.Errorf("the answer is %q", body)
+	}
+	s.do("GET /bkt/copy", nil).is(200).holds(data)
+}

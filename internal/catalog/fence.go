@@ -1,0 +1,212 @@
+package catalog
+
+// How a write that its client has given up is kept from undoing a later one.
+//
+// A command can be delayed for any time on its way to the log: its gateway may be paused, or cut
+// off. Meanwhile its client is told 503, repeats the write elsewhere, and goes on to delete the
+// key. If the first copy were applied after that, the key would be back.
+//
+// So a client's command carries a Fence of two log positions. Began is read after its request
+// arrived. Wanted is read before the client is last known to have been waiting for the answer.
+// If write A is given up, and write B is sent after that, then these happen in this order:
+//
+//	A reads Wanted, A's client is seen waiting, it gives up, B is sent, B reads Began.
+//
+// Positions never go back, so B.Began >= A.Wanted. The catalog therefore keeps, for each key, the
+// greatest Began of the commands that it has judged, and a command whose Wanted is not above it
+// has been overtaken, and does nothing. For example:
+//
+//  1. At position 100, A is a PUT with {Began: 100, Wanted: 100}. Its gateway is paused.
+//  2. The client gives up, and sends B, a DELETE, with {100, 100}. Entry 101 applies it.
+//  3. The gateway wakes, and A arrives in entry 102. It has been overtaken.
+//
+// Two writes that are merely concurrent can look the same, and both must succeed. Mostly they
+// are plain: a PUT or DELETE without a condition. If a plain write has been overtaken by another
+// that took effect after it arrived, it is acknowledged and changes nothing. Nobody can tell
+// that from its having taken effect just before the other, which would have replaced it
+// whatever it was. This is Thomas's write rule, and it is what happens to A in step 3.
+//
+// Any other loser gets ErrOvertaken. Its gateway reads a new Wanted, asks again whether its
+// client is waiting, and sends the op again. Began stays as it was, so any number of losers
+// all pass at their second try.
+//
+// store.Store.commitAll is the sender's half. See journal/abandoned-writes.md.
+
+import (
+	"crypto/sha256"
+	"reflect"
+	"strconv"
+
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// fenceSpan is for how many entries a Wanted stays good, and so for how long a Began must be
+// kept. A command that comes later is refused like one that was overtaken. The busiest log takes
+// 10 s for so many, which is longer than a gateway waits for a commit. It is part of the format.
+const fenceSpan = 1024
+
+// Fence places a client's write among the others. Began and Wanted are numbers of entries.
+type Fence struct {
+	// Began is at least the last entry that had been applied when the request arrived.
+	Began uint64
+	// Wanted had been applied at a moment when the client was still waiting for the answer.
+	Wanted uint64
+	// Stamp is the head's at some moment after the request arrived. Began cannot tell which
+	// commands took effect after that, because a large entry is applied in several steps.
+	Stamp uint64
+}
+
+func codeFence(c *coder, f *Fence) {
+	number(c, &f.Began)
+	number(c, &f.Wanted)
+	number(c, &f.Stamp)
+}
+
+// subjects names what an op could undo, and what it could lose to an op that comes late.
+// The two differ where an op ends an upload or a bucket, along with what is in it.
+func subjects(op Op) (undoes, makes []string) {
+	key := func(b object.BucketRef, key string) []string { return []string{versionKey(b.Name, key)} }
+	part := func(id string, number int) string { return partKeys + id + "/" + strconv.Itoa(number) }
+	anyPart := func(id string) string { return partKeys + id }
+	switch o := op.(type) {
+	case Put:
+		makes = key(o.Bucket, o.Version.Key)
+	case Copy:
+		makes = key(o.Bucket, o.Key)
+	case SetObject:
+		makes = key(o.Bucket, o.Key)
+	case Delete:
+		makes = key(o.Bucket, o.Key)
+	case CreateBucket:
+		makes = []string{bucketKey(o.Bucket.Name)}
+	case SetBucket:
+		makes = []string{bucketKey(o.Bucket.Name)}
+	case DeleteBucket:
+		return []string{bucketKey(o.Bucket.Name), uploadsOf(o.Bucket.Name)}, []string{bucketKey(o.Bucket.Name)}
+	case CreateUpload:
+		return nil, []string{uploadsOf(o.Bucket.Name)}
+	case AnnouncePart:
+		return subjects(PutPart(o))
+	case PutPart:
+		return []string{part(o.ID, o.Part.Number)}, []string{part(o.ID, o.Part.Number), anyPart(o.ID), uploadsOf(o.Bucket.Name)}
+	case Complete:
+		return append(key(o.Bucket, o.Version.Key), anyPart(o.ID)), key(o.Bucket, o.Version.Key)
+	case Abort:
+		return []string{anyPart(o.ID)}, nil
+	}
+	return makes, makes
+}
+
+// beganAround is the prefix of the records of the span that a position lies in.
+// They are grouped so that they can be cleared by ranges.
+func beganAround(position uint64) string { return beganKeys + ordered(position/fenceSpan) }
+
+// beganKey names the record of a subject's commands that began in the same span as position.
+func beganKey(position uint64, subject string) string {
+	sum := sha256.Sum256([]byte(subject))
+	return beganAround(position) + string(sum[:16])
+}
+
+// keys returns the records that could refuse op, and those that it raises.
+func (f *Fence) keys(op Op) (checked, raised []string) {
+	if f == nil {
+		return nil, nil
+	}
+	undoes, makes := subjects(op)
+	for _, subject := range undoes {
+		checked = append(checked, beganKey(f.Wanted, subject), beganKey(f.Wanted+fenceSpan, subject))
+	}
+	for _, subject := range makes {
+		raised = append(raised, beganKey(f.Began, subject))
+	}
+	return checked, raised
+}
+
+// recent is what the catalog keeps of the commands on one subject that began in one span.
+type recent struct {
+	began    uint64 // the greatest
+	replaced uint64 // the stamp of the last plain write that took effect, or 0
+}
+
+func codeRecent(c *coder, r *recent) {
+	number(c, &r.began)
+	number(c, &r.replaced)
+}
+
+// plainWrite reports whether op replaces whatever its key holds, and returns its bucket and its blobs.
+func plainWrite(op Op) (_ object.BucketRef, _ []stripe.Blob, plain bool) {
+	switch o := op.(type) {
+	case Put:
+		return o.Bucket, o.Version.Blobs, reflect.ValueOf(o.If).IsZero()
+	case Delete:
+		return o.Bucket, nil, reflect.ValueOf(o.If).IsZero() && o.BucketStamp == 0
+	}
+	return object.BucketRef{}, nil, false
+}
+
+// perform applies a command's op, unless it has been overtaken.
+func (s *state) perform(c Command) error {
+	if c.Fence == nil {
+		return c.Op.apply(s)
+	}
+	if s.outlived(c.Fence.Wanted) {
+		return object.ErrOvertaken
+	}
+	checked, raised := c.Fence.keys(c.Op)
+	bucket, blobs, plain := plainWrite(c.Op)
+	if others, found := s.latest(checked); found && others.began >= c.Fence.Wanted {
+		if !plain || others.replaced <= c.Fence.Stamp {
+			return object.ErrOvertaken
+		}
+		s.release(blobs)
+		_, err := s.bucket(bucket) // the other write may have been to a new bucket of that name
+		return err
+	}
+	// A refused op is noted too, since it may be acknowledged: creating a bucket again is.
+	err := c.Op.apply(s)
+	own := recent{began: c.Fence.Began}
+	if plain && err == nil {
+		own.replaced = s.head.Stamp
+	}
+	s.raise(raised, own)
+	return err
+}
+
+func (s *state) outlived(position uint64) bool { return position+fenceSpan <= s.head.Number }
+
+func (r recent) join(other recent) recent {
+	return recent{began: max(r.began, other.began), replaced: max(r.replaced, other.replaced)}
+}
+
+// latest joins the records at keys, and reports whether there are any.
+func (s *state) latest(keys []string) (all recent, found bool) {
+	for _, key := range keys {
+		if r := load(s, key, codeRecent); r != nil {
+			all = all.join(*r)
+			found = true
+		}
+	}
+	return all, found
+}
+
+func (s *state) raise(keys []string, own recent) {
+	if s.outlived(own.began) {
+		return // whatever it could overtake is refused for its age
+	}
+	for _, key := range keys {
+		known, _ := s.latest([]string{key})
+		s.put(key, encode(known.join(own), codeRecent))
+	}
+}
+
+// forgetOutlived clears the records that can overtake nothing any more. It is called after each
+// entry, and works through a span by the first byte of its hashes, so that no step is large.
+func (s *state) forgetOutlived() {
+	now := s.head.Number
+	if now%receiptSweep != 0 || now < 2*fenceSpan {
+		return
+	}
+	upTo := byte(now % fenceSpan * 256 / fenceSpan)
+	s.clear(Range{beganAround(0), beganAround(now-2*fenceSpan) + string([]byte{upTo})})
+}

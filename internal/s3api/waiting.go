@@ -1,0 +1,116 @@
+package s3api
+
+// This file finds out whether a write's client is still waiting for its answer, which the store
+// asks before each commit (store.WithWaiting).
+//
+// An agent is asked, on the request's own connection, and only its reply counts. A client that
+// comes directly cannot be asked, so it counts as waiting unless it has closed its connection.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/network"
+)
+
+var (
+	errHungUp  = errors.New("it has closed its connection")
+	errNoReply = errors.New("its agent did not reply")
+)
+
+// clientConn is a connection as the server's listeners hand it out.
+type clientConn interface {
+	// expectReply returns a channel that is closed when the agent's reply arrives.
+	expectReply() <-chan struct{}
+	socket() net.Conn
+}
+
+type connKey struct{}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+func (c *call) checkWaiting() error {
+	conn := c.r.Context().Value(connKey{}).(clientConn)
+	if c.header(protocol.AskHeader) != "" {
+		return c.askAgent(conn)
+	}
+	// net/http notices this too, but perhaps not yet in a process that has just been resumed.
+	if network.HungUp(conn.socket()) {
+		return errHungUp
+	}
+	return nil
+}
+
+// askAgent must not be called again for a request once it has failed, or the late reply to one
+// question could pass for the reply to the next. The store ends a write at that error.
+func (c *call) askAgent(conn clientConn) error {
+	replied, err := c.sendQuestion(conn)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-replied:
+		return nil
+	case <-c.ctx.Done():
+		return errHungUp
+	case <-time.After(c.config.StallLimit / 3):
+		return errNoReply
+	}
+}
+
+func (c *call) sendQuestion(conn clientConn) (replied <-chan struct{}, err error) {
+	c.interim.Lock()
+	defer c.interim.Unlock()
+	if c.keptAlive {
+		replied = conn.expectReply()
+		if _, err := c.w.Write([]byte{protocol.Waiting}); err != nil {
+			return nil, err
+		}
+		return replied, c.body.control.Flush()
+	}
+	// The reply follows the body, which a DELETE, for one, has had no reason to read.
+	c.body.discard(time.Now().Add(c.config.StallLimit))
+	if c.body.err != io.EOF {
+		return nil, errors.Join(errNoReply, c.body.err)
+	}
+	replied = conn.expectReply()
+	c.sendInterim(http.StatusProcessing)
+	return replied, nil
+}
+
+// replyCatcher takes an agent's replies out of what a connection receives. net/http goes on
+// reading after a request's body, to notice a hang-up, and would take them for the next request.
+type replyCatcher struct {
+	expected atomic.Pointer[chan struct{}]
+}
+
+func (r *replyCatcher) expectReply() <-chan struct{} {
+	replied := make(chan struct{})
+	r.expected.Store(&replied)
+	return replied
+}
+
+func (r *replyCatcher) read(from io.Reader, p []byte) (int, error) {
+	for {
+		n, err := from.Read(p)
+		if n == 0 {
+			return 0, err
+		}
+		replied := r.expected.Swap(nil)
+		if replied == nil || p[0] != protocol.Waiting {
+			return n, err
+		}
+		close(*replied)
+		if n > 1 || err != nil {
+			return copy(p, p[1:n]), err
+		}
+	}
+}

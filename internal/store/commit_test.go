@@ -1,0 +1,324 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
+)
+
+// scene is a store with two keys and an open upload of one part, and a bucket that is empty.
+type scene struct {
+	*storetest.Rig
+	full, empty object.BucketRef
+	upload      string
+	part        object.ChosenPart
+}
+
+type write func(context.Context, *scene) error
+
+func newScene(t *testing.T) *scene {
+	s := &scene{Rig: storetest.New(t)}
+	ctx := t.Context()
+	for name, ref := range map[string]*object.BucketRef{"full": &s.full, "empty": &s.empty} {
+		must(t, s.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: name}}))
+		b, err := s.Bucket(ctx, name)
+		must(t, err)
+		*ref = b.BucketRef
+	}
+	must(t, putting("k", 1)(ctx, s))
+	must(t, putting("source", 2)(ctx, s))
+	var err error
+	s.upload, err = s.CreateUpload(ctx, s.full, object.Upload{Key: "k"})
+	must(t, err)
+	part, err := s.PutPart(ctx, s.full, "k", s.upload, 1, storetest.Body([]byte("part")))
+	must(t, err)
+	s.part = object.ChosenPart{Number: 1, ETag: part.ETag}
+	return s
+}
+
+// visible returns the buckets, versions, uploads and parts.
+func (s *scene) visible(t *testing.T) (records []catalog.Pair) {
+	time.Sleep(time.Second) // of the test's own clock, for a part's confirmation
+	for _, kind := range "bopu" {
+		pairs, _, err := s.KV.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: string(kind), To: string(kind + 1)}, Limit: 100})
+		must(t, err)
+		records = append(records, pairs...)
+	}
+	return records
+}
+
+func putting(key string, size int) write {
+	return func(ctx context.Context, s *scene) error {
+		_, err := s.Put(ctx, s.full, key, object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, size)))
+		return err
+	}
+}
+
+func creating(ctx context.Context, s *scene) error {
+	_, err := s.Put(ctx, s.full, "absent", object.Attributes{}, object.Condition{NoneMatch: []string{object.Any}}, storetest.Body(nil))
+	return err
+}
+
+func deleting(key string) write {
+	return func(ctx context.Context, s *scene) error { return s.Delete(ctx, s.full, key, object.Condition{}) }
+}
+
+func puttingPart(number, size int) write {
+	return func(ctx context.Context, s *scene) error {
+		_, err := s.PutPart(ctx, s.full, "k", s.upload, number, storetest.Body(make([]byte, size)))
+		return err
+	}
+}
+
+func tags(value string) object.Settings {
+	return object.Settings{Tags: &map[string]string{"tag": value}}
+}
+
+func tagging(value string) write {
+	return func(ctx context.Context, s *scene) error {
+		return s.SetObject(ctx, s.full, "k", object.Condition{}, tags(value))
+	}
+}
+
+func taggingBucket(value string) write {
+	return func(ctx context.Context, s *scene) error { return s.SetBucket(ctx, s.empty, tags(value)) }
+}
+
+func deletingMany(ctx context.Context, s *scene) error {
+	errs, err := s.DeleteMany(ctx, s.full, []object.Deletion{{Key: "absent"}, {Key: "k"}})
+	return errors.Join(err, errors.Join(errs...))
+}
+
+func copying(ctx context.Context, s *scene) error {
+	_, err := s.Copy(ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
+	return err
+}
+
+func completing(ctx context.Context, s *scene) error {
+	digest := func(object.Upload, []object.Part) (object.Digest, error) { return object.Digest{ETag: "whole"}, nil }
+	_, err := s.Complete(ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
+	return err
+}
+
+func aborting(ctx context.Context, s *scene) error { return s.Abort(ctx, s.full, "k", s.upload) }
+
+func creatingBucket(ctx context.Context, s *scene) error {
+	err := s.CreateBucket(ctx, object.Bucket{BucketRef: s.empty})
+	if errors.Is(err, object.ErrBucketOwned) {
+		return nil // as the front end answers
+	}
+	return err
+}
+
+func deletingBucket(ctx context.Context, s *scene) error { return s.DeleteBucket(ctx, s.empty) }
+
+func openingUpload(ctx context.Context, s *scene) error {
+	_, err := s.CreateUpload(ctx, s.empty, object.Upload{Key: "k"})
+	return err
+}
+
+// amid surrounds a write with so many log entries of other keys.
+func amid(before int, w write, after int) write {
+	return func(ctx context.Context, s *scene) (err error) {
+		for range before {
+			err = errors.Join(err, deleting("other")(ctx, s))
+		}
+		err = errors.Join(err, w(ctx, s))
+		for range after {
+			err = errors.Join(err, deleting("other")(ctx, s))
+		}
+		return err
+	}
+}
+
+// race is a write, and one that overtakes it.
+type race struct{ first, later write }
+
+const striped = object.MaxInline + 1
+
+// plainRaces are between writes that replace their key whatever it holds.
+func plainRaces() map[string]race {
+	return map[string]race{
+		"put, delete":                  {putting("k", striped), deleting("k")},
+		"put, put":                     {putting("k", striped), putting("k", striped+1)},
+		"put, delete of an absent key": {putting("absent", 3), deleting("absent")},
+		"put, delete of many":          {putting("k", 3), deletingMany},
+		"delete, put":                  {deleting("k"), putting("k", 3)},
+		"delete of many, put":          {deletingMany, putting("k", 3)},
+	}
+}
+
+func otherRaces() map[string]race {
+	all := map[string]race{
+		"conditional put, delete":      {creating, deleting("absent")},
+		"put, conditional put":         {putting("absent", 3), creating},
+		"put, copy":                    {putting("k", 3), copying},
+		"put, complete":                {putting("k", 3), completing},
+		"put, tags":                    {putting("k", 3), tagging("later")},
+		"delete of many, copy":         {deletingMany, copying},
+		"copy, delete":                 {copying, deleting("k")},
+		"tags, tags":                   {tagging("first"), tagging("later")},
+		"tags, put":                    {tagging("first"), putting("k", 3)},
+		"part, part":                   {puttingPart(1, 3), puttingPart(1, 4)},
+		"part, announced part":         {puttingPart(2, 3), puttingPart(2, striped)},
+		"complete, delete":             {completing, deleting("k")},
+		"complete, part":               {completing, puttingPart(2, 3)},
+		"abort, part":                  {aborting, puttingPart(2, 3)},
+		"create bucket, delete bucket": {creatingBucket, deletingBucket},
+		"delete bucket, create bucket": {deletingBucket, creatingBucket},
+		"delete bucket, new upload":    {deletingBucket, openingUpload},
+		"bucket's tags, bucket's tags": {taggingBucket("first"), taggingBucket("later")},
+	}
+	// The catalog keeps writes in spans of 1,024 entries. The later write may lie in the next
+	// span, or be as old as a write can be that is still kept, or have been forgotten.
+	for _, others := range [][2]int{{1020, 0}, {0, 1022}, {0, 3100}} {
+		all[fmt.Sprint("copy, delete amid ", others)] = race{copying, amid(others[0], deleting("k"), others[1])}
+	}
+	return all
+}
+
+// pausedFor returns a context in which a write is paused just after its client was seen waiting.
+// Any later question about the client gets the given answer.
+func pausedFor(t *testing.T, meanwhile func(), answer error) context.Context {
+	asked := 0
+	return store.WithWaiting(t.Context(), func() error {
+		asked++
+		if asked > 1 {
+			return answer
+		}
+		meanwhile()
+		return nil
+	})
+}
+
+func TestAnAbandonedWriteUndoesNoLaterOne(t *testing.T) {
+	races, plain := otherRaces(), plainRaces()
+	maps.Copy(races, plain)
+	for name, r := range races {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				var acknowledged []catalog.Pair
+				err := r.first(pausedFor(t, func() {
+					must(t, r.later(t.Context(), s))
+					acknowledged = s.visible(t)
+				}, errors.New("gone")), s)
+				if _, succeeds := plain[name]; succeeds {
+					must(t, err) // at its first commit, as if it had been replaced at once
+				} else if !errors.Is(err, object.ErrUnavailable) {
+					t.Errorf("the abandoned write ended in %v", err)
+				}
+				if now := s.visible(t); !reflect.DeepEqual(now, acknowledged) {
+					t.Errorf("the abandoned write changed\n%q\ninto\n%q", acknowledged, now)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOvertakenWriteSucceedsIfItsClientStillWaits(t *testing.T) {
+	for name, r := range otherRaces() {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				var between []catalog.Pair
+				must(t, r.first(pausedFor(t, func() {
+					must(t, r.later(t.Context(), s))
+					between = s.visible(t)
+				}, nil), s))
+				if reflect.DeepEqual(s.visible(t), between) {
+					t.Error("the write was acknowledged, and changed nothing")
+				}
+			})
+		})
+	}
+}
+
+func TestWritesThatDoNotMeetAreCommittedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		asked := 0
+		ctx := store.WithWaiting(t.Context(), func() error {
+			asked++
+			return errors.Join(putting("other", 1)(t.Context(), s), puttingPart(9, 1)(t.Context(), s))
+		})
+		writes := []write{putting("k", 3), deleting("k"), putting("k", 3), tagging("a"), copying, deletingMany, puttingPart(2, 3), puttingPart(2, 4)}
+		for _, w := range writes {
+			must(t, w(ctx, s))
+		}
+		if asked != len(writes) {
+			t.Errorf("%d writes took %d commits", len(writes), asked)
+		}
+	})
+}
+
+func TestACrowdThatWritesOneKey(t *testing.T) {
+	const crowd = 100
+	for name, c := range map[string]struct {
+		write    write
+		commits  int64
+		releases int
+	}{
+		"needs one commit for each PUT, and leaks no bytes": {putting("k", striped), crowd, crowd - 1},
+		"needs two commits at most for anything else":       {copying, 2*crowd - 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				var asked atomic.Int64
+				allRead := make(chan struct{})
+				ctx := store.WithWaiting(t.Context(), func() error {
+					asked.Add(1)
+					<-allRead
+					return nil
+				})
+				var writers errgroup.Group
+				for range crowd {
+					writers.Go(func() error { return c.write(ctx, s) })
+				}
+				synctest.Wait()
+				close(allRead)
+				must(t, writers.Wait())
+				released, err := s.Catalog.Released(ctx, 0, 2*crowd)
+				must(t, err)
+				if asked.Load() != c.commits || len(released) != c.releases {
+					t.Errorf("%d writes took %d commits, and made %d releases", crowd, asked.Load(), len(released))
+				}
+			})
+		})
+	}
+}
+
+func TestTheCatalogForgetsWhenOldWritesBegan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		for i := range 4000 {
+			must(t, deleting(fmt.Sprint(i))(t.Context(), s))
+		}
+		kept, _, err := s.KV.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: "w", To: "x"}, Limit: 4000})
+		must(t, err)
+		if len(kept) < 1024 || len(kept) > 2*1024+128 {
+			t.Errorf("it keeps %d records", len(kept))
+		}
+	})
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
