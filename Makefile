@@ -1,20 +1,32 @@
 # Where `make up` keeps its state, and any further flags for it.
 DIR   ?= .run
 FLAGS ?=
+# Where `make build` puts the programs, and how many times slower their clocks run.
+BIN   ?= bin
+SLOW  ?= 1
 
 STAMP := -X mayfly/internal/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: planted dist build up bench test tools lint unit simulate e2e clean
+.PHONY: planted dist build up bench peak test tools lint unit simulate e2e clean
 
-build: ## every program, into bin/
-	CGO_ENABLED=0 go build -ldflags='$(STAMP)' -o bin/ ./cmd/... ./lab/cmd/...
+build: ## every program, into BIN
+ifneq ($(SLOW),1)
+	go run ./lab/slowmotion/overlay $(SLOW) $(BIN)/overlay
+endif
+	CGO_ENABLED=0 go build $(if $(filter-out 1,$(SLOW)),-overlay $(BIN)/overlay/overlay.json) -ldflags='$(STAMP)' -o $(BIN)/ ./cmd/... ./lab/cmd/...
 
 up: build ## start a local cluster in the foreground
-	exec bin/mayfly up --dir $(DIR) $(FLAGS)
+	exec $(BIN)/mayfly up --dir $(DIR) $(FLAGS)
 
 # For example: make bench BENCH='storm --duration 30s'. docs/benchmarks.md has the rest.
 bench: build ## start a cluster, measure it against the plain object store, print the ratios
-	bin/mayfly bench --out results $(BENCH)
+	$(BIN)/mayfly bench --out results $(BENCH)
+
+# For example: make peak PEAK='--gateways 8 --way-in dns'.
+peak: SLOW = 4
+peak: ## play a share of Larkspur's peak in slow motion, with every node behind a link of its own
+	$(MAKE) build SLOW=$(SLOW) BIN=$(BIN)/slow$(SLOW)
+	$(BIN)/slow$(SLOW)/mayfly-lab peak $(PEAK)
 
 # One after another, even under -j: they would starve each other on a small machine.
 test: ## install what the tests need, then run them all
@@ -39,14 +51,14 @@ MODELS := ./internal/admission ./internal/commitlog ./internal/pool ./internal/t
 
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build
-	MAYFLY_TEST_BIN=$(CURDIR)/bin $(RACE) $$(go list ./... | grep -vxF "$$(go list $(MODELS) ./test/...)")
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) $$(go list ./... | grep -vxF "$$(go list $(MODELS) ./test/...)")
 	$(RACE) $(MODELS)
 
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
 	go test ./internal/commitlog/simulation
 
 e2e: build ## real clients against real clusters, one package at a time
-	MAYFLY_TEST_BIN=$(CURDIR)/bin go test -count 1 -p 1 -timeout 45m ./test/...
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -p 1 -timeout 45m ./test/...
 
 planted: ## build the store with one bug at a time, and see each caught (about a quarter of an hour)
 	go test -count 1 -tags planted -timeout 30m -v ./test/planted

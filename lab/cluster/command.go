@@ -55,6 +55,8 @@ type Command struct {
 	CatalogFlag       []string `sep:"none" placeholder:"FLAG" help:"The same for catalog members."`
 	AgentFlag         []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
 	SchedulerFlag     []string `sep:"none" placeholder:"FLAG" help:"The same for the scheduler."`
+	Product           string   `type:"existingdir" placeholder:"DIR" help:"Take the store's programs, mayfly and mayfly-sandbox, from another build's folder."`
+	Machines          Machines `hidden:"" help:"Where each node runs, as JSON. mayfly-lab peak sets it."`
 }
 
 // settle checks the flags and fills in the defaults that must be computed.

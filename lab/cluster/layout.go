@@ -25,8 +25,9 @@ const (
 // sticks, so that the command lines read plainly.
 type layout struct {
 	*cluster
-	bin string
-	err error
+	bin     string // holds the lab's programs
+	product string // holds the store's
+	err     error
 
 	web              *http.Client // for probes
 	certificateFlags []string
@@ -46,6 +47,7 @@ func (c *cluster) layOut(labURL string) error {
 		Flags: c.flags.values(), Lab: labURL, Agents: []string{},
 	}
 	l := &layout{cluster: c, bin: filepath.Dir(self)}
+	l.product = cmp.Or(c.flags.Product, l.bin)
 	l.secure()
 	l.addBacking()
 	l.addScheduler()
@@ -62,38 +64,39 @@ func (c *cluster) layOut(labURL string) error {
 
 // addBacking needs no relay in front: the object server cuts nodes off by itself.
 func (l *layout) addBacking() {
-	address, keys := l.public(backingOffset), l.home.secrets.Backing
+	address, keys := l.public("backing", backingOffset), l.home.secrets.Backing
 	l.description.Backing = labapi.Backing{
 		Endpoint: url(address), Bucket: backingBucket, AccessKey: keys.AccessKey, SecretKey: keys.SecretKey,
 	}
 	l.add(labapi.RoleBacking, "backing", listens(address), l.flags.pass("profile", "seed"),
-		"mayfly-lab", "objectserver", "--listen", address.String(), "--dir", l.home.path("backing"),
+		filepath.Join(l.bin, "mayfly-lab"), "objectserver", "--listen", address.String(), "--dir", l.home.path("backing"),
 		"--panel", l.home.path(panelFile), "--region", region, "--bucket", backingBucket,
 		"--shared-limit="+strconv.FormatBool(l.flags.SharedPrefixLimit))
 }
 
 func (l *layout) addScheduler() {
-	ip := l.subnet.host(schedulerHost)
+	ip := l.host("scheduler", schedulerHost)
 	lambda, exposed := l.internal(ip, lambdaPort)
 	control := netip.AddrPortFrom(ip, controlPort)
 	l.description.Lambda, l.control.URL = url(exposed), url(control)
 	l.add(labapi.RoleScheduler, "scheduler", answers(l.web, url(control)+"/stats"),
 		append(l.flags.pass("profile", "seed", "time-scale", "instance-memory"), l.flags.SchedulerFlag...),
-		"mayfly-lab", "scheduler", "--listen", lambda.String(), "--control-listen", control.String(),
-		"--ledger", l.ledger.Path(), "--kill-rate", l.description.Flags["churn"])
+		filepath.Join(l.bin, "mayfly-lab"), "scheduler", "--listen", lambda.String(), "--control-listen", control.String(),
+		"--program", filepath.Join(l.product, "mayfly-sandbox"), "--ledger", l.ledger.Path(), "--kill-rate", l.description.Flags["churn"])
 }
 
 func (l *layout) addCatalog() {
 	var members []string
 	for i := range catalogMembers {
-		name, ip := fmt.Sprintf("catalog-%d", i), l.subnet.host(firstCatalogHost+i)
+		name := fmt.Sprintf("catalog-%d", i)
+		ip := l.host(name, firstCatalogHost+i)
 		client, exposedClient := l.internal(ip, catalogClientPort)
 		peer, exposedPeer := l.internal(ip, catalogPeerPort)
 		members = append(members, name+"="+exposedPeer.String())
 		l.description.Etcd = append(l.description.Etcd, urlOver(l.flags.TLS, exposedClient))
 
 		n := l.add(labapi.RoleCatalog, name, votes(l.web, urlOver(l.flags.TLS, peer)+"/status"), append(l.storeFlags(name, ip), l.flags.CatalogFlag...),
-			"mayfly", "catalog", "--dir", l.home.path(name), "--peer-listen", peer.String(),
+			filepath.Join(l.product, "mayfly"), "catalog", "--dir", l.home.path(name), "--peer-listen", peer.String(),
 			"--client-listen", client.String(), "--client-advertise", exposedClient.String())
 		n.ip, n.disk = ip, &disk{dir: l.home.path(name), copies: l.home.path("copies", name)}
 		l.note(os.MkdirAll(n.disk.dir, 0o700))
@@ -106,8 +109,9 @@ func (l *layout) addCatalog() {
 }
 
 func (l *layout) addGateway(i int) {
-	name, ip := fmt.Sprintf("gateway-%d", i), l.subnet.host(firstGatewayHost+i)
-	s3, admin := l.public(s3Offset+i), l.public(adminOffsetOf(i))
+	name := fmt.Sprintf("gateway-%d", i)
+	ip := l.host(name, firstGatewayHost+i)
+	s3, admin := l.public(name, s3Offset+i), l.public(name, adminOffsetOf(i))
 	peer, exposedPeer := l.internal(ip, gatewayPeerPort)
 	link, exposedLink := l.internal(ip, gatewayLinkPort)
 	l.crossing = append(l.crossing, s3, peer, exposedPeer)
@@ -117,7 +121,7 @@ func (l *layout) addGateway(i int) {
 
 	shared := l.flags.pass("min-instances", "max-instances", "instance-memory", "time-scale", "gateway-cache")
 	n := l.add(labapi.RoleGateway, name, answers(l.web, adminURL+"/readyz"), slices.Concat(l.storeFlags(name, ip), shared, l.certificateFlags, l.flags.GatewayFlag),
-		"mayfly", "gateway", "--s3-listen", s3.String(), "--admin-listen", admin.String(),
+		filepath.Join(l.product, "mayfly"), "gateway", "--s3-listen", s3.String(), "--admin-listen", admin.String(),
 		"--peer-listen", peer.String(), "--peer-advertise", exposedPeer.String(),
 		"--link-listen", link.String(), "--link-advertise", exposedLink.String(),
 		"--etcd", strings.Join(l.description.Etcd, ","), "--lambda-endpoint", l.description.Lambda,
@@ -128,10 +132,11 @@ func (l *layout) addGateway(i int) {
 // addAgent gives an agent the first user's key, and none of the cluster's secrets.
 // It is told of every gateway, so that it can restart while any of them is down.
 func (l *layout) addAgent(i int) {
-	address, user := l.public(agentOffset+i), l.home.secrets.User
+	name := fmt.Sprintf("agent-%d", i)
+	address, user := l.public(name, agentOffset+i), l.home.secrets.User
 	l.description.Agents = append(l.description.Agents, url(address))
-	n := l.add(labapi.RoleAgent, fmt.Sprintf("agent-%d", i), follows(url(address)+agent.ReadyPath, l.flags.Gateways), l.flags.AgentFlag,
-		"mayfly", "agent", "--listen", address.String(), "--gateway", strings.Join(l.description.S3, ","),
+	n := l.add(labapi.RoleAgent, name, follows(url(address)+agent.ReadyPath, l.flags.Gateways), l.flags.AgentFlag,
+		filepath.Join(l.product, "mayfly"), "agent", "--listen", address.String(), "--gateway", strings.Join(l.description.S3, ","),
 		"--region", region, "--ca="+l.description.CA)
 	n.env = slices.DeleteFunc(n.env, func(entry string) bool {
 		return strings.HasPrefix(entry, "AWS_") || strings.HasPrefix(entry, "MAYFLY_")
@@ -152,7 +157,7 @@ func (l *layout) add(role labapi.Role, name string, ready probe, lastFlags []str
 	l.note(err)
 	n := &node{
 		role: role, name: name, ready: ready, log: log, env: l.environment(),
-		argv:   slices.Concat([]string{filepath.Join(l.bin, program)}, arguments, lastFlags),
+		argv:   slices.Concat(l.flags.Machines[name].Enter, []string{program}, arguments, lastFlags),
 		family: l.family, crashed: l.nodeCrashed, downs: 1,
 	}
 	l.nodes = append(l.nodes, n)
@@ -176,7 +181,19 @@ func (l *layout) environment() []string {
 		"GODEBUG="+strings.TrimSuffix("multipathtcp=0,"+os.Getenv("GODEBUG"), ","))
 }
 
-func (l *layout) public(offset int) (address netip.AddrPort) {
+// host returns a node's own address.
+func (l *layout) host(name string, number int) netip.Addr {
+	if machine, placed := l.flags.Machines[name]; placed {
+		return machine.Address
+	}
+	return l.subnet.host(number)
+}
+
+// public returns where a node listens for clients.
+func (l *layout) public(name string, offset int) (address netip.AddrPort) {
+	if machine, placed := l.flags.Machines[name]; placed {
+		return netip.AddrPortFrom(machine.Address, uint16(firstMachinePort+offset))
+	}
 	if l.err == nil {
 		address, l.err = l.ports.public(offset)
 	}
@@ -185,6 +202,9 @@ func (l *layout) public(offset int) (address netip.AddrPort) {
 
 // internal returns where a node listens, and where the others must dial it.
 func (l *layout) internal(ip netip.Addr, port uint16) (listen, exposed netip.AddrPort) {
+	if !ip.IsLoopback() { // one of --machines, where nothing else could take the port
+		return netip.AddrPortFrom(ip, port), netip.AddrPortFrom(ip, port)
+	}
 	if l.err == nil {
 		listen, l.err = l.ports.reserve(netip.AddrPortFrom(ip, port))
 	}

@@ -14,7 +14,11 @@ func (l *layout) secure() {
 	if !l.flags.TLS && !l.flags.HTTPS {
 		return
 	}
-	self, err := network.New(network.Config{InternalTLS: true, ClusterSecret: l.home.secrets.Cluster}, "127.0.0.1", "localhost")
+	hosts := []string{"127.0.0.1", "localhost"}
+	for _, machine := range l.flags.Machines {
+		hosts = append(hosts, machine.Address.String())
+	}
+	self, err := network.New(network.Config{InternalTLS: true, ClusterSecret: l.home.secrets.Cluster}, hosts...)
 	if l.note(err); err != nil {
 		return
 	}

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"mayfly/lab/slowmotion"
 )
 
 // On the real platform the pacing is outside the instance, and free. Here it takes
@@ -32,7 +34,7 @@ func newSleep() func(time.Duration) {
 		timer.Read(func(fd uintptr) bool {
 			if !armed {
 				armed = true
-				when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
+				when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d) * slowmotion.Factor)}
 				unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
 				return false
 			}

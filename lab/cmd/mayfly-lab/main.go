@@ -18,6 +18,7 @@ import (
 	"mayfly/lab/daysim"
 	"mayfly/lab/fullcatalog"
 	"mayfly/lab/objectserver"
+	"mayfly/lab/peak"
 	"mayfly/lab/scheduler"
 )
 
@@ -28,6 +29,9 @@ type commands struct {
 	FullCatalog  fullcatalog.Command  `cmd:"" help:"Measure a catalog of millions of objects against an empty one."`
 	Objectserver objectserver.Command `cmd:"" help:"Run the stand-in for S3."`
 	Bench        bench.Command        `cmd:"" help:"Measure Mayfly against the plain object store, and other yardsticks."`
+	Peak         peak.Command         `cmd:"" help:"Play a share of Larkspur's peak, with every node behind a link of its own."`
+	PeakLoad     peak.LoadCommand     `cmd:"" help:"Play one machine's part of that traffic against any endpoints."`
+	PeakReport   peak.ReportCommand   `cmd:"" help:"Merge the records of peak or peak-load, and print them beside the bucket's."`
 	Check        check.Command        `cmd:"" help:"Check the store's promises under load and faults."`
 	Simulate     daysim.Command       `cmd:"" help:"Play a full-size day against the pool's code, with bytes and time modelled."`
 	Scheduler    scheduler.Command    `cmd:"" help:"Run the stand-in for Lambda."`
