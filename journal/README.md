@@ -13,6 +13,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [baseline](baseline.md) | How fast was the first version that worked? |
 | [first-round-results](first-round-results.md) | How fast was the first round's store on smooth traffic? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
+| [measuring-the-peak](measuring-the-peak.md) | How is the peak measured on one machine, with real links? |
 | [benchmark-method](benchmark-method.md) | How does the benchmark avoid flattering the store? |
 
 ## Moving bytes

@@ -3,6 +3,8 @@
 No machine here holds 3 TB. `lab/daysim` runs the product's own `pool.Pool`, 40 shards of it, against models of
 the platform, the bucket and the gateways. Every figure is **simulated** unless it says otherwise.
 
+**The waits below are withdrawn.** The model's gateways have no limit on their links, and [real ones do](measuring-the-peak.md). The day no longer prints waits.
+
     bin/mayfly-lab simulate        # 9 to 11 minutes on one core, 14 to 18 at 50 % churn; 2.5 GB of memory
 
 ## The day

@@ -80,13 +80,11 @@ func (w *world) write(o *object, done func()) {
 
 // read gets an object to one client, in one request or in ranges.
 func (w *world) read(o *object, kind readKind) {
-	start, waits := w.now, w.meter.waitsOf(o.size, kind, w.period())
 	step, g := cmp.Or(int64(w.RangeSize), o.size), w.anyGateway()
 	d := w.newDownload(o, kind)
 	var (
-		asked   int64
-		running int
-		next    func()
+		asked int64
+		next  func()
 	)
 	next = func() {
 		if asked < o.size {
@@ -94,13 +92,10 @@ func (w *world) read(o *object, kind readKind) {
 			asked, g = min(asked+step, o.size), w.balance(g)
 			w.readAhead(g, d, from, asked)
 			w.stream(g, d, from, asked, next)
-		} else if running--; running == 0 && waits != nil {
-			_ = waits.RecordValue(min(w.now-start, longestWait).Microseconds())
 		}
 	}
 	begin := func() {
-		for running < rangesAtOnce && asked < o.size {
-			running++
+		for running := 0; running < rangesAtOnce && asked < o.size; running++ {
 			next()
 		}
 	}

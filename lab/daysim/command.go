@@ -4,7 +4,8 @@
 // The pools are real. The platform, the bucket and the gateways' reads and writes
 // are models, built from the stand-ins' `aws` profile. Gateways have endless
 // processors and links, and the bucket never throttles: its load is reported beside
-// its limits. journal/simulated-day.md gives the model's error.
+// its limits. So the day says nothing of waits, which package peak measures.
+// journal/simulated-day.md gives the model's error.
 package daysim
 
 import (

@@ -162,7 +162,6 @@ func (w *world) startFaults() {
 	}
 	for _, start := range []time.Duration{morningPeak - time.Hour, morningPeak, afternoonPeak} {
 		w.at(start, func() {
-			w.stormUntil = w.now + 2*time.Minute
 			for slot := range w.instances {
 				if w.rng.Float64() < w.Storm/100 {
 					w.after(w.between(0, 60_000), func() { w.kill(wire.Slot(slot)) })

@@ -7,8 +7,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
-
 	"mayfly/internal/pool"
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier"
@@ -21,17 +19,6 @@ const (
 	callsPerInstance = 10 // a second, for each unit of the account's concurrency
 	prefixPuts       = 3500
 	prefixGets       = 5500
-
-	longestWait = 10 * time.Minute
-)
-
-type period int
-
-const (
-	offPeak period = iota
-	atPeak
-	inStorm // the minute of kills, and the one after
-	periods
 )
 
 // rate counts events, and remembers the busiest second.
@@ -50,7 +37,6 @@ func (r *rate) add(now time.Duration, n int) {
 
 // meter is what is counted as the day goes.
 type meter struct {
-	waits                                                  [3][periods]*hdrhistogram.Histogram
 	read, missed                                           [readKinds]int64
 	stagesRead, stagesMissed                               [3]int64 // by class
 	written, killed                                        int64
@@ -67,16 +53,6 @@ type meter struct {
 	degradedMinutes int
 	peakStripes     int // in one shard
 	peakBytes       int64
-}
-
-func newMeter() *meter {
-	m := &meter{}
-	for class := range m.waits {
-		for period := range periods {
-			m.waits[class][period] = hdrhistogram.New(1, longestWait.Microseconds(), 3)
-		}
-	}
-	return m
 }
 
 func (m *meter) invoke(now time.Duration, c caller, n int) {
@@ -98,20 +74,9 @@ func (m *meter) countRead(d *download, bytes, missed int64) {
 	}
 }
 
-// waitsOf returns nil for reads that are not the main job.
-func (m *meter) waitsOf(size int64, kind readKind, p period) *hdrhistogram.Histogram {
-	for i, c := range classes() {
-		if c.size == size && kind == stageRead {
-			return m.waits[i][p]
-		}
-	}
-	return nil
-}
-
 // Report is what happened in a simulated day.
 type Report struct {
 	Hours []Hour
-	Waits []Wait
 
 	WrittenTB, ReadTB, PeakMemoryTB float64
 	// Percentages of the bytes read that came from memory.
@@ -140,13 +105,6 @@ type Report struct {
 type Hour struct {
 	WriteGBs, ReadGBs, FromMemory float64 // means
 	Instances, Degraded           int     // the most at any whole minute
-}
-
-// Wait is the time to the last byte of the main job's reads.
-type Wait struct {
-	Class, Period string
-	Reads         int64
-	P50, P99      float64 // milliseconds
 }
 
 // sample runs once a minute.
@@ -200,13 +158,8 @@ func (w *world) report() *Report {
 		GBSecondsPerGB:  m.billed.InstanceGBSeconds / movedGB, CallsPerGB: m.billed.Calls / movedGB,
 		Bill: w.Terms.Price(m.minutes),
 	}
-	for i, c := range classes() {
+	for i := range r.StagesBySize {
 		r.StagesBySize[i] = share(m.stagesRead[i], m.stagesMissed[i])
-		for p, name := range [periods]string{"off peak", "peak", "storm"} {
-			if h := m.waits[i][p]; h.TotalCount() > 0 {
-				r.Waits = append(r.Waits, Wait{c.name, name, h.TotalCount(), float64(h.ValueAtQuantile(50)) / 1e3, float64(h.ValueAtQuantile(99)) / 1e3})
-			}
-		}
 	}
 	r.DirectoryMB = directoryBytes(w.fleet.Shard(0), m.peakStripes) / 1e6
 	return r
@@ -239,10 +192,6 @@ func (r *Report) Print(out io.Writer) error {
 	fmt.Fprintln(w, "hour\twritten GB/s\tread GB/s\tfrom memory %\tinstances\tdegraded stripes")
 	for i, h := range r.Hours {
 		fmt.Fprintf(w, "%d\t%.2f\t%.2f\t%.2f\t%d\t%d\n", i, h.WriteGBs, h.ReadGBs, h.FromMemory, h.Instances, h.Degraded)
-	}
-	fmt.Fprintln(w, "\na stage's read\twhen\treads\tp50 ms\tp99 ms")
-	for _, wait := range r.Waits {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%.0f\t%.0f\n", wait.Class, wait.Period, wait.Reads, wait.P50, wait.P99)
 	}
 	fmt.Fprintf(w, "\nTraffic\t%.1f TB written, %.1f TB read; at most %.2f TB in memory\n", r.WrittenTB, r.ReadTB, r.PeakMemoryTB)
 	fmt.Fprintf(w, "From memory\t%.2f %% of all bytes: %.2f %% of stages' reads, %.2f %% of references\n", r.FromMemory, r.StagesFromMemory, r.ReferencesFromMemory)

@@ -30,13 +30,12 @@ const (
 
 // class is a size of object, and its share of the bytes.
 type class struct {
-	name  string
 	size  int64
 	share float64
 }
 
 func classes() [3]class {
-	return [3]class{{"10 MB", 10e6, 0.15}, {"100 MB", 100e6, 0.55}, {"2 GB", 2e9, 0.30}}
+	return [3]class{{10e6, 0.15}, {100e6, 0.55}, {2e9, 0.30}}
 }
 
 type readKind int
@@ -58,16 +57,6 @@ func (w *world) level() float64 {
 		return math.Exp(-z * z / 2)
 	}
 	return quietShare + (1-quietShare)*(bell(morningPeak)+bell(afternoonPeak))
-}
-
-func (w *world) period() period {
-	switch {
-	case w.now < w.stormUntil:
-		return inStorm
-	case w.level() >= 0.8:
-		return atPeak
-	}
-	return offPeak
 }
 
 func (w *world) startTraffic() {

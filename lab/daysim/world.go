@@ -24,21 +24,20 @@ const (
 type world struct {
 	*Command
 	clock
-	rng        *rand.Rand
-	fleet      pool.Fleet
-	pools      []*pool.Pool
-	flagged    map[*pool.Pool]time.Duration // until
-	instances  []instance                   // by slot
-	boots      wire.Boot
-	objects    uint64
-	clients    int
-	trackers   [maxGateways]downloads.Tracker
-	stormUntil time.Duration
-	meter      *meter
+	rng       *rand.Rand
+	fleet     pool.Fleet
+	pools     []*pool.Pool
+	flagged   map[*pool.Pool]time.Duration // until
+	instances []instance                   // by slot
+	boots     wire.Boot
+	objects   uint64
+	clients   int
+	trackers  [maxGateways]downloads.Tracker
+	meter     *meter
 }
 
 func newWorld(c *Command) *world {
-	w := &world{Command: c, rng: rand.New(rand.NewPCG(c.Seed, 0)), meter: newMeter(), fleet: pool.Fleet{
+	w := &world{Command: c, rng: rand.New(rand.NewPCG(c.Seed, 0)), meter: &meter{}, fleet: pool.Fleet{
 		MaxInstances: c.MaxInstances, InstanceMemory: int64(c.InstanceMemory), Data: dataColumns, Parity: c.Parity, Spare: c.SpareParity,
 		Window: c.Window, RecoverySource: c.RecoverySource,
 	}}

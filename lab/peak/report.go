@@ -112,8 +112,11 @@ func ofKind(class traffic.Class, way traffic.Way) func(traffic.Record) bool {
 	return func(r traffic.Record) bool { return r.Way == way && class.Holds(r.Size) }
 }
 
-func verdict(met bool) string {
-	if met {
+func verdict(value, least, most float64) string {
+	switch {
+	case math.IsNaN(value):
+		return "no samples"
+	case least <= value && value <= most:
 		return "met"
 	}
 	return "MISSED"
@@ -126,7 +129,7 @@ func printReads(w io.Writer, run, bucket result) {
 			ours, theirs := run.waits(ofKind(class, way)), bucket.waits(ofKind(class, way))
 			gain := theirs.ms(0.99) / ours.ms(0.99)
 			fmt.Fprintf(w, "%s\t%s\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.2f\t%.1f %s\n", class.Name, way, len(ours),
-				ours.ms(0.5), ours.ms(0.9), ours.ms(0.99), theirs.ms(0.5), theirs.ms(0.99), gain, readGoal(way), verdict(gain >= readGoal(way)))
+				ours.ms(0.5), ours.ms(0.9), ours.ms(0.99), theirs.ms(0.5), theirs.ms(0.99), gain, readGoal(way), verdict(gain, readGoal(way), math.Inf(1)))
 		}
 	}
 }
@@ -137,7 +140,7 @@ func printUploads(w io.Writer, run, bucket result) {
 		ours, theirs := run.waits(ofKind(class, traffic.Upload)), bucket.waits(ofKind(class, traffic.Upload))
 		median, tail := ours.ms(0.5)/theirs.ms(0.5), ours.ms(0.99)/theirs.ms(0.99)
 		fmt.Fprintf(w, "%s\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.2f %s\t%.2f %s\n", class.Name, len(ours), ours.ms(0.5), ours.ms(0.99),
-			theirs.ms(0.5), theirs.ms(0.99), median, verdict(median <= uploadMedianGoal), tail, verdict(tail <= uploadP99Goal))
+			theirs.ms(0.5), theirs.ms(0.99), median, verdict(median, 0, uploadMedianGoal), tail, verdict(tail, 0, uploadP99Goal))
 	}
 }
 
