@@ -42,6 +42,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [what-a-write-waits-for](what-a-write-waits-for.md) | What else does an upload wait for, and why did writes stall for a second? |
 | [appender](appender.md) | Who appends to the log, and what does a full gateway then cost? |
 | [log-hedge](log-hedge.md) | When is a slow PUT of the log sent again? |
+| [leader-without-the-bucket](leader-without-the-bucket.md) | What happens when the catalog's leader alone loses the bucket? |
 | [rival-appenders](rival-appenders.md) | While gateways appended, how did two commit when they could not reach each other? |
 | [checkpoints](checkpoints.md) | How does the log stay short, and a rebuild quick? |
 | [catalog-members](catalog-members.md) | Why does a catalog member never reuse its disk? |

@@ -25,6 +25,7 @@ over. Then two appended at once, and the loser [relayed its commits through the 
 
 Raft does not notice a leader that has lost only the bucket. Handing the leadership on would need a rule to tell that from a slow bucket, and from an
 outage for all. Instead [the hedge](log-hedge.md) sends a late entry through another member, which needs no rule.
+That was wrong, and [the leader now hands over](leader-without-the-bucket.md).
 
 ## On real machines
 

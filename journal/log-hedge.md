@@ -36,6 +36,8 @@ On real processes, `mayfly-lab full-catalog --objects 2000 --rounds 1 --duration
 
 ## Through another member
 
+**This has been [removed](leader-without-the-bucket.md).** Every try now leaves from the leader, at the same times as before.
+
 The second try goes through another catalog member, and the third through the last one. That costs a hop of about a millisecond. In return a leader that has lost the bucket
 [goes on appending](appender.md), and the code for that runs several times a second, not only in a rare fault.
 

@@ -27,6 +27,21 @@ Two earlier promises needed care. A member rejoins without the bucket, and a gat
 reads from memory. Both still hold for a node that was given the bucket in the very words that its catalog has recorded. Such a gateway
 still writes and deletes nothing until the bucket has answered.
 
+## One wrong address among three
+
+That check was too little. A scan, a watch and the roster's lease do not fetch the head. At 662a557 a gateway was given two addresses of its own catalog
+and one of another store's. It read the head from its own, moved to the stranger for the scan, and listed that store's keys. Checkpoints and the sweep scan in the same way.
+
+| option | verdict |
+| --- | --- |
+| read the head again after each page of a scan | Not built. The two reads can go to different members, and watches and leases stay unchecked. |
+| compare the cluster id in each reply | Not built. It finds out only after a write has been done, and the id changes with each epoch. |
+| send the store's tag with each call, for the member to check | Not built. It is as safe, but needs a check on both sides, and the client must still learn which member to avoid. |
+| **use a connection only once a probe on it has named the store** | Chosen. Each member was already probed every 150 ms, so the probe now reads the store's id. gRPC may not redial a connection, so what answered the probe answers every call. |
+
+The gateway exits only if most of its addresses lead to another store. Exiting for one would stop every gateway when a stranger takes a dead member's address.
+A gateway that hears the stranger first, at its start, takes that for its catalog, finds that its bucket differs, and exits having changed nothing.
+
 ## A second catalog
 
 A second catalog looks exactly like the first one with all its disks wiped, and that one must rebuild by itself.
@@ -41,7 +56,7 @@ A second catalog looks exactly like the first one with all its disks wiped, and 
 | **a challenge that a live catalog deletes** | Chosen as well, for a twin whose settings are all the same, and for an operator whose word is wrong. |
 | **a catalog exits when it finds that a later epoch has been opened** | Chosen as well, for one that was paused or cut off during the challenge. |
 
-The leader lists `epochs/` every 2 s (`watchEvery`), and founders wait 3 s (`challengeWait`), which leaves 1 s for three requests. A shorter
+Each member (at first only the leader) lists `epochs/` every 2 s (`watchEvery`), and founders wait 3 s (`challengeWait`), which leaves 1 s for three requests. A shorter
 period costs more listings, and a longer one slows every restart of all members. Neither was tuned further. Founders skip the wait if the
 bucket is new, or if one of them was in the last epoch.
 
@@ -57,7 +72,7 @@ One or two runs each, on a busy shared machine.
 
 ## What is still possible
 
-- A twin with the same names, addresses and secret, or with `--old-catalog-stopped`, opens if the first catalog cannot reach the bucket during
+- A twin with the same names, addresses and secret, or with `--old-catalog-stopped`, opens if no member of the first catalog can reach the bucket during
   those 3 s. Both then serve, until about 2 s after the first reaches the bucket again. Closing that would take the lease.
 - An outside etcd answers no challenge. `mayfly restore` still rests on the operator's word for it.
 - A charter of e720583 records only the members' names, and those members answer no challenge. So the first start after the upgrade goes by names alone.

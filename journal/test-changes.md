@@ -295,3 +295,12 @@ the planted bugs that moved or were replaced, the fake platforms whose duplicate
 The review found two defects in the product, and each has a test that failed first. The note of a stall and the reason for a stuck
 rebuild shared a key, so `mayfly salvage` could have run beneath a catalog that was serving (`AStallIsNotTakenForAStuckRebuild`). And a read
 could panic if it turned cold just as memory ran short (`AStreamThatTurnsColdInACrowdCanBeAbandoned`).
+
+## A leader without the bucket, and another store's address
+
+| test | change |
+| --- | --- |
+| the simulation's members | They run the product's `handover.Watch`, and no longer lend each other their way to the bucket. No limit, load or seed changed. |
+| the planted bug "a leader that knows only its own way to the bucket" | Its line is gone. "A leader that keeps the leadership without the bucket" replaces it, for the same run and rule. |
+| `TestAMemberWritesNothingForAnotherStore` | It lost the case of a leader that writes through another member, since that call no longer exists. |
+| `etcdkv`'s tests on a plain etcd | Their client sets `AnyStore`, since that etcd names no store. |

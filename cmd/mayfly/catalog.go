@@ -16,6 +16,7 @@ import (
 	"mayfly/internal/commitlog"
 	"mayfly/internal/identity"
 	"mayfly/internal/member"
+	"mayfly/internal/member/handover"
 	"mayfly/internal/network"
 	"mayfly/internal/peer"
 )
@@ -53,16 +54,17 @@ func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	bucket, err := c.Bucket.Open(ctx, nw.Dial)
+	opened, err := c.Bucket.Open(ctx, nw.Dial)
 	if err != nil {
 		return err
 	}
+	bucket := handover.NewWatch(opened, log)
 	vetted := backing.WithVetting(backing.WithRetry(bucket))
 	calls := peer.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
 	var m *member.Member
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Logger: log, Others: commitlog.RemoteOthers{
-		Addresses: c.others(), Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
+		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
 	m, err = member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota),
@@ -90,16 +92,6 @@ func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	return m.Serve(ctx, peers, clients)
-}
-
-// others returns the other members' peer addresses.
-func (c *catalogCommand) others() (addresses []string) {
-	for _, name := range slices.Sorted(maps.Keys(c.Members)) {
-		if name != c.Name {
-			addresses = append(addresses, c.Members[name])
-		}
-	}
-	return addresses
 }
 
 // appender connects the commit log's part of this process to the member.

@@ -33,6 +33,9 @@ func (c *statusCommand) Run(ctx context.Context, out io.Writer) error {
 	return c.print(out, s.Cluster, func(w io.Writer) {
 		printTraffic(w, s.Traffic)
 		printFleet(w, s.Fleet)
+		for _, name := range s.MembersWithoutBucket {
+			fmt.Fprintf(w, "Warning\tcatalog member %s cannot use the bucket\n", name)
+		}
 		fmt.Fprintf(w, "Function bill\t$%.2f an hour, at list prices\n", s.DollarsPerHour)
 		fmt.Fprintf(w, "Gateways\t%d; the load calls for %d\n", len(s.Gateways), s.GatewaysWanted)
 		fmt.Fprint(w, "\nGATEWAY\tSTATE\tUTILISATION\tSHARDS\tREAD\tWRITE\tMEMORY\tVERSION\n")

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/sleep"
@@ -40,7 +41,7 @@ const (
 // not, and asks the catalog what became of the requests.
 type appender struct {
 	catalog *catalog.Catalog
-	paths   paths
+	bucket  backing.Bucket
 	depth   int
 	logger  *slog.Logger
 	hedge   hedgeDelay
@@ -51,9 +52,9 @@ type appender struct {
 	released   []stripe.Blob // since the last reply
 }
 
-func newAppender(c *catalog.Catalog, ps paths, m *marker, depth int, logger *slog.Logger) *appender {
+func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *slog.Logger) *appender {
 	return &appender{
-		catalog: c, paths: ps, marker: m, depth: cmp.Or(depth, defaultDepth),
+		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, defaultDepth),
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
 		hedge:  hedgeDelay{delay: firstHedgeDelay}, queue: queue{wake: make(chan struct{}, 1)},
 	}
@@ -224,7 +225,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 	p.catalog.Expect(ctx, f.entry)
 	go func() {
 		defer close(f.landed)
-		f.err = a.paths.claim(ctx, f.entry.Number, data, &a.hedge)
+		f.err = claim(ctx, a.bucket, f.entry.Number, data, &a.hedge)
 	}()
 }
 
@@ -283,7 +284,7 @@ func (a *appender) abandon(p *pipeline) {
 // catchUp applies the entries beyond head, and answers the queued requests that are done.
 func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head, error) {
 	for more := true; more; {
-		entries, err := a.paths.fetch(ctx, head.Number+1, a.depth+1)
+		entries, err := fetch(ctx, a.bucket, head.Number+1, a.depth+1)
 		if err != nil {
 			return head, err
 		}

@@ -18,45 +18,11 @@ var errTaken = errors.New("another appender has this entry's number")
 
 func numbered(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }
 
-// Path is one way to the log's entries in the bucket. Both calls are safe to repeat.
-type Path interface {
-	// Claim creates the entry unless it exists, and reports whether it now holds data.
-	Claim(ctx context.Context, number uint64, data []byte) (won bool, err error)
-	// Read returns the entry's bytes, if it exists.
-	Read(ctx context.Context, number uint64) (data []byte, found bool, err error)
-}
-
-// direct is a process's own Path.
-type direct struct{ bucket backing.Bucket }
-
-func (d direct) Claim(ctx context.Context, number uint64, data []byte) (bool, error) {
-	key := numbered(logPrefix, number)
-	if err := d.bucket.Create(ctx, key, data); !errors.Is(err, backing.ErrExists) {
-		return err == nil, err
-	}
-	found, err := d.bucket.Get(ctx, key)
-	return bytes.Equal(found, data), err
-}
-
-func (d direct) Read(ctx context.Context, number uint64) ([]byte, bool, error) {
-	data, err := d.bucket.Get(ctx, numbered(logPrefix, number))
-	if errors.Is(err, backing.ErrNotFound) {
-		return nil, false, nil
-	}
-	return data, err == nil, err
-}
-
-// paths lists the ways to the bucket that a process has, its own first.
-type paths []Path
-
-// straightTo returns the paths of a process that has only its own.
-func straightTo(bucket backing.Bucket) paths { return paths{direct{bucket}} }
-
 // claim returns nil if the bucket holds data as the entry of that number. Every
 // try sends the same bytes, so it does not matter which of them lands, or when.
-func (ps paths) claim(ctx context.Context, number uint64, data []byte, hedge *hedgeDelay) error {
+func claim(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, hedge *hedgeDelay) error {
 	began, delay := time.Now(), hedge.get()
-	won, err := insist(ctx, ps, delay, func(ctx context.Context, p Path) (bool, error) { return p.Claim(ctx, number, data) })
+	won, err := insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryClaim(ctx, bucket, number, data) })
 	hedge.learn(time.Since(began) > delay)
 	if err == nil && !won {
 		return errTaken
@@ -64,12 +30,22 @@ func (ps paths) claim(ctx context.Context, number uint64, data []byte, hedge *he
 	return err
 }
 
+// tryClaim creates the entry unless it exists, and reports whether it now holds data.
+func tryClaim(ctx context.Context, bucket backing.Bucket, number uint64, data []byte) (won bool, err error) {
+	key := numbered(logPrefix, number)
+	if err := bucket.Create(ctx, key, data); !errors.Is(err, backing.ErrExists) {
+		return err == nil, err
+	}
+	found, err := bucket.Get(ctx, key)
+	return bytes.Equal(found, data), err
+}
+
 // fetch returns up to count consecutive entries, stopping at the first that is missing.
-func (ps paths) fetch(ctx context.Context, first uint64, count int) ([]catalog.Entry, error) {
+func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) ([]catalog.Entry, error) {
 	entries, errs := make([]*catalog.Entry, count), make([]error, count)
 	var requests sync.WaitGroup
 	for i := range count {
-		requests.Go(func() { entries[i], errs[i] = ps.fetchOne(ctx, first+uint64(i)) })
+		requests.Go(func() { entries[i], errs[i] = fetchOne(ctx, bucket, first+uint64(i)) })
 	}
 	requests.Wait()
 	var run []catalog.Entry
@@ -86,11 +62,11 @@ func (ps paths) fetch(ctx context.Context, first uint64, count int) ([]catalog.E
 }
 
 // fetchOne returns nil if there is no such entry.
-func (ps paths) fetchOne(ctx context.Context, number uint64) (*catalog.Entry, error) {
-	data, err := insist(ctx, ps, maxHedgeDelay, func(ctx context.Context, p Path) (*[]byte, error) {
-		data, found, err := p.Read(ctx, number)
-		if !found {
-			return nil, err
+func fetchOne(ctx context.Context, bucket backing.Bucket, number uint64) (*catalog.Entry, error) {
+	data, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (*[]byte, error) {
+		data, err := bucket.Get(ctx, numbered(logPrefix, number))
+		if errors.Is(err, backing.ErrNotFound) {
+			return nil, nil
 		}
 		return &data, err
 	})

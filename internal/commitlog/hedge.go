@@ -12,8 +12,7 @@ import (
 
 // Entries are applied in order, so one slow request to the bucket delays every commit
 // behind it. A request that is late is therefore hedged: it is sent again beside the first
-// try, and the first answer counts. Each further try takes the next path. So a leader
-// that has lost the bucket, but not the other members, goes on appending through them.
+// try, and the first answer counts.
 //
 // The constants are weighed in journal/log-hedge.md.
 const (
@@ -25,6 +24,9 @@ const (
 	firstHedgeDelay = 100 * time.Millisecond
 	minHedgeDelay   = 10 * time.Millisecond
 	maxHedgeDelay   = 250 * time.Millisecond
+
+	// promptTries are sent at even intervals. Later ones wait twice as long each time.
+	promptTries = 3
 
 	requestLimit = 5 * time.Second
 	retryPause   = 5 * time.Millisecond
@@ -56,9 +58,8 @@ func (h *hedgeDelay) learn(late bool) {
 }
 
 // insist returns the first success of a request that is safe to repeat. It tries again
-// after a failure, and beside a try that has had delay to itself. Once every path has been
-// tried, the intervals grow.
-func insist[T any](ctx context.Context, ps paths, delay time.Duration, request func(context.Context, Path) (T, error)) (T, error) {
+// after a failure, and beside a try that has had delay to itself.
+func insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
 	type outcome struct {
 		value T
 		err   error
@@ -67,9 +68,9 @@ func insist[T any](ctx context.Context, ps paths, delay time.Duration, request f
 	defer cancel()
 	outcomes := make(chan outcome)
 	var last outcome
-	for try, pause := 0, retryPause; ctx.Err() == nil; try++ {
+	for try, pause := 1, retryPause; ctx.Err() == nil; try++ {
 		go func() {
-			value, err := request(ctx, ps[try%len(ps)])
+			value, err := request(ctx)
 			select {
 			case outcomes <- outcome{value, err}:
 			case <-ctx.Done():
@@ -83,8 +84,7 @@ func insist[T any](ctx context.Context, ps paths, delay time.Duration, request f
 			sleep.For(ctx, pause)
 			pause = min(2*pause, maxHedgeDelay)
 		case <-time.After(delay):
-			nextEndsRound := try+2 >= len(ps)
-			if nextEndsRound {
+			if try+1 >= promptTries {
 				delay *= 2
 			}
 		case <-ctx.Done():

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/catalog"
+	"mayfly/internal/sleep"
 )
 
 // This file is a catalog member's half of a commit.
@@ -18,6 +20,7 @@ import (
 // object bytes each of them queues for a core. So the appender runs where no client is
 // served: in the member that leads the catalog. Raft has already chosen exactly one such
 // member, and replaces it when it fails, so the log needs no failure detector of its own.
+// A leader that has lost only the bucket hands the leadership on (package member/handover).
 //
 // A member is in one of two states. While it leads, it runs an appender. Otherwise it
 // passes what gateways send to the member that it takes for the leader.
@@ -28,10 +31,10 @@ import (
 // nobody. The gateways send its commands again, and B answers from their receipts. If A
 // wins number 9 first, B applies A's entry and takes number 10.
 
-var (
-	errNotLeader   = errors.New("this catalog member does not lead")
-	errNotAdmitted = errors.New("this catalog member's bucket is not known to be that store's, and fit for the log")
-)
+// admitEvery is how often a leader looks whether its bucket has been admitted.
+const admitEvery = 10 * time.Millisecond
+
+var errNotLeader = errors.New("this catalog member does not lead, or may not write to its bucket yet")
 
 // OtherMembers is how a catalog member reaches the others.
 type OtherMembers interface {
@@ -39,8 +42,6 @@ type OtherMembers interface {
 	Leader() (member string, known bool)
 	// Append calls Host.Append on one.
 	Append(ctx context.Context, member string, offer Offer) (catalog.Outcome, error)
-	// Paths returns the Host.Path of each.
-	Paths(store uint64) []Path
 }
 
 // HostConfig is what a Host needs.
@@ -73,9 +74,15 @@ func NewHost(cfg HostConfig) *Host { return &Host{cfg: cfg} }
 // Lead appends to the log, and applies it to c, until ctx ends. The member calls it
 // when it is elected, and ends ctx when it finds that it no longer leads. If calls overlap,
 // the Host appends for as long as any of them lasts.
+//
+// It begins only once c's store is admitted: an entry in the wrong bucket would be a lost write.
 func (h *Host) Lead(ctx context.Context, c *catalog.Catalog) {
-	paths := append([]Path{h.Path(c.Store())}, h.cfg.Others.Paths(c.Store())...)
-	t := &term{appender: newAppender(c, paths, newMarker(h.cfg.Bucket), h.cfg.Depth, h.cfg.Logger), over: ctx}
+	for !h.admitted(c.Store()) {
+		if !sleep.For(ctx, admitEvery) {
+			return
+		}
+	}
+	t := &term{appender: newAppender(c, h.cfg.Bucket, h.cfg.Depth, h.cfg.Logger), over: ctx}
 	h.begin(t)
 	defer h.end(t)
 	// The last leader may have left entries that it never applied. They are
@@ -130,30 +137,7 @@ func (h *Host) Append(ctx context.Context, offer Offer) (catalog.Outcome, error)
 // Admit tells the Host which store its bucket holds, and that the bucket honours conditional writes.
 func (h *Host) Admit(store uint64) { h.store.Store(&store) }
 
-// Path returns this member's own way to a store's log, which the leader may borrow. Its calls
-// fail until that store is admitted: an entry in the wrong bucket would be a lost write.
-func (h *Host) Path(store uint64) Path { return guardedPath{h, store} }
-
-type guardedPath struct {
-	host  *Host
-	store uint64
-}
-
-func (p guardedPath) admitted() bool {
-	store := p.host.store.Load()
-	return store != nil && *store == p.store
-}
-
-func (p guardedPath) Claim(ctx context.Context, number uint64, data []byte) (bool, error) {
-	if !p.admitted() {
-		return false, errNotAdmitted
-	}
-	return direct{p.host.cfg.Bucket}.Claim(ctx, number, data)
-}
-
-func (p guardedPath) Read(ctx context.Context, number uint64) ([]byte, bool, error) {
-	if !p.admitted() {
-		return nil, false, errNotAdmitted
-	}
-	return direct{p.host.cfg.Bucket}.Read(ctx, number)
+func (h *Host) admitted(store uint64) bool {
+	inBucket := h.store.Load()
+	return inBucket != nil && *inBucket == store
 }

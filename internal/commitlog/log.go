@@ -88,7 +88,7 @@ func New(cfg Config) *Log {
 	}
 	return &Log{
 		cfg:         cfg,
-		appender:    newAppender(cfg.Catalog, straightTo(cfg.Bucket), newMarker(cfg.Bucket), cfg.Depth, cfg.Log),
+		appender:    newAppender(cfg.Catalog, cfg.Bucket, cfg.Depth, cfg.Log),
 		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
 		background:  make(chan catalog.Op, maxBackground),
 	}

@@ -125,7 +125,7 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		return applied, err
 	}
 	for _, number := range later[max(0, len(later)-witnesses):] {
-		e, err := straightTo(bucket).fetchOne(ctx, number)
+		e, err := fetchOne(ctx, bucket, number)
 		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return 0, err
 		}

@@ -120,7 +120,7 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error
 // adopt keeps an earlier epoch's records, which are those of some prefix of the log.
 func (r recovery) adopt(ctx context.Context, head catalog.Head, newest manifest) error {
 	if head.Store == 0 && head.Number > newest.Position.Number { // nothing else says that this is its bucket
-		last, err := straightTo(r.bucket).fetchOne(ctx, head.Number)
+		last, err := fetchOne(ctx, r.bucket, head.Number)
 		if err != nil {
 			return err
 		}
@@ -138,7 +138,7 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	}
 	for window := firstReplayWindow; ; window = min(4*window, maxReplayWindow) {
 		count := int(min(uint64(window), r.last-min(r.last, head.Number)))
-		entries, err := straightTo(r.bucket).fetch(ctx, head.Number+1, count)
+		entries, err := fetch(ctx, r.bucket, head.Number+1, count)
 		if err != nil {
 			return err
 		}

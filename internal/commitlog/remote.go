@@ -15,22 +15,7 @@ import (
 // This file puts the calls between processes on real connections. An Offer travels as its store's
 // tag and an entry without a number. The reply is an encoded catalog.Outcome.
 
-const (
-	appendCall peer.Method[[]byte, []byte]               = "AppendCommands"
-	claimCall  peer.Method[numberedEntry, bool]          = "ClaimEntry"
-	readCall   peer.Method[numberedEntry, optionalEntry] = "ReadEntry"
-)
-
-type numberedEntry struct {
-	Store  uint64
-	Number uint64
-	Data   []byte // empty in a read
-}
-
-type optionalEntry struct {
-	Found bool
-	Data  []byte
-}
+const appendCall peer.Method[[]byte, []byte] = "AppendCommands"
 
 type appendFunc func(context.Context, Offer) (catalog.Outcome, error)
 
@@ -128,9 +113,7 @@ func (l *Log) Register(server *peer.Server) { handleAppend(server, l.Append) }
 
 // RemoteOthers implements OtherMembers over the members' peer ports.
 type RemoteOthers struct {
-	// Addresses are the other members' peer addresses.
-	Addresses []string
-	// LeaderAddress returns one of them, if that member is known to lead.
+	// LeaderAddress returns the peer address of another member, if that one is known to lead.
 	LeaderAddress func() (address string, known bool)
 	Client        *peer.Client
 }
@@ -143,42 +126,5 @@ func (o RemoteOthers) Append(ctx context.Context, address string, offer Offer) (
 	return appendAt(ctx, o.Client, address, offer)
 }
 
-// Paths implements OtherMembers.
-func (o RemoteOthers) Paths(store uint64) (paths []Path) {
-	for _, address := range o.Addresses {
-		paths = append(paths, remotePath{o.Client, address, store})
-	}
-	return paths
-}
-
-type remotePath struct {
-	client  *peer.Client
-	address string
-	store   uint64
-}
-
-func (p remotePath) Claim(ctx context.Context, number uint64, data []byte) (bool, error) {
-	won, err := claimCall.Call(ctx, p.client, p.address, &numberedEntry{Store: p.store, Number: number, Data: data})
-	return err == nil && *won, err
-}
-
-func (p remotePath) Read(ctx context.Context, number uint64) ([]byte, bool, error) {
-	entry, err := readCall.Call(ctx, p.client, p.address, &numberedEntry{Store: p.store, Number: number})
-	if err != nil {
-		return nil, false, err
-	}
-	return entry.Data, entry.Found, nil
-}
-
 // Register makes server answer what RemoteOthers sends.
-func (h *Host) Register(server *peer.Server) {
-	handleAppend(server, h.Append)
-	claimCall.Handle(server, func(ctx context.Context, entry *numberedEntry) (*bool, error) {
-		won, err := h.Path(entry.Store).Claim(ctx, entry.Number, entry.Data)
-		return &won, err
-	})
-	readCall.Handle(server, func(ctx context.Context, entry *numberedEntry) (*optionalEntry, error) {
-		data, found, err := h.Path(entry.Store).Read(ctx, entry.Number)
-		return &optionalEntry{found, data}, err
-	})
-}
+func (h *Host) Register(server *peer.Server) { handleAppend(server, h.Append) }

@@ -66,9 +66,6 @@ func TestAMemberWritesNothingForAnotherStore(t *testing.T) {
 		t.Error("a commit was acknowledged in another store's bucket")
 	}
 	host.Admit(ours)
-	if _, err := host.Path(theirs).Claim(t.Context(), 1, []byte("entry")); err == nil {
-		t.Error("another store's leader wrote through this member")
-	}
 	if err := offer(theirs, time.Minute); !errors.Is(err, catalog.ErrOtherStore) {
 		t.Errorf("another store's gateway got %v", err)
 	}

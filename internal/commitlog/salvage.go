@@ -85,7 +85,7 @@ func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 // Truncation deletes older parts before it touches the log, so the oldest parts are those of a
 // checkpoint that was finished. Of several tries at one number, the largest is taken.
 func (s *Salvaged) guessManifest(ctx context.Context) (m manifest, err error) {
-	first, err := straightTo(s.bucket).fetchOne(ctx, 1)
+	first, err := fetchOne(ctx, s.bucket, 1)
 	if err != nil && !errors.Is(err, ErrIncomplete) {
 		return m, err
 	}
@@ -188,7 +188,7 @@ func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
 	reads.SetLimit(maxReplayWindow)
 	for i, number := range numbers {
 		reads.Go(func() (err error) {
-			found[i], err = straightTo(s.bucket).fetchOne(ctx, number)
+			found[i], err = fetchOne(ctx, s.bucket, number)
 			damaged[i] = errors.Is(err, ErrIncomplete)
 			if damaged[i] {
 				return nil

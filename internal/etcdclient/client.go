@@ -8,7 +8,8 @@
 // flight when it moves on. Reads are then repeated until the caller's deadline.
 // A write is never repeated: it fails with codes.Unavailable, its fate unknown.
 //
-// Which member is asked affects only how long an answer takes.
+// Which member is asked affects only how long an answer takes. Every answer, a scan's or
+// a watch's too, comes from the catalog of one and the same store: see store.go.
 package etcdclient
 
 import (
@@ -25,10 +26,15 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"mayfly/internal/identity"
 )
 
 // EpochKey holds the number of the catalog's epoch, in decimal.
 const EpochKey = "mayfly/epoch"
+
+// NoBucketPrefix, followed by a member's name, holds the reason while that member cannot use the bucket.
+const NoBucketPrefix = "mayfly/no-bucket/"
 
 // firstKeepAlive is how long a new lease may wait for its first renewal.
 const firstKeepAlive = 5 * time.Second
@@ -41,6 +47,9 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// TLS is used for every endpoint but an http:// one. Nil means plain text.
 	TLS *tls.Config
+	// AnyStore lets calls go to an etcd of any store, or of none yet. It is for a
+	// member that joins, which has made its own checks and reads no records.
+	AnyStore bool
 }
 
 // Client is an etcd client without the Auth interface. Its Maintenance calls
@@ -48,6 +57,7 @@ type Config struct {
 type Client struct {
 	*clientv3.Client
 	router *router
+	stores *storeCheck
 	probes sync.WaitGroup
 }
 
@@ -65,9 +75,9 @@ func New(cfg Config) (*Client, error) {
 	etcd.Cluster = clientv3.NewClusterFromClusterClient(pb.NewClusterClient(r), etcd)
 	etcd.Maintenance = clientv3.NewMaintenanceFromMaintenanceClient(pb.NewMaintenanceClient(r), etcd)
 
-	c := &Client{Client: etcd, router: r}
+	c := &Client{Client: etcd, router: r, stores: &storeCheck{off: cfg.AnyStore, strangers: map[string]identity.Store{}}}
 	for _, e := range endpoints {
-		c.probes.Go(func() { e.probe(etcd.Ctx(), r) })
+		c.probes.Go(func() { e.probe(etcd.Ctx(), r, c.stores) })
 	}
 	return c, nil
 }
@@ -90,6 +100,18 @@ func (c *Client) Epoch(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return strconv.ParseUint(string(resp.Kvs[0].Value), 10, 64)
+}
+
+// MembersWithoutBucket returns the names of the members that last said that they cannot use the bucket.
+func (c *Client) MembersWithoutBucket(ctx context.Context) (names []string, err error) {
+	notes, err := c.Get(ctx, NoBucketPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	if err != nil {
+		return nil, err
+	}
+	for _, note := range notes.Kvs {
+		names = append(names, strings.TrimPrefix(string(note.Key), NoBucketPrefix))
+	}
+	return names, nil
 }
 
 func (cfg Config) endpoints() ([]endpoint, error) {

@@ -26,9 +26,7 @@ func (f Flags) Connect(n *network.Network) (*Client, error) {
 			return nil, err
 		}
 	}
-	cfg := Config{Endpoints: f.Etcd, TLS: n.ClientTLS(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		return n.Dial(ctx, "tcp", address)
-	}}
+	cfg := Through(n, f.Etcd)
 	if f.EtcdCA != "" || f.EtcdCert != "" || f.EtcdKey != "" {
 		var err error
 		cfg.TLS, err = transport.TLSInfo{TrustedCAFile: f.EtcdCA, CertFile: f.EtcdCert, KeyFile: f.EtcdKey}.ClientConfig()
@@ -37,4 +35,11 @@ func (f Flags) Connect(n *network.Network) (*Client, error) {
 		}
 	}
 	return New(cfg)
+}
+
+// Through returns the Config of a client that dials through n, with the cluster's own certificates.
+func Through(n *network.Network, endpoints []string) Config {
+	return Config{Endpoints: endpoints, TLS: n.ClientTLS(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		return n.Dial(ctx, "tcp", address)
+	}}
 }

@@ -3,8 +3,10 @@ package etcdclient
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"math"
 	"net"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"mayfly/internal/identity"
 	"mayfly/internal/sleep"
 )
 
@@ -36,11 +39,12 @@ type endpoint struct {
 }
 
 // probe keeps a connection to the member, and tells the router whenever the
-// member has answered a linearizable read on it.
-func (e endpoint) probe(ctx context.Context, r *router) {
+// member has answered a linearizable read on it, and named the right store.
+func (e endpoint) probe(ctx context.Context, r *router, stores *storeCheck) {
 	for ctx.Err() == nil {
 		if conn, err := e.connect(); err == nil {
-			probeUntilBroken(ctx, conn, r)
+			e.probeUntilBroken(ctx, conn, r, stores)
+			stores.forget(e.address)
 			r.drop(conn)
 			conn.Close()
 		}
@@ -50,16 +54,19 @@ func (e endpoint) probe(ctx context.Context, r *router) {
 
 // probeUntilBroken gives up on a silent connection as well as on a closed one:
 // after a long cut, TCP's and gRPC's back-offs outlast a fresh dial by far.
-func probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r *router) {
+func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r *router, stores *storeCheck) {
 	kv := pb.NewKVClient(conn)
 	for ctx.Err() == nil {
 		asked := time.Now()
 		callCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeTimeout)
-		resp, err := kv.Range(callCtx, &pb.RangeRequest{Key: []byte(EpochKey), CountOnly: true})
+		resp, err := kv.Range(callCtx, &pb.RangeRequest{Key: []byte(identity.CatalogKey)})
 		cancel()
 		switch {
 		case err == nil:
-			r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked})
+			named, err := identity.InRecords(resp.Kvs)
+			if err == nil && stores.admit(e.address, named) {
+				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked})
+			}
 		case status.Code(err) == codes.DeadlineExceeded, conn.GetState() != connectivity.Ready:
 			return
 		}
@@ -72,15 +79,28 @@ func (e endpoint) connect() (*grpc.ClientConn, error) {
 	if e.tls != nil {
 		security = credentials.NewTLS(e.tls)
 	}
-	options := []grpc.DialOption{
+	return grpc.NewClient("passthrough:///"+e.address,
+		grpc.WithContextDialer(e.dialOnce()),
 		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
 		grpc.WithStaticStreamWindowSize(streamWindow),
-		grpc.WithStaticConnWindowSize(16 * streamWindow),
+		grpc.WithStaticConnWindowSize(16*streamWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	)
+}
+
+// dialOnce returns a dialler that works only once. Left to itself, gRPC replaces a broken
+// connection in silence, and would send calls to whoever has the address by then.
+func (e endpoint) dialOnce() func(context.Context, string) (net.Conn, error) {
+	var dialled atomic.Bool
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		again := dialled.Swap(true)
+		switch {
+		case again:
+			return nil, errors.New("the connection to this catalog member has ended")
+		case e.dial != nil:
+			return e.dial(ctx, address)
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	if e.dial != nil {
-		options = append(options, grpc.WithContextDialer(e.dial))
-	}
-	return grpc.NewClient("passthrough:///"+e.address, options...)
 }

@@ -199,7 +199,7 @@ func (g *gateway) buildFront() error {
 	}
 	g.meter = utilisation.NewMeter(g.config.NetworkGbit*1e9/8, g.tier.ShortOfMemory)
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
-	g.survey = status.NewSurvey(g.monitor, g.roster, g.peerServer, g.peerClient)
+	g.survey = status.NewSurvey(g.monitor, g.etcd, g.roster, g.peerServer, g.peerClient)
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Log: g.log, Observe: g.observe,

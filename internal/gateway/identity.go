@@ -15,7 +15,7 @@ import (
 const (
 	askAgainAfter = 100 * time.Millisecond
 	// recheckEvery only decides how soon the gateway exits if its catalog is swapped
-	// for another store's. Its reads and commits fail from the first moment.
+	// for another store's. No call goes to that one at any time.
 	recheckEvery = time.Second
 )
 
@@ -85,15 +85,22 @@ func (g *gateway) awaitBucketStore(ctx context.Context) (identity.Store, error) 
 	}
 }
 
+// watchStore fails once most of the catalog's addresses lead to another store. Fewer are only
+// logged: if a stranger takes one member's address, the other two still serve.
 func (g *gateway) watchStore(ctx context.Context, inBucket identity.Store) error {
+	var logged map[string]identity.Store
 	for sleep.For(ctx, recheckEvery) {
-		if g.catalogServes.Load() {
-			continue // it has passed the catalog's own check of the store
+		strangers := g.etcd.Strangers()
+		for address, store := range strangers {
+			mismatch := identity.Match(store, inBucket)
+			if 2*len(strangers) > len(g.config.Links.Etcd) {
+				return mismatch
+			}
+			if logged[address] != store {
+				g.log.Error("an address in --etcd leads to another store, and is not used", "address", address, "error", mismatch)
+			}
 		}
-		inCatalog := g.awaitCatalogStore(ctx)
-		if inCatalog.ID != "" && !inCatalog.Is(inBucket) {
-			return identity.Match(inCatalog, inBucket)
-		}
+		logged = strangers
 	}
 	return nil
 }

@@ -18,13 +18,14 @@ import (
 	"fmt"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing"
 )
 
-// catalogKey is where an etcd says which store it is the catalog of.
-const catalogKey = "mayfly/store"
+// CatalogKey is where an etcd says which store it is the catalog of.
+const CatalogKey = "mayfly/store"
 
 // ErrMismatch means that a node was given the bucket of one store and the catalog of another.
 var ErrMismatch = errors.New("wrong bucket or wrong catalog")
@@ -88,12 +89,19 @@ func InBucket(ctx context.Context, bucket backing.Bucket, at Store) (Store, erro
 }
 
 // InCatalog returns the store that an etcd is the catalog of. The id is empty if it has none yet.
-func InCatalog(ctx context.Context, etcd clientv3.KV) (s Store, err error) {
-	found, err := etcd.Get(ctx, catalogKey)
-	if err != nil || len(found.Kvs) == 0 {
-		return s, err
+func InCatalog(ctx context.Context, etcd clientv3.KV) (Store, error) {
+	found, err := etcd.Get(ctx, CatalogKey)
+	if err != nil {
+		return Store{}, err
 	}
-	err = json.Unmarshal(found.Kvs[0].Value, &s)
+	return InRecords(found.Kvs)
+}
+
+// InRecords is InCatalog for a caller that has read CatalogKey by itself.
+func InRecords(found []*mvccpb.KeyValue) (s Store, err error) {
+	if len(found) > 0 {
+		err = json.Unmarshal(found[0].Value, &s)
+	}
 	return s, err
 }
 
@@ -103,8 +111,8 @@ func Bind(ctx context.Context, etcd clientv3.KV, s Store) error {
 	if err != nil {
 		return err
 	}
-	unbound := clientv3.Compare(clientv3.CreateRevision(catalogKey), "=", 0)
-	if _, err := etcd.Txn(ctx).If(unbound).Then(clientv3.OpPut(catalogKey, string(value))).Commit(); err != nil {
+	unbound := clientv3.Compare(clientv3.CreateRevision(CatalogKey), "=", 0)
+	if _, err := etcd.Txn(ctx).If(unbound).Then(clientv3.OpPut(CatalogKey, string(value))).Commit(); err != nil {
 		return err
 	}
 	bound, err := InCatalog(ctx, etcd)

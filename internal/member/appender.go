@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"net/url"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -39,19 +38,17 @@ func (m *Member) OtherLeader() (address string, known bool) {
 	if leader == nil {
 		return "", false
 	}
-	u, err := url.Parse(leader.PeerURLs[0])
-	if err != nil {
-		return "", false
-	}
-	return u.Host, true
+	return peerAddress(leader), true
 }
 
-// appendWhileLeading calls appender.Lead for each spell in which this member leads.
-func (l *life) appendWhileLeading(ctx context.Context, s *server, appender *Appender) {
+// duringEachTerm calls duty for each spell in which this member leads, with a context that ends with it.
+func (s *server) duringEachTerm(ctx context.Context, duty func(context.Context)) {
 	for ctx.Err() == nil {
 		elected := s.etcd.LeaderChangedNotify()
 		if s.leads() {
-			l.lead(ctx, s, appender)
+			term, cancel := s.whileLeading(ctx)
+			duty(term)
+			cancel()
 			continue
 		}
 		select {
@@ -66,8 +63,6 @@ func (l *life) appendWhileLeading(ctx context.Context, s *server, appender *Appe
 // s.localClient. Reads that the appender has given up on may still be running
 // when it returns, and only the front waits for such calls before etcd closes its database.
 func (l *life) lead(ctx context.Context, s *server, appender *Appender) {
-	ctx, cancel := s.whileLeading(ctx)
-	defer cancel()
 	client, err := etcdclient.New(etcdclient.Config{Endpoints: []string{l.member.cfg.ClientAddress}, Dial: s.clients.dial})
 	if err != nil {
 		l.log.Error("cannot append to the commit log", "error", err)

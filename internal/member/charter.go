@@ -29,7 +29,7 @@ import (
 //     has ended. Any other founders need the operator's word.
 //  2. Addresses can repeat in another network, and an operator can be mistaken. So founders
 //     that were not in the last epoch first leave a challenge in the bucket, and wait. A live
-//     catalog's leader deletes every challenge that it sees, and then the founders exit.
+//     catalog's members delete every challenge that they see, and then the founders exit.
 //  3. A catalog that was paused or cut off misses the challenge. When it comes back it finds
 //     that a later epoch has been opened, and exits.
 //
@@ -120,26 +120,9 @@ func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) e
 	return fmt.Errorf("%w: the catalog of epoch %d is alive, and has answered through the bucket", errSecondCatalog, epochs.Opened)
 }
 
-// watchBucket answers challenges while this member leads, and ends the process if its epoch has been replaced.
-func (l *life) watchBucket(ctx context.Context, s *server) {
-	client := s.localClient()
-	defer client.Close()
-	for sleep.For(ctx, pollEvery) {
-		if !s.leads() {
-			continue
-		}
-		next := time.Now().Add(watchEvery)
-		// Any other error is tried again, and is no news: gateways report the bucket's health.
-		if err := l.defend(ctx, client); errors.Is(err, errSecondCatalog) {
-			l.member.fail(err)
-		}
-		sleep.For(ctx, time.Until(next)-pollEvery)
-	}
-}
-
+// defend answers any challenges. It returns errSecondCatalog if this epoch has been
+// replaced. Any other error is the bucket's.
 func (l *life) defend(ctx context.Context, etcd clientv3.KV) error {
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
-	defer cancel()
 	bucket := l.member.cfg.Bucket
 	epochs, err := identity.ListEpochs(ctx, bucket)
 	if err != nil || epochs.Opened <= l.epoch && len(epochs.Challenges) == 0 {
@@ -149,7 +132,7 @@ func (l *life) defend(ctx context.Context, etcd clientv3.KV) error {
 	// If our own members had opened the later epoch, it could not succeed.
 	store, err := identity.InCatalog(ctx, etcd)
 	if err != nil || store.ID == "" {
-		return err
+		return nil
 	}
 	if epochs.Opened > l.epoch {
 		return fmt.Errorf("%w: another catalog has opened epoch %d in %v, and this one is still in epoch %d", errSecondCatalog, epochs.Opened, store, l.epoch)

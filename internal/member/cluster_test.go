@@ -28,6 +28,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/etcdclient"
 	"mayfly/internal/member"
+	"mayfly/internal/member/handover"
 	"mayfly/internal/network"
 )
 
@@ -67,14 +68,15 @@ func runMember(text string) error {
 	if err != nil {
 		return err
 	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name)
 	m, err := member.New(member.Config{
 		Name: s.Name, Dir: s.Dir, Members: s.Members, ClientAddress: s.Client, Quota: s.Quota,
-		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: folder{dir: s.Bucket},
+		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(folder{dir: s.Bucket}, log),
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			_, err := etcd.Put(ctx, "rebuilt", fmt.Sprint(epoch))
 			return err
 		},
-		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name),
+		Log: log,
 	})
 	if err != nil {
 		return err

@@ -37,6 +37,8 @@ type Status struct {
 	Voter   bool   `json:"voter"`
 	// Led says that it votes, and hears from a leader or is one.
 	Led bool `json:"led"`
+	// BucketTrouble says why it cannot use the bucket, if it cannot.
+	BucketTrouble string `json:"bucket_trouble,omitempty"`
 	// Charter is set if it is a founder of its epoch.
 	Charter *Charter `json:"charter,omitempty"`
 }

@@ -117,10 +117,13 @@ func (l *life) run(ctx context.Context) error {
 	defer cancel()
 	duties.Go(func() { l.rebuild(ctx, s) })
 	duties.Go(func() { l.watchBucket(ctx, s) })
+	duties.Go(func() {
+		s.duringEachTerm(ctx, func(ctx context.Context) { l.member.cfg.Bucket.Lead(ctx, council{l.member, s}) })
+	})
 	duties.Go(func() { l.reclaimSpace(ctx, s) })
 	if appender := l.member.cfg.Appender; appender != nil {
 		duties.Go(func() { l.admit(ctx, s, appender) })
-		duties.Go(func() { l.appendWhileLeading(ctx, s, appender) })
+		duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.lead(ctx, s, appender) }) })
 	}
 	s.open.Store(true)
 	select {
@@ -169,7 +172,12 @@ func (l *life) enrol(ctx context.Context) (types.URLsMap, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	cfg := l.member.cfg
-	sponsor, err := etcdclient.Flags{Etcd: []string{l.sponsor}}.Connect(cfg.Network)
+	if err := cfg.Network.CheckLink(l.sponsor); err != nil {
+		return nil, err
+	}
+	link := etcdclient.Through(cfg.Network, []string{l.sponsor})
+	link.AnyStore = true // the epoch may be waiting for the bucket, and so have no store yet
+	sponsor, err := etcdclient.New(link)
 	if err != nil {
 		return nil, err
 	}

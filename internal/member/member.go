@@ -18,6 +18,7 @@
 // That argument holds among the processes of one catalog. charter.go explains how
 // a second catalog is kept off the bucket, and store.go how a member finds that it
 // was given the wrong bucket. In both cases Serve returns an error that says so.
+// Package handover moves the leadership away from a member that cannot use the bucket.
 package member
 
 import (
@@ -37,8 +38,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/identity"
+	"mayfly/internal/member/handover"
 	"mayfly/internal/network"
 	"mayfly/internal/sleep"
 )
@@ -65,7 +66,8 @@ type Config struct {
 	// Quota bounds the database, in bytes.
 	Quota   int64
 	Network *network.Network
-	Bucket  backing.Bucket
+	// Bucket must also carry the requests of Rebuild and of the Appender.
+	Bucket *handover.Watch
 	// Store says where Bucket is. Its id is left empty.
 	Store identity.Store
 	// Secret is the cluster's, and may be empty.
@@ -90,6 +92,8 @@ type Member struct {
 	highest atomic.Uint64
 	store   atomic.Pointer[identity.Store]
 	fail    context.CancelCauseFunc // ends Serve
+
+	bucketTrouble atomic.Pointer[string] // as in Status
 }
 
 // New checks cfg.
@@ -116,6 +120,7 @@ func New(cfg Config) (*Member, error) {
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
 	m.store.Store(&cfg.Store)
+	m.bucketTrouble.Store(new(""))
 	return m, nil
 }
 
@@ -152,6 +157,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 // Status reports where the member stands.
 func (m *Member) Status() Status {
 	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load(), Store: *m.store.Load()}
+	s.BucketTrouble = *m.bucketTrouble.Load()
 	if l := m.life.Load(); l != nil && !l.over() {
 		s.Epoch, s.Charter = l.epoch, l.charter
 		s.Voter, s.Led = l.standing()

@@ -59,6 +59,10 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(m.Status()) // the poller hung up
 		return
 	}
+	if r.URL.Path == trialPath && r.Method == http.MethodPost {
+		m.serveTrial(w, r)
+		return
+	}
 	if m.cfg.Appender != nil && strings.HasPrefix(r.URL.Path, peer.PathPrefix) {
 		m.cfg.Appender.Peers.ServeHTTP(w, r)
 		return

@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/member"
+	"mayfly/internal/member/handover"
 	"mayfly/internal/network"
 )
 
@@ -38,9 +39,10 @@ func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
 		}
 	}
 	s := &solo{opened: make(chan struct{}), ended: make(chan struct{})}
+	quiet := slog.New(slog.DiscardHandler)
 	m, err := member.New(member.Config{
 		Name: "only", Dir: t.TempDir(), Members: map[string]string{"only": "127.0.0.1:2380"}, ClientAddress: listeners[1].Addr().String(),
-		Network: plain, Bucket: bucket, TakeOver: takeOver, Log: slog.New(slog.DiscardHandler),
+		Network: plain, Bucket: handover.NewWatch(bucket, quiet), TakeOver: takeOver, Log: quiet,
 		Rebuild: func(context.Context, *clientv3.Client, uint64) error {
 			close(s.opened)
 			return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"mayfly/internal/etcdclient"
 	"mayfly/internal/peer"
 	"mayfly/internal/pool"
 	"mayfly/internal/roster"
@@ -34,6 +35,8 @@ type Cluster struct {
 	GatewaysWanted int     `json:"gateways_wanted"`
 	Traffic        Traffic `json:"traffic"`
 	Fleet          Fleet   `json:"fleet"`
+	// MembersWithoutBucket names the catalog members that cannot use the bucket.
+	MembersWithoutBucket []string `json:"members_without_bucket,omitempty"`
 	// DollarsPerHour is the functions' bill at list prices: not the gateways' or the bucket's.
 	DollarsPerHour float64 `json:"dollars_per_hour"`
 }
@@ -97,13 +100,14 @@ type Instance struct {
 // Survey asks every gateway for its report.
 type Survey struct {
 	monitor *Monitor
+	etcd    *etcdclient.Client
 	roster  *roster.Roster
 	client  *peer.Client
 }
 
 // NewSurvey also makes server answer the surveys of other gateways.
-func NewSurvey(m *Monitor, r *roster.Roster, server *peer.Server, client *peer.Client) *Survey {
-	s := &Survey{m, r, client}
+func NewSurvey(m *Monitor, etcd *etcdclient.Client, r *roster.Roster, server *peer.Server, client *peer.Client) *Survey {
+	s := &Survey{m, etcd, r, client}
 	askReport.Handle(server, s.local)
 	return s
 }
@@ -131,8 +135,11 @@ func (s *Survey) Take(ctx context.Context) Cluster {
 			asking.Go(func() { reports[i], _ = askReport.Call(ctx, s.client, member.Peer, &struct{}{}) })
 		}
 	}
+	withoutBucket, _ := s.etcd.MembersWithoutBucket(ctx) // a silent catalog shows in the gateways' states
 	asking.Wait()
-	return merge(members, reports)
+	cluster := merge(members, reports)
+	cluster.MembersWithoutBucket = withoutBucket
+	return cluster
 }
 
 // merge takes a nil report for a gateway that did not answer.

@@ -26,7 +26,7 @@ func defaultEtcd(t *testing.T) catalog.KV {
 	must(t, err)
 	t.Cleanup(server.Close)
 	<-server.Server.ReadyNotify()
-	client, err := etcdclient.New(etcdclient.Config{Endpoints: []string{server.Clients[0].Addr().String()}})
+	client, err := etcdclient.New(etcdclient.Config{Endpoints: []string{server.Clients[0].Addr().String()}, AnyStore: true})
 	must(t, err)
 	t.Cleanup(func() { client.Close() })
 	return etcdkv.New(client.Client, etcdkv.DefaultPrefix)

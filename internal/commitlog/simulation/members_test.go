@@ -3,15 +3,17 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/commitlog"
+	"mayfly/internal/member/handover"
 )
 
-// The catalog's members run the product's commitlog.Host. Raft, and the gateways' choice
+// The catalog's members run the product's commitlog.Host and handover.Watch. Raft, and the gateways' choice
 // of a member, are modelled by their timing alone. The figures are those of
 // internal/member and internal/etcdclient.
 const (
@@ -20,6 +22,8 @@ const (
 	simulatedStore = 0
 	// A leader that has stopped is replaced after a time between these two.
 	quickElection, slowElection = 600 * time.Millisecond, 1200 * time.Millisecond
+	// handOverTakes is how long etcd needs to move the leadership on request.
+	handOverTakes = 50 * time.Millisecond
 	// A member notices within noticeLimit that it no longer leads.
 	noticeLimit = 100 * time.Millisecond
 	// A gateway learns of a new leader within probeEvery, and leaves a silent member within leaveLimit.
@@ -67,7 +71,8 @@ func (w *world) leader() *process {
 
 func (w *world) startMember(i int) {
 	p := w.newProcess(fmt.Sprint("member-", i), func() { w.startMember(i) })
-	p.host = commitlog.NewHost(commitlog.HostConfig{Bucket: remoteBucket{w.bucket, p}, Others: otherMembers{p, i}, Depth: w.tuning.Depth})
+	p.watch = handover.NewWatch(remoteBucket{w.bucket, p}, slog.New(slog.DiscardHandler))
+	p.host = commitlog.NewHost(commitlog.HostConfig{Bucket: p.watch, Others: otherMembers{p, i}, Depth: w.tuning.Depth})
 	p.host.Admit(simulatedStore)
 	w.council.mu.Lock()
 	defer w.council.mu.Unlock()
@@ -126,6 +131,7 @@ func (w *world) install(i int) {
 	term, resign := context.WithCancel(p.ctx)
 	c.leader, c.resign = i, resign
 	w.running.Go(func() { p.host.Lead(term, catalog.New(remoteKV{p, nil})) })
+	w.running.Go(func() { p.watch.Lead(term, otherMembers{p, i}) })
 }
 
 // announce has each gateway learn of a new leader at its next probe.
@@ -204,16 +210,41 @@ func (o otherMembers) Leader() (string, bool) {
 }
 
 func (o otherMembers) Append(ctx context.Context, member string, offer commitlog.Offer) (catalog.Outcome, error) {
-	to := o.from.world.member(int(member[len(member)-1] - '0'))
+	to := o.from.world.member(numberOf(member))
 	return callOn(ctx, o.from, to, "forward", func() (catalog.Outcome, error) { return to.host.Append(to.ctx, offer) })
 }
 
-func (o otherMembers) Paths(uint64) (paths []commitlog.Path) {
+// Voters includes those that are down, as raft's list does.
+func (o otherMembers) Voters() (names []string) {
 	for step := 1; step < members; step++ {
-		paths = append(paths, detour{o.from, (o.self + step) % members})
+		names = append(names, fmt.Sprint("member-", (o.self+step)%members))
 	}
-	return paths
+	return names
 }
+
+func (o otherMembers) Try(ctx context.Context, member string) error {
+	to := o.from.world.member(numberOf(member))
+	_, err := callOn(ctx, o.from, to, "forward trial", func() (any, error) { return nil, to.watch.Try(to.ctx) })
+	return err
+}
+
+// HandOver works only between a true leader and a member that are both in touch.
+func (o otherMembers) HandOver(ctx context.Context, member string) error {
+	w := o.from.world
+	c := &w.council
+	time.Sleep(handOverTakes)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ctx.Err() != nil || c.members[c.leader] != o.from || !o.from.usable() || !c.members[numberOf(member)].usable() {
+		return errLost
+	}
+	w.later(noticeLimit, c.resign)
+	w.install(numberOf(member))
+	w.announce()
+	return nil
+}
+
+func numberOf(member string) int { return int(member[len(member)-1] - '0') }
 
 // depose elects another leader at once. For d the old one goes on appending, for the gateways
 // that use it, and can still write to the catalog. Raft allows far less than that.
@@ -226,24 +257,4 @@ func (w *world) depose(d time.Duration) {
 	old := w.leader()
 	old.deludedUntil.set(d)
 	w.replace(old, d)
-}
-
-// detour is another member's way to the bucket.
-type detour struct {
-	from *process
-	via  int
-}
-
-func (d detour) Claim(ctx context.Context, number uint64, data []byte) (bool, error) {
-	to := d.from.world.member(d.via)
-	return callOn(ctx, d.from, to, fmt.Sprint("forward claim ", number), func() (bool, error) { return to.host.Path(simulatedStore).Claim(to.ctx, number, data) })
-}
-
-func (d detour) Read(ctx context.Context, number uint64) ([]byte, bool, error) {
-	to := d.from.world.member(d.via)
-	data, err := callOn(ctx, d.from, to, fmt.Sprint("forward read ", number), func() ([]byte, error) {
-		data, _, err := to.host.Path(simulatedStore).Read(to.ctx, number)
-		return data, err
-	})
-	return data, data != nil, err
 }

@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/catalog"
 	"mayfly/internal/catalog/memkv"
 	"mayfly/internal/commitlog"
+	"mayfly/internal/member/handover"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -172,6 +173,7 @@ type process struct {
 
 	// Of a member.
 	host         *commitlog.Host
+	watch        *handover.Watch
 	rejoins      moment // the end of its cut from the other members
 	deludedUntil moment // it believes that it leads, though another does
 

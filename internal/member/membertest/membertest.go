@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/etcdclient"
 	"mayfly/internal/identity"
 	"mayfly/internal/member"
+	"mayfly/internal/member/handover"
 	"mayfly/internal/network"
 )
 
@@ -24,16 +25,17 @@ func Start(t testing.TB) *etcdclient.Client {
 	peers, clients := listen(t), listen(t)
 	plain, err := network.New(network.Config{})
 	must(t, err)
+	quiet := slog.New(slog.DiscardHandler)
 	m, err := member.New(member.Config{
 		Name:          "only",
 		Dir:           t.TempDir(),
 		Members:       map[string]string{"only": peers.Addr().String()},
 		ClientAddress: clients.Addr().String(),
 		Network:       plain,
-		Bucket:        backingtest.New(),
+		Bucket:        handover.NewWatch(backingtest.New(), quiet),
 		Store:         identity.Store{Bucket: "fake"},
 		Rebuild:       func(context.Context, *clientv3.Client, uint64) error { return nil },
-		Log:           slog.New(slog.DiscardHandler),
+		Log:           quiet,
 	})
 	must(t, err)
 	// Not t.Context: the test's own cleanups may still need the catalog.
