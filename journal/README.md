@@ -46,6 +46,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [rival-appenders](rival-appenders.md) | While gateways appended, how did two commit when they could not reach each other? |
 | [checkpoints](checkpoints.md) | How does the log stay short, and a rebuild quick? |
 | [catalog-members](catalog-members.md) | Why does a catalog member never reuse its disk? |
+| [no-outside-etcd](no-outside-etcd.md) | Why can the catalog no longer be an etcd of your own? |
 | [store-identity](store-identity.md) | What stops a node with the wrong bucket, or a second catalog? |
 | [lost-history](lost-history.md) | What if the bucket loses an entry of the log, or part of a checkpoint? |
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |

@@ -79,7 +79,7 @@ The longest wait of a commit, simulated (`go test ./internal/commitlog/simulatio
 - **An election costs writes a little more**, because the new leader must first read what the old one left. It starts on that at once, while the gateways are still learning of it.
 - **It is no less code.** The product has 205 more lines, the hedge and the calls between members included. But those 14 timers became three.
 - **An outside etcd is worse off.** The first gateway still appends there, and the others go down the roster when a call finds no answer. With no standings and no relay, a
-  first gateway that is half cut off can fail the others' commits ([the table](../docs/catalog.md#an-outside-etcd)). Keeping both designs for that case was not worth the upkeep.
+  first gateway that is half cut off can fail the others' commits. Keeping both designs for that case was not worth the upkeep, and that way to run [has since been removed](no-outside-etcd.md).
 - **Three duties had stayed with the appender unnoticed.** Only a gateway can free the memory of an overwritten object, so replies now carry the released blobs.
   The last [mark](lost-history.md) would die with the catalog, so the sender writes a spare one if the catalog falls silent. And a member must now prove that its bucket is the right one, and honours conditions, before it writes an entry.
 - With cores to spare nothing changes. `mayfly-lab full-catalog --objects 2000 --rounds 1 --duration 6s --up=--gateways=4` gave commits a p50 of 74 ms and a p99 of 95 to 97, old and new (one short run on a shared machine).

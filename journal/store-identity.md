@@ -74,7 +74,7 @@ One or two runs each, on a busy shared machine.
 
 - A twin with the same names, addresses and secret, or with `--old-catalog-stopped`, opens if no member of the first catalog can reach the bucket during
   those 3 s. Both then serve, until about 2 s after the first reaches the bucket again. Closing that would take the lease.
-- An outside etcd answers no challenge. `mayfly restore` still rests on the operator's word for it.
+- An earlier version's outside etcd answers no challenge, so [moving from one](no-outside-etcd.md) rests on the operator's word.
 - A charter of e720583 records only the members' names, and those members answer no challenge. So the first start after the upgrade goes by names alone.
 - A copy of the bucket under the same name, on another server, passes for the original.
 

@@ -271,7 +271,7 @@ difference in tests, in `lab/check` and in `test` from e720583 to fab8562.
 | test | verdict |
 | --- | --- |
 | `daysim`: `TheDayIsServedFromAPoolThatFollowsTheLoad` | **Weaker, and not restored.** Its limit was changed after it failed, and the test was not wrong: the store does serve less from memory. The old limit of 95 % passes, at 99.1 %, if tails are not left to the bucket, and fails with tails from 128, 192, 256 or 512 MiB (94.1, 92.7, 93.4 and 93.9 %). The new limits hold small objects more tightly, but allow about 90 % in all. So this records [a choice of design](misses.md), and is no replacement of equal strictness. |
-| the tests of rival gateways and of the relay | **Weaker beside an outside etcd, and not restored.** Gateways still append there, and nothing replaces the relay. I replayed the removed faults in that mode, for 12 to 20 s each. One gateway that is cut from the others fails no commit at 10 a second, 205 of 1,200 at 60, and 1,442 of 3,000 at 150. A first gateway that loses the bucket fails 78 of the others' 2,400, and one that loses etcd 35. At e720583 the tests allowed none. No answer is wrong, and [the documents say so](../docs/catalog.md#an-outside-etcd). With embedded members these tests went rightly. |
+| the tests of rival gateways and of the relay | **Weaker beside an outside etcd, and not restored.** Gateways still append there, and nothing replaces the relay. I replayed the removed faults in that mode, for 12 to 20 s each. One gateway that is cut from the others fails no commit at 10 a second, 205 of 1,200 at 60, and 1,442 of 3,000 at 150. A first gateway that loses the bucket fails 78 of the others' 2,400, and one that loses etcd 35. At e720583 the tests allowed none. No answer is wrong, and the documents said so until [that way to run was removed](no-outside-etcd.md). With embedded members these tests went rightly. |
 | `TestRivalAppendersStallNobodyForLong`, `TestARivalBehindASlowCatalog…` | Weaker: most cases ran for a third to a twentieth of their old length. **Restored**, with one leader after another cut off. They pass, at 1.5 s against 2 s and 1.6 s against 3 s. |
 | `TestAWinnerWithASecondFault…` | Weaker: its successors have one fault at a time. **Restored** for the new design: the leader is cut off, and its successor has lost the bucket. It passes, at 1.4 s against 3 s. |
 | `admission`: `SendersThatStopKeepNobodyWaiting` | Much stricter, but it had lost the upload that never ends. **That case is back**, with its old 70 senders and the new 1.5 s, and passes. I also tried it with 1,000 senders, and that fails: the hung upload makes the bucket look slow, so when the crowd finishes, writes are refused. The real client gives up on an upload after 4 s without progress, which bounds this. No test holds it. |
@@ -304,3 +304,15 @@ could panic if it turned cold just as memory ran short (`AStreamThatTurnsColdInA
 | the planted bug "a leader that knows only its own way to the bucket" | Its line is gone. "A leader that keeps the leadership without the bucket" replaces it, for the same run and rule. |
 | `TestAMemberWritesNothingForAnotherStore` | It lost the case of a leader that writes through another member, since that call no longer exists. |
 | `etcdkv`'s tests on a plain etcd | Their client sets `AnyStore`, since that etcd names no store. |
+
+## Without the outside etcd
+
+| test | change |
+| --- | --- |
+| `TestAGatewayOnAPlainEtcdAppendsByItself`, `TestBesideAnOutsideEtcdTheFirstGatewayMayStop`, and the two uses of `restore` in `TestEveryNodeWithTheWrongBucket…` | Removed with what they tested. |
+| `TestRestoreIntoAnOutsideEtcdAndFsckOfALoss` | Its second half is now `TestFsckReportsALostSegment`. `TestAStoreMovesFromAnOutsideEtcdToEmbeddedMembers` replaces the first. |
+| `TestSeeds`, `TestEveryStepOfAWrite` | A third of the seeds, and half of the ways, had gateways append. Those seeds now use members, and those ways are gone. Every planted bug is still caught. |
+| the simulated fault "gateways cut from gateways" | Removed. The log makes no call between gateways any more, so it could not fail. `mayfly check --rivals` still makes that cut. |
+| `storetest`, and so the tests of the store and of garbage | They commit through a member's `Host`, as a gateway does. |
+| `TestDamageStopsARebuild` | Its catalog of another bucket now has a store's tag. One without a tag could only be an outside etcd of e720583. |
+| the planted bug "a stale catalog read, from a cache of 50 ms" | The same bug, with a lock in place of atomic pointers, since its file no longer imports them. |

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"go.etcd.io/etcd/server/v3/embed"
 
 	"mayfly/internal/garbage"
 	"mayfly/internal/stripe"
@@ -126,48 +124,17 @@ func TestGarbageLeavesButNeverFromUnderAReaderOrWriter(t *testing.T) {
 	must(t, second.holds(t.Context(), "overwritten", large[:mb]))
 }
 
-func TestRestoreIntoAnOutsideEtcdAndFsckOfALoss(t *testing.T) {
-	c, data := loaded(t)
-	must(t, gateway(c, 0).put(t.Context(), "deleted", data[:10]))
-	_, err := gateway(c, 0).DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
-	must(t, err)
-	var restored struct{ Epoch, Objects, Bytes int }
-	if direct(t, c, c.Etcd, &restored, "restore", "--old-catalog-stopped") == nil {
-		t.Error("restored into the embedded catalog")
-	}
-
-	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
-	outside := startPlainEtcd(t)
-	if direct(t, c, outside, &restored, "restore") == nil {
-		t.Error("restored without the operator's word")
-	}
-	for epoch := 2; epoch <= 3; epoch++ { // into an empty etcd, then into a full one
-		must(t, direct(t, c, outside, &restored, "restore", "--old-catalog-stopped"))
-		if restored.Epoch < epoch || restored.Objects != 1 || restored.Bytes != len(data) {
-			t.Errorf("restored %+v", restored)
-		}
-	}
-
+func TestFsckReportsALostSegment(t *testing.T) {
+	t.Parallel()
+	c, _ := loaded(t)
 	var report garbage.Report
-	must(t, direct(t, c, outside, &report, "fsck"))
+	must(t, direct(t, c, c.Etcd, &report, "fsck"))
 	stored, err := backing(c).ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &c.Backing.Bucket})
 	must(t, err)
 	segment := slices.IndexFunc(stored.Contents, func(o types.Object) bool { _, ok := stripe.ParseSegmentKey(*o.Key); return ok })
 	_, err = backing(c).DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &c.Backing.Bucket, Key: stored.Contents[segment].Key})
 	must(t, err)
-	if direct(t, c, outside, &report, "fsck") == nil || report.MissingSegments != 1 || report.Damaged[0].Key != "key" {
+	if direct(t, c, c.Etcd, &report, "fsck") == nil || report.MissingSegments != 1 || report.Damaged[0].Key != "key" {
 		t.Errorf("fsck says %+v", report)
 	}
-}
-
-// startPlainEtcd runs an etcd with default settings.
-func startPlainEtcd(t *testing.T) (endpoints []string) {
-	cfg := embed.NewConfig()
-	cfg.Dir, cfg.LogLevel, cfg.EnableGRPCGateway = t.TempDir(), "fatal", false
-	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
-	cfg.ListenClientUrls, cfg.ListenPeerUrls = anyPort, anyPort
-	etcd, err := embed.StartEtcd(cfg)
-	must(t, err)
-	t.Cleanup(etcd.Close)
-	return []string{etcd.Clients[0].Addr().String()}
 }

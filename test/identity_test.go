@@ -90,7 +90,7 @@ func TestEveryNodeWithTheWrongBucketExitsAndChangesNothing(t *testing.T) {
 		reach := []string{"--etcd", strings.Join(c.Etcd, ","), "--backing-endpoint", c.Backing.Endpoint}
 		return stray{slices.Concat(strayGateway.args[:1], args, reach), strayGateway.env}
 	}
-	for _, s := range []stray{strayGateway, strayMember, tool("fsck", "--repair"), tool("restore", "--old-catalog-stopped"), tool("salvage", "--accept-loss")} {
+	for _, s := range []stray{strayGateway, strayMember, tool("fsck", "--repair"), tool("salvage", "--accept-loss")} {
 		s.expectExit(t, []string{"--backing-bucket=empty"}, `bucket "empty"`, `bucket "mayfly"`)
 		s.expectExit(t, []string{"--backing-bucket=foreign"}, `bucket "foreign"`, "FOREIGN")
 	}
@@ -102,11 +102,6 @@ func TestEveryNodeWithTheWrongBucketExitsAndChangesNothing(t *testing.T) {
 	// A second catalog has the right bucket, names and secret, but addresses of its own.
 	twin := []string{"--peer-listen=127.0.0.1:0", "--members=catalog-0=127.0.0.1:1,catalog-1=127.0.0.1:2,catalog-2=127.0.0.1:3"}
 	strayMember.expectExit(t, twin, "one bucket cannot have two catalogs", "127.0.0.1:3")
-	// Nor can an outside etcd take over from members that still answer.
-	var ignored struct{}
-	if err := direct(t, c, startPlainEtcd(t), &ignored, "restore", "--old-catalog-stopped"); err == nil || !strings.Contains(err.Error(), "is alive") {
-		t.Errorf("restore beside a live catalog: %v", err)
-	}
 
 	must(t, gateway(c, 0).holds(t.Context(), "key", []byte("value")))
 	must(t, gateway(c, 0).put(t.Context(), "key", nil))
@@ -207,10 +202,29 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 func TestAStoreFromBeforeStoreIdsOpens(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t)
+	replaceStore(t, c, "testdata/bucket-e720583.zip")
+	must(t, c.API.Heal(t.Context()))
+	expectFixture(t, c)
+}
+
+// This fixture holds the same keys. A gateway of commit 662a557 wrote it, beside an outside etcd.
+func TestAStoreMovesFromAnOutsideEtcdToEmbeddedMembers(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := labtest.StartIn(t, dir)
+	member := strayLike(t, c, "catalog-0")
+	replaceStore(t, c, "testdata/bucket-662a557-outside-etcd.zip")
+	member.expectExit(t, nil, "an outside etcd", "--old-catalog-stopped")
+	must(t, c.Stop())
+	expectFixture(t, labtest.StartIn(t, dir)) // `mayfly up` gives its members that flag
+}
+
+// replaceStore stops the gateways and the members, and gives the bucket the objects of a fixture in place of its own.
+func replaceStore(t *testing.T, c *harness.Cluster, path string) {
 	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
 	lose(t, c, storedKeys(t, c, c.Backing.Bucket, "")...)
-	fixture, err := zip.OpenReader("testdata/bucket-e720583.zip")
+	fixture, err := zip.OpenReader(path)
 	must(t, err)
 	defer fixture.Close()
 	for _, file := range fixture.File {
@@ -218,8 +232,9 @@ func TestAStoreFromBeforeStoreIdsOpens(t *testing.T) {
 		must(t, err)
 		plant(t, c, c.Backing.Bucket, file.Name, data)
 	}
-	must(t, c.API.Heal(t.Context()))
+}
 
+func expectFixture(t *testing.T, c *harness.Cluster) {
 	e := gateway(c, 1)
 	for key, size := range map[string]int{"before/inline": 100, "before/striped": 40_000, "after/inline": 200, "after/striped": 50_000} {
 		want := make([]byte, size)
@@ -230,7 +245,7 @@ func TestAStoreFromBeforeStoreIdsOpens(t *testing.T) {
 	}
 	expectGone(t, e, "deleted")
 	must(t, e.put(t.Context(), "new", randomBytes(mb)))
-	// The cluster gives the old checkpoint's successor its copies, by itself.
+	// If the old checkpoint has no copies, the cluster replaces it by itself.
 	labtest.Eventually(t, patience, func() error { return direct(t, c, c.Etcd, new(fsckFindings), "fsck") })
 	expectNoCrashes(t, c)
 }

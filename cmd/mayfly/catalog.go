@@ -29,7 +29,7 @@ type catalogCommand struct {
 	ClientListen      string            `default:"127.0.0.1:2379" help:"Address for gateways."`
 	ClientAdvertise   string            `help:"How the other members reach --client-listen, if that differs." placeholder:"HOST:PORT"`
 	Quota             bytesize.Size     `default:"8GiB" help:"Most that the database may hold."`
-	OldCatalogStopped bool              `help:"Take over a bucket whose last catalog had other names, peer addresses or secret, or was an outside etcd. You guarantee that it can never answer again. Give it for one start only."`
+	OldCatalogStopped bool              `help:"Take over a bucket whose last catalog had other names, peer addresses or secret, or was an earlier version's outside etcd. You guarantee that it can never answer again. Give it for one start only."`
 
 	Bucket  backing.Flags  `embed:""`
 	Network network.Config `embed:""`

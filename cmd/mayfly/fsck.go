@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/bytesize"
 	"mayfly/internal/catalog"
 	"mayfly/internal/commitlog"
+	"mayfly/internal/etcdclient"
 	"mayfly/internal/garbage"
 )
 
@@ -60,7 +60,7 @@ func (c *fsckCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	var found findings
 	if !c.SkipRebuild {
-		if err := c.checkHistory(ctx, cat, bucket, &found); err != nil {
+		if err := c.checkHistory(ctx, etcd, cat, bucket, &found); err != nil {
 			return err
 		}
 	}
@@ -80,18 +80,15 @@ func (c *fsckCommand) Run(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-func (c *fsckCommand) checkHistory(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, found *findings) error {
+func (c *fsckCommand) checkHistory(ctx context.Context, etcd *etcdclient.Client, cat *catalog.Catalog, bucket backing.Bucket, found *findings) error {
 	proof, err := commitlog.Prove(ctx, cat, bucket)
 	found.History = &proof
 	if err != nil || len(proof.Faults) == 0 || !c.Repair {
 		return err
 	}
-	var appending sync.WaitGroup
-	defer appending.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	log := commitlog.New(commitlog.Config{Catalog: cat, Bucket: bucket})
-	appending.Go(func() { log.Run(ctx) })
+	// The bucket has been matched with the catalog, and the members append only to one that they have vetted.
+	members := commitlog.RemoteMembers{Client: etcd, Vetted: func() bool { return true }}
+	log := commitlog.New(commitlog.Config{Catalog: cat, Bucket: bucket, Members: members})
 	if err := log.Repair(ctx); err != nil {
 		return fmt.Errorf("repair: %w", err)
 	}

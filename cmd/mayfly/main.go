@@ -32,7 +32,6 @@ type commands struct {
 	Evict     evictCommand     `cmd:"" group:"Operate a cluster" help:"Drop a prefix from memory."`
 	Provision provisionCommand `cmd:"" group:"Operate a cluster" help:"Create or update the functions on Lambda."`
 	Fsck      fsckCommand      `cmd:"" group:"Operate a cluster" help:"Compare the catalog with the bucket, for missing and leaked data, and prove that it can be rebuilt."`
-	Restore   restoreCommand   `cmd:"" group:"Operate a cluster" help:"Rebuild the catalog from the bucket, into an outside etcd."`
 	Salvage   salvageCommand   `cmd:"" group:"Operate a cluster" help:"Go on with what is left, after the bucket has lost part of the log or a checkpoint."`
 	Version   versionCommand   `cmd:"" group:"Operate a cluster" help:"Print the version."`
 

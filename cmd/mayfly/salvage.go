@@ -23,8 +23,8 @@ back, from a backup or an earlier version: the rebuild then goes on by itself.
 
 Otherwise this command pieces together what is left, and says what is lost. With
 --accept-loss it stores the result as a checkpoint, and the members rebuild from
-that. (With an outside etcd, run "mayfly restore" again.) Whatever the lost entries
-did is undone: acknowledged writes are gone, and deleted keys are back.
+that. Whatever the lost entries did is undone: acknowledged writes are gone, and
+deleted keys are back.
 
 Afterwards run "mayfly fsck". It lists the keys whose bytes are gone, and the bytes
 of the lost writes, which the next sweep deletes.

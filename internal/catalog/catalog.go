@@ -29,7 +29,7 @@ type Head struct {
 	Epoch   uint64 // tells this catalog from those that it replaces
 	Ready   bool   // it has been rebuilt up to the log's end, and may answer
 	Loading string // the checkpoint that is being loaded, if one is
-	Store   uint64 // tells this store's catalogs from those of other stores; 0 before stores had ids
+	Store   uint64 // tells this store's catalogs from those of other stores
 	Position
 }
 

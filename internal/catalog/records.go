@@ -217,10 +217,7 @@ func codeHead(c *coder, h *Head) {
 	number(c, &h.Horizon)
 	number(c, &h.Objects)
 	number(c, &h.Bytes)
-	// An outside etcd may hold a head from before stores had ids, which ends here.
-	if c.reading && len(c.buf) > 0 || !c.reading && h.Store != 0 {
-		number(c, &h.Store)
-	}
+	number(c, &h.Store)
 }
 
 func codeResult(c *coder, r *Result) {

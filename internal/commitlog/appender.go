@@ -23,10 +23,6 @@ const (
 	firstBackoff = 10 * time.Millisecond
 	maxBackoff   = 400 * time.Millisecond
 
-	// An appender that loses this many streaks in a row has a rival. One loss may be
-	// only to an entry that a dead appender left.
-	maxLosses = 2
-
 	// maxReleased bounds the released blobs that wait for a reply to carry them. Any
 	// beyond it stay in the instances' memory until they have gone unused for long enough.
 	maxReleased = 100_000
@@ -83,14 +79,14 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	return outcome, nil
 }
 
-// run appends until ctx ends. If inherits is set, it begins by applying what an earlier appender left.
-func (a *appender) run(ctx context.Context, inherits bool) {
+// run appends until ctx ends.
+func (a *appender) run(ctx context.Context) {
 	var marking sync.WaitGroup
 	defer marking.Wait()
 	marking.Go(func() { a.marker.run(ctx) })
-	if inherits {
-		a.drain(ctx, true)
-	}
+	// The last leader may have left entries that it never applied. They are
+	// applied now, while the gateways are still learning of the election.
+	a.drain(ctx, true)
 	for {
 		select {
 		case <-a.wake:
@@ -104,24 +100,19 @@ func (a *appender) run(ctx context.Context, inherits bool) {
 // drain returns once the log is applied to its end, even if nobody waits any more.
 // If surprised is set, it first looks for entries that the catalog lacks.
 func (a *appender) drain(ctx context.Context, surprised bool) {
-	backoff, losses := firstBackoff, 0
+	backoff := firstBackoff
 	for ; ctx.Err() == nil; surprised = true {
 		p := pipeline{depth: a.depth}
 		err := a.streak(ctx, &p, surprised)
 		a.abandon(&p)
 		if p.won {
-			backoff, losses = firstBackoff, 0
+			backoff = firstBackoff
 		}
 		switch {
 		case err == nil:
 			return
 		case contended(err):
-			// A busy rival takes each number before this appender can learn that it is
-			// next, so the queue could wait for ever. Its senders look for the appender afresh.
-			losses++
-			if losses >= maxLosses {
-				a.handBack()
-			}
+			// The next streak begins at once, by applying what the rival has written.
 		default:
 			rebuilding := errors.Is(err, catalog.ErrNotReady)
 			if backoff == firstBackoff && ctx.Err() == nil && !rebuilding {

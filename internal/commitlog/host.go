@@ -49,7 +49,7 @@ type HostConfig struct {
 	Bucket backing.Bucket
 	Others OtherMembers
 	Logger *slog.Logger
-	// Depth is as in Config.
+	// Depth is the most entries on their way to the bucket at once. Zero is the default.
 	Depth int
 }
 
@@ -85,9 +85,7 @@ func (h *Host) Lead(ctx context.Context, c *catalog.Catalog) {
 	t := &term{appender: newAppender(c, h.cfg.Bucket, h.cfg.Depth, h.cfg.Logger), over: ctx}
 	h.begin(t)
 	defer h.end(t)
-	// The last leader may have left entries that it never applied. They are
-	// applied now, while the gateways are still learning of the election.
-	t.appender.run(ctx, true)
+	t.appender.run(ctx)
 }
 
 func (h *Host) begin(t *term) {

@@ -50,17 +50,16 @@ const (
 type Config struct {
 	Catalog *catalog.Catalog
 	Bucket  backing.Bucket
-	// Members run the appender. Nil means that there are none, as beside an outside etcd.
+	// Members run the appender.
 	Members Members
-	// Gateways are the other gateways. Nil means that this one is alone.
-	Gateways Gateways
+	// Leads reports whether this gateway believes itself the first, which does the upkeep.
+	// Gateways may disagree. Nil means that this one is alone.
+	Leads func() bool
 	// OnRelease, if set, hears of some of the blobs that the log has released. Each is
 	// told to one gateway at most. It must not block.
 	OnRelease func([]stripe.Blob)
 	Log       *slog.Logger
 
-	// Depth is the most entries on their way to the bucket at once. Zero is the default.
-	Depth int
 	// CheckpointEvery is the least replay work, in commands, that is worth a
 	// checkpoint. Zero is the default.
 	CheckpointEvery uint64
@@ -69,7 +68,6 @@ type Config struct {
 // Log is one gateway's access to the commit log.
 type Log struct {
 	cfg         Config
-	appender    *appender
 	spareMarker *marker
 
 	atRisk  atomic.Bool
@@ -79,28 +77,32 @@ type Log struct {
 	background chan catalog.Op
 }
 
-// New returns a Log. Call Run before committing.
+// New returns a Log. Commits need no call of Run, but their spare marks do.
 func New(cfg Config) *Log {
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, defaultCheckpointEvery)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.OnRelease == nil {
 		cfg.OnRelease = func([]stripe.Blob) {}
 	}
+	if cfg.Leads == nil {
+		cfg.Leads = func() bool { return true }
+	}
 	return &Log{
 		cfg:         cfg,
-		appender:    newAppender(cfg.Catalog, cfg.Bucket, cfg.Depth, cfg.Log),
 		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
 		background:  make(chan catalog.Op, maxBackground),
 	}
 }
 
-// Run writes checkpoints while this gateway leads, and keeps its own appender ready, until ctx ends.
+// Leads reports whether this gateway does the upkeep. See Config.Leads.
+func (l *Log) Leads() bool { return l.cfg.Leads() }
+
+// Run sends background commits and writes spare marks until ctx ends. While this gateway leads, it also writes checkpoints.
 func (l *Log) Run(ctx context.Context) error {
 	var upkeep sync.WaitGroup
 	upkeep.Go(func() { l.keepCheckpoints(ctx) })
 	upkeep.Go(func() { l.serveBackground(ctx) })
 	upkeep.Go(func() { l.spareMarker.run(ctx) })
-	l.appender.run(ctx, false)
 	upkeep.Wait()
 	return nil
 }

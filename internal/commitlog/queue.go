@@ -2,8 +2,6 @@ package commitlog
 
 import (
 	"context"
-	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,15 +22,13 @@ const (
 	maxLinger = 100 * time.Millisecond
 )
 
-var errOutrun = errors.New("another appender is at work")
-
 // request is a command and the caller who waits for it.
 type request struct {
 	catalog.Command
 	size   int
 	due    time.Time // from then on it is worth an entry
 	caller context.Context
-	result chan catalog.Result // closed if the request is handed back
+	result chan catalog.Result
 }
 
 // queue holds the requests that are in no entry on its way.
@@ -63,11 +59,7 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catal
 	results := make([]catalog.Result, len(requests))
 	for i, r := range requests {
 		select {
-		case result, settled := <-r.result:
-			if !settled {
-				return nil, errOutrun
-			}
-			results[i] = result
+		case results[i] = <-r.result:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -132,13 +124,6 @@ func (q *queue) take(count, size int) []request {
 		}
 	}
 	return taken
-}
-
-// handBack fails every request in the queue with errOutrun.
-func (q *queue) handBack() {
-	for _, r := range q.take(math.MaxInt, math.MaxInt) {
-		close(r.result)
-	}
 }
 
 func sizeOf(requests []request) (size int) {

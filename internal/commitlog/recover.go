@@ -99,7 +99,8 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 	case head.Loading != "", head.Epoch == 0, head.Number < newest.Position.Number:
 		return r.catalog.Reset(ctx, head, loading)
 	case head.Epoch < r.epoch:
-		return r.adopt(ctx, head, newest)
+		// An earlier round of Prove has left these records, which are those of some prefix of the log.
+		return r.catalog.Move(ctx, head, r.headAt(head.Position))
 	}
 	return r.replay(ctx, head)
 }
@@ -115,20 +116,6 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error
 		return err
 	}
 	return r.catalog.Move(ctx, head, r.headAt(m.Position))
-}
-
-// adopt keeps an earlier epoch's records, which are those of some prefix of the log.
-func (r recovery) adopt(ctx context.Context, head catalog.Head, newest manifest) error {
-	if head.Store == 0 && head.Number > newest.Position.Number { // nothing else says that this is its bucket
-		last, err := fetchOne(ctx, r.bucket, head.Number)
-		if err != nil {
-			return err
-		}
-		if last == nil {
-			return fmt.Errorf("the catalog has applied entry %d, which the bucket does not hold: is it the right bucket?", head.Number)
-		}
-	}
-	return r.catalog.Move(ctx, head, r.headAt(head.Position))
 }
 
 func (r recovery) replay(ctx context.Context, head catalog.Head) error {

@@ -132,7 +132,11 @@ func TestDamageStopsARebuild(t *testing.T) {
 				must(t, r.Backing.Put(t.Context(), key, good))
 			}
 		}
-		if commitlog.Recover(t.Context(), r.Catalog, backingtest.New(), 2) == nil {
+		c := catalog.New(memkv.New())
+		c.Expect(7)
+		must(t, commitlog.Recover(t.Context(), c, r.Backing, 1))
+		c.Expect(8)
+		if commitlog.Recover(t.Context(), c, backingtest.New(), 2) == nil {
 			t.Error("a catalog was taken for that of another bucket")
 		}
 	})

@@ -9,7 +9,6 @@ import (
 	"mayfly/internal/catalog"
 	"mayfly/internal/etcdclient"
 	"mayfly/internal/peer"
-	"mayfly/internal/roster"
 )
 
 // This file puts the calls between processes on real connections. An Offer travels as its store's
@@ -44,23 +43,6 @@ func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byt
 	return outcome.Encode(), err
 }
 
-func appendAt(ctx context.Context, client *peer.Client, address string, offer Offer) (catalog.Outcome, error) {
-	return callAppend(offer, func(request []byte) ([]byte, error) {
-		reply, err := appendCall.Call(ctx, client, address, &request)
-		if err != nil {
-			return nil, err
-		}
-		return *reply, nil
-	})
-}
-
-func handleAppend(server *peer.Server, perform appendFunc) {
-	appendCall.Handle(server, func(ctx context.Context, request *[]byte) (*[]byte, error) {
-		reply, err := serveAppend(ctx, *request, perform)
-		return &reply, err
-	})
-}
-
 // RemoteMembers implements Members over the connections that lookups use.
 type RemoteMembers struct {
 	Client *etcdclient.Client
@@ -73,43 +55,13 @@ func (m RemoteMembers) Submit(ctx context.Context, offer Offer) (catalog.Outcome
 	if !m.Vetted() {
 		return catalog.Outcome{}, errors.New("waiting for the backing bucket's first answer")
 	}
-	outcome, err := callAppend(offer, func(request []byte) ([]byte, error) { return m.Client.Commit(ctx, request) })
-	if errors.Is(err, etcdclient.ErrPlainEtcd) {
-		return outcome, ErrNoAppender
-	}
-	return outcome, err
+	return callAppend(offer, func(request []byte) ([]byte, error) { return m.Client.Commit(ctx, request) })
 }
 
 // Serve answers what RemoteMembers sends.
 func (h *Host) Serve(ctx context.Context, request []byte) ([]byte, error) {
 	return serveAppend(ctx, request, h.Submit)
 }
-
-// RemoteGateways implements Gateways over the roster. They rank by name, the draining ones last.
-type RemoteGateways struct {
-	Roster *roster.Roster
-	Client *peer.Client
-}
-
-// Ahead implements Gateways.
-func (g RemoteGateways) Ahead() []string {
-	var ahead []string
-	self := g.Roster.Self()
-	for _, m := range g.Roster.Members() {
-		if m.Name != self.Name && !m.Draining && (self.Draining || m.Name < self.Name) {
-			ahead = append(ahead, m.Peer)
-		}
-	}
-	return ahead
-}
-
-// Append implements Gateways.
-func (g RemoteGateways) Append(ctx context.Context, address string, offer Offer) (catalog.Outcome, error) {
-	return appendAt(ctx, g.Client, address, offer)
-}
-
-// Register makes server answer what RemoteGateways sends.
-func (l *Log) Register(server *peer.Server) { handleAppend(server, l.Append) }
 
 // RemoteOthers implements OtherMembers over the members' peer ports.
 type RemoteOthers struct {
@@ -123,8 +75,19 @@ func (o RemoteOthers) Leader() (string, bool) { return o.LeaderAddress() }
 
 // Append implements OtherMembers.
 func (o RemoteOthers) Append(ctx context.Context, address string, offer Offer) (catalog.Outcome, error) {
-	return appendAt(ctx, o.Client, address, offer)
+	return callAppend(offer, func(request []byte) ([]byte, error) {
+		reply, err := appendCall.Call(ctx, o.Client, address, &request)
+		if err != nil {
+			return nil, err
+		}
+		return *reply, nil
+	})
 }
 
 // Register makes server answer what RemoteOthers sends.
-func (h *Host) Register(server *peer.Server) { handleAppend(server, h.Append) }
+func (h *Host) Register(server *peer.Server) {
+	appendCall.Handle(server, func(ctx context.Context, request *[]byte) (*[]byte, error) {
+		reply, err := serveAppend(ctx, *request, h.Append)
+		return &reply, err
+	})
+}

@@ -9,32 +9,9 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/catalog"
-	"mayfly/internal/catalog/etcdkv"
 	"mayfly/internal/catalog/memkv"
 	"mayfly/internal/commitlog"
-	"mayfly/internal/member/membertest"
 )
-
-// The member of membertest runs no appender, so it answers as any etcd does.
-func TestAGatewayOnAPlainEtcdAppendsByItself(t *testing.T) {
-	etcd, bucket := membertest.Start(t), backingtest.New()
-	c := catalog.New(etcdkv.New(etcd.Client, etcdkv.DefaultPrefix))
-	if err := commitlog.Recover(t.Context(), c, bucket, 1); err != nil {
-		t.Fatal(err)
-	}
-	members := commitlog.RemoteMembers{Client: etcd, Vetted: func() bool { return true }}
-	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: members})
-	var running sync.WaitGroup
-	running.Go(func() { log.Run(t.Context()) })
-	t.Cleanup(running.Wait)
-
-	if _, err := log.Commit(t.Context(), catalog.Collected{}); err != nil {
-		t.Fatal(err)
-	}
-	if head, err := c.Head(t.Context()); err != nil || head.Number != 1 {
-		t.Fatalf("the catalog is at entry %d: %v", head.Number, err)
-	}
-}
 
 func TestAMemberWritesNothingForAnotherStore(t *testing.T) {
 	const ours, theirs = 7, 8

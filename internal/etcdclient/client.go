@@ -92,8 +92,7 @@ func (c *Client) Close() error {
 	return err
 }
 
-// Epoch returns the catalog's epoch, which rises whenever the catalog is
-// rebuilt. It is 0 on an outside etcd that has not been restored into.
+// Epoch returns the catalog's epoch, which rises whenever the catalog is rebuilt.
 func (c *Client) Epoch(ctx context.Context) (uint64, error) {
 	resp, err := c.Get(ctx, EpochKey)
 	if err != nil || len(resp.Kvs) == 0 {

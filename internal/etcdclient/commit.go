@@ -2,32 +2,23 @@ package etcdclient
 
 import (
 	"context"
-	"errors"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-// Mayfly's own catalog members answer one call beside etcd's, on the same port. So
+// Catalog members answer one call beside etcd's, on the same port. So
 // a gateway can commit whenever it can look up a key, and needs no further address.
 const (
 	commitService = "mayfly.v1.Log"
 	commitMethod  = "Commit"
 )
 
-// ErrPlainEtcd means that the member in use is an etcd that takes no commits.
-var ErrPlainEtcd = errors.New("this etcd is not a Mayfly catalog member")
-
 // Commit sends a request to the commit log's part of the member in use. Like
 // any write it is sent once, and is broken off if the member or the leader changes.
 func (c *Client) Commit(ctx context.Context, request []byte) ([]byte, error) {
 	var reply wrapperspb.BytesValue
 	err := c.router.Invoke(ctx, "/"+commitService+"/"+commitMethod, wrapperspb.Bytes(request), &reply)
-	if status.Code(err) == codes.Unimplemented {
-		return nil, ErrPlainEtcd
-	}
 	return reply.Value, err
 }
 

@@ -2,14 +2,13 @@ package garbage
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"mayfly/internal/catalog"
-	"mayfly/internal/commitlog"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
 
@@ -35,10 +34,7 @@ func TestDroppingTombstonesReadsEachAFewTimes(t *testing.T) {
 	r := newRig(t)
 	kv := &meteredKV{KV: r.KV}
 	metered := catalog.New(kv)
-	log := commitlog.New(commitlog.Config{Catalog: metered, Bucket: r.Backing})
-	var running sync.WaitGroup
-	running.Go(func() { _ = log.Run(t.Context()) })
-	t.Cleanup(running.Wait)
+	log := storetest.StartLog(t, metered, r.Backing)
 	r.collector.cfg.Catalog, r.log.Log = metered, log
 
 	// Two sweeps, a day apart, whose tombstones lie mixed in the catalog.

@@ -176,9 +176,8 @@ func (g *gateway) buildStore() {
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
 		Catalog: g.catalog, Bucket: g.bucket, Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
-		Gateways: commitlog.RemoteGateways{Roster: g.roster, Client: g.peerClient}, OnRelease: g.tier.Forget, Log: g.log,
+		Leads: g.roster.First, OnRelease: g.tier.Forget, Log: g.log,
 	})
-	g.commits.Register(g.peerServer)
 	g.watchdog = commitlog.NewWatchdog(g.commits)
 	g.store = store.New(store.Config{Catalog: g.catalog, Log: g.commits, Tier: store.MemoryTier{Tier: g.tier}})
 	g.collector = garbage.New(garbage.Config{

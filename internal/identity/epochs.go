@@ -33,7 +33,7 @@ type Charter struct {
 	// Store is the store's id. Each charter takes it from the one before.
 	Store string `json:"store"`
 	Epoch uint64 `json:"epoch"`
-	// Members are the names of all who may join; none, for an outside etcd.
+	// Members are the names of all who may join. Earlier versions wrote none for an outside etcd.
 	Members []string `json:"members"`
 	// Addresses are the members' peer addresses, in the same order.
 	Addresses []string `json:"addresses"`

@@ -3,7 +3,7 @@
 //
 // A store gets a random id when its first catalog opens. The bucket keeps that id
 // in the charter of every epoch (see Epochs), and each catalog keeps a copy. A
-// gateway, a catalog member, `mayfly restore` and `mayfly fsck` all compare the two
+// gateway, a catalog member, `mayfly salvage` and `mayfly fsck` all compare the two
 // before they write or delete anything, and exit if they differ.
 //
 // See journal/store-identity.md.

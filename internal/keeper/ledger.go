@@ -109,8 +109,7 @@ func (l ledger) save(ctx context.Context, shard int, c tenure.Claim, legacy pool
 
 func key(prefix string, shard int) string { return prefix + strconv.Itoa(shard) }
 
-// claimIs compares the epoch too: the revisions of an outside etcd begin again when
-// it is rebuilt.
+// claimIs compares the epoch too: a shard that nobody has claimed has the revision 0 in every epoch.
 func claimIs(shard int, c tenure.Claim) []clientv3.Cmp {
 	same := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key(claimPrefix, shard)), "=", int64(c.Term))}
 	if c.Epoch != 0 {

@@ -9,13 +9,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/etcdclient"
 	"mayfly/internal/identity"
 	"mayfly/internal/sleep"
 )
@@ -75,6 +73,8 @@ func mayFollow(last, next Charter, takeOver bool) error {
 	switch {
 	case last.Epoch == 0, takeOver:
 		return nil
+	case len(last.Members) == 0:
+		difference = "an outside etcd, which this version no longer uses"
 	case !slices.Equal(last.Members, next.Members), !namesOnly && !slices.Equal(last.Addresses, next.Addresses):
 		difference = fmt.Sprintf("the members %q at %q, and this one has %q at %q", last.Members, last.Addresses, next.Members, next.Addresses)
 	case !namesOnly && last.SecretHash != next.SecretHash:
@@ -154,58 +154,4 @@ func (l *life) open(ctx context.Context, etcd clientv3.KV) error {
 	store := cfg.Store
 	store.ID = charter.Store
 	return identity.Bind(ctx, etcd, store)
-}
-
-// ClaimOutside opens a new epoch in an etcd that the operator runs, and returns its number
-// and its store. It changes nothing if the etcd is another store's, or an embedded catalog
-// answers its challenge. Beyond that, the operator must have retired every earlier catalog.
-func ClaimOutside(ctx context.Context, bucket backing.Bucket, at identity.Store, etcd clientv3.KV) (epoch uint64, store identity.Store, err error) {
-	epochs, err := identity.ReadEpochs(ctx, bucket)
-	if err != nil {
-		return 0, at, fmt.Errorf("find the last epoch: %w", err)
-	}
-	at.ID = epochs.Last.Store
-	if err := checkOutside(ctx, etcd, at, epochs.Last.Epoch); err != nil {
-		return 0, at, err
-	}
-	if len(epochs.Last.Members) > 0 {
-		if err := challenge(ctx, bucket, func() bool { return true }); err != nil {
-			return 0, at, err
-		}
-	}
-	charter, err := epochs.Claim(ctx, bucket, Charter{})
-	if err != nil {
-		return 0, at, err
-	}
-	at.ID = charter.Store
-	if _, err := identity.MarkOpened(ctx, bucket, charter.Epoch); err != nil {
-		return 0, at, err
-	}
-	if err := identity.Bind(ctx, etcd, at); err != nil {
-		return 0, at, err
-	}
-	_, err = etcd.Put(ctx, etcdclient.EpochKey, strconv.FormatUint(charter.Epoch, 10))
-	return charter.Epoch, at, err
-}
-
-// checkOutside refuses an etcd that cannot become the catalog of store.
-func checkOutside(ctx context.Context, etcd clientv3.KV, store identity.Store, lastEpoch uint64) error {
-	current, err := etcd.Get(ctx, etcdclient.EpochKey)
-	if err != nil {
-		return fmt.Errorf("reach etcd: %w", err)
-	}
-	bound, err := identity.InCatalog(ctx, etcd)
-	if err != nil {
-		return fmt.Errorf("reach etcd: %w", err)
-	}
-	used := len(current.Kvs) > 0
-	switch {
-	case bound.ID != "" && !bound.Is(store):
-		return identity.Match(bound, store)
-	case used && current.Kvs[0].CreateRevision >= 1<<epochShift:
-		return errors.New("this etcd is an embedded catalog, which rebuilds itself: restart two of its members instead")
-	case used && bound.ID == "" && lastEpoch == 0: // filled before stores had ids
-		return fmt.Errorf("%w: this etcd is the catalog of some store, but %v never had one", identity.ErrMismatch, store)
-	}
-	return nil
 }

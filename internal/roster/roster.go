@@ -72,6 +72,14 @@ func (r *Roster) Members() []Member {
 	return r.members
 }
 
+// First reports whether no other gateway ranks above this one. They rank by name, the draining ones last.
+func (r *Roster) First() bool {
+	self := r.Self()
+	return !slices.ContainsFunc(r.Members(), func(m Member) bool {
+		return m.Name != self.Name && !m.Draining && (self.Draining || m.Name < self.Name)
+	})
+}
+
 // Changed returns a channel that closes at the next change of Members.
 // Take it before reading Members, or a change may slip between the two.
 func (r *Roster) Changed() <-chan struct{} {

@@ -97,7 +97,7 @@ func newWorld(seed uint64, f flaw) *world {
 
 func (g *gateway) boot() { *g = gateway{name: g.name, table: tenure.NewTable(g.name, shards)} }
 
-// rebuildCatalog starts an empty one whose revisions begin again, as an outside etcd's do.
+// rebuildCatalog starts an empty one whose revisions begin again. That is harsher than a real rebuild.
 func (w *world) rebuildCatalog() {
 	epoch := w.catalog.epoch + 1
 	if w.flaw == revisionsRestart {

@@ -41,15 +41,15 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=instances-corrupt", validate.RuleRightBytes},
 		{"a stale catalog read, from a cache of 50 ms", bug{"internal/catalog/etcdkv/etcdkv.go",
 			"func (kv *KV) Get(", `type pastRead struct { values [][]byte; revision int64; at time.Time }
-			var pastReads [4096]atomic.Pointer[map[string]pastRead]
+			var pastReads, pastLock = map[string]pastRead{}, make(chan bool, 1)
 			func (kv *KV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
-				name, slot := fmt.Sprint(keys), 0
-				for _, c := range name { slot = (slot*31 + int(c)) % len(pastReads) }
-				if m := pastReads[slot].Load(); m != nil && len(keys) > 1 && time.Since((*m)[name].at) < 50*time.Millisecond {
-					return (*m)[name].values, (*m)[name].revision, nil
+				name := fmt.Sprint(keys)
+				pastLock <- true; past := pastReads[name]; <-pastLock
+				if len(keys) > 1 && time.Since(past.at) < 50*time.Millisecond {
+					return past.values, past.revision, nil
 				}
 				values, revision, err := kv.getAfresh(ctx, keys...)
-				if err == nil { pastReads[slot].Store(&map[string]pastRead{name: {values, revision, time.Now()}}) }
+				if err == nil { pastLock <- true; pastReads[name] = pastRead{values, revision, time.Now()}; <-pastLock }
 				return values, revision, err
 			}
 			func (kv *KV) getAfresh(`},

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,8 +15,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/etcdclient"
@@ -38,18 +35,16 @@ const (
 	retryPause   = 25 * time.Millisecond
 
 	// etcd allows 128 operations in a transaction and its parents together.
-	nestedWidth   = 64
-	parallelGets  = 8
-	maxScanBytes  = 16 << 20
-	olderEtcdRoom = 2 << 30 // the default quota, for an etcd that does not report its own
+	nestedWidth  = 64
+	parallelGets = 8
+	maxScanBytes = 16 << 20
 )
 
 // KV implements catalog.KV.
 type KV struct {
-	client    *clientv3.Client
-	prefix    string
-	shared    sharer
-	noStreams atomic.Bool // the server is older than etcd 3.7
+	client *clientv3.Client
+	prefix string
+	shared sharer
 }
 
 // New returns the KV under prefix. The client must come from package
@@ -153,18 +148,7 @@ func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, 
 	}
 	var found []*mvccpb.KeyValue
 	err = persist(ctx, q.Limit<<4, func(ctx context.Context) (err error) {
-		if !kv.noStreams.Load() {
-			found, more, err = kv.stream(ctx, q)
-			if status.Code(err) != codes.Unimplemented {
-				return err
-			}
-			kv.noStreams.Store(true)
-		}
-		reply, err := kv.client.Get(ctx, kv.prefix+q.From,
-			clientv3.WithRange(kv.prefix+q.To), clientv3.WithRev(q.Revision), clientv3.WithLimit(int64(q.Limit)))
-		if err == nil {
-			found, more = reply.Kvs, reply.More
-		}
+		found, more, err = kv.stream(ctx, q)
 		return err
 	})
 	if err != nil {
@@ -254,9 +238,6 @@ func (kv *KV) Usage(ctx context.Context) (used, quota int64, err error) {
 	reply, err := kv.client.Status(ctx, "")
 	if err != nil {
 		return 0, 0, err
-	}
-	if reply.DbSizeQuota <= 0 {
-		return reply.DbSizeInUse, olderEtcdRoom, nil
 	}
 	return reply.DbSizeInUse, reply.DbSizeQuota, nil
 }

@@ -16,7 +16,7 @@ import (
 	"mayfly/internal/etcdclient"
 )
 
-// defaultEtcd has the limits of an etcd that somebody else runs.
+// defaultEtcd has etcd's default limits, which are tighter than the members'.
 func defaultEtcd(t *testing.T) catalog.KV {
 	cfg := embed.NewConfig()
 	cfg.Dir, cfg.LogLevel, cfg.UnsafeNoFsync = t.TempDir(), "fatal", true

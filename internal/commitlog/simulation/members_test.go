@@ -184,9 +184,6 @@ type catalogMembers struct {
 
 func (m catalogMembers) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
 	w := m.from.world
-	if w.outsideEtcd.Load() {
-		return catalog.Outcome{}, commitlog.ErrNoAppender
-	}
 	w.council.mu.Lock()
 	r := w.council.routes[m.gateway]
 	w.council.mu.Unlock()

@@ -2,19 +2,13 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/catalog"
 	"mayfly/internal/catalog/memkv"
-	"mayfly/internal/commitlog"
-	"mayfly/internal/object"
-	"mayfly/internal/peer"
-	"mayfly/internal/sleep"
 )
 
 // The things that a process talks to, each through call. The catalog's members are in members_test.go.
@@ -120,39 +114,4 @@ func callOn[T any](ctx context.Context, from, to *process, verb string, perform 
 		}
 		return value, err
 	})
-}
-
-// A connection between gateways is pinged after pingAfter of silence, and closed pingLimit later.
-const pingAfter, pingLimit = 500 * time.Millisecond, 1500 * time.Millisecond
-
-// otherGateways never learns that a gateway is dead or paused, as a roster would.
-type otherGateways struct {
-	from *process
-	rank int
-}
-
-func (o otherGateways) Ahead() (ahead []string) {
-	for i := range o.rank {
-		ahead = append(ahead, strconv.Itoa(i))
-	}
-	return ahead
-}
-
-func (o otherGateways) Append(ctx context.Context, gateway string, offer commitlog.Offer) (catalog.Outcome, error) {
-	i, _ := strconv.Atoi(gateway)
-	to := o.from.world.gateway(i)
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	go func() {
-		for sleep.For(ctx, pingAfter) {
-			if to.resumes.left() > pingLimit && sleep.For(ctx, pingLimit) {
-				hangUp()
-			}
-		}
-	}()
-	outcome, err := callOn(ctx, o.from, to, "forward", func() (catalog.Outcome, error) { return to.log.Append(to.ctx, offer) })
-	if errors.Is(err, object.ErrUnavailable) {
-		err = peer.ErrUnreachable
-	}
-	return outcome, err
 }

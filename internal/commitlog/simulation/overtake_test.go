@@ -24,7 +24,7 @@ func TestACheckpointOvertakesARebuild(t *testing.T) {
 }
 
 func overtake(forged bool) (*history, error) {
-	h := newHistory(newWorld(1, commitlog.Config{}))
+	h := newHistory(newWorld(1, settings{}))
 	defer h.close()
 	h.do(0, request{put, 0, 1})
 	old, err := h.snapshot()

@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/commitlog"
 	"mayfly/internal/object"
 )
 
@@ -77,7 +76,7 @@ func TestAnAnnouncedPartNeverArrives(t *testing.T) {
 func randomUploads(seed uint64) (*uploadHistory, error) {
 	const clients, uploads, requests = 3, 3, 3
 	dice := rand.New(rand.NewPCG(seed, 0))
-	tuning := commitlog.Config{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40)}
+	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40)}
 	rate, kinds := dice.Float64()*0.12, dice.Perm(int(faultKinds))[:2+dice.IntN(4)]
 	think := between(dice, time.Millisecond, 300*time.Millisecond)
 

@@ -13,8 +13,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"mayfly/internal/commitlog"
 )
 
 var (
@@ -35,19 +33,18 @@ func TestMain(m *testing.M) {
 }
 
 // eager checkpoints and truncates at every chance, so that old numbers are free to be won again.
-var eager = commitlog.Config{CheckpointEvery: 1}
+var eager = settings{CheckpointEvery: 1}
 
 // randomRun has clients race on two keys, under a mix of faults that the seed picks.
 func randomRun(seed uint64) (*history, error) {
 	const clients, requests = 4, 6
 	dice := rand.New(rand.NewPCG(seed, 0))
-	tuning := commitlog.Config{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40)}
+	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40)}
 	rate, kinds := dice.Float64()*0.12, dice.Perm(int(faultKinds))[:2+dice.IntN(4)]
 	think := between(dice, 10*time.Millisecond, 2*time.Second)
 
 	h := newHistory(newWorld(seed, tuning))
 	defer h.close()
-	h.outsideEtcd.Store(seed%3 == 0)
 	h.inject(func(p *process, _ string, dice *rand.Rand) fault {
 		f := fault(kinds[dice.IntN(len(kinds))])
 		if dice.Float64() >= rate || f == loseCatalog && (p.log == nil && p.host == nil || dice.IntN(4) > 0) {
@@ -140,12 +137,12 @@ func TestEveryStepOfAWrite(t *testing.T) {
 		writes = writes[:1]
 	}
 	for _, write := range writes {
-		// Gateway 0 uses the leader, and gateway 1 a follower. Beside an outside etcd, 0 appends and 1 calls it.
-		for _, via := range []way{{0, false}, {1, false}, {0, true}, {1, true}} {
+		// Gateway 0 uses the leader, and gateway 1 a follower.
+		for via := range 2 {
 			try := func(at nthCall, f fault) (made []nthCall) {
 				h, err := inBubble(t, func() (*history, error) { return faultAt(at, f, via, write, &made) })
 				if err != nil {
-					t.Fatalf("violation in %v through %+v, with fault %d at %v: %v\n%v", write, via, f, at, err, h)
+					t.Fatalf("violation in %v through gateway %d, with fault %d at %v: %v\n%v", write, via, f, at, err, h)
 				}
 				return made
 			}
@@ -160,15 +157,9 @@ func TestEveryStepOfAWrite(t *testing.T) {
 					}
 				}
 			}
-			t.Logf("%v through %+v: %d steps", write, via, len(steps))
+			t.Logf("%v through gateway %d: %d steps", write, via, len(steps))
 		}
 	}
-}
-
-// way is how a write reaches the log.
-type way struct {
-	gateway     int
-	outsideEtcd bool
 }
 
 // nthCall counts a process's calls of one kind. Its place among all calls would not
@@ -178,10 +169,9 @@ type nthCall struct {
 	nth           int
 }
 
-func faultAt(at nthCall, f fault, via way, write request, made *[]nthCall) (*history, error) {
+func faultAt(at nthCall, f fault, via int, write request, made *[]nthCall) (*history, error) {
 	h := newHistory(newWorld(1, eager))
 	defer h.close()
-	h.outsideEtcd.Store(via.outsideEtcd)
 	h.do(0, request{put, 0, 1})
 	var mu sync.Mutex
 	var writing sync.WaitGroup
@@ -197,7 +187,7 @@ func faultAt(at nthCall, f fault, via way, write request, made *[]nthCall) (*his
 		}
 		return f
 	})
-	writing.Go(func() { h.do(via.gateway, write) })
+	writing.Go(func() { h.do(via, write) })
 	time.Sleep(500 * time.Millisecond) // longer than an undisturbed write
 	h.heal()
 	for _, next := range []request{{get, write.key, 0}, {put, write.key, 2}, {get, write.key, 0}, {remove, write.key, 0}, {put, 1 - write.key, 4}} {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/commitlog"
 	"mayfly/internal/stripe"
 )
 
@@ -16,7 +15,7 @@ import (
 func TestRivalAppendersStallNobodyForLong(t *testing.T) {
 	t.Parallel()
 	for rate, seconds := range map[int]int{3: 500, 10: 150, 30: 400, 60: 200, 150: 80, 500: 24} {
-		w := load(t, commitlog.Config{}, rate, seconds, 0, func(w *world) {
+		w := load(t, settings{}, rate, seconds, 0, func(w *world) {
 			w.inject(func(_ *process, _ string, dice *rand.Rand) fault {
 				time.Sleep(between(dice, 0, 10*time.Millisecond)) // separate, busy machines
 				return none
@@ -42,7 +41,7 @@ func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{60, 150} {
 		seconds := 6000 / rate
-		w := load(t, commitlog.Config{}, rate, seconds, 0, func(w *world) {
+		w := load(t, settings{}, rate, seconds, 0, func(w *world) {
 			w.inject(func(p *process, call string, dice *rand.Rand) fault {
 				if p.host != nil && strings.HasPrefix(call, "catalog") {
 					time.Sleep(between(dice, 0, 60*time.Millisecond))
@@ -62,7 +61,7 @@ func TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for name, hang := range map[string]time.Duration{"refused by the bucket": 0, "cut from the bucket": 10 * time.Second} {
 		for _, rate := range []int{15, 20, 30, 35, 60, 75, 140} {
-			w := load(t, commitlog.Config{}, rate, 12, 0, func(w *world) {
+			w := load(t, settings{}, rate, 12, 0, func(w *world) {
 				time.Sleep(time.Second)
 				w.leader().estrange(10 * time.Second)
 				only("member-1", "bucket", hang)(w)
@@ -79,7 +78,7 @@ func TestANewRivalLeavesTheLogMoving(t *testing.T) {
 	t.Parallel()
 	var longest time.Duration
 	for i := range 60 {
-		w := load(t, commitlog.Config{}, 25+i, 6, 0, func(w *world) {
+		w := load(t, settings{}, 25+i, 6, 0, func(w *world) {
 			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 				if strings.HasPrefix(call, "bucket") { // busy with uploads
 					time.Sleep(between(dice, 0, 150*time.Millisecond+1))
@@ -101,7 +100,7 @@ func TestANewRivalLeavesTheLogMoving(t *testing.T) {
 func TestACutThatComesAndGoesStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{5, 15, 40, 140} {
-		w := load(t, commitlog.Config{}, rate, 30, 0, func(w *world) {
+		w := load(t, settings{}, rate, 30, 0, func(w *world) {
 			dice := rand.New(rand.NewPCG(2, uint64(rate)))
 			for range 8 {
 				cut := between(dice, 300*time.Millisecond, 2*time.Second)
@@ -118,7 +117,7 @@ func TestACutThatComesAndGoesStallsNobodyForThreeSeconds(t *testing.T) {
 func TestAnOldLeaderStopsAppending(t *testing.T) {
 	t.Parallel()
 	var byOld, byOthers atomic.Int64
-	w := load(t, commitlog.Config{}, 200, 12, 0, func(w *world) {
+	w := load(t, settings{}, 200, 12, 0, func(w *world) {
 		time.Sleep(time.Second)
 		w.leader().pause(2 * time.Second)
 		time.Sleep(3 * time.Second)
@@ -141,7 +140,7 @@ func TestAnOldLeaderStopsAppending(t *testing.T) {
 func TestAGatewayHearsOfEachReleasedBlobOnce(t *testing.T) {
 	var heard atomic.Int64
 	h, err := inBubble(t, func() (*history, error) {
-		h := newHistory(newWorld(1, commitlog.Config{OnRelease: func(blobs []stripe.Blob) { heard.Add(int64(len(blobs))) }}))
+		h := newHistory(newWorld(1, settings{OnRelease: func(blobs []stripe.Blob) { heard.Add(int64(len(blobs))) }}))
 		defer h.close()
 		for gateway := range gateways {
 			h.do(gateway, request{put, 0, byte(1 + 3*gateway)})

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"mayfly/internal/catalog"
-	"mayfly/internal/commitlog"
 	"mayfly/internal/object"
 )
 
@@ -33,7 +32,7 @@ func (w waits) String() string {
 }
 
 // load commits at random moments through the gateways from first on, while disturb runs.
-func load(t *testing.T, tuning commitlog.Config, perSecond, seconds, first int, disturb func(*world)) (w waits) {
+func load(t *testing.T, tuning settings, perSecond, seconds, first int, disturb func(*world)) (w waits) {
 	synctest.Test(t, func(*testing.T) {
 		h, dice := newHistory(newWorld(1, tuning)), rand.New(rand.NewPCG(1, 1))
 		defer h.close()
@@ -63,8 +62,8 @@ func TestACommitWaitsForOneTripToTheBucket(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{5, 50, 1000} {
 		seconds := max(3, 1000/rate)
-		serial := load(t, commitlog.Config{Depth: 1}, rate, seconds, 0, func(*world) {})
-		piped := load(t, commitlog.Config{}, rate, seconds, 0, func(*world) {})
+		serial := load(t, settings{Depth: 1}, rate, seconds, 0, func(*world) {})
+		piped := load(t, settings{}, rate, seconds, 0, func(*world) {})
 		t.Logf("%4d a second, one entry at a time: %v", rate, serial)
 		t.Logf("%4d a second, pipelined:           %v", rate, piped)
 		if piped.failed > 0 || piped.quantile(.99) > 120*time.Millisecond {
@@ -85,7 +84,7 @@ func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 			var creates atomic.Int64
 			var entries uint64
 			seconds := max(20, 4000/rate)
-			w := load(t, commitlog.Config{}, rate, seconds, 0, func(w *world) {
+			w := load(t, settings{}, rate, seconds, 0, func(w *world) {
 				w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 					if strings.HasPrefix(call, "bucket create log/") {
 						creates.Add(1)
@@ -125,7 +124,7 @@ func only(from, call string, hang time.Duration) func(*world) {
 }
 
 // stallsUnderThreeSeconds times the commits of the gateways from first on, through each disturbance.
-func stallsUnderThreeSeconds(t *testing.T, first int, outsideEtcd bool, disturbances map[string]func(*world)) {
+func stallsUnderThreeSeconds(t *testing.T, first int, disturbances map[string]func(*world)) {
 	elections := 4 // they differ in length
 	if !thorough {
 		elections = 1
@@ -133,8 +132,7 @@ func stallsUnderThreeSeconds(t *testing.T, first int, outsideEtcd bool, disturba
 	for name, disturb := range disturbances {
 		var worst waits
 		for i := range elections {
-			w := load(t, commitlog.Config{}, 200, 12, first, func(w *world) {
-				w.outsideEtcd.Store(outsideEtcd)
+			w := load(t, settings{}, 200, 12, first, func(w *world) {
 				time.Sleep(time.Second + time.Duration(i)*7*time.Millisecond)
 				disturb(w)
 			})
@@ -151,7 +149,7 @@ func stallsUnderThreeSeconds(t *testing.T, first int, outsideEtcd bool, disturba
 
 func TestAFaultOfTheAppenderStallsTheOthersUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
-	stallsUnderThreeSeconds(t, 0, false, map[string]func(*world){
+	stallsUnderThreeSeconds(t, 0, map[string]func(*world){
 		"killed": func(w *world) { w.leader().crash() },
 		"paused": func(w *world) { w.leader().pause(6 * time.Second) },
 		"paused briefly, and again": func(w *world) {
@@ -167,28 +165,12 @@ func TestAFaultOfTheAppenderStallsTheOthersUnderThreeSeconds(t *testing.T) {
 
 func TestAFaultOfAFollowerOrAGatewayStallsTheOthersUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
-	stallsUnderThreeSeconds(t, 1, false, map[string]func(*world){
+	stallsUnderThreeSeconds(t, 1, map[string]func(*world){
 		"a follower killed":        func(w *world) { w.member(1).crash() },
 		"a follower paused":        func(w *world) { w.member(1).pause(6 * time.Second) },
 		"a follower cut off":       func(w *world) { w.member(1).estrange(6 * time.Second) },
 		"the first gateway killed": func(w *world) { w.gateway(0).crash() },
 		"the first gateway paused": func(w *world) { w.gateway(0).pause(6 * time.Second) },
-		"gateways cut from gateways": func(w *world) {
-			w.inject(func(_ *process, call string, _ *rand.Rand) fault {
-				if strings.HasPrefix(call, "forward gateway") {
-					return loseRequest
-				}
-				return none
-			})
-		},
-	})
-}
-
-func TestBesideAnOutsideEtcdTheFirstGatewayMayStop(t *testing.T) {
-	t.Parallel()
-	stallsUnderThreeSeconds(t, 1, true, map[string]func(*world){
-		"killed": func(w *world) { w.gateway(0).crash() },
-		"paused": func(w *world) { w.gateway(0).pause(6 * time.Second) },
 	})
 }
 
@@ -197,7 +179,7 @@ func TestAnElectionInTheCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, lag := range []time.Duration{0, 10 * time.Millisecond, 40 * time.Millisecond} { // of every call, on a busy machine
 		for _, election := range []time.Duration{900 * time.Millisecond, 1200 * time.Millisecond} {
-			w := load(t, commitlog.Config{}, 300, 8, 0, func(w *world) {
+			w := load(t, settings{}, 300, 8, 0, func(w *world) {
 				begins := time.Now().Add(time.Second)
 				w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 					if since := time.Since(begins); since > 0 && strings.HasPrefix(call, "catalog") {
@@ -216,7 +198,7 @@ func TestAnElectionInTheCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 
 func TestABucketThatErrsNowAndThenFailsNoCommit(t *testing.T) {
 	t.Parallel()
-	w := load(t, commitlog.Config{}, 200, 10, 0, func(w *world) {
+	w := load(t, settings{}, 200, 10, 0, func(w *world) {
 		w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 			if strings.HasPrefix(call, "bucket") && dice.IntN(10) == 0 {
 				return []fault{loseRequest, loseReply, landLate, stall}[dice.IntN(4)]
@@ -233,7 +215,7 @@ func TestABucketThatErrsNowAndThenFailsNoCommit(t *testing.T) {
 func TestAnElectionStallsEveryGatewayUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for election := 600 * time.Millisecond; election <= 1800*time.Millisecond; election += 100 * time.Millisecond {
-		w := load(t, commitlog.Config{}, 200, 10, 0, func(w *world) {
+		w := load(t, settings{}, 200, 10, 0, func(w *world) {
 			time.Sleep(time.Second)
 			elected := time.Now().Add(election)
 			w.inject(func(_ *process, call string, _ *rand.Rand) fault {
@@ -261,7 +243,7 @@ func TestASlowAppenderFailsNoCommit(t *testing.T) {
 		{"catalog": 600 * time.Millisecond, "bucket": 600 * time.Millisecond, "forward": 600 * time.Millisecond},
 		{"catalog": 300 * time.Millisecond, "bucket": 300 * time.Millisecond, "forward": 600 * time.Millisecond},
 	} {
-		w := load(t, commitlog.Config{}, 100, 30, 0, func(w *world) {
+		w := load(t, settings{}, 100, 30, 0, func(w *world) {
 			time.Sleep(time.Second)
 			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 				callee, _, _ := strings.Cut(call, " ")
@@ -280,7 +262,7 @@ func TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds(t *testing.T)
 	t.Parallel()
 	most := map[string]time.Duration{"catalog": 150 * time.Millisecond, "bucket": 150 * time.Millisecond, "forward": 250 * time.Millisecond}
 	for stops := 3 * time.Second; stops < 4*time.Second; stops += 125 * time.Millisecond {
-		w := load(t, commitlog.Config{}, 100, 8, 0, func(w *world) {
+		w := load(t, settings{}, 100, 8, 0, func(w *world) {
 			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 				callee, _, _ := strings.Cut(call, " ")
 				time.Sleep(between(dice, 0, most[callee]+1))

@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 const gateways = 3
@@ -43,14 +44,19 @@ const (
 
 var errLost = errors.New("lost in the network")
 
+// settings are those of commitlog.Config and commitlog.HostConfig that tests vary.
+type settings struct {
+	Depth           int
+	CheckpointEvery uint64
+	OnRelease       func([]stripe.Blob)
+}
+
 // world is a bucket, a catalog and the processes that use them.
 type world struct {
 	seed    uint64
-	tuning  commitlog.Config
+	tuning  settings
 	bucket  *backingtest.Fake
 	council council
-	// outsideEtcd hides the members from the gateways, which then append.
-	outsideEtcd atomic.Bool
 	// judge picks the fault of a call. dice is for it to draw from.
 	judge atomic.Pointer[func(p *process, call string, dice *rand.Rand) fault]
 
@@ -65,7 +71,7 @@ type world struct {
 	bitten   [faultKinds]int
 }
 
-func newWorld(seed uint64, tuning commitlog.Config) *world {
+func newWorld(seed uint64, tuning settings) *world {
 	w := &world{seed: seed, tuning: tuning, bucket: backingtest.New(), kv: memkv.New(), epoch: 1}
 	w.ctx, w.end = context.WithCancel(context.Background())
 	w.heal()
@@ -127,9 +133,10 @@ func (w *world) gateway(i int) *process {
 
 func (w *world) startGateway(i int) {
 	p := w.newProcess(fmt.Sprint("gateway-", i), func() { w.startGateway(i) })
-	cfg := w.tuning
+	cfg := commitlog.Config{CheckpointEvery: w.tuning.CheckpointEvery, OnRelease: w.tuning.OnRelease}
 	cfg.Catalog, cfg.Bucket = catalog.New(remoteKV{p, nil}), remoteBucket{w.bucket, p}
-	cfg.Members, cfg.Gateways = catalogMembers{p, i}, otherGateways{p, i}
+	cfg.Members = catalogMembers{p, i}
+	cfg.Leads = func() bool { return i == 0 } // no roster tells the others when it is dead or paused
 	p.log = commitlog.New(cfg)
 	p.store = store.New(store.Config{Catalog: cfg.Catalog, Log: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket}})
 	w.mu.Lock()

@@ -41,12 +41,22 @@ func New(t testing.TB) *Rig {
 	if err := commitlog.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
-	r.Log = commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: r.Backing})
+	r.Log = StartLog(t, r.Catalog, r.Backing)
 	r.Store = store.New(store.Config{Catalog: r.Catalog, Log: r.Log, Tier: Tier{r.Backing}})
-	var running sync.WaitGroup
-	running.Go(func() { r.Log.Run(t.Context()) })
-	t.Cleanup(running.Wait)
 	return r
+}
+
+// StartLog runs a gateway's log, and the appender of a catalog of one member, until the test ends.
+func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlog.Log {
+	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone})
+	host.Admit(c.Store())
+	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: host})
+	var running sync.WaitGroup
+	running.Go(func() { host.Lead(t.Context(), c) })
+	running.Go(func() { log.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return log
 }
 
 // Body is data as a front end would hand it over.

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/catalog"
+	"mayfly/internal/etcdclient"
+	"mayfly/internal/identity"
+	"mayfly/internal/network"
+)
+
+// reachTimeout bounds the first answers of the catalog and the bucket.
+const reachTimeout = 15 * time.Second
+
+// durableFlags reach the catalog and the bucket without a gateway.
+type durableFlags struct {
+	Etcd    etcdclient.Flags `embed:""`
+	Bucket  backing.Flags    `embed:""`
+	Network network.Config   `embed:""`
+}
+
+func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Bucket, error) {
+	nw, err := network.New(f.Network)
+	if err != nil {
+		return nil, nil, err
+	}
+	bucket, err := f.Bucket.Open(ctx, nw.Dial)
+	if err != nil {
+		return nil, nil, err
+	}
+	etcd, err := f.Etcd.Connect(nw)
+	return etcd, backing.WithRetry(bucket), err
+}
+
+// catalogOf returns the catalog in etcd, unless it belongs to another bucket.
+func (f durableFlags) catalogOf(ctx context.Context, etcd *etcdclient.Client, bucket backing.Bucket) (*catalog.Catalog, error) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	inCatalog, err := identity.InCatalog(ctx, etcd)
+	if err != nil {
+		return nil, fmt.Errorf("reach a catalog that has opened its store: %w", err)
+	}
+	inBucket, err := identity.InBucket(ctx, bucket, identity.At(f.Bucket))
+	if err != nil {
+		return nil, err
+	}
+	return catalogIn(etcd.Client, inCatalog), identity.Match(inCatalog, inBucket)
+}
