@@ -181,6 +181,8 @@ These are judged in [the sixth review](#a-sixth-review-after-e720583). No limit,
 `route`'s table of faults lost its case "foreign", because the table no longer sees another store's status: the greeting refuses it first.
 `GatewaysAreFollowedAsTheyComeAndGo` holds the same case on a running agent and is unchanged, and `AnAgentNeverMovesToAnotherStore` is new.
 
+`ATicketOpensOnlyUnchangedInTimeAndForItsHolder` now puts the time of expiry into the ticket itself, because sealing no longer sets it. Its cases and limits are the same.
+
 ## Reads that share whole pieces
 
 `TestRangesOfAColdStripeShareOneFetch` waited for eleven lookups of the directory, as a sign that all ten ranges had missed. Ranges

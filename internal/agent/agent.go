@@ -33,6 +33,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/network"
+	"mayfly/internal/network/connlimit"
 	"mayfly/internal/version"
 )
 
@@ -40,10 +41,13 @@ import (
 const ReadyPath = "/_mayfly/ready"
 
 const (
-	headerLimit    = 30 * time.Second
-	idleLimit      = 2 * time.Minute // longer than SDKs keep an idle connection, so that they close first
-	drainLimit     = 30 * time.Second
-	maxHeaderBytes = 32 << 10
+	headerLimit = 30 * time.Second
+	idleLimit   = 2 * time.Minute // longer than SDKs keep an idle connection, so that they close first
+	drainLimit  = 30 * time.Second
+
+	// maxHeaderBytes allows a head of 16 KiB, since net/http adds 4. That is S3's 8 KiB of
+	// headers and a long target. Every connection may hold a few copies of it.
+	maxHeaderBytes = 12 << 10
 
 	// mostRenewals may run at once. Each needs connections, and a crowd of downloads
 	// that began together would otherwise open two more apiece.
@@ -60,7 +64,7 @@ type Agent struct {
 	buffers     *buffers
 	splits      *semaphore.Weighted // downloads that may have several flows at once
 	renewals    *semaphore.Weighted
-	connections *semaphore.Weighted // from clients
+	connections int // the most that clients may have
 
 	// spilled counts the bytes of reads that were turned away. It starts at random, so
 	// that agents differ in where they send them.
@@ -100,7 +104,7 @@ func New(c Config, log *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, log: log, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), splits: semaphore.NewWeighted(memory.splits),
-		connections: semaphore.NewWeighted(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
+		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		complaints: rate.Sometimes{Interval: time.Second},
 	}
 	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, log: log}
@@ -123,7 +127,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(clientListener{l, a.connections}) }()
+	go func() { failed <- connlimit.Serve(server, clientListener{l}, a.connections) }()
 	select {
 	case err := <-failed:
 		return err

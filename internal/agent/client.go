@@ -5,10 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/network"
 )
@@ -22,35 +19,19 @@ const stallLimit = 5 * time.Minute
 // held in the kernel for each that is slow.
 const mostUnsent = 512 << 10
 
-// clientListener hands out a bounded number of connections.
-type clientListener struct {
-	net.Listener
-	room *semaphore.Weighted
-}
+// clientListener hands out connections that drop a client who stops reading.
+type clientListener struct{ net.Listener }
 
 func (l clientListener) Accept() (net.Conn, error) {
-	for {
-		c, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if l.room.TryAcquire(1) {
-			network.LimitUnsent(c, mostUnsent)
-			return &clientConn{TCPConn: c.(*net.TCPConn), leave: sync.OnceFunc(func() { l.room.Release(1) })}, nil
-		}
-		c.Close() // an SDK retries this at once, and would hang in the backlog
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	network.LimitUnsent(c, mostUnsent)
+	return &clientConn{c.(*net.TCPConn)}, nil
 }
 
-type clientConn struct {
-	*net.TCPConn
-	leave func()
-}
-
-func (c *clientConn) Close() error {
-	c.leave()
-	return c.TCPConn.Close()
-}
+type clientConn struct{ *net.TCPConn }
 
 func (c *clientConn) Write(p []byte) (int, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(stallLimit)) // a dead connection fails the write

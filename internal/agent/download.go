@@ -3,12 +3,10 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -26,6 +24,8 @@ const (
 	// which takes at least 1.7 s from its death. Later ones are well within a lease of 30 s.
 	firstRenewal = 500 * time.Millisecond
 	laterRenewal = 8 * time.Second
+	// ticketMargin is far longer than a ticket takes to arrive, or a resumption to be answered.
+	ticketMargin = time.Minute
 	// leaseHolders is how many gateways keep a download's bytes from being collected.
 	leaseHolders = 2
 )
@@ -51,7 +51,8 @@ type download struct {
 	ctx context.Context
 	key route.Key
 
-	ticket       atomic.Pointer[string]
+	ticket       string
+	ticketEnds   time.Time // a little before gateways begin to refuse it
 	length, sent int64
 	source       *answer // nil when it has to be replaced
 	maySplit     bool    // it holds one of Agent.splits
@@ -89,9 +90,10 @@ func (d *download) dropSource() {
 
 // serve sends the status and the body of the first answer.
 func (d *download) serve(w http.ResponseWriter) error {
-	d.ticket.Store(new(d.source.Header.Get(protocol.TicketHeader)))
+	d.ticket = d.source.Header.Get(protocol.TicketHeader)
 	d.length = d.source.flows.length
-	ctx, stopRenewing := context.WithCancel(d.ctx)
+	d.ticketEnds = time.Now().Add(protocol.TicketLife(d.length) - ticketMargin)
+	ctx, stopRenewing := context.WithDeadline(d.ctx, d.ticketEnds)
 	defer stopRenewing()
 	defer time.AfterFunc(firstRenewal, func() { d.keepRenewing(ctx) }).Stop()
 
@@ -129,7 +131,6 @@ func (d *download) fill() error {
 				return nil
 			}
 		}
-		// The gateway is not blamed yet: it may only have dropped a client that was too slow.
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			d.log.Debug("resuming a read", "gateway", d.source.address, "sent", d.sent, "error", err)
 			d.dropSource()
@@ -171,7 +172,7 @@ func await(ctx context.Context, source *answer) (*answer, error) {
 // resume asks a gateway for the body from an offset on. A refusal is an error and not
 // an answer, because it is too late to pass it to the client.
 func (d *download) resume(ctx context.Context, address string, offset int64, split, slow bool) (*answer, error) {
-	r := d.signer.own(http.MethodPost, address, protocol.ResumePath, *d.ticket.Load())
+	r := d.signer.own(http.MethodPost, address, protocol.ResumePath, d.ticket)
 	r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 	if split {
 		r.header.Set(protocol.SplitHeader, "1")
@@ -182,7 +183,7 @@ func (d *download) resume(ctx context.Context, address string, offset int64, spl
 	}
 	if found.flows == nil || found.flows.length != d.length-offset {
 		found.close()
-		return nil, fmt.Errorf("%w: %w", errDeclined, refusal(address, found.Response, found.whole))
+		return nil, refusal(address, found.Response, found.whole)
 	}
 	return found, nil
 }
@@ -212,6 +213,7 @@ func (d *download) drain(client *net.TCPConn) error {
 
 func (d *download) change(c route.Change) {
 	switch {
+	case time.Now().After(d.ticketEnds): // the source could not be replaced
 	case c == route.Narrow && d.source.flows.costly:
 		d.slow = true
 		d.dropSource()
@@ -225,9 +227,9 @@ func (d *download) change(c route.Change) {
 	}
 }
 
-// keepRenewing keeps the ticket fresh and its bytes in the bucket, until ctx ends.
+// keepRenewing keeps the ticket's bytes in the bucket, until ctx ends.
 func (d *download) keepRenewing(ctx context.Context) {
-	key := route.KeyOf(*d.ticket.Load(), 0)
+	key := route.KeyOf(d.ticket, 0)
 	for {
 		pause := laterRenewal
 		if !d.renew(ctx, key) {
@@ -252,11 +254,7 @@ func (d *download) renew(ctx context.Context, key route.Key) bool {
 	errs := make(chan error, len(holders))
 	for _, g := range holders {
 		go func() {
-			header, err := d.pool.call(ctx, g.Address, d.signer.own(http.MethodPost, g.Address, protocol.RenewPath, *d.ticket.Load()))
-			if err == nil {
-				d.ticket.Store(new(header.Get(protocol.TicketHeader)))
-			}
-			errs <- err
+			errs <- d.pool.call(ctx, g.Address, d.signer.own(http.MethodPost, g.Address, protocol.RenewPath, d.ticket))
 		}()
 	}
 	var failures error

@@ -121,13 +121,6 @@ func (m *monitor) ask(ctx context.Context, address string) (protocol.Status, err
 	return status, err
 }
 
-// broke notes that a request's connection failed, unless it was cancelled.
-func (m *monitor) broke(ctx context.Context, address string) {
-	if ctx.Err() == nil {
-		m.update(func() { m.table.Broke(address) })
-	}
-}
-
 // update changes the table, publishes the new view, and logs how it differs.
 func (m *monitor) update(change func()) {
 	m.mu.Lock()

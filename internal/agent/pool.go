@@ -179,17 +179,17 @@ func (p *pool) send(ctx context.Context, address string, r request) (*conn, *htt
 	return c, answer, nil
 }
 
-// call makes one of the agent's own small calls, and returns the headers of its answer.
-func (p *pool) call(ctx context.Context, address string, r request) (http.Header, error) {
+// call makes one of the agent's own small calls.
+func (p *pool) call(ctx context.Context, address string, r request) error {
 	c, err := p.get(ctx, address)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	header, _, err := c.call(ctx, r)
+	_, _, err = c.call(ctx, r)
 	if err == nil {
 		p.put(c)
 	}
-	return header, err
+	return err
 }
 
 // send returns the head of the answer to a request. If it fails, it closes the connection.

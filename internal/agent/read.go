@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -22,9 +21,6 @@ const spillRun = 64 << 20
 // longRange is the shortest range that is split. A client that asks for shorter ones,
 // as the AWS CLI does, has several flows of its own.
 const longRange = 16 << 20
-
-// errDeclined marks an attempt that a gateway answered, but not with what was asked for.
-var errDeclined = errors.New("declined")
 
 // answer is a gateway's answer, as far as it has been read. Its body is in one of three places.
 type answer struct {
@@ -166,7 +162,7 @@ func (a *Agent) joinFlows(ctx context.Context, first *conn, head *http.Response,
 		joining.Go(func() {
 			conns[i], heads[i], errs[i] = a.pool.send(ctx, first.address, join.with(protocol.FlowHeader, strconv.Itoa(i)))
 			if errs[i] == nil && (heads[i].StatusCode != http.StatusOK || heads[i].ContentLength != protocol.Share(length, i)) {
-				errs[i] = fmt.Errorf("%w: gateway %s answered %s for a flow", errDeclined, first.address, heads[i].Status)
+				errs[i] = fmt.Errorf("gateway %s answered %s for a flow", first.address, heads[i].Status)
 			}
 		})
 	}

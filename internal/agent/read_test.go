@@ -202,3 +202,12 @@ func TestATicketGivesOnlyWhatItsReadWasGiven(t *testing.T) {
 	resume(ticket[:len(ticket)-4], "ada", 0).is(403)
 	s.do("GET "+other+protocol.StatusPath, nil, "As: nobody").is(403)
 }
+
+func TestAControlCharacterInAnAnswersHeaderHarmsNobody(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	s.do("PUT /bkt/k", []byte("x")).is(200)
+	got := s.do("GET /bkt/k?response-content-disposition=a%01b%7Fc", nil).is(200).Header.Get("Content-Disposition")
+	if got != "a b c" {
+		t.Errorf("the header is %q", got)
+	}
+}

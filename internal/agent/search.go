@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -76,7 +75,7 @@ func (s *search) run(try attempt) (*answer, error) {
 		case o := <-s.outcomes:
 			if o.err != nil {
 				failure = o.err
-				s.failed(o)
+				s.plan.Failed(o.address, time.Since(s.began))
 				continue
 			}
 			refused.close()
@@ -89,13 +88,6 @@ func (s *search) run(try attempt) (*answer, error) {
 	}
 	refused.close()
 	return nil, s.ctx.Err()
-}
-
-func (s *search) failed(o outcome) {
-	s.plan.Failed(o.address, time.Since(s.began))
-	if !errors.Is(o.err, errDeclined) {
-		s.monitor.broke(s.ctx, o.address)
-	}
 }
 
 func (s *search) giveUp(refused *answer, failure error) (*answer, error) {

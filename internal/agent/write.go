@@ -101,9 +101,6 @@ func (a *Agent) failWrite(ctx context.Context, u *upload, c *conn, err error) {
 		refuse(u.w, u.r, http.StatusBadRequest, "IncompleteBody", "The request's body ended early, or stalled.")
 		return
 	}
-	if !errors.Is(err, errClientLeft) {
-		a.monitor.broke(ctx, c.address)
-	}
 	a.unavailable(u.w, u.r, explain(ctx, c.address, err))
 }
 

@@ -85,23 +85,29 @@ func (c *call) offerTicket(reading *store.Reading, part span) error {
 		c.set(protocol.CrowdedHeader, strconv.FormatInt(part.length, 10))
 		return apiError(http.StatusMisdirectedRequest, "Crowded", "This object has many readers here. Ask another gateway.")
 	}
-	return c.issueTicket(ticket.Ticket{Excerpt: reading.Excerpt(part.offset, part.length), Skim: c.skims(part)}, holder)
+	return c.issueTicket(ticket.Ticket{
+		Excerpt: reading.Excerpt(part.offset, part.length), Skim: c.skims(part),
+		Expires: time.Now().Add(protocol.TicketLife(part.length)), Grantor: c.user.fingerprint(),
+	}, holder)
 }
 
 func (c *call) issueTicket(t ticket.Ticket, holder string) error {
 	c.store.Lease(t.Excerpt)
-	text, err := c.config.Agents.Tickets.Seal(t, holder, time.Now())
+	text, err := c.config.Agents.Tickets.Seal(t, holder)
 	c.set(protocol.TicketHeader, text)
 	return err
 }
 
+// readTicket returns the ticket in the body, if it has not ended. The memory for the body
+// is given back at once, because a resumed read lasts for as long as its client likes.
 func (c *call) readTicket() (ticket.Ticket, error) {
+	defer c.releaseDocuments()
 	text, err := c.readDocument(protocol.MaxTicket)
 	if err != nil {
 		return ticket.Ticket{}, err
 	}
 	t, err := c.config.Agents.Tickets.Open(string(text), c.user.AccessKey, time.Now())
-	if err != nil {
+	if err != nil || !c.grantors[t.Grantor] {
 		return t, errAccessDenied()
 	}
 	return t, nil

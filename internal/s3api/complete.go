@@ -42,7 +42,7 @@ func (c *call) completeUpload() error {
 
 func (c *call) location() string {
 	scheme := "http://"
-	if c.r.TLS != nil {
+	if c.config.TLS != nil {
 		scheme = "https://"
 	}
 	return scheme + c.r.Host + auth.Escape(c.r.URL.Path, "/")

@@ -6,12 +6,10 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
-	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/network"
 )
@@ -35,41 +33,28 @@ const (
 	smallRemainder = 256 << 10
 )
 
-// watchedListener hands out a bounded number of connections, which drop a client
-// who stops reading.
+// watchedListener hands out connections that drop a client who stops reading.
 type watchedListener struct {
 	net.Listener
 	stall     time.Duration
-	room      *semaphore.Weighted
 	downloads *atomic.Int64
 }
 
 func (l watchedListener) Accept() (net.Conn, error) {
-	for {
-		c, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if l.room.TryAcquire(1) {
-			return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads, leave: sync.OnceFunc(func() { l.room.Release(1) })}, nil
-		}
-		c.Close() // an SDK retries this at once, and would hang in the backlog
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads}, nil
 }
 
 type watchedConn struct {
 	net.Conn
 	replyCatcher
 	stall time.Duration
-	leave func()
 
 	downloads *atomic.Int64 // on all connections
 	crowded   atomic.Bool   // the socket has its limit for a crowd
-}
-
-func (c *watchedConn) Close() error {
-	c.leave()
-	return c.Conn.Close()
 }
 
 func (c *watchedConn) Read(p []byte) (int, error) { return c.read(c.Conn, p) }

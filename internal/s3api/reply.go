@@ -25,7 +25,29 @@ func (c *call) begin(status int) {
 		// net/http is about to read whatever is left of the body.
 		_ = c.body.control.SetReadDeadline(time.Now().Add(c.config.StallLimit))
 	}
+	blankControlCharacters(c.w.Header())
 	c.w.WriteHeader(status)
+}
+
+// blankControlCharacters replaces with a space each byte that HTTP forbids in a header's value.
+// A query can put one there, directly or as an object's metadata. net/http does this only for
+// line breaks, and a strict client, such as an agent, cannot read an answer that has the others.
+func blankControlCharacters(header http.Header) {
+	forbidden := func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }
+	for _, values := range header {
+		for i, value := range values {
+			if !strings.ContainsFunc(value, forbidden) {
+				continue
+			}
+			text := []byte(value)
+			for j, b := range text {
+				if forbidden(rune(b)) {
+					text[j] = ' '
+				}
+			}
+			values[i] = string(text)
+		}
+	}
 }
 
 func (c *call) sendInterim(status int) {

@@ -28,6 +28,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mayfly/internal/network/connlimit"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/spool"
@@ -92,7 +93,8 @@ type Served struct {
 type Server struct {
 	config     Config
 	store      *store.Store
-	users      map[string]User // by access key
+	users      map[string]User      // by access key
+	grantors   map[fingerprint]bool // whose tickets are honoured: every user's, and those of public reads
 	verifier   auth.Verifier
 	routes     []route
 	vocabulary vocabulary
@@ -118,6 +120,7 @@ func New(config Config) (*Server, error) {
 		config:     config,
 		store:      config.Store,
 		users:      map[string]User{},
+		grantors:   map[fingerprint]bool{User{}.fingerprint(): true},
 		verifier:   auth.Verifier{Region: config.Region, Secrets: map[string]string{}},
 		routes:     routes(),
 		vocabulary: newVocabulary(),
@@ -127,6 +130,7 @@ func New(config Config) (*Server, error) {
 	}
 	for _, u := range config.Users {
 		s.users[u.AccessKey], s.verifier.Secrets[u.AccessKey] = u, u.SecretKey
+		s.grantors[u.fingerprint()] = true
 	}
 	return s, nil
 }
@@ -134,7 +138,7 @@ func New(config Config) (*Server, error) {
 // Serve answers requests on l until ctx ends. It then closes l, lets running
 // requests finish for up to 30 s, and returns nil.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	l = watchedListener{Listener: l, stall: readerStalls * s.config.StallLimit, room: semaphore.NewWeighted(maxConnections), downloads: &s.downloads}
+	l = watchedListener{Listener: l, stall: readerStalls * s.config.StallLimit, downloads: &s.downloads}
 	if s.config.TLS != nil {
 		l = newSecureListener(l, s.config.TLS, s.config.Log)
 	}
@@ -147,7 +151,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(l) }()
+	go func() { failed <- connlimit.Serve(server, l, maxConnections) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())

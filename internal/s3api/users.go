@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,13 @@ type User struct {
 	// them whoever owns them.
 	Buckets  []string `json:"buckets,omitempty"`
 	ReadOnly bool     `json:"read_only,omitempty"`
+}
+
+// fingerprint names an access key together with its secret, so it changes when either does.
+type fingerprint = [sha256.Size]byte
+
+func (u User) fingerprint() fingerprint {
+	return sha256.Sum256([]byte(u.AccessKey + ":" + u.SecretKey))
 }
 
 // LoadUsers reads a JSON list of users. A field that it does not know is an

@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"time"
 )
 
 // The calls that only agents make. No bucket's name can begin with an underscore.
@@ -24,7 +25,8 @@ const (
 	// ResumePath takes a POST of a ticket, and answers with the ticket's bytes from OffsetHeader on.
 	ResumePath = Prefix + "resume"
 	// RenewPath takes a POST of a ticket, keeps its bytes from being collected for
-	// a while longer, and answers with a fresh ticket in TicketHeader.
+	// a while longer, and answers with a ticket that ends at the same time in TicketHeader.
+	// Only agents of earlier versions use that one.
 	RenewPath = Prefix + "renew"
 	// JoinPath answers a GET with one flow of the transfer in TransferHeader.
 	JoinPath = Prefix + "join"
@@ -109,6 +111,13 @@ func Proof(secretKey, challenge string, status []byte) string {
 	mac := hmac.New(sha256.New, []byte(secretKey))
 	fmt.Fprintf(mac, "mayfly status v1\n%q\n%s", challenge, status)
 	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// TicketLife is how long after its GET the ticket for a body ends. Nothing prolongs it. The
+// first 15 minutes allow for as much skew between clocks as signatures do, and the rest for
+// a client that reads 100 kB a second.
+func TicketLife(length int64) time.Duration {
+	return min(15*time.Minute+time.Duration(length/100_000)*time.Second, 6*time.Hour)
 }
 
 // Locate returns the flow that carries the byte at an offset of a body, and how

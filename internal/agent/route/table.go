@@ -33,7 +33,8 @@ const (
 //
 // The lists that gateways give serve only to discover others. Whether a gateway is
 // fit is judged by its own answers, because those tell within a second of a pause
-// or a partition, and the lists take three.
+// or a partition, and the lists take three. Only probes count: if a client's request
+// could make a gateway look unfit, one odd request would condemn each of them in turn.
 type Table struct {
 	gateways map[string]*record
 }
@@ -41,7 +42,7 @@ type Table struct {
 type record struct {
 	known   bool // it has answered as a gateway of this cluster
 	probing bool // a probe is under way
-	broken  bool // a connection to it has failed since its last answer
+	broken  bool // its last probe failed
 	closed  bool // its port refuses connections, so it is dead or is finishing its last requests
 	status  protocol.Status
 
@@ -88,13 +89,6 @@ func (t *Table) Unanswered(address string, closed bool) {
 		r.probing = false
 		r.broken = true
 		r.closed = closed
-	}
-}
-
-// Broke takes the failure of a connection that carried a client's request.
-func (t *Table) Broke(address string) {
-	if r := t.gateways[address]; r != nil {
-		r.broken = true
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	Ready Health = iota
 	// Unready means that it answers, but is starting, draining or out of touch with the catalog.
 	Unready
-	// Silent means that its last probe or connection failed, or that a probe is overdue.
+	// Silent means that its last probe failed, or that a probe is overdue.
 	Silent
 )
 

@@ -7,7 +7,8 @@
 // a single version.
 //
 // A ticket cannot be forged, read or widened. It is good for the bytes of one
-// answer, for one access key, and for a limited time. The package does no I/O.
+// answer, for one access key, and until a time that is fixed when the GET is
+// authorised. The package does no I/O.
 package ticket
 
 import (
@@ -26,9 +27,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// lifetime allows for as much skew between clocks as signatures do.
-const lifetime = 15 * time.Minute
-
 // saltSize is the random bytes from which each ticket's own key is derived. One
 // key for all tickets would be used more often than AES-GCM allows.
 const saltSize = 16
@@ -41,21 +39,26 @@ type Ticket struct {
 	store.Excerpt
 	// Skim says that the client will probably hang up early.
 	Skim bool
+	// Expires is when the ticket ends, in whole seconds.
+	Expires time.Time
+	// Grantor is the fingerprint of the key that signed the GET.
+	Grantor [sha256.Size]byte
 }
 
 // head precedes the blobs in a sealed ticket.
 type head struct {
 	Expires, Offset, Length int64
 	Skim                    bool
+	Grantor                 [sha256.Size]byte
 }
 
 // Sealer makes and opens tickets. Those with the same secret accept each other's.
 type Sealer struct{ Secret string }
 
 // Seal returns a ticket that only the access key called holder can use.
-func (s Sealer) Seal(t Ticket, holder string, now time.Time) (string, error) {
+func (s Sealer) Seal(t Ticket, holder string) (string, error) {
 	var plain bytes.Buffer
-	h := head{Expires: now.Add(lifetime).Unix(), Offset: t.Offset, Length: t.Length, Skim: t.Skim}
+	h := head{Expires: t.Expires.Unix(), Offset: t.Offset, Length: t.Length, Skim: t.Skim, Grantor: t.Grantor}
 	if err := errors.Join(binary.Write(&plain, binary.BigEndian, h), binary.Write(&plain, binary.BigEndian, t.Blobs)); err != nil {
 		return "", err
 	}
@@ -91,12 +94,13 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 	if _, err := binary.Decode(plain[n:], binary.BigEndian, blobs); err != nil {
 		return Ticket{}, ErrInvalid
 	}
-	return Ticket{Excerpt: store.Excerpt{Blobs: blobs, Offset: h.Offset, Length: h.Length}, Skim: h.Skim}, nil
+	excerpt := store.Excerpt{Blobs: blobs, Offset: h.Offset, Length: h.Length}
+	return Ticket{Excerpt: excerpt, Skim: h.Skim, Expires: time.Unix(h.Expires, 0), Grantor: h.Grantor}, nil
 }
 
 // cipher derives a ticket's key. Change the label if the layout of a ticket or of a blob changes.
 func (s Sealer) cipher(salt []byte) (cipher.AEAD, error) {
-	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v1", 32)
+	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v2", 32)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,90 @@
+package s3api_test
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/s3api"
+	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/store"
+)
+
+const fromTheStart = protocol.OffsetHeader + ": 0"
+
+func servesAgents(c *s3api.Config) {
+	c.Agents = s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return protocol.Status{} }}
+}
+
+// ticketForBob returns bob's ticket for a read that ada signed.
+func ticketForBob(c client) string {
+	c.do("PUT /bkt", "").is("200")
+	c.do("PUT /bkt/k", strings.Repeat("x", 100_000)).is("200")
+	return c.do("GET /bkt/k", "", protocol.HolderHeader+": bob").is("200").header.Get(protocol.TicketHeader)
+}
+
+func TestRenewingATicketDoesNotProlongIt(t *testing.T) {
+	c, sealer := newSite(t).gateway(servesAgents), ticket.Sealer{Secret: "secret"}
+	issued, err := sealer.Open(ticketForBob(c), "bob", time.Now())
+	must(t, err)
+	if life := time.Until(issued.Expires); life > 15*time.Minute+time.Second {
+		t.Errorf("a ticket for 100 kB lasts %v", life)
+	}
+	aged := func(by time.Duration) string {
+		older := issued
+		older.Expires = issued.Expires.Add(-by)
+		text, err := sealer.Seal(older, "bob")
+		must(t, err)
+		return text
+	}
+	bob := c.as("bob")
+	text := bob.do("POST "+protocol.RenewPath, aged(10*time.Minute)).is("200").header.Get(protocol.TicketHeader)
+	renewed, err := sealer.Open(text, "bob", time.Now())
+	if want := issued.Expires.Add(-10 * time.Minute); err != nil || !renewed.Expires.Equal(want) {
+		t.Errorf("the renewed ticket ends at %v, want %v: %v", renewed.Expires, want, err)
+	}
+	bob.do("POST "+protocol.RenewPath, aged(16*time.Minute)).is("403 AccessDenied")
+	bob.do("POST "+protocol.ResumePath, aged(16*time.Minute), fromTheStart).is("403 AccessDenied")
+}
+
+func TestATicketEndsWithTheKeyThatSignedItsRead(t *testing.T) {
+	s := newSite(t)
+	text := ticketForBob(s.gateway(servesAgents))
+	for _, c := range []struct {
+		change func(*s3api.Config)
+		want   string
+	}{
+		{func(*s3api.Config) {}, "200"},
+		{func(c *s3api.Config) { c.Users = c.Users[1:] }, "403 AccessDenied"},
+		{func(c *s3api.Config) { c.Users[0].SecretKey = "replaced" }, "403 AccessDenied"},
+	} {
+		bob := s.gateway(servesAgents, c.change).as("bob")
+		bob.do("POST "+protocol.RenewPath, text).is(c.want)
+		bob.do("POST "+protocol.ResumePath, text, fromTheStart).is(c.want)
+	}
+}
+
+// Base64 ignores line breaks, so any ticket can be padded. The budget has room for 64 of these.
+func TestResumedReadsHoldNoneOfTheBudgetForDocuments(t *testing.T) {
+	s := newSite(t)
+	c := s.gateway(servesAgents)
+	text := ticketForBob(c)
+	text += strings.Repeat("\n", protocol.MaxTicket-len(text))
+	opened := make(chan struct{}, 65)
+	s.tier.open.Store(new(opener(func(ctx context.Context, _ bool) (store.Stream, error) {
+		opened <- struct{}{}
+		<-ctx.Done()
+		return nil, io.ErrUnexpectedEOF
+	})))
+	for i := range cap(opened) {
+		go c.http.Do(c.as("bob").request("POST "+protocol.ResumePath, text, fromTheStart).WithContext(t.Context()))
+		select {
+		case <-opened:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("%d resumed reads left no room for another", i)
+		}
+	}
+}
