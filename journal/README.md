@@ -30,6 +30,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [admission-control](admission-control.md) | What happens when the bucket is slower than the writers? |
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
+| [gateway-without-bucket](gateway-without-bucket.md) | What should a gateway do when it alone has lost the bucket? |
 | [bucket-hedging](bucket-hedging.md) | When is a slow request to the bucket sent again? |
 | [gateway-resident-memory](gateway-resident-memory.md) | How does a gateway move 2 GB in under 512 MB? |
 

@@ -24,3 +24,49 @@ An agent used to follow its `--gateway` address to whichever store answered ther
 is now derived from its id, and no longer from the cluster secret, which an operator may change.
 
 What remains: an attacker who can alter traffic on its way, or who knows the agent's secret key, is stopped only by HTTPS.
+
+## Tickets
+
+A presigned URL of 3 s gave a ticket, and each renewal gave a fresh one of 15 minutes. Another user could so read a deleted object for ever, and keep
+its bytes in the bucket. The wrong guess was that a ticket is no more than an open connection. A connection cannot go back to byte 0, and it ends when
+its gateway restarts, which is how a key is revoked.
+
+| option | why not, or why |
+| --- | --- |
+| Give tickets only to the key that signed the GET | Clients of an agent may sign with their own keys, and would lose their protection. That key could still renew for ever. |
+| Allow only offsets that move forward | Gateways would have to share state for each download. The holder could have kept those bytes anyway. |
+| End with the presigned URL | A download that began in time may outlast its URL, as on S3. |
+| A flat 15 minutes | A slow reader of a large object would be unprotected for most of its download. |
+| **An end that is fixed by the GET and grows with the body, and the signing key's fingerprint** | Chosen. A renewal now only renews the lease, so the agent no longer replaces its ticket. |
+
+The rate of 100 kB a second and the cap of 6 hours are judgements, not measurements. Within its time a ticket can still be used to read its bytes again.
+A download that outlasts it keeps its present connections, because it could not resume. The layout of a ticket changed, so while gateways are being
+upgraded, old and new ones refuse each other's tickets.
+
+## Callers with no key
+
+**Tiny headers** took a gateway to 3.5 GB and an agent to 600 MB, because `net/http` limits a head's bytes but not its lines, and each line becomes an
+entry of a map. **Idle connections** shut an agent, because a full listener refused every newcomer. Both servers had their own copy of that listener.
+They now share [`connlimit`](../internal/network/connlimit/connlimit.go), which counts a head's lines and closes the longest idle connection to make room.
+A lower limit on bytes alone would not do, since S3's own 8 KiB hold 2,000 tiny headers. A shorter timeout would only make the attacker dial faster.
+
+With the lines limited, other shapes of head were tried. These are peaks of resident memory in MB, over plain HTTP, from one run each:
+
+| stalled requests | a gateway, 16,000 of them | an agent, 2,600 of them |
+| --- | --- | --- |
+| 32 KiB of tiny headers | 250 | 51 |
+| one line of 35 kB | 1,119 | 211 |
+| 250 long lines | 1,423 | 244 |
+| tiny headers in the same packet as an earlier request | 1,317 | 226 |
+| a whole head of 250 long lines, and a body that never comes | 1,451 | **302** |
+
+The last is over the agent's 256. Its limit on a head was lowered to 16 KiB, and heads of that size still took it to **262**. A plain connection is now
+reckoned at 80 KiB and not 64, which admits about 2,000 of them, and that case takes 221.
+
+What remains: a caller with no key can still fill a server with requests whose bodies never come, because those connections are not idle.
+
+**Resumed reads** kept their ticket's share of the budget for XML until their last byte. They now give it back as soon as the ticket is opened.
+
+**One control character** in a query came back in a header. The agent could not parse that answer, blamed the gateway, and tried the next. Gateways now
+send a space in its place, in every header, since a presigned upload can store one as metadata too. The deeper fault was that a client's request could
+change a gateway's health at all. That mechanism is gone: only probes count, and a request that meets a dead gateway moves on by itself.

@@ -183,6 +183,9 @@ These are judged in [the sixth review](#a-sixth-review-after-e720583). No limit,
 
 `ATicketOpensOnlyUnchangedInTimeAndForItsHolder` now puts the time of expiry into the ticket itself, because sealing no longer sets it. Its cases and limits are the same.
 
+The checker has a new long episode, `long-gateway-cut_bucket`. A seed's tour is what it was, but its soak has one more episode and so another order.
+For that fault alone, a write through an agent may get 503 for 10 s and not 3, which is what the promise says.
+
 ## Reads that share whole pieces
 
 `TestRangesOfAColdStripeShareOneFetch` waited for eleven lookups of the directory, as a sign that all ten ranges had missed. Ranges

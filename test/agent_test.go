@@ -81,3 +81,45 @@ func awaitReadyGateways(t *testing.T, c *harness.Cluster, want int) {
 		return nil
 	})
 }
+
+func TestAGatewayWithoutTheBucketStandsAsideUnlessNoneHasIt(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, "--profile=brief", "--gateways=2", "--agents=1", "--min-instances=16", "--max-instances=16", "--instance-memory=64MiB", "--gateway-cache=0")
+	viaAgent, data := dial(c.Agents[0], c.Region, c.AccessKey, c.SecretKey), randomBytes(mb)
+	viaAgent.makeBucket(t)
+	admin := strings.TrimSuffix(c.Metrics[0], "metrics")
+	awaitWithoutBucket := func(want int) {
+		labtest.Eventually(t, patience, func() error {
+			if _, survey := fetch(admin + "api/v1/status"); strings.Count(survey, `"no bucket"`) != want {
+				return fmt.Errorf("the status is %s", survey)
+			}
+			return nil
+		})
+	}
+
+	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.CutBucket, Names: []string{"gateway-0"}})
+	awaitWithoutBucket(1)
+	awaitReadyGateways(t, c, 1)
+	if status, why := fetch(admin + "readyz"); status != http.StatusServiceUnavailable || !strings.Contains(why, "bucket") {
+		t.Errorf("/readyz answered %d %s", status, why)
+	}
+	for i := range 12 {
+		must(t, viaAgent.put(t.Context(), fmt.Sprint("key-", i), data))
+	}
+	labtest.Eventually(t, patience, func() error {
+		before := stats(t, c).Backing.GetBytes
+		must(t, viaAgent.holds(t.Context(), "key-0", data))
+		if stats(t, c).Backing.GetBytes-before > mb/100 {
+			return errors.New("the object is not in memory yet")
+		}
+		return nil
+	})
+
+	inject(t, c, labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Cut})
+	awaitWithoutBucket(2)
+	awaitReadyGateways(t, c, 2)
+	must(t, viaAgent.holds(t.Context(), "key-0", data))
+	must(t, c.API.Heal(t.Context()))
+	awaitWithoutBucket(0)
+	expectNoCrashes(t, c)
+}

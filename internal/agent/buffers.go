@@ -13,12 +13,12 @@ const (
 	largeBuffer = protocol.Frame
 )
 
-// These were measured with 1,000 slow clients: see journal/agent.md.
+// These were measured with crowds of clients: see journal/agent.md and journal/strangers.md.
 const (
 	// programSize is resident, but is not counted by the garbage collector.
 	programSize = 48 << 20
 	// A client's connection takes this much while it has a request under way, small buffers included.
-	perPlainConnection = 64 << 10
+	perPlainConnection = 80 << 10
 	perTLSConnection   = 128 << 10
 	perSplit           = protocol.Flows * flowBuffers * largeBuffer
 )

@@ -105,7 +105,7 @@ func (m *monitor) probe(ctx context.Context, address string) {
 			return
 		}
 		if !status.InTouch {
-			m.problem = fmt.Errorf("gateway %s is starting, or cannot reach the catalog", address)
+			m.problem = fmt.Errorf("gateway %s is starting, or cannot reach the catalog or the bucket", address)
 		}
 		m.probeAll(ctx, m.table.Answered(address, status))
 	})

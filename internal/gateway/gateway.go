@@ -55,6 +55,7 @@ type gateway struct {
 	// connect
 	network    *network.Network
 	bucket     *backing.Vetted
+	reach      *reach
 	etcd       *etcdclient.Client
 	roster     *roster.Roster
 	peerServer *peer.Server
@@ -124,7 +125,9 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	g.bucket = backing.WithVetting(backing.WithRetry(backing.WithHedging(backing.WithMetrics(bucket, g.registry))))
+	watched := backing.WithWatching(backing.WithMetrics(bucket, g.registry))
+	g.bucket = backing.WithVetting(backing.WithRetry(backing.WithHedging(watched)))
+	g.reach = &reach{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, log: g.log}
 
 	if g.etcd, err = links.Connect(g.network); err != nil {
 		return err
@@ -132,6 +135,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	self := roster.Member{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address()}
 	g.roster = roster.New(g.etcd.Client, self, g.log)
 	g.peerServer, g.peerClient = peer.NewServer(links.ClusterSecret), peer.NewClient(g.network, links.ClusterSecret)
+	askProbe.Handle(g.peerServer, g.probeForPeer)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -17,10 +18,10 @@ const (
 	probeTimeout = 3 * time.Second
 )
 
-// ready says why requests should go to another gateway. Instances and the
-// bucket are left out: all gateways share them, and reads can outlive either.
+// ready says why requests should go to another gateway. An outage of the instances, or of
+// the bucket for everybody, is no reason: all gateways share them, and reads can outlive either.
 func (g *gateway) ready() error {
-	obstacle := g.obstacle.Load()
+	obstacle, loss := g.obstacle.Load(), g.reach.loss.Load()
 	switch {
 	case g.draining.Load():
 		return errors.New("draining")
@@ -30,6 +31,8 @@ func (g *gateway) ready() error {
 		return errors.New("the catalog is unreachable, is being rebuilt, or is not yet known to belong to the bucket")
 	case !g.bucket.Passed():
 		return errors.New("waiting for the backing bucket's first answer")
+	case loss != nil && loss.alone:
+		return fmt.Errorf("this gateway cannot use the backing bucket, although another can: %w", loss.cause)
 	case len(g.roster.Members()) == 0:
 		return errors.New("joining the cluster")
 	}
@@ -73,7 +76,8 @@ func (g *gateway) noteObstacle(ctx context.Context, probed error) {
 
 func (g *gateway) vitals() status.Vitals {
 	return status.Vitals{
-		Ready: g.ready() == nil, InUse: g.meter.Shares(), Shards: g.keeper.Snapshot(), Tier: g.tier.Stats(), Links: g.hub.Stats(),
+		Ready: g.ready() == nil, NoBucket: g.reach.loss.Load() != nil,
+		InUse: g.meter.Shares(), Shards: g.keeper.Snapshot(), Tier: g.tier.Stats(), Links: g.hub.Stats(),
 		Garbage: g.collector.Stats(), History: g.commits.Health(), InstanceMemory: int64(g.config.Functions.InstanceMemory),
 	}
 }

@@ -60,6 +60,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { g.store.Follow(ctx, g.kv); return nil }))
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
+	parts.Go(func() error { return g.watchBucket(ctx) })
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
 	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx) })

@@ -44,7 +44,7 @@ type Cluster struct {
 // Gateway is one gateway's row.
 type Gateway struct {
 	Name      string  `json:"name"`
-	State     string  `json:"state"` // ready, not ready, draining or unreachable
+	State     string  `json:"state"` // ready, not ready, no bucket, draining or unreachable
 	Version   string  `json:"version"`
 	Shards    int     `json:"shards"`
 	Memory    int64   `json:"memory_bytes"`
@@ -195,9 +195,12 @@ func gatewayRow(member roster.Member, r *Report) Gateway {
 		ReadRate: r.Recent.BytesOut * r.perSecond(), WriteRate: r.Recent.BytesIn * r.perSecond(),
 		Utilisation: r.Vitals.InUse.Utilisation(), InUse: r.Vitals.InUse,
 	}
-	if member.Draining {
+	switch {
+	case member.Draining:
 		row.State = "draining"
-	} else if !r.Vitals.Ready {
+	case r.Vitals.NoBucket:
+		row.State = "no bucket"
+	case !r.Vitals.Ready:
 		row.State = "not ready"
 	}
 	return row

@@ -30,6 +30,7 @@ const (
 // Vitals is what the parts of one gateway say of themselves at one moment.
 type Vitals struct {
 	Ready          bool
+	NoBucket       bool // it cannot use the bucket, whether or not the others can
 	InUse          utilisation.Shares
 	Shards         []pool.Snapshot // those that it owns
 	Tier           tier.Stats

@@ -164,7 +164,7 @@ func (c *cluster) targets() map[labapi.Role]target {
 	var onGateways, onMembers []labapi.Action
 	if c.network != nil {
 		weather.isolate = c.network.Isolate
-		onStore, onGateways = append(onStore, labapi.Cut), []labapi.Action{labapi.CutPeers}
+		onStore, onGateways = append(onStore, labapi.Cut), []labapi.Action{labapi.CutPeers, labapi.CutBucket}
 		onMembers = []labapi.Action{labapi.CutPeers, labapi.CutGateways, labapi.CutBucket}
 	}
 	schedulers := c.withRole(labapi.RoleScheduler)

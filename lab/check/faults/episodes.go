@@ -213,6 +213,10 @@ func longEpisodes() []episode {
 			s.suffer(labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Hangs, Rate: 0.5}, 13*time.Second)
 		}},
 		{name: "long-gateway-cut", long: true, play: func(s *scene) { s.suffer(s.onGateway(labapi.Cut), outlastsHang) }},
+		{name: "long-gateway-cut_bucket", long: true, play: func(s *scene) {
+			// Agents get 10 s to send their writes elsewhere, and must then be seen to do so.
+			s.suffer(s.onGateway(labapi.CutBucket), 20*time.Second)
+		}},
 		{name: "long-gateway-pause", long: true, play: func(s *scene) { s.suffer(s.onGateway(labapi.Pause), 25*time.Second) }},
 		{name: "long-majority-pause", long: true, play: func(s *scene) {
 			s.suffer(onMembers(labapi.Pause, s.member, s.member+1), outlastsHang)

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"mayfly/lab/check/history"
+	"mayfly/lab/labapi"
 )
 
 // agentMemory is the default limit, in bytes.
@@ -19,7 +20,11 @@ func (w *weather) addForAgents(f history.Fault) {
 	if len(f.Victims) > 1 {
 		w.gatewayOutage = w.gatewayOutage.with(f.Asked, recovered)
 	}
-	w.writeAtRisk = w.writeAtRisk.with(f.Asked, f.Began+stallLimit).with(f.Undoing, recovered)
+	notice := stallLimit
+	if f.Action == labapi.CutBucket {
+		notice = divertLimit
+	}
+	w.writeAtRisk = w.writeAtRisk.with(f.Asked, f.Began+notice).with(f.Undoing, recovered)
 }
 
 // excusesWrite reports whether an agent answered 503 to a write that a faulty gateway may have had.

@@ -11,6 +11,7 @@ import (
 func TestTheTableAsSeenThroughAnAgent(t *testing.T) {
 	var (
 		gateway = fault(labapi.RoleGateway, labapi.Pause, "gateway-0")
+		noRoute = fault(labapi.RoleGateway, labapi.CutBucket, "gateway-0")
 		all     = fault(labapi.RoleGateway, labapi.Kill, "gateway-0", "gateway-1")
 		own     = fault(labapi.RoleAgent, labapi.Kill, "agent-0")
 		another = fault(labapi.RoleAgent, labapi.Kill, "agent-1")
@@ -26,6 +27,9 @@ func TestTheTableAsSeenThroughAnAgent(t *testing.T) {
 		"write may have met the victim":    {gateway, put(101, 104, 503), ""},
 		"write fails, but not with 503":    {gateway, put(101, 102, 0), RuleWritesSucceed},
 		"write fails long after the fault": {gateway, put(104, 105, 503), RuleWritesSucceed},
+		"no bucket there, write fails":     {noRoute, put(109.9, 112, 503), ""},
+		"no bucket there, it fails later":  {noRoute, put(110.1, 112, 503), RuleWritesSucceed},
+		"no bucket there, read stalls":     {noRoute, get(101, 104.1, 200), RuleStall},
 		"no gateway, 503":                  {all, get(101, 107, 503), ""},
 		"no gateway, 500":                  {all, get(101, 107, 500), RuleRefusal},
 		"the agent itself is the victim":   {own, get(101, 102, 0), ""},

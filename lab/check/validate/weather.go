@@ -12,6 +12,7 @@ import (
 const (
 	stallLimit    = 3 * time.Second
 	refusalLimit  = 10 * time.Second
+	divertLimit   = 10 * time.Second // for agents' writes to avoid a gateway that has lost only the bucket
 	recoveryLimit = 20 * time.Second
 	rewarmLimit   = 20 * time.Second
 	hangLimit     = 30 * time.Second

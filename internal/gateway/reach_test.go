@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+)
+
+// moodyBucket gives each kind of request a fixed outcome.
+type moodyBucket struct {
+	backing.Bucket
+	get, put   error
+	gets, puts int
+}
+
+func (b *moodyBucket) Get(context.Context, string) ([]byte, error) {
+	b.gets++
+	return nil, b.get
+}
+
+func (b *moodyBucket) Put(context.Context, string, ...[]byte) error {
+	b.puts++
+	return b.put
+}
+
+func newReach(bucket *moodyBucket, othersCan bool) *reach {
+	watched := backing.WithWatching(bucket)
+	return &reach{
+		bucket: watched, evidence: watched.Evidence, log: slog.New(slog.DiscardHandler),
+		othersCan: func(context.Context) bool { return othersCan },
+	}
+}
+
+func TestTheBucketIsLostIfItFailsOrRefusesButNotIfItIsBusy(t *testing.T) {
+	for name, c := range map[string]struct {
+		bucket moodyBucket
+		lost   bool
+	}{
+		"well":           {moodyBucket{get: backing.ErrNotFound}, false},
+		"busy":           {moodyBucket{get: backing.ErrThrottled, put: backing.ErrThrottled}, false},
+		"failing":        {moodyBucket{get: backingtest.ErrInjected, put: backingtest.ErrInjected}, true},
+		"refuses writes": {moodyBucket{put: backing.ErrRejected}, true},
+		"refuses reads":  {moodyBucket{get: backing.ErrRejected}, true},
+	} {
+		for _, othersCan := range []bool{false, true} {
+			bucket := c.bucket
+			r := newReach(&bucket, othersCan)
+			_, _ = r.bucket.Get(t.Context(), "a client's")
+			_ = r.bucket.Put(t.Context(), "a client's")
+			for range 3 { // the verdict must last when the clients have gone
+				r.check(t.Context())
+				if loss := r.loss.Load(); (loss != nil) != c.lost || c.lost && loss.alone != othersCan {
+					t.Errorf("%s, and othersCan is %v: got %+v", name, othersCan, loss)
+				}
+			}
+			bucket = moodyBucket{}
+			r.check(t.Context())
+			if loss := r.loss.Load(); loss != nil {
+				t.Errorf("%s: the bucket is back, and still %+v", name, loss)
+			}
+		}
+	}
+}
+
+func TestOnlyAnIdleGatewayProbesAndItDoesNotWrite(t *testing.T) {
+	var bucket moodyBucket
+	r := newReach(&bucket, true)
+	_ = r.bucket.Put(t.Context(), "a client's")
+	for range 3 {
+		r.check(t.Context())
+	}
+	if bucket.gets != 2 || bucket.puts != 1 {
+		t.Errorf("one client's write and two idle periods made %d reads and %d writes", bucket.gets, bucket.puts)
+	}
+}
