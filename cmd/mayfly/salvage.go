@@ -12,7 +12,8 @@ import (
 
 type salvageCommand struct {
 	durableFlags
-	AcceptLoss bool `help:"Go on without what is lost. This cannot be undone."`
+	AcceptLoss  bool   `help:"Go on without what is lost. This cannot be undone."`
+	BucketOwner string `help:"The account that gets the buckets whose owner is lost." placeholder:"ACCOUNT"`
 	outputFlags
 }
 
@@ -25,6 +26,11 @@ Otherwise this command pieces together what is left, and says what is lost. With
 --accept-loss it stores the result as a checkpoint, and the members rebuild from
 that. Whatever the lost entries did is undone: acknowledged writes are gone, and
 deleted keys are back.
+
+Read what it prints before you accept. A "Doubt" is a later request whose outcome may
+have depended on what is lost. "Discarded" bytes are in the bucket, but no key will
+have them, so the next sweep deletes them. An "Ownerless" bucket keeps its objects, but
+has lost its owner and its settings, and needs --bucket-owner.
 
 Afterwards run "mayfly fsck". It lists the keys whose bytes are gone, and the bytes
 of the lost writes, which the next sweep deletes.
@@ -66,6 +72,11 @@ func (c *salvageCommand) Run(ctx context.Context, out io.Writer) error {
 		return nil
 	case !c.AcceptLoss:
 		return errors.New("nothing was changed: put back what is lost, or pass --accept-loss")
+	case len(salvaged.Ownerless) > 0 && c.BucketOwner == "":
+		return errors.New("nothing was changed: pass --bucket-owner, to say who gets the ownerless buckets")
+	}
+	if err := salvaged.GiveBucketsTo(ctx, c.BucketOwner); err != nil {
+		return err
 	}
 	return salvaged.Accept(ctx, stuck)
 }
@@ -75,7 +86,15 @@ func printSalvaged(w io.Writer, s *commitlog.Salvaged) {
 		fmt.Fprintf(w, "Lost\t%s\n", lost)
 	}
 	fmt.Fprintf(w, "Left\t%d objects, %v\n", s.Objects, bytesize.Size(s.Bytes))
-	fmt.Fprintf(w, "Refused\t%d commands after the loss; some may have been refused the first time too\n", s.Refused)
+	for _, d := range s.Doubts {
+		fmt.Fprintf(w, "Doubt\t%s of %q in entry %d: %s\n", d.Op, d.Bucket+"/"+d.Key, d.Entry, d.Outcome)
+	}
+	for _, d := range s.Discarded {
+		fmt.Fprintf(w, "Discarded\t%v that %q had, starting at %s\n", bytesize.Size(d.Bytes), d.Bucket+"/"+d.Key, d.Segment)
+	}
+	for _, name := range s.Ownerless {
+		fmt.Fprintf(w, "Ownerless\t%s\n", name)
+	}
 }
 
 // adviseOnLoss adds the way out to the error of a rebuild that cannot go on.

@@ -146,9 +146,11 @@ func plainWrite(op Op) (_ object.BucketRef, _ []stripe.Blob, plain bool) {
 }
 
 // perform applies a command's op, unless it has been overtaken.
-func (s *state) perform(c Command) error {
+func (s *state) perform(c Command) error { return s.unlessOvertaken(c, c.Op.apply) }
+
+func (s *state) unlessOvertaken(c Command, apply func(*state) error) error {
 	if c.Fence == nil {
-		return c.Op.apply(s)
+		return apply(s)
 	}
 	if s.outlived(c.Fence.Wanted) {
 		return object.ErrOvertaken
@@ -164,7 +166,7 @@ func (s *state) perform(c Command) error {
 		return err
 	}
 	// A refused op is noted too, since it may be acknowledged: creating a bucket again is.
-	err := c.Op.apply(s)
+	err := apply(s)
 	own := recent{began: c.Fence.Began}
 	if plain && err == nil {
 		own.replaced = s.head.Stamp

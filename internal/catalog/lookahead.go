@@ -13,9 +13,8 @@ import (
 // Such an early read may miss two kinds of writes. The Lookahead's own it adds itself.
 // Anyone else's moves the head, after which all its batches are refused.
 type Lookahead struct {
-	kv        KV
-	head      Head
-	afterLoss bool // see Catalog.ApplyAfterLoss
+	kv   KV
+	head Head
 
 	mu       sync.Mutex
 	previews map[uint64]*preview // by entry
@@ -51,7 +50,7 @@ func (l *Lookahead) Apply(ctx context.Context, entries []Entry) (Applied, error)
 		state: newState(ctx, l.kv), written: l.written,
 		done: Applied{Head: l.head, Results: map[CommandID]Result{}}, pending: map[CommandID]Result{},
 	}
-	a.head, a.afterLoss = l.head, l.afterLoss
+	a.head = l.head
 	for _, e := range entries {
 		if p := l.take(e.Number); p != nil {
 			maps.Copy(a.stored, p.stored)

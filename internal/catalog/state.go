@@ -32,8 +32,6 @@ type state struct {
 	kv  KV
 	err error // the first failure to read; after it, the state is good for nothing
 
-	afterLoss bool // see Catalog.ApplyAfterLoss
-
 	head   Head
 	stored map[string][]byte
 	ranges map[Range][]Pair // those that were read whole
@@ -251,9 +249,6 @@ func parse[T any](s *state, p Pair, code func(*coder, *T)) *T {
 
 func (s *state) bucket(ref object.BucketRef) (*object.Bucket, error) {
 	b := load(s, bucketKey(ref.Name), codeBucket)
-	if s.afterLoss && b != nil {
-		return b, nil
-	}
 	return b, checkBucket(b, ref)
 }
 

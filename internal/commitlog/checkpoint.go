@@ -73,7 +73,12 @@ func WriteCheckpoint(ctx context.Context, bucket backing.Bucket, at catalog.Posi
 		return err
 	}
 	m.CRC = m.checksum()
-	for _, key := range bothCopies(numbered(manifestPrefix, at.Number)) {
+	return m.write(ctx, bucket)
+}
+
+// write stores those copies of the manifest that the bucket lacks.
+func (m manifest) write(ctx context.Context, bucket backing.Bucket) error {
+	for _, key := range bothCopies(numbered(manifestPrefix, m.Position.Number)) {
 		// If the key is taken, another gateway's manifest is as good.
 		if err := bucket.Create(ctx, key, m.marshal()); err != nil && !errors.Is(err, backing.ErrExists) {
 			return err

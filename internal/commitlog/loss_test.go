@@ -300,3 +300,84 @@ func TestACatalogAnswersOnlyItsOwnStore(t *testing.T) {
 		t.Errorf("another store's rebuild: %v", err)
 	}
 }
+
+// Beside the parts of the checkpoint whose manifests are lost, the bucket may hold those of others.
+func TestSalvageTrustsTheRightCheckpointWithoutItsManifests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := checkpointed(t)
+		older := without(t, r)
+		grow(t, r, 20_000)
+		grow(t, r, 10)
+		unfinished := without(t, r, "checkpoint")
+		now, err := r.Catalog.Snapshot(t.Context())
+		must(t, err)
+		must(t, commitlog.WriteCheckpoint(t.Context(), unfinished, now.Head.Position, now.Records))
+
+		for what, others := range map[string]struct {
+			from   *backingtest.Fake
+			suffix string // of the keys that are there
+		}{
+			"the start of an older one, which a paused gateway wrote":     {older, "/000000"},
+			"the end of an older one, which truncation has yet to delete": {older, "/000002"},
+			"a whole older one, with its manifests":                       {older, ""},
+			"the start of a newer one, whose writer died":                 {unfinished, "/000000"},
+		} {
+			bucket := without(t, r, "checkpoints/")
+			for _, key := range others.from.Keys() {
+				if strings.HasPrefix(key, "checkpoint") && strings.HasSuffix(key, others.suffix) {
+					data, err := others.from.Get(t.Context(), key)
+					must(t, err)
+					must(t, bucket.Put(t.Context(), key, data))
+				}
+			}
+			if len(bucket.Keys()) == len(without(t, r, "checkpoints/").Keys()) {
+				t.Fatalf("the bucket does not hold %s", what)
+			}
+			salvaged, err := commitlog.Salvage(t.Context(), bucket)
+			if err != nil || salvaged.Objects != now.Head.Objects || len(salvaged.Lost) != 1 {
+				t.Errorf("beside %s: %d of %d objects are left, without %v: %v", what, salvaged.Objects, now.Head.Objects, salvaged.Lost, err)
+			}
+		}
+	})
+}
+
+func TestSalvageKeepsTheObjectsOfABucketWhoseRecordIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 20_000)
+		bucket := without(t, r, under(r, "checkpoint-parts/")[0]) // buckets sort first
+		salvaged, err := commitlog.Salvage(t.Context(), bucket)
+		must(t, err)
+		if salvaged.Accept(t.Context(), func() error { return nil }) == nil {
+			t.Fatal("the loss was accepted, although nobody could reach the bucket")
+		}
+		must(t, salvaged.GiveBucketsTo(t.Context(), "heir"))
+		must(t, salvaged.Accept(t.Context(), func() error { return nil }))
+		values, _ := contents(t, rebuilt(t, bucket))
+		if values["b/"] != "heir" || len(values) < 10_000 {
+			t.Errorf("%q owns the bucket, and it has %d keys", values["b/"], len(values)-1)
+		}
+	})
+}
+
+func TestADeathBetweenAManifestAndItsCopyRaisesNoAlarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 5)
+		s, err := r.Catalog.Snapshot(t.Context())
+		must(t, err)
+		must(t, commitlog.WriteCheckpoint(t.Context(), r.Backing, s.Head.Position, s.Records))
+		must(t, r.Backing.Delete(t.Context(), under(r, "checkpoints/")[1]))
+		if proof, err := commitlog.Prove(t.Context(), r.Catalog, r.Backing); err != nil || len(proof.Faults) > 0 {
+			t.Errorf("%+v, %v", proof, err)
+		}
+
+		time.Sleep(time.Minute)
+		if health := r.Log.Health(); health != (commitlog.Health{}) {
+			t.Errorf("%+v", health)
+		}
+		if manifests, entries := under(r, "checkpoints/"), under(r, "log/"); len(manifests) != 2 || len(entries) != 0 {
+			t.Errorf("the checkpoint was left unfinished: %v, %v", manifests, entries)
+		}
+	})
+}

@@ -44,7 +44,7 @@ func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
 			return err
 		}
 	}
-	_, faults, err := survey(ctx, l.cfg.Bucket, at.Number)
+	m, faults, err := survey(ctx, l.cfg.Bucket, at.Number)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,34 @@ func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
 		return l.repairLoss(ctx, faults)
 	}
 	l.atRisk.Store(false)
-	return nil
+	return m.finish(ctx, l.cfg.Bucket)
+}
+
+// unfinished reports whether the log still holds the last entry that a checkpoint covers. Truncation
+// deletes that entry after everything else is written, so the writer is still at work, or has died.
+func (m manifest) unfinished(ctx context.Context, bucket backing.Bucket) (bool, error) {
+	if m == (manifest{}) {
+		return false, nil
+	}
+	return exists(ctx, bucket, numbered(logPrefix, m.Position.Number))
+}
+
+// finish does what a gateway left undone if it died just after it wrote a manifest.
+func (m manifest) finish(ctx context.Context, bucket backing.Bucket) error {
+	unfinished, err := m.unfinished(ctx, bucket)
+	if err != nil || !unfinished {
+		return err
+	}
+	if err := m.write(ctx, bucket); err != nil {
+		return err
+	}
+	return truncate(ctx, bucket, m.Position)
+}
+
+// exists looks for a key without fetching its object.
+func exists(ctx context.Context, bucket backing.Bucket, key string) (bool, error) {
+	page, err := bucket.List(ctx, key, "")
+	return len(page.Entries) > 0 && page.Entries[0].Key == key, err
 }
 
 func (l *Log) repairLoss(ctx context.Context, faults []string) error {
@@ -108,7 +135,13 @@ func missingSince(ctx context.Context, bucket backing.Bucket, m manifest, last u
 	for i := range m.Parts {
 		parts = append(parts, bothCopies(m.partKey(i))...)
 	}
-	if m != (manifest{}) {
+	// A manifest's copy is not lost if it was never written. This is asked before the
+	// manifests are listed, because the writer may finish in between.
+	unfinished, err := m.unfinished(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	if m != (manifest{}) && !unfinished {
 		manifests = bothCopies(numbered(manifestPrefix, m.Position.Number))
 	}
 	for _, group := range []struct {

@@ -1,14 +1,10 @@
 package commitlog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -19,127 +15,143 @@ import (
 )
 
 // Salvaged is a catalog, in memory, made of what is left of the store's history.
+// catalog.Salvager says how the commands after a loss are judged.
 type Salvaged struct {
 	// Lost says what had to be left out. If it is empty, a rebuild needs no help.
 	Lost    []string `json:"lost"`
 	Objects int64    `json:"objects"`
 	Bytes   int64    `json:"bytes"`
-	// Refused counts the commands after a loss that did not take effect. Some were refused the first time too.
-	Refused int64 `json:"refused_commands"`
+	// Doubts lists the commands that may have had another outcome the first time.
+	Doubts []catalog.Doubt `json:"doubts"`
+	// Discarded lists the bytes that the bucket holds and that surviving entries name,
+	// but that no key or upload has now. The sweep will delete them.
+	Discarded []Discard `json:"discarded"`
+	// Ownerless lists the buckets whose own records are lost.
+	Ownerless []string `json:"ownerless_buckets"`
 
-	bucket  backing.Bucket
-	catalog *catalog.Catalog
-	head    catalog.Head
+	bucket   backing.Bucket
+	catalog  *catalog.Catalog
+	salvager *catalog.Salvager
+	number   uint64 // of the last entry that has been replayed, or is known to be lost
 }
 
-// Salvage reads all that is left of the checkpoint and the log, and changes nothing.
+// Discard is one blob that a key or its upload once had.
+type Discard struct {
+	Bucket  string `json:"bucket"`
+	Key     string `json:"key"`
+	Bytes   int64  `json:"bytes"`
+	Segment string `json:"first_segment"`
+}
+
+// Salvage reads all that is left of the checkpoints and the log, and changes nothing.
 // What a lost entry did is undone: a write is gone, and a deleted key is back.
 func Salvage(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
-	s := &Salvaged{Lost: []string{}, bucket: bucket, catalog: catalog.New(memkv.NewWithoutHistory())}
 	m, err := newestCheckpoint(ctx, bucket)
-	if errors.Is(err, ErrIncomplete) || err == nil && m == (manifest{}) {
-		m, err = s.guessManifest(ctx)
-	}
-	if err != nil {
+	lost := []string{}
+	if errors.Is(err, ErrIncomplete) {
+		lost = append(lost, "the newest checkpoint's manifest, which is unreadable")
+	} else if err != nil {
 		return nil, err
 	}
+	s, err := salvageFrom(ctx, bucket, m, lost)
+	if err != nil || len(s.Lost) == 0 {
+		return s, err
+	}
+	// The history may only seem broken because a later checkpoint has lost its manifest.
+	guessed, err := guessManifest(ctx, bucket, m)
+	if err != nil || guessed == (manifest{}) {
+		return s, err
+	}
+	note := fmt.Sprintf("the checkpoint's manifest: the %d parts under %s are taken to be all", guessed.Parts, guessed.Folder)
+	return salvageFrom(ctx, bucket, guessed, []string{note})
+}
+
+func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []string) (*Salvaged, error) {
+	s := &Salvaged{Lost: lost, bucket: bucket, catalog: catalog.New(memkv.NewWithoutHistory()), number: m.Position.Number}
 	if err := s.load(ctx, m); err != nil {
 		return nil, err
 	}
 	if err := s.replay(ctx); err != nil {
 		return nil, err
 	}
-	s.Objects, s.Bytes = s.head.Objects, s.head.Bytes
-	return s, nil
+	findings, err := s.salvager.Finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	head := s.salvager.Head()
+	s.Objects, s.Bytes = head.Objects, head.Bytes
+	s.Doubts, s.Ownerless = findings.Doubts, findings.Ownerless
+	s.Discarded, err = stillStored(ctx, bucket, findings.Dropped)
+	return s, err
 }
 
 // Accept stores the salvaged catalog as the newest checkpoint, from which every rebuild then
 // starts. No catalog of the store may be serving: stillStuck is asked at the last moment.
 // The old log stays until the next checkpoint.
 func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
+	if len(s.Ownerless) > 0 {
+		return fmt.Errorf("nothing was changed: these buckets need an owner: %s", strings.Join(s.Ownerless, ", "))
+	}
 	snapshot, err := s.catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	// The number lies beyond every trace of the old history, and beyond any entry still on its
 	// way. Writes that began before it are refused, since their tombstones may be among the lost.
-	at := s.head.Position
-	at.Number += catalog.Window
+	at := snapshot.Head.Position
+	at.Number = s.number + catalog.Window
 	at.Horizon = at.Number
+	// Stamps must not repeat, so this is the most commands that so many entries can hold.
+	at.Stamp = at.Number * maxBatch
 	return WriteCheckpoint(ctx, s.bucket, at, func(ctx context.Context, visit func(catalog.Pair) error) error {
-		// The receipts go too. They are all older than the window now, and no entry would clear them.
-		err := snapshot.Records(ctx, func(record catalog.Pair) error {
-			if catalog.IsReceipt(record) {
-				return nil
-			}
-			return visit(record)
-		})
-		if err != nil {
+		if err := snapshot.Records(ctx, visit); err != nil {
 			return err
 		}
 		return stillStuck()
 	})
 }
 
-// guessManifest stands in for a manifest that is lost, or returns the zero one if the log needs none.
-// Truncation deletes older parts before it touches the log, so the oldest parts are those of a
-// checkpoint that was finished. Of several tries at one number, the largest is taken.
-func (s *Salvaged) guessManifest(ctx context.Context) (m manifest, err error) {
-	first, err := fetchOne(ctx, s.bucket, 1)
-	if err != nil && !errors.Is(err, ErrIncomplete) {
-		return m, err
+// GiveBucketsTo makes an account the owner of the Ownerless buckets, which are private.
+func (s *Salvaged) GiveBucketsTo(ctx context.Context, account string) error {
+	if err := s.salvager.SetOwner(ctx, s.Ownerless, account); err != nil {
+		return err
 	}
-	unreadable, err := newestKey(ctx, s.bucket)
-	if err != nil || first != nil && unreadable == "" {
-		return m, err
-	}
-	folders := map[string]manifest{}
-	err = backing.Walk(ctx, s.bucket, partPrefix, "", func(e backing.Entry) error {
-		number, ok := numberIn(e.Key, partPrefix)
-		part, err := strconv.Atoi(strings.TrimSuffix(path.Base(e.Key), copySuffix))
-		if ok && err == nil {
-			// Stamps must not repeat, so this is the most commands that so many entries can hold.
-			at := catalog.Position{Number: number, Stamp: number * maxBatch}
-			folders[path.Dir(e.Key)] = manifest{Position: at, Folder: path.Dir(e.Key), Parts: part + 1}
-		}
-		return nil
-	})
-	if err != nil || len(folders) == 0 {
-		return m, err
-	}
-	m = slices.MinFunc(slices.Collect(maps.Values(folders)), func(a, b manifest) int {
-		return cmp.Or(cmp.Compare(a.Position.Number, b.Position.Number), cmp.Compare(b.Parts, a.Parts))
-	})
-	s.Lost = append(s.Lost, fmt.Sprintf("the checkpoint's manifest: the %d parts under %s are taken to be all", m.Parts, m.Folder))
-	return m, nil
+	s.Ownerless = nil
+	return nil
 }
 
 func (s *Salvaged) load(ctx context.Context, m manifest) (err error) {
-	s.head = catalog.Head{Epoch: 1, Ready: true, Position: m.Position}
-	if err := s.catalog.Move(ctx, catalog.Head{}, s.head); err != nil {
+	head := catalog.Head{Epoch: 1, Ready: true, Position: m.Position}
+	if err := s.catalog.Move(ctx, catalog.Head{}, head); err != nil {
 		return err
 	}
+	whole := true
 	for i := range m.Parts {
 		records, err := readEither(ctx, s.bucket, m.partKey(i), parsePart)
 		if errors.Is(err, ErrIncomplete) {
 			s.Lost = append(s.Lost, m.partKey(i)+", with the keys that it held")
+			whole = false
 			continue
 		}
 		if err == nil {
-			err = s.catalog.Load(ctx, s.head, records)
+			err = s.catalog.Load(ctx, head, records)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	s.head, err = s.catalog.Recount(ctx)
+	s.salvager, err = catalog.NewSalvager(ctx, s.catalog, whole)
 	return err
 }
 
 // replay applies the entries that are left, up to the last that is known to have been applied,
 // and from there to the log's end.
 func (s *Salvaged) replay(ctx context.Context) error {
-	applied, err := lastKnownApplied(ctx, s.bucket, s.head.Number+1)
+	applied, err := lastKnownApplied(ctx, s.bucket, s.number+1)
+	if err != nil {
+		return err
+	}
+	known, err := newestMark(ctx, s.bucket)
 	if err != nil {
 		return err
 	}
@@ -147,39 +159,98 @@ func (s *Salvaged) replay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkChain(ctx, entries); err != nil {
-		return err
-	}
-	for _, e := range entries {
-		if e.Number > max(s.head.Number, applied)+1 {
+	s.salvager.Foresee(entries)
+	for _, run := range unbrokenRuns(entries) {
+		if run[0].Number > max(s.number, applied)+1 {
 			break // a gap that was never applied is the end of the log
 		}
-		s.noteLostUpTo(e.Number - 1)
-		if err := s.apply(ctx, e); err != nil {
+		s.noteLostUpTo(run[0].Number - 1)
+		if err := s.replayRun(ctx, run, known); err != nil {
 			return err
 		}
 	}
 	s.noteLostUpTo(applied)
-	s.head.Number = max(s.head.Number, applied)
 	return nil
 }
 
-// checkChain notes the loss of an entry whose number another has taken.
-func (s *Salvaged) checkChain(ctx context.Context, entries []catalog.Entry) error {
-	known, err := newestMark(ctx, s.bucket)
-	unbroken := 0
-	for unbroken < len(entries) && entries[unbroken].Number == s.head.Number+uint64(unbroken)+1 {
-		unbroken++
+// unbrokenRuns cuts entries wherever a number is missing.
+func unbrokenRuns(entries []catalog.Entry) (runs [][]catalog.Entry) {
+	start := 0
+	for i, e := range entries {
+		if i+1 == len(entries) || entries[i+1].Number != e.Number+1 {
+			runs = append(runs, entries[start:i+1])
+			start = i + 1
+		}
 	}
-	if len(s.Lost) == 0 && known.contradicts(s.head.Position, entries[:unbroken]) != nil {
-		s.Lost = append(s.Lost, fmt.Sprintf("an entry up to %s, in whose place there is another", numbered(logPrefix, known.number)))
-	}
-	return err
+	return runs
 }
 
-// survivors returns the readable entries after the head, in order.
+// replayRun applies those of some consecutive entries that were not void.
+//
+// A gap breaks the chain of hashes, but the chain can be followed back from any later point at which
+// its hash is known. A mark is such a point. Without one, the run's longest chain is taken. That is
+// sure to be right if it is longer than the most entries that an appender sends after losing a number.
+func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mark) error {
+	head, last := s.salvager.Head(), run[len(run)-1]
+	if len(s.Lost) == 0 && known.contradicts(head.Position, run) != nil {
+		s.Lost = append(s.Lost, fmt.Sprintf("an entry up to %s, in whose place there is another", numbered(logPrefix, known.number)))
+	}
+	anchor, guessed := mark{}, false
+	switch {
+	case s.number <= known.number && known.number <= last.Number:
+		anchor = known
+	case s.number == head.Number && (head.Number == 0 || head.Hash != catalog.Hash{}):
+		anchor = mark{head.Number, head.Hash} // there is no gap, and no manifest was guessed
+	default:
+		anchor, guessed = endOfLongestChain(run), true
+	}
+	counted := anchor.chainThrough(run)
+	mayBeVoid := guessed && len(counted) <= defaultDepth
+	for _, e := range run {
+		if !counted[e.Number] {
+			s.salvager.Skip(e)
+		} else if err := s.salvager.Apply(ctx, e, mayBeVoid); err != nil {
+			return err
+		}
+	}
+	s.number = last.Number
+	return nil
+}
+
+func endOfLongestChain(run []catalog.Entry) (end mark) {
+	lengths := map[catalog.Hash]int{}
+	for _, e := range run {
+		lengths[e.Hash] = lengths[e.Previous] + 1
+		if lengths[e.Hash] >= lengths[end.hash] {
+			end = mark{e.Number, e.Hash}
+		}
+	}
+	return end
+}
+
+// chainThrough returns the numbers of those consecutive entries that lead to the mark or follow from it.
+func (m mark) chainThrough(run []catalog.Entry) map[uint64]bool {
+	counted := map[uint64]bool{}
+	hash := m.hash
+	for _, e := range slices.Backward(run) {
+		if e.Number <= m.number && e.Hash == hash {
+			counted[e.Number] = true
+			hash = e.Previous
+		}
+	}
+	hash = m.hash
+	for _, e := range run {
+		if e.Number > m.number && e.Previous == hash {
+			counted[e.Number] = true
+			hash = e.Hash
+		}
+	}
+	return counted
+}
+
+// survivors returns the readable entries after the checkpoint, in order.
 func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
-	numbers, err := listNumbers(ctx, s.bucket, logPrefix, s.head.Number+1)
+	numbers, err := listNumbers(ctx, s.bucket, logPrefix, s.number+1)
 	if err != nil {
 		return nil, err
 	}
@@ -212,26 +283,35 @@ func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
 }
 
 func (s *Salvaged) noteLostUpTo(number uint64) {
-	switch first := s.head.Number + 1; {
+	switch first := s.number + 1; {
 	case number == first:
 		s.Lost = append(s.Lost, numbered(logPrefix, first))
 	case number > first:
 		s.Lost = append(s.Lost, numbered(logPrefix, first)+" to "+numbered(logPrefix, number))
 	}
+	s.number = max(s.number, number)
 }
 
-func (s *Salvaged) apply(ctx context.Context, e catalog.Entry) error {
-	if len(s.Lost) == 0 {
-		applied, err := s.catalog.Apply(ctx, s.head, []catalog.Entry{e})
-		s.head = applied.Head
-		return err
+// stillStored leaves out the blobs that were collected before the catalog was lost, as most were.
+func stillStored(ctx context.Context, bucket backing.Bucket, dropped []catalog.Dropped) ([]Discard, error) {
+	all, stored := make([]Discard, len(dropped)), make([]bool, len(dropped))
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(maxReplayWindow)
+	for i, d := range dropped {
+		all[i] = Discard{Bucket: d.Bucket, Key: d.Key, Bytes: d.Blob.Size, Segment: d.Blob.SegmentKeys()[0]}
+		looks.Go(func() (err error) {
+			stored[i], err = exists(ctx, bucket, all[i].Segment)
+			return err
+		})
 	}
-	applied, err := s.catalog.ApplyAfterLoss(ctx, s.head, e)
-	s.head = applied.Head
-	for _, result := range applied.Results {
-		if result.Refusal != 0 {
-			s.Refused++
+	if err := looks.Wait(); err != nil {
+		return nil, err
+	}
+	discards := []Discard{}
+	for i, d := range all {
+		if stored[i] {
+			discards = append(discards, d)
 		}
 	}
-	return err
+	return discards, nil
 }
