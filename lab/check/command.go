@@ -43,6 +43,7 @@ type Command struct {
 	Settings  bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
 	Chores    bool    `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
 	Transfers bool    `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
+	Retries   bool    `help:"Add clients that repeat a failed write as SDKs do, and judge them by what their callers saw."`
 	MinOps    int     `default:"2000" help:"Fail unless so many operations succeed."`
 	MinFaults int     `default:"1" help:"Fail unless so many faults are injected."`
 
@@ -69,7 +70,7 @@ func (*Command) Help() string {
     mayfly check --duration 30m --idle --min-ops 1000000 --min-faults 1000
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
     mayfly check --rivals --settings --up=--gateway-cache=24MiB
-    mayfly check --up=--agents=3
+    mayfly check --retries --up=--agents=3
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
     mayfly check --clocks
     mayfly check --days 3 --time-scale 2880
@@ -145,7 +146,7 @@ func (c *Command) load() traffic.Config {
 	const platformDawdle = 20 * time.Minute
 	return traffic.Config{
 		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Transfers: c.Transfers,
-		Dates: c.Clocks, Aging: c.Days > 0,
+		Retries: c.Retries, Dates: c.Clocks, Aging: c.Days > 0,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }
@@ -154,7 +155,7 @@ func (c *Command) demands() validate.Demands {
 	demands := validate.Demands{
 		SafetyOnly: len(c.Endpoints) > 0, MinOps: c.MinOps, MinFaults: c.MinFaults,
 		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil, Chores: c.Chores, Dates: c.Clocks,
-		Transfers: c.Transfers,
+		Transfers: c.Transfers, Retries: c.Retries,
 	}
 	if c.Storm > 0 {
 		demands.Faults = []string{"instance kill", "instance duplicate"}

@@ -26,6 +26,9 @@ func report(w io.Writer, h *history.History, v *validate.Verdict) {
 	if v.Transfers != (validate.Transfers{}) {
 		fmt.Fprintln(w, v.Transfers)
 	}
+	if v.Retries != (validate.Retries{}) {
+		fmt.Fprintln(w, v.Retries)
+	}
 	if v.Dates != (validate.Dates{}) {
 		fmt.Fprintln(w, v.Dates)
 	}

@@ -102,6 +102,10 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/commitlog/marks.go",
 			"if err != nil || applied < missing {", "if err != nil || applied < missing || true {"},
 			"--slips", validate.RuleLinearizable},
+		// Without the hang-up to cancel it, the write always wins the race that it used to win now and then.
+		{"committing a write that its client has given up", bug{"internal/s3api/call.go",
+			"store.WithWaiting(c.ctx, c.checkWaiting)", "store.WithWaiting(context.WithoutCancel(c.ctx), func() error { return nil })"},
+			"--only=gateway-pause --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"an expiry that deletes a later version", bug{"internal/garbage/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
 			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
@@ -129,6 +133,21 @@ func TestTheLinkTestsCatch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "Superseded", "./internal/link")
+			expect(t, `--- FAIL: .*\n.*`, output, err)
+		})
+	}
+}
+
+// These need a pause within the millisecond after a client was seen waiting, which no fault can aim at.
+func TestTheStoreTestsCatch(t *testing.T) {
+	for name, b := range map[string]bug{
+		"applying a write that was overtaken": {"internal/catalog/fence.go",
+			"others.began >= c.Fence.Wanted {", "others.began > c.Fence.Wanted {"},
+		"renewing a fence without asking the client": {"internal/store/commit.go",
+			"checkWaiting(ctx); err != nil {", "checkWaiting(ctx); err != nil && try == 0 {"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "AnAbandonedWrite", "./internal/store")
 			expect(t, `--- FAIL: .*\n.*`, output, err)
 		})
 	}

@@ -125,6 +125,10 @@ type Op struct {
 	Slow bool `json:"slow,omitempty"`
 	// Crowd marks a request by one of the slow clients of a Stall fault.
 	Crowd bool `json:"crowd,omitempty"`
+	// Try numbers, from 1, the requests of one call by a client that retries. GaveUp means
+	// that such a client stopped waiting for the answer.
+	Try    int  `json:"try,omitempty"`
+	GaveUp bool `json:"gave_up,omitempty"`
 
 	// The answer began to arrive at Answer, and had ended at Return.
 	Call   Time `json:"call"`

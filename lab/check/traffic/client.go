@@ -46,6 +46,7 @@ func (c *client) do(ctx context.Context, op history.Op, send func(context.Contex
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
+	op.GaveUp = errors.Is(err, errGaveUp)
 	w.stop()
 	op.Return = c.recorder.Now()
 	w.locked(func() {

@@ -42,6 +42,8 @@ type Config struct {
 	Chores bool
 	// Transfers adds clients that finish each other's uploads, and one that downloads in ranges.
 	Transfers bool
+	// Retries adds clients that repeat a write until it succeeds, as SDKs do.
+	Retries bool
 	// Dates adds clients that ask by date whether their copy is current.
 	Dates bool
 	// Aging adds a rule that counts days, and a client whose objects it expires.
@@ -106,6 +108,9 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	}
 	if config.Transfers {
 		t.startTransfers(ctx)
+	}
+	if config.Retries {
+		t.startRetriers(ctx)
 	}
 	for i := 0; config.Dates && i < 2*len(t.gateways); i++ {
 		c := t.newClient(i)

@@ -20,7 +20,14 @@ func ifNoneMatch(op *history.Op) *string {
 }
 
 func (c *client) put(ctx context.Context, op history.Op, size int64) history.Op {
-	op.Kind, op.Version, op.Bytes = history.Put, c.contents.fresh(size, false), size
+	op.Version = c.contents.fresh(size, false)
+	return c.putVersion(ctx, op)
+}
+
+// putVersion is put for an op that has its version too.
+func (c *client) putVersion(ctx context.Context, op history.Op) history.Op {
+	size := op.Version.Content.Size()
+	op.Kind, op.Bytes = history.Put, size
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &c.bucket, Key: &op.Key, Metadata: describe(op.Version),

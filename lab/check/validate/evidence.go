@@ -29,6 +29,10 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 		v.Transfers = countTransfers(h)
 		need(min(v.Transfers.AfterFinale, v.Transfers.Ranges) > 0, "a kind of transfer was never done: %v", v.Transfers)
 	}
+	if demands.Retries {
+		hasAgents := slices.ContainsFunc(h.Ops, func(op history.Op) bool { return op.Agent })
+		need(v.Retries.Direct > 0 && (v.Retries.ThroughAgents > 0 || !hasAgents), "retries were not put to the test: %v", v.Retries)
+	}
 	if d := v.Dates; demands.Dates {
 		need(min(d.NotModified, d.SameSecond, d.Skewed) > 0, "dates were not put to the test: %v", d)
 	}

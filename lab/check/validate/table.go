@@ -44,7 +44,8 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 	if inMemory && t.weather.noBucket.cover(op) {
 		t.MemoryOnlyReads++
 	}
-	if op.Outcome.Succeeded() || row == Victim {
+	// A client that gave up has had no answer to judge. The others show how long it would have waited.
+	if op.Outcome.Succeeded() || row == Victim || op.GaveUp {
 		return
 	}
 	switch {

@@ -17,6 +17,7 @@ type Rule string
 // Safety: these hold whatever the faults.
 const (
 	RuleLinearizable Rule = "every key is linearizable: nothing stale, lost or revived"
+	RuleNotUndone    Rule = "a write that was given up never undoes a later call"
 	RuleRightBytes   Rule = "every byte and header belongs to one written version"
 	RuleDurable      Rule = "every key can be read at the end"
 	RuleDatesRise    Rule = "a key's Last-Modified never goes back"
@@ -57,8 +58,8 @@ type Demands struct {
 	NeedsMemory, NeedsGC bool
 	// Soak is for a run that has had time for every long episode.
 	Soak bool
-	// Chores and Transfers are for a run with those clients.
-	Chores, Transfers bool
+	// Chores, Transfers and Retries are for a run with those clients.
+	Chores, Transfers, Retries bool
 	// Crowd is the size of each crowd of slow clients.
 	Crowd int
 	// Dates is for a run with skewed clocks.
@@ -110,6 +111,7 @@ type Verdict struct {
 	Chores                                   Chores
 	Transfers                                Transfers
 	Dates                                    Dates
+	Retries                                  Retries
 }
 
 // Judge checks everything.
@@ -117,6 +119,7 @@ func Judge(h *history.History, demands Demands) *Verdict {
 	v := &Verdict{ByRow: map[Row]Tally{}}
 	v.checkAnswers(h)
 	v.checkOrder(h)
+	v.checkCalls(h)
 	v.checkDates(h)
 	v.checkAudit(h)
 	if !demands.SafetyOnly {
