@@ -321,3 +321,15 @@ could panic if it turned cold just as memory ran short (`AStreamThatTurnsColdInA
 | `storetest`, and so the tests of the store and of garbage | They commit through a member's `Host`, as a gateway does. |
 | `TestDamageStopsARebuild` | Its catalog of another bucket now has a store's tag. One without a tag could only be an outside etcd of e720583. |
 | the planted bug "a stale catalog read, from a cache of 50 ms" | The same bug, with a lock in place of atomic pointers, since its file no longer imports them. |
+
+## Fences for abandoned writes
+
+Nobody else has checked these yet. No existing limit, timing, workload or seed changed. The simulation's timed tests failed twice, and
+[the store was mended](abandoned-writes.md#wrong-guesses) each time.
+
+| test | change |
+| --- | --- |
+| the checker's table | A request that a client of `--retries` gave up after its own 2 s is not held to succeed. No other client gives up so. |
+| `agent`'s rig; `catalog`'s `everyOp` | The rig can watch its relay, hide a hang-up and hold a write; all are off unless a test asks. A literal names its fields. |
+| drafts of `store`'s `AnAbandonedWriteUndoesNoLaterOne`, and of the tests beside it | They passed, and were then changed with the design: an overtaken plain write now succeeds and releases its bytes, so releases are counted by the test of a crowd, and are no longer among the records that must stay the same. |
+| draft of `validate`'s `ARepeatedWriteIsJudgedByWhatItsCallerSaw` | It failed because its delete began at the very instant at which the PUT returned, which is a legal overlap. The delete now begins a second later. |

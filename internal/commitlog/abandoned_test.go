@@ -1,0 +1,41 @@
+package commitlog_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/object"
+	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
+)
+
+// The log holds a write that was overtaken just as it holds one that took effect. Only
+// its fence tells them apart, so a rebuild and a salvage must both judge the fence.
+func TestNoReplayAppliesAWriteThatWasOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		must(t, r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+		b, err := r.Bucket(t.Context(), "b")
+		must(t, err)
+		put := func(key string, meanwhile func() error) {
+			_, err := r.Put(store.WithWaiting(t.Context(), meanwhile), b.BucketRef, key, object.Attributes{}, object.Condition{}, storetest.Body([]byte(key)))
+			must(t, err)
+			time.Sleep(time.Second)
+		}
+		put("lost", func() error { return nil })
+		lost := slices.Max(under(r, "log/"))
+		put("deleted", func() error { return r.Delete(t.Context(), b.BucketRef, "deleted", object.Condition{}) })
+		put("after", func() error { return nil })
+
+		whole, err := rebuilt(t, without(t, r)).Snapshot(t.Context())
+		must(t, err)
+		bucket := without(t, r, lost)
+		salvaged := acceptLoss(t, bucket, expectRefusal(t, bucket, lost), lost)
+		if got := fmt.Sprint(keysOf(t, whole, "b"), keysOf(t, salvaged, "b")); got != "[after lost] [after]" {
+			t.Error(got)
+		}
+	})
+}
