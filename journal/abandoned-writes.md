@@ -74,3 +74,6 @@ refused for its age and waited again, up to 4.9 s in all, which failed another t
 `store`: `AnAbandonedWriteUndoesNoLaterOne` pauses each kind of write just after its client was seen waiting. `agent`:
 `AWriteThatTheAgentGaveUpCannotReviveADeletedKey` pauses a gateway before the request and after the reply, and hides the hang-up from it.
 `mayfly check --retries` has clients that retry, and judges them by what their callers saw.
+
+It catches the planted bug, in which the gateway always loses the old race. It did not catch the race itself in 662a557, in one run of
+160 s in which 85 calls were repeated. The review needed 800 writers for that, and the checker has eight for each endpoint.
