@@ -74,6 +74,15 @@ func (g *Gate) Starved() bool {
 	return len(g.queue.room.waiting) > 0 && !g.queue.window.slow(time.Now())
 }
 
+// Backlogged reports whether uploads are queueing at the bucket, so that anything else
+// which is asked of the bucket now is taken from the writers.
+func (g *Gate) Backlogged() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	window := &g.queue.window
+	return len(window.started) > 0 && window.strained(time.Now())
+}
+
 // TurnAway fails every write that is waiting. It is for when the bucket is gone:
 // finding that out one windowful after another would take too long.
 func (g *Gate) TurnAway(cause error) {

@@ -39,10 +39,13 @@ type Hub interface {
 	HungUp() <-chan wire.Instance
 }
 
-// Restorer reads a stripe, from memory or else from the bucket, and puts the
-// columns that the directory asks for.
+// Restorer is the data path, as recovery sees it.
 type Restorer interface {
+	// Restore reads a stripe, from memory or else from the bucket, and puts the
+	// columns that the directory asks for.
 	Restore(ctx context.Context, s stripe.Stripe) error
+	// Backlogged reports whether writers are waiting for the bucket.
+	Backlogged() bool
 }
 
 // Config is what a keeper needs. The caller runs the roster and the server.

@@ -80,8 +80,17 @@ func (s *shard) with(f func(p *pool.Pool, now time.Duration)) {
 }
 
 func (s *shard) tick() {
-	for s.with((*pool.Pool).Tick); sleep.For(s.ctx, tickEvery); {
-		s.with((*pool.Pool).Tick)
+	for {
+		backlogged := s.k.restorer.Backlogged()
+		s.with(func(p *pool.Pool, now time.Duration) {
+			if backlogged {
+				p.YieldBucket(now)
+			}
+			p.Tick(now)
+		})
+		if !sleep.For(s.ctx, tickEvery) {
+			return
+		}
 	}
 }
 

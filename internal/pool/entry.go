@@ -56,19 +56,20 @@ func (e *entry) find(in *instance) int {
 }
 
 // held is the number of distinct columns that are stored or on their way.
-func (e *entry) held() int {
-	var columns uint64
-	for _, c := range e.copies {
-		columns |= 1 << c.column
-	}
-	return bits.OnesCount64(columns)
-}
+func (e *entry) held() int { return e.countColumns(func(chunkCopy) bool { return true }) }
 
 // stored is the number of distinct columns that are stored.
-func (e *entry) stored() int {
+func (e *entry) stored() int { return e.countColumns(func(c chunkCopy) bool { return c.stored }) }
+
+// onHealthyInstances is stored, without the columns whose holders are under suspicion.
+func (e *entry) onHealthyInstances() int {
+	return e.countColumns(func(c chunkCopy) bool { return c.stored && c.on.health == healthy })
+}
+
+func (e *entry) countColumns(counts func(chunkCopy) bool) int {
 	var columns uint64
 	for _, c := range e.copies {
-		if c.stored {
+		if counts(c) {
 			columns |= 1 << c.column
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	// Urgencies run from 0, unreadable, through one for each column to spare, to
 	// leisure: nothing is lost, and copies are only being moved or added.
 	leisure = stripe.MaxParity + 1
+	// yieldFor bridges the gaps between the uploads of a backlog. See journal/recovery-source.md.
+	yieldFor = 2 * time.Second
 )
 
 // repair is a stripe's place in recovery.
@@ -40,8 +42,13 @@ type backlog struct {
 	queued   int
 	deferred []*entry // until their retry time
 
-	fills, restores int // under way
+	fills, restores int           // under way
+	yieldUntil      time.Duration // the bucket is left to writers until then
 }
+
+// YieldBucket says that writers are waiting for the bucket. For a while, recovery then
+// rebuilds only what it can decode from memory. The rest is durable, and can wait.
+func (p *Pool) YieldBucket(now time.Duration) { p.backlog.yieldUntil = now + yieldFor }
 
 // Recovering reports whether the shard has use for the recovery budget.
 func (p *Pool) Recovering() bool { return p.backlog.queued > 0 }
@@ -159,7 +166,12 @@ func (p *Pool) rebuild(e *entry) bool {
 	}
 	columns = columns[:min(len(columns), len(open))]
 	readable, requests := e.stored() >= int(e.stripe.Data), fillRequests(e, columns)
+	yielding := p.now < p.backlog.yieldUntil
 	switch {
+	case yielding && e.onHealthyInstances() < int(e.stripe.Data):
+		return true
+	case yielding:
+		return p.restore(e, 0, maxRestores/2)
 	case !readable && !e.repair.restoreFailed:
 		return p.restore(e, int(e.stripe.Data), maxRestores)
 	case readable && p.cfg.RecoverySource == FromParity:

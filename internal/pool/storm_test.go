@@ -226,3 +226,23 @@ func (w *world) doAnything(rng *rand.Rand) {
 		w.takeOver(w.pool.Legacy(), rng.Uint64())
 	}
 }
+
+func TestRecoveryLeavesABackloggedBucketToWriters(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 64, InstanceMemory: 256 << 20}, 100)
+	for _, c := range w.platform.Copies()[:20] {
+		w.killKnown(c)
+	}
+	lost := len(w.known) // a stripe that escapes all twenty is too rare to count
+	for range 20 {
+		w.pool.YieldBucket(w.now())
+		w.advance(time.Second)
+	}
+	left := w.degraded()
+	if w.bucketReads > 0 || left == 0 || left > lost/2 {
+		t.Errorf("during the backlog: %d reads of the bucket, and %d of %d stripes still degraded", w.bucketReads, left, lost)
+	}
+	w.advance(20 * time.Second)
+	if w.degraded() > 0 || w.bucketReads == 0 {
+		t.Errorf("after the backlog: %d reads of the bucket, and %d stripes still degraded", w.bucketReads, w.degraded())
+	}
+}

@@ -149,6 +149,9 @@ func (t *Tier) Stats() Stats {
 // because the bucket is slow do not count, since more memory would not help them.
 func (t *Tier) ShortOfMemory() bool { return t.pieces.hasWaiters() || t.uploads.Starved() }
 
+// Backlogged reports whether this gateway's uploads are queueing at the bucket.
+func (t *Tier) Backlogged() bool { return t.uploads.Backlogged() }
+
 func (t *Tier) openStreams() int64 {
 	return t.streams[short].Load() + t.streams[medium].Load() + t.streams[long].Load() + t.slowStreams.Load()
 }
