@@ -25,6 +25,8 @@ gateways take turns at being unready. [`gateway/reach.go`](../internal/gateway/r
 
 This passed with seed 625384779, on a machine whose load average reached 137. It made two cuts of 20 s. Through agents, none of 26,538 reads failed.
 Of 7,622 writes, 90 got 503, all at times when the checker allows that. On the other gateways nothing failed, and the longest stall was 0.26 s.
+Nearly all those reads came from memory. So one more run, of 20 s with seed 625150994, had no instances and no cache. It passed too, and none of its
+12,464 reads through agents failed.
 
 ## What remains
 
