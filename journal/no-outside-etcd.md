@@ -18,7 +18,7 @@ Up to 662a557 the catalog could also be an etcd that the operator ran, filled by
 | **remove it** | Chosen. The catalog is only an index, so no data lives in that etcd. |
 
 With it went `restore`, three flags for certificates, the gateways' appender and its call between gateways, the handing back of an appender's queue,
-the fallbacks for older versions of etcd, and heads without a store's tag. `mayfly fsck --repair` had an appender of its own, and now commits through the members.
+the guess at an older etcd's quota, and heads without a store's tag. `mayfly fsck --repair` had an appender of its own, and now commits through the members.
 
 ## Moving a store
 
@@ -32,3 +32,9 @@ That bucket is the fixture of `TestAStoreMovesFromAnOutsideEtcdToEmbeddedMembers
 ## What is lost
 
 An operator who already has a managed etcd must now run three more processes. Their disks need no care and no backup.
+
+## A wrong guess
+
+I also removed the scan without streams, whose comment said that it was for an etcd older than 3.7. But a member's rebuild calls its own etcd through an adapter that has no streams either.
+So at 6aa6ba2 a rebuild failed for good if its replay needed a scan. Restarting all members showed that at once, although the tests that I had run passed.
+That scan is back, and `TestAClientInsideTheServerCanScan` holds it.

@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/etcdclient"
@@ -149,6 +151,15 @@ func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, 
 	var found []*mvccpb.KeyValue
 	err = persist(ctx, q.Limit<<4, func(ctx context.Context) (err error) {
 		found, more, err = kv.stream(ctx, q)
+		if status.Code(err) != codes.Unimplemented {
+			return err
+		}
+		// A rebuild calls its member's etcd from inside the process, where there are no streams.
+		reply, err := kv.client.Get(ctx, kv.prefix+q.From,
+			clientv3.WithRange(kv.prefix+q.To), clientv3.WithRev(q.Revision), clientv3.WithLimit(int64(q.Limit)))
+		if err == nil {
+			found, more = reply.Kvs, reply.More
+		}
 		return err
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/catalog/etcdkv"
@@ -16,8 +17,21 @@ import (
 	"mayfly/internal/etcdclient"
 )
 
-// defaultEtcd has etcd's default limits, which are tighter than the members'.
-func defaultEtcd(t *testing.T) catalog.KV {
+// A member's rebuild calls its own etcd through an adapter, which serves no streams.
+func TestAClientInsideTheServerCanScan(t *testing.T) {
+	client := v3client.New(startEtcd(t).Server)
+	defer client.Close()
+	kv := etcdkv.New(client, etcdkv.DefaultPrefix)
+	writes := []catalog.Pair{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("2")}}
+	must(t, kv.Write(t.Context(), catalog.Batch{If: catalog.Pair{Key: "absent"}, Writes: writes}))
+	pairs, more, err := kv.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: "a", To: "z"}, Limit: 1})
+	if err != nil || len(pairs) != 1 || pairs[0].Key != "a" || !more {
+		t.Fatalf("got %v, more %v: %v", pairs, more, err)
+	}
+}
+
+// startEtcd runs one that has etcd's default limits, which are tighter than the members'.
+func startEtcd(t *testing.T) *embed.Etcd {
 	cfg := embed.NewConfig()
 	cfg.Dir, cfg.LogLevel, cfg.UnsafeNoFsync = t.TempDir(), "fatal", true
 	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
@@ -26,6 +40,11 @@ func defaultEtcd(t *testing.T) catalog.KV {
 	must(t, err)
 	t.Cleanup(server.Close)
 	<-server.Server.ReadyNotify()
+	return server
+}
+
+func defaultEtcd(t *testing.T) catalog.KV {
+	server := startEtcd(t)
 	client, err := etcdclient.New(etcdclient.Config{Endpoints: []string{server.Clients[0].Addr().String()}, AnyStore: true})
 	must(t, err)
 	t.Cleanup(func() { client.Close() })
