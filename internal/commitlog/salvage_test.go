@@ -249,6 +249,10 @@ func (h *history) run(entries int, races bool) {
 			h.appendEntry(1 + h.random.IntN(len(h.waiting)))
 		}
 	}
+	h.mark()
+}
+
+func (h *history) mark() {
 	h.objects[fmt.Sprintf("marks/%020d-%x", math.MaxUint64-h.head.Number, h.head.Hash)] = nil
 }
 
@@ -422,5 +426,118 @@ func TestSalvageOfRandomHistoriesWithoutEachEntryInTurn(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// script is a history that a test writes by hand, in the bucket "a". Its commands are fenced.
+type script struct {
+	*history
+	bucket object.BucketRef
+}
+
+func newScript(t *testing.T) script {
+	s := script{history: newHistory(t, 0)}
+	s.fenced = true
+	s.commit("", catalog.CreateBucket{Bucket: object.Bucket{BucketRef: object.BucketRef{Name: "a"}, Owner: "owner"}})
+	b, err := s.catalog.Bucket(t.Context(), "a")
+	must(t, err)
+	s.bucket = b.BucketRef
+	return s
+}
+
+// commit gives an op an entry of its own, ahead of the commands that wait, and returns its number.
+func (s script) commit(key string, op catalog.Op) uint64 {
+	delayed := s.waiting
+	s.waiting = nil
+	s.send(step{name: "a/" + key}, op)
+	s.appendEntry(1)
+	s.waiting = delayed
+	return s.head.Number
+}
+
+func (s script) put(key string) catalog.Put {
+	v := object.Version{Key: key, Digest: object.Digest{ETag: fmt.Sprint("e", s.serial)}}
+	return catalog.Put{Bucket: s.bucket, Version: v, Began: s.head.Number}
+}
+
+func (s script) stampOf(key string) uint64 {
+	found, err := s.catalog.Lookup(s.t.Context(), s.bucket, key)
+	must(s.t, err)
+	return found.Version.Stamp
+}
+
+// These cases are too rare for a few random histories. Each returns the entries to lose.
+func TestSalvageOfShortHistories(t *testing.T) {
+	for name, c := range map[string]struct {
+		write  func(script) []uint64
+		differ []string // the keys that may end otherwise than the first time
+		doubt  string   // what the report must say of the key "k", if anything
+	}{
+		"the lost write kept a bucket from being deleted": {
+			write: func(s script) []uint64 {
+				lost := s.commit("lost", s.put("lost"))
+				s.commit("", catalog.DeleteBucket{Bucket: s.bucket})
+				content := stripe.NewContentID()
+				u := upload{s.bucket, object.Upload{Key: "k", ID: object.NewUploadID(time.Unix(1, 0), content)}}
+				s.commit("", catalog.CreateUpload{Bucket: u.bucket, Upload: u.Upload})
+				return []uint64{lost}
+			},
+			differ: []string{"a/lost"},
+		},
+		"the stamp of a stale expiry is that of the next version, now that one command is lost": {
+			write: func(s script) []uint64 {
+				lost := s.commit("lost", s.put("lost"))
+				s.commit("k", s.put("k"))
+				expiry := catalog.Delete{Bucket: s.bucket, Key: "k", If: object.Condition{Stamp: s.stampOf("k")}}
+				s.commit("k", s.put("k"))
+				s.commit("k", expiry)
+				return []uint64{lost}
+			},
+			differ: []string{"a/lost"},
+		},
+		"the lost write had overtaken an abandoned delete": {
+			write: func(s script) []uint64 {
+				s.send(step{name: "a/k"}, catalog.Delete{Bucket: s.bucket, Key: "k"})
+				lost := s.commit("k", s.put("k"))
+				s.waiting[0].ID.Seen = lost // its gateway was paused before it gave the command an id
+				s.appendEntry(1)
+				return []uint64{lost}
+			},
+			differ: []string{"a/k"}, doubt: "applied",
+		},
+		"a surviving delete has overtaken an abandoned write": {
+			write: func(s script) []uint64 {
+				lost := s.commit("lost", s.put("lost"))
+				s.send(step{name: "a/k"}, s.put("k"))
+				s.commit("k", catalog.Delete{Bucket: s.bucket, Key: "k"})
+				s.appendEntry(1)
+				return []uint64{lost}
+			},
+			differ: []string{"a/lost"}, doubt: "left out, because another write overtook it",
+		},
+		"nothing shows whether the entry between two gaps was void": {
+			write: func(s script) []uint64 {
+				first := s.commit("lost", s.put("lost"))
+				s.send(step{name: "a/k"}, s.put("k"))
+				s.appendVoid()
+				return []uint64{first, s.commit("lost", s.put("lost"))}
+			},
+			differ: []string{"a/lost", "a/k"}, doubt: "applied",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			lost := c.write(s)
+			s.mark()
+			o, excused := s.lose(lost...), map[string]bool{}
+			for _, name := range c.differ {
+				excused[name] = true
+			}
+			o.expectSameBut(excused)
+			told := slices.ContainsFunc(o.report.Doubts, func(d catalog.Doubt) bool { return d.Key == "k" && d.Outcome == c.doubt })
+			if c.doubt != "" && !told {
+				o.fail("the report does not say %q", c.doubt)
+			}
+		})
 	}
 }
