@@ -54,10 +54,8 @@ compares every record. Its memory was not measured on a large store, and `--skip
 A flag on the members would stay in their configuration, and accept the next loss too. So `mayfly salvage --accept-loss` is a command. It
 writes what is left as an ordinary checkpoint, and the rebuild needs no special mode.
 
-Replaying across a hole was harder than expected. A bucket's incarnation is the count of commands before it, so after a hole every later
-bucket would get another one, and all writes to it would be refused. Salvage therefore finds buckets by name. It cannot follow the chain of
-hashes either, so it also applies entries that were void; receipts keep their commands from taking effect twice. And it counts copies again,
-since a lost count would let the deletion of one copy take the others' bytes.
+Replaying across a hole was harder than expected. The first version found buckets by name, counted copies again, and otherwise judged
+every command as usual. That destroyed objects whose entries had all survived, and [has been replaced](salvage.md).
 
 ## The sweep's brake
 

@@ -333,3 +333,13 @@ Nobody else has checked these yet. No existing limit, timing, workload or seed c
 | `agent`'s rig; `catalog`'s `everyOp` | The rig can watch its relay, hide a hang-up and hold a write; all are off unless a test asks. A literal names its fields. |
 | drafts of `store`'s `AnAbandonedWriteUndoesNoLaterOne`, and of the tests beside it | They passed, and were then changed with the design: an overtaken plain write now succeeds and releases its bytes, so releases are counted by the test of a crowd, and are no longer among the records that must stay the same. |
 | draft of `validate`'s `ARepeatedWriteIsJudgedByWhatItsCallerSaw` | It failed because its delete began at the very instant at which the PUT returned, which is a legal overlap. The delete now begins a second later. |
+
+## Salvage
+
+No existing test changed. The draft of `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` failed three times, and
+[salvage was mended](salvage.md#what-failed) each time. The draft itself changed in these ways:
+
+| change | why |
+| --- | --- |
+| Bytes that had been released before the loss are no longer excused from the report. | It is stricter, and simpler. |
+| Histories drop a deleted bucket's uploads, as a gateway does, and odd seeds give their commands fences. The seeds are the same, but their histories differ. | Without the drops, a name was refused for ever, which no real log shows. An excuse that the draft had gained for that case was removed again. |

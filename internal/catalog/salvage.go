@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -222,8 +223,8 @@ func (r *Salvager) ownerless(ctx context.Context) ([]string, error) {
 	return append([]string{}, slices.Sorted(maps.Keys(names))...), err
 }
 
-// SetOwner gives an owner to buckets that Finish found to have none.
-func (r *Salvager) SetOwner(ctx context.Context, buckets []string, owner string) error {
+// SetOwner gives an owner, and a date of creation, to buckets that Finish found to have none.
+func (r *Salvager) SetOwner(ctx context.Context, buckets []string, owner string, created time.Time) error {
 	for _, name := range buckets {
 		s := newState(ctx, r.catalog.kv)
 		b := load(s, bucketKey(name), codeBucket)
@@ -234,6 +235,7 @@ func (r *Salvager) SetOwner(ctx context.Context, buckets []string, owner string)
 			b = &object.Bucket{BucketRef: object.BucketRef{Name: name, Incarnation: r.head.Stamp}}
 		}
 		b.Owner = owner
+		b.Created = created
 		if err := r.catalog.kv.Write(ctx, Batch{If: r.head.guard(), Writes: []Pair{BucketRecord(*b)}}); err != nil {
 			return err
 		}

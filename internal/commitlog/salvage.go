@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -113,7 +114,7 @@ func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 
 // GiveBucketsTo makes an account the owner of the Ownerless buckets, which are private.
 func (s *Salvaged) GiveBucketsTo(ctx context.Context, account string) error {
-	if err := s.salvager.SetOwner(ctx, s.Ownerless, account); err != nil {
+	if err := s.salvager.SetOwner(ctx, s.Ownerless, account, time.Now()); err != nil {
 		return err
 	}
 	s.Ownerless = nil
