@@ -70,3 +70,11 @@ What remains: a caller with no key can still fill a server with requests whose b
 **One control character** in a query came back in a header. The agent could not parse that answer, blamed the gateway, and tried the next. Gateways now
 send a space in its place, in every header, since a presigned upload can store one as metadata too. The deeper fault was that a client's request could
 change a gateway's health at all. That mechanism is gone: only probes count, and a request that meets a dead gateway moves on by itself.
+
+## A run that still fails
+
+    mayfly check --seed 962555622 --slow-clients 250 --time-scale 1 --up=--gateway-cache=256MiB
+
+This was run to see whether the new listener harms slow clients. Its first run never rebuilt the catalog, for the reason that d813326 mends. With that fix it
+kept every promise, but failed the rule that a tenth of the bytes must come from instances: they sent 4.2 GB of 45.4. At 662a557 the same run only just passed, with 4.7
+of 47.0. With one run of each, it is not known whether that difference is noise or comes from a change in between.
