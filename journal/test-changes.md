@@ -308,6 +308,7 @@ could panic if it turned cold just as memory ran short (`AStreamThatTurnsColdInA
 | the simulation's members | They run the product's `handover.Watch`, and no longer lend each other their way to the bucket. No limit, load or seed changed. |
 | the planted bug "a leader that knows only its own way to the bucket" | Its line is gone. "A leader that keeps the leadership without the bucket" replaces it, for the same run and rule. |
 | `TestAMemberWritesNothingForAnotherStore` | It lost the case of a leader that writes through another member, since that call no longer exists. |
+| the new tests of `member/handover` | Their draft crashed the race detector, as [the simulation did](#the-simulation-under-the-race-detector). They now run on one thread too, with the same cases and limits. |
 | `etcdkv`'s tests on a plain etcd | Their client sets `AnyStore`, since that etcd names no store. |
 
 ## Without the outside etcd

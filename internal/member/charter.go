@@ -73,7 +73,7 @@ func mayFollow(last, next Charter, takeOver bool) error {
 	switch {
 	case last.Epoch == 0, takeOver:
 		return nil
-	case len(last.Members) == 0:
+	case len(last.Members) == 0 && len(next.Members) > 0:
 		difference = "an outside etcd, which this version no longer uses"
 	case !slices.Equal(last.Members, next.Members), !namesOnly && !slices.Equal(last.Addresses, next.Addresses):
 		difference = fmt.Sprintf("the members %q at %q, and this one has %q at %q", last.Members, last.Addresses, next.Members, next.Addresses)

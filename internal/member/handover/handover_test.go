@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,13 @@ import (
 	"mayfly/internal/member/handover"
 	"mayfly/internal/sleep"
 )
+
+// With two threads the race detector crashes on a fake clock's timers (golang/go#78156).
+// One thread finds the same races, as the simulation of the commit log explains.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)
+	m.Run()
+}
 
 // fate is what happens to one of a member's requests, before the bucket sees it.
 type fate func(ctx context.Context, writes bool) error
