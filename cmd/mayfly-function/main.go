@@ -6,8 +6,9 @@ import (
 	"net"
 
 	"mayfly/internal/function"
+	"mayfly/internal/network/nonblock"
 )
 
 func main() {
-	function.Run(new(net.Dialer).DialContext)
+	function.Run(nonblock.Dialer(new(net.Dialer).DialContext))
 }

@@ -13,9 +13,12 @@ type Writer interface {
 
 // Write writes buffers in as few calls as w allows. It may change the list, but
 // not the bytes.
-func Write(w io.Writer, buffers net.Buffers) (int64, error) {
+func Write(w io.Writer, buffers net.Buffers) (int64, error) { return Drain(w, &buffers) }
+
+// Drain is Write for a caller that may try again: it removes from the list what it has written.
+func Drain(w io.Writer, buffers *net.Buffers) (int64, error) {
 	if many, ok := w.(Writer); ok {
-		return many.WriteBuffers(&buffers)
+		return many.WriteBuffers(buffers)
 	}
 	return buffers.WriteTo(w)
 }

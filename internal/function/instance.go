@@ -14,6 +14,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -24,6 +25,7 @@ import (
 	"github.com/aws/aws-lambda-go/lambda"
 
 	"mayfly/internal/buffer"
+	"mayfly/internal/network/nonblock"
 	"mayfly/internal/wire"
 )
 
@@ -60,6 +62,9 @@ func Run(dial Dial) {
 	if err != nil {
 		log.Fatal(err)
 	}
+	// aws-lambda-go talks to the platform through a copy of the default transport.
+	platform := http.DefaultTransport.(*http.Transport)
+	platform.DialContext = nonblock.Dialer(platform.DialContext)
 	lambda.StartHandlerFunc(func(_ context.Context, w wire.Wake) (wire.Woke, error) {
 		start := time.Now()
 		woke, err := in.Invoke(w)

@@ -12,6 +12,7 @@ import (
 
 	"mayfly/internal/admin"
 	"mayfly/internal/network"
+	"mayfly/internal/network/nonblock"
 	"mayfly/internal/residency"
 	"mayfly/internal/version"
 )
@@ -69,7 +70,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	accepting, stopAccepting := context.WithCancel(ctx)
 	parts.Go(func() error {
 		defer drained()
-		return g.s3.Serve(accepting, l.s3)
+		return g.s3.Serve(accepting, nonblock.Listener(l.s3))
 	})
 	select {
 	case <-stop.Done():

@@ -149,7 +149,7 @@ func (h *Hub) Serve(ctx context.Context, l net.Listener) error {
 // identify reads a socket's hello, and returns nil unless it is a current
 // instance's.
 func (h *Hub) identify(conn net.Conn) *remote {
-	if tcp, ok := underlying(conn).(*net.TCPConn); ok {
+	if tcp, ok := underlying(conn).(interface{ SetKeepAlive(bool) error }); ok {
 		tcp.SetKeepAlive(false) // a frozen instance would not answer
 	}
 	conn.SetDeadline(time.Now().Add(helloTimeout))

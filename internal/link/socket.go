@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"mayfly/internal/buffer"
+	"mayfly/internal/network/nonblock"
 	"mayfly/internal/wire"
 )
 
 // socket is a connection that an instance dialled. Its remote's lock guards it.
 type socket struct {
 	conn     net.Conn
-	plain    plainSocket
 	calls    map[uint32]*call
 	lastCall uint32
 	// Small frames overtake puts, which take the instance milliseconds to read.
@@ -38,7 +38,7 @@ type call struct {
 
 // serve makes conn the instance's socket, and reads it until it breaks.
 func (r *remote) serve(conn net.Conn) {
-	s := &socket{conn: conn, plain: newPlainSocket(conn), calls: map[uint32]*call{}, kick: make(chan struct{}, 1), closed: make(chan struct{})}
+	s := &socket{conn: conn, calls: map[uint32]*call{}, kick: make(chan struct{}, 1), closed: make(chan struct{})}
 	r.update(func() {
 		if r.retired {
 			s.close(ErrSuperseded)
@@ -94,8 +94,8 @@ func (r *remote) receive(s *socket, in *bufio.Reader) error {
 	var body []byte
 	if h.Body > 0 {
 		body = r.hub.buffers.Get(h.Body)
-		n, _ := in.Read(body[:min(len(body), in.Buffered())])
-		if err := s.plain.readFull(in, body[n:]); err != nil {
+		n, _ := in.Read(body[:min(len(body), in.Buffered())]) // the rest bypasses the buffer, which is empty now
+		if err := nonblock.ReadFull(s.conn, body[n:]); err != nil {
 			return err
 		}
 	}
@@ -175,7 +175,7 @@ func (r *remote) write(s *socket) {
 // sendSmall sends a frame from the caller's goroutine if that cannot block.
 func (s *socket) sendSmall(frame []byte) {
 	if !s.writing && len(s.small) == 0 {
-		frame = frame[s.plain.tryWrite(frame):]
+		frame = frame[nonblock.TryWrite(s.conn, frame):]
 	}
 	if len(frame) > 0 {
 		s.small = append(s.small, frame)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"mayfly/internal/network/bulktls"
+	"mayfly/internal/network/nonblock"
 )
 
 const (
@@ -73,7 +74,8 @@ func (c Config) RequireSecret() error {
 
 // Dial opens a plain connection from the source address.
 func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return n.dialer.DialContext(ctx, network, address)
+	conn, err := n.dialer.DialContext(ctx, network, address)
+	return nonblock.Wrap(conn), err
 }
 
 // CheckLink fails if an internal link at address (host:port or URL) would
@@ -111,7 +113,11 @@ func (n *Network) listenForLink(address string) (net.Listener, error) {
 	if err := n.CheckLink(address); err != nil {
 		return nil, err
 	}
-	return Listen(address)
+	listener, err := Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	return nonblock.Listener(listener), nil
 }
 
 func (n *Network) serverTLS(clients tls.ClientAuthType, protocols ...string) *tls.Config {

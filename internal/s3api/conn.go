@@ -11,6 +11,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/buffer"
 	"mayfly/internal/network"
 )
 
@@ -75,7 +76,7 @@ func (c *watchedConn) WriteBuffers(buffers *net.Buffers) (written int64, err err
 			break
 		}
 		var n int64
-		n, err = buffers.WriteTo(c.Conn)
+		n, err = buffer.Drain(c.Conn, buffers)
 		written += n
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
@@ -152,8 +153,8 @@ func (in *incoming) Read(p []byte) (int, error) {
 
 // discard reads the rest of the body, until the deadline.
 func (in *incoming) discard(deadline time.Time) {
-	buffer := make([]byte, 32<<10)
+	scratch := make([]byte, 32<<10)
 	for in.err == nil && time.Now().Before(deadline) {
-		_, _ = in.Read(buffer) // the error is kept in in.err
+		_, _ = in.Read(scratch) // the error is kept in in.err
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mayfly/internal/network/nonblock"
 	"mayfly/lab/counters"
 	"mayfly/lab/scheduler/ledger"
 )
@@ -93,10 +94,7 @@ func (c *Card) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	if c.out != nil {
-		socket = quieten(socket)
-	}
-	return &conn{Conn: socket, card: c, forgets: forgets}, nil
+	return &conn{Conn: nonblock.Wrap(socket), card: c, forgets: forgets}, nil
 }
 
 // limitUnsent stops the kernel from queueing megabytes for a slow reader, which it would later

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"mayfly/internal/buffer"
 )
 
 // corruptSpan tells chunk bytes from headers: a shorter buffer is left alone, and a longer one
@@ -118,10 +120,7 @@ func (c *conn) send(buffers *net.Buffers) (int64, error) {
 	if err := c.awaitLink(&c.writeDeadline); err != nil {
 		return 0, err
 	}
-	if quiet, ok := c.Conn.(quietConn); ok {
-		return quiet.WriteBuffers(buffers)
-	}
-	return buffers.WriteTo(c.Conn)
+	return buffer.Drain(c.Conn, buffers)
 }
 
 // take removes up to limit bytes from the front of buffers.
@@ -142,15 +141,15 @@ func take(buffers *net.Buffers, limit int) (batch net.Buffers, size int) {
 // corrupted spoils copies: the fault is in the card, and the instance's memory stays right.
 func (c *Card) corrupted(buffers net.Buffers) net.Buffers {
 	spoiled := make(net.Buffers, len(buffers))
-	for i, buffer := range buffers {
-		if len(buffer) >= corruptSpan {
-			buffer = bytes.Clone(buffer)
+	for i, b := range buffers {
+		if len(b) >= corruptSpan {
+			b = bytes.Clone(b)
 			c.totals.CorruptedBuffers.Add(1)
-			for at := corruptSpan / 2; at < len(buffer); at += corruptSpan {
-				buffer[at] ^= 1
+			for at := corruptSpan / 2; at < len(b); at += corruptSpan {
+				b[at] ^= 1
 			}
 		}
-		spoiled[i] = buffer
+		spoiled[i] = b
 	}
 	return spoiled
 }

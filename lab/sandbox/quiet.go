@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"io"
-	"net"
 	"os"
 	"syscall"
 	"time"
@@ -42,63 +40,6 @@ func newSleep() func(time.Duration) {
 			return errno != unix.EAGAIN
 		})
 	}
-}
-
-// quietConn is a TCP socket whose reads and writes do not rouse the runtime.
-type quietConn struct {
-	net.Conn
-	raw syscall.RawConn
-}
-
-func quieten(socket net.Conn) net.Conn {
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			return quietConn{socket, raw}
-		}
-	}
-	return socket
-}
-
-func (c quietConn) Read(p []byte) (n int, err error) {
-	if len(p) == 0 {
-		return 0, nil
-	}
-	var errno syscall.Errno
-	err = c.raw.Read(func(fd uintptr) bool {
-		n, errno = rawRead(fd, p)
-		return errno != unix.EAGAIN
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, errno
-	case n == 0:
-		return 0, io.EOF
-	}
-	return n, nil
-}
-
-// WriteBuffers leaves to an ordinary write whatever the kernel does not take at once.
-func (c quietConn) WriteBuffers(buffers *net.Buffers) (int64, error) {
-	vectors := make([]unix.Iovec, len(*buffers))
-	for i, b := range *buffers {
-		vectors[i].Base = unsafe.SliceData(b)
-		vectors[i].SetLen(len(b))
-	}
-	var taken int64
-	c.raw.Control(func(fd uintptr) {
-		n, _, errno := unix.RawSyscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(unsafe.SliceData(vectors))), uintptr(len(vectors)))
-		if errno == 0 {
-			taken = int64(n)
-		}
-	})
-	take(buffers, int(taken))
-	if len(*buffers) == 0 {
-		return taken, nil
-	}
-	rest, err := buffers.WriteTo(c.Conn)
-	return taken + rest, err
 }
 
 func rawRead(fd uintptr, p []byte) (int, syscall.Errno) {

@@ -16,6 +16,7 @@ import (
 
 	"mayfly/internal/function"
 	"mayfly/internal/link"
+	"mayfly/internal/network/nonblock"
 	"mayfly/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func (p *Platform) NewHub() (*link.Hub, string) {
 			return append([]string(nil), p.gateways...)
 		},
 	})
-	go hub.Serve(p.t.Context(), l)
+	go hub.Serve(p.t.Context(), nonblock.Listener(l))
 	return hub, l.Addr().String()
 }
 

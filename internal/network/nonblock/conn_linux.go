@@ -1,0 +1,192 @@
+package nonblock
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+)
+
+// maxVectors is how many buffers go into one system call. Their list then fits on the stack.
+const maxVectors = 128
+
+// Conn is a TCP connection whose reads and writes are not announced to the runtime.
+type Conn struct {
+	*net.TCPConn
+	raw syscall.RawConn
+}
+
+// Wrap returns a *Conn if it is given a TCP connection, and otherwise what it was given.
+func Wrap(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	return &Conn{TCPConn: tcp, raw: raw}
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	var r result
+	err := c.raw.Read(func(fd uintptr) (done bool) {
+		r.n, r.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
+		return r.errno != syscall.EAGAIN
+	})
+	if err != nil || r.errno != 0 {
+		return 0, c.failure("read", err, r.errno)
+	}
+	if r.n == 0 {
+		return 0, io.EOF
+	}
+	return r.n, nil
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(p []byte) (int, error) {
+	n, err := c.WriteBuffers(&net.Buffers{p})
+	return int(n), err
+}
+
+// WriteBuffers implements buffer.Writer.
+func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
+	var r result
+	err := c.raw.Write(func(fd uintptr) (done bool) {
+		r.errno = 0
+		for len(*buffers) > 0 && r.errno == 0 {
+			var n int
+			n, r.errno = writeSome(fd, buffers)
+			r.n += n
+		}
+		return r.errno != syscall.EAGAIN
+	})
+	if err != nil || r.errno != 0 {
+		return int64(r.n), c.failure("write", err, r.errno)
+	}
+	return int64(r.n), nil
+}
+
+// TryWrite writes what the kernel takes at once, and returns how much that was, which is nothing
+// unless conn is a *Conn. It must not be called during another write. Errors are left for an
+// ordinary write to find.
+func TryWrite(conn net.Conn, p []byte) int {
+	c, ok := conn.(*Conn)
+	if !ok {
+		return 0
+	}
+	var n int
+	_ = c.raw.Control(func(fd uintptr) { n, _ = writeSome(fd, &net.Buffers{p}) })
+	return n
+}
+
+// ReadFull fills p with bytes that trickle in. If conn is a *Conn, the kernel wakes the
+// reader only once all have come, and not for each packet.
+func ReadFull(conn net.Conn, p []byte) error {
+	c, ok := conn.(*Conn)
+	if !ok || len(p) == 0 {
+		_, err := io.ReadFull(conn, p)
+		return err
+	}
+	var last result
+	waited := false
+	err := c.raw.Read(func(fd uintptr) (done bool) {
+		for {
+			last.n, last.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
+			p = p[last.n:]
+			if last.errno == syscall.EAGAIN {
+				waited = true
+				wakeAt(fd, len(p))
+				return false
+			}
+			if last.n == 0 || len(p) == 0 {
+				return true
+			}
+		}
+	})
+	if waited {
+		_ = c.raw.Control(func(fd uintptr) { wakeAt(fd, 1) }) // it fails only if the socket is closed
+	}
+	if err != nil || last.errno != 0 {
+		return c.failure("read", err, last.errno)
+	}
+	if len(p) > 0 {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+
+// wakeAt sets how many bytes must have come before the socket counts as readable. Setting it
+// cannot fail on an open TCP socket, and the kernel wakes the reader sooner if memory is short.
+func wakeAt(fd uintptr, bytes int) {
+	value := int32(bytes)
+	syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}
+
+// ReadFrom replaces the one of net.TCPConn, which would write in the ordinary way.
+func (c *Conn) ReadFrom(body io.Reader) (int64, error) {
+	return io.Copy(writerOnly{c}, body)
+}
+
+// writerOnly hides ReadFrom, which io.Copy would call again.
+type writerOnly struct{ conn *Conn }
+
+func (w writerOnly) Write(p []byte) (int, error) { return w.conn.Write(p) }
+
+func (w writerOnly) WriteBuffers(buffers *net.Buffers) (int64, error) {
+	return w.conn.WriteBuffers(buffers)
+}
+
+type result struct {
+	n     int
+	errno syscall.Errno
+}
+
+// writeSome makes one system call, and removes from buffers what it wrote.
+func writeSome(fd uintptr, buffers *net.Buffers) (int, syscall.Errno) {
+	var vectors [maxVectors]syscall.Iovec
+	count := min(len(*buffers), maxVectors)
+	for i, b := range (*buffers)[:count] {
+		vectors[i].Base = unsafe.SliceData(b)
+		vectors[i].SetLen(len(b))
+	}
+	n, errno := call(syscall.SYS_WRITEV, fd, unsafe.Pointer(&vectors), count)
+	left := n
+	for len(*buffers) > 0 && len((*buffers)[0]) <= left {
+		left -= len((*buffers)[0])
+		*buffers = (*buffers)[1:]
+	}
+	if left > 0 {
+		(*buffers)[0] = (*buffers)[0][left:]
+	}
+	return n, errno
+}
+
+func call(number, fd uintptr, memory unsafe.Pointer, count int) (int, syscall.Errno) {
+	for {
+		n, _, errno := syscall.RawSyscall(number, fd, uintptr(memory), uintptr(count))
+		if errno == 0 {
+			return int(n), 0
+		}
+		if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// failure words an error as package net does, since net/http and the AWS SDK look inside.
+// The cause is waitErr if waiting for the socket failed, and errno otherwise.
+func (c *Conn) failure(op string, waitErr error, errno syscall.Errno) error {
+	cause := os.NewSyscallError(op, errno)
+	if waitErr != nil {
+		cause = errors.Unwrap(waitErr)
+	}
+	return &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: cause}
+}

@@ -1,0 +1,20 @@
+//go:build !linux
+
+package nonblock
+
+import (
+	"io"
+	"net"
+)
+
+// Wrap returns the connection as it is: only Linux allows system calls that bypass its C library.
+func Wrap(conn net.Conn) net.Conn { return conn }
+
+// TryWrite writes nothing, and leaves all to an ordinary write.
+func TryWrite(net.Conn, []byte) int { return 0 }
+
+// ReadFull fills p.
+func ReadFull(conn net.Conn, p []byte) error {
+	_, err := io.ReadFull(conn, p)
+	return err
+}
