@@ -53,8 +53,9 @@ func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlo
 	host.Admit(c.Store())
 	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: host})
 	var running sync.WaitGroup
-	running.Go(func() { host.Lead(t.Context(), c) })
-	running.Go(func() { log.Run(t.Context()) })
+	ctx := t.Context() // a fuzz test's may not be asked for once fuzzing has begun
+	running.Go(func() { host.Lead(ctx, c) })
+	running.Go(func() { log.Run(ctx) })
 	t.Cleanup(running.Wait)
 	return log
 }
