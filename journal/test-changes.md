@@ -344,3 +344,10 @@ No existing test changed. The draft of `TestSalvageOfRandomHistoriesWithoutEachE
 | --- | --- |
 | Bytes that had been released before the loss are no longer excused from the report. | It is stricter, and simpler. |
 | Histories drop a deleted bucket's uploads, as a gateway does, and odd seeds give their commands fences. The seeds are the same, but their histories differ. | Without the drops, a name was refused for ever, which no real log shows. An excuse that the draft had gained for that case was removed again. |
+
+## The instances' processor time
+
+| change | why |
+| --- | --- |
+| `storetest.StartLog` takes the test's context before it starts its goroutines, and not in them. | The race detector failed `s3api`'s `FuzzRequest` five times in five, with and without the change under way: asking a fuzz test for its context races with the start of fuzzing. Nothing that it checks has changed. |
+| `linktest` wraps its listener as a gateway does. | Otherwise the tests of `link` and `tier` would not run the code that reads a real instance's replies. |
