@@ -65,7 +65,7 @@ groups:
           summary: A gateway cannot serve. Its /readyz says why.
 
       - alert: MayflyReadsFailing
-        expr: sum(rate(mayfly_s3_failures_total{operation="GetObject"}[2m])) > 0
+        expr: sum(rate(mayfly_s3_failures_total{operation=~"GetObject|ResumeRead"}[2m])) > 0
         labels: {severity: critical}
         annotations:
           summary: Reads are failing, which no loss of instances should cause.

@@ -8,7 +8,8 @@
 //     connection whose other end has proved to be a gateway of this store (greet.go);
 //   - it answers nothing from memory, and keeps no object bytes but those in transit;
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
-//     every byte of it is of the version that the first gateway found (download.go);
+//     every byte of it is of the version that the first gateway found (block.go);
+//   - a download is spread over all gateways (download.go);
 //   - a request that may change something is sent to a gateway once at most (write.go), and
 //     once it has been answered with an error, it cannot undo a later write (waiting.go);
 //   - its memory is bounded, and no client ever waits for memory that another holds.
@@ -21,12 +22,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -62,13 +61,11 @@ type Agent struct {
 	pool        *pool
 	monitor     *monitor
 	buffers     *buffers
-	splits      *semaphore.Weighted // downloads that may have several flows at once
+	window      *window
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
 
-	// spilled counts the bytes of reads that were turned away. It starts at random, so
-	// that agents differ in where they send them.
-	spilled    atomic.Uint64
+	loads      sync.Map // by address, for a trial
 	complaints rate.Sometimes
 }
 
@@ -103,12 +100,11 @@ func New(c Config, log *slog.Logger) (*Agent, error) {
 	signer := newSigner(c)
 	a := &Agent{
 		config: c, log: log, signer: signer, pool: newPool(signer, secure),
-		buffers: newBuffers(memory.buffers), splits: semaphore.NewWeighted(memory.splits),
+		buffers: newBuffers(memory.buffers), window: newWindow(memory.readAhead),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		complaints: rate.Sometimes{Interval: time.Second},
 	}
 	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, log: log}
-	a.spilled.Store(rand.Uint64())
 	return a, nil
 }
 

@@ -10,7 +10,7 @@ import (
 
 const (
 	smallBuffer = 16 << 10
-	largeBuffer = protocol.Frame
+	largeBuffer = 256 << 10
 )
 
 // These were measured with crowds of clients: see journal/agent.md and journal/strangers.md.
@@ -20,18 +20,17 @@ const (
 	// A client's connection takes this much while it has a request under way, small buffers included.
 	perPlainConnection = 80 << 10
 	perTLSConnection   = 128 << 10
-	perSplit           = protocol.Flows * flowBuffers * largeBuffer
 )
 
 // allowances is how an agent's memory is divided.
 type allowances struct {
-	buffers             int64 // bytes
-	splits, connections int64
+	buffers, readAhead int64 // bytes
+	connections        int64
 }
 
 func divideMemory(limit int64, encrypted bool) allowances {
-	a := allowances{buffers: limit / 16, splits: limit / 8 / perSplit}
-	rest := limit - programSize - a.buffers - a.splits*perSplit
+	a := allowances{buffers: limit / 16, readAhead: limit / 5}
+	rest := limit - programSize - a.buffers - a.readAhead
 	a.connections = rest / perPlainConnection
 	if encrypted {
 		a.connections = rest / perTLSConnection
@@ -44,28 +43,39 @@ func divideMemory(limit int64, encrypted bool) allowances {
 type buffers struct {
 	budget *semaphore.Weighted
 	large  sync.Pool // of *[largeBuffer]byte
+	small  sync.Pool // of *[smallBuffer]byte
 }
 
 func newBuffers(budget int64) *buffers {
-	return &buffers{budget: semaphore.NewWeighted(budget), large: sync.Pool{New: func() any { return new([largeBuffer]byte) }}}
+	return &buffers{
+		budget: semaphore.NewWeighted(budget),
+		large:  sync.Pool{New: func() any { return new([largeBuffer]byte) }},
+		small:  sync.Pool{New: func() any { return new([smallBuffer]byte) }},
+	}
 }
 
-// get returns a large buffer if the budget has room, and otherwise a small one.
-func (b *buffers) get() (buffer []byte, release func()) {
+// get returns a large buffer if the budget has room, and otherwise a small one. A slow
+// client always gets a small one.
+func (b *buffers) get(slow bool) (buffer []byte, release func()) {
+	if !slow {
+		if buffer, release, ok := b.tryGet(); ok {
+			return buffer, release
+		}
+	}
+	array := b.small.Get().(*[smallBuffer]byte)
+	return array[:], func() { b.small.Put(array) }
+}
+
+// tryGet returns a large buffer if the budget has room.
+func (b *buffers) tryGet() (buffer []byte, release func(), ok bool) {
 	if !b.budget.TryAcquire(largeBuffer) {
-		return make([]byte, smallBuffer), func() {}
+		return nil, nil, false
 	}
-	buffer, recycle := b.getUncounted()
-	return buffer, func() {
-		recycle()
-		b.budget.Release(largeBuffer)
-	}
-}
-
-// getUncounted returns a large buffer to a caller that has its own allowance.
-func (b *buffers) getUncounted() (buffer []byte, release func()) {
 	array := b.large.Get().(*[largeBuffer]byte)
-	return array[:], func() { b.large.Put(array) }
+	return array[:], func() {
+		b.large.Put(array)
+		b.budget.Release(largeBuffer)
+	}, true
 }
 
 // reserve makes room for a body that is to be held whole, if it can.

@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// quietLimit is how long a gateway may send nothing before its health is looked at.
-	quietLimit = 100 * time.Millisecond
+	// slowWait is how long a client may keep a block waiting. It is under the 2 s for which
+	// read-ahead may be kept.
+	slowWait = 1400 * time.Millisecond
 	// clientCheck is how often a write to a slow client stops, so that its pace is judged.
-	clientCheck = time.Second
+	clientCheck = 400 * time.Millisecond
 
 	// The first renewal must come before the collector can miss the first gateway,
 	// which takes at least 1.7 s from its death. Later ones are well within a lease of 30 s.
@@ -30,171 +31,178 @@ const (
 	leaseHolders = 2
 )
 
+var errNarrow = errors.New("the rest of the download should come as one block")
+
 // download is one object's body on its way to a client.
 //
-// The problem is that the client has been promised a length and an ETag, and then the
-// gateway fails. Asking another for the key could yield a different version. So the
-// first gateway also gives a ticket, which names the very bytes, and the download
-// needs to remember only that and how many bytes the client has. Its source can then
-// be replaced at any byte:
+// The problem: if a whole download came from one gateway, a large one would fill that
+// gateway's link for a second while others stood idle, and so would a few readers of one file.
 //
-//   - If the source breaks, the download resumes elsewhere.
-//   - If the source falls quiet, it is kept, and races any other that route.Search asks.
-//   - If the client is too slow or too fast for the number of flows, the source is
-//     dropped, and the download resumes with another number.
+// So the gateway that is asked first only resolves the key, and answers with a ticket and a
+// plan, which cuts the body into blocks. Consecutive blocks have their homes on consecutive
+// gateways (route.View.Rank). Every download then loads all links alike, and all readers of
+// a block meet at its home, where they share one fetch. A block is in one of three states:
 //
-// For example, gateway A is killed after 70 of 100 MB, and the key has been deleted
-// meanwhile. The agent posts the ticket to B with an offset of 70 MB. The bytes are
-// still in the bucket, because the download has been renewing a lease on two gateways.
+//  1. Planned. It has not been asked for yet.
+//  2. Ahead. It has been asked for, and is being read into memory as far as there is any (ahead.go).
+//  3. First. The client is given what was read ahead, and then the rest as it arrives.
+//
+// For example, a file of 200 MB has 24 blocks. The first 16 are asked for at once, and one more
+// whenever the client has had a block. If the client turns out slow, everything that is ahead
+// is dropped, and the rest of the body comes as one block. A body that comes without a plan
+// is one block from the start. See journal/the-peak.md.
 type download struct {
 	*Agent
-	ctx context.Context
-	key route.Key
+	ctx  context.Context
+	path string
 
 	ticket       string
 	ticketEnds   time.Time // a little before gateways begin to refuse it
 	length, sent int64
-	source       *answer // nil when it has to be replaced
-	maySplit     bool    // it holds one of Agent.splits
-	slow         bool    // the client has been found slow, and not fast since
-	pace         route.Pace
+	waited       time.Duration // for the client, in all
+
+	plan    protocol.Plan // the blocks that have not been asked for
+	asked   int64         // the offset at which those begin
+	first   *block
+	ahead   []*readAhead
+	planned bool          // the body comes in the plan's blocks
+	since   time.Duration // waited, as it was when the first block was asked for
 }
 
-func (d *download) close() {
-	d.source.close()
-	d.releaseSplit()
-}
-
-func (d *download) reserveSplit() {
-	d.maySplit = d.maySplit || d.splits.TryAcquire(1)
-}
-
-func (d *download) releaseSplit() {
-	if d.maySplit {
-		d.maySplit = false
-		d.splits.Release(1)
-	}
-}
-
-func (d *download) adopt(source *answer) {
-	d.source = source
-	if source.flows == nil || !source.flows.split() {
-		d.releaseSplit()
-	}
-}
-
-func (d *download) dropSource() {
-	d.source.close()
-	d.source = nil
-}
-
-// serve sends the status and the body of the first answer.
-func (d *download) serve(w http.ResponseWriter) error {
-	d.ticket = d.source.Header.Get(protocol.TicketHeader)
-	d.length = d.source.flows.length
-	d.ticketEnds = time.Now().Add(protocol.TicketLife(d.length) - ticketMargin)
-	ctx, stopRenewing := context.WithDeadline(d.ctx, d.ticketEnds)
-	defer stopRenewing()
-	defer time.AfterFunc(firstRenewal, func() { d.keepRenewing(ctx) }).Stop()
-
-	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
-	w.WriteHeader(d.source.StatusCode)
-	return writeToSocket(w, func(client *net.TCPConn) (int64, error) {
-		for d.sent < d.length {
-			if err := d.step(client); err != nil {
-				return d.sent, err
-			}
+// begin takes over the first gateway's answer, and returns once bytes are on their way.
+func (d *download) begin(found *answer, key route.Key) (err error) {
+	d.planned = found.Header.Get(protocol.PlanHeader) != ""
+	if d.planned {
+		found.close()
+		d.plan, err = protocol.ParsePlan(found.Header.Get(protocol.PlanHeader))
+		if err != nil {
+			return err
 		}
-		return d.sent, nil
+		for _, length := range d.plan.Lengths {
+			d.length += length
+		}
+		d.first = d.nextBlock()
+		d.topUp()
+	} else {
+		d.length = found.ContentLength
+		d.first = d.newBlock(key, 0, d.length)
+		d.first.source = found
+	}
+	d.ticketEnds = time.Now().Add(protocol.TicketLife(d.length) - ticketMargin)
+	time.AfterFunc(firstRenewal, d.keepRenewing)
+	return d.first.open()
+}
+
+func (d *download) newBlock(key route.Key, from, to int64) *block {
+	return &block{Agent: d.Agent, ctx: d.ctx, ticket: d.ticket, key: key, next: from, end: to}
+}
+
+// nextBlock takes a block off the plan.
+func (d *download) nextBlock() *block {
+	b := d.newBlock(route.KeyOf(d.path, uint64(d.plan.First)), d.asked, d.asked+d.plan.Lengths[0])
+	d.asked = b.end
+	d.plan = protocol.Plan{First: d.plan.First + 1, Lengths: d.plan.Lengths[1:]}
+	return b
+}
+
+// topUp asks for blocks until the window is full. One block ahead is always within it.
+func (d *download) topUp() {
+	window := d.window.share(d.path)
+	for len(d.plan.Lengths) > 0 {
+		full := len(d.ahead) > 0 && d.asked+d.plan.Lengths[0]-d.sent > window
+		if full || !d.window.blocks.TryAcquire(1) {
+			return
+		}
+		d.ahead = append(d.ahead, d.window.start(d.nextBlock(), d.waited))
+	}
+}
+
+// close drops all blocks.
+func (d *download) close() {
+	if d.first != nil {
+		d.first.close()
+	}
+	for _, a := range d.ahead {
+		a.drop()
+	}
+	d.first = nil
+	d.ahead = nil
+}
+
+// serve sends the status and the body.
+func (d *download) serve(w http.ResponseWriter, status int) error {
+	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
+	w.WriteHeader(status)
+	return writeToSocket(w, func(client *net.TCPConn) (int64, error) {
+		err := d.sendBlocks(client)
+		if errors.Is(err, errNarrow) {
+			d.close()
+			d.planned = false
+			d.first = d.newBlock(route.KeyOf(d.path, uint64(d.plan.First)), d.sent, d.length)
+			err = d.sendFirst(client)
+		}
+		if err != nil && d.ctx.Err() == nil {
+			d.complaints.Do(func() { d.log.Warn("a read failed in mid-body", "sent", d.sent, "error", err) })
+		}
+		return d.sent, err
 	})
 }
 
-func (d *download) step(client *net.TCPConn) error {
-	began := time.Now()
-	if err := d.fill(); err != nil {
-		if d.ctx.Err() == nil {
-			d.complaints.Do(func() { d.log.Warn("a read failed in mid-body", "sent", d.sent, "error", err) })
-		}
-		return err
-	}
-	d.pace.Fetched(time.Since(began))
-	return d.drain(client)
-}
-
-// fill returns once the source holds bytes for the client, having replaced it if need be.
-func (d *download) fill() error {
+func (d *download) sendBlocks(client *net.TCPConn) error {
 	for {
+		if err := d.sendFirst(client); err != nil || d.sent == d.length {
+			return err
+		}
+		if len(d.ahead) == 0 { // other downloads have the whole window
+			d.first = d.nextBlock()
+			d.since = d.waited
+			d.topUp()
+			continue
+		}
+		d.topUp()
+		next := d.ahead[0]
+		d.since = next.waited
 		var err error
-		if d.source != nil {
-			err = d.source.flows.fill(time.Now().Add(quietLimit))
-			if err == nil {
-				return nil
-			}
-		}
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			d.log.Debug("resuming a read", "gateway", d.source.address, "sent", d.sent, "error", err)
-			d.dropSource()
-		}
-		if err := d.findSource(); err != nil {
+		d.first, err = next.finish(func(frame []byte) error { return d.give(client, frame) })
+		d.ahead = d.ahead[1:]
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// findSource waits for the present source, if there is one, or for another to resume.
-func (d *download) findSource() error {
-	s := d.newSearch(d.ctx, d.key)
-	if quiet := d.source; quiet != nil {
-		d.source = nil // the search closes it, unless it wins
-		s.start(quiet.address, func(ctx context.Context, _ string) (*answer, error) { return await(ctx, quiet) })
+// sendFirst passes the rest of the first block on as it arrives.
+func (d *download) sendFirst(client *net.TCPConn) error {
+	for slow := false; !d.first.done(); {
+		buffer, release := d.buffers.get(slow)
+		// TLS yields 16 KiB at a time, which is too little for a write.
+		n, err := d.first.read(buffer, d.pool.tls != nil)
+		before := d.waited
+		if err == nil {
+			err = d.give(client, buffer[:n])
+		}
+		release()
+		if err != nil {
+			return err
+		}
+		slow = d.waited-before > quietLimit
 	}
-	offset, split, slow := d.sent, d.maySplit, d.slow
-	found, err := s.run(func(ctx context.Context, address string) (*answer, error) {
-		return d.resume(ctx, address, offset, split, slow)
-	})
-	if err == nil {
-		d.adopt(found)
-	}
-	return err
+	return nil
 }
 
-// await returns a source once it holds bytes.
-func await(ctx context.Context, source *answer) (*answer, error) {
-	stop := context.AfterFunc(ctx, source.flows.interrupt)
-	err := source.flows.fill(time.Time{})
-	if !stop() || err != nil {
-		source.close()
-		return nil, explain(ctx, source.address, err)
-	}
-	return source, nil
-}
-
-// resume asks a gateway for the body from an offset on. A refusal is an error and not
-// an answer, because it is too late to pass it to the client.
-func (d *download) resume(ctx context.Context, address string, offset int64, split, slow bool) (*answer, error) {
-	r := d.signer.own(http.MethodPost, address, protocol.ResumePath, d.ticket)
-	r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
-	if split {
-		r.header.Set(protocol.SplitHeader, "1")
-	}
-	found, err := d.fetch(ctx, address, r, fetchMode{resumes: true, slow: slow})
-	if err != nil {
-		return nil, err
-	}
-	if found.flows == nil || found.flows.length != d.length-offset {
-		found.close()
-		return nil, refusal(address, found.Response, found.whole)
-	}
-	return found, nil
-}
-
-// drain gives the client what the source holds, or drops the source to change its flows.
-func (d *download) drain(client *net.TCPConn) error {
-	for progress := time.Now(); ; {
+// give writes to the client. It returns errNarrow if the client is too slow for blocks, or
+// if the ticket will soon be too old to ask for any.
+func (d *download) give(client *net.TCPConn, bytes []byte) error {
+	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()
+		if d.planned && (d.waited-d.since >= slowWait || began.After(d.ticketEnds)) {
+			return errNarrow
+		}
 		_ = client.SetWriteDeadline(began.Add(clientCheck)) // a dead connection fails the write
-		n, err := d.source.flows.drain(client)
-		d.sent += n
+		n, err := client.Write(bytes)
+		bytes = bytes[n:]
+		d.sent += int64(n)
+		d.waited += time.Since(began)
 		if n > 0 {
 			progress = time.Now()
 		}
@@ -202,42 +210,21 @@ func (d *download) drain(client *net.TCPConn) error {
 		if err != nil && !slow {
 			return err
 		}
-		if d.sent < d.length {
-			d.change(d.pace.Gave(n, time.Since(began), d.length-d.sent))
-		}
-		if !slow || d.source == nil {
-			return nil
-		}
 	}
+	return nil
 }
 
-func (d *download) change(c route.Change) {
-	switch {
-	case time.Now().After(d.ticketEnds): // the source could not be replaced
-	case c == route.Narrow && d.source.flows.costly:
-		d.slow = true
-		d.dropSource()
-		d.releaseSplit()
-	case c == route.Widen && !d.source.flows.split():
-		d.slow = false
-		d.reserveSplit()
-		if d.maySplit {
-			d.dropSource()
-		}
-	}
-}
-
-// keepRenewing keeps the ticket's bytes in the bucket, until ctx ends.
-func (d *download) keepRenewing(ctx context.Context) {
-	key := route.KeyOf(d.ticket, 0)
-	for {
+// keepRenewing keeps the ticket's bytes in the bucket, until the download or the ticket ends.
+func (d *download) keepRenewing() {
+	ctx, cancel := context.WithDeadline(d.ctx, d.ticketEnds)
+	defer cancel()
+	key := route.AnyKey()
+	for ctx.Err() == nil {
 		pause := laterRenewal
 		if !d.renew(ctx, key) {
 			pause = firstRenewal
 		}
-		if !sleep.For(ctx, pause) {
-			return
-		}
+		sleep.For(ctx, pause)
 	}
 }
 

@@ -62,7 +62,7 @@ func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, bod
 	return err
 }
 
-func (t *repeatingTier) Open(_ context.Context, blobs []stripe.Blob, offset, length int64, _ bool) (store.Stream, error) {
+func (t *repeatingTier) Open(_ context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
 	block, _ := t.blocks.Load(blobs[0])
 	return &pattern{block.([]byte), offset, offset + length}, nil
 }

@@ -33,7 +33,7 @@ const (
 
 // pool keeps connections to gateways, and hands out only those whose other end has
 // proved to be one (greet.go). net/http's own client will not do: it repeats
-// some requests by itself, and it hides the socket, from which bodies are spliced.
+// some requests by itself, and it hides which connection a request is sent on.
 type pool struct {
 	signer  *signer
 	store   atomic.Value // the Cluster of the first status that was proved

@@ -1,35 +1,22 @@
 package agent
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 )
 
-// spillRun is how many bytes of crowded objects go to one gateway before the agent
-// picks another. Within a run, one client's ranges still meet.
-const spillRun = 64 << 20
-
-// longRange is the shortest range that is split. A client that asks for shorter ones,
-// as the AWS CLI does, has several flows of its own.
-const longRange = 16 << 20
-
-// answer is a gateway's answer, as far as it has been read. Its body is in one of three places.
+// answer is a gateway's answer, as far as it has been read. Its body is in one of two places.
 type answer struct {
 	*http.Response
 	address string
 
 	whole []byte // in memory, and the connection has been given back
-	flows *flows // an object's bytes, to be taken from their connections
-	conn  *conn  // anything else, in Response.Body
+	conn  *conn  // still on the connection
 
 	release func() // of the memory for whole
 }
@@ -38,8 +25,6 @@ type answer struct {
 func (r *answer) close() {
 	switch {
 	case r == nil:
-	case r.flows != nil:
-		r.flows.close()
 	case r.conn != nil:
 		r.conn.close()
 	case r.release != nil:
@@ -48,91 +33,132 @@ func (r *answer) close() {
 	}
 }
 
+// holds reports whether the answer is a success whose body has that length, and is yet to be read.
+func (r *answer) holds(length int64) bool {
+	return r.StatusCode == http.StatusOK && r.conn != nil && r.ContentLength == length
+}
+
+// crowded reports whether the gateway has sent the agent elsewhere.
+func (r *answer) crowded() bool { return r.StatusCode == http.StatusMisdirectedRequest }
+
+// refused reports whether the gateway has failed in a way that another might not.
+func (r *answer) refused() bool {
+	return r.StatusCode == http.StatusInternalServerError || r.StatusCode == http.StatusServiceUnavailable
+}
+
 // read serves a request that changes nothing, and so may be sent to several gateways.
 func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
-	d := &download{Agent: a, ctx: r.Context()}
-	defer d.close()
 	first, last, ranged := parseRange(r.Header.Get("Range"))
-	d.key = keyOf(r, uint64(first/protocol.Block))
+	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
 		request = request.with(protocol.HolderHeader, a.config.AccessKey)
-		// htslib hangs up after a header or a region, with or without a range. More flows
-		// would fetch more in vain. If it does read on fast, the download widens later.
+		// htslib hangs up after a header or a region, with or without a range. Blocks
+		// would be fetched in vain.
 		skims := ranged && last < 0 || strings.Contains(r.UserAgent(), "htslib")
-		if !skims && (!ranged || last-first+1 >= longRange) {
-			d.reserveSplit()
+		if !skims && trial("SPREAD", 1) > 0 {
+			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}
+		defer a.window.join(r.URL.Path)()
 	}
-	found, err := d.begin(request, r.URL.Path)
-	if err != nil {
+	key := keyOf(r, block)
+	found, err := a.askHome(r.Context(), key, func(ctx context.Context, address string, spill bool) (*answer, error) {
+		return a.fetch(ctx, address, request, spill)
+	})
+	switch {
+	case err != nil:
 		a.unavailable(w, r, err)
 		return
-	}
-	d.adopt(found)
-	copyHeaders(w, found.Response)
-	switch {
-	case found.flows != nil:
-		err = d.serve(w)
-	case found.conn != nil:
-		defer context.AfterFunc(r.Context(), found.conn.close)()
-		w.WriteHeader(found.StatusCode)
-		err = relayBody(w, found.Body)
+	case found.StatusCode/100 == 2 && found.Header.Get(protocol.TicketHeader) != "":
+		err = a.download(w, r, found, key)
 	default:
-		w.WriteHeader(found.StatusCode)
-		_, _ = w.Write(found.whole) // a client that has left needs no answer
+		err = relay(w, r, found)
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // net/http's way to break the connection, so that the body never looks whole
 	}
 }
 
-// begin asks the gateway where the object's readers meet, and another if they are too many.
-func (d *download) begin(r request, path string) (*answer, error) {
-	if d.maySplit {
-		r = r.with(protocol.SplitHeader, "1")
+// download serves an object's bytes. It returns an error only if the body has begun.
+func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, key route.Key) error {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, ticket: found.Header.Get(protocol.TicketHeader)}
+	defer d.close()
+	if err := d.begin(found, key); err != nil {
+		a.unavailable(w, r, err)
+		return nil
 	}
-	ask := func(r request) (*answer, error) {
-		return d.newSearch(d.ctx, d.key).run(func(ctx context.Context, address string) (*answer, error) {
-			return d.fetch(ctx, address, r, fetchMode{})
-		})
+	copyHeaders(w, found.Response)
+	return d.serve(w, found.StatusCode)
+}
+
+// relay passes on any other answer.
+func relay(w http.ResponseWriter, r *http.Request, found *answer) error {
+	defer found.close()
+	copyHeaders(w, found.Response)
+	w.WriteHeader(found.StatusCode)
+	if found.conn == nil {
+		_, _ = w.Write(found.whole) // a client that has left needs no answer
+		return nil
 	}
-	found, err := ask(r.with(protocol.SpillHeader, "1"))
-	if err != nil || found.Header.Get(protocol.CrowdedHeader) == "" {
+	defer context.AfterFunc(r.Context(), found.conn.close)()
+	return relayBody(w, found.Body)
+}
+
+// askHome asks the gateway where the readers of a block meet. If they are too many there, it
+// asks one at random, which may not turn it away.
+func (a *Agent) askHome(ctx context.Context, key route.Key, ask func(ctx context.Context, address string, spill bool) (*answer, error)) (*answer, error) {
+	search := func(key route.Key, spill bool) (*answer, error) {
+		return a.newSearch(ctx, key).run(func(ctx context.Context, address string) (*answer, error) { return ask(ctx, address, spill) })
+	}
+	if trial("LOAD", 0) > 0 { // the rival: the less busy of two gateways, whatever the key
+		load := func(k route.Key) int {
+			for _, g := range a.monitor.view().Rank(k) {
+				n, _ := a.loads.LoadOrStore(g.Address, 0)
+				return n.(int)
+			}
+			return 0
+		}
+		one, other := route.AnyKey(), route.AnyKey()
+		if load(other) < load(one) {
+			one = other
+		}
+		return search(one, false)
+	}
+	found, err := search(key, true)
+	if err != nil || !found.crowded() {
 		return found, err
 	}
 	found.close()
-	length, _ := strconv.ParseUint(found.Header.Get(protocol.CrowdedHeader), 10, 64) // 0 only prolongs a run
-	d.key = route.KeyOf(path, d.spilled.Add(length)/spillRun)
-	return ask(r)
-}
-
-type fetchMode struct {
-	resumes bool // the request is for the rest of a ticket's bytes
-	slow    bool // its client has been found slow
+	return search(route.AnyKey(), false)
 }
 
 // fetch sends a request, and reads enough of the answer that a later failure of the
-// gateway can be hidden: all of it, unless it comes with a ticket or resumes one.
-// Only a long listing that finds the memory taken is passed on unprotected.
-func (a *Agent) fetch(ctx context.Context, address string, r request, mode fetchMode) (*answer, error) {
+// gateway can be hidden: all of it, unless its body is a ticket's bytes. Only a long
+// listing that finds the memory taken is passed on unprotected.
+func (a *Agent) fetch(ctx context.Context, address string, r request, spill bool) (*answer, error) {
+	if spill {
+		r = r.with(protocol.SpillHeader, "1")
+	}
 	c, response, err := a.pool.send(ctx, address, r)
 	if err != nil {
 		return nil, err
 	}
 	found := &answer{Response: response, address: address}
-	if response.StatusCode/100 == 2 && (mode.resumes || response.Header.Get(protocol.TicketHeader) != "") {
-		found.flows, err = a.joinFlows(ctx, c, response, mode.slow)
-		if err != nil {
-			return nil, err
-		}
-		return found, nil
+	if load, err := strconv.Atoi(response.Header.Get("Mayfly-Load")); err == nil {
+		a.loads.Store(address, load)
 	}
 	size := response.ContentLength
 	if response.Body == http.NoBody {
 		size = 0
 	}
+	ofTicket := r.target == protocol.ResumePath || response.Header.Get(protocol.TicketHeader) != ""
+	if size < 0 || size > 0 && ofTicket && response.StatusCode/100 == 2 {
+		found.conn = c
+		return found, nil
+	}
 	release, fits := a.buffers.reserve(size)
-	if size < 0 || !fits {
+	if !fits {
 		found.conn = c
 		return found, nil
 	}
@@ -146,50 +172,14 @@ func (a *Agent) fetch(ctx context.Context, address string, r request, mode fetch
 	return found, nil
 }
 
-// joinFlows opens the other flows of a body that is split. If it fails, it closes the first too.
-func (a *Agent) joinFlows(ctx context.Context, first *conn, head *http.Response, slow bool) (*flows, error) {
-	transfer := head.Header.Get(protocol.TransferHeader)
-	if transfer == "" {
-		return a.newFlows(head.ContentLength, []*conn{first}, []*http.Response{head}, slow)
-	}
-	conns, heads := [protocol.Flows]*conn{first}, [protocol.Flows]*http.Response{head}
-	var errs [protocol.Flows]error
-	var length int64
-	length, errs[0] = strconv.ParseInt(head.Header.Get(protocol.LengthHeader), 10, 64)
-	join := a.signer.own(http.MethodGet, first.address, protocol.JoinPath, "").with(protocol.TransferHeader, transfer)
-	var joining sync.WaitGroup
-	for i := 1; i < protocol.Flows; i++ {
-		joining.Go(func() {
-			conns[i], heads[i], errs[i] = a.pool.send(ctx, first.address, join.with(protocol.FlowHeader, strconv.Itoa(i)))
-			if errs[i] == nil && (heads[i].StatusCode != http.StatusOK || heads[i].ContentLength != protocol.Share(length, i)) {
-				errs[i] = fmt.Errorf("gateway %s answered %s for a flow", first.address, heads[i].Status)
-			}
-		})
-	}
-	joining.Wait()
-	if err := cmp.Or(errs[:]...); err != nil {
-		closeAll(conns[:])
-		return nil, err
-	}
-	return a.newFlows(length, conns[:], heads[:], slow)
-}
-
-func closeAll(conns []*conn) {
-	for _, c := range conns {
-		if c != nil {
-			c.close()
-		}
-	}
-}
-
-// keyOf says which requests should meet on a gateway: those for one share of one
+// keyOf says which requests should meet on a gateway: those for one block of one
 // object. Listings, and other calls on a bucket, have nothing to share.
-func keyOf(r *http.Request, share uint64) route.Key {
+func keyOf(r *http.Request, block uint64) route.Key {
 	_, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	if key == "" && r.URL.RawQuery != "" {
-		return route.Key(rand.Uint64())
+		return route.AnyKey()
 	}
-	return route.KeyOf(r.URL.Path, share)
+	return route.KeyOf(r.URL.Path, block)
 }
 
 // parseRange reads "bytes=FIRST-LAST", where last is -1 if it is left out. This only

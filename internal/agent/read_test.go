@@ -11,8 +11,9 @@ import (
 	"mayfly/internal/agent/protocol"
 )
 
-// long is more than all the sockets between a gateway and a client hold.
-const long = 40<<20 + 12345
+// long is more than an agent reads ahead and all the sockets between a gateway and a client hold.
+// It has ten blocks.
+const long = 96<<20 + 12345
 
 func eachTransport(t *testing.T, test func(t *testing.T, tls bool)) {
 	t.Parallel()
@@ -22,9 +23,10 @@ func eachTransport(t *testing.T, test func(t *testing.T, tls bool)) {
 
 func TestBodiesOfEverySizeArriveWhole(t *testing.T) {
 	eachTransport(t, func(t *testing.T, tls bool) {
+		const frame = 256 << 10
 		s := newSite(t, options{gateways: 1, tls: tls})
-		data := s.putLong("/bkt/k", 16<<20+3*protocol.Frame+1)
-		for _, size := range []int64{1, protocol.SmallBody, protocol.SmallBody + 1, protocol.Frame, 16<<20 - 1, 16 << 20} {
+		data := s.putLong("/bkt/k", 16<<20+3*frame+1)
+		for _, size := range []int64{1, protocol.SmallBody, protocol.SmallBody + 1, frame, 16<<20 - 1, 16 << 20} {
 			s.expect(s.open("GET /bkt/k", fmt.Sprint("Range: bytes=7-", 7+size-1)), 206, data.cut(7, 7+size))
 		}
 		s.expect(s.open("GET /bkt/k", "Range: bytes=100-"), 206, data.cut(100, data.to))
@@ -35,20 +37,23 @@ func TestBodiesOfEverySizeArriveWhole(t *testing.T) {
 				t.Errorf("the client was given %s", name)
 			}
 		}
+		const blocks, plannedReads = 2, 3
 		// One more for each probe that met a request.
-		if n := s.gateways[0].connections(); n < protocol.Flows || n > protocol.Flows+3 {
-			t.Errorf("%d connections were made: bodies were not split, or connections not reused", n)
+		if n := s.gateways[0].connections(); n > blocks+3 {
+			t.Errorf("%d connections were made: they were not reused", n)
 		}
-		if n := s.count("ResumeRead OK"); n > 0 {
-			t.Errorf("%d reads were resumed, and nothing failed", n)
+		s.eventually("every block has been reported", func() bool { return s.count("ResumeRead OK") >= plannedReads*blocks })
+		if n := s.count("ResumeRead OK"); n > plannedReads*blocks {
+			t.Errorf("%d blocks were asked for, and nothing failed", n)
 		}
 	})
 }
 
 func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
 	t.Parallel()
+	ownBlocks := map[string]int{"in blocks": 5} // of the other gateway
 	for name, fault := range map[string]func(*gateway){"killed": (*gateway).kill, "paused": (*gateway).pause} {
-		for shape, header := range map[string]string{"split": "Accept: */*", "one flow": "Range: bytes=0-"} {
+		for shape, header := range map[string]string{"in blocks": "Accept: */*", "in one piece": "Range: bytes=0-"} {
 			t.Run(name+", "+shape, func(t *testing.T) {
 				eachTransport(t, func(t *testing.T, tls bool) {
 					s := newSite(t, options{gateways: 2, tls: tls})
@@ -60,7 +65,7 @@ func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
 					fault(home)
 					s.expect(response, response.StatusCode, data)
 					s.eventually("another gateway reports that it resumed the read", func() bool {
-						return s.count("ResumeRead OK") > home.count("ResumeRead OK")
+						return s.count("ResumeRead OK")-home.count("ResumeRead OK") > ownBlocks[shape]
 					})
 					s.do("GET /bkt/k", nil).is(404)
 				})
@@ -90,11 +95,11 @@ func TestADownloadKeepsItsBytesFromTheCollectorOnTwoGateways(t *testing.T) {
 	})
 }
 
-func TestAStalledClientGivesUpItsFlowsAndStillGetsEverything(t *testing.T) {
+func TestAStalledClientGivesUpItsBlocksAndStillGetsEverything(t *testing.T) {
 	s := newSite(t, options{gateways: 1})
 	data := s.putLong("/bkt/k", long)
 	response := s.open("GET /bkt/k")
-	s.eventually("the split answer has been dropped", func() bool { return s.count("GetObject OK") == 1 })
+	s.eventually("all ten blocks have been had or dropped", func() bool { return s.count("ResumeRead OK") == 10 })
 	s.expect(response, response.StatusCode, data)
 }
 
@@ -112,15 +117,24 @@ func TestAClientThatHangsUpStopsTheRead(t *testing.T) {
 	}
 }
 
+func TestADownloadIsSpreadOverAllGateways(t *testing.T) {
+	s := newSite(t, options{gateways: 5})
+	data := s.putLong("/bkt/k", long)
+	s.expect(s.open("GET /bkt/k"), 200, data)
+	s.eventually("every gateway has served its two blocks", func() bool {
+		return !slices.ContainsFunc(s.gateways, func(g *gateway) bool { return g.count("ResumeRead OK") < 2 })
+	})
+}
+
 func TestRangesMeetAndObjectsSpreadAndACrowdSpills(t *testing.T) {
 	s := newSite(t, options{gateways: 3})
 	const size = 12 << 20
 	s.putLong("/bkt/k", size)
 	home := s.homeOf("/bkt/k")
 	for i := range 10 {
-		s.do("GET /bkt/k", nil, fmt.Sprintf("Range: bytes=%d-%d", i<<20, i<<20+50_000)).is(206)
+		s.do("GET /bkt/k", nil, fmt.Sprintf("Range: bytes=%d-%d", i<<19, i<<19+50_000)).is(206)
 	}
-	s.eventually("one gateway has served all ranges", func() bool { return home.count("GetObject Partial Content") == 10 })
+	s.eventually("one gateway has served all ranges of a block", func() bool { return home.count("GetObject Partial Content") == 10 })
 
 	homes := map[*gateway]bool{}
 	for i := range 50 {
@@ -130,10 +144,12 @@ func TestRangesMeetAndObjectsSpreadAndACrowdSpills(t *testing.T) {
 		t.Errorf("50 objects went to only %d gateways", len(homes))
 	}
 
-	s.putLong("/bkt/crowded", 64<<20)
+	s.putLong("/bkt/crowded", 8<<20)
 	home = s.homeOf("/bkt/crowded")
 	s.eventually("a crowd has spilled to another gateway", func() bool {
-		s.open("GET /bkt/crowded").Body.Close()
+		for range 20 {
+			s.open("GET /bkt/crowded").Body.Close()
+		}
 		return s.count("GetObject OK") > home.count("GetObject OK")
 	})
 }
@@ -195,6 +211,12 @@ func TestATicketGivesOnlyWhatItsReadWasGiven(t *testing.T) {
 		return s.do("POST "+other+protocol.ResumePath, ticket, "As: "+user, fmt.Sprint(protocol.OffsetHeader, ": ", offset))
 	}
 	resume(ticket, "ada", 10).is(200).holds(data[1010:51000])
+	part := func(offset, length int) answer {
+		return s.do("POST "+other+protocol.ResumePath, ticket, fmt.Sprint(protocol.OffsetHeader, ": ", offset), fmt.Sprint(protocol.LengthHeader, ": ", length))
+	}
+	part(10, 20).is(200).holds(data[1010:1030])
+	part(10, 49_991).is(400)
+	part(10, 0).is(400)
 	resume(ticket, "ada", -1).is(400)
 	resume(ticket, "ada", 50_000).is(400)
 	resume(ticket, "bob", 0).is(403)

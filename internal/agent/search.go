@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"time"
 
 	"mayfly/internal/agent/route"
@@ -79,7 +78,7 @@ func (s *search) run(try attempt) (*answer, error) {
 				continue
 			}
 			refused.close()
-			if status := o.answer.StatusCode; status != http.StatusInternalServerError && status != http.StatusServiceUnavailable {
+			if !o.answer.refused() {
 				return o.answer, nil
 			}
 			refused = o.answer

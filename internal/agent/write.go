@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// usualPart is the AWS CLI's. It maps a part's number to the block in which it will be read.
-	usualPart = 8 << 20
 	// discardLimit is how long the rest of a refused body is read.
 	discardLimit = 30 * time.Second
 )
@@ -64,7 +62,7 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 // connect returns a connection on which nothing of the request has been sent.
 func (a *Agent) connect(r *http.Request) (*conn, error) {
 	part, _ := strconv.ParseUint(r.URL.Query().Get("partNumber"), 10, 64) // absent is 0
-	key := keyOf(r, (max(part, 1)-1)*usualPart/protocol.Block)
+	key := keyOf(r, max(part, 1)-1)                                       // a part usually becomes the block of that number
 	found, err := a.newSearch(r.Context(), key).run(func(ctx context.Context, address string) (*answer, error) {
 		c, err := a.pool.get(ctx, address)
 		if err != nil {
@@ -147,7 +145,7 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 }
 
 func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
-	buffer, release := buffers.get()
+	buffer, release := buffers.get(false)
 	defer release()
 	if chunked {
 		chunks := httputil.NewChunkedWriter(c)

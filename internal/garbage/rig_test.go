@@ -175,7 +175,7 @@ func (r *rig) get(key string) *store.Reading {
 func (r *rig) finishRead(reading *store.Reading) {
 	r.t.Helper()
 	defer reading.Close()
-	stream, err := reading.Open(r.t.Context(), 0, reading.Version.Size, false)
+	stream, err := reading.Open(r.t.Context(), 0, reading.Version.Size, store.Intent{})
 	r.must(err)
 	if got, err := io.ReadAll(stream); err != nil || !bytes.Equal(got, data()) {
 		r.t.Fatalf("read %d bytes, %v", len(got), err)

@@ -30,7 +30,7 @@ type Config struct {
 	GatewayCache bytesize.Size `default:"256MiB" help:"Object bytes kept between requests, within the memory limit; 0 for none."`
 	ScratchDir   string        `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
 	ScratchLimit bytesize.Size `default:"48GB" help:"Most bytes kept there."`
-	NetworkGbit  float64       `default:"25" help:"Speed that this machine's link sustains each way, in Gbit/s. It limits nothing: the gateway reports its utilisation against it."`
+	NetworkGbit  float64       `default:"25" help:"Speed that this machine's link sustains each way, in Gbit/s. The gateway paces object bytes to just under it, so that the urgent ones go first."`
 	DrainDelay   time.Duration `default:"0s" help:"On SIGTERM, keep accepting requests this long while /readyz fails, so that DNS or a load balancer can follow. With agents it is 1s at least."`
 
 	Clients   ClientFlags   `embed:"" group:"S3 clients"`
@@ -85,7 +85,6 @@ type TuningFlags struct {
 	SpareParity    uint8         `default:"4" help:"More parity chunks for the first stripe of a new object, so that its reads begin sooner. They take 5 % of the fleet at most."`
 	ChunkSize      bytesize.Size `default:"1MiB" help:"Most object bytes in a chunk. Uploads of many stripes get larger ones, up to 4MiB."`
 	WideParts      int           `default:"1" help:"Parts of an upload that get all the columns. Later ones get half as many, twice as large, and take half the invocations."`
-	BulkWindow     bytesize.Size `default:"160MiB" help:"Bytes on their way from instances beyond which a long read waits for short ones; several get twice that between them. About 50 ms of the gateway's link."`
 	Linger         time.Duration `default:"1ms" help:"How long an instance stays awake, and billed, after its last call."`
 	Window         time.Duration `default:"60m" help:"How long data stays in memory after its last use."`
 	WindowSpan     time.Duration `default:"10m" help:"Width of one age group of instances."`
@@ -133,6 +132,9 @@ func (c Config) check() error {
 		checkDialable("link", c.Links.linkAddress()),
 	)
 }
+
+// linkRate is in bytes a second.
+func (c Config) linkRate() float64 { return c.NetworkGbit * 1e9 / 8 }
 
 func (f LinkFlags) peerAddress() string { return cmp.Or(f.PeerAdvertise, f.PeerListen) }
 func (f LinkFlags) linkAddress() string { return cmp.Or(f.LinkAdvertise, f.LinkListen) }

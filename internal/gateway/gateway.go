@@ -159,7 +159,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	})
 	g.tier = tier.New(tier.Config{
 		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: c.Tuning.WideParts,
-		BulkWindow: int64(c.Tuning.BulkWindow), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
+		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
 		Peers: tier.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Log: g.log,
 	})
@@ -200,7 +200,7 @@ func (g *gateway) buildFront() error {
 	if g.publicTLS, err = c.serverTLS(); err != nil {
 		return err
 	}
-	g.meter = utilisation.NewMeter(g.config.NetworkGbit*1e9/8, g.tier.ShortOfMemory)
+	g.meter = utilisation.NewMeter(g.config.linkRate(), g.tier.ShortOfMemory)
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
 	g.survey = status.NewSurvey(g.monitor, g.etcd, g.roster, g.peerServer, g.peerClient)
 	g.s3, err = s3api.New(s3api.Config{

@@ -88,7 +88,7 @@ func (g *gateway) observe(s s3api.Served) {
 	if s.Code == "ServiceUnavailable" || s.Code == "InternalError" {
 		g.watchdog.Suspect()
 	}
-	if limit := g.config.Operators.SlowRead; limit > 0 && s.Operation == "GetObject" && s.Duration > limit {
+	if limit := g.config.Operators.SlowRead; limit > 0 && s.IsRead() && s.Duration > limit {
 		g.log.Info("slow read", "request", s.RequestID, "bytes", s.BytesOut, "duration", s.Duration, "waited", s.Waits)
 	}
 	if g.log.Enabled(context.Background(), slog.LevelDebug) {

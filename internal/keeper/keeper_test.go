@@ -166,7 +166,7 @@ func (c *cluster) readFromMemory(g *gateway) {
 	c.Helper()
 	c.must(c.bucket.Delete(c.Context(), c.blob.SegmentKeys()...))
 	c.eventually("the blob is read from memory alone", func() bool {
-		stream, err := g.tier.Open(c.Context(), []stripe.Blob{c.blob}, 0, c.blob.Size, false)
+		stream, err := g.tier.Open(c.Context(), []stripe.Blob{c.blob}, 0, c.blob.Size, tier.Intent{})
 		if err != nil {
 			return false
 		}

@@ -1,16 +1,14 @@
 package s3api
 
 import (
-	"context"
+	"cmp"
 	"encoding/json"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/s3api/multiflow"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
@@ -18,18 +16,18 @@ import (
 // This file is the gateway's half of package protocol. None of its calls reads the
 // catalog, and none yields a byte that an authorised GET did not already promise.
 
+// resumeOperation is the Operation in which an agent fetches some of a ticket's bytes.
+const resumeOperation = "ResumeRead"
+
+// leastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes.
+const leastPlanned = 1 << 20
+
 // AgentConfig is what a server needs in order to serve agents.
 type AgentConfig struct {
 	// Tickets has the same secret on every gateway.
 	Tickets ticket.Sealer
 	// Status must answer from memory. If it is nil, agents are not served.
 	Status func() protocol.Status
-}
-
-// agentState is what a server remembers for agents. The zero value is ready for use.
-type agentState struct {
-	transfers multiflow.Registry
-	demand    demand
 }
 
 func (c *call) isAgentCall() bool {
@@ -43,12 +41,10 @@ func (c *call) serveAgent() error {
 	switch c.r.Method + " " + c.r.URL.Path {
 	case "GET " + protocol.StatusPath:
 		return c.tellStatus()
-	case "GET " + protocol.JoinPath:
-		return c.joinTransfer()
 	case "POST " + protocol.RenewPath:
 		return c.renewTicket()
 	case "POST " + protocol.ResumePath:
-		c.served.Operation = "ResumeRead"
+		c.served.Operation = resumeOperation
 		return c.resumeRead()
 	}
 	return errNotImplemented("this call of an agent")
@@ -74,21 +70,41 @@ func (c *call) ticketHolder() string {
 	return c.users[c.header(protocol.HolderHeader)].AccessKey
 }
 
-// offerTicket adds to the answer of an authorised GET what an agent needs in order
-// to finish it elsewhere. It may instead send the agent elsewhere at once.
-func (c *call) offerTicket(reading *store.Reading, part span) error {
+// offerTicket adds to the answer of an authorised GET what an agent needs in order to finish
+// it elsewhere. If it reports a plan, the agent fetches the whole body that way. It may instead
+// send the agent elsewhere at once.
+func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err error) {
 	holder := c.ticketHolder()
 	if holder == "" || part.length <= protocol.SmallBody {
-		return nil
+		return false, nil
 	}
-	if !c.agents.demand.admit(c.bucketName, c.key, reading.Version.Size, part, c.header(protocol.SpillHeader) != "", time.Now()) {
-		c.set(protocol.CrowdedHeader, strconv.FormatInt(part.length, 10))
-		return apiError(http.StatusMisdirectedRequest, "Crowded", "This object has many readers here. Ask another gateway.")
+	excerpt := reading.Excerpt(part.offset, part.length)
+	if home := c.header(protocol.BlockHeader); home != "" && part.length >= leastPlanned {
+		var plan protocol.Plan
+		plan.First, plan.Lengths = reading.Blocks(part.offset, part.length)
+		planned = len(plan.Lengths) > 1 || strconv.FormatInt(plan.First, 10) != home
+		if planned {
+			c.set(protocol.PlanHeader, plan.String())
+		}
 	}
-	return c.issueTicket(ticket.Ticket{
-		Excerpt: reading.Excerpt(part.offset, part.length), Skim: c.skims(part),
+	if !planned {
+		if err := c.turnAwayCrowd(excerpt); err != nil {
+			return false, err
+		}
+	}
+	return planned, c.issueTicket(ticket.Ticket{
+		Excerpt: excerpt, Intent: c.intent(reading.Version, part),
 		Expires: time.Now().Add(protocol.TicketLife(part.length)), Grantor: c.user.fingerprint(),
 	}, holder)
+}
+
+// turnAwayCrowd counts a read, and fails if it should go to another gateway.
+func (c *call) turnAwayCrowd(e store.Excerpt) error {
+	if c.demand.admit(e, c.header(protocol.SpillHeader) != "", time.Now()) {
+		return nil
+	}
+	c.unobserved = true
+	return apiError(http.StatusMisdirectedRequest, "Crowded", "These bytes have many readers here. Ask another gateway.")
 }
 
 func (c *call) issueTicket(t ticket.Ticket, holder string) error {
@@ -136,73 +152,23 @@ func (c *call) resumeRead() error {
 	if err != nil || offset < 0 || offset >= t.Length {
 		return errInvalidRequest("The offset is outside the ticket's bytes.")
 	}
+	length, err := strconv.ParseInt(cmp.Or(c.header(protocol.LengthHeader), strconv.FormatInt(t.Length-offset, 10)), 10, 64)
+	if err != nil || length < 1 || length > t.Length-offset {
+		return errInvalidRequest("The length is outside the ticket's bytes.")
+	}
 	c.store.Lease(t.Excerpt)
 	reading := c.store.Resume(t.Excerpt)
 	defer reading.Close()
-	length := t.Length - offset
-	stream, err := reading.Open(c.ctx, t.Offset+offset, length, t.Skim)
+	if err := c.turnAwayCrowd(reading.Excerpt(t.Offset+offset, length)); err != nil {
+		return err
+	}
+	stream, err := reading.Open(c.ctx, t.Offset+offset, length, t.Intent)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	c.deliver(stream, length, c.user.AccessKey, func() { c.begin(http.StatusOK) })
+	c.set("Content-Length", strconv.FormatInt(length, 10))
+	c.begin(http.StatusOK)
+	c.sendBody(stream, length)
 	return nil
 }
-
-// deliver answers with a stream, over several flows if an agent with the access key
-// called holder asked for that. begin sends the status and the other headers.
-func (c *call) deliver(stream store.Stream, length int64, holder string, begin func()) {
-	if holder == "" || c.header(protocol.SplitHeader) == "" || length < protocol.SplitFrom {
-		c.set("Content-Length", strconv.FormatInt(length, 10))
-		begin()
-		c.sendBody(stream, length)
-		return
-	}
-	transfer := c.agents.transfers.Begin(holder, length)
-	defer func() {
-		c.served.BytesOut = transfer.Sent()
-		transfer.End()
-	}()
-	c.set(protocol.TransferHeader, transfer.ID)
-	c.set(protocol.LengthHeader, strconv.FormatInt(length, 10))
-	c.sendFlow(transfer, 0, begin, func(w io.Writer, notOurFault func()) (int64, error) {
-		return transfer.Send(stream, w, notOurFault)
-	})
-}
-
-// joinTransfer lends this request's connection to a transfer. The request that
-// began the transfer reports on all of it.
-func (c *call) joinTransfer() error {
-	c.unobserved = true
-	transfer := c.agents.transfers.Find(c.header(protocol.TransferHeader))
-	number, err := strconv.Atoi(c.header(protocol.FlowHeader))
-	if transfer == nil || transfer.Holder != c.user.AccessKey || err != nil || number < 1 || number >= protocol.Flows {
-		return errInvalidRequest("There is no such flow of a transfer.")
-	}
-	begin := func() { c.begin(http.StatusOK) }
-	c.sendFlow(transfer, number, begin, func(w io.Writer, notOurFault func()) (int64, error) {
-		defer notOurFault()
-		return transfer.Join(number, w)
-	})
-	return nil
-}
-
-// sendFlow answers with one flow of a transfer. If write calls notOurFault, its
-// failure counts as a hang-up of the client.
-func (c *call) sendFlow(t *multiflow.Transfer, number int, begin func(), write func(w io.Writer, notOurFault func()) (int64, error)) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	c.ctx = ctx
-	share := protocol.Share(t.Length, number)
-	c.set("Content-Length", strconv.FormatInt(share, 10))
-	begin()
-	c.sendBody(flowBody{writeTo: func(w io.Writer) (int64, error) { return write(w, cancel) }}, share)
-}
-
-// flowBody is a stream of which only WriteTo may be called, which is all that sendBody does.
-type flowBody struct {
-	store.Stream
-	writeTo func(io.Writer) (int64, error)
-}
-
-func (b flowBody) WriteTo(w io.Writer) (int64, error) { return b.writeTo(w) }

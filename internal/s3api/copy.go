@@ -166,7 +166,7 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 	if !order.ReplaceTags {
 		attributes.Tags = old.Tags
 	}
-	stream, err := reading.Open(c.ctx, 0, old.Size, false)
+	stream, err := reading.Open(c.ctx, 0, old.Size, store.Intent{})
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -194,7 +194,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	if wanted.length > maxUpload {
 		return s3err.GetCopySourceObjectTooLargeErr(maxUpload)
 	}
-	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, false)
+	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{})
 	if err != nil {
 		return err
 	}

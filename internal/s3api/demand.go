@@ -1,43 +1,49 @@
 package s3api
 
 import (
+	"os"
+	"strconv"
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/store"
 )
 
-// Agents send all readers of an object to one gateway, where they share its
-// fetches. That stops paying once they fill the gateway's link, so each block of an
-// object has an allowance here, and readers beyond it are told to go elsewhere.
-// See journal/agent.md.
+// Agents send all readers of a block to one gateway, where they share its fetch. That stops
+// paying once they fill the gateway's link, so each block has an allowance here, and readers
+// beyond it are told to go elsewhere. See journal/agent.md and journal/the-peak.md.
 const (
-	// The allowance is the block's own size, so that one client's ranges always meet,
-	// and demandBurst more, which is about 20 ms of a link of 25 Gbit/s.
-	demandBurst = 64 << 20
-	demandRate  = 256 << 20 // bytes a second
+	demandRate = 256 << 20 // bytes a second
 )
+
+// demandBurst is sixteen readers of a block, or 43 ms of a link of 25 Gbit/s.
+var demandBurst = func() int64 {
+	if v, err := strconv.ParseInt(os.Getenv("TRIAL_CROWD"), 10, 64); err == nil {
+		return v * protocol.UsualBlock
+	}
+	return 16 * protocol.UsualBlock
+}()
 
 // demand is a leaky bucket for each block. Blocks that hash alike share one, which
-// at worst sends a reader to another gateway without need.
+// at worst sends a reader to another gateway without need. The zero value is ready for use.
 type demand struct {
 	mu      sync.Mutex
 	drained [4096]time.Time // when each bucket will be empty
 }
 
-// admit counts a read, unless its block is crowded and the reader has somewhere else to go.
-func (d *demand) admit(bucket, key string, size int64, part span, maySpill bool, now time.Time) bool {
-	full := drainTime(min(size, protocol.Block) + demandBurst)
-	index := (xxhash.Sum64String(bucket+"/"+key) + uint64(part.offset/protocol.Block)) % uint64(len(d.drained))
+// admit counts a read, unless the block in which it starts is crowded and the reader has
+// somewhere else to go.
+func (d *demand) admit(e store.Excerpt, maySpill bool, now time.Time) bool {
+	blob := e.Blobs[0]
+	index := blob.Stripe(int(e.Offset/blob.Stride())).ID.Hash() % uint64(len(d.drained))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	level := max(d.drained[index].Sub(now), 0)
-	if level >= full {
+	if level >= drainTime(demandBurst) {
 		return !maySpill
 	}
-	d.drained[index] = now.Add(level + drainTime(min(part.length, protocol.Block)))
+	d.drained[index] = now.Add(level + drainTime(min(e.Length, blob.Stride())))
 	return true
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/buffer"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
@@ -38,19 +39,28 @@ func (c *call) getObject() error {
 	if done || err != nil {
 		return err
 	}
-	if err := c.offerTicket(reading, part); err != nil {
+	planned, err := c.offerTicket(reading, part)
+	if err != nil {
 		return err
 	}
 	if !c.skims(part) {
 		reading.ReadAhead(c.client(), part.offset, part.length)
 	}
-	stream, err := reading.Open(c.ctx, part.offset, part.length, c.skims(part))
+	if planned {
+		c.unobserved = true // its blocks are observed instead
+		c.set("Content-Length", "0")
+		c.beginObject(v, part)
+		return nil
+	}
+	stream, err := reading.Open(c.ctx, part.offset, part.length, c.intent(v, part))
 	stopPrefetch()
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	c.deliver(stream, part.length, c.ticketHolder(), func() { c.beginObject(v, part) })
+	c.set("Content-Length", strconv.FormatInt(part.length, 10))
+	c.beginObject(v, part)
+	c.sendBody(stream, part.length)
 	return nil
 }
 
@@ -66,13 +76,18 @@ func (c *call) skims(part span) bool {
 	return part.openEnded || strings.Contains(c.header("User-Agent"), "htslib")
 }
 
+func (c *call) intent(v object.Version, part span) store.Intent {
+	return store.IntentOf(v.Size, part.length, c.skims(part))
+}
+
 // prefetch starts waking instances while the catalog is asked, unless the caller
 // may be refused or may want no bytes. stop may be called more than once.
 func (c *call) prefetch() (stop func()) {
-	unsure := c.query.Has("partNumber") || c.header("If-None-Match") != "" || c.header("If-Modified-Since") != ""
+	unsure := c.query.Has("partNumber") || c.header("If-None-Match") != "" || c.header("If-Modified-Since") != "" ||
+		c.header(protocol.BlockHeader) != ""
 	if guess, ok := c.store.Guess(c.bucketName, c.key); ok && !unsure && c.controls(c.bucket) {
 		if part, err := parseRange(c.header("Range"), guess.Size); err == nil {
-			return guess.Prefetch(part.offset, part.length, c.skims(part))
+			return guess.Prefetch(part.offset, part.length, store.IntentOf(guess.Size, part.length, c.skims(part)))
 		}
 	}
 	return func() {}

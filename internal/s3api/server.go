@@ -89,6 +89,10 @@ type Served struct {
 	Broken bool
 }
 
+// IsRead reports whether the request was for an object's bytes. Through an agent, each block
+// of a download is a request of its own.
+func (s Served) IsRead() bool { return s.Operation == "GetObject" || s.Operation == resumeOperation }
+
 // Server is an S3 endpoint.
 type Server struct {
 	config     Config
@@ -103,7 +107,7 @@ type Server struct {
 	replies    *semaphore.Weighted // and of large answers
 	hashing    payload.Headroom
 	downloads  atomic.Int64 // GETs under way
-	agents     agentState
+	demand     demand
 }
 
 // New checks the configuration and returns a server that is not yet serving.

@@ -67,17 +67,17 @@ func (h *hookedTier) Write(ctx context.Context, blob stripe.Blob, client string,
 	return h.Tier.Write(ctx, blob, client, body)
 }
 
-func (h *hookedTier) Prefetch([]stripe.Blob, int64, int64, bool) (stop func()) {
+func (h *hookedTier) Prefetch([]stripe.Blob, int64, int64, store.Intent) (stop func()) {
 	h.prefetches.Add(1)
 	h.prefetching.Add(1)
 	return sync.OnceFunc(func() { h.prefetching.Add(-1) })
 }
 
-func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (store.Stream, error) {
+func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {
 	if open := h.open.Load(); open != nil {
-		return (*open)(ctx, skim)
+		return (*open)(ctx, intent.Skim)
 	}
-	return h.Tier.Open(ctx, blobs, offset, length, skim)
+	return h.Tier.Open(ctx, blobs, offset, length, intent)
 }
 
 func newSite(t testing.TB) *site {

@@ -39,6 +39,7 @@ func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
 	}
 	// A series that is born at 1 shows no increase, so no alert would fire.
 	m.failures.WithLabelValues("GetObject")
+	m.failures.WithLabelValues("ResumeRead")
 	m.failures.WithLabelValues("PutObject")
 	return m
 }

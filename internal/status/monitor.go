@@ -116,7 +116,7 @@ func failed(s s3api.Served) bool {
 	return s.Broken || s.Status >= 500 && s.Status != http.StatusNotImplemented
 }
 
-func isRead(s s3api.Served) bool { return s.Operation == "GetObject" && s.Status/100 == 2 }
+func isRead(s s3api.Served) bool { return s.IsRead() && s.Status/100 == 2 }
 
 // Run samples the gateway until ctx ends.
 func (m *Monitor) Run(ctx context.Context) error {

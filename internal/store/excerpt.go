@@ -10,6 +10,9 @@ import (
 // leaseTime is the least time for which Lease keeps a content. Agents renew far more often.
 const leaseTime = 30 * time.Second
 
+// leastBlock is the fewest bytes that are worth a request of their own.
+const leastBlock = 4 << 20
+
 // Excerpt is a range of one version's bytes, named in a way that does not depend
 // on what its key holds now. It lets another gateway finish a read.
 type Excerpt struct {
@@ -29,6 +32,30 @@ func (r *Reading) Excerpt(offset, length int64) Excerpt {
 		covered += blobs[count].Size
 	}
 	return Excerpt{Blobs: blobs[:count], Offset: offset, Length: length}
+}
+
+// Blocks cuts a range of the version, which must not be empty or inline, between its stripes.
+// Stripes under leastBlock are joined with those that follow. It returns the number of the first
+// block, counted from the start of the object, and the length of the range in each.
+func (r *Reading) Blocks(offset, length int64) (first int64, lengths []int64) {
+	var from, to int64 // the block so far
+	for _, blob := range r.Version.Blobs {
+		for i := range blob.Stripes() {
+			to += int64(blob.Stripe(i).Size)
+			switch {
+			case to >= offset+length:
+				return first, append(lengths, offset+length-max(from, offset))
+			case to-from < leastBlock:
+				continue
+			case to <= offset:
+				first++
+			default:
+				lengths = append(lengths, to-max(from, offset))
+			}
+			from = to
+		}
+	}
+	return first, lengths
 }
 
 // Lease keeps an excerpt's bytes from being collected for a while, if they are still there.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,5 +33,28 @@ func TestALeaseLastsUntilItIsNoLongerRenewed(t *testing.T) {
 	l.sweep(start.Add(leaseTime + 2*time.Second))
 	if _, held := l.until[renewed]; !held || len(l.until) != 1 {
 		t.Errorf("got %v, want only the renewed one", l.until)
+	}
+}
+
+func TestBlocksEndBetweenStripesWhateverTheRange(t *testing.T) {
+	const mib = 1 << 20
+	var r Reading
+	// The blocks are 8, 6, 6, 1+2+8 and 1 MiB long.
+	for _, size := range []int64{8, 12, 1, 2, 8, 1} {
+		r.Version.Blobs = append(r.Version.Blobs, stripe.Blob{Size: size * mib, Shape: stripe.Shape{Data: 10, Rows: 64}})
+	}
+	for _, c := range []struct {
+		offset, length, first int64
+		lengths               []int64
+	}{
+		{0, 32 * mib, 0, []int64{8 * mib, 6 * mib, 6 * mib, 11 * mib, mib}},
+		{8 * mib, 6 * mib, 1, []int64{6 * mib}},
+		{8*mib - 1, 2, 0, []int64{1, 1}},
+		{21 * mib, 5, 3, []int64{5}},
+		{22 * mib, 10 * mib, 3, []int64{9 * mib, mib}},
+	} {
+		if first, lengths := r.Blocks(c.offset, c.length); first != c.first || !slices.Equal(lengths, c.lengths) {
+			t.Errorf("%d bytes at %d: blocks of %v from number %d", c.length, c.offset, lengths, first)
+		}
 	}
 }

@@ -33,8 +33,8 @@ func (s *Store) Guess(bucket, key string) (g Guess, ok bool) {
 
 // Prefetch starts on the first bytes of a range. Call stop once the real read has
 // begun, or will not.
-func (g Guess) Prefetch(offset, length int64, skim bool) (stop func()) {
-	return g.tier.Prefetch(g.blobs, offset, length, skim)
+func (g Guess) Prefetch(offset, length int64, intent Intent) (stop func()) {
+	return g.tier.Prefetch(g.blobs, offset, length, intent)
 }
 
 // Follow learns of other gateways' writes until ctx ends, so that even the first

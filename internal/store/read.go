@@ -35,8 +35,7 @@ func (s *Store) Get(ctx context.Context, b object.BucketRef, key string) (*Readi
 }
 
 // Open returns a range of the version's bytes; closing it closes the Reading too.
-// skim says that the client will probably hang up early.
-func (r *Reading) Open(ctx context.Context, offset, length int64, skim bool) (Stream, error) {
+func (r *Reading) Open(ctx context.Context, offset, length int64, intent Intent) (Stream, error) {
 	v := &r.Version
 	if offset < 0 || length < 0 || length > v.Size-offset {
 		return nil, fmt.Errorf("%d bytes at %d are outside an object of %d", length, offset, v.Size)
@@ -47,7 +46,7 @@ func (r *Reading) Open(ctx context.Context, offset, length int64, skim bool) (St
 	if len(v.Blobs) == 0 {
 		return inlineStream{bytes.NewReader(v.Inline[offset:][:length]), r}, nil
 	}
-	stream, err := r.tier.Open(ctx, v.Blobs, offset, length, skim)
+	stream, err := r.tier.Open(ctx, v.Blobs, offset, length, intent)
 	if err != nil {
 		return nil, err
 	}

@@ -32,9 +32,9 @@ type Tier interface {
 	// Durable reports whether the bucket holds all of a blob.
 	Durable(ctx context.Context, blob stripe.Blob) (bool, error)
 	// Open returns a range of the blobs laid end to end.
-	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (Stream, error)
+	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)
 	// Prefetch starts on bytes that Open will probably be asked for, and returns at once.
-	Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (stop func())
+	Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent) (stop func())
 	// ReadAhead notes a client's range, starts on those that will probably follow, and returns at once.
 	ReadAhead(client string, blobs []stripe.Blob, offset, length int64)
 	// Forget is a hint that blobs will not be read.

@@ -72,7 +72,7 @@ func (f fixture) holds(key string, want []byte) {
 	f.t.Helper()
 	r, err := f.Get(f.t.Context(), f.b, key)
 	f.want(err, nil)
-	stream, err := r.Open(f.t.Context(), 0, r.Version.Size, false)
+	stream, err := r.Open(f.t.Context(), 0, r.Version.Size, store.Intent{})
 	f.want(err, nil)
 	defer stream.Close()
 	if got, err := io.ReadAll(stream); err != nil || !bytes.Equal(got, want) {

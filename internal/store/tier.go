@@ -11,6 +11,15 @@ import (
 	"mayfly/internal/tier"
 )
 
+// Intent is what is known of the client of a read. The zero value is an ordinary client.
+type Intent = tier.Intent
+
+// IntentOf describes a client that asks for length bytes of an object. skim says that it
+// will probably hang up early.
+func IntentOf(objectSize, length int64, skim bool) Intent {
+	return Intent{Skim: skim, Download: tier.GuessDownload(objectSize, length)}
+}
+
 // MemoryTier is the real Tier. It gives the tier's errors the store's meanings.
 type MemoryTier struct{ *tier.Tier }
 
@@ -26,8 +35,8 @@ func (m MemoryTier) Durable(ctx context.Context, blob stripe.Blob) (bool, error)
 }
 
 // Open implements Tier.
-func (m MemoryTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (Stream, error) {
-	stream, err := m.Tier.Open(ctx, blobs, offset, length, skim)
+func (m MemoryTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error) {
+	stream, err := m.Tier.Open(ctx, blobs, offset, length, intent)
 	if err != nil {
 		return nil, translate(err)
 	}

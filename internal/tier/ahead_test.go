@@ -8,6 +8,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier"
 )
 
 const (
@@ -101,7 +102,7 @@ func TestALongReadLooksFurtherAheadIntoTheBucket(t *testing.T) {
 		asked.Add(1)
 		return backingtest.Hang
 	})
-	go r.Open(t.Context(), blobs, 0, 1<<30, false)
+	go r.Open(t.Context(), blobs, 0, 1<<30, tier.Intent{})
 	r.eventually("it has asked for 300 MiB", func() bool {
 		return asked.Load()/int64(o.shape.Data)*o.shape.StripeSize() >= 300<<20
 	})

@@ -118,8 +118,12 @@ func (s *Stream) writePiece(w io.Writer) (n int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	began := time.Now()
-	size := int64(s.window[0].piece.span.Size())
+	began, head := time.Now(), s.window[0]
+	s.tier.outbound.Wait(s.ctx, head.due, int64(head.to-head.from))
+	trace.FromContext(s.ctx).Since(began, trace.Link)
+	s.awaitClient() // the wait for the link was not the client's doing
+	offered := time.Now()
+	size := int64(head.piece.span.Size())
 	direct := !s.slow && s.tier.directWrites.TryAcquire(size)
 	if direct {
 		n, err = s.writeDirectly(w, cells)
@@ -127,7 +131,7 @@ func (s *Stream) writePiece(w io.Writer) (n int64, err error) {
 	} else {
 		n, err = s.writeCopies(w, cells)
 	}
-	trace.FromContext(s.ctx).Since(began, trace.Send)
+	trace.FromContext(s.ctx).Since(offered, trace.Send)
 	s.paceBytes = s.paceBytes*0.8 + float64(n)
 	s.paceSeconds = s.paceSeconds*0.8 + time.Since(began).Seconds()
 	return n, err

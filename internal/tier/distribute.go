@@ -39,6 +39,10 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why R
 		t.coder.Encode(k, all[i])
 	}
 	defer t.free(parity)
+	due := time.Now().Add(writeSlack)
+	if why == Restored {
+		due = time.Now().Add(upkeepSlack)
+	}
 
 	var (
 		wg             sync.WaitGroup
@@ -48,6 +52,7 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why R
 	)
 	for _, target := range targets {
 		wg.Go(func() {
+			t.outbound.Wait(ctx, due, int64(s.ChunkSize()))
 			err := t.put(ctx, s, target, all)
 			t.report(s, target.Holder, err)
 			mu.Lock()

@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/link"
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier/offers"
 	"mayfly/internal/tier/race"
 	"mayfly/internal/trace"
 	"mayfly/internal/wire"
@@ -27,35 +28,38 @@ var errCorrupt = errors.New("chunk failed its checksum")
 
 // fetch gets a job's pieces, and finishes every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
-	leave := t.lane.enter(ctx, sizeOf(j.pieces), d.bulk, d.due)
-	defer leave()
+	t.inbound.Wait(ctx, d.due, sizeOf(j.pieces))
 
 	j.origin.timeline.Enter(trace.Locate, time.Now())
 	first, last := j.pieces[0].span, j.pieces[len(j.pieces)-1].span
-	location, miss := t.locate(ctx, first.Stripe, Use{Peek: d.peek, Offer: t.offer(first, last)})
+	offer := t.offer(first, last)
+	if time.Until(d.due) > noSharingFrom {
+		offer = offers.Offer{}
+	}
+	location, miss := t.locate(ctx, first.Stripe, Use{Peek: d.peek, Offer: offer})
 	j.origin.ticket = location.Referral.Ticket
 	j.origin.absent.Store(miss == Absent)
 	close(j.origin.located)
 
-	fromHolders := func(pieces []*piece) { t.fetchFromHolders(ctx, pieces, location.Holders, miss, leave, d) }
+	fromHolders := func(pieces []*piece) { t.fetchFromHolders(ctx, pieces, location.Holders, miss, d) }
 	if other := location.Referral.Gateway; other == "" || t.silentPeers.has(other) {
 		fromHolders(j.pieces)
 	} else {
-		t.fetchFromPeer(ctx, location.Referral, j.pieces, fromHolders)
+		t.fetchFromPeer(ctx, location.Referral, j.pieces, d.due, fromHolders)
 	}
 }
 
 // fetchFromHolders gets pieces from whichever columns come first, out of instances or the
 // bucket. If that fails it tries once more, with what the directory has learnt meanwhile.
-func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []Holder, miss Miss, leaveLane func(), d demand) {
+func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []Holder, miss Miss, d demand) {
 	if len(pieces) == 0 {
 		return
 	}
 	pieces[0].origin.timeline.Enter(trace.Wake, time.Now())
-	left, err := t.newFetcher(ctx, pieces, holders, miss, leaveLane, d.due).run()
+	left, err := t.newFetcher(ctx, pieces, holders, miss, d.due).run()
 	if len(left) > 0 && ctx.Err() == nil {
 		location, miss := t.locate(ctx, left[0].span.Stripe, Use{Peek: d.peek})
-		left, err = t.newFetcher(ctx, left, location.Holders, miss, leaveLane, d.due).run()
+		left, err = t.newFetcher(ctx, left, location.Holders, miss, d.due).run()
 	}
 	for _, p := range left {
 		t.pieces.finish(p, nil, fmt.Errorf("%w: %v", ErrUnavailable, cmp.Or(err, ctx.Err())))
@@ -92,13 +96,11 @@ func (t *Tier) locate(ctx context.Context, s stripe.Stripe, use Use) (Location, 
 // fetcher does the I/O of one try. Its race makes the decisions.
 type fetcher struct {
 	*Tier
-	ctx    context.Context // ends with the try
-	end    context.CancelFunc
-	stripe stripe.Stripe
-	wanted []*piece
-	due    time.Time
-	// leaveLane is called when the bucket is needed: bytes that slow do not fill a link.
-	leaveLane  func()
+	ctx        context.Context // ends with the try
+	end        context.CancelFunc
+	stripe     stripe.Stripe
+	wanted     []*piece
+	due        time.Time
 	assembling sync.WaitGroup
 
 	mu       sync.Mutex
@@ -112,11 +114,11 @@ type fetcher struct {
 	err      error
 }
 
-func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder, miss Miss, leaveLane func(), due time.Time) *fetcher {
+func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder, miss Miss, due time.Time) *fetcher {
 	s := pieces[0].span.Stripe
 	width := int(s.Data) + stripe.MaxParity
 	f := &fetcher{
-		Tier: t, due: due, stripe: s, wanted: pieces, miss: miss, leaveLane: leaveLane, done: make([]bool, len(pieces)),
+		Tier: t, due: due, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
 		holders: make([]Holder, width), sessions: make([]*link.Session, width),
 	}
 	f.ctx, f.end = context.WithCancel(ctx)
@@ -186,7 +188,6 @@ func (f *fetcher) perform(a race.Action) {
 		f.ask(a.Piece, a.Column)
 	case race.ReadBucket:
 		f.wanted[0].origin.timeline.Enter(trace.Bucket, time.Now())
-		f.leaveLane()
 		go f.readBucket(a.Column, a.Piece, a.End, f.miss)
 	case race.Assemble:
 		columns := slices.Clone(f.columns[a.Piece])

@@ -81,7 +81,6 @@ type job struct {
 // demand is how much a reader needs some pieces.
 type demand struct {
 	wait bool      // it cannot go on without them; otherwise they are read-ahead
-	bulk bool      // it is a long read, and lets short ones go first
 	due  time.Time // see due.go
 	peek bool      // it is not a client, so this is not a use of the stripe
 	// divisible means that a few rows from firstRow on will do, if it has to wait for the spans.
@@ -98,7 +97,7 @@ type pieceTable struct {
 	pieces       map[stripe.Span]*piece
 	used, cached int64
 	idle         list.List // of *piece, most recently used first
-	waiting      list.List // of *claim, in order of arrival
+	waiting      list.List // of *claim, in order of due time
 }
 
 func newPieceTable(buffers *buffer.Pool, budget, cacheSize int64) *pieceTable {
@@ -133,13 +132,14 @@ type claim struct {
 	pieces  []*piece                          // once granted
 	granted chan struct{}
 	since   time.Time // when it joined the line
+	due     time.Time
 }
 
 // acquire returns pieces for spans of one stripe, and starts fetching those that
 // nobody else is. If there is no room for read-ahead it returns none.
 func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*piece, error) {
 	pt := t.pieces
-	c := &claim{spans: spans, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
+	c := &claim{spans: spans, due: d.due, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
 	limit := pt.budget
@@ -156,7 +156,8 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	if d.divisible {
 		c.shorten = func(spans []stripe.Span) []stripe.Span { return t.fairTurn(spans, d.firstRow) }
 	}
-	place := pt.waiting.PushBack(c)
+	place := pt.joinLine(c)
+	pt.serveWaiting()
 	pt.mu.Unlock()
 	select {
 	case <-c.granted:
@@ -171,6 +172,15 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 		return nil, cmp.Or(ctx.Err(), ErrBusy)
 	}
 	return c.pieces, nil
+}
+
+func (pt *pieceTable) joinLine(c *claim) *list.Element {
+	for before := pt.waiting.Back(); before != nil; before = before.Prev() {
+		if !before.Value.(*claim).due.After(c.due) {
+			return pt.waiting.InsertAfter(c, before)
+		}
+	}
+	return pt.waiting.PushFront(c)
 }
 
 func (pt *pieceTable) serveWaiting() {

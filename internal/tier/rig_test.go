@@ -197,7 +197,7 @@ func (r *rig) settle() {
 }
 
 func (r *rig) read(offset, length int64) error {
-	s, err := r.Open(r.Context(), r.blobs, offset, length, offset%2 == 1)
+	s, err := r.Open(r.Context(), r.blobs, offset, length, tier.Intent{Skim: offset%2 == 1})
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,8 @@ type Peers struct {
 // if the piece is promised, and then the data columns of the promised ones, in order.
 type shareRequest struct {
 	Spans  []stripe.Span
-	Ticket uint64 // of the asking fetch
+	Ticket uint64        // of the asking fetch
+	Slack  time.Duration // until the pieces are due
 }
 
 // offer describes pieces to the shard's owner. Those that are cut to fit one reader's
@@ -81,6 +82,7 @@ func (t *Tier) share(ctx context.Context, request *shareRequest, to peer.Sender)
 	if len(request.Spans) > maxSharedPieces {
 		return
 	}
+	due := time.Now().Add(request.Slack)
 	pieces := t.pieces.join(request.Spans)
 	answer := make([]byte, len(pieces))
 	size := len(answer)
@@ -103,7 +105,11 @@ func (t *Tier) share(ctx context.Context, request *shareRequest, to peer.Sender)
 		return
 	}
 	for _, p := range promised {
-		if p.await(ctx) != nil || to.Send(p.columns...) != nil {
+		if p.await(ctx) != nil {
+			return
+		}
+		t.outbound.Wait(ctx, due, int64(p.span.Size()))
+		if to.Send(p.columns...) != nil {
 			return
 		}
 	}
@@ -112,12 +118,12 @@ func (t *Tier) share(ctx context.Context, request *shareRequest, to peer.Sender)
 // fetchFromPeer gets what it can of the pieces from the gateway that the referral names.
 // It passes those that are not promised to fetchRest, at once and in the background, and
 // then those that were promised and did not come. It returns once all are finished.
-func (t *Tier) fetchFromPeer(ctx context.Context, referral offers.Referral, pieces []*piece, fetchRest func([]*piece)) {
+func (t *Tier) fetchFromPeer(ctx context.Context, referral offers.Referral, pieces []*piece, due time.Time, fetchRest func([]*piece)) {
 	transfer, abandon := context.WithCancel(ctx)
 	defer abandon()
 	timeout := time.AfterFunc(promiseTimeout, abandon)
 	defer timeout.Stop()
-	body, promised, others := t.askPeer(transfer, referral, pieces)
+	body, promised, others := t.askPeer(transfer, referral, pieces, due)
 	if body == nil {
 		if ctx.Err() == nil {
 			t.silentPeers.add(referral.Gateway)
@@ -144,8 +150,8 @@ func (t *Tier) fetchFromPeer(ctx context.Context, referral offers.Referral, piec
 }
 
 // askPeer returns a nil body if the other gateway did not answer.
-func (t *Tier) askPeer(ctx context.Context, referral offers.Referral, pieces []*piece) (body io.ReadCloser, promised, others []*piece) {
-	request := &shareRequest{Ticket: referral.Ticket}
+func (t *Tier) askPeer(ctx context.Context, referral offers.Referral, pieces []*piece, due time.Time) (body io.ReadCloser, promised, others []*piece) {
+	request := &shareRequest{Ticket: referral.Ticket, Slack: time.Until(due)}
 	for _, p := range pieces {
 		request.Spans = append(request.Spans, p.span)
 	}

@@ -8,6 +8,7 @@ import (
 	"mayfly/internal/network"
 	"mayfly/internal/peer"
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier"
 	"mayfly/internal/tier/offers"
 )
 
@@ -27,7 +28,7 @@ func readUntilShared(other *rig) {
 
 func TestAGatewayTakesWhatAnotherIsReading(t *testing.T) {
 	r := newRig(t, usual(), sharedSize)
-	stop := r.Prefetch(r.blobs, 0, sharedSize, false)
+	stop := r.Prefetch(r.blobs, 0, sharedSize, tier.Intent{})
 	r.eventually("the first gateway has it", func() bool { return r.Stats().MemoryBytes >= sharedSize })
 	readUntilShared(r.through(r.addGateway()))
 	stop()

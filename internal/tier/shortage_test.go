@@ -16,7 +16,7 @@ func TestMemoryIsShortOnlyWhileARequestWaitsForIt(t *testing.T) {
 	r := newRig(t, o, slices.Repeat([]int64{size}, readers)...)
 	opened := make(chan *tier.Stream)
 	open := func(i int64) {
-		s, err := r.Open(t.Context(), r.blobs, i*size, size, false)
+		s, err := r.Open(t.Context(), r.blobs, i*size, size, tier.Intent{})
 		if err != nil {
 			t.Error(err)
 		}

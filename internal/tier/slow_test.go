@@ -47,7 +47,7 @@ func TestStalledReadersHoldLittleMemoryAndThenGetTheirBytes(t *testing.T) {
 			var crowd sync.WaitGroup
 			for i := range readers {
 				crowd.Go(func() {
-					s, err := r.Open(t.Context(), r.blobs, int64(i*apart), length, false)
+					s, err := r.Open(t.Context(), r.blobs, int64(i*apart), length, tier.Intent{})
 					if err != nil {
 						t.Error(err)
 						return
@@ -85,7 +85,7 @@ func TestAStreamThatIsNotReadIsSpooledOnlyWhenMemoryIsShort(t *testing.T) {
 	var streams []*tier.Stream
 	openUpTo := func(count int) {
 		for len(streams) < count {
-			s, err := r.Open(t.Context(), r.blobs, int64(len(streams)*size), size, false)
+			s, err := r.Open(t.Context(), r.blobs, int64(len(streams)*size), size, tier.Intent{})
 			r.must(err)
 			t.Cleanup(func() { s.Close() })
 			streams = append(streams, s)
@@ -185,7 +185,7 @@ func TestAStreamThatTurnsColdInACrowdCanBeAbandoned(t *testing.T) {
 	r := newRig(t, o)
 	r.bucket.SetHook(func(backingtest.Call) (none backingtest.Fault) { <-t.Context().Done(); return none })
 	open := func(ctx context.Context) error {
-		_, err := r.Open(ctx, []stripe.Blob{r.NewBlob(stripe.NewContentID(), size)}, 0, size, false)
+		_, err := r.Open(ctx, []stripe.Blob{r.NewBlob(stripe.NewContentID(), size)}, 0, size, tier.Intent{})
 		return err
 	}
 	ctx, hangUp := context.WithCancel(t.Context())

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -38,8 +39,8 @@ type Stream struct {
 	ctx   context.Context
 	skim  bool
 	class class
-	// objectSize is that of all the blobs together.
-	objectSize int64
+	// download is how many bytes the client is thought to be reading, over all its requests.
+	download int64
 
 	// mu guards the rest against checkClient, which runs on a timer.
 	mu sync.Mutex
@@ -53,7 +54,6 @@ type Stream struct {
 	// How long the reader has taken over what it was given lately.
 	paceBytes, paceSeconds float64
 	closed                 bool
-	closeLane              func() // set if it is long
 
 	watch     *time.Timer
 	readyAt   time.Time     // when the client was last offered bytes from the window
@@ -87,20 +87,18 @@ func (t *Tier) classOf(length int64) class {
 type part struct {
 	piece    *piece
 	from, to int
+	due      time.Time
 }
 
 // Open starts reading length bytes from offset of the blobs, laid end to end. It
 // returns once the first bytes are in hand, so that a failure can still be told
-// to the client. skim says that the client will probably hang up early.
-func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) (*Stream, error) {
+// to the client.
+func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (*Stream, error) {
 	if t.pieces.crowded() {
 		return nil, ErrBusy
 	}
-	s := t.newStream(ctx, blobs, offset, length, skim)
+	s := t.newStream(ctx, blobs, offset, length, intent)
 	s.counter().Add(1)
-	if s.class == long {
-		s.closeLane = t.lane.open(length, s.objectSize)
-	}
 	s.mu.Lock()
 	_, err := s.next(0)
 	s.mu.Unlock()
@@ -113,17 +111,18 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 
 // Prefetch starts on the first pieces of a range, if there is room, and holds them
 // until stop, for a Stream to share. A long read would not notice the gain.
-func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (stop func()) {
-	s := t.newStream(context.Background(), blobs, offset, length, skim)
-	if s.class != long || skim {
+func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent) (stop func()) {
+	s := t.newStream(context.Background(), blobs, offset, length, intent)
+	if s.class != long || s.skim {
 		_ = s.topUp(min(s.reach(), 2*t.cfg.Shape.StripeSize()), false) // only waiting can fail
 	}
 	return func() { s.shed(0) }
 }
 
-func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) *Stream {
+func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
-		objectSize: sizeOfBlobs(blobs), tier: t, ctx: ctx, stripes: stripeWalk{blobs: blobs}, skim: skim, class: t.classOf(length),
+		tier: t, ctx: ctx, stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
+		skim: intent.Skim, download: cmp.Or(intent.Download, GuessDownload(sizeOfBlobs(blobs), length)),
 		start: offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
 }
@@ -148,9 +147,6 @@ func (s *Stream) Close() error {
 		s.counter().Add(-1)
 		if s.watch != nil {
 			s.watch.Stop()
-		}
-		if s.class == long {
-			s.closeLane()
 		}
 	}
 	return nil
@@ -252,7 +248,7 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		}
 		span := st.Cover(from, to)
 		d := demand{
-			wait: wait && len(s.window) == 0, bulk: s.isBulk(to - from), due: time.Now().Add(s.slack()),
+			wait: wait && len(s.window) == 0, due: time.Now().Add(s.slack()),
 			divisible: true, firstRow: span.From,
 		}
 		if rows == pieceRows && s.takesWholePieces() {
@@ -269,16 +265,11 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		to = min(to, last.Start()+last.Size())
 		for _, p := range pieces {
 			first := p.span.Start()
-			s.window = append(s.window, part{piece: p, from: max(from-first, 0), to: min(to-first, p.span.Size())})
+			s.window = append(s.window, part{piece: p, from: max(from-first, 0), to: min(to-first, p.span.Size()), due: d.due})
 		}
 		s.fetched = at + int64(to)
 	}
 	return nil
-}
-
-// isBulk reports whether a fetch of size bytes should wait its turn in the lane.
-func (s *Stream) isBulk(size int) bool {
-	return s.download() > readAhead && int64(size) >= s.tier.cfg.Shape.StripeSize()/4
 }
 
 // takesWholePieces reports whether the stream fetches a little beyond the ends of its

@@ -21,6 +21,7 @@ import (
 	"mayfly/internal/link"
 	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier/pace"
 )
 
 var (
@@ -42,9 +43,8 @@ type Config struct {
 	// keep bytes between requests.
 	MemoryLimit int64
 	CacheSize   int64
-	// BulkWindow is how many bytes may be on their way from instances before a long
-	// read waits for short ones.
-	BulkWindow int64
+	// LinkRate is the bytes a second that the gateway's link carries each way; 0 is no limit.
+	LinkRate float64
 	// Spool takes the bytes of slow clients. If it is nil or full, slow readers fetch theirs
 	// again, and slow writers are refused when others need their memory.
 	Spool *spool.Disk
@@ -53,14 +53,15 @@ type Config struct {
 
 // Tier is one gateway's data path.
 type Tier struct {
-	cfg       Config
-	coder     stripe.Coder
-	buffers   *buffer.Pool
-	pieces    *pieceTable
-	lane      lane
-	downloads downloadTracker
-	cores     headroom
-	uploads   *admission.Gate
+	cfg     Config
+	coder   stripe.Coder
+	buffers *buffer.Pool
+	pieces  *pieceTable
+	// inbound and outbound are the two directions of the gateway's link.
+	inbound, outbound *pace.Link
+	downloads         downloadTracker
+	cores             headroom
+	uploads           *admission.Gate
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
 	refills   *semaphore.Weighted
@@ -116,7 +117,9 @@ func New(cfg Config) *Tier {
 	uploads := admission.NewGate(memory * 20 / 100)
 	uploads.DiskHasRoom = cfg.Spool.HasRoom
 	t := &Tier{
-		cfg: cfg, buffers: buffers, lane: lane{width: cfg.BulkWindow}, cores: newHeadroom(coresCrowded),
+		cfg: cfg, buffers: buffers, cores: newHeadroom(coresCrowded),
+		inbound:   pace.New(usableShare*cfg.LinkRate, fetchBurst),
+		outbound:  pace.New(usableShare*cfg.LinkRate, sendBurst),
 		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),
 		uploads:   uploads,
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),

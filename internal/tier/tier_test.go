@@ -93,7 +93,7 @@ func TestAReadFallsBackToTheBucketInMidStream(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, usual(), 12_000_000)
-			s, err := r.Open(t.Context(), r.blobs, 0, 12_000_000, true)
+			s, err := r.Open(t.Context(), r.blobs, 0, 12_000_000, tier.Intent{Skim: true})
 			r.must(err)
 			defer s.Close()
 			for slot := range wire.Slot(6) {
@@ -121,7 +121,7 @@ func TestAMissComesBackIntoMemory(t *testing.T) {
 
 func TestAnAbandonedSkimFetchesLittle(t *testing.T) {
 	r := newRig(t, usual(), 20_000_000)
-	s, err := r.Open(t.Context(), r.blobs, 1_000_001, 18_999_999, true)
+	s, err := r.Open(t.Context(), r.blobs, 1_000_001, 18_999_999, tier.Intent{Skim: true})
 	r.must(err)
 	_, err = io.ReadFull(s, make([]byte, 50_000))
 	r.must(err)
@@ -136,7 +136,7 @@ func TestAReadSharesAPrefetchOfItsOwnBlobsOnly(t *testing.T) {
 	r := newRig(t, usual(), 2_000_000, 2_000_000)
 	for guess, fetches := range []int64{1, 2} {
 		before := r.directory.lookups.Load()
-		stop := r.Prefetch(r.blobs[guess:], 0, 2_000_000, false)
+		stop := r.Prefetch(r.blobs[guess:], 0, 2_000_000, tier.Intent{})
 		r.eventually("the prefetch begins", func() bool { return r.directory.lookups.Load() > before })
 		r.must(r.read(0, 2_000_000))
 		stop()
@@ -208,7 +208,7 @@ func TestStalledReadersGiveUpTheirReadAheadToOthers(t *testing.T) {
 	var stalled sync.WaitGroup
 	for i := range int64(readers) {
 		offset := i * apart
-		s, err := r.Open(ctx, r.blobs, offset, readers*apart-offset, false)
+		s, err := r.Open(ctx, r.blobs, offset, readers*apart-offset, tier.Intent{})
 		r.must(err)
 		stalled.Go(func() {
 			defer s.Close()
@@ -256,7 +256,7 @@ func TestACrowdOfReadersTakesTurnsAtWholeStripes(t *testing.T) {
 	opened := make(chan *tier.Stream)
 	for i := range int64(readers) {
 		crowd.Go(func() {
-			s, err := r.Open(t.Context(), r.blobs, i*size, size, false)
+			s, err := r.Open(t.Context(), r.blobs, i*size, size, tier.Intent{})
 			if err != nil {
 				t.Error(err)
 			}

@@ -100,6 +100,7 @@ func (w *write) admit(s stripe.Stripe, body io.Reader) error {
 	if err != nil {
 		return err
 	}
+	w.inbound.Count(int64(s.Size))
 	data, err := w.receive(s, body, pass)
 	if err != nil {
 		pass.Leave()
@@ -151,9 +152,11 @@ func (t *Tier) endIfInTheWay(copying context.Context, end func()) {
 }
 
 func (w *write) upload(s stripe.Stripe, data grid) error {
+	due := time.Now().Add(writeSlack)
 	g, together := errgroup.WithContext(w.ctx)
 	for _, segment := range s.Segments() {
 		g.Go(func() error {
+			w.outbound.Wait(together, due, int64((segment.To-segment.From)*s.ChunkSize()))
 			return w.cfg.Bucket.Put(together, segment.Key, data.columns(segment.From, segment.To)...)
 		})
 	}

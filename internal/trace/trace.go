@@ -33,6 +33,8 @@ const (
 	Transfer
 	// Bucket begins when a fetch first asks the bucket.
 	Bucket
+	// Link is the wait for a turn at the gateway's outgoing link.
+	Link
 	// Send is the client taking the bytes.
 	Send
 	// Phases is the number of phases.
@@ -40,7 +42,7 @@ const (
 )
 
 func (p Phase) String() string {
-	return [Phases]string{"lookup", "queue", "locate", "peer", "wake", "transfer", "bucket", "send"}[p]
+	return [Phases]string{"lookup", "queue", "locate", "peer", "wake", "transfer", "bucket", "link", "send"}[p]
 }
 
 // Trace is the time that one request has waited in each phase. It is for one

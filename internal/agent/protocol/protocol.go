@@ -22,14 +22,12 @@ const (
 	// StatusPath answers a GET with a Status, from the gateway's memory, and with
 	// its Proof for the query's ChallengeParameter.
 	StatusPath = Prefix + "status"
-	// ResumePath takes a POST of a ticket, and answers with the ticket's bytes from OffsetHeader on.
+	// ResumePath takes a POST of a ticket, and answers with some of the ticket's bytes.
 	ResumePath = Prefix + "resume"
 	// RenewPath takes a POST of a ticket, keeps its bytes from being collected for
 	// a while longer, and answers with a ticket that ends at the same time in TicketHeader.
 	// Only agents of earlier versions use that one.
 	RenewPath = Prefix + "renew"
-	// JoinPath answers a GET with one flow of the transfer in TransferHeader.
-	JoinPath = Prefix + "join"
 )
 
 // ChallengeParameter is a random text that the agent has never sent before.
@@ -43,14 +41,14 @@ const HeaderPrefix = "Mayfly-"
 const (
 	// HolderHeader asks for a ticket, and names the access key that may use it.
 	HolderHeader = HeaderPrefix + "Holder"
-	// SplitHeader allows the gateway to split a long body over several flows.
-	SplitHeader = HeaderPrefix + "Split"
-	// SpillHeader allows the gateway to turn a read away if its object is in great demand.
+	// BlockHeader allows the gateway to answer with a plan in place of the body. It is the number
+	// of the block whose home the gateway is: a body that lies within that block needs no plan.
+	BlockHeader = HeaderPrefix + "Block"
+	// SpillHeader allows the gateway to turn a read away with 421, if its block is in great demand.
 	SpillHeader = HeaderPrefix + "Spill"
-	// OffsetHeader is how many bytes of the body the agent has already.
+	// OffsetHeader and LengthHeader are the part of a ticket's bytes that is wanted.
 	OffsetHeader = HeaderPrefix + "Offset"
-	// FlowHeader is the number of the flow to join, from 1.
-	FlowHeader = HeaderPrefix + "Flow"
+	LengthHeader = HeaderPrefix + "Length"
 	// AskHeader forbids the gateway to commit a write without first asking whether the agent
 	// still waits for it. The question is the interim answer 102, or the byte Waiting in an
 	// answer that has begun. The agent says yes by sending that byte after the request's
@@ -67,27 +65,14 @@ const (
 	ProofHeader = HeaderPrefix + "Proof"
 	// TicketHeader holds a ticket: the right to the rest of this body, on any gateway.
 	TicketHeader = HeaderPrefix + "Ticket"
-	// LengthHeader is the length of the body over all its flows.
-	LengthHeader = HeaderPrefix + "Length"
-	// TransferHeader says that the body is split, and names it for JoinPath.
-	TransferHeader = HeaderPrefix + "Transfer"
-	// CrowdedHeader says that a read was turned away, as SpillHeader allowed.
-	CrowdedHeader = HeaderPrefix + "Crowded"
+	// PlanHeader holds a Plan. The answer then has no body, and its other headers are the client's.
+	PlanHeader = HeaderPrefix + "Plan"
 )
 
 const (
 	// SmallBody is the longest body that comes without a ticket. An agent takes it
 	// whole before it answers its client, and so can simply ask again.
 	SmallBody = 16 << 10
-	// SplitFrom is the shortest body that is split. See journal/agent.md.
-	SplitFrom = 4 << 20
-	// Flows is the number of connections that carry a split body. Four of 5 Gbit/s
-	// nearly fill a link of 25.
-	Flows = 4
-	// Frame is the unit in which a split body is dealt over its flows, in turn.
-	Frame = 256 << 10
-	// Block is the unit in which an object's ranges are assigned to gateways.
-	Block = 256 << 20
 	// MaxTicket is enough for the ticket of an object of 10,000 parts.
 	MaxTicket = 1 << 20
 )
@@ -118,20 +103,4 @@ func Proof(secretKey, challenge string, status []byte) string {
 // a client that reads 100 kB a second.
 func TicketLife(length int64) time.Duration {
 	return min(15*time.Minute+time.Duration(length/100_000)*time.Second, 6*time.Hour)
-}
-
-// Locate returns the flow that carries the byte at an offset of a body, and how
-// many bytes follow on that flow before the next one has its turn.
-func Locate(offset, length int64, flows int) (flow int, run int64) {
-	if flows == 1 {
-		return 0, length - offset
-	}
-	return int(offset / Frame % int64(flows)), min(Frame-offset%Frame, length-offset)
-}
-
-// Share returns how many bytes of a split body one flow carries.
-func Share(length int64, flow int) int64 {
-	const round = Frame * Flows
-	inLastRound := length%round - int64(flow)*Frame
-	return length/round*Frame + min(max(inLastRound, 0), Frame)
 }

@@ -168,26 +168,20 @@ func TestSearch(t *testing.T) {
 	}
 }
 
-func TestPace(t *testing.T) {
-	for name, c := range map[string]struct {
-		client, gateway time.Duration // for each MiB
-		left            int64
-		want            Change
-	}{
-		"fast":              {time.Millisecond, time.Millisecond, 1 << 30, Widen},
-		"fast, nearly done": {time.Millisecond, time.Millisecond, 1 << 20, Keep},
-		"middling":          {10 * time.Millisecond, 0, 1 << 30, Keep},
-		"slow client":       {100 * time.Millisecond, 0, 1 << 30, Narrow},
-		"slow gateway":      {0, 100 * time.Millisecond, 1 << 30, Keep},
-	} {
-		var pace Pace
-		got := Keep
-		for i := 0; i < 100 && got == Keep; i++ {
-			pace.Fetched(c.gateway)
-			got = pace.Gave(1<<20, c.client, c.left)
+func TestConsecutiveBlocksHaveDifferentHomesAndOnlyAnUnfitGatewaysMove(t *testing.T) {
+	view := View{{Address: "a"}, {Address: "b"}, {Address: "c"}, {Address: "d"}}
+	degraded := slices.Clone(view)
+	degraded[0].Health = Silent
+	homes := map[string]bool{}
+	for block := range uint64(len(view)) {
+		key := KeyOf("/bucket/key", 5+block)
+		home, otherwise := view.Rank(key)[0].Address, degraded.Rank(key)[0].Address
+		homes[home] = true
+		if otherwise == "a" || home != "a" && otherwise != home {
+			t.Errorf("block %d went from %s to %s when a fell silent", block, home, otherwise)
 		}
-		if got != c.want {
-			t.Errorf("%s: got %d, want %d", name, got, c.want)
-		}
+	}
+	if len(homes) != len(view) {
+		t.Errorf("four consecutive blocks have %d homes", len(homes))
 	}
 }

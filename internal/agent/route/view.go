@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,21 +45,34 @@ func (g Gateway) unfitness() Health {
 type View []Gateway
 
 // Key names work that should meet on one gateway.
-type Key uint64
+type Key struct{ object, block uint64 }
 
-// KeyOf returns the key of one numbered share of a path, such as a block of an object.
-func KeyOf(path string, share uint64) Key {
-	return Key(xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(path), share)))
-}
+// KeyOf returns the key of one numbered block of the object at a path.
+func KeyOf(path string, block uint64) Key { return Key{xxhash.Sum64String(path), block} }
 
-// Rank orders the gateways for a key, the fittest first. Equals are ordered by
-// rendezvous hashing, so all agents agree without talking, and when a gateway comes
-// or goes, only its own share of the keys moves.
+// AnyKey returns a key for work that need not meet any other.
+func AnyKey() Key { return Key{object: rand.Uint64()} }
+
+// Rank orders the gateways for a key, the fittest first.
+//
+// Each object puts the gateways in a ring of its own by rendezvous hashing, so all agents
+// agree without talking. Block n starts n places round that ring, so consecutive blocks never
+// share a gateway until all have one. For example, if an object's ring is C, A, B, then its
+// block 4 ranks them A, B, C. If A is unfit, only the blocks that A would have had move.
 func (v View) Rank(key Key) View {
-	ranked := slices.Clone(v)
-	slices.SortFunc(ranked, func(a, b Gateway) int {
-		return cmp.Or(cmp.Compare(a.unfitness(), b.unfitness()), cmp.Compare(KeyOf(a.Address, uint64(key)), KeyOf(b.Address, uint64(key))))
-	})
+	if len(v) == 0 {
+		return nil
+	}
+	score := func(g Gateway) uint64 {
+		var pair [16]byte
+		binary.BigEndian.PutUint64(pair[:], xxhash.Sum64String(g.Address))
+		binary.BigEndian.PutUint64(pair[8:], key.object)
+		return xxhash.Sum64(pair[:])
+	}
+	ring := slices.SortedFunc(slices.Values(v), func(a, b Gateway) int { return cmp.Compare(score(a), score(b)) })
+	start := key.block % uint64(len(ring))
+	ranked := slices.Concat(ring[start:], ring[:start])
+	slices.SortStableFunc(ranked, func(a, b Gateway) int { return cmp.Compare(a.unfitness(), b.unfitness()) })
 	return ranked
 }
 

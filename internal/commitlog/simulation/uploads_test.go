@@ -17,6 +17,7 @@ import (
 
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
@@ -191,7 +192,7 @@ func (h *uploadHistory) readUploaded(ctx context.Context, p *process, key string
 		return 0, err
 	}
 	defer r.Close()
-	stream, err := r.Open(ctx, 0, r.Version.Size, false)
+	stream, err := r.Open(ctx, 0, r.Version.Size, store.Intent{})
 	if err != nil {
 		return 0, err
 	}

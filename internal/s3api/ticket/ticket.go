@@ -37,8 +37,7 @@ var ErrInvalid = errors.New("the ticket is not valid")
 // Ticket is what a ticket says.
 type Ticket struct {
 	store.Excerpt
-	// Skim says that the client will probably hang up early.
-	Skim bool
+	store.Intent
 	// Expires is when the ticket ends, in whole seconds.
 	Expires time.Time
 	// Grantor is the fingerprint of the key that signed the GET.
@@ -48,7 +47,7 @@ type Ticket struct {
 // head precedes the blobs in a sealed ticket.
 type head struct {
 	Expires, Offset, Length int64
-	Skim                    bool
+	Intent                  store.Intent
 	Grantor                 [sha256.Size]byte
 }
 
@@ -58,7 +57,7 @@ type Sealer struct{ Secret string }
 // Seal returns a ticket that only the access key called holder can use.
 func (s Sealer) Seal(t Ticket, holder string) (string, error) {
 	var plain bytes.Buffer
-	h := head{Expires: t.Expires.Unix(), Offset: t.Offset, Length: t.Length, Skim: t.Skim, Grantor: t.Grantor}
+	h := head{Expires: t.Expires.Unix(), Offset: t.Offset, Length: t.Length, Intent: t.Intent, Grantor: t.Grantor}
 	if err := errors.Join(binary.Write(&plain, binary.BigEndian, h), binary.Write(&plain, binary.BigEndian, t.Blobs)); err != nil {
 		return "", err
 	}
@@ -95,12 +94,12 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 		return Ticket{}, ErrInvalid
 	}
 	excerpt := store.Excerpt{Blobs: blobs, Offset: h.Offset, Length: h.Length}
-	return Ticket{Excerpt: excerpt, Skim: h.Skim, Expires: time.Unix(h.Expires, 0), Grantor: h.Grantor}, nil
+	return Ticket{Excerpt: excerpt, Intent: h.Intent, Expires: time.Unix(h.Expires, 0), Grantor: h.Grantor}, nil
 }
 
 // cipher derives a ticket's key. Change the label if the layout of a ticket or of a blob changes.
 func (s Sealer) cipher(salt []byte) (cipher.AEAD, error) {
-	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v2", 32)
+	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v3", 32)
 	if err != nil {
 		return nil, err
 	}

@@ -102,7 +102,7 @@ func (t Tier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
 }
 
 // Open implements store.Tier.
-func (t Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ bool) (store.Stream, error) {
+func (t Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
 	parts := make([][]byte, len(blobs))
 	for i, blob := range blobs {
 		var err error
@@ -114,7 +114,7 @@ func (t Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int6
 }
 
 // Prefetch implements store.Tier.
-func (Tier) Prefetch([]stripe.Blob, int64, int64, bool) func() { return func() {} }
+func (Tier) Prefetch([]stripe.Blob, int64, int64, store.Intent) func() { return func() {} }
 
 // ReadAhead implements store.Tier.
 func (Tier) ReadAhead(string, []stripe.Blob, int64, int64) {}

@@ -1,0 +1,152 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// journal/the-peak.md has the reasons for these.
+const (
+	// mostBlocksAhead bounds the connections that all downloads together have for reading ahead.
+	mostBlocksAhead = 64
+)
+
+// windowSize is how many bytes of one object may have been asked for and not yet given to clients.
+var windowSize = int64(trial("WINDOW", 128)) << 20
+
+func trial(name string, usual float64) float64 {
+	if v, err := strconv.ParseFloat(os.Getenv("TRIAL_"+name), 64); err == nil {
+		return v
+	}
+	return usual
+}
+
+// window bounds what an agent reads ahead of its clients. Nobody waits for it: a download
+// that finds it taken asks for one block at a time.
+type window struct {
+	blocks *semaphore.Weighted
+	frames *buffers
+
+	mu      sync.Mutex
+	readers map[string]int64 // by path
+}
+
+func newWindow(memory int64) *window {
+	return &window{blocks: semaphore.NewWeighted(mostBlocksAhead), frames: newBuffers(memory), readers: map[string]int64{}}
+}
+
+// join counts a reader of a path until leave is called.
+func (w *window) join(path string) (leave func()) {
+	w.count(path, 1)
+	return func() { w.count(path, -1) }
+}
+
+func (w *window) count(path string, change int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.readers[path] += change
+	if w.readers[path] == 0 {
+		delete(w.readers, path)
+	}
+}
+
+// share returns one reader's part of the window. Ten ranges of an object get a tenth each,
+// since together they need no more than one stream does.
+func (w *window) share(path string) int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return windowSize / w.readers[path]
+}
+
+// readAhead is a block that a goroutine is reading into memory. The goroutine stops when the
+// block is whole, when memory runs out, or when the block's turn comes. What it has not read
+// by then waits in the socket and in the gateway.
+type readAhead struct {
+	window *window
+	waited time.Duration // the download's, when the block was asked for
+	cancel context.CancelFunc
+	turn   chan struct{}
+
+	frames chan frame
+	// These belong to the goroutine until frames is closed.
+	block *block
+	err   error
+}
+
+type frame struct {
+	bytes   []byte
+	release func()
+}
+
+// start reads a block ahead, for which the caller has taken one of w.blocks.
+func (w *window) start(b *block, waited time.Duration) *readAhead {
+	a := &readAhead{window: w, waited: waited, block: b, turn: make(chan struct{}), frames: make(chan frame, (b.end-b.next)/largeBuffer+1)}
+	parent := b.ctx
+	b.ctx, a.cancel = context.WithCancel(parent)
+	go func() {
+		defer close(a.frames)
+		a.err = a.read()
+		b.ctx = parent
+	}()
+	return a
+}
+
+func (a *readAhead) read() error {
+	b := a.block
+	if err := b.findSource(true); err != nil {
+		return err
+	}
+	for !b.done() && len(a.frames) < cap(a.frames) {
+		select {
+		case <-a.turn:
+			return nil
+		default:
+		}
+		buffer, release, ok := a.window.frames.tryGet()
+		if !ok {
+			return nil
+		}
+		n, err := b.read(buffer, true)
+		if err != nil {
+			release()
+			return err
+		}
+		a.frames <- frame{buffer[:n], release}
+	}
+	return nil
+}
+
+// finish passes on all that was read ahead, and returns the block for its rest to be read.
+// The caller must close the block, also after an error.
+func (a *readAhead) finish(give func([]byte) error) (_ *block, err error) {
+	defer a.window.blocks.Release(1)
+	defer a.cancel()
+	close(a.turn)
+	for f := range a.frames {
+		if err == nil {
+			err = give(f.bytes)
+		}
+		f.release()
+		if err != nil {
+			a.cancel()
+		}
+	}
+	if err == nil {
+		err = a.err
+	}
+	return a.block, err
+}
+
+// drop gives up the block, and returns at once.
+func (a *readAhead) drop() {
+	a.cancel()
+	go func() {
+		b, _ := a.finish(func([]byte) error { return nil }) // nobody wants its error either
+		b.close()
+	}()
+}

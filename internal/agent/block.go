@@ -1,0 +1,141 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/agent/route"
+)
+
+// quietLimit is how long a gateway may send nothing before its health is looked at.
+const quietLimit = 100 * time.Millisecond
+
+// block is a run of a download's bytes that comes from one gateway.
+//
+// The problem is that the client has been promised a length and an ETag, and then the
+// gateway fails. Asking another for the key could yield a different version. So blocks are
+// asked for with the download's ticket, which names the very bytes, and a block's source can
+// be replaced at any byte:
+//
+//   - If the source breaks, the block resumes elsewhere.
+//   - If the source falls quiet, it is kept, and races any other that route.Search asks.
+//
+// For example, gateway A is killed after 7 of 8 MB, and the key has been deleted meanwhile.
+// The agent posts the ticket to B, and asks for the last megabyte. The bytes are still in
+// the bucket, because the download has been renewing a lease on two gateways.
+//
+// A block is for one goroutine at a time.
+type block struct {
+	*Agent
+	ctx    context.Context
+	ticket string
+	key    route.Key
+
+	next, end int64   // the offsets in the body of the bytes that are still to come
+	source    *answer // nil when it has to be replaced
+}
+
+func (b *block) done() bool { return b.next == b.end }
+
+func (b *block) close() {
+	b.source.close()
+	b.source = nil
+}
+
+// read returns at least one byte or an error. With whole, it prefers to fill p.
+func (b *block) read(p []byte, whole bool) (int, error) {
+	p = p[:min(int64(len(p)), b.end-b.next)]
+	least := 1
+	if whole {
+		least = len(p)
+	}
+	for {
+		if b.source != nil {
+			c := b.source.conn
+			_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
+			n, err := io.ReadAtLeast(c.in, p, least)
+			if n > 0 {
+				b.advance(n)
+				return n, nil
+			}
+			if !errors.Is(err, os.ErrDeadlineExceeded) {
+				b.log.Debug("resuming a read", "gateway", b.source.address, "offset", b.next, "error", err)
+				b.close()
+			}
+		}
+		if err := b.findSource(true); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (b *block) advance(n int) {
+	b.next += int64(n)
+	if b.done() {
+		b.pool.put(b.source.conn)
+		b.source = nil
+	}
+}
+
+// open finds the first source of a download whose client has been promised nothing yet.
+// It gives up as soon as a few gateways have refused, where read would keep trying.
+func (b *block) open() error {
+	if b.source != nil {
+		return nil
+	}
+	return b.findSource(false)
+}
+
+// findSource waits for the present source, if there is one, or for another gateway to answer.
+func (b *block) findSource(insist bool) error {
+	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
+	resume := func(ctx context.Context, address string, spill bool) (*answer, error) {
+		r := b.signer.own(http.MethodPost, address, protocol.ResumePath, b.ticket)
+		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
+		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
+		found, err := b.fetch(ctx, address, r, spill)
+		if err != nil || found.holds(length) || found.crowded() || found.refused() && !insist {
+			return found, err
+		}
+		found.close()
+		return nil, refusal(address, found.Response, found.whole)
+	}
+
+	var found *answer
+	var err error
+	if quiet := b.source; quiet != nil {
+		b.source = nil // the search closes it, unless it wins
+		s := b.newSearch(b.ctx, b.key)
+		s.start(quiet.address, func(ctx context.Context, _ string) (*answer, error) { return await(ctx, quiet) })
+		found, err = s.run(func(ctx context.Context, address string) (*answer, error) { return resume(ctx, address, false) })
+	} else {
+		found, err = b.askHome(b.ctx, b.key, resume)
+	}
+	if err != nil {
+		return err
+	}
+	if found.StatusCode/100 != 2 {
+		found.close()
+		return refusal(found.address, found.Response, found.whole)
+	}
+	b.source = found
+	return nil
+}
+
+// await returns a source once it has sent more.
+func await(ctx context.Context, source *answer) (*answer, error) {
+	stop := context.AfterFunc(ctx, source.conn.close)
+	_ = source.conn.SetReadDeadline(time.Time{}) // a dead connection fails the read
+	_, err := source.conn.in.Peek(1)
+	if !stop() || err != nil {
+		source.close()
+		return nil, explain(ctx, source.address, err)
+	}
+	return source, nil
+}

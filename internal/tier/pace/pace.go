@@ -1,0 +1,109 @@
+// Package pace decides the order in which bytes use one direction of a gateway's link.
+//
+// The problem: TCP shares a full link equally among connections, so a read of 10 MB that
+// meets a hundred connections of large reads and writes gets a hundredth of it. The queue
+// is in the kernel and the switch, where nothing knows which bytes are urgent.
+//
+// So everything that is about to move bytes first waits for its turn here, and turns are
+// given no faster than the link carries them. The queue then forms in this package, which
+// serves the earliest due first. For example, on a link of 3 GB/s:
+//
+//  1. A hundred senders wait, each with 1 MB that is due in 400 ms. They pass one every 0.3 ms.
+//  2. A sender comes with 1 MB that is due now. It passes next, within 0.3 ms.
+//  3. After 400 ms the first senders are overdue, and newer ones cannot pass them any more.
+//
+// A turn is over as soon as it is given. So a sender that then blocks on a slow client
+// holds up nobody, and does not ask again until its client has caught up.
+//
+// The package guarantees that nobody waits while the link is idle, and that nobody starves.
+// It serves speed alone: with too high a rate, the link is shared as if it were not there.
+// See journal/the-peak.md.
+package pace
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+)
+
+// Link is one direction of a link. It is safe for concurrent use. A nil Link has no limit.
+type Link struct {
+	rate  float64
+	burst time.Duration
+
+	mu        sync.Mutex
+	busyUntil time.Time // when all the bytes that have had their turn will have passed
+	waiting   []*turn   // in order of due time
+	timer     *time.Timer
+}
+
+type turn struct {
+	due   time.Time
+	bytes int64
+	given chan struct{}
+}
+
+// New returns a link that carries rate bytes a second, or nil if rate is 0. Turns are given
+// up to burst ahead of the link.
+func New(rate float64, burst time.Duration) *Link {
+	if rate == 0 {
+		return nil
+	}
+	l := &Link{rate: rate, burst: burst, busyUntil: time.Now()}
+	l.timer = time.AfterFunc(time.Hour, func() { l.update(func() {}) })
+	l.timer.Stop()
+	return l
+}
+
+// Wait returns when it is the turn of so many bytes, or when ctx ends.
+func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
+	if l == nil {
+		return
+	}
+	t := &turn{due: due, bytes: bytes, given: make(chan struct{})}
+	l.update(func() {
+		at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].due.After(due) })
+		l.waiting = slices.Insert(l.waiting, at, t)
+	})
+	select {
+	case <-t.given:
+	case <-ctx.Done():
+		l.update(func() {
+			l.waiting = slices.DeleteFunc(l.waiting, func(other *turn) bool { return other == t })
+		})
+	}
+}
+
+// Count takes note of bytes that use the link without waiting for a turn.
+func (l *Link) Count(bytes int64) {
+	if l != nil {
+		l.update(func() { l.occupy(time.Now(), bytes) })
+	}
+}
+
+func (l *Link) occupy(now time.Time, bytes int64) {
+	if l.busyUntil.Before(now) {
+		l.busyUntil = now
+	}
+	l.busyUntil = l.busyUntil.Add(time.Duration(float64(bytes) / l.rate * float64(time.Second)))
+}
+
+// update makes a change, and then gives all the turns that the link has room for.
+func (l *Link) update(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change()
+	now := time.Now()
+	for len(l.waiting) > 0 {
+		if early := l.busyUntil.Sub(now) - l.burst; early > 0 {
+			l.timer.Reset(early)
+			return
+		}
+		next := l.waiting[0]
+		l.waiting = l.waiting[1:]
+		l.occupy(now, next.bytes)
+		close(next.given)
+	}
+}

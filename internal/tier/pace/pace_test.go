@@ -1,0 +1,74 @@
+package pace
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// On this link a turn of 1,000 bytes takes a millisecond.
+func newLink() *Link { return New(1e6, 0) }
+
+func TestTheEarliestDueGoesFirstAtTheLinksRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := newLink(), time.Now()
+		l.Count(1000)
+		passed := make([]time.Duration, 4)
+		var senders sync.WaitGroup
+		for i, slack := range []time.Duration{time.Second, time.Second, 0, time.Millisecond} {
+			senders.Go(func() {
+				l.Wait(t.Context(), start.Add(slack), 1000)
+				passed[i] = time.Since(start) / time.Millisecond
+			})
+			synctest.Wait()
+		}
+		senders.Wait()
+		if want := []time.Duration{3, 4, 1, 2}; !slices.Equal(passed, want) {
+			t.Errorf("they passed after %d ms, not %d", passed, want)
+		}
+	})
+}
+
+func TestUrgentSendersCannotStarveOneThatIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := newLink(), time.Now()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		for range 5 {
+			go func() {
+				for ctx.Err() == nil {
+					l.Wait(ctx, time.Now(), 1000)
+				}
+			}()
+		}
+		synctest.Wait()
+		l.Wait(ctx, start.Add(100*time.Millisecond), 1000)
+		if took := time.Since(start); took < 100*time.Millisecond || took > 110*time.Millisecond {
+			t.Errorf("a sender that was due after 100 ms passed after %v", took)
+		}
+	})
+}
+
+func TestIdlingEarnsOneBurstAndAWaitThatIsGivenUpCostsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := New(1e6, 5*time.Millisecond)
+		time.Sleep(time.Hour)
+		start := time.Now()
+		for range 6 {
+			l.Wait(t.Context(), start, 1000)
+		}
+		if took := time.Since(start); took > 0 {
+			t.Errorf("a burst took %v", took)
+		}
+		ended, end := context.WithCancel(t.Context())
+		end()
+		l.Wait(ended, start, 1e9)
+		l.Wait(t.Context(), start, 1000)
+		if took := time.Since(start); took != time.Millisecond {
+			t.Errorf("the turn after the burst came after %v", took)
+		}
+	})
+}
