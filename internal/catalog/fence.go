@@ -20,15 +20,21 @@ package catalog
 //  2. The client gives up, and sends B, a DELETE, with {100, 100}. Entry 101 applies it.
 //  3. The gateway wakes, and A arrives in entry 102. It has been overtaken.
 //
-// Two writes that are merely concurrent can look the same, and both must succeed. Mostly they
-// are plain: a PUT or DELETE without a condition. If a plain write has been overtaken by another
-// that took effect after it arrived, it is acknowledged and changes nothing. Nobody can tell
-// that from its having taken effect just before the other, which would have replaced it
-// whatever it was. This is Thomas's write rule, and it is what happens to A in step 3.
+// Two writes that are merely concurrent can look the same, and both must succeed. So can A and B
+// in the other order: had A reached the log first, B would have been the one overtaken. The log
+// cannot tell these cases apart, so the loser gets ErrOvertaken. Its gateway reads a new Wanted,
+// asks again whether its client is waiting, and sends the op again. Began stays as it was, so
+// losers do not overtake each other at their second try.
 //
-// Any other loser gets ErrOvertaken. Its gateway reads a new Wanted, asks again whether its
-// client is waiting, and sends the op again. Began stays as it was, so any number of losers
-// all pass at their second try.
+// Two kinds of losers are spared that second commit:
+//
+//   - A PUT whose condition fails, or a DELETE of an absent key, can undo nothing. It is judged
+//     as usual.
+//   - A plain write is a PUT or DELETE without a condition. If another plain write with a strictly
+//     greater Began has taken effect, the loser is acknowledged and changes nothing. Nobody can
+//     tell that from its having taken effect just before the other, which would have replaced it
+//     whatever it was. This is Thomas's write rule. An equal Began is not enough, because the
+//     other write may then be one that was given up before the loser was sent.
 //
 // store.Store.commitAll is the sender's half. See journal/abandoned-writes.md.
 
@@ -52,15 +58,11 @@ type Fence struct {
 	Began uint64
 	// Wanted had been applied at a moment when the client was still waiting for the answer.
 	Wanted uint64
-	// Stamp is the head's at some moment after the request arrived. Began cannot tell which
-	// commands took effect after that, because a large entry is applied in several steps.
-	Stamp uint64
 }
 
 func codeFence(c *coder, f *Fence) {
 	number(c, &f.Began)
 	number(c, &f.Wanted)
-	number(c, &f.Stamp)
 }
 
 // subjects names what an op could undo, and what it could lose to an op that comes late.
@@ -126,7 +128,7 @@ func (f *Fence) keys(op Op) (checked, raised []string) {
 // recent is what the catalog keeps of the commands on one subject that began in one span.
 type recent struct {
 	began    uint64 // the greatest
-	replaced uint64 // the stamp of the last plain write that took effect, or 0
+	replaced uint64 // the greatest of the plain writes that took effect, or 0
 }
 
 func codeRecent(c *coder, r *recent) {
@@ -134,15 +136,28 @@ func codeRecent(c *coder, r *recent) {
 	number(c, &r.replaced)
 }
 
-// plainWrite reports whether op replaces whatever its key holds, and returns its bucket and its blobs.
-func plainWrite(op Op) (_ object.BucketRef, _ []stripe.Blob, plain bool) {
+// plainWrite reports whether op replaces whatever its key holds, and returns its blobs.
+func plainWrite(op Op) (_ []stripe.Blob, plain bool) {
 	switch o := op.(type) {
 	case Put:
-		return o.Bucket, o.Version.Blobs, reflect.ValueOf(o.If).IsZero()
+		return o.Version.Blobs, reflect.ValueOf(o.If).IsZero()
 	case Delete:
-		return o.Bucket, nil, reflect.ValueOf(o.If).IsZero() && o.BucketStamp == 0
+		return nil, reflect.ValueOf(o.If).IsZero() && o.BucketStamp == 0
 	}
-	return object.BucketRef{}, nil, false
+	return nil, false
+}
+
+// isHarmless reports whether op is a Put that is bound to be refused, or a Delete that finds no version.
+func (s *state) isHarmless(op Op) bool {
+	switch o := op.(type) {
+	case Put:
+		_, err := s.replaceable(o.Bucket, o.Version.Key, o.If)
+		return err != nil
+	case Delete:
+		_, err := s.existing(o.Bucket, o.Key)
+		return err != nil
+	}
+	return false
 }
 
 // perform applies a command's op, unless it has been overtaken.
@@ -156,20 +171,19 @@ func (s *state) unlessOvertaken(c Command, apply func(*state) error) error {
 		return object.ErrOvertaken
 	}
 	checked, raised := c.Fence.keys(c.Op)
-	bucket, blobs, plain := plainWrite(c.Op)
-	if others, found := s.latest(checked); found && others.began >= c.Fence.Wanted {
-		if !plain || others.replaced <= c.Fence.Stamp {
+	blobs, plain := plainWrite(c.Op)
+	if others, found := s.latest(checked); found && others.began >= c.Fence.Wanted && !s.isHarmless(c.Op) {
+		if !plain || others.replaced <= c.Fence.Began {
 			return object.ErrOvertaken
 		}
 		s.release(blobs)
-		_, err := s.bucket(bucket) // the other write may have been to a new bucket of that name
-		return err
+		return nil
 	}
 	// A refused op is noted too, since it may be acknowledged: creating a bucket again is.
 	err := apply(s)
 	own := recent{began: c.Fence.Began}
 	if plain && err == nil {
-		own.replaced = s.head.Stamp
+		own.replaced = c.Fence.Began
 	}
 	s.raise(raised, own)
 	return err

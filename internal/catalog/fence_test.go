@@ -13,10 +13,10 @@ import (
 func TestAWriteIsNotTakenForReplacedByOneThatItCameAfter(t *testing.T) {
 	log := newChain()
 	put := log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}})
-	put.Fence = &catalog.Fence{Began: 1, Wanted: 1, Stamp: 1}
+	put.Fence = &catalog.Fence{Began: 1, Wanted: 1}
 	log.add(put)
 	deletion := log.command(catalog.Delete{Bucket: bucket, Key: "k"})
-	deletion.Fence = &catalog.Fence{Began: 1, Wanted: 1, Stamp: 2}
+	deletion.Fence = &catalog.Fence{Began: 1, Wanted: 1}
 	log.add(deletion)
 
 	c, head := readyCatalog(t, memkv.New())

@@ -82,7 +82,7 @@ func TestTheStoredFormatIsUnchanged(t *testing.T) {
 func TestAnEntryWithAFenceHasFormatTwo(t *testing.T) {
 	e := everyOp()
 	e.Commands = e.Commands[:2]
-	e.Commands[0].Fence = &Fence{Began: 7, Wanted: 300, Stamp: 9}
+	e.Commands[0].Fence = &Fence{Began: 7, Wanted: 300}
 	compareWithStored(t, "testdata/entry-v2.hex", e)
 	if first := e.Seal()[0]; first != 2 {
 		t.Errorf("it has format %d", first)

@@ -59,7 +59,7 @@ func (h *history) send(s step, op catalog.Op) {
 	h.serial++
 	s.Op, s.ID.Seen = op, h.head.Number
 	if h.fenced {
-		s.Fence = &catalog.Fence{Began: h.head.Number, Wanted: h.head.Number, Stamp: h.head.Stamp}
+		s.Fence = &catalog.Fence{Began: h.head.Number, Wanted: h.head.Number}
 	}
 	copy(s.ID.Nonce[:], fmt.Sprint(h.serial))
 	logged, err := s.Command.AsLogged()

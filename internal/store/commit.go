@@ -56,7 +56,6 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 		fence.Wanted = snapshot.Head.Number
 		if try == 0 {
 			fence.Began = snapshot.Head.Number
-			fence.Stamp = snapshot.Head.Stamp
 		}
 		judged, err := s.log.CommitFenced(ctx, &fence, ops)
 		if err != nil {

@@ -161,7 +161,8 @@ func plainRaces() map[string]race {
 	}
 }
 
-func otherRaces() map[string]race {
+// undecidedRaces are those in which the log cannot let the first write succeed by itself.
+func undecidedRaces() map[string]race {
 	all := map[string]race{
 		"conditional put, delete":      {creating, deleting("absent")},
 		"put, conditional put":         {putting("absent", 3), creating},
@@ -182,6 +183,7 @@ func otherRaces() map[string]race {
 		"delete bucket, new upload":    {deletingBucket, openingUpload},
 		"bucket's tags, bucket's tags": {taggingBucket("first"), taggingBucket("later")},
 	}
+	maps.Copy(all, plainRaces()) // both read the same position, so either may be the later
 	// The catalog keeps writes in spans of 1,024 entries. The later write may lie in the next
 	// span, or be as old as a write can be that is still kept, or have been forgotten.
 	for _, others := range [][2]int{{1020, 0}, {0, 1022}, {0, 3100}} {
@@ -205,7 +207,10 @@ func pausedFor(t *testing.T, meanwhile func(), answer error) context.Context {
 }
 
 func TestAnAbandonedWriteUndoesNoLaterOne(t *testing.T) {
-	races, plain := otherRaces(), plainRaces()
+	races, plain := undecidedRaces(), map[string]race{}
+	for name, r := range plainRaces() {
+		plain[name+", an entry later"] = race{r.first, amid(1, r.later, 0)}
+	}
 	maps.Copy(races, plain)
 	for name, r := range races {
 		t.Run(name, func(t *testing.T) {
@@ -229,8 +234,42 @@ func TestAnAbandonedWriteUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+// While the log stands still, a write that is given up and the one sent after it read the same
+// position. Here the first reaches the log first, and the later one must not give way to it.
+func TestALaterWriteIsNotLostToAnAbandonedOneJustAheadOfIt(t *testing.T) {
+	for name, r := range plainRaces() {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				resume, ended := make(chan struct{}), make(chan error)
+				go func() { ended <- r.first(pausedFor(t, func() { <-resume }, errors.New("gone")), s) }()
+				synctest.Wait()
+				var abandoned []catalog.Pair
+				must(t, r.later(pausedFor(t, func() {
+					close(resume)
+					must(t, <-ended)
+					abandoned = s.visible(t)
+				}, nil), s))
+				if reflect.DeepEqual(s.visible(t), abandoned) {
+					t.Error("the later write was acknowledged, and the key holds what the abandoned one left")
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteThatLosesItsConditionInARaceIsCommittedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		winner := func() { must(t, creating(t.Context(), s)) }
+		if err := creating(pausedFor(t, winner, errors.New("asked again")), s); err != object.ErrPreconditionFailed {
+			t.Errorf("the loser got %v", err)
+		}
+	})
+}
+
 func TestAnOvertakenWriteSucceedsIfItsClientStillWaits(t *testing.T) {
-	for name, r := range otherRaces() {
+	for name, r := range undecidedRaces() {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
@@ -272,8 +311,9 @@ func TestACrowdThatWritesOneKey(t *testing.T) {
 		commits  int64
 		releases int
 	}{
-		"needs one commit for each PUT, and leaks no bytes": {putting("k", striped), crowd, crowd - 1},
-		"needs two commits at most for anything else":       {copying, 2*crowd - 1, 0},
+		"needs two commits at most for a PUT, and leaks no bytes": {putting("k", striped), 2*crowd - 1, crowd - 1},
+		"needs one commit for each DELETE":                        {deleting("k"), crowd, 0},
+		"needs two commits at most for anything else":             {copying, 2*crowd - 1, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -300,6 +340,19 @@ func TestACrowdThatWritesOneKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWriteThatGivesWayToALaterOneReleasesOnlyItsOwnBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		later := func() { must(t, amid(1, putting("k", striped+1), 0)(t.Context(), s)) }
+		must(t, putting("k", striped)(pausedFor(t, later, errors.New("asked again")), s))
+		released, err := s.Catalog.Released(t.Context(), 0, 10)
+		must(t, err)
+		if len(released) != 1 || released[0].Blobs[0].Size != striped {
+			t.Errorf("it released %v", released)
+		}
+	})
 }
 
 func TestTheCatalogForgetsWhenOldWritesBegan(t *testing.T) {

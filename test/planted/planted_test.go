@@ -142,12 +142,14 @@ func TestTheLinkTestsCatch(t *testing.T) {
 func TestTheStoreTestsCatch(t *testing.T) {
 	for name, b := range map[string]bug{
 		"applying a write that was overtaken": {"internal/catalog/fence.go",
-			"others.began >= c.Fence.Wanted {", "others.began > c.Fence.Wanted {"},
+			"others.began >= c.Fence.Wanted &&", "others.began > c.Fence.Wanted &&"},
+		"dropping a write for one that was given up before it": {"internal/catalog/fence.go",
+			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
 		"renewing a fence without asking the client": {"internal/store/commit.go",
 			"checkWaiting(ctx); err != nil {", "checkWaiting(ctx); err != nil && try == 0 {"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "AnAbandonedWrite", "./internal/store")
+			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "AnAbandoned", "./internal/store")
 			expect(t, `--- FAIL: .*\n.*`, output, err)
 		})
 	}
