@@ -139,13 +139,13 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 
 func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == ReadyPath {
-		a.tellReadiness(w)
+		ignoreBody(w, r, func() { a.tellReadiness(w) })
 		return
 	}
 	request := forwarded(r)
 	if a.config.TrustLocal {
 		if err := a.signer.vouch(r, &request); err != nil {
-			refuse(w, r, http.StatusForbidden, "AccessDenied", err.Error())
+			ignoreBody(w, r, func() { refuse(w, r, http.StatusForbidden, "AccessDenied", err.Error()) })
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -21,6 +22,7 @@ import (
 
 	"mayfly/internal/agent"
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/bytesize"
 	"mayfly/internal/network"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
@@ -61,12 +63,13 @@ type options struct {
 	gateways   int
 	tls, trust bool
 	stallLimit time.Duration // of the gateways
+	memory     bytesize.Size // of the agent
 }
 
 func newSite(t *testing.T, o options) *site {
 	t.Parallel()
 	s := &site{t: t, http: &http.Client{Transport: &http.Transport{DisableCompression: true, ExpectContinueTimeout: time.Minute}}}
-	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: 256e6, TrustLocal: o.trust}
+	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), TrustLocal: o.trust}
 	seed := &url.URL{Scheme: "http"}
 	var serverTLS *tls.Config
 	if o.tls {

@@ -50,6 +50,15 @@ func (u *upload) replyWaiting(c *conn) error {
 	return err
 }
 
+// withoutQuestions returns an answer's body. Only an answer that began before its outcome was
+// known can hold questions, and that has no length. Any other may be an object's bytes.
+func (u *upload) withoutQuestions(c *conn, response *http.Response) io.Reader {
+	if response.ContentLength >= 0 {
+		return response.Body
+	}
+	return questionedBody{response.Body, func() error { return u.replyWaiting(c) }}
+}
+
 // questionedBody is an answer's body without the questions in it, to which it replies.
 type questionedBody struct {
 	body  io.Reader

@@ -72,3 +72,11 @@ func TestALongCopyIsAskedAboutInItsAnswer(t *testing.T) {
 	}
 	s.do("GET /bkt/copy", nil).is(200).holds(data)
 }
+
+// A GET that has a body takes the path of writes, but its answer may hold any byte.
+func TestAnObjectsBytesAreNotTakenForQuestions(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	data := []byte("a\x00b")
+	s.do("PUT /bkt/k", data).is(200)
+	s.do("GET /bkt/k", []byte("a body that nobody needs")).is(200).holds(data)
+}

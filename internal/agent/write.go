@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/network/connlimit"
 )
 
 const (
@@ -27,8 +28,7 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 // copy could then undo what another client has written since. The client gets 503. The
 // first copy may still take effect, but not after a later write: see waiting.go.
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
-	u := &upload{w: w, r: r, control: http.NewResponseController(w), ended: r.ContentLength == 0}
-	_ = u.control.EnableFullDuplex() // HTTP/1 always can
+	u := newUpload(w, r)
 	defer u.discardRest()
 	c, err := a.connect(r)
 	if err != nil {
@@ -49,8 +49,7 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u.prepareAnswer()
 	copyHeaders(w, response)
 	w.WriteHeader(response.StatusCode)
-	body := questionedBody{response.Body, func() error { return u.replyWaiting(c) }}
-	if relayBody(w, body) != nil {
+	if relayBody(w, u.withoutQuestions(c, response)) != nil {
 		c.close()
 		panic(http.ErrAbortHandler) // net/http's way to break the connection
 	}
@@ -115,6 +114,20 @@ type upload struct {
 	ended     bool // the client's body has been read to its end
 	clientErr error
 	sendErr   error
+}
+
+func newUpload(w http.ResponseWriter, r *http.Request) *upload {
+	u := &upload{w: w, r: r, control: http.NewResponseController(w), ended: r.ContentLength == 0}
+	_ = u.control.EnableFullDuplex() // HTTP/1 always can
+	return u
+}
+
+// ignoreBody has answer send the answer at once, without waiting for any body that the request has.
+func ignoreBody(w http.ResponseWriter, r *http.Request, answer func()) {
+	u := newUpload(w, r)
+	u.prepareAnswer()
+	answer()
+	u.discardRest()
 }
 
 // exchange sends the request and returns the head of the final answer. That may come
@@ -206,6 +219,7 @@ func (u *upload) discardRest() {
 		return
 	}
 	_ = u.control.Flush() // a dead connection fails the reads below
+	connlimit.Dismiss(u.r)
 	if u.sending != nil {
 		<-u.sending
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/network/connlimit"
 	"mayfly/internal/object"
 )
 
@@ -119,7 +120,9 @@ func (c *call) fail(err error) {
 	// Closing a socket with unread input resets it, and a client that sends its
 	// whole body before it reads would never see the answer. So answer first,
 	// for those that do listen, and then read on.
-	unread := c.body.err == nil && (c.r.ContentLength < 0 || c.r.ContentLength-c.body.total > smallRemainder || c.header("Expect") != "")
+	// net/http would wait for a small body before it answers. A stranger's may never come.
+	stranger := c.user.Name == ""
+	unread := c.body.err == nil && (stranger || c.r.ContentLength < 0 || c.r.ContentLength-c.body.total > smallRemainder || c.header("Expect") != "")
 	if unread && errors.Is(err, object.ErrBusy) && c.header("Expect") == "" {
 		// This sender does not ask first, so each of its tries costs a body. Keep them few.
 		time.Sleep(time.Until(c.start.Add(c.config.StallLimit / 15)))
@@ -134,6 +137,9 @@ func (c *call) fail(err error) {
 		c.begin(answer.StatusCode()) // there is room for the status alone
 	}
 	if unread && c.body.control.Flush() == nil {
+		if stranger {
+			connlimit.Dismiss(c.r)
+		}
 		c.body.discard(c.patience())
 	}
 }

@@ -4,6 +4,7 @@
 //   - there are never more connections than the limit;
 //   - a connection with no request under way never keeps a newcomer out. When the server is
 //     full, the one that has waited longest for a request is closed to make room;
+//   - nor does one whose request has been dismissed, while the rest of its body is awaited;
 //   - a request's head is given up soon after its 256th line. net/http limits only the
 //     bytes, and 32 KiB of tiny headers take about twenty times that much memory.
 //
@@ -40,19 +41,24 @@ type Conn interface {
 	CloseWrite() error
 }
 
+type connKey struct{}
+
+// Dismiss says that a request has had its answer, and that nobody wants the rest of its body.
+// From then on its connection may be closed to make room, like an idle one.
+func Dismiss(r *http.Request) { r.Context().Value(connKey{}).(*conn).offerRoom() }
+
 // Serve is server.Serve with at most limit connections. It sets the server's ConnState, and wraps
 // its Handler and any ConnContext, which is still given inner's connections.
 func Serve(server *http.Server, inner net.Listener, limit int) error {
-	type key struct{}
 	handler, connContext := server.Handler, server.ConnContext
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		if connContext != nil {
 			ctx = connContext(ctx, c.(*conn).Conn)
 		}
-		return context.WithValue(ctx, key{}, c)
+		return context.WithValue(ctx, connKey{}, c)
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Context().Value(key{}).(*conn).beginRequest()
+		r.Context().Value(connKey{}).(*conn).beginRequest()
 		handler.ServeHTTP(w, r)
 	})
 	server.ConnState = func(c net.Conn, state http.ConnState) {
@@ -124,6 +130,10 @@ func (c *conn) beginRequest() {
 func (c *conn) awaitRequest() {
 	c.lines.Store(0)
 	c.serving.Store(false)
+	c.offerRoom()
+}
+
+func (c *conn) offerRoom() {
 	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
