@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"os"
 	"strconv"
@@ -51,15 +50,11 @@ func (b *block) close() {
 // read returns at least one byte or an error. With whole, it prefers to fill p.
 func (b *block) read(p []byte, whole bool) (int, error) {
 	p = p[:min(int64(len(p)), b.end-b.next)]
-	least := 1
-	if whole {
-		least = len(p)
-	}
 	for {
 		if b.source != nil {
 			c := b.source.conn
 			_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
-			n, err := io.ReadAtLeast(c.in, p, least)
+			n, err := c.readBody(p, whole)
 			if n > 0 {
 				b.advance(n)
 				return n, nil

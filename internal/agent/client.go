@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mayfly/internal/network"
+	"mayfly/internal/network/nonblock"
 )
 
 // stallLimit is how long a client may send or take nothing at all. A stalled client
@@ -28,27 +29,32 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	network.LimitUnsent(c, mostUnsent)
-	return &clientConn{c.(*net.TCPConn)}, nil
+	return &clientConn{TCPConn: c.(*net.TCPConn), cheap: nonblock.Wrap(c)}, nil
 }
 
-type clientConn struct{ *net.TCPConn }
+type clientConn struct {
+	*net.TCPConn
+	cheap net.Conn // the same socket, for reading and writing
+}
+
+func (c *clientConn) Read(p []byte) (int, error) { return c.cheap.Read(p) }
 
 func (c *clientConn) Write(p []byte) (int, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(stallLimit)) // a dead connection fails the write
-	return c.TCPConn.Write(p)
+	return c.cheap.Write(p)
 }
 
 // ReadFrom is how net/http lets a body write to the socket itself.
 func (c *clientConn) ReadFrom(body io.Reader) (int64, error) {
 	if write, ok := body.(socketWriter); ok {
-		return write(c.TCPConn)
+		return write(c.cheap)
 	}
 	return io.Copy(struct{ io.Writer }{c}, body)
 }
 
 // socketWriter is a body that needs the client's socket. It is a Reader only so
 // that net/http will pass it on.
-type socketWriter func(*net.TCPConn) (int64, error)
+type socketWriter func(net.Conn) (int64, error)
 
 func (socketWriter) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 

@@ -20,6 +20,8 @@ const (
 	slowWait = 1400 * time.Millisecond
 	// clientCheck is how often a write to a slow client stops, so that its pace is judged.
 	clientCheck = 400 * time.Millisecond
+	// skimmed is how many bytes a client that skims is given as soon as they come.
+	skimmed = 512 << 10
 
 	// The first renewal must come before the collector can miss the first gateway,
 	// which takes at least 1.7 s from its death. Later ones are well within a lease of 30 s.
@@ -53,8 +55,9 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 // is one block from the start. See journal/the-peak.md.
 type download struct {
 	*Agent
-	ctx  context.Context
-	path string
+	ctx   context.Context
+	path  string
+	skims bool // the client will probably hang up early
 
 	ticket       string
 	ticketEnds   time.Time // a little before gateways begin to refuse it
@@ -133,7 +136,7 @@ func (d *download) close() {
 func (d *download) serve(w http.ResponseWriter, status int) error {
 	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
 	w.WriteHeader(status)
-	return writeToSocket(w, func(client *net.TCPConn) (int64, error) {
+	return writeToSocket(w, func(client net.Conn) (int64, error) {
 		err := d.sendBlocks(client)
 		if errors.Is(err, errNarrow) {
 			d.close()
@@ -148,7 +151,7 @@ func (d *download) serve(w http.ResponseWriter, status int) error {
 	})
 }
 
-func (d *download) sendBlocks(client *net.TCPConn) error {
+func (d *download) sendBlocks(client net.Conn) error {
 	for {
 		if err := d.sendFirst(client); err != nil || d.sent == d.length {
 			return err
@@ -172,11 +175,10 @@ func (d *download) sendBlocks(client *net.TCPConn) error {
 }
 
 // sendFirst passes the rest of the first block on as it arrives.
-func (d *download) sendFirst(client *net.TCPConn) error {
+func (d *download) sendFirst(client net.Conn) error {
 	for slow := false; !d.first.done(); {
 		buffer, release := d.buffers.get(slow)
-		// TLS yields 16 KiB at a time, which is too little for a write.
-		n, err := d.first.read(buffer, d.pool.tls != nil)
+		n, err := d.first.read(buffer, !d.skims || d.sent >= skimmed)
 		before := d.waited
 		if err == nil {
 			err = d.give(client, buffer[:n])
@@ -192,7 +194,7 @@ func (d *download) sendFirst(client *net.TCPConn) error {
 
 // give writes to the client. It returns errNarrow if the client is too slow for blocks, or
 // if the ticket will soon be too old to ask for any.
-func (d *download) give(client *net.TCPConn, bytes []byte) error {
+func (d *download) give(client net.Conn, bytes []byte) error {
 	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()
 		if d.planned && (d.waited-d.since >= slowWait || began.After(d.ticketEnds)) {

@@ -18,6 +18,7 @@ import (
 
 	"mayfly/internal/buffer"
 	"mayfly/internal/network/bulktls"
+	"mayfly/internal/network/nonblock"
 )
 
 const (
@@ -48,7 +49,7 @@ type pool struct {
 // conn is a connection to a gateway, which carries one request at a time.
 type conn struct {
 	net.Conn
-	socket  *net.TCPConn // the same as Conn, unless that is TLS
+	socket  *net.TCPConn // beneath Conn
 	in      *bufio.Reader
 	address string
 	since   time.Time // when it became idle
@@ -101,9 +102,9 @@ func (p *pool) dial(ctx context.Context, address string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: plain, socket: plain.(*net.TCPConn), address: address}
+	c := &conn{Conn: nonblock.Wrap(plain), socket: plain.(*net.TCPConn), address: address}
 	if p.tls != nil {
-		secure := bulktls.Client(plain, p.tls, &p.batches)
+		secure := bulktls.Client(c.Conn, p.tls, &p.batches)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			c.close()
 			return nil, fmt.Errorf("TLS with gateway %s: %w", address, err)
@@ -235,6 +236,15 @@ func (c *conn) readAll(ctx context.Context, answer *http.Response, size int64) (
 		return nil, explain(ctx, c.address, err)
 	}
 	return body, nil
+}
+
+// readBody reads at least one byte of a body, or with whole, all of p. Waiting for all of it
+// saves a wake-up and a write to the client for each packet.
+func (c *conn) readBody(p []byte, whole bool) (int, error) {
+	if !whole || c.in.Buffered() > 0 {
+		return c.in.Read(p)
+	}
+	return nonblock.ReadFull(c.Conn, p)
 }
 
 // explain prefers the reason for closing a connection to the error that closing it caused.

@@ -48,14 +48,11 @@ func (r *answer) refused() bool {
 
 // read serves a request that changes nothing, and so may be sent to several gateways.
 func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
-	first, last, ranged := parseRange(r.Header.Get("Range"))
+	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
 		request = request.with(protocol.HolderHeader, a.config.AccessKey)
-		// htslib hangs up after a header or a region, with or without a range. Blocks
-		// would be fetched in vain.
-		skims := ranged && last < 0 || strings.Contains(r.UserAgent(), "htslib")
-		if !skims && trial("SPREAD", 1) > 0 {
+		if !skims(r) && trial("SPREAD", 1) > 0 {
 			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}
 		defer a.window.join(r.URL.Path)()
@@ -82,7 +79,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, key route.Key) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, ticket: found.Header.Get(protocol.TicketHeader)}
+	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r), ticket: found.Header.Get(protocol.TicketHeader)}
 	defer d.close()
 	if err := d.begin(found, key); err != nil {
 		a.unavailable(w, r, err)
@@ -170,6 +167,13 @@ func (a *Agent) fetch(ctx context.Context, address string, r request, spill bool
 	}
 	a.pool.put(c)
 	return found, nil
+}
+
+// skims reports whether the client will probably hang up early, so that blocks would be fetched
+// in vain. htslib does so after a header or a region, with or without a range.
+func skims(r *http.Request) bool {
+	_, last, ranged := parseRange(r.Header.Get("Range"))
+	return ranged && last < 0 || strings.Contains(r.UserAgent(), "htslib")
 }
 
 // keyOf says which requests should meet on a gateway: those for one block of one

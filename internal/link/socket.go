@@ -95,7 +95,7 @@ func (r *remote) receive(s *socket, in *bufio.Reader) error {
 	if h.Body > 0 {
 		body = r.hub.buffers.Get(h.Body)
 		n, _ := in.Read(body[:min(len(body), in.Buffered())]) // the rest bypasses the buffer, which is empty now
-		if err := nonblock.ReadFull(s.conn, body[n:]); err != nil {
+		if _, err := nonblock.ReadFull(s.conn, body[n:]); err != nil {
 			return err
 		}
 	}

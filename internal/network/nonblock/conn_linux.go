@@ -87,13 +87,12 @@ func TryWrite(conn net.Conn, p []byte) int {
 	return n
 }
 
-// ReadFull fills p with bytes that trickle in. If conn is a *Conn, the kernel wakes the
+// ReadFull is io.ReadFull for bytes that trickle in. If conn is a *Conn, the kernel wakes the
 // reader only once all have come, and not for each packet.
-func ReadFull(conn net.Conn, p []byte) error {
+func ReadFull(conn net.Conn, p []byte) (n int, _ error) {
 	c, ok := conn.(*Conn)
 	if !ok || len(p) == 0 {
-		_, err := io.ReadFull(conn, p)
-		return err
+		return io.ReadFull(conn, p)
 	}
 	var last result
 	waited := false
@@ -101,6 +100,7 @@ func ReadFull(conn net.Conn, p []byte) error {
 		for {
 			last.n, last.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
 			p = p[last.n:]
+			n += last.n
 			if last.errno == syscall.EAGAIN {
 				waited = true
 				wakeAt(fd, len(p))
@@ -115,12 +115,12 @@ func ReadFull(conn net.Conn, p []byte) error {
 		_ = c.raw.Control(func(fd uintptr) { wakeAt(fd, 1) }) // it fails only if the socket is closed
 	}
 	if err != nil || last.errno != 0 {
-		return c.failure("read", err, last.errno)
+		return n, c.failure("read", err, last.errno)
 	}
 	if len(p) > 0 {
-		return io.ErrUnexpectedEOF
+		return n, io.ErrUnexpectedEOF
 	}
-	return nil
+	return n, nil
 }
 
 // wakeAt sets how many bytes must have come before the socket counts as readable. Setting it

@@ -13,8 +13,5 @@ func Wrap(conn net.Conn) net.Conn { return conn }
 // TryWrite writes nothing, and leaves all to an ordinary write.
 func TryWrite(net.Conn, []byte) int { return 0 }
 
-// ReadFull fills p.
-func ReadFull(conn net.Conn, p []byte) error {
-	_, err := io.ReadFull(conn, p)
-	return err
-}
+// ReadFull is io.ReadFull.
+func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p) }

@@ -61,7 +61,7 @@ func TestAWriteThatTimesOutCanBeResumed(t *testing.T) {
 		rest <- n
 	}()
 	received := make([]byte, len(sent))
-	if err := ReadFull(far, received); err != nil || !bytes.Equal(received, sent) {
+	if _, err := ReadFull(far, received); err != nil || !bytes.Equal(received, sent) {
 		t.Fatalf("other bytes came than were sent, with error %v", err)
 	}
 	if total := first + <-rest; total != int64(len(sent)) {
@@ -80,7 +80,7 @@ func TestReadFullLeavesTheSocketReadyForSmallReads(t *testing.T) {
 		near.Write(make([]byte, 5))
 	}()
 	far.SetReadDeadline(time.Now().Add(10 * time.Second))
-	if err := ReadFull(far, make([]byte, 1000)); err != nil {
+	if _, err := ReadFull(far, make([]byte, 1000)); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := io.ReadFull(far, make([]byte, 6)); err != nil {
@@ -88,7 +88,7 @@ func TestReadFullLeavesTheSocketReadyForSmallReads(t *testing.T) {
 	}
 	near.Write(make([]byte, 10))
 	time.AfterFunc(10*time.Millisecond, func() { near.Close() })
-	if err := ReadFull(far, make([]byte, 1000)); !errors.Is(err, io.ErrUnexpectedEOF) {
+	if _, err := ReadFull(far, make([]byte, 1000)); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Fatalf("a body that was cut short ended with %v", err)
 	}
 }

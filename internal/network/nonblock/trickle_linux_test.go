@@ -16,9 +16,9 @@ import (
 // a network would bring them. It reports the processor time of all threads but the sender's.
 func BenchmarkTrickle(b *testing.B) {
 	const replySize, rate = 256 << 10, 75e6
-	readers := map[string]func(net.Conn, []byte) error{
+	readers := map[string]func(net.Conn, []byte) (int, error){
 		"ReadFull":    ReadFull,
-		"io.ReadFull": func(c net.Conn, p []byte) error { _, err := io.ReadFull(c, p); return err },
+		"io.ReadFull": func(c net.Conn, p []byte) (int, error) { return io.ReadFull(c, p) },
 	}
 	for _, packet := range []int{8 << 10, 64 << 10} {
 		for name, read := range readers {
@@ -38,7 +38,7 @@ func BenchmarkTrickle(b *testing.B) {
 				}()
 				start, reply := used(unix.CLOCK_PROCESS_CPUTIME_ID), make([]byte, replySize)
 				for range b.N {
-					if err := read(far, reply); err != nil {
+					if _, err := read(far, reply); err != nil {
 						b.Fatal(err)
 					}
 				}
