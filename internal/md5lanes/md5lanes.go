@@ -1,0 +1,137 @@
+// Package md5lanes computes the MD5 of many streams for little more than the price of one.
+//
+// Each step of MD5 needs the result of the one before, so a single stream cannot use a vector
+// unit. But AVX-512 can take the same step in sixteen streams at once. A stream then moves more
+// slowly than it would on a core of its own, so this is done only when several have bytes waiting.
+//
+// The package guarantees that a stream's hash ends in the state that writing its blocks to it,
+// in order, would have left; and that a stream or two alone, or any number on a processor without
+// AVX-512, are hashed by crypto/md5, each on a core of its own. See journal/write-cost.md.
+package md5lanes
+
+import (
+	"hash"
+	"runtime"
+	"slices"
+	"sync"
+)
+
+const (
+	// BlockSize is the unit in which streams are hashed.
+	BlockSize = 256 << 10
+
+	width = 16
+	// leastTogether is the fewest streams that are cheaper to hash together than apart.
+	leastTogether = 3
+)
+
+// Pool hashes streams, on goroutines that exist only while there is work. The zero value is
+// ready, and it is safe for concurrent use.
+type Pool struct {
+	// Yield, if set, is called after each step of the work. While it waits, more streams come
+	// to have a block ready, so the fuller the cores are, the cheaper hashing becomes.
+	Yield func()
+
+	mu      sync.Mutex
+	ready   []*Stream // those that have a block waiting and none being hashed, longest waiting first
+	active  int       // streams that have a block waiting or being hashed
+	workers int
+}
+
+// Stream is a sequence of blocks for one hash.
+type Stream struct {
+	pool *Pool
+	hash hash.Hash
+	jobs []job // guarded by the pool; the first may be being hashed
+}
+
+type job struct {
+	stream *Stream
+	block  *[BlockSize]byte
+	done   func()
+}
+
+// NewStream returns a stream that feeds h, which must be fresh from md5.New. The caller may
+// use h again once its last block is done.
+func (p *Pool) NewStream(h hash.Hash) *Stream { return &Stream{pool: p, hash: h} }
+
+// Add queues the stream's next block, and returns at once. When the block has been hashed,
+// done is called on another goroutine, which it must not keep waiting.
+func (s *Stream) Add(block *[BlockSize]byte, done func()) {
+	p := s.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s.jobs = append(s.jobs, job{s, block, done})
+	if len(s.jobs) == 1 {
+		p.active++
+		p.ready = append(p.ready, s)
+		p.hire()
+	}
+}
+
+// plan says how many workers the active streams call for, and how many streams each should take.
+func (p *Pool) plan() (workers, streams int) {
+	streams = 1
+	if p.active >= leastTogether && haveLanes() {
+		streams = width
+	}
+	return min((p.active+streams-1)/streams, runtime.GOMAXPROCS(0)), streams
+}
+
+// hire starts a worker if one is missing.
+func (p *Pool) hire() {
+	if wanted, _ := p.plan(); p.workers < wanted && len(p.ready) > 0 {
+		p.workers++
+		go p.work()
+	}
+}
+
+func (p *Pool) work() {
+	for jobs := p.exchange(nil); len(jobs) > 0; jobs = p.exchange(jobs) {
+		if len(jobs) >= leastTogether {
+			hashTogether(jobs)
+		} else {
+			hashApart(jobs)
+		}
+		for _, j := range jobs {
+			j.done()
+		}
+		if p.Yield != nil {
+			p.Yield()
+		}
+	}
+}
+
+// exchange takes back a worker's finished jobs and gives it the next. With none it must end.
+func (p *Pool) exchange(finished []job) (next []job) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, j := range finished {
+		s := j.stream
+		s.jobs = slices.Delete(s.jobs, 0, 1)
+		if len(s.jobs) > 0 {
+			p.ready = append(p.ready, s)
+		} else {
+			p.active--
+		}
+	}
+	wanted, streams := p.plan()
+	if p.workers > wanted || len(p.ready) == 0 {
+		p.workers--
+		return nil
+	}
+	streams = min(streams, len(p.ready))
+	next = finished[:0]
+	for _, s := range p.ready[:streams] {
+		next = append(next, s.jobs[0])
+	}
+	p.ready = slices.Delete(p.ready, 0, streams)
+	p.hire()
+	return next
+}
+
+func hashApart(jobs []job) {
+	for _, j := range jobs {
+		j.stream.hash.Write(j.block[:])
+	}
+}

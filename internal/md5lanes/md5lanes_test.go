@@ -1,0 +1,95 @@
+package md5lanes
+
+import (
+	"bytes"
+	"crypto/md5"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+)
+
+func randomBlocks(n int) [][BlockSize]byte {
+	blocks, random := make([][BlockSize]byte, n), rand.NewChaCha8([32]byte{})
+	for i := range blocks {
+		random.Read(blocks[i][:])
+	}
+	return blocks
+}
+
+func TestEveryLaneAgreesWithTheStandardLibrary(t *testing.T) {
+	if !haveLanes() {
+		t.Skip("this processor has no AVX-512")
+	}
+	blocks := randomBlocks(2 * width)
+	for lanes := 1; lanes <= width; lanes++ {
+		jobs := make([]job, lanes)
+		for i := range jobs {
+			jobs[i].stream = &Stream{hash: md5.New()}
+		}
+		for round := range 2 {
+			for i := range jobs {
+				jobs[i].block = &blocks[2*i+round]
+			}
+			hashTogether(jobs)
+		}
+		for i, j := range jobs {
+			want := md5.Sum(append(blocks[2*i][:], blocks[2*i+1][:]...))
+			if !bytes.Equal(j.stream.hash.Sum(nil), want[:]) {
+				t.Errorf("lane %d of %d is wrong", i, lanes)
+			}
+		}
+	}
+}
+
+func TestStreamsThatComeAndGoGetTheirOwnSums(t *testing.T) {
+	var pool Pool
+	var streams sync.WaitGroup
+	blocks := randomBlocks(64)
+	for i := range 50 {
+		streams.Go(func() {
+			got, want := md5.New(), md5.New()
+			stream := pool.NewStream(got)
+			var hashed sync.WaitGroup
+			for n := range i % 14 {
+				hashed.Add(1)
+				stream.Add(&blocks[i+n], hashed.Done)
+				if i%3 == 0 { // a sender that is slower than its hash
+					hashed.Wait()
+				}
+			}
+			hashed.Wait()
+			for n := range i % 14 {
+				want.Write(blocks[i+n][:])
+			}
+			got.Write(blocks[0][:i])
+			want.Write(blocks[0][:i])
+			if !bytes.Equal(got.Sum(nil), want.Sum(nil)) {
+				t.Errorf("stream %d has the wrong sum", i)
+			}
+		})
+	}
+	streams.Wait()
+}
+
+func BenchmarkStreams(b *testing.B) {
+	const each = 32
+	blocks := randomBlocks(width * each)
+	for _, streams := range []int{1, 2, 3, 8, 16} {
+		b.Run(fmt.Sprint(streams), func(b *testing.B) {
+			var pool Pool
+			b.SetBytes(int64(streams * each * BlockSize))
+			for b.Loop() {
+				var hashed sync.WaitGroup
+				hashed.Add(streams * each)
+				for i := range streams {
+					stream := pool.NewStream(md5.New())
+					for n := range each {
+						stream.Add(&blocks[i*each+n], hashed.Done)
+					}
+				}
+				hashed.Wait()
+			}
+		})
+	}
+}
