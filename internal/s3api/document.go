@@ -69,6 +69,10 @@ func (c *call) readDocument(limit int64) ([]byte, error) {
 // request ends, if not before.
 func (c *call) receiveWhole(body io.Reader, limit int64) (*spool.Buffer, error) {
 	c.received = c.config.Spool.NewBuffer()
+	c.received.JobSize = limit
+	if c.r.ContentLength > 0 {
+		c.received.JobSize = c.r.ContentLength
+	}
 	_, err := io.Copy(c.received, io.LimitReader(body, limit))
 	return c.received, err
 }

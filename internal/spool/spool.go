@@ -3,7 +3,8 @@
 //
 // It guarantees that a Buffer gives back exactly the bytes that were written to it, or
 // an error; that a Buffer uses one block of memory; that all Buffers together use a
-// bounded amount of disk; and that nothing is left on the disk when the process ends.
+// bounded amount of disk, and write to it only a few at a time; and that nothing is left on
+// the disk when the process ends.
 // Nothing here is durable. See journal/slow-clients.md.
 package spool
 
@@ -12,9 +13,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net"
 	"os"
 	"sync/atomic"
 	"time"
+
+	"mayfly/internal/turns"
 )
 
 // BlockSize is the most memory that a Buffer uses, and the unit of its checksums.
@@ -32,6 +36,7 @@ type Disk struct {
 	Dir   string // the system's directory for temporary files, if empty
 	Limit int64  // in bytes
 
+	writers  turns.Line
 	used     atomic.Int64
 	failures atomic.Int64
 	failedAt atomic.Int64 // the last failure, in Unix nanoseconds
@@ -80,6 +85,10 @@ func (d *Disk) create() (*os.File, error) {
 // fits in a block never touches the disk. After an error it can only be closed.
 // It is not safe for concurrent use.
 type Buffer struct {
+	// JobSize is the size of the body that the buffer is receiving. When many buffers wait to
+	// write, those of like size share their turns. Leave it zero for writes that free memory.
+	JobSize int64
+
 	disk     *Disk
 	file     *os.File
 	sums     []uint32 // of the blocks in the file, of which only the last may be short
@@ -99,7 +108,30 @@ func (d *Disk) NewBuffer() *Buffer { return &Buffer{disk: d} }
 func (b *Buffer) Len() int64 { return b.length }
 
 // Write implements io.Writer.
-func (b *Buffer) Write(p []byte) (written int, err error) {
+func (b *Buffer) Write(p []byte) (int, error) {
+	if len(b.block)+len(p) <= BlockSize {
+		return b.write(p)
+	}
+	b.disk.writers.Enter(b.JobSize)
+	defer b.disk.writers.Leave()
+	return b.write(p)
+}
+
+// WriteBuffers is Write for many slices, which then wait for the disk only once.
+func (b *Buffer) WriteBuffers(buffers *net.Buffers) (written int64, err error) {
+	b.disk.writers.Enter(b.JobSize)
+	defer b.disk.writers.Leave()
+	for _, p := range *buffers {
+		n, err := b.write(p)
+		written += int64(n)
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (b *Buffer) write(p []byte) (written int, err error) {
 	for written < len(p) {
 		if len(b.block) == BlockSize {
 			if err := b.store(); err != nil {

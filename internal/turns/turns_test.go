@@ -1,0 +1,38 @@
+package turns
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+)
+
+func TestACrowdOfLikeJobsSharesItsTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line, entered := &Line{Width: 2}, make(chan int64, 8)
+		for _, size := range []int64{1, 2, 1200, 1201, 1202, 1203, 0, 5000} {
+			go func() {
+				line.Enter(size)
+				entered <- size
+			}()
+			synctest.Wait()
+		}
+		var order []int64
+		for running := line.Width; len(order) < cap(entered); running = 1 {
+			if len(entered) != running {
+				t.Fatalf("after %v, %d turns began where there was room for %d", order, len(entered), running)
+			}
+			for range running {
+				order = append(order, <-entered)
+			}
+			line.Leave()
+			synctest.Wait()
+		}
+		if want := []int64{1, 2, 1200, 0, 5000, 1201, 1202, 1203}; !slices.Equal(order, want) {
+			t.Errorf("the order was %v, want %v", order, want)
+		}
+		line.Leave()
+		if line.running != 0 {
+			t.Errorf("%d turns were lost", line.running)
+		}
+	})
+}
