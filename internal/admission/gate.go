@@ -14,13 +14,16 @@ const (
 	// reviewEvery is under the second for which SDKs wait for "100 Continue", so
 	// that a write with no hope is refused before its body is sent.
 	reviewEvery = 500 * time.Millisecond
+	// longWait is how long a stripe waits behind older work while the bucket keeps up. After
+	// that it goes first, or the last of a rush of large objects would wait for all the others.
+	longWait = 2 * reviewEvery
 	// maxStall is how long a client may see no progress, and maxStallInLine how much
 	// of that may pass before its last upload begins.
 	maxStall       = 27 * time.Second
 	maxStallInLine = 22 * time.Second
-	// socketBuffers is how much of a body's end may have left the client long ago.
+	// SocketBuffers is how much of a body's end may have left the client long ago.
 	// Reading that is no progress that the client could see.
-	socketBuffers = 32 << 20
+	SocketBuffers = 32 << 20
 	maxWaiting    = 2048
 
 	// A job claims the turns that its senders could fill in claimAhead, up to
@@ -148,9 +151,6 @@ func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
 // Patience is how much longer the client may be left without progress.
 func (w *Writer) Patience() time.Duration { return maxStall - w.stalled }
 
-// Waited counts a wait that was not for the gate against that patience.
-func (w *Writer) Waited(d time.Duration) { w.stalled += d }
-
 // Close ends the write.
 func (w *Writer) Close() {
 	g := w.gate
@@ -181,21 +181,21 @@ type Pass struct {
 	held, unbegun int64     // memory that it is charged for, and that again if its job has not begun
 	slow          bool      // it has been overdue
 	received      bool      // its sender is not waited for any more
+	since         time.Time // when it first joined a line
+	waitedLong    bool      // for longWait, or more
 	began         time.Time // its turn
 }
 
 // Enter waits until size more bytes may be received. That is into memory, unless the
 // pass is Evicted from the start.
 func (w *Writer) Enter(ctx context.Context, size int64) (*Pass, error) {
-	p := &Pass{writer: w, size: size, verdict: make(chan error, 1)}
+	p := &Pass{writer: w, size: size, since: time.Now(), verdict: make(chan error, 1)}
 	p.evicted, p.evict = context.WithCancel(context.Background())
 	if err := p.wait(ctx, &w.gate.queue.room); err != nil {
 		return nil, err
 	}
 	p.entered = time.Now()
-	p.overdue = time.AfterFunc(receiveLimit, func() {
-		w.gate.update(func(q *queue) { q.markOverdue(p) })
-	})
+	p.watchSender(senderClock(ctx))
 	return p, nil
 }
 
@@ -219,7 +219,7 @@ func (p *Pass) AwaitTurn(ctx context.Context) error {
 		q.markReceived(p)
 		onDisk = p.held == 0
 		q.claim(w.job, min(maxClaim, p.size*int64(claimAhead)/int64(filling)*int64(w.job.open)))
-		if w.left-p.size > socketBuffers {
+		if w.left-p.size > SocketBuffers {
 			w.stalled = 0
 		}
 	})
@@ -278,6 +278,9 @@ func (p *Pass) wait(ctx context.Context, l *line) error {
 // review refuses a pass that has stood in a line so long, if that is hopeless.
 func (p *Pass) review(q *queue, waited time.Duration) {
 	w, now := p.writer, time.Now()
+	if now.Sub(p.since) >= longWait {
+		p.waitedLong = true
+	}
 	// After the first review the body is on its way, and refusing it would only free
 	// its place for another. So it stays, and later ones are refused in time.
 	hopeless := waited < 2*reviewEvery && !p.received && q.window.lagging(now) && q.farBack(now, p)

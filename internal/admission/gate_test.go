@@ -253,3 +253,42 @@ func TestMostRefusalsComeBeforeTheBodyIsSent(t *testing.T) {
 		})
 	}
 }
+
+// The gateway's cores, not the bucket, hold it to 600 MB/s. That looks the same, but uploads are quick.
+func TestARushOfLargeObjectsKeepsNoneWaitingForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(defaultMemory)
+		w.with(func() { w.rate = 600 * mb })
+		var longest time.Duration
+		for i := range 48 {
+			writer := w.gates[0].NewWriter("client", fmt.Sprint(i), 10*stripeSize)
+			w.writers.Go(func() {
+				defer writer.Close()
+				progress := time.Now()
+				for range 10 {
+					pass, err := writer.Enter(t.Context(), stripeSize)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					w.with(func() { longest = max(longest, time.Since(progress)) })
+					time.Sleep(25 * time.Millisecond)
+					progress = time.Now()
+					if err := pass.AwaitTurn(t.Context()); err != nil {
+						t.Error(err)
+						return
+					}
+					w.writers.Go(func() {
+						w.upload(stripeSize)
+						pass.Uploaded(true)
+						pass.Leave()
+					})
+				}
+			})
+		}
+		w.stop(t)
+		if t.Log(longest); longest >= 3*time.Second {
+			t.Errorf("a sender was kept waiting for %v", longest)
+		}
+	})
+}

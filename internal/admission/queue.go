@@ -125,6 +125,9 @@ func (q *queue) grant(now time.Time) []*Pass {
 func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 	limit, strained, deadlocked := q.limit(now), q.window.strained(now), q.deadlocked()
 	eligible := func(p *Pass) bool {
+		if p.waitedLong && q.window.keepingUp(now) {
+			return true
+		}
 		claimed := q.claimedAhead(p, strained)
 		// Other clients would take what it left free, so near its own share it may go on. It may
 		// plan for more than that share, since claims lie idle for part of the time.

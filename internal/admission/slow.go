@@ -8,8 +8,8 @@ package admission
 // A pass that is being received is in one of three states:
 //
 //  1. On time. It has its memory.
-//  2. Overdue. It has been receiving for longer than receiveLimit. It keeps its memory
-//     only for as long as nobody waits for any.
+//  2. Overdue. Its sender has kept it waiting for longer than receiveLimit. It keeps its
+//     memory only for as long as nobody waits for any.
 //  3. Evicted. Its writer keeps the stripe on disk. When all of it has arrived, the pass
 //     waits for memory again.
 //
@@ -30,7 +30,7 @@ import (
 	"time"
 )
 
-// receiveLimit is how long a stripe may take to arrive before it is overdue.
+// receiveLimit is how long a stripe may wait for its sender before it is overdue.
 const receiveLimit = 500 * time.Millisecond
 
 // markOverdue notes that a pass has reached receiveLimit, unless it has just arrived.
@@ -69,12 +69,12 @@ func (q *queue) crowded(now time.Time) bool {
 //
 // When the bucket is slow neither counts, since the usual order is what turns its bandwidth
 // into whole objects.
-func (q *queue) demerits(now time.Time, p *Pass) (count int) {
-	if p.slow && !q.window.slow(now) {
+func (p *Pass) demerits(slowBucket, crowded bool) (count int) {
+	if p.slow && !slowBucket {
 		count++
 	}
 	firstOfSeveral := !p.writer.job.begun && p.writer.left > p.size
-	if firstOfSeveral && q.crowded(now) {
+	if firstOfSeveral && crowded {
 		count++
 	}
 	return count
@@ -82,19 +82,28 @@ func (q *queue) demerits(now time.Time, p *Pass) (count int) {
 
 // choose returns the eligible pass that is next in a line, or nil.
 //
-// The usual order is work that has begun, and then the oldest. Passes with demerits come
+// The usual order is work that has begun, and then the oldest. While the bucket keeps up, those
+// that have waited long come before both. Passes with demerits come
 // after all others, and among them the newest is first: it is the least likely to belong
 // to the crowd.
 func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass {
+	keepingUp, slowBucket, crowded := q.window.keepingUp(now), q.window.slow(now), q.crowded(now)
 	order := func(a, b *Pass) int {
-		aDemerits, bDemerits := q.demerits(now, a), q.demerits(now, b)
-		if aDemerits == 0 && bDemerits == 0 {
+		aDemerits, bDemerits := a.demerits(slowBucket, crowded), b.demerits(slowBucket, crowded)
+		switch {
+		case aDemerits > 0 || bDemerits > 0:
+			return cmp.Or(cmp.Compare(aDemerits, bDemerits), cmp.Compare(b.writer.job.number, a.writer.job.number))
+		case !keepingUp || !a.waitedLong && !b.waitedLong:
 			return a.writer.job.compare(b.writer.job)
+		case a.waitedLong && b.waitedLong:
+			return a.since.Compare(b.since)
+		case a.waitedLong:
+			return -1
 		}
-		return cmp.Or(cmp.Compare(aDemerits, bDemerits), cmp.Compare(b.writer.job.number, a.writer.job.number))
+		return 1
 	}
 	p := l.next(eligible, order)
-	if p == nil || q.demerits(now, p) == 0 {
+	if p == nil || p.demerits(slowBucket, crowded) == 0 {
 		return p
 	}
 	// A crowd's small stripes must not keep slipping past a larger one that does not fit

@@ -65,6 +65,11 @@ func (w *window) lagging(now time.Time) bool { return w.slow(now) || w.round >= 
 // for even a very slow bucket to take long over it.
 func (w *window) strained(now time.Time) bool { return w.slow(now) || w.round >= horizon/2 }
 
+// keepingUp reports whether the bucket is not strained, and no upload under way suggests that it soon will be.
+func (w *window) keepingUp(now time.Time) bool {
+	return !w.strained(now) && (len(w.started) == 0 || now.Sub(w.started[0]) < horizon/2)
+}
+
 func (w *window) size(now time.Time) int64 {
 	for len(w.recent) > 0 && now.Sub(w.recent[0].at) > w.round {
 		w.recent, w.delivered = w.recent[1:], w.delivered-w.recent[0].size

@@ -60,7 +60,19 @@ func (p *Pool) pop(s *shelf) []byte {
 // giveWay drops idle slices as others are made, so that a change in the sizes
 // wanted does not add one peak to another.
 func (p *Pool) giveWay(size int) {
-	for i := len(p.classes) - 1; i >= 0 && size > 0 && p.idle > p.Limit/4; i-- {
+	p.drop(size, p.Limit/4)
+}
+
+// Shed leaves about so many idle bytes to the collector, or all if there are fewer.
+func (p *Pool) Shed(size int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.drop(size, 0)
+}
+
+// drop forgets size bytes of idle slices, the largest first, unless no more than floor are idle.
+func (p *Pool) drop(size int, floor int64) {
+	for i := len(p.classes) - 1; i >= 0 && size > 0 && p.idle > floor; i-- {
 		for s := &p.classes[i]; len(s.slices) > 0 && size > 0; {
 			size -= cap(p.pop(s))
 		}

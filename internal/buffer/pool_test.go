@@ -13,3 +13,14 @@ func TestClassesFitAndAreStable(t *testing.T) {
 		p.Put(b, nil)
 	}
 }
+
+func TestSheddingDropsOnlyWhatWasAskedFor(t *testing.T) {
+	const size = 1 << 20
+	p := &Pool{Limit: 8 * size}
+	slices := [][]byte{p.Get(size), p.Get(size), p.Get(size)}
+	p.Put(slices...)
+	p.Shed(2 * size)
+	if p.idle != int64(cap(slices[0])) {
+		t.Errorf("%d bytes are still idle", p.idle)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"mayfly/internal/buffer"
 )
 
 // A busy gateway's heap is mostly buffers, so it may grow by only a third between
@@ -29,5 +31,21 @@ func paceCollector(ctx context.Context) {
 			current = percent
 			debug.SetGCPercent(percent)
 		}
+	}
+}
+
+// shedIdleBuffers keeps room for that slack under the memory limit. Idle buffers are live to the
+// collector. If they and a crowd of slow clients fill the heap, it runs without a pause, frees
+// nothing, and takes half the cores. See journal/slow-clients.md.
+func shedIdleBuffers(ctx context.Context, buffers *buffer.Pool) {
+	heap := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	for seen := uint64(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		metrics.Read(heap)
+		cycle, live, limit := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		most := limit / (100 + slackPercent) * 100
+		if cycle != seen && live > most {
+			buffers.Shed(int(live - most))
+		}
+		seen = cycle
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +33,7 @@ import (
 	"mayfly/internal/status"
 	"mayfly/internal/store"
 	"mayfly/internal/tier"
+	"mayfly/internal/turns"
 	"mayfly/internal/utilisation"
 )
 
@@ -41,6 +43,8 @@ type gateway struct {
 	registry *prometheus.Registry
 	spool    *spool.Disk
 	draining atomic.Bool
+	// background is where the bulk work of writes gives way to small calls.
+	background turns.Background
 	// storeTag names the store to agents. It is zero until the gateway is admitted.
 	storeTag atomic.Uint64
 	// hasAgents is set once an agent has asked for this gateway's status.
@@ -121,7 +125,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	bucket, err := g.config.Bucket.Open(ctx, g.network.Dial)
+	bucket, err := g.config.Bucket.Open(ctx, g.dialBucket)
 	if err != nil {
 		return err
 	}
@@ -137,6 +141,14 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.peerServer, g.peerClient = peer.NewServer(links.ClusterSecret), peer.NewClient(g.network, links.ClusterSecret)
 	askProbe.Handle(g.peerServer, g.probeForPeer)
 	return nil
+}
+
+func (g *gateway) dialBucket(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := g.network.Dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return g.background.Conn(conn), nil
 }
 
 // buildMemory makes the data path: links to instances, their directory, and the tier.
@@ -161,7 +173,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: c.Tuning.WideParts,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
 		Peers: tier.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
-		Spool: g.spool, Log: g.log,
+		Spool: g.spool, Background: &g.background, Log: g.log,
 	})
 	return nil
 }
@@ -205,7 +217,7 @@ func (g *gateway) buildFront() error {
 	g.survey = status.NewSurvey(g.monitor, g.etcd, g.roster, g.peerServer, g.peerClient)
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
-		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Log: g.log, Observe: g.observe,
+		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Log: g.log, Observe: g.observe,
 		Agents: g.agentConfig(),
 	})
 	return err

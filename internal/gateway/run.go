@@ -35,6 +35,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return err
 	}
 	defer g.close()
+	go shedIdleBuffers(ctx, g.hub.Buffers())
 	l, err := g.listen()
 	defer l.close()
 	if err != nil {

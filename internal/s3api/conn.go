@@ -11,6 +11,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/admission"
 	"mayfly/internal/buffer"
 	"mayfly/internal/network"
 )
@@ -122,6 +123,7 @@ type incoming struct {
 	control *http.ResponseController
 	stall   time.Duration
 
+	clock  admission.SenderClock
 	total  int64
 	mark   int64         // total when the client last made progress
 	waited time.Duration // since then
@@ -135,7 +137,9 @@ func (in *incoming) Read(p []byte) (int, error) {
 	}
 	start := time.Now()
 	_ = in.control.SetReadDeadline(start.Add(in.stall - in.waited)) // a dead connection fails the read
+	in.clock.Start()
 	n, err := in.body.Read(p)
+	in.clock.Stop()
 	in.total += int64(n)
 	if in.waited += time.Since(start); in.total-in.mark >= minProgress {
 		in.mark, in.waited = in.total, 0

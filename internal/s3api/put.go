@@ -7,6 +7,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/admission"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"
@@ -54,6 +55,7 @@ func (c *call) putObject() error {
 
 // uploadSource returns a body that will be stored, and what was promised of it.
 func (c *call) uploadSource() (payload.Promise, io.Reader, error) {
+	c.ctx = admission.WithSenderClock(c.ctx, &c.body.clock)
 	p, err := c.promise()
 	switch {
 	case err != nil:
@@ -81,7 +83,7 @@ func (c *call) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
 // upload hands bytes to the store, which commits them only if they keep the promise.
 func (c *call) upload(promise payload.Promise, from io.Reader) (_ store.Body, release func()) {
 	body := promise.Open(from)
-	body.RunAhead(c.hashing)
+	body.Share(c.hashing, &c.md5s)
 	finish := func() (object.Digest, error) {
 		verified, err := body.Verify()
 		digest := object.Digest{ETag: verified.ETag}

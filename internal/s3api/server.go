@@ -28,6 +28,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mayfly/internal/md5lanes"
 	"mayfly/internal/network/connlimit"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
@@ -66,6 +67,8 @@ type Config struct {
 	// Spool takes large XML bodies while they arrive, and large answers if memory is short.
 	// If it is nil, a little room in the system's directory for temporary files is used.
 	Spool *spool.Disk
+	// Yield, if set, lets other work go before the next step of hashing.
+	Yield func()
 	Log   *slog.Logger
 	// Observe, if set, is told of every request once it has ended.
 	Observe func(Served)
@@ -106,6 +109,7 @@ type Server struct {
 	documents  *semaphore.Weighted // bytes of large XML bodies being held
 	replies    *semaphore.Weighted // and of large answers
 	hashing    payload.Headroom
+	md5s       md5lanes.Pool
 	downloads  atomic.Int64 // GETs under way
 	demand     demand
 }
@@ -131,6 +135,7 @@ func New(config Config) (*Server, error) {
 		documents:  semaphore.NewWeighted(documentBudget),
 		replies:    semaphore.NewWeighted(replyBudget),
 		hashing:    payload.NewHeadroom(hashingBudget),
+		md5s:       md5lanes.Pool{Yield: config.Yield},
 	}
 	for _, u := range config.Users {
 		s.users[u.AccessKey], s.verifier.Secrets[u.AccessKey] = u, u.SecretKey

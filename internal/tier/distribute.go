@@ -36,6 +36,7 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why R
 	for i, span := range cut(s.Whole(), pieceRows) {
 		parity = append(parity, t.newColumns(span, width-k))
 		all = append(all, slices.Concat(data[i], parity[i]))
+		t.giveWay(s)
 		t.coder.Encode(k, all[i])
 	}
 	defer t.free(parity)
@@ -74,6 +75,7 @@ func (t *Tier) put(ctx context.Context, s stripe.Stripe, target Target, all grid
 	if column >= len(all[0]) {
 		return errors.New("the directory asked for a column that cannot exist")
 	}
+	t.giveWay(s)
 	session, err := t.cfg.Hub.WakeUnhurried(ctx, target.Instance)
 	if err != nil {
 		return err

@@ -12,6 +12,12 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// maxSpooledWhole is the largest write that stays on the scratch disk to its end, once one of
+// its stripes has gone there. Its sender may well stop in the next stripe and never come back.
+// Uploading the earlier ones at once would then cost several times what receiving them did, and
+// a crowd of such senders would take the cores and the bucket from everybody else.
+const maxSpooledWhole = admission.SocketBuffers
+
 // intake is one stripe on its way in from a client.
 //
 // It is dealt into columns as it arrives, unless the gate evicts it because its sender
@@ -19,9 +25,10 @@ import (
 // and the whole stripe is dealt when its turn at the bucket has come. An eviction
 // usually finds the receiver blocked on its client, so it runs on a goroutine of its own.
 type intake struct {
-	tier   *Tier
-	stripe stripe.Stripe
-	pass   *admission.Pass
+	tier    *Tier
+	stripe  stripe.Stripe
+	jobSize int64 // of the whole write
+	pass    *admission.Pass
 
 	mu      sync.Mutex
 	rows    int           // received so far
@@ -33,17 +40,21 @@ type intake struct {
 
 // receive reads one stripe from the client, and waits for its turn at the bucket. If it
 // returns no error, the caller must free the columns and end the turn.
-func (w *write) receive(s stripe.Stripe, body io.Reader, pass *admission.Pass) (grid, error) {
-	in := &intake{tier: w.Tier, stripe: s, pass: pass}
+func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (grid, error) {
+	in := &intake{tier: w.Tier, stripe: s, jobSize: w.blob.Size, pass: pass}
 	defer in.close()
 	if pass.Evicted().Err() != nil {
 		in.evict()
 	} else {
 		defer context.AfterFunc(pass.Evicted(), in.evict)()
 	}
-	err := in.readFrom(w.ctx, body)
+	err := in.readFrom(w.ctx, w.body)
 	if err == nil {
 		err = in.end()
+	}
+	w.unread = max(0, w.unread-int64(s.Size))
+	if err == nil && in.spooled != nil && w.unread > 0 && w.blob.Size <= maxSpooledWhole {
+		err = w.spoolRest(in.stripe.RowSize())
 	}
 	if err == nil {
 		err = pass.AwaitTurn(w.ctx)
@@ -58,6 +69,38 @@ func (w *write) receive(s stripe.Stripe, body io.Reader, pass *admission.Pass) (
 	return data, err
 }
 
+// spoolRest receives all that is left of the body on the scratch disk, so many bytes at a time.
+func (w *write) spoolRest(step int) error {
+	w.rest = w.cfg.Spool.NewBuffer()
+	w.rest.JobSize = w.blob.Size
+	scratch := w.buffers.Get(step)
+	defer w.buffers.Put(scratch)
+	for w.unread > 0 && w.ctx.Err() == nil {
+		bytes := scratch[:min(int64(step), w.unread)]
+		if err := fill(bytes, w.body); err != nil {
+			return err
+		}
+		if _, err := w.rest.Write(bytes); err != nil {
+			return err
+		}
+		w.unread -= int64(len(bytes))
+	}
+	w.body = w.rest
+	return context.Cause(w.ctx)
+}
+
+// fill reads bytes that the body owes.
+func fill(bytes []byte, body io.Reader) error {
+	_, err := io.ReadFull(body, bytes)
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return fmt.Errorf("reading the body: %w", err)
+	}
+	return nil
+}
+
 // readFrom reads the stripe a row at a time. A row stays in the processor's cache, and is
 // all the memory that a stalled sender holds.
 func (in *intake) readFrom(ctx context.Context, body io.Reader) error {
@@ -67,12 +110,11 @@ func (in *intake) readFrom(ctx context.Context, body io.Reader) error {
 		if ctx.Err() != nil {
 			break
 		}
-		_, err := io.ReadFull(body, scratch[:row.Size()])
-		if err == io.EOF {
-			err = io.ErrUnexpectedEOF
+		if row.From%stepRows == 0 {
+			in.tier.giveWay(in.stripe)
 		}
-		if err != nil {
-			return fmt.Errorf("reading the body: %w", err)
+		if err := fill(scratch[:row.Size()], body); err != nil {
+			return err
 		}
 		if err := in.add(row, scratch[:row.Size()]); err != nil {
 			return err
@@ -120,6 +162,7 @@ func (in *intake) evict() {
 			_, in.err = buffer.Write(in.spooled, span.Cells(nil, in.data[i], 0, span.Size()))
 		}
 	}
+	in.spooled.JobSize = in.jobSize
 	in.tier.free(in.data)
 	in.data = nil
 	in.pass.Vacate()

@@ -22,6 +22,7 @@ import (
 	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier/pace"
+	"mayfly/internal/turns"
 )
 
 var (
@@ -48,7 +49,9 @@ type Config struct {
 	// Spool takes the bytes of slow clients. If it is nil or full, slow readers fetch theirs
 	// again, and slow writers are refused when others need their memory.
 	Spool *spool.Disk
-	Log   *slog.Logger
+	// Background is shared with the rest of the process's bulk work. It may be nil.
+	Background *turns.Background
+	Log        *slog.Logger
 }
 
 // Tier is one gateway's data path.
@@ -60,7 +63,6 @@ type Tier struct {
 	// inbound and outbound are the two directions of the gateway's link.
 	inbound, outbound *pace.Link
 	downloads         downloadTracker
-	cores             headroom
 	uploads           *admission.Gate
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
@@ -113,11 +115,12 @@ func New(cfg Config) *Tier {
 	buffers := cfg.Hub.Buffers()
 	buffers.Limit = memory * 35 / 100
 	readMemory := memory * 35 / 100
+	cfg.Background = cmp.Or(cfg.Background, &turns.Background{})
 	cfg.Spool = cmp.Or(cfg.Spool, &spool.Disk{})
 	uploads := admission.NewGate(memory * 20 / 100)
 	uploads.DiskHasRoom = cfg.Spool.HasRoom
 	t := &Tier{
-		cfg: cfg, buffers: buffers, cores: newHeadroom(coresCrowded),
+		cfg: cfg, buffers: buffers,
 		inbound:   pace.New(usableShare*cfg.LinkRate, fetchBurst),
 		outbound:  pace.New(usableShare*cfg.LinkRate, sendBurst),
 		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),

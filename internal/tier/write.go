@@ -24,17 +24,24 @@ const (
 	// warmWait is how long a durable write waits to be readable from memory too,
 	// since its reader is usually next in line.
 	warmWait = 2 * time.Second
+	// smallStripe is the largest stripe that is too little work to give way to other work.
+	smallStripe = 1 << 20
+	// stepRows is how many rows are received between one giving way and the next.
+	stepRows = 4
 )
 
 // Write reads exactly blob.Size bytes. When it returns nil they are durable in
 // the bucket, and most likely in memory as well. Writes share a slow bucket
 // fairly by client.
 func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
-	w := &write{Tier: t, blob: blob, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
+	w := &write{Tier: t, blob: blob, body: body, unread: blob.Size, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
+	if blob.Size > smallStripe {
+		defer t.cfg.Background.Begin()()
+	}
 
-	err := w.makeDurable(body)
+	err := w.makeDurable()
 	if err == nil {
 		t.written.Add(blob.Size)
 		w.awaitReadable()
@@ -61,22 +68,25 @@ type write struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc // the first cause is the write's error
 
+	body   io.Reader
+	unread int64         // bytes that are still with the client
+	rest   *spool.Buffer // if set, it is the body, having taken all that the client had left
+
 	sent     sync.WaitGroup  // stripes on their way to the bucket
 	copies   sync.WaitGroup  // and to memory
 	readable []chan struct{} // by stripe; closed when memory has enough of it, or never will
 }
 
-func (w *write) makeDurable(body io.Reader) error {
+func (w *write) makeDurable() error {
 	for i := 0; i < w.blob.Stripes() && w.ctx.Err() == nil; i++ {
-		if began := time.Now(); i > 0 {
-			w.cores.await(w.ctx)
-			w.gate.Waited(time.Since(began))
-		}
-		if err := w.admit(w.blob.Stripe(i), body); err != nil {
+		if err := w.admit(w.blob.Stripe(i)); err != nil {
 			w.fail(err)
 		}
 	}
 	w.gate.Close()
+	if w.rest != nil {
+		w.rest.Close()
+	}
 	tooSlow := time.AfterFunc(w.gate.Patience(), func() { w.fail(admission.ErrFull) })
 	defer tooSlow.Stop()
 	w.sent.Wait()
@@ -95,13 +105,13 @@ func (w *write) awaitReadable() {
 }
 
 // admit waits for memory, receives a stripe, waits for its turn, and sends it off.
-func (w *write) admit(s stripe.Stripe, body io.Reader) error {
+func (w *write) admit(s stripe.Stripe) error {
 	pass, err := w.gate.Enter(w.ctx, int64(s.Size))
 	if err != nil {
 		return err
 	}
 	w.inbound.Count(int64(s.Size))
-	data, err := w.receive(s, body, pass)
+	data, err := w.receive(s, pass)
 	if err != nil {
 		pass.Leave()
 		return err
@@ -148,6 +158,13 @@ func (t *Tier) endIfInTheWay(copying context.Context, end func()) {
 				end()
 			}
 		}
+	}
+}
+
+// giveWay lets small calls go before the next step of the work on a stripe, if the cores are full.
+func (t *Tier) giveWay(s stripe.Stripe) {
+	if s.Size > smallStripe {
+		t.cfg.Background.Yield()
 	}
 }
 

@@ -4,10 +4,12 @@ import (
 	"hash"
 	"sync"
 	"sync/atomic"
+
+	"mayfly/internal/md5lanes"
 )
 
 const (
-	blockSize = 256 << 10
+	blockSize = md5lanes.BlockSize
 	// The receiver of a body may always be ownBlocks ahead of its slowest hash, and up to
 	// maxQueued with blocks that it borrows. See journal/what-a-write-waits-for.md.
 	ownBlocks = 4
@@ -28,16 +30,28 @@ type block struct {
 	room  Headroom // which counts it while it is queued
 }
 
+// release ends one hash's use of the block.
+func (b *block) release() {
+	if b.users.Add(-1) == 0 {
+		<-b.room
+		blockPool.Put(b)
+	}
+}
+
 var blockPool = sync.Pool{New: func() any { return new(block) }}
 
-// hashes feeds one stream to several hashes, each on a goroutine of its own.
+// hashes feeds one stream to several hashes, each on another goroutine than the receiver's.
 // MD5 alone runs at about 0.7 GB/s; in line, its time would be added to that of
 // receiving, coding and every other hash. The price is one copy of the bytes.
 // An upload that is waiting for its turn holds one block at most.
 type hashes struct {
 	all         []hash.Hash
-	queues      []chan *block // started by the first full block; a small body needs none
-	own, shared Headroom      // shared may be nil
+	md5         hash.Hash // if set, it is one of all, and is computed in lanes
+	lanes       *md5lanes.Pool
+	inLanes     *md5lanes.Stream
+	unhashed    chan struct{} // bounds the blocks that are queued there
+	queues      []chan *block // for the other hashes
+	own, shared Headroom      // own is made for the first full block, and shared may be nil
 	running     sync.WaitGroup
 	current     *block
 	filled      int
@@ -61,15 +75,25 @@ func (h *hashes) write(p []byte) {
 }
 
 func (h *hashes) handOver() {
-	if h.queues == nil {
+	if h.own == nil {
 		h.start()
 	}
-	h.current.room = h.takeRoom()
-	h.current.users.Store(int32(len(h.queues)))
-	for _, queue := range h.queues {
-		queue <- h.current
-	}
+	b := h.current
 	h.current = nil
+	b.room = h.takeRoom()
+	b.users.Store(int32(len(h.all)))
+	for _, queue := range h.queues {
+		queue <- b
+	}
+	if h.inLanes != nil {
+		h.unhashed <- struct{}{}
+		h.running.Add(1)
+		h.inLanes.Add(&b.bytes, func() {
+			b.release()
+			<-h.unhashed
+			h.running.Done()
+		})
+	}
 }
 
 // takeRoom waits for room for one more block, and prefers the body's own.
@@ -90,15 +114,17 @@ func (h *hashes) takeRoom() Headroom {
 func (h *hashes) start() {
 	h.own = make(Headroom, ownBlocks)
 	for _, one := range h.all {
+		if one == h.md5 {
+			h.inLanes = h.lanes.NewStream(one)
+			h.unhashed = make(chan struct{}, maxQueued)
+			continue
+		}
 		queue := make(chan *block, maxQueued)
 		h.queues = append(h.queues, queue)
 		h.running.Go(func() {
 			for b := range queue {
 				one.Write(b.bytes[:])
-				if b.users.Add(-1) == 0 {
-					<-b.room
-					blockPool.Put(b)
-				}
+				b.release()
 			}
 		})
 	}

@@ -17,6 +17,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
+
+	"mayfly/internal/md5lanes"
 )
 
 // Body is a request's body without its framing. Close it when done.
@@ -54,8 +56,13 @@ func (p Promise) Open(r io.Reader) *Body {
 	return b
 }
 
-// RunAhead lets the body borrow from room. Call it before the first Read.
-func (b *Body) RunAhead(room Headroom) { b.hashes.shared = room }
+// Share lets the body borrow from room, and has its MD5 computed together with those of the
+// other bodies in lanes. Call it before the first Read.
+func (b *Body) Share(room Headroom, lanes *md5lanes.Pool) {
+	b.hashes.shared = room
+	b.hashes.md5 = b.md5
+	b.hashes.lanes = lanes
+}
 
 // Read yields at most the promised size, and fails if the body is shorter.
 func (b *Body) Read(p []byte) (int, error) {

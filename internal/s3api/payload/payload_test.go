@@ -13,11 +13,13 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/md5lanes"
 	"mayfly/internal/s3api/payload"
 )
 
@@ -54,6 +56,29 @@ func random(n int) []byte {
 	data := make([]byte, n)
 	rand.Read(data)
 	return data
+}
+
+func TestBodiesThatAreHashedTogetherGetTheirOwnDigests(t *testing.T) {
+	room, lanes := payload.NewHeadroom(4<<20), &md5lanes.Pool{}
+	var bodies sync.WaitGroup
+	for i := range 24 {
+		data := random(i * 131_072)
+		bodies.Go(func() {
+			r := &http.Request{ContentLength: int64(len(data)), Header: http.Header{"Content-Length": {strconv.Itoa(len(data))}}}
+			promise, _ := payload.Parse(r, fmt.Sprintf("%x", sha256.Sum256(data)), nil)
+			b := promise.Open(bytes.NewReader(data))
+			defer b.Close()
+			b.Share(room, lanes)
+			io.Copy(io.Discard, b)
+			if digest, err := b.Verify(); err != nil || digest.ETag != fmt.Sprintf("%x", md5.Sum(data)) {
+				t.Errorf("%d bytes: %v, %v", len(data), digest, err)
+			}
+		})
+	}
+	bodies.Wait()
+	if len(room) > 0 {
+		t.Errorf("%d blocks are still borrowed", len(room))
+	}
 }
 
 func TestDigestsAtEverySizeAroundTheBlocks(t *testing.T) {
