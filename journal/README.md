@@ -28,6 +28,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [sharing-between-gateways](sharing-between-gateways.md) | How do many gateways read one file without queueing at its holders? |
 | [before-the-first-byte](before-the-first-byte.md) | Can the wake-up and the lookup be hidden? |
 | [admission-control](admission-control.md) | What happens when the bucket is slower than the writers? |
+| [write-cost](write-cost.md) | What does a written byte cost a gateway, and how do small calls get past it? |
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
 | [gateway-without-bucket](gateway-without-bucket.md) | What should a gateway do when it alone has lost the bucket? |

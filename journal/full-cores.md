@@ -22,6 +22,7 @@ There are two ways out: fewer trips, or a shorter line.
 
 **A shorter line.** While more than eight goroutines wait for each core, a large write holds back its next stripe, for 500 ms at most (`tier/headroom.go`).
 The runtime gives that count for the asking. Small writes, single parts and all reads go on as before.
+[This rule has since been replaced](write-cost.md#small-calls-on-full-cores).
 
 ## The figures
 

@@ -112,3 +112,27 @@ Large writes were 2 to 6 % slower. That commit had halved the blocks in which a 
 - A slow reader keeps its object's record in memory. For an object of 10,000 parts that is a megabyte or two, by estimate, which no budget counts.
 - A slow upload that has arrived waits behind all punctual ones. On a gateway that stays saturated it may get SlowDown after 22 s.
 - The spooled bytes fitted in the page cache in every run. A gateway whose disk must really take 9 GB at once was not tried, nor was a crowd over HTTPS.
+
+## On eight cores
+
+With the crowd and the whole cluster on one machine of 8 cores, [the 3 s were missed](second-round-check.md#the-failures) by up to 7 s:
+
+    bin/mayfly check --seed 9208 --clients 32 --rate 200 --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
+
+A dump of the victim's goroutines every second, the kernel's counters and `perf` showed four causes.
+
+1. **Up to 445 goroutines were writing to the scratch disk at once.** The dump itself took up to 2.8 s to be served, and so would each step of a small request. Locks made it worse,
+   since each hand-over waited in the same line: up to 460 goroutines stood at admission's. On these virtual machines a fresh page of the disk's cache costs 5 core-seconds for a GB.
+   Now one writer to a core has a turn (`turns.Line`), and the rest are parked.
+2. **The crowd's first stripes were uploaded for nothing.** That was 6 GB in one visit, coded and sent to the bucket and to instances, for senders that then vanished.
+   It filled the disk that the bucket shares, so the bucket looked slow, and bystanders got SlowDown. A write of up to 32 MiB that goes to the disk now stays there until all of it has arrived.
+3. **The garbage collector ran without a pause** beside the mixed crowd, on 3.5 cores, while no bytes moved. Up to 600 MB of idle buffers counted as live, which with the
+   crowd's own few hundred kilobytes each reached the memory limit. Idle buffers are now dropped when the live heap leaves the collector less than its slack. In the next run that spell cost 0.6 of a core.
+4. **The crowd's readers, when they need the bucket,** keep hundreds of small ranged GETs under way.
+
+What I guessed wrongly, or tried and dropped:
+
+- *The kernel's memory for TCP.* It was under pressure for 42 s of one run, and dropped 18,000 packets. But the gateway's dumps explained the stalls without it, and it is still so in visits whose longest stall is 1 s.
+- *Writing past the disk's cache* (`O_DIRECT`) took a quarter of the processor time, but moved 377 MB/s against 637, too little for the crowd to arrive within its visit.
+- *Turns that alternate between the smallest body and the oldest waiter.* In the mixed crowd, the documents and readers were all smaller than a bystander's 10 MB, which stalled for 3.6 s
+  in a run that also had the third cause. Turns now rotate among classes of size, which serves a bystander that is larger than the crowd as well.

@@ -351,3 +351,13 @@ No existing test changed. The draft of `TestSalvageOfRandomHistoriesWithoutEachE
 | --- | --- |
 | `storetest.StartLog` takes the test's context before it starts its goroutines, and not in them. | The race detector failed `s3api`'s `FuzzRequest` five times in five, with and without the change under way: asking a fuzz test for its context races with the start of fuzzing. Nothing that it checks has changed. |
 | `linktest` wraps its listener as a gateway does. | Otherwise the tests of `link` and `tier` would not run the code that reads a real instance's replies. |
+
+## The write path's cost
+
+| test | change, and why |
+| --- | --- |
+| `tier`'s `StripesWaitForTheCoresButNotForEver` and `TheRuntimeTellsOfACrowd` | Removed with the headroom rule. The tests of `turns.Background` hold [its replacement](write-cost.md#small-calls-on-full-cores) to the same two things: work waits while the cores are full, and still moves. |
+| draft of `turns`' `AReadyConnectionIsServedBeforeBulkWorkGoesOn` | It failed, because the code took one busy goroutine for the one that waits for signals. The code was mended, and the test is unchanged. |
+| draft of `admission`'s `ARushOfLargeObjectsKeepsNoneWaitingForTheOthers` | It failed at 7.8 s on the first attempt at the fix. The code was mended, and the test is unchanged. |
+| draft of `md5lanes`' tests | They failed on a wrong order of words in the vector code, which was mended. |
+| draft of `turns`' test of a `Line` | It passed, and was rewritten when the order of turns was changed. |
