@@ -8,6 +8,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/sleep"
+	"mayfly/internal/without"
 )
 
 // Entries are applied in order, so one slow request to the bucket delays every commit
@@ -42,6 +43,9 @@ type hedgeDelay struct {
 }
 
 func (h *hedgeDelay) get() time.Duration {
+	if without.The("hedge") {
+		return maxHedgeDelay
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.delay

@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
+	"mayfly/internal/without"
 )
 
 // guessMemory is roughly the bytes that guesses take: enough for 20,000 objects of
@@ -26,6 +27,9 @@ type Guess struct {
 // Guess returns at once what a Get of the key will probably find, if that has
 // bytes to fetch.
 func (s *Store) Guess(bucket, key string) (g Guess, ok bool) {
+	if without.The("guess") {
+		return g, false
+	}
 	g, ok = s.guesses.get(name{bucket, key})
 	g.tier = s.tier
 	return g, ok
@@ -40,6 +44,9 @@ func (g Guess) Prefetch(offset, length int64, intent Intent) (stop func()) {
 // Follow learns of other gateways' writes until ctx ends, so that even the first
 // read of an object has a guess.
 func (s *Store) Follow(ctx context.Context, feed catalog.Feed) {
+	if without.The("guess") {
+		return
+	}
 	catalog.Follow(ctx, feed, func(bucket, key string, v *object.Version) { s.guesses.learn(name{bucket, key}, v) })
 }
 
@@ -64,6 +71,9 @@ func (gs *guesses) get(n name) (Guess, bool) {
 
 // learn takes nil for a key that is absent.
 func (gs *guesses) learn(n name, v *object.Version) {
+	if without.The("guess") {
+		return
+	}
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
 	if old, ok := gs.newer[n]; ok {
