@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"math"
 	"os"
 	"strconv"
 	"time"
@@ -42,6 +43,8 @@ var (
 
 	noSharingFrom = time.Duration(trial("NOSHARE", 1e6) * 1e6)
 
+	perDoubling = trial("DOUBLING", 0) * 1e6
+
 	// usableShare of a link's speed is left for object bytes, after packet headers and small calls.
 	usableShare = trial("USABLE", 0.94)
 	// sendBurst is how far ahead of the link bytes may be sent. It covers a timer that is late.
@@ -76,6 +79,9 @@ func (s *Stream) slack() time.Duration {
 		download = s.given - s.start // it may hang up at any moment
 	}
 	forSize := min(timeFor(max(0, download-promptSize), slackRate), maxSlack)
+	if perDoubling > 0 {
+		forSize = min(time.Duration(perDoubling*math.Log2(float64(max(download, promptSize))/float64(promptSize))), 2*time.Second)
+	}
 	return forSize + timeFor(s.fetched-s.given, streamRate)
 }
 

@@ -85,7 +85,7 @@ func New(now time.Time, plan Plan) *Race {
 	slack := max(0, plan.Due.Sub(now))
 	return &Race{
 		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held,
-		start: now, progress: now, patience: plan.Patience, overdue: overdue + slack/8,
+		start: now, progress: now, patience: plan.Patience, overdue: overdue + slack/32,
 	}
 }
 
