@@ -12,7 +12,8 @@ import (
 	"mayfly/lab/labtest"
 )
 
-// The gateways are told that their links are so slow that one reader fills them.
+// The gateways are told that their links are so slow that one reader fills them. They pace
+// themselves to just under that speed.
 func TestUtilisationRisesAndFallsWithAGatewaysOwnLoad(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, "--gateway-cache=0", "--max-instances=16", "--gateway-flag=--network-gbit=0.1")
@@ -48,7 +49,8 @@ func TestUtilisationRisesAndFallsWithAGatewaysOwnLoad(t *testing.T) {
 	}
 	expect(func(s status.Cluster, metric float64) bool {
 		busy, idle := s.Gateways[0], s.Gateways[1]
-		return metric > 1 && busy.InUse.Network > 1 && busy.InUse.Processor > 0 && idle.Utilisation < 0.2 && s.GatewaysWanted > 2
+		full := func(share float64) bool { return 0.85 < share && share < 1.05 }
+		return full(metric) && full(busy.InUse.Network) && busy.InUse.Processor > 0 && idle.Utilisation < 0.2 && s.GatewaysWanted > 2
 	})
 	unload()
 	expect(func(s status.Cluster, metric float64) bool { return metric < 0.2 && s.GatewaysWanted == 2 })
