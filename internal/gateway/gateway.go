@@ -130,7 +130,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 		return err
 	}
 	watched := backing.WithWatching(backing.WithMetrics(bucket, g.registry))
-	g.bucket = backing.WithVetting(backing.WithRetry(backing.WithHedging(watched)))
+	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))))
 	g.reach = &reach{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, log: g.log}
 
 	if g.etcd, err = links.Connect(g.network); err != nil {

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -35,9 +36,12 @@ type Line struct {
 	rotation []int                   // the classes that have waiters, the next one first
 }
 
-// Enter waits for a turn, for one step of a job of so many bytes. The step must be short, and
-// must not wait for a client or another node. Call Leave after it.
-func (l *Line) Enter(jobSize int64) {
+// Enter waits for a turn, for one step of a job of so many bytes. The step must not wait for
+// a client. Call Leave after it.
+func (l *Line) Enter(jobSize int64) { l.EnterUnless(nil, jobSize) }
+
+// EnterUnless is Enter, but gives up when stop is closed. It reports whether it has a turn.
+func (l *Line) EnterUnless(stop <-chan struct{}, jobSize int64) bool {
 	l.mu.Lock()
 	if l.waiting == nil {
 		l.waiting = map[int][]chan struct{}{}
@@ -46,7 +50,7 @@ func (l *Line) Enter(jobSize int64) {
 	if l.running < l.Width {
 		l.running++
 		l.mu.Unlock()
-		return
+		return true
 	}
 	class, granted := int(classesPerDoubling*math.Log2(float64(1+jobSize))), make(chan struct{})
 	if len(l.waiting[class]) == 0 {
@@ -54,7 +58,27 @@ func (l *Line) Enter(jobSize int64) {
 	}
 	l.waiting[class] = append(l.waiting[class], granted)
 	l.mu.Unlock()
-	<-granted
+	select {
+	case <-granted:
+		return true
+	case <-stop:
+		return !l.withdraw(class, granted)
+	}
+}
+
+// withdraw takes a waiter out of the line, and reports false if its turn came first.
+func (l *Line) withdraw(class int, granted chan struct{}) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.Index(l.waiting[class], granted)
+	if i < 0 {
+		return false
+	}
+	l.waiting[class] = slices.Delete(l.waiting[class], i, i+1)
+	if len(l.waiting[class]) == 0 {
+		l.rotation = slices.DeleteFunc(l.rotation, func(other int) bool { return other == class })
+	}
+	return true
 }
 
 // Leave ends a turn.
