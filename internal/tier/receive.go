@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/buffer"
 	"mayfly/internal/spool"
 	"mayfly/internal/stripe"
+	"mayfly/internal/tier/pace"
 )
 
 // maxSpooledWhole is the largest write that stays on the scratch disk to its end, once one of
@@ -67,6 +68,19 @@ func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (grid, error) {
 		pass.Uploaded(false)
 	}
 	return data, err
+}
+
+// countedBody tells the link of a body's bytes as they arrive. Counted in advance, the bytes that a
+// crowd of slow senders have only promised would hold up every fetch for seconds.
+type countedBody struct {
+	io.Reader
+	link *pace.Link
+}
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	b.link.Count(int64(n))
+	return n, err
 }
 
 // spoolRest receives all that is left of the body on the scratch disk, so many bytes at a time.

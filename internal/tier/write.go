@@ -34,7 +34,7 @@ const (
 // the bucket, and most likely in memory as well. Writes share a slow bucket
 // fairly by client.
 func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
-	w := &write{Tier: t, blob: blob, body: body, unread: blob.Size, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
+	w := &write{Tier: t, blob: blob, body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
 	if blob.Size > smallStripe {
@@ -110,7 +110,6 @@ func (w *write) admit(s stripe.Stripe) error {
 	if err != nil {
 		return err
 	}
-	w.inbound.Count(int64(s.Size))
 	data, err := w.receive(s, pass)
 	if err != nil {
 		pass.Leave()
