@@ -128,11 +128,18 @@ A dump of the victim's goroutines every second, the kernel's counters and `perf`
    It filled the disk that the bucket shares, so the bucket looked slow, and bystanders got SlowDown. A write of up to 32 MiB that goes to the disk now stays there until all of it has arrived.
 3. **The garbage collector ran without a pause** beside the mixed crowd, on 3.5 cores, while no bytes moved. Up to 600 MB of idle buffers counted as live, which with the
    crowd's own few hundred kilobytes each reached the memory limit. Idle buffers are now dropped when the live heap leaves the collector less than its slack. In the next run that spell cost 0.6 of a core.
-4. **The crowd's readers, when they need the bucket,** keep hundreds of small ranged GETs under way.
+4. **The crowd's readers, when they need the bucket,** kept up to 3,700 small ranged GETs under way, with 1,000 connections being dialled. On full cores the instances seem late,
+   so the bucket is asked too, which fills the cores further. Now 32 such requests for each core may await their answers (`backing.WithRangesInTurn`).
+   With `--only '^slow-get'` and everything held to four of the cores, the longest stall beside readers that stop was 5.2 to 7.4 s in six runs without that, and 3.5 and 2.8 s with it.
+   **All eight of those runs failed.** The bound softens this collapse and does not prevent it.
+
+A fifth came with the pacing of the link, which counted a stripe's bytes when it was admitted. A thousand senders that trickle then held up every fetch for about 2 s.
+Bytes are now counted as they arrive.
 
 What I guessed wrongly, or tried and dropped:
 
 - *The kernel's memory for TCP.* It was under pressure for 42 s of one run, and dropped 18,000 packets. But the gateway's dumps explained the stalls without it, and it is still so in visits whose longest stall is 1 s.
 - *Writing past the disk's cache* (`O_DIRECT`) took a quarter of the processor time, but moved 377 MB/s against 637, too little for the crowd to arrive within its visit.
+- *Having long replies from the bucket wait for an idle core*, as [long requests do](write-cost.md#small-calls-on-full-cores). The requests themselves were the load, and readers that stop still stalled others for 5.9 s.
 - *Turns that alternate between the smallest body and the oldest waiter.* In the mixed crowd, the documents and readers were all smaller than a bystander's 10 MB, which stalled for 3.6 s
   in a run that also had the third cause. Turns now rotate among classes of size, which serves a bystander that is larger than the crowd as well.

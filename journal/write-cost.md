@@ -71,3 +71,34 @@ For the last two rows the catalog and the client that sent HEADs had cores of th
 - **One write alone does not give way.** When it did, a PUT on two cores took 450 ms instead of 350. Sparing only its hash still left it 6 % slower.
 
 Reads do not give way, so a gateway that is full of readers still keeps lookups waiting.
+
+## The result
+
+81dfa0f against the same with all of the above, in turn. The host took up to 20 % of the processors in some runs, which were the slower ones.
+
+| | before | after |
+| --- | --- | --- |
+| core-s per GB: one | 3.62, 3.81 | 3.50, 3.75 |
+| ten | 3.17, 3.40 | 2.97, 3.23 |
+| forty | 2.97, 3.16 | 2.18, 2.25 |
+| the rush on two cores | 3.13, 2.96, 2.77 | 2.52, 2.42, 2.56 |
+| HEAD's p99 in that rush, ms | 173, 139, 83 | 11.7, 7.7, 17.3 |
+| and just before it, when idle | 4.2, 1.7, 1.8 | 10.4, 2.3, 2.9 |
+| and during it, on an idle gateway beside it | 8.2, 3.1, 2.9 | 8.0, 6.0, 12.6 |
+| longest stall in the rush, s | 3.5, 3.3, 2.4 | 1.4, 1.3, 1.4 |
+| one PUT of 100 MiB, ms: 8 cores | 306, 324 | 295, 329 |
+| 2 cores | 326, 292, 311 | 362, 305, 354 |
+
+So a lookup's p99 was 1.1, 3.3 and **6.0** times its idle figure, where the goal is 5; in the last run the host took 20 %. On two cores the slow PUTs of 362 and 354 ms
+met a host that took 12 and 8 %, and the others none to speak of. The one calm pair has a PUT 4 % slower, which these runs cannot tell from noise.
+
+On the main job, reads are most of the bytes. These are the gateways' core-seconds for each GB in `mayfly bench pipelines --rows ROW --duration 14s --seed 101`, on a shared machine of
+32 cores at load averages of 40 to 78:
+
+| | before | after |
+| --- | --- | --- |
+| `scatter.x10` | 2.72, 2.69, 2.51 | 2.37, 2.23, 2.34 |
+| its median upload of 10 to 64 MB by the CLI, ms | 685, 382, 430 | 734, **602**, 433 |
+| `cli` | 2.63, 2.54 | **2.73, 2.68** |
+
+**That is 7 to 17 % off the scatter, and nothing off `cli`, which was 4 to 5 % dearer in both pairs.** The goal of 35 % is not met by the write path. The machine was too busy to say whether uploads in a burst are slower.
