@@ -65,7 +65,6 @@ type Agent struct {
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
 
-	loads      sync.Map // by address, for a trial
 	complaints rate.Sometimes
 }
 

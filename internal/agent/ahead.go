@@ -2,8 +2,6 @@ package agent
 
 import (
 	"context"
-	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -12,19 +10,12 @@ import (
 
 // journal/the-peak.md has the reasons for these.
 const (
+	// windowSize is how many bytes of one object may have been asked for and not yet given to
+	// clients. It is what a link of 25 Gbit/s carries in the 40 ms that a block takes to come.
+	windowSize = 128 << 20
 	// mostBlocksAhead bounds the connections that all downloads together have for reading ahead.
 	mostBlocksAhead = 64
 )
-
-// windowSize is how many bytes of one object may have been asked for and not yet given to clients.
-var windowSize = int64(trial("WINDOW", 128)) << 20
-
-func trial(name string, usual float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv("TRIAL_"+name), 64); err == nil {
-		return v
-	}
-	return usual
-}
 
 // window bounds what an agent reads ahead of its clients. Nobody waits for it: a download
 // that finds it taken asks for one block at a time.

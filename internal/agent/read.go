@@ -52,7 +52,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
 		request = request.with(protocol.HolderHeader, a.config.AccessKey)
-		if !skims(r) && trial("SPREAD", 1) > 0 {
+		if !skims(r) {
 			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}
 		defer a.window.join(r.URL.Path)()
@@ -108,20 +108,6 @@ func (a *Agent) askHome(ctx context.Context, key route.Key, ask func(ctx context
 	search := func(key route.Key, spill bool) (*answer, error) {
 		return a.newSearch(ctx, key).run(func(ctx context.Context, address string) (*answer, error) { return ask(ctx, address, spill) })
 	}
-	if trial("LOAD", 0) > 0 { // the rival: the less busy of two gateways, whatever the key
-		load := func(k route.Key) int {
-			for _, g := range a.monitor.view().Rank(k) {
-				n, _ := a.loads.LoadOrStore(g.Address, 0)
-				return n.(int)
-			}
-			return 0
-		}
-		one, other := route.AnyKey(), route.AnyKey()
-		if load(other) < load(one) {
-			one = other
-		}
-		return search(one, false)
-	}
 	found, err := search(key, true)
 	if err != nil || !found.crowded() {
 		return found, err
@@ -142,9 +128,6 @@ func (a *Agent) fetch(ctx context.Context, address string, r request, spill bool
 		return nil, err
 	}
 	found := &answer{Response: response, address: address}
-	if load, err := strconv.Atoi(response.Header.Get("Mayfly-Load")); err == nil {
-		a.loads.Store(address, load)
-	}
 	size := response.ContentLength
 	if response.Body == http.NoBody {
 		size = 0

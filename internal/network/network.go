@@ -75,11 +75,7 @@ func (c Config) RequireSecret() error {
 // Dial opens a plain connection from the source address.
 func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := n.dialer.DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	LimitWindow(conn)
-	return nonblock.Wrap(conn), nil
+	return nonblock.Wrap(conn), err
 }
 
 // CheckLink fails if an internal link at address (host:port or URL) would

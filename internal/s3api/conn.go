@@ -47,7 +47,6 @@ func (l watchedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	network.LimitWindow(c)
 	return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads}, nil
 }
 

@@ -1,8 +1,6 @@
 package s3api
 
 import (
-	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -14,16 +12,10 @@ import (
 // paying once they fill the gateway's link, so each block has an allowance here, and readers
 // beyond it are told to go elsewhere. See journal/agent.md and journal/the-peak.md.
 const (
-	demandRate = 256 << 20 // bytes a second
+	// demandBurst is sixteen readers of a block, or 43 ms of a link of 25 Gbit/s.
+	demandBurst = 16 * protocol.UsualBlock
+	demandRate  = 256 << 20 // bytes a second
 )
-
-// demandBurst is sixteen readers of a block, or 43 ms of a link of 25 Gbit/s.
-var demandBurst = func() int64 {
-	if v, err := strconv.ParseInt(os.Getenv("TRIAL_CROWD"), 10, 64); err == nil {
-		return v * protocol.UsualBlock
-	}
-	return 16 * protocol.UsualBlock
-}()
 
 // demand is a leaky bucket for each block. Blocks that hash alike share one, which
 // at worst sends a reader to another gateway without need. The zero value is ready for use.

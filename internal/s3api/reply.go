@@ -10,16 +10,12 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/network/connlimit"
 	"mayfly/internal/object"
 )
 
 // begin sends the status line. From here on an error cannot be reported.
 func (c *call) begin(status int) {
-	if c.header(protocol.HolderHeader) != "" || c.isAgentCall() {
-		c.set("Mayfly-Load", strconv.FormatInt(c.downloads.Load(), 10)) // for a trial
-	}
 	c.served.Status, c.served.FirstByte = status, time.Since(c.start)
 	if c.r.ContentLength == 0 && status < 300 && strings.EqualFold(c.header("Expect"), "100-continue") {
 		// net/http skips this for an empty body, and botocore then misreads the

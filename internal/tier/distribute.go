@@ -41,9 +41,6 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why R
 	}
 	defer t.free(parity)
 	due := time.Now().Add(writeSlack)
-	if why == Restored {
-		due = time.Now().Add(upkeepSlack)
-	}
 
 	var (
 		wg             sync.WaitGroup

@@ -2,8 +2,6 @@ package tier
 
 import (
 	"math"
-	"os"
-	"strconv"
 	"time"
 )
 
@@ -14,50 +12,38 @@ import (
 // Up to about 64 MB a download takes the same time whatever its size, because all its stripes
 // are fetched at once. Its bytes are due as soon as they are asked for, so such downloads are
 // served in their order of arrival. A larger download takes longer anyway, and loses little
-// by letting those pass. So do the stripes that a stream will not need for a while.
+// by letting those pass. So it gets some slack, and more for each doubling of its size. So do
+// the stripes that a stream will not need for a while.
 //
-// For example, a file of 264 MB is read in ten ranges, and 50 ms later one of 20 MB. The first
-// has a slack of 200 ms, so wherever they meet, the second goes first.
-// A file that arrives more than 200 ms later does not, so nothing starves.
+// For example, a file of 256 MB is read in ten ranges, and 50 ms later one of 20 MB. The first
+// has a slack of 800 ms, so wherever they meet, the second goes first.
+// A file that arrives more than 800 ms later does not, so nothing starves.
 //
-// See journal/bursts.md and journal/the-peak.md.
-
-func trial(name string, usual float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv("TRIAL_"+name), 64); err == nil {
-		return v
-	}
-	return usual
-}
-
-var (
-	// promptSize is the largest download that has no slack.
-	promptSize = int64(trial("PROMPT", 64e6))
-	// slackRate turns a download's further bytes into slack, up to maxSlack.
-	slackRate = trial("SLACKRATE", 1e9) // bytes a second
-	maxSlack  = time.Duration(trial("MAXSLACK", 1000) * 1e6)
-	// rangesPerDownload is how many ranges a request is assumed to be one of, unless
-	// its object is too small for that.
-	rangesPerDownload = int64(trial("RANGES", 32))
-	// writeSlack is that of an upload's bytes, which wait for the bucket for twice as long anyway.
-	writeSlack = time.Duration(trial("WRITESLACK", 50) * 1e6)
-
-	noSharingFrom = time.Duration(trial("NOSHARE", 1e6) * 1e6)
-
-	perDoubling = trial("DOUBLING", 0) * 1e6
-
-	// usableShare of a link's speed is left for object bytes, after packet headers and small calls.
-	usableShare = trial("USABLE", 0.94)
-	// sendBurst is how far ahead of the link bytes may be sent. It covers a timer that is late.
-	sendBurst = time.Duration(trial("SENDBURST", 1.5) * 1e6)
-	// fetchBurst is the same for bytes that are asked for. It is about as long as a stripe takes to arrive.
-	fetchBurst = time.Duration(trial("FETCHBURST", 15) * 1e6)
-)
-
+// Slack is no delay: bytes go at once if nothing is due sooner. It has to outlast a burst,
+// because bytes that have become overdue hold up every small download behind them.
+//
+// journal/the-peak.md has the reasons for these constants.
 const (
+	// promptSize is the largest download that has no slack.
+	promptSize       = 64e6
+	slackPerDoubling = 400 * time.Millisecond
+	maxSlack         = 2 * time.Second
 	// streamRate is how fast a client is assumed to take the bytes ahead of a fetch.
 	streamRate = 2e9 // bytes a second
-	// upkeepSlack is that of bytes which no client is waiting for.
-	upkeepSlack = 200 * time.Millisecond
+	// rangesPerDownload is how many ranges a request is assumed to be one of, unless
+	// its object is too small for that.
+	rangesPerDownload = 32
+	// writeSlack is that of an upload's bytes, which have to wait for the bucket anyway.
+	writeSlack = 800 * time.Millisecond
+	// upkeepSlack is that of bytes which no client is waiting for yet.
+	upkeepSlack = 800 * time.Millisecond
+
+	// usableShare of a link's speed is left for object bytes, after packet headers and small calls.
+	usableShare = 0.95
+	// sendBurst is how far ahead of the link bytes may be sent. It covers a timer that is late.
+	sendBurst = 1500 * time.Microsecond
+	// fetchBurst is the same for bytes that are asked for. It is about as long as a stripe takes to arrive.
+	fetchBurst = 15 * time.Millisecond
 )
 
 // Intent is what is known of the client of a read. The zero value is an ordinary client.
@@ -78,13 +64,8 @@ func (s *Stream) slack() time.Duration {
 	if s.skim {
 		download = s.given - s.start // it may hang up at any moment
 	}
-	forSize := min(timeFor(max(0, download-promptSize), slackRate), maxSlack)
-	if perDoubling > 0 {
-		forSize = min(time.Duration(perDoubling*math.Log2(float64(max(download, promptSize))/float64(promptSize))), 2*time.Second)
-	}
-	return forSize + timeFor(s.fetched-s.given, streamRate)
-}
-
-func timeFor(bytes int64, rate float64) time.Duration {
-	return time.Duration(float64(bytes) / rate * float64(time.Second))
+	doublings := math.Log2(max(1, float64(download)/promptSize))
+	forSize := min(time.Duration(doublings*float64(slackPerDoubling)), maxSlack)
+	forDistance := time.Duration(float64(s.fetched-s.given) / streamRate * float64(time.Second))
+	return forSize + forDistance
 }

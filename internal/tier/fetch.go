@@ -11,7 +11,6 @@ import (
 
 	"mayfly/internal/link"
 	"mayfly/internal/stripe"
-	"mayfly/internal/tier/offers"
 	"mayfly/internal/tier/race"
 	"mayfly/internal/trace"
 	"mayfly/internal/wire"
@@ -32,11 +31,7 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 
 	j.origin.timeline.Enter(trace.Locate, time.Now())
 	first, last := j.pieces[0].span, j.pieces[len(j.pieces)-1].span
-	offer := t.offer(first, last)
-	if time.Until(d.due) > noSharingFrom {
-		offer = offers.Offer{}
-	}
-	location, miss := t.locate(ctx, first.Stripe, Use{Peek: d.peek, Offer: offer})
+	location, miss := t.locate(ctx, first.Stripe, Use{Peek: d.peek, Offer: t.offer(first, last)})
 	j.origin.ticket = location.Referral.Ticket
 	j.origin.absent.Store(miss == Absent)
 	close(j.origin.located)

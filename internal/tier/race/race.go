@@ -15,7 +15,7 @@ const (
 	headStart = time.Millisecond
 	// overdue is how long an answer may take before an idle holder is asked as
 	// well. It is about twice what an instance needs to send a piece's column. A
-	// fetch with slack is put off by its holders on purpose, and waits an eighth of that longer.
+	// fetch with slack is put off by its holders on purpose, and waits a thirty-second of that longer.
 	overdue = 7 * time.Millisecond
 )
 
