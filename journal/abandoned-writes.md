@@ -23,9 +23,9 @@ A write that is sent after the agent gave up reads a position at least as high. 
 began, and a command whose position is not above it has been *overtaken*. It does nothing. [`catalog/fence.go`](../internal/catalog/fence.go) has the
 argument and an example. No clock takes part, and no closed socket: without the agent's reply there is no commit.
 
-An overtaken write may only have been concurrent, and must then succeed. A PUT or DELETE without a condition that lost to another such write is
-acknowledged at once, as if it had been made just before that write (Thomas's write rule). Any other is sent again with a new position, if the agent says again
-that it is waiting.
+An overtaken write may only have been concurrent, and must then succeed. It is sent again with a new position, if the agent says again that it is waiting.
+Two kinds are spared that. A PUT whose condition fails, or a DELETE of an absent key, can undo nothing and is judged as usual. And a PUT or DELETE without a condition
+that lost to another such write, which began at a strictly later position, is acknowledged as if it had been made just before that write (Thomas's write rule).
 
 | option | why not |
 | --- | --- |
@@ -53,6 +53,11 @@ one key from all gateways, and they failed. These are their figures, on the fake
 
 What is left is one more read of the catalog for each commit. The question adds a round trip to the agent, which the simulation lacks and which was not timed.
 
+**That Thomas's rule could settle a tie.** While the log stands still, a write that is given up and the one sent after it read the same position. If the first
+reached the log first, the later one was acknowledged and dropped. [A review](third-review.md) paused the bucket for 8 s: a PUT got 503, a DELETE then got 204, and the key existed.
+The log cannot tell which of two such writes is the later, so the loser must ask its client, and that takes a second commit. The deletes above find their key absent, and
+still take one. With PUTs of one key in their place, p50 and p99 are 73 and 163 ms at 5 a second, 100 and 178 ms at 50, and 146 and 182 ms at 1,000. None failed.
+
 **That a position need stay good for only 128 entries.** A busy log makes those in 1.3 s. A commit that had waited 2 s for a paused node was then
 refused for its age and waited again, up to 4.9 s in all, which failed another timed test. It now stays good for 1,024.
 
@@ -65,7 +70,7 @@ refused for its age and waited again, up to 4.9 s in all, which failed another t
 - **A write that was given up may still take effect if nothing has overtaken it**, as on S3.
 - **Only writes of the same thing are ordered.** A late copy reads its source as it is by then. A late DeleteBucket removes a bucket that is empty by then,
   unless the bucket was created again, had its settings changed, or had an upload begun or added to.
-- **Conditional writes, copies, tags and parts that race for one key or part can take a second commit.** That needs the other write to have read the same
+- **Writes that race for one key or part can take a second commit.** That needs the other write to have read the same
   position or a later one, and to have reached the log first. After 16 such losses the client gets 503.
 - **A salvage that lost the later write's entry** has also lost what it overtook, so the earlier write may then take effect.
 
@@ -73,7 +78,9 @@ refused for its age and waited again, up to 4.9 s in all, which failed another t
 
 `store`: `AnAbandonedWriteUndoesNoLaterOne` pauses each kind of write just after its client was seen waiting. `agent`:
 `AWriteThatTheAgentGaveUpCannotReviveADeletedKey` pauses a gateway before the request and after the reply, and hides the hang-up from it.
+`store`'s `ALaterWriteIsNotLostToAnAbandonedOneJustAheadOfIt` has the two in the other order.
 `mayfly check --retries` has clients that retry, and judges them by what their callers saw.
 
 It catches the planted bug, in which the gateway always loses the old race. It did not catch the race itself in 662a557, in one run of
 160 s in which 85 calls were repeated. The review needed 800 writers for that, and the checker has eight for each endpoint.
+Nor could it catch the tie, because its clients repeat a failed write before they send a different one.

@@ -43,9 +43,9 @@ The simulation gives every member the same bucket, so these differ only by its d
 `mayfly check --rivals --seed=1` ran once at d813326, on 32 shared cores with a load average of 90 to 230. It cut the leader from the bucket for 7 s. The leader handed over once.
 On the two healthy gateways none of 1,155 writes and 3,486 reads failed, and the longest stalls were 1.14 s and 0.19 s.
 
-**That run failed all the same, and the failure is open.** Nine PUTs stalled for 3.06 to 3.22 s, in the first seconds of traffic, while one gateway was cut from the others and no member had a fault.
+**That run failed all the same.** Nine PUTs stalled for 3.06 to 3.22 s, in the first seconds of traffic, while one gateway was cut from the others and no member had a fault.
 There was no election or handover, and lookups stayed quick, but each commit took up to 1.4 s. The object server syncs every write, and several other clusters were running on the same disk.
-That would explain it, but was not shown.
+[A review](third-review.md#the-two-runs-that-were-left-failing) confirmed that, and found that each of the nine had needed two commits.
 
 ## What is still possible
 

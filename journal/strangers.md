@@ -63,7 +63,9 @@ With the lines limited, other shapes of head were tried. These are peaks of resi
 The last is over the agent's 256. Its limit on a head was lowered to 16 KiB, and heads of that size still took it to **262**. A plain connection is now
 reckoned at 80 KiB and not 64, which admits about 2,000 of them, and that case takes 221.
 
-What remains: a caller with no key can still fill a server with requests whose bodies never come, because those connections are not idle.
+**Requests whose bodies never came** could still fill a server, because those connections were not idle. A gateway now refuses a caller with no key without waiting for
+the body, and from then on the connection makes room as an idle one does, at the agent too. Beside 17,000 such requests a gateway used to reset a newcomer, and now answers it.
+What remains: a caller with a key can fill a server in this way, and so can anyone if public ACLs are allowed and something is open to all.
 
 **Resumed reads** kept their ticket's share of the budget for XML until their last byte. They now give it back as soon as the ticket is opened.
 
@@ -71,10 +73,10 @@ What remains: a caller with no key can still fill a server with requests whose b
 send a space in its place, in every header, since a presigned upload can store one as metadata too. The deeper fault was that a client's request could
 change a gateway's health at all. That mechanism is gone: only probes count, and a request that meets a dead gateway moves on by itself.
 
-## A run that still fails
+## A run that proved too little
 
     mayfly check --seed 962555622 --slow-clients 250 --time-scale 1 --up=--gateway-cache=256MiB
 
 This was run to see whether the new listener harms slow clients. Its first run never rebuilt the catalog, for the reason that d813326 mends. With that fix it
 kept every promise, but failed the rule that a tenth of the bytes must come from instances: they sent 4.2 GB of 45.4. At 662a557 the same run only just passed, with 4.7
-of 47.0. With one run of each, it is not known whether that difference is noise or comes from a change in between.
+of 47.0. The gateways' caches serve the rest, and the share [lies on either side of a tenth](third-review.md#the-two-runs-that-were-left-failing) from run to run.

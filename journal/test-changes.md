@@ -325,7 +325,7 @@ could panic if it turned cold just as memory ran short (`AStreamThatTurnsColdInA
 
 ## Fences for abandoned writes
 
-Nobody else has checked these yet. No existing limit, timing, workload or seed changed. The simulation's timed tests failed twice, and
+No existing limit, timing, workload or seed changed. The simulation's timed tests failed twice, and
 [the store was mended](abandoned-writes.md#wrong-guesses) each time.
 
 | test | change |
@@ -361,3 +361,34 @@ No existing test changed. The draft of `TestSalvageOfRandomHistoriesWithoutEachE
 | draft of `admission`'s `ARushOfLargeObjectsKeepsNoneWaitingForTheOthers` | It failed at 7.8 s on the first attempt at the fix. The code was mended, and the test is unchanged. |
 | draft of `md5lanes`' tests | They failed on a wrong order of words in the vector code, which was mended. |
 | draft of `turns`' test of a `Line` | It passed, and was rewritten when the order of turns was changed. |
+
+## A seventh review, after 662a557
+
+The reviewer wrote none of these changes, and compared the sections from "Strangers at a gateway's address" and "A leader without the bucket" to "The instances' processor time" with
+every difference in tests and in `lab/check` from 662a557 to a62e085. No existing limit, timing or seed was loosened.
+
+| change | verdict |
+| --- | --- |
+| `route` lost the case "foreign" | As strict. Two tests of a running agent hold that case. |
+| the ticket's test sets its own expiry | As strict. |
+| the episode `long-gateway-cut_bucket`, and its 10 s | As strict. The 10 s apply to no fault that the checker made before. A soak's seed now gives another order, so an old soak can be repeated only at its own commit. |
+| a request that a client of `--retries` gave up is excused | As strict, since only the new clients give up. Those that come directly can therefore show no stall over 2 s, and the others must. |
+| the simulation's members hand over; the planted bug for a leader's way to the bucket; `AMemberWritesNothingForAnotherStore` | As strict. What went tested calls that no longer exist. The simulation's handover is a model, and `test/leader_test.go` has the real one. |
+| the tests of `handover` run on one thread | As strict in cases and limits. They show fewer interleavings to the race detector. |
+| everything that went with the outside etcd, and the fault "gateways cut from gateways" | Rightly removed. The seeds and steps that remain are the same in number or use members. |
+| `FsckReportsALostSegment`, `DamageStopsARebuild`, `storetest`, `AnyStore`, the planted stale read, `linktest`, the context of `StartLog`, the agent's rig | As strict. |
+| the draft of `ARepeatedWriteIsJudgedByWhatItsCallerSaw` | The draft was wrong, and the test now demands the violation that it meant to. |
+| the drafts of the test of salvage | As strict or stricter, judged from their description, since the drafts were not kept. |
+| the drafts of `AnAbandonedWriteUndoesNoLaterOne` and the tests beside it | **Not accepted.** They were changed to demand that a tie be settled in one commit, which was [a defect](third-review.md). See below. |
+| not listed: the draft of `pool`'s `RecoveryLeavesABackloggedBucketToWriters` failed twice. It saw 10 reads of the bucket, for which recovery was mended. It also counted the lost stripes before the pool knew of the losses, and got 0. It now takes all the stripes for lost. | As strict as it was meant to be. All 100 stripes are degraded 0.1 s after the kills, so the count is exact. It fails if recovery never yields, never resumes, rebuilds nothing meanwhile, or counts suspect instances. |
+| not listed: `member`'s tests wrap their bucket in a `Watch`; the simulation's first planted bug follows its line; its gateway 0 is told that it leads; `AStoreFromBeforeStoreIdsOpens` shares two helpers | As strict. |
+
+The reviewer changed these, and **nobody else has checked them yet**:
+
+| test | change |
+| --- | --- |
+| `store`: `AnAbandonedWriteUndoesNoLaterOne` | Its six races of plain writes demanded that the abandoned write succeed at a tie. It must now fail there, and succeed if the other began an entry later. Both must still change nothing. The ties were added to `AnOvertakenWriteSucceedsIfItsClientStillWaits`. |
+| `store`: `ACrowdThatWritesOneKey` | 100 PUTs at one position now take exactly 199 commits, and not 100. **That is a weaker demand**, because the old one can be met only by losing an acknowledged write. The count of releases is the same, and a crowd of DELETEs is held to 100. |
+| `catalog` and `commitlog`: fences in tests, and `entry-v2.hex` | A fence lost its stamp. No release has written format 2, so it keeps its number. |
+| the planted bug "applying a write that was overtaken" | It follows its line. The defect itself is planted beside it. |
+| the draft of `agent`'s `RequestsWithNoKeyAndNoBodyKeepNobodyOut` | It gave the agent 128 MB, and an agent needs 128 MiB to start. With that corrected, it failed until the product was mended. |
