@@ -25,10 +25,13 @@ Three things were left as they are:
 - Recovery's yielding has a test, but no measurement of what writers gain from it.
 - The checker's clients never follow a failed write with a different one of a key that only they write, so it could not have found the first defect.
 
+After the fixes, `mayfly check --retries --chores --settings --up=--agents=2 --seed=1` passed, with 151,735 operations and 186 faults. An earlier start of it was
+stopped during its last audit by the reviewer's own limit of 200 s. It reported the keys that it had not read by then, and nothing else.
+
 ## The two runs that were left failing
 
 **`mayfly check --rivals --seed=1`, in which nine PUTs stalled for up to 3.22 s.** Its record shows two causes. The object server counts the writes that its own disk or processors made late,
-and that count rose by 162 in one second, so entries took 1.3 to 1.4 s each. And each of the nine had a rival for its key that was committed by 5.14 s, and so was overtaken and needed a second entry, at 6.54 s.
+and that count rose by 162 in one second, so entries took 1.3 to 1.4 s each. And each of the nine had a rival for its key that was committed by 5.14 s, and ended with the next entry, at 6.54 s. That is the pattern of a write that is overtaken, though the record does not say so itself.
 Seven of them were only to be refused for their condition, and now take one commit. The other two would still take two, as plain PUTs at a tie now do. **So writers that race for a key
 can still stall for 3 s if one commit takes half of that.** After the fix the same command ran once, on 8 cores at a load average of up to 37. It passed, with a longest stall of 1.27 s under those faults.
 
