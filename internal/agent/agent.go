@@ -32,6 +32,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"mayfly/internal/agent/direct"
 	"mayfly/internal/network"
 	"mayfly/internal/network/connlimit"
 	"mayfly/internal/version"
@@ -62,6 +63,7 @@ type Agent struct {
 	pool        *pool
 	monitor     *monitor
 	buffers     *buffers
+	direct      *direct.Receiver    // nil without --direct
 	splits      *semaphore.Weighted // downloads that may have several flows at once
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
@@ -99,7 +101,7 @@ func New(c Config, log *slog.Logger) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	memory := divideMemory(int64(c.MemoryLimit), secure != nil)
+	memory := divideMemory(int64(c.MemoryLimit)-c.directMemory(), secure != nil)
 	signer := newSigner(c)
 	a := &Agent{
 		config: c, log: log, signer: signer, pool: newPool(signer, secure),
@@ -120,6 +122,16 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	monitoring.Go(func() { a.monitor.run(background) })
+	if c := a.config; c.Direct {
+		var err error
+		a.direct, err = direct.Listen(background, direct.Config{
+			Address: c.DirectListen, Memory: c.directMemory(), Peers: c.DirectPeers, TLS: a.pool.tls != nil, Log: a.log,
+		})
+		if err != nil {
+			return err
+		}
+		defer a.direct.Report()
+	}
 
 	server := &http.Server{
 		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,

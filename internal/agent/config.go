@@ -25,6 +25,10 @@ type Config struct {
 	Listen      string        `default:"127.0.0.1:9600" help:"Address at which clients on this machine find S3."`
 	TrustLocal  bool          `help:"Sign every request with the agent's key, whatever credentials its caller used. Every process on this machine can then act as that user."`
 	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for the whole process. It bounds connections and buffers."`
+
+	Direct       bool   `help:"Take objects' bytes straight from the instances that hold them. They must be able to dial this machine."`
+	DirectListen string `default:":0" help:"Address at which instances and other agents dial this one."`
+	DirectPeers  bool   `default:"true" negatable:"" help:"Take a stripe from an agent with the same key that is fetching it already. Otherwise a gateway serves all but the first of a crowd."`
 }
 
 // check finds what is wrong with the flags before anything is opened.
@@ -44,6 +48,14 @@ func (c Config) check() error {
 		return errors.New("--memory-limit must be at least 128MiB")
 	}
 	return nil
+}
+
+// directMemory is the part of the memory that is for direct reads.
+func (c Config) directMemory() int64 {
+	if !c.Direct {
+		return 0
+	}
+	return int64(c.MemoryLimit) / 2
 }
 
 // seeds returns the operator's gateways as host:port.

@@ -91,7 +91,12 @@ func (d *download) dropSource() {
 // serve sends the status and the body of the first answer.
 func (d *download) serve(w http.ResponseWriter) error {
 	d.ticket = d.source.Header.Get(protocol.TicketHeader)
-	d.length = d.source.flows.length
+	plan := d.source.plan
+	if plan != nil {
+		d.length = plan.Length
+	} else {
+		d.length = d.source.flows.length
+	}
 	d.ticketEnds = time.Now().Add(protocol.TicketLife(d.length) - ticketMargin)
 	ctx, stopRenewing := context.WithDeadline(d.ctx, d.ticketEnds)
 	defer stopRenewing()
@@ -100,6 +105,11 @@ func (d *download) serve(w http.ResponseWriter) error {
 	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
 	w.WriteHeader(d.source.StatusCode)
 	return writeToSocket(w, func(client *net.TCPConn) (int64, error) {
+		if plan != nil {
+			if err := d.sendDirectly(client, *plan); err != nil {
+				return d.sent, err
+			}
+		}
 		for d.sent < d.length {
 			if err := d.step(client); err != nil {
 				return d.sent, err

@@ -31,6 +31,8 @@ type answer struct {
 	flows *flows // an object's bytes, to be taken from their connections
 	conn  *conn  // anything else, in Response.Body
 
+	plan *protocol.Plan // in place of a body, for a direct read
+
 	release func() // of the memory for whole
 }
 
@@ -59,6 +61,9 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 		// htslib hangs up after a header or a region, with or without a range. More flows
 		// would fetch more in vain. If it does read on fast, the download widens later.
 		skims := ranged && last < 0 || strings.Contains(r.UserAgent(), "htslib")
+		if a.direct != nil && !skims && (!ranged || last-first+1 >= protocol.DirectFrom) {
+			request = request.with(protocol.DirectHeader, "1")
+		}
 		if !skims && (!ranged || last-first+1 >= longRange) {
 			d.reserveSplit()
 		}
@@ -71,7 +76,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	d.adopt(found)
 	copyHeaders(w, found.Response)
 	switch {
-	case found.flows != nil:
+	case found.flows != nil, found.plan != nil:
 		err = d.serve(w)
 	case found.conn != nil:
 		defer context.AfterFunc(r.Context(), found.conn.close)()
@@ -92,7 +97,11 @@ func (d *download) begin(r request, path string) (*answer, error) {
 		r = r.with(protocol.SplitHeader, "1")
 	}
 	ask := func(r request) (*answer, error) {
-		return d.newSearch(d.ctx, d.key).run(func(ctx context.Context, address string) (*answer, error) {
+		s := d.newSearch(d.ctx, d.key)
+		if r.header.Get(protocol.DirectHeader) != "" {
+			s.plan.HedgeAfter = planHedge
+		}
+		return s.run(func(ctx context.Context, address string) (*answer, error) {
 			return d.fetch(ctx, address, r, fetchMode{})
 		})
 	}
@@ -120,6 +129,9 @@ func (a *Agent) fetch(ctx context.Context, address string, r request, mode fetch
 		return nil, err
 	}
 	found := &answer{Response: response, address: address}
+	if response.Header.Get(protocol.DirectHeader) != "" {
+		return a.readPlan(ctx, c, found)
+	}
 	if response.StatusCode/100 == 2 && (mode.resumes || response.Header.Get(protocol.TicketHeader) != "") {
 		found.flows, err = a.joinFlows(ctx, c, response, mode.slow)
 		if err != nil {

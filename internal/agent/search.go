@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -56,7 +57,7 @@ func (s *search) start(address string, try attempt) {
 // the last that was, and failing that an error.
 func (s *search) run(try attempt) (*answer, error) {
 	defer s.cancel()
-	ticker := time.NewTicker(lookAgain)
+	ticker := time.NewTicker(cmp.Or(s.plan.HedgeAfter, lookAgain))
 	defer ticker.Stop()
 	var refused *answer
 	var failure error

@@ -89,6 +89,7 @@ type Instance struct {
 	missed     bool // it has taken a call that was meant for another copy
 	generation wire.Generation
 	links      map[string]*link // by gateway address
+	readers    map[*link]bool   // the sockets to agents; see grant.go
 	hello      wire.Hello       // with ca, what the latest caller to say so gave for dialling
 	ca         string
 	lingering  time.Time
@@ -106,7 +107,7 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 	in := &Instance{
 		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
 		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches},
-		demand: NewDemand(),
+		demand: NewDemand(), readers: map[*link]bool{},
 	}
 	in.woken = sync.NewCond(&in.mu)
 	return in, nil
@@ -230,6 +231,9 @@ func (in *Instance) serve(w wire.Wake) {
 	for _, l := range in.links {
 		l.held = false
 	}
+	for l := range in.readers {
+		l.close()
+	}
 }
 
 // bedtime is when the instance may sleep if nothing more happens.
@@ -246,6 +250,9 @@ func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
 	if in.fills > 0 {
 		until(time.Now())
 	}
+	for l := range in.readers {
+		until(l.active)
+	}
 	for _, l := range in.links {
 		if l.held {
 			until(l.active)
@@ -260,14 +267,14 @@ func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
 	return t
 }
 
-// held reports whether any gateway wants the instance awake.
+// held reports whether any gateway or agent wants the instance awake.
 func (in *Instance) held() bool {
 	for _, l := range in.links {
 		if l.held {
 			return true
 		}
 	}
-	return false
+	return len(in.readers) > 0
 }
 
 func (in *Instance) poke() {

@@ -49,7 +49,8 @@ func (l *link) run(hello wire.Hello, ca string) {
 		return
 	}
 	context.AfterFunc(l.ctx, func() { conn.Close() })
-	secured := l.secure(conn, ca)
+	host, _, _ := net.SplitHostPort(l.address)
+	secured := l.secure(conn, ca, host)
 	if _, err := secured.Write(wire.Header{Kind: wire.KindHello}.Encode(hello.Encode())); err != nil {
 		return
 	}
@@ -63,13 +64,12 @@ func (l *link) run(hello wire.Hello, ca string) {
 	}
 }
 
-func (l *link) secure(conn net.Conn, ca string) net.Conn {
+func (l *link) secure(conn net.Conn, ca, host string) net.Conn {
 	if ca == "" {
 		return conn
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(ca))
-	host, _, _ := net.SplitHostPort(l.address)
 	return bulktls.Client(conn, &tls.Config{RootCAs: roots, ServerName: host, MinVersion: tls.VersionTLS13}, &l.in.batches)
 }
 
@@ -105,7 +105,7 @@ func (l *link) admit(h wire.Header, meta []byte) (current bool, err error) {
 			in.demand.Rest(l.active)
 		}
 		in.poke()
-	case wire.KindGet, wire.KindPut:
+	case wire.KindGet, wire.KindPut, wire.KindGrant:
 		in.demand.Work(l.active)
 	}
 	return h.Generation == in.generation, err
@@ -128,6 +128,8 @@ func (l *link) handle(h wire.Header, meta []byte, body io.Reader) error {
 		l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, want: &want, due: time.Now().Add(want.Slack)})
 	case wire.KindPut:
 		return l.put(h, meta, body)
+	case wire.KindGrant:
+		return l.grant(h, meta)
 	case wire.KindInventory:
 		l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, body: l.in.memory.inventory()})
 	case wire.KindDrop, wire.KindFill:

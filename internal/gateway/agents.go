@@ -29,7 +29,7 @@ func (g *gateway) drainDelay() time.Duration {
 }
 
 func (g *gateway) agentConfig() s3api.AgentConfig {
-	return s3api.AgentConfig{Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus}
+	return s3api.AgentConfig{Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus, Grant: g.tier.Grant}
 }
 
 func (g *gateway) agentStatus() protocol.Status {

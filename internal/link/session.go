@@ -66,6 +66,13 @@ func (s *Session) Get(want wire.Range, done func([]byte, error)) {
 	s.send(wire.Header{Kind: wire.KindGet}, want.Encode(), &call{least: want.Length, most: want.Length, done: done})
 }
 
+// Grant has the instance dial an agent, and serve it one chunk. The instance then stays
+// awake for the agent, so the session may be closed.
+func (s *Session) Grant(ctx context.Context, g wire.Grant) error {
+	_, err := s.await(ctx, wire.Header{Kind: wire.KindGrant}, g.Encode(), &call{})
+	return err
+}
+
 // Put stores a chunk, after dropping others. It does not touch body once it returns.
 func (s *Session) Put(ctx context.Context, chunk stripe.Chunk, body [][]byte, drop []stripe.ChunkID) error {
 	meta := wire.AppendChunkIDs(wire.AppendChunk(nil, chunk), drop[:min(len(drop), maxDrop)]...)

@@ -13,6 +13,8 @@ import (
 	"mayfly/internal/s3api/multiflow"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
+	"mayfly/internal/wire"
 )
 
 // This file is the gateway's half of package protocol. None of its calls reads the
@@ -24,12 +26,16 @@ type AgentConfig struct {
 	Tickets ticket.Sealer
 	// Status must answer from memory. If it is nil, agents are not served.
 	Status func() protocol.Status
+	// Grant has a stripe's holders dial a reader, and returns the columns of those that will.
+	// If it is nil, no read is direct.
+	Grant func(context.Context, stripe.Stripe, wire.Reader) []int
 }
 
 // agentState is what a server remembers for agents. The zero value is ready for use.
 type agentState struct {
 	transfers multiflow.Registry
 	demand    demand
+	crowds    crowds
 }
 
 func (c *call) isAgentCall() bool {
@@ -47,6 +53,11 @@ func (c *call) serveAgent() error {
 		return c.joinTransfer()
 	case "POST " + protocol.RenewPath:
 		return c.renewTicket()
+	case "POST " + protocol.GrantPath:
+		return c.grantStripe()
+	case "POST " + protocol.StripePath:
+		c.served.Operation = "ResumeRead"
+		return c.sendStripe()
 	case "POST " + protocol.ResumePath:
 		c.served.Operation = "ResumeRead"
 		return c.resumeRead()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/buffer"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
@@ -37,6 +38,9 @@ func (c *call) getObject() error {
 	part, done, err := c.selectBytes(v)
 	if done || err != nil {
 		return err
+	}
+	if c.readsDirectly(part) {
+		return c.sendPlan(reading, part)
 	}
 	if err := c.offerTicket(reading, part); err != nil {
 		return err
@@ -69,7 +73,7 @@ func (c *call) skims(part span) bool {
 // prefetch starts waking instances while the catalog is asked, unless the caller
 // may be refused or may want no bytes. stop may be called more than once.
 func (c *call) prefetch() (stop func()) {
-	unsure := c.query.Has("partNumber") || c.header("If-None-Match") != "" || c.header("If-Modified-Since") != ""
+	unsure := c.header(protocol.DirectHeader) != "" || c.query.Has("partNumber") || c.header("If-None-Match") != "" || c.header("If-Modified-Since") != ""
 	if guess, ok := c.store.Guess(c.bucketName, c.key); ok && !unsure && c.controls(c.bucket) {
 		if part, err := parseRange(c.header("Range"), guess.Size); err == nil {
 			return guess.Prefetch(part.offset, part.length, c.skims(part))

@@ -63,9 +63,9 @@ func (t *Tier) ReadAhead(client string, blobs []stripe.Blob, offset, length int6
 
 // spansOf returns the rows of each stripe that cover the bytes [from, to) of the blobs.
 func spansOf(blobs []stripe.Blob, from, to int64) (spans []stripe.Span) {
-	walk := stripeWalk{blobs: blobs}
+	walk := stripe.Walk{Blobs: blobs}
 	for from < to {
-		s, start := walk.locate(from)
+		s, start := walk.Locate(from)
 		end := min(to, start+int64(s.Size))
 		spans = append(spans, s.Cover(int(from-start), int(end-start)))
 		from = end

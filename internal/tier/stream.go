@@ -47,7 +47,7 @@ type Stream struct {
 	start, given, fetched, end int64
 	window                     []part
 	cells                      [][]byte // reused by next
-	stripes                    stripeWalk
+	stripes                    stripe.Walk
 	// cold is set once memory has turned out to lack some of the range.
 	cold bool
 	// How long the reader has taken over what it was given lately.
@@ -123,7 +123,7 @@ func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, skim bool) (s
 
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, skim bool) *Stream {
 	return &Stream{
-		objectSize: sizeOfBlobs(blobs), tier: t, ctx: ctx, stripes: stripeWalk{blobs: blobs}, skim: skim, class: t.classOf(length),
+		objectSize: sizeOfBlobs(blobs), tier: t, ctx: ctx, stripes: stripe.Walk{Blobs: blobs}, skim: skim, class: t.classOf(length),
 		start: offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
 }
@@ -244,7 +244,7 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		s.shed(reach) // it turned out slow, and others need the room
 	}
 	for s.fetched < s.end {
-		st, at := s.stripes.locate(s.fetched)
+		st, at := s.stripes.Locate(s.fetched)
 		from := int(s.fetched - at)
 		to, rows := s.bite(st, from, int(min(s.end-at, int64(st.Size))), reach)
 		if len(s.window) > 0 && at+int64(to)-s.given > reach {
@@ -312,4 +312,11 @@ func (s *Stream) shed(keep int64) {
 		s.tier.pieces.release(s.window[last].piece)
 		s.window = s.window[:last]
 	}
+}
+
+func sizeOfBlobs(blobs []stripe.Blob) (size int64) {
+	for _, b := range blobs {
+		size += b.Size
+	}
+	return size
 }

@@ -32,6 +32,8 @@ const (
 	KindFill
 	// KindReply answers the call with the same number.
 	KindReply
+	// KindGrant has a Grant as its meta.
+	KindGrant
 )
 
 // Status is the outcome in a reply.
@@ -90,7 +92,7 @@ func ReadFrame(r io.Reader, maxMeta int) (Header, []byte, error) {
 	d := decoder{b: b}
 	h := Header{Kind: Kind(d.u8()), Status: Status(d.u8()), Call: d.u32(), Generation: d.generation()}
 	h.Meta, h.Body = int(d.u32()), int(d.u32())
-	if h.Kind < KindHello || h.Kind > KindReply || h.Meta > maxMeta || h.Body > MaxBody {
+	if h.Kind < KindHello || h.Kind > KindGrant || h.Meta > maxMeta || h.Body > MaxBody {
 		return Header{}, nil, ErrMalformed
 	}
 	meta := make([]byte, h.Meta)

@@ -1,6 +1,9 @@
 package route
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // These are set by the promises: a stall of 3 s at most, 503 within 10 s when no
 // gateway can be reached, and no hang of 30 s. See journal/agent.md.
@@ -32,6 +35,8 @@ const (
 // Times are measured from the start of the search.
 type Search struct {
 	Key Key
+	// HedgeAfter, if set, replaces hedgeAfter for a request that is cheap to repeat.
+	HedgeAfter time.Duration
 
 	tries    map[string]try
 	refusals int
@@ -83,7 +88,7 @@ func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
 		return next.Address, false
 	case !under.anyHope && (s.refusals > 0 && !found || now >= unreachableLimit):
 		return "", true
-	case found && (under.count == 0 || under.count == 1 && under.age >= hedgeAfter):
+	case found && (under.count == 0 || under.count == 1 && under.age >= cmp.Or(s.HedgeAfter, hedgeAfter)):
 		return next.Address, false
 	}
 	return "", false
