@@ -136,6 +136,22 @@ A dump of the victim's goroutines every second, the kernel's counters and `perf`
 A fifth came with the pacing of the link, which counted a stripe's bytes when it was admitted. A thousand senders that trickle then held up every fetch for about 2 s.
 Bytes are now counted as they arrive.
 
+Every whole run of that command is here, in order. The figure is the longest stall of a bystander, in seconds.
+
+| with | the host took | readers | uploads and documents | mixed | verdict |
+| --- | --- | --- | --- | --- | --- |
+| nothing changed, twice | | 3.8, 3.8 | 10.2, 7.3 | 5.5, 6.5 | **failed** |
+| the first two causes mended, twice | | **4.5**, 2.5 | 1.5, 2.9 | 2.2, 2.9 | the first **failed**; both were ended before their audits, which another bug held up |
+| and [MD5 in lanes](write-cost.md) | | 1.2 | 1.3 | **3.6** | **failed** |
+| the third cause, and bulk work that gives way | | 1.4 | 1.5 | **3.9** | **failed** |
+| the paced link and the new read path | 14 % | 1.6 | 2.3 | 2.5 | passed |
+| and replies that wait (dropped), twice | 20 %, about 22 % | **5.9**, 1.6 | 2.5, 2.8 | 1.8, 2.5 | **failed**, passed |
+| **the fourth and fifth causes mended, twice** | 8 %, 14 % | 1.0, 1.2 | 1.9, 1.4 | 2.1, 3.35 | passed, passed |
+
+The last 3.35 s broke no rule. That can only be so for a request that also met another fault, and the final outage begins as the mixed crowd leaves. A run that passes keeps no
+history, so the request itself was not seen. **The slack is small:** the host took 35 to 50 % during the stall of 5.9 s, and on half the cores the readers still fail.
+The largest gateway was 1,901 MB, of the 2,000 allowed.
+
 What I guessed wrongly, or tried and dropped:
 
 - *The kernel's memory for TCP.* It was under pressure for 42 s of one run, and dropped 18,000 packets. But the gateway's dumps explained the stalls without it, and it is still so in visits whose longest stall is 1 s.

@@ -93,12 +93,12 @@ So a lookup's p99 was 1.1, 3.3 and **6.0** times its idle figure, where the goal
 met a host that took 12 and 8 %, and the others none to speak of. The one calm pair has a PUT 4 % slower, which these runs cannot tell from noise.
 
 On the main job, reads are most of the bytes. These are the gateways' core-seconds for each GB in `mayfly bench pipelines --rows ROW --duration 14s --seed 101`, on a shared machine of
-32 cores at load averages of 40 to 78:
+32 cores at load averages of 40 to 93:
 
 | | before | after |
 | --- | --- | --- |
 | `scatter.x10` | 2.72, 2.69, 2.51 | 2.37, 2.23, 2.34 |
 | its median upload of 10 to 64 MB by the CLI, ms | 685, 382, 430 | 734, **602**, 433 |
-| `cli` | 2.63, 2.54 | **2.73, 2.68** |
+| `cli` | 2.63, 2.54, 2.68, 2.76 | 2.73, 2.68, 2.41, 2.47 |
 
-**That is 7 to 17 % off the scatter, and nothing off `cli`, which was 4 to 5 % dearer in both pairs.** The goal of 35 % is not met by the write path. The machine was too busy to say whether uploads in a burst are slower.
+**That is 7 to 17 % off the scatter, and nothing that can be told from noise off `cli`,** where whichever ran first was the cheaper. The goal of 35 % is not met by the write path. The machine was too busy to say whether uploads in a burst are slower.
