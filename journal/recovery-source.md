@@ -100,3 +100,22 @@ second run's success may only mean that it never fell behind. 1,500 clients in a
 In the second run p99 through the storm was 3.8 times calm. Recovery read about 23 GB from the bucket in that
 minute, nearly as much as users read, on a machine with no processor to spare.
 In the third it was 1.8 times, with 21 GB; [failures.md](../docs/failures.md) has its picture.
+
+## Recovery beside a backlog of writes
+
+When the bucket is slower than the writers, 70 % of its bandwidth must become acknowledged writes. Two runs of the checker had 64 and 66 %, and
+[blamed reads and refills](second-round-check.md#the-failures). That was half wrong. In a repeat of one of them, the gateways' counters showed no miss at all
+during the backlog. All 285 MB that the bucket sent went to instances that were rebuilding chunks, and a parity chunk reads its whole stripe.
+
+So while a gateway's uploads queue at the bucket, its shards rebuild only what they can decode from memory (`Pool.YieldBucket`). The rest is durable, and
+is brought back when the backlog ends or when somebody reads it. One run of each, on 8 cores:
+
+    mayfly check --seed 9202 --clients 16 --rate 100 --transfers --up=--agents=3 --up=--profile=rough --up=--gateway-cache=24MiB --duration 10m
+
+| | acknowledged writes, % of the bucket's bandwidth |
+| --- | --- |
+| 662a557 | 74 (and 64 and 66 in the earlier runs) |
+| with recovery yielding | 93 |
+
+Clients' own misses still compete with the writers, since a read must not fail. A shard whose owner takes no writes does not learn of a backlog, which is
+rare now that agents spread the parts of each upload over all gateways.
