@@ -96,7 +96,6 @@ type Instance struct {
 	links      map[string]*link // by gateway address
 	hello      wire.Hello       // with ca, what the latest caller to say so gave for dialling
 	ca         string
-	lingering  time.Time
 	fills      int
 	demand     Demand
 }
@@ -239,10 +238,7 @@ func (in *Instance) serve(w wire.Wake) {
 
 // bedtime is when the instance may sleep if nothing more happens.
 func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
-	t := in.lingering
-	if stay := in.demand.StayUntil(); stay.After(t) {
-		t = stay
-	}
+	t := in.demand.StayUntil()
 	until := func(since time.Time) {
 		if end := since.Add(patience); end.After(t) {
 			t = end

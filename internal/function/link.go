@@ -82,7 +82,7 @@ func (l *link) update(change func()) {
 
 // admit waits until the instance is awake, applies the part of a frame that
 // bears on sleeping, and reports whether the sender's generation is current.
-func (l *link) admit(h wire.Header, meta []byte) (current bool, err error) {
+func (l *link) admit(h wire.Header) (current bool) {
 	in := l.in
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -95,12 +95,7 @@ func (l *link) admit(h wire.Header, meta []byte) (current bool, err error) {
 	case wire.KindHold:
 		l.hold, l.held = h.Call, true
 	case wire.KindRelease:
-		var linger time.Duration
-		linger, err = wire.DecodeLinger(meta)
 		l.hold, l.held = h.Call, false
-		if end := l.active.Add(linger); end.After(in.lingering) {
-			in.lingering = end
-		}
 		if !in.held() {
 			in.demand.Rest(l.active)
 		}
@@ -108,12 +103,12 @@ func (l *link) admit(h wire.Header, meta []byte) (current bool, err error) {
 	case wire.KindGet, wire.KindPut:
 		in.demand.Work(l.active)
 	}
-	return h.Generation == in.generation, err
+	return h.Generation == in.generation
 }
 
 func (l *link) handle(h wire.Header, meta []byte, body io.Reader) error {
-	current, err := l.admit(h, meta)
-	if err != nil || h.Body > 0 && h.Kind != wire.KindPut {
+	current := l.admit(h)
+	if h.Body > 0 && h.Kind != wire.KindPut {
 		return wire.ErrMalformed
 	}
 	switch h.Kind {

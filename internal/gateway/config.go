@@ -85,7 +85,6 @@ type TuningFlags struct {
 	SpareParity    uint8         `default:"4" help:"More parity chunks for the first stripe of a new object, so that its reads begin sooner. They take 5 % of the fleet at most."`
 	ChunkSize      bytesize.Size `default:"1MiB" help:"Most object bytes in a chunk. Uploads of many stripes get larger ones, up to 4MiB."`
 	WideParts      int           `default:"1" help:"Parts of an upload that get all the columns. Later ones get half as many, twice as large, and take half the invocations."`
-	Linger         time.Duration `default:"1ms" help:"How long an instance stays awake, and billed, after its last call."`
 	Window         time.Duration `default:"60m" help:"How long data stays in memory after its last use."`
 	WindowSpan     time.Duration `default:"10m" help:"Width of one age group of instances."`
 	RecoveryReads  float64       `default:"3000" help:"Bucket requests a second that recovery may make, in the whole cluster."`

@@ -164,7 +164,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	}
 	g.hub = link.New(link.Config{
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
-		Invoker: invoker, Gateways: g.linkAddresses, Linger: c.Tuning.Linger, Log: g.log,
+		Invoker: invoker, Gateways: g.linkAddresses, Log: g.log,
 	})
 	g.keeper = keeper.New(keeper.Config{
 		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Log: g.log,

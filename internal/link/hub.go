@@ -63,9 +63,7 @@ type Config struct {
 	Invoker   Invoker
 	// Gateways returns the advertised addresses of all live gateways.
 	Gateways func() []string
-	// Linger is how long an instance stays awake after its last call.
-	Linger time.Duration
-	Log    *slog.Logger
+	Log      *slog.Logger
 }
 
 // Hub is one gateway's links to all instances.

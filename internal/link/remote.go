@@ -32,8 +32,7 @@ type remote struct {
 	hold       uint32          // the number of the latest hold
 	invoking   bool
 	landings   landings
-	introduce  bool      // the next invocation lists all gateways
-	lingering  time.Time // awake until then, since our last release
+	introduce  bool // the next invocation lists all gateways
 	failure    error
 	failedAt   time.Time
 	timer      *time.Timer
@@ -124,7 +123,7 @@ func (r *remote) join(why purpose) (s *shift, err error) {
 		}
 		r.introduce = r.introduce || why == probing
 		if r.shift == nil {
-			r.shift = &shift{waker: newWaker(now, r.putOff(now, why)), ready: make(chan struct{})}
+			r.shift = &shift{waker: newWaker(now, r.putOff(why)), ready: make(chan struct{})}
 			r.sendHold()
 		}
 		s = r.shift
@@ -134,11 +133,8 @@ func (r *remote) join(why purpose) (s *shift, err error) {
 }
 
 // putOff is how long to wait for a hold to be confirmed before invoking.
-func (r *remote) putOff(now time.Time, why purpose) time.Duration {
-	switch {
-	case now.Before(r.lingering):
-		return firstRetry
-	case why != urgent && r.socket != nil:
+func (r *remote) putOff(why purpose) time.Duration {
+	if why != urgent && r.socket != nil {
 		return listening
 	}
 	return 0
@@ -146,13 +142,10 @@ func (r *remote) putOff(now time.Time, why purpose) time.Duration {
 
 func (r *remote) leave(s *shift) {
 	r.update(func() {
-		if s.users--; s.users > 0 || r.shift != s {
-			return
+		s.users--
+		if s.users == 0 && r.shift == s {
+			r.endShift(nil)
 		}
-		if s.confirmed {
-			r.lingering = time.Now().Add(r.hub.cfg.Linger)
-		}
-		r.endShift(nil)
 	})
 }
 
@@ -180,17 +173,15 @@ func (r *remote) fail(err error) {
 
 func (r *remote) sendHold() {
 	r.hold++
-	r.signal(wire.KindHold, r.hold, nil)
+	r.signal(wire.KindHold)
 }
 
-func (r *remote) sendRelease() {
-	r.signal(wire.KindRelease, r.hold, wire.EncodeLinger(r.hub.cfg.Linger))
-}
+func (r *remote) sendRelease() { r.signal(wire.KindRelease) }
 
-// signal sends a frame that has no reply, if there is a socket.
-func (r *remote) signal(kind wire.Kind, call uint32, meta []byte) {
+// signal sends a frame about the latest hold, if there is a socket.
+func (r *remote) signal(kind wire.Kind) {
 	if r.socket != nil {
-		r.socket.sendSmall(wire.Header{Kind: kind, Call: call, Generation: r.generation}.Encode(meta))
+		r.socket.sendSmall(wire.Header{Kind: kind, Call: r.hold, Generation: r.generation}.Encode(nil))
 	}
 }
 

@@ -63,7 +63,8 @@ func (r *remote) serve(conn net.Conn) {
 			return // we closed it
 		}
 		s.close(ErrSilent)
-		r.socket, r.hungUp, r.lingering = nil, true, time.Time{}
+		r.socket = nil
+		r.hungUp = true
 		if r.shift != nil {
 			r.shift.confirmed = false
 		}

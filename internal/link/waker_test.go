@@ -10,7 +10,7 @@ import (
 // and that confirms the hold after a while.
 func invocations(why purpose, confirms time.Duration) (at []time.Duration) {
 	start := time.Now()
-	w := newWaker(start, (&remote{socket: &socket{}}).putOff(start, why))
+	w := newWaker(start, (&remote{socket: &socket{}}).putOff(why))
 	for now := start; now.Sub(start) < confirms; {
 		action, next := w.next(now, false, false)
 		if now = next; action == invoke {

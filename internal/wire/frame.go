@@ -15,8 +15,7 @@ const (
 	// KindHello opens a socket. Its meta is a Hello.
 	KindHello Kind = iota + 1
 	// KindHold asks the instance to stay awake, and KindAwake confirms it.
-	// KindRelease ends the hold; its meta is how long to linger. All three carry
-	// the hold's number as their call.
+	// KindRelease ends the hold. All three carry the hold's number as their call.
 	KindHold
 	KindAwake
 	KindRelease

@@ -101,14 +101,3 @@ func DecodePut(b []byte) (stripe.Chunk, []stripe.ChunkID, error) {
 	drop, err := DecodeChunkIDs(d.b)
 	return chunk, drop, err
 }
-
-// EncodeLinger returns the meta of a release.
-func EncodeLinger(d time.Duration) []byte {
-	return binary.BigEndian.AppendUint32(nil, uint32(d.Microseconds()))
-}
-
-// DecodeLinger is the inverse of EncodeLinger.
-func DecodeLinger(b []byte) (time.Duration, error) {
-	d := decoder{b: b}
-	return time.Duration(d.u32()) * time.Microsecond, d.end()
-}

@@ -15,7 +15,6 @@ func FuzzParsers(f *testing.F) {
 	f.Add(Range{Chunk: chunk.ID(), Offset: 1, Length: 2}.Encode())
 	f.Add(AppendChunkIDs(AppendChunk(nil, chunk), chunk.ID()))
 	f.Add(AppendChunk(nil, chunk))
-	f.Add(EncodeLinger(5000))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		same := func(err error, encoded []byte) {
 			t.Helper()
@@ -31,8 +30,6 @@ func FuzzParsers(f *testing.F) {
 		same(err, r.Encode())
 		c, drop, err := DecodePut(b)
 		same(err, AppendChunkIDs(AppendChunk(nil, c), drop...))
-		linger, err := DecodeLinger(b)
-		same(err, EncodeLinger(linger))
 		if chunks, err := DecodeChunks(b); err == nil && len(chunks) > 0 {
 			same(err, AppendChunk(nil, chunks[0]))
 		}
