@@ -9,15 +9,10 @@ package race
 
 import "time"
 
-const (
-	// headStart is how long data columns are preferred, since parity must be
-	// decoded. It matters only when the holders are awake already.
-	headStart = time.Millisecond
-	// overdue is how long an answer may take before an idle holder is asked as
-	// well. It is about twice what an instance needs to send a piece's column. A
-	// fetch with slack is put off by its holders on purpose, and waits a thirty-second of that longer.
-	overdue = 7 * time.Millisecond
-)
+// overdue is how long an answer may take before an idle holder is asked as
+// well. It is about twice what an instance needs to send a piece's column. A
+// fetch with slack is put off by its holders on purpose, and waits a thirty-second of that longer.
+const overdue = 7 * time.Millisecond
 
 // Kind is what an Action asks for.
 type Kind int
@@ -55,7 +50,6 @@ type Race struct {
 	awake  Columns
 	broken bool // the bucket has failed
 
-	start    time.Time
 	askedAt  [32]time.Time // by column
 	progress time.Time
 	patience time.Duration
@@ -85,7 +79,7 @@ func New(now time.Time, plan Plan) *Race {
 	slack := max(0, plan.Due.Sub(now))
 	return &Race{
 		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held,
-		start: now, progress: now, patience: plan.Patience, overdue: overdue + slack/32,
+		progress: now, patience: plan.Patience, overdue: overdue + slack/32,
 	}
 }
 
@@ -124,7 +118,7 @@ func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 				r.pieces[i].asked = r.pieces[i].asked.without(column)
 			}
 			actions = append(actions, Action{Kind: Sleep, Column: column})
-		case idle && (column < r.need || !now.Before(r.start.Add(headStart))):
+		case idle:
 			if i := r.shortOf(now, column); i >= 0 {
 				r.pieces[i].asked = r.pieces[i].asked.With(column)
 				r.askedAt[column] = now
@@ -192,14 +186,10 @@ func extend(actions []Action, first, column, piece int) []Action {
 // Deadline is when to call Step again if nothing happens.
 func (r *Race) Deadline(now time.Time) time.Time {
 	deadline := r.progress.Add(r.patience)
-	consider := func(t time.Time) {
-		if t.After(now) && t.Before(deadline) {
+	for column := range r.awake.all() {
+		if t := r.askedAt[column].Add(r.overdue); t.After(now) && t.Before(deadline) {
 			deadline = t
 		}
-	}
-	for column := range r.awake.all() {
-		consider(r.start.Add(headStart))
-		consider(r.askedAt[column].Add(r.overdue))
 	}
 	return deadline
 }
