@@ -17,11 +17,10 @@ type socket struct {
 	calls    map[uint32]*call
 	lastCall uint32
 	// Small frames overtake puts, which take the instance milliseconds to read.
-	small   net.Buffers
-	puts    []*call
-	writing bool // the writer has frames in hand
-	kick    chan struct{}
-	closed  chan struct{}
+	small  net.Buffers
+	puts   []*call
+	kick   chan struct{}
+	closed chan struct{}
 }
 
 // call is a request that awaits its reply.
@@ -151,7 +150,6 @@ func (r *remote) write(s *socket) {
 			put, s.puts = s.puts[0], s.puts[1:]
 			frames = append(append(frames, put.head), put.body...)
 		}
-		s.writing = len(frames) > 0
 		r.mu.Unlock()
 
 		if len(frames) == 0 {
@@ -173,15 +171,9 @@ func (r *remote) write(s *socket) {
 	}
 }
 
-// sendSmall sends a frame from the caller's goroutine if that cannot block.
 func (s *socket) sendSmall(frame []byte) {
-	if !s.writing && len(s.small) == 0 {
-		frame = frame[nonblock.TryWrite(s.conn, frame):]
-	}
-	if len(frame) > 0 {
-		s.small = append(s.small, frame)
-		s.prompt()
-	}
+	s.small = append(s.small, frame)
+	s.prompt()
 }
 
 func (s *socket) sendPut(put *call) {

@@ -74,19 +74,6 @@ func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	return int64(r.n), nil
 }
 
-// TryWrite writes what the kernel takes at once, and returns how much that was, which is nothing
-// unless conn is a *Conn. It must not be called during another write. Errors are left for an
-// ordinary write to find.
-func TryWrite(conn net.Conn, p []byte) int {
-	c, ok := conn.(*Conn)
-	if !ok {
-		return 0
-	}
-	var n int
-	_ = c.raw.Control(func(fd uintptr) { n, _ = writeSome(fd, &net.Buffers{p}) })
-	return n
-}
-
 // ReadFull is io.ReadFull for bytes that trickle in. If conn is a *Conn, the kernel wakes the
 // reader only once all have come, and not for each packet.
 func ReadFull(conn net.Conn, p []byte) (n int, _ error) {

@@ -10,8 +10,5 @@ import (
 // Wrap returns the connection as it is: only Linux allows system calls that bypass its C library.
 func Wrap(conn net.Conn) net.Conn { return conn }
 
-// TryWrite writes nothing, and leaves all to an ordinary write.
-func TryWrite(net.Conn, []byte) int { return 0 }
-
 // ReadFull is io.ReadFull.
 func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p) }
