@@ -36,6 +36,8 @@ it would still have 16 stripes at twice that, and so on up to 4 MiB.
 | 10 ms | 43, 39, 37 | 109, 105, 77 | 49, 47, 45 |
 | stay awake 150 ms after a write | 40, 36, 36 | 93, 108, 74 | 84, 83, 81 |
 
+Lingering has [since been deleted](instance-processor-time.md#which-mechanisms-earn-their-place).
+
 Time awake buys little. A p99 improves only if over 99 % of reads find their holders awake, and the budget of 50
 GB-seconds per GB keeps 41 instances of 200 awake. The default is 1 ms, which covers back-to-back fetches.
 

@@ -350,6 +350,7 @@ No existing test changed. The draft of `TestSalvageOfRandomHistoriesWithoutEachE
 | change | why |
 | --- | --- |
 | `storetest.StartLog` takes the test's context before it starts its goroutines, and not in them. | The race detector failed `s3api`'s `FuzzRequest` five times in five, with and without the change under way: asking a fuzz test for its context races with the start of fuzzing. Nothing that it checks has changed. |
+| `wire`'s `FuzzParsers` no longer tries the meta of a release, and `link`'s waker test calls `putOff` without a time. | Lingering is gone, and with it that parser and that argument. |
 | `linktest` wraps its listener as a gateway does. | Otherwise the tests of `link` and `tier` would not run the code that reads a real instance's replies. |
 
 ## The write path's cost
