@@ -393,3 +393,9 @@ The reviewer changed these, and **nobody else has checked them yet**:
 | `catalog` and `commitlog`: fences in tests, and `entry-v2.hex` | A fence lost its stamp. No release has written format 2, so it keeps its number. |
 | the planted bug "applying a write that was overtaken" | It follows its line. The defect itself is planted beside it. |
 | the draft of `agent`'s `RequestsWithNoKeyAndNoBodyKeepNobodyOut` | It gave the agent 128 MB, and an agent needs 128 MiB to start. With that corrected, it failed until the product was mended. |
+
+## A smaller window, and more memory for it
+
+An agent's window fell from 128 to 96 MiB, and its memory for reading ahead rose from 51 to 85 MB. `TestAStalledClientGivesUpItsBlocks…` then failed, because it
+counts ten blocks and only nine were asked for. Its object is now 90 MiB, which is still ten blocks. That test and `TestAReadOutlivesItsGatewayAndItsKey` now give
+their agent the least memory, so that it reads 44 MB ahead. Otherwise nearly the whole object would be in the agent before the fault.

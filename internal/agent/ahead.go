@@ -11,8 +11,8 @@ import (
 // journal/the-peak.md has the reasons for these.
 const (
 	// windowSize is how many bytes of one object may have been asked for and not yet given to
-	// clients. It is what a link of 25 Gbit/s carries in the 40 ms that a block takes to come.
-	windowSize = 128 << 20
+	// clients. It allows 2.5 GB/s, since a block takes 40 ms to come, and it fits the default memory.
+	windowSize = 96 << 20
 	// mostBlocksAhead bounds the connections that all downloads together have for reading ahead.
 	mostBlocksAhead = 64
 )

@@ -29,7 +29,7 @@ type allowances struct {
 }
 
 func divideMemory(limit int64, encrypted bool) allowances {
-	a := allowances{buffers: limit / 16, readAhead: limit / 5}
+	a := allowances{buffers: limit / 16, readAhead: limit / 3}
 	rest := limit - programSize - a.buffers - a.readAhead
 	a.connections = rest / perPlainConnection
 	if encrypted {

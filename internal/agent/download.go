@@ -49,7 +49,7 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 //  2. Ahead. It has been asked for, and is being read into memory as far as there is any (ahead.go).
 //  3. First. The client is given what was read ahead, and then the rest as it arrives.
 //
-// For example, a file of 200 MB has 24 blocks. The first 16 are asked for at once, and one more
+// For example, a file of 200 MB has 24 blocks. The first 12 are asked for at once, and one more
 // whenever the client has had a block. If the client turns out slow, everything that is ahead
 // is dropped, and the rest of the body comes as one block. A body that comes without a plan
 // is one block from the start. See journal/the-peak.md.

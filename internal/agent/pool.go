@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/buffer"
+	"mayfly/internal/network"
 	"mayfly/internal/network/bulktls"
 	"mayfly/internal/network/nonblock"
 )
@@ -102,6 +103,7 @@ func (p *pool) dial(ctx context.Context, address string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	network.LimitIncoming(plain)
 	c := &conn{Conn: nonblock.Wrap(plain), socket: plain.(*net.TCPConn), address: address}
 	if p.tls != nil {
 		secure := bulktls.Client(c.Conn, p.tls, &p.batches)

@@ -11,9 +11,12 @@ import (
 	"mayfly/internal/agent/protocol"
 )
 
-// long is more than an agent reads ahead and all the sockets between a gateway and a client hold.
-// It has ten blocks.
-const long = 96<<20 + 12345
+const (
+	// long has ten blocks, which an agent asks for at once. It is twice what an agent with
+	// littleMemory reads ahead, so the rest is more than the sockets on the way hold.
+	long         = 90<<20 + 12345
+	littleMemory = 128 << 20
+)
 
 func eachTransport(t *testing.T, test func(t *testing.T, tls bool)) {
 	t.Parallel()
@@ -56,7 +59,7 @@ func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
 		for shape, header := range map[string]string{"in blocks": "Accept: */*", "in one piece": "Range: bytes=0-"} {
 			t.Run(name+", "+shape, func(t *testing.T) {
 				eachTransport(t, func(t *testing.T, tls bool) {
-					s := newSite(t, options{gateways: 2, tls: tls})
+					s := newSite(t, options{gateways: 2, tls: tls, memory: littleMemory})
 					data := s.putLong("/bkt/k", long)
 					home := s.homeOf("/bkt/k")
 					response := s.open("GET /bkt/k", header)
@@ -96,7 +99,7 @@ func TestADownloadKeepsItsBytesFromTheCollectorOnTwoGateways(t *testing.T) {
 }
 
 func TestAStalledClientGivesUpItsBlocksAndStillGetsEverything(t *testing.T) {
-	s := newSite(t, options{gateways: 1})
+	s := newSite(t, options{gateways: 1, memory: littleMemory})
 	data := s.putLong("/bkt/k", long)
 	response := s.open("GET /bkt/k")
 	s.eventually("all ten blocks have been had or dropped", func() bool { return s.count("ResumeRead OK") == 10 })

@@ -75,7 +75,11 @@ func (c Config) RequireSecret() error {
 // Dial opens a plain connection from the source address.
 func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := n.dialer.DialContext(ctx, network, address)
-	return nonblock.Wrap(conn), err
+	if err != nil {
+		return nil, err
+	}
+	LimitIncoming(conn)
+	return nonblock.Wrap(conn), nil
 }
 
 // CheckLink fails if an internal link at address (host:port or URL) would

@@ -47,6 +47,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	network.LimitIncoming(c)
 	return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads}, nil
 }
 
