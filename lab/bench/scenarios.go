@@ -225,7 +225,10 @@ func softwareScenarios() []scenario {
 		s.only(size)
 		s.plan.Shapes, s.plan.WriteRate, s.plan.Hot = inStreams(1), 0, 4*gb
 		s.rivals, s.duration = rivals, 15*time.Second
-		s.cluster = []string{"--profile=brief", "--min-instances=64", "--max-instances=64", "--instance-memory=256MiB"}
+		s.cluster = []string{
+			"--profile=brief", "--min-instances=64", "--max-instances=64", "--instance-memory=256MiB",
+			"--gateway-flag=--network-gbit=1000", // the rivals have all of loopback too
+		}
 		s.headline = []string{"read_gb_s", "from_memory_pct", "moved_per_byte_read", "cpu_s_per_gb.gateway", "cpu_s_per_gb.instance", "cpu_s_per_gb.client"}
 	}
 	return []scenario{
