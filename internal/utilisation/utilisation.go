@@ -9,9 +9,9 @@ package utilisation
 import "math"
 
 const (
-	// Target is the utilisation to keep gateways under. The rest is for the load's growth
-	// while a new machine starts. See journal/the-bill.md.
-	Target = 0.7
+	// Target is the utilisation to keep gateways under. The rest is for bursts, which set the
+	// slowest reads, and for the load's growth while a new machine starts. See journal/the-peak.md.
+	Target = 0.55
 	// Spare gateways are kept beyond those that the load needs, so that one may die.
 	Spare = 1
 )
@@ -31,7 +31,7 @@ type Shares struct {
 func (s Shares) Utilisation() float64 { return max(s.Processor, s.Network, s.Memory) }
 
 // Wanted is how many gateways to run, given the sum of the utilisations of those that run now.
-// For example, four at 0.8 carry 3.2, which takes five at the target; with the spare, six.
+// For example, four at 0.8 carry 3.2, which takes six at the target; with the spare, seven.
 func Wanted(total float64) int { return max(1, int(math.Ceil(total/Target))) + Spare }
 
 // Capacity is what a gateway's machine gives it.
