@@ -33,6 +33,8 @@ func edits(runtime string) []edit {
 		// The two ways in which the runtime sleeps until a timer is due.
 		{runtime + "/netpoll_epoll.go", "\tvar waitms int32\n", "\tvar waitms int32\n\tif delay > 0 && delay < 1e15 {\n\t\tdelay *= FACTOR\n\t}\n"},
 		{runtime + "/os_linux.go", "\tts.setNsec(ns)\n\tfutex(", "\tts.setNsec(min(ns, 1e17) * FACTOR)\n\tfutex("},
+		// The product compares this with a round trip that the kernel has timed on the real clock.
+		{"internal/network/limits_linux.go", "nearby = ", "nearby = FACTOR * "},
 		{"lab/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"},
 	}
 }
