@@ -83,4 +83,4 @@ refused for its age and waited again, up to 4.9 s in all, which failed another t
 
 It catches the planted bug, in which the gateway always loses the old race. It did not catch the race itself in 662a557, in one run of
 160 s in which 85 calls were repeated. The review needed 800 writers for that, and the checker has eight for each endpoint.
-Nor could it catch the tie, because its clients repeat a failed write before they send a different one.
+Nor could it catch the tie, because its clients repeated a failed write before they sent a different one. It now has clients that do not, and catches it.

@@ -43,7 +43,7 @@ type Command struct {
 	Settings  bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
 	Chores    bool    `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
 	Transfers bool    `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
-	Retries   bool    `help:"Add clients that repeat a failed write as SDKs do, and judge them by what their callers saw."`
+	Retries   bool    `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
 	MinOps    int     `default:"2000" help:"Fail unless so many operations succeed."`
 	MinFaults int     `default:"1" help:"Fail unless so many faults are injected."`
 

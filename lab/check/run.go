@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -50,7 +51,11 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 		return err
 	}
 	defer cluster.Kill()
-	load, err := traffic.Start(ctx, targetOf(cluster), c.load(), recorder)
+	target, err := targetOf(cluster)
+	if err != nil {
+		return err
+	}
+	load, err := traffic.Start(ctx, target, c.load(), recorder)
 	if err != nil {
 		return err
 	}
@@ -79,7 +84,10 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	}
 	defer restarted.Kill()
 	injector.Restarted()
-	load.Audit(ctx, targetOf(restarted), auditLimit)
+	if target, err = targetOf(restarted); err != nil {
+		return err
+	}
+	load.Audit(ctx, target, auditLimit)
 	if c.Idle {
 		err = c.awaitZero(ctx, restarted)
 	}
@@ -128,10 +136,17 @@ func (c *Command) start(ctx context.Context, home string) (*harness.Cluster, err
 	return harness.Start(ctx, home, append(flags, c.Up...)...)
 }
 
-func targetOf(cluster *harness.Cluster) traffic.Target {
-	return traffic.Target{
+func targetOf(cluster *harness.Cluster) (traffic.Target, error) {
+	target := traffic.Target{
 		Endpoints: cluster.S3, Agents: cluster.Agents, Region: cluster.Region, AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey,
 	}
+	if cluster.CA == "" {
+		return target, nil
+	}
+	authority, err := os.ReadFile(cluster.CA)
+	target.Roots = x509.NewCertPool()
+	target.Roots.AppendCertsFromPEM(authority)
+	return target, err
 }
 
 // keepOnlyBucket removes every disk but the object server's, and moves the logs to dir.

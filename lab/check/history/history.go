@@ -126,9 +126,11 @@ type Op struct {
 	// Crowd marks a request by one of the slow clients of a Stall fault.
 	Crowd bool `json:"crowd,omitempty"`
 	// Try numbers, from 1, the requests of one call by a client that retries. GaveUp means
-	// that such a client stopped waiting for the answer.
-	Try    int  `json:"try,omitempty"`
-	GaveUp bool `json:"gave_up,omitempty"`
+	// that such a client stopped waiting for the answer. Instead marks a call that follows
+	// a different write of its key, which failed and was not repeated.
+	Try     int  `json:"try,omitempty"`
+	GaveUp  bool `json:"gave_up,omitempty"`
+	Instead bool `json:"instead,omitempty"`
 
 	// The answer began to arrive at Answer, and had ended at Return.
 	Call   Time `json:"call"`

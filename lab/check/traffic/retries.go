@@ -14,6 +14,12 @@ const (
 	// readTimeout is when a retrier gives up on a gateway. It waits for an agent, which gives up for it.
 	readTimeout = 2 * time.Second
 	retrierRest = 50 * time.Millisecond
+
+	quittersPerEndpoint = 4
+	// One in hastyOdds of a quitter's writes is given up within hastyTimeout, which is about as
+	// long as a write takes. So writes are abandoned at every step, also while nothing is at fault.
+	hastyOdds    = 32
+	hastyTimeout = 150 * time.Millisecond
 )
 
 var errGaveUp = errors.New("the client's own timeout")
@@ -31,6 +37,10 @@ func (t *Traffic) startRetriers(ctx context.Context) {
 		r := &retrier{client: t.newClient(i)}
 		t.repeat(func() history.Op { return r.turn(ctx) })
 	}
+	for i := range quittersPerEndpoint * len(t.gateways) {
+		r := &retrier{client: t.newClient(i)}
+		t.repeat(func() history.Op { return r.quittersTurn(ctx) })
+	}
 }
 
 // turn puts the key or deletes it. If that had to be repeated, an abandoned copy may still be on
@@ -42,22 +52,56 @@ func (r *retrier) turn(ctx context.Context) history.Op {
 	if last.Try == 1 || last.Outcome != history.Done {
 		return last
 	}
-	last = r.toggle(ctx)
-	r.keys++
-	r.exists = false
-	return last
+	defer r.leaveKey()
+	return r.toggle(ctx)
 }
 
-func (r *retrier) toggle(ctx context.Context) history.Op {
-	op := history.Op{Key: fmt.Sprintf("retried/%d/%d", r.id, r.keys)}
-	send := r.delete
+// quittersTurn is the turn of a caller that does not repeat a failed write. It at once sends a
+// different one by any way in, repeats that until it succeeds, and leaves the key to the audit.
+// While the log stands still, both writes wait for it together, and the later one must win.
+func (r *retrier) quittersTurn(ctx context.Context) history.Op {
+	sleep(r.running, retrierRest)
+	first := ctx
+	if r.random.IntN(hastyOdds) == 0 {
+		var cancel context.CancelFunc
+		first, cancel = context.WithTimeoutCause(ctx, time.Duration(r.random.Int64N(int64(hastyTimeout))), errGaveUp)
+		defer cancel()
+	}
+	if last := r.try(first, r.nextWrite()); last.Outcome == history.Done {
+		return last
+	}
+	home := r.gateway
+	defer r.moveTo(home)
+	defer r.leaveKey()
+	r.moveTo(r.random.IntN(len(r.gateways)))
+	r.exists = r.exists && r.random.IntN(2) == 0 // a PUT is followed by a DELETE, or by another PUT
+	op := r.nextWrite()
+	op.Instead = true
+	return r.insist(ctx, op)
+}
+
+func (r *retrier) leaveKey() {
+	r.keys++
+	r.exists = false
+}
+
+func (r *retrier) moveTo(gateway int) { r.gateway, r.s3 = gateway, r.gateways[gateway] }
+
+// nextWrite is the first try of a DELETE if the last write was a PUT, and else of a PUT.
+func (r *retrier) nextWrite() history.Op {
+	op := history.Op{Key: fmt.Sprintf("retried/%d/%d", r.id, r.keys), Try: 1}
 	if !r.exists {
 		op.Version = r.contents.fresh(r.between(16, 200*kiB), false)
-		send = r.putVersion
 	}
 	r.exists = !r.exists
-	for op.Try = 1; ; op.Try++ {
-		last := r.try(ctx, op, send)
+	return op
+}
+
+func (r *retrier) toggle(ctx context.Context) history.Op { return r.insist(ctx, r.nextWrite()) }
+
+func (r *retrier) insist(ctx context.Context, op history.Op) history.Op {
+	for ; ; op.Try++ {
+		last := r.try(ctx, op)
 		if last.Outcome == history.Done || r.running.Err() != nil {
 			return last
 		}
@@ -66,7 +110,11 @@ func (r *retrier) toggle(ctx context.Context) history.Op {
 }
 
 // try sends one request. After a failure without an agent, it moves to the next gateway, as DNS might have it.
-func (r *retrier) try(ctx context.Context, op history.Op, send func(context.Context, history.Op) history.Op) history.Op {
+func (r *retrier) try(ctx context.Context, op history.Op) history.Op {
+	send := r.delete
+	if op.Version.Exists() {
+		send = r.putVersion
+	}
 	if r.gateway < r.agents {
 		return send(ctx, op)
 	}
@@ -74,8 +122,7 @@ func (r *retrier) try(ctx context.Context, op history.Op, send func(context.Cont
 	defer cancel()
 	op = send(ctx, op)
 	if op.Outcome != history.Done {
-		r.gateway = max((r.gateway+1)%len(r.gateways), r.agents)
-		r.s3 = r.gateways[r.gateway]
+		r.moveTo(max((r.gateway+1)%len(r.gateways), r.agents))
 	}
 	return op
 }

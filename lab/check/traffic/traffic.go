@@ -42,7 +42,8 @@ type Config struct {
 	Chores bool
 	// Transfers adds clients that finish each other's uploads, and one that downloads in ranges.
 	Transfers bool
-	// Retries adds clients that repeat a write until it succeeds, as SDKs do.
+	// Retries adds clients that repeat a write until it succeeds, as SDKs do, and others
+	// that send a different write instead.
 	Retries bool
 	// Dates adds clients that ask by date whether their copy is current.
 	Dates bool

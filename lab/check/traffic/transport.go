@@ -2,6 +2,8 @@ package traffic
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -29,6 +31,8 @@ var (
 type Target struct {
 	Endpoints, Agents            []string
 	Region, AccessKey, SecretKey string
+	// Roots are the authorities to trust for HTTPS. Without them, the system's are.
+	Roots *x509.CertPool
 }
 
 // dial returns an SDK client that sends each request once.
@@ -36,7 +40,7 @@ func (t Target) dial(endpoint string) *s3.Client {
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{}).DialContext,
 		MaxIdleConnsPerHost: 1024, IdleConnTimeout: 10 * time.Second, ExpectContinueTimeout: time.Second,
-		DisableCompression: true,
+		DisableCompression: true, TLSClientConfig: &tls.Config{RootCAs: t.Roots},
 	}
 	return s3.New(s3.Options{
 		BaseEndpoint: &endpoint, Region: t.Region, UsePathStyle: true,

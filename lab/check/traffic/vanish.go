@@ -112,7 +112,7 @@ func (c *Crowd) sendPartOfAHead(member *client) {
 	scheme, address, _ := strings.Cut(c.endpoint(), "://")
 	dial := new(net.Dialer).DialContext
 	if scheme == "https" {
-		dial = new(tls.Dialer).DialContext
+		dial = (&tls.Dialer{Config: &tls.Config{RootCAs: c.target.Roots}}).DialContext
 	}
 	conn, err := dial(c.leaving, "tcp", address)
 	if err != nil {

@@ -31,7 +31,7 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 	}
 	if demands.Retries {
 		hasAgents := slices.ContainsFunc(h.Ops, func(op history.Op) bool { return op.Agent })
-		need(v.Retries.Direct > 0 && (v.Retries.ThroughAgents > 0 || !hasAgents), "retries were not put to the test: %v", v.Retries)
+		need(min(v.Retries.Direct, v.Retries.Instead) > 0 && (v.Retries.ThroughAgents > 0 || !hasAgents), "retries were not put to the test: %v", v.Retries)
 	}
 	if d := v.Dates; demands.Dates {
 		need(min(d.NotModified, d.SameSecond, d.Skewed) > 0, "dates were not put to the test: %v", d)
@@ -53,7 +53,7 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 		need(during[name] != nil, "%s was never injected", name)
 	}
 	for _, name := range []string{"gateway kill", "backing cut"} {
-		bit := slices.ContainsFunc(h.Ops, func(op history.Op) bool { return !op.Outcome.Succeeded() && during[name].touch(&op) })
+		bit := slices.ContainsFunc(h.Ops, func(op history.Op) bool { return failed(&op) && during[name].touch(&op) })
 		need(during[name] == nil || bit, "no request failed during a %s", name)
 	}
 	for _, name := range demands.Faults {
@@ -88,8 +88,11 @@ func stopsRequests(fault string) bool {
 		fault == "backing kill" || fault == "backing pause"
 }
 
+// failed leaves out the requests that a client gave up, which it also does while nothing is at fault.
+func failed(op *history.Op) bool { return !op.Outcome.Succeeded() && !op.GaveUp }
+
 func felt(h *history.History, during spans) bool {
 	return slices.ContainsFunc(h.Ops, func(op history.Op) bool {
-		return (!op.Outcome.Succeeded() || op.Stall >= time.Second) && during.touch(&op)
+		return (failed(&op) || op.Stall >= time.Second) && during.touch(&op)
 	})
 }

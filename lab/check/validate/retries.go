@@ -2,24 +2,29 @@ package validate
 
 import (
 	"fmt"
+	"slices"
 
 	"mayfly/lab/check/history"
 	"mayfly/lab/check/model"
 )
 
-// Retries counts the calls that succeeded only after a failed request.
-type Retries struct{ ThroughAgents, Direct int }
+// Retries counts the calls that succeeded only after a failed request, and those that were sent instead of one.
+type Retries struct{ ThroughAgents, Direct, Instead int }
 
 func (r Retries) String() string {
-	return fmt.Sprintf("%d calls were repeated through agents, and %d directly", r.ThroughAgents, r.Direct)
+	return fmt.Sprintf("%d calls were repeated through agents, and %d directly; %d followed a different write that had failed",
+		r.ThroughAgents, r.Direct, r.Instead)
 }
 
 // checkCalls judges the keys of the clients that retry by what their callers saw. As requests, a
-// failed write may land at any time. But a caller saw one call that succeeded, and nothing
-// of that call may take effect after it has returned.
+// failed write may land at any time. But once the caller has seen a later write succeed, whether
+// the same or a different one, the failed write may no longer take effect.
 func (v *Verdict) checkCalls(h *history.History) {
 	calls := asCalled(h.Ops)
 	for _, call := range calls {
+		if call.Instead && call.Outcome == history.Done {
+			v.Retries.Instead++
+		}
 		switch {
 		case call.Try < 2 || call.Outcome != history.Done:
 		case call.Agent:
@@ -35,25 +40,21 @@ func (v *Verdict) checkCalls(h *history.History) {
 	v.Anomalies = append(v.Anomalies, anomalies...)
 }
 
-// asCalled returns all that happened to those keys, with the tries of each call joined into one
-// operation. A key has one writer, so its tries are in order.
+// asCalled returns all that happened to those keys, without the failed writes that a successful one
+// followed. A key has one writer, so its writes are in order, and it is read only after the last.
 func asCalled(ops []history.Op) (calls []history.Op) {
-	latest := map[string]int{} // each key's last write, in calls
+	retried, settled := map[string]bool{}, map[string]bool{}
 	for _, op := range ops {
-		at, retried := latest[op.Key]
-		switch {
-		case op.Try > 1:
-			op.Call = calls[at].Call
-			if op.Outcome == history.Unsent {
-				op.Outcome = calls[at].Outcome // an earlier try may have been sent
-			}
-			calls[at] = op
-		case op.Try == 1:
-			latest[op.Key] = len(calls)
-			calls = append(calls, op)
-		case retried:
+		retried[op.Key] = retried[op.Key] || op.Try > 0
+	}
+	for _, op := range slices.Backward(ops) {
+		if op.Try > 0 && op.Outcome == history.Done {
+			settled[op.Key] = true
+		}
+		if retried[op.Key] && (op.Outcome.Succeeded() || !settled[op.Key]) {
 			calls = append(calls, op)
 		}
 	}
+	slices.Reverse(calls)
 	return calls
 }

@@ -24,9 +24,11 @@ func TestARepeatedWriteIsJudgedByWhatItsCallerSaw(t *testing.T) {
 		ops  []history.Op
 		want []Rule
 	}{
-		"the delete stands":                 {[]history.Op{failed, repeated, deletion, absent}, nil},
-		"the first try undoes the delete":   {[]history.Op{failed, repeated, deletion, revived}, []Rule{RuleNotUndone}},
-		"a call that failed may have acted": {[]history.Op{failed, unsent, revived}, nil},
+		"the delete stands":                  {[]history.Op{failed, repeated, deletion, absent}, nil},
+		"the first try undoes the delete":    {[]history.Op{failed, repeated, deletion, revived}, []Rule{RuleNotUndone}},
+		"a delete instead of a retry stands": {[]history.Op{failed, deletion, absent}, nil},
+		"a delete is lost to a failed put":   {[]history.Op{failed, deletion, revived}, []Rule{RuleNotUndone}},
+		"a call that failed may have acted":  {[]history.Op{failed, unsent, revived}, nil},
 	} {
 		if got := broken(run(nil, c.ops...), Demands{SafetyOnly: true}); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
