@@ -89,7 +89,7 @@ func TestAReadThatHasNotBegunMovesOn(t *testing.T) {
 func TestADownloadKeepsItsBytesFromTheCollectorOnTwoGateways(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
 	s.putLong("/bkt/k", long)
-	s.open("GET /bkt/k")
+	s.open("GET /bkt/k", "Range: bytes=0-") // from one gateway, so that only a renewal can tell the other
 	s.eventually("both gateways say that the content is in use", func() bool {
 		return !slices.ContainsFunc(s.gateways, func(g *gateway) bool {
 			used, err := g.store.InUse(t.Context())
