@@ -399,3 +399,29 @@ The reviewer changed these, and **nobody else has checked them yet**:
 An agent's window fell from 128 to 96 MiB, and its memory for reading ahead rose from 51 to 85 MB. `TestAStalledClientGivesUpItsBlocks…` then failed, because it
 counts ten blocks and only nine were asked for. Its object is now 90 MiB, which is still ten blocks. That test and `TestAReadOutlivesItsGatewayAndItsKey` now give
 their agent the least memory, so that it reads 44 MB ahead. Otherwise nearly the whole object would be in the agent before the fault.
+
+## An eighth review, after a62e085
+
+The reviewer wrote none of these changes, and read every difference in existing tests from a62e085 to 2c9d983. One test had become unable to fail, and is mended.
+
+| change | verdict |
+| --- | --- |
+| the seventh review's `AnAbandonedWriteUndoesNoLaterOne` | Stricter. Every race must still change nothing, there are six more, and the test fails if the defect is planted. |
+| its `ACrowdThatWritesOneKey`: 199 commits, not 100 | Weaker in cost, and rightly so: the old test demanded the defect. Both counts are exact. |
+| its fences without a stamp, its planted bugs, and the draft of `RequestsWithNoKeyAndNoBodyKeepNobodyOut` | As strict. The draft could not start its agent, so it had tested nothing. |
+| `StartLog`'s context, `linktest`'s listener, and what went with lingering | As strict. Only the seed and the parser of a message that no longer exists are gone. |
+| the tests of the headroom rule, replaced by those of `turns.Background` | Rightly removed with the rule, but **the new ones hold less**. The old test bounded a stripe's wait, and demanded none on calm cores. The new ones demand only that work ends. `mayfly check --slow-clients` bounds the wait from outside. |
+| the four drafts under "The write path's cost" | Accepted, from their description and their final form, since the drafts were not kept. |
+| the agent's window: 90 MiB and the least memory | As strict. The stalled client's test fails if the agent never gives up its blocks. The other counts the blocks that were resumed, so it fails if its fault comes too late. |
+| not listed: `ADownloadKeepsItsBytesFromTheCollectorOnTwoGateways` was not changed when downloads were spread | **It could no longer fail.** Both gateways now served blocks, which is a lease, so it passed with renewals removed. It now reads an open range, from one gateway, and fails without them. |
+| not listed: `UtilisationRisesAndFallsWithAGatewaysOwnLoad` wanted a share above 1, and now wants 0.85 to 1.05 | The old test had become wrong, since pacing keeps a gateway under its link's speed. The new one has a lower floor and a ceiling, and still demands that more gateways be wanted. |
+| not listed: `BodiesOfEverySizeArriveWhole` counts blocks and not flows; ranges meet within one block; a crowd of 20 spills; `TestPace` and the lane's test are gone | As strict for the new design. What went tested code that is gone. |
+| not listed: `Intent` in place of a flag, and the count that `ReadFull` returns | No change in what is tested. |
+
+The reviewer changed these, and **nobody else has checked them yet**:
+
+| test | change |
+| --- | --- |
+| `ADownloadKeepsItsBytesFromTheCollectorOnTwoGateways` | As above. |
+| `mayfly check --retries` | It has four more clients for each endpoint, which follow a failed write with a different one. The old clients are as they were. `RuleNotUndone` now forgets every failed write that a successful one followed, which for those clients is the same rule. |
+| the checker's evidence that a fault was felt | A request that its client gave up counts only if it had stalled for a second, since the new clients also give up when nothing is at fault. |
