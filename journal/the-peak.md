@@ -1,0 +1,93 @@
+# Winning at the peak: spread every download, and order every link
+
+All figures here are in **slow motion**, 8 times, on virtual machines of 8 cores, and each is one run:
+
+    make peak SLOW=8 PEAK='--share 0.1667 --warmup 3s --duration 12s --seed N'
+
+That is a sixth of the peak on four gateways, which makes 600 Gbit/s and 192 cores at the whole. Eight cores were too few for it, so for these runs the lab was
+changed by hand to let clients, agents and instances use the gateways' idle time, at a lower priority. The hosts withheld up to a fifth of the processor time,
+which the tables show as *stolen*. It lengthens every tail, so compare only runs that lost about as much. [The results](../docs/results.md) have the figures
+from a quiet machine, and [the whole peak](the-full-peak.md) has its own entry.
+
+Waits are p99 in ms, for one stream, ten ranges and the AWS CLI. The bare bucket has about 720, 150 and 250 for *small* files (10 to 64 MB), and 5,300, 600 and 960 for
+*medium* ones (to 512 MB). A cell rests on about 170 small reads or 40 medium ones.
+
+## The problem
+
+The gateways' links were only half full, and yet small reads took 300 to 800 ms. Two things were wrong, and they are separate.
+
+1. **A whole download came from one gateway.** Eleven readers of 480 MB are 5 GB, which is 1.7 s of one link, while other links stand idle. In one run the four were 38, 77, 51 and 44 % full.
+2. **TCP shares a full link by connection.** A small read that meets a hundred connections gets a hundredth of the link. The lane and the due times ordered what a gateway *fetched*, and nothing ordered what it *sent*.
+
+## The rivals
+
+RIVALS
+
+**Blocks at their homes, with turns, won.** What each part is for:
+
+- **Blocks** ([`agent/download.go`](../internal/agent/download.go)) make the gateways act as one large link. All four were within 4 points of each other in every run. All
+  readers of a stripe meet on one gateway, so it is fetched once and crosses no second link.
+- **Turns** ([`tier/pace`](../internal/tier/pace/pace.go)) let a small read pass on that link. Without them the small reads' p99 is about twice as long.
+- **Choosing by load** balances the links as well as homes do. But readers of one file no longer meet, so gateways pass stripes to each other: their links were 55 % full against 49,
+  and calls were refused nearly three times as often. It needs reports of load, where homes need nothing.
+- **Instances that send to the agent** were the serious rival, and need only half as many gateways. They win only if agents also relay to each other, because a crowd is otherwise
+  held to its holders' 75 MB/s: without that, the small p99s were 326, 456 and 610. Relaying carried 45 % of the bytes, and works only among agents with one key. With TLS each chunk costs a
+  handshake. It added 1,400 lines, with more to come before it could be trusted, where the winner replaced about as many as it added. It also needs a route from functions to every pipeline's machine.
+
+The first rivals are in `6fb0040`, behind `TRIAL_LOAD`, `TRIAL_SPREAD` and `TRIAL_USABLE`. The last is `38e812b`, behind the agent's `--direct`.
+
+**What went:** the lane, the four flows of one download and their package in the gateway, splicing in the agent, and the rules that widened and narrowed a download. The headroom
+rule [went too](write-cost.md).
+
+## How much slack
+
+A download's slack first grew by 1 ms for each MB beyond 64, and a write had 50 ms. With DNS, small reads then still waited over 200 ms for the link. The trace showed why: in a burst,
+the bytes of writes and of downloads of 100 to 300 MB became overdue, and an overdue byte goes before a new small one. So slack has to outlast a burst. It is now 400 ms for each doubling beyond
+64 MB, up to 2 s, and 800 ms for a write. The table has the 90th percentile of small reads in ten ranges, through DNS with seed 2, because it is steadier than the p99:
+
+| | p90 of small reads in ten ranges | stolen, % |
+| --- | --- | --- |
+| no turns | 356 | 18 |
+| turns, 1 ms for each MB | 192, 197 | 11, 11 |
+| **turns, 400 ms for each doubling** | 117 | 10 |
+| the same, and large downloads are not shared between gateways | 91, 106 | 3, 2 |
+
+The last row had calmer hosts, and its medium reads were no better, so that rule was not added. Uploads lost nothing by the longer slack: through agents their median was 1.0 to 1.1 times the bucket's.
+
+## Lost packets
+
+With blocks and turns, one or two small reads in a hundred still took 230 to 280 ms, which is 40 and TCP's timeout of 200. The same read did so in four runs. Its machine was
+taking a large download at that moment, from four gateways at once, and the queue in front of that machine overflowed: 10,000 packets were dropped in a run. A bulk transfer recovers at once, but a small answer that is one
+packet long cannot. So a connection to a nearby machine now has a bounded receive buffer (`network.LimitIncoming`).
+
+| receive buffer, window, agent's memory for it | packets dropped on the way to pipelines | slowest small read, seed 1 | medium, one stream, seeds 1 and 2 |
+| --- | --- | --- | --- |
+| the kernel's, 128 MiB, 51 MB | 10,292; 9,835 | 242; 284 | 480, 679 |
+| 256 KiB, 128 MiB, 51 MB (seed 2) | 233 | | 969 |
+| 256 KiB, 128 MiB, 128 MB | 412 | 139 | 543, 599 |
+| **400 KiB, 96 MiB, 90 MB** | 2,167 | 99 | 562, 754 |
+| the kernel's, 72 MiB, 51 MB | 6,118 | 93 | 743, 810 |
+
+**The limit was first tried without more memory, lost, and was removed** (`847402d`). The kernel's buffers had been doing half of the reading ahead, and without them one stream slowed to the 51 MB that the agent could hold. The
+product now has 384 KiB, 96 MiB and 85 MB. The last row shows that a smaller window alone may do nearly as well, and one run cannot tell them apart. We chose the row with fewer drops.
+
+## What it costs
+
+- **The agent copies every byte**, where it used to splice: 1.0 to 1.1 core-seconds for each GB at the peak, against 0.95 to 1.0. It was 1.2 until it was woken once for each frame and not for each packet.
+- **A download takes one more round trip**, and one request for each block.
+- **A gateway keeps to `--network-gbit`.** Too low a figure now wastes the link.
+- **One silent gateway stalls every large download** for the second that it takes to notice, and a dead one fails a part of nearly every large upload.
+- **An agent has room for fewer connections**: about 1,250 plain, against 2,000.
+
+## DNS alone
+
+A client without an agent keeps a whole task on one gateway, so only the turns help it. They cut its small reads' p99 by about a half, to 150 to 300, and that is still longer than the bucket's in ten ranges. What
+remains is the gateway's *incoming* link, which ten parts of one upload fill by themselves, and the wait for a stripe that another busy gateway has promised. We tried a shorter burst of fetches, no sharing at all, and
+no sharing for large downloads. None could be told from the noise. A redirect to each block's home would cure it, but breaks the AWS CLI.
+
+## Wrong guesses
+
+- [The agent's entry](agent.md#how-one-stream-gets-several-flows) rejected ranges from several gateways, because "one gateway's link is as fast as the client's, so more gateways would add nothing". That is true of one client, and false of a crowd.
+- That earliest due first degrades gently. Under a burst it turns into first come, first served, just when the order matters.
+- That the limit on receive buffers had failed, when it had only exposed a window that was larger than its memory.
+- The first build with turns refused every write. An idle link's zero time, minus the burst, overflowed into a wait of centuries. Its unit test would have said so, but had not finished when the run began.
