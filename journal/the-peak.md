@@ -21,18 +21,43 @@ The gateways' links were only half full, and yet small reads took 300 to 800 ms.
 
 ## The rivals
 
-RIVALS
+| design | seed | small | medium | dollars an hour | stolen, % |
+| --- | --- | --- | --- | --- | --- |
+| 662a557, through agents | 1 | 449, 318, 359 | 1,780, 756, 1,225 | 127 | 1 |
+| | 2 | 429, 456, 560 | 1,525, 760, 1,028 | 128 | 2 |
+| turns alone, which is what DNS gets | 1 | 340, 219, 223 | 1,745, 596, 933 | 107 | 1 |
+| | 2 | 213, 216, 139 | 965, 790, 783 | 105 | 1 |
+| turns, and each download to the less busy of two gateways | 1 | 171, 118, 166 | 1,188, 1,122, 411 | 117 | 14 |
+| turns, and each block to the less busy of two | 1 | 155, 117, 114 | 749, 631, 396 | 108 | 5 |
+| | 2 | 241, 275, 228 | 903, 906, 923 | 113 | 3 |
+| blocks at their homes, without turns | 1 | 223, 277, 138 | 550, 465, 424 | 108 | 6 |
+| | 2 | 308, 281, 294 | 1,003, 538, 760 | 116 | 17 |
+| blocks at their homes, with turns | 1 | 114, 242, 115 | 480, 409, 309 | 106 | 7 |
+| | 2 | 91, 99, 143 | 683, 691, 458 | 103 | 1 |
+| **the same, with [fewer lost packets](#lost-packets)** | 1 | 97, 74, 98 | 695, 435, 402 | 104 | 7 |
+| | 1 | 107, 92, 116 | 564, 422, 269 | 102 | 1 |
+| | 2 | 97, 74, 98 | 762, 836, 410 | 100 | 2 |
+| | 2 | 152, 317, 193 | 720, 700, 580 | 105 | 3 |
+| the same with TLS | 1 | 221, 185, 148 | 846, 545, 449 | 113 | 5 |
+| instances send to the agent, and agents relay to each other | 1 | 80, 76, 77 | 591, 298, 314 | 109 | 2 |
+| | 2 | 110, 96, 104 | 678, 335, 338 | 107 | 1 |
+| the same with TLS | 1 | 145, 125, 126 | 589, 563, 445 | 115 | 0 |
 
-**Blocks at their homes, with turns, won.** What each part is for:
+**We kept blocks at their homes, with turns. It is not the fastest row.**
 
 - **Blocks** ([`agent/download.go`](../internal/agent/download.go)) make the gateways act as one large link. All four were within 4 points of each other in every run. All
   readers of a stripe meet on one gateway, so it is fetched once and crosses no second link.
 - **Turns** ([`tier/pace`](../internal/tier/pace/pace.go)) let a small read pass on that link. Without them the small reads' p99 is about twice as long.
 - **Choosing by load** balances the links as well as homes do. But readers of one file no longer meet, so gateways pass stripes to each other: their links were 55 % full against 49,
   and calls were refused nearly three times as often. It needs reports of load, where homes need nothing.
-- **Instances that send to the agent** were the serious rival, and need only half as many gateways. They win only if agents also relay to each other, because a crowd is otherwise
-  held to its holders' 75 MB/s: without that, the small p99s were 326, 456 and 610. Relaying carried 45 % of the bytes, and works only among agents with one key. With TLS each chunk costs a
-  handshake. It added 1,400 lines, with more to come before it could be trusted, where the winner replaced about as many as it added. It also needs a route from functions to every pipeline's machine.
+- **Instances that send to the agent** are as quick for small files, and clearly quicker for crowds on medium ones, and with TLS. Their gateways' links were only a fifth full. If speed on this traffic were all, they
+  would have won. We left them out for three reasons:
+  1. The gain rests on agents relaying to each other, which carried 45 % of the bytes. Without that a crowd is held to its holders' 75 MB/s, and in a run on two gateways the small p99s were 326, 456 and 610.
+     A checksum does not stop one user's agent from forging bytes for another's, so relaying works only among agents with one key. The lab has one key, and a real customer has many.
+  2. Every pipeline's machine must accept connections from functions and from other pipelines.
+  3. It adds 1,400 lines, and lacked limits on strangers, reports of corrupt holders and reading ahead for misses. Writes and misses would still need the turns. Blocks and turns replaced about as many lines as they added.
+
+  It is the design to return to if gateways become the larger part of the bill, or if crowds on files of hundreds of MB matter most.
 
 The first rivals are in `6fb0040`, behind `TRIAL_LOAD`, `TRIAL_SPREAD` and `TRIAL_USABLE`. The last is `38e812b`, behind the agent's `--direct`.
 
@@ -53,6 +78,15 @@ the bytes of writes and of downloads of 100 to 300 MB became overdue, and an ove
 | the same, and large downloads are not shared between gateways | 91, 106 | 3, 2 |
 
 The last row had calmer hosts, and its medium reads were no better, so that rule was not added. Uploads lost nothing by the longer slack: through agents their median was 1.0 to 1.1 times the bucket's.
+
+Readers in one stream get a quarter more slack than readers in ranges, so that a crowd is served one part after another and not all alike. It is a trade, and a small one:
+
+| p99 of medium reads, every run | seed 1: ten ranges | one stream | seed 2: ten ranges | one stream |
+| --- | --- | --- | --- | --- |
+| all alike | 435, 422 | 695, 564 | 836, 700 | 762, 720 |
+| **ranges first** | 397, 369, 382 | 626, 657, 569 | 775, 530, 560 | 845, 843, 880 |
+
+The largest files in ten ranges went from 721 to 906 down to 610 to 714, but for one run that lost 13 % of its processors and had 964.
 
 ## Lost packets
 

@@ -17,7 +17,7 @@ type Intent = tier.Intent
 // IntentOf describes a client that asks for length bytes of an object. skim says that it
 // will probably hang up early.
 func IntentOf(objectSize, length int64, skim bool) Intent {
-	return Intent{Skim: skim, Download: tier.GuessDownload(objectSize, length)}
+	return Intent{Skim: skim, Slack: tier.SlackOf(objectSize, length)}
 }
 
 // MemoryTier is the real Tier. It gives the tier's errors the store's meanings.

@@ -28,6 +28,9 @@ const (
 	promptSize       = 64e6
 	slackPerDoubling = 400 * time.Millisecond
 	maxSlack         = 2 * time.Second
+	// oneStreamFactor puts a file's readers in one stream behind those in ranges. A crowd takes as
+	// long in any order, but if some go first, they wait much less and the others little longer.
+	oneStreamFactor = 1.25
 	// streamRate is how fast a client is assumed to take the bytes ahead of a fetch.
 	streamRate = 2e9 // bytes a second
 	// rangesPerDownload is how many ranges a request is assumed to be one of, unless
@@ -50,22 +53,27 @@ const (
 type Intent struct {
 	// Skim says that it will probably hang up early.
 	Skim bool
-	// Download is how many bytes it is reading over all its requests, as GuessDownload
-	// tells. It is needed only if the read is a part of a client's request.
-	Download int64
+	// Slack is what SlackOf gives for its request. It is needed only if the read is a part of that.
+	Slack time.Duration
 }
 
-// GuessDownload guesses how many bytes a client is reading, if it asks for length bytes of an object.
-func GuessDownload(objectSize, length int64) int64 { return min(objectSize, rangesPerDownload*length) }
+// SlackOf is how long the bytes of a request can be put off, if it asks for length bytes of an object.
+func SlackOf(objectSize, length int64) time.Duration {
+	download := min(objectSize, rangesPerDownload*length)
+	slack := math.Log2(max(1, float64(download)/promptSize)) * float64(slackPerDoubling)
+	if length == objectSize {
+		slack *= oneStreamFactor
+	}
+	return min(time.Duration(slack), maxSlack)
+}
 
 // slack is how long the stream's next fetch can be put off without harm.
 func (s *Stream) slack() time.Duration {
-	download := s.download
+	forSize := s.requestSlack
 	if s.skim {
-		download = s.given - s.start // it may hang up at any moment
+		taken := s.given - s.start // it may hang up at any moment
+		forSize = SlackOf(taken, taken)
 	}
-	doublings := math.Log2(max(1, float64(download)/promptSize))
-	forSize := min(time.Duration(doublings*float64(slackPerDoubling)), maxSlack)
 	forDistance := time.Duration(float64(s.fetched-s.given) / streamRate * float64(time.Second))
 	return forSize + forDistance
 }

@@ -39,8 +39,8 @@ type Stream struct {
 	ctx   context.Context
 	skim  bool
 	class class
-	// download is how many bytes the client is thought to be reading, over all its requests.
-	download int64
+	// requestSlack is that of the client's request, of which the stream may be a part.
+	requestSlack time.Duration
 
 	// mu guards the rest against checkClient, which runs on a timer.
 	mu sync.Mutex
@@ -122,7 +122,7 @@ func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
 		tier: t, ctx: ctx, stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
-		skim: intent.Skim, download: cmp.Or(intent.Download, GuessDownload(sizeOfBlobs(blobs), length)),
+		skim: intent.Skim, requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
 		start: offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
 }
