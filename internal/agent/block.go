@@ -23,7 +23,9 @@ const quietLimit = 100 * time.Millisecond
 // be replaced at any byte:
 //
 //   - If the source breaks, the block resumes elsewhere.
-//   - If the source falls quiet, it is kept, and races any other that route.Search asks.
+//   - If the source falls quiet, it is kept, and races any other that route.Search asks. The
+//     first to send a byte of the body wins. A gateway whose link is full sends the head of its
+//     answer at once, and to change to it for that would be to start again at the back of a queue.
 //
 // For example, gateway A is killed after 7 of 8 MB, and the key has been deleted meanwhile.
 // The agent posts the ticket to B, and asks for the last megabyte. The bytes are still in
@@ -108,7 +110,13 @@ func (b *block) findSource(insist bool) error {
 		b.source = nil // the search closes it, unless it wins
 		s := b.newSearch(b.ctx, b.key)
 		s.start(quiet.address, func(ctx context.Context, _ string) (*answer, error) { return await(ctx, quiet) })
-		found, err = s.run(func(ctx context.Context, address string) (*answer, error) { return resume(ctx, address, false) })
+		found, err = s.run(func(ctx context.Context, address string) (*answer, error) {
+			rival, err := resume(ctx, address, false)
+			if err != nil || !rival.holds(length) {
+				return rival, err
+			}
+			return await(ctx, rival)
+		})
 	} else {
 		found, err = b.askHome(b.ctx, b.key, resume)
 	}

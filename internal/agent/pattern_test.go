@@ -6,7 +6,10 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"mayfly/internal/sleep"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
@@ -48,6 +51,7 @@ type repeatingTier struct {
 	storetest.Tier
 	hold   sync.RWMutex // keeps writes waiting while it is locked
 	blocks sync.Map     // by stripe.Blob
+	queue  atomic.Int64 // for how long a stream that has been opened waits for its turn at the link
 }
 
 func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, body io.Reader) error {
@@ -62,9 +66,21 @@ func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, bod
 	return err
 }
 
-func (t *repeatingTier) Open(_ context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
+func (t *repeatingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
 	block, _ := t.blocks.Load(blobs[0])
-	return &pattern{block.([]byte), offset, offset + length}, nil
+	return queued{&pattern{block.([]byte), offset, offset + length}, ctx, time.Duration(t.queue.Load())}, nil
+}
+
+// queued is a stream that waits before it writes.
+type queued struct {
+	*pattern
+	ctx  context.Context
+	wait time.Duration
+}
+
+func (q queued) WriteTo(w io.Writer) (int64, error) {
+	sleep.For(q.ctx, q.wait)
+	return q.pattern.WriteTo(w)
 }
 
 func (s *site) longRequest(line string, body *pattern, headers ...string) *http.Request {

@@ -77,6 +77,16 @@ func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
 	}
 }
 
+// A gateway whose link is full sends the head of its answer at once, and the body in its turn.
+func TestABlockKeepsItsPlaceInAQueueThatOutlastsTheHedge(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	data := s.putLong("/bkt/k", 12<<20)
+	s.tier.queue.Store(int64(3 * time.Second))
+	response := s.open("GET /bkt/k")
+	defer time.AfterFunc(20*time.Second, func() { response.Body.Close() }).Stop()
+	s.expect(response, 200, data)
+}
+
 func TestAReadThatHasNotBegunMovesOn(t *testing.T) {
 	s := newSite(t, options{gateways: 3})
 	s.do("PUT /bkt/k", []byte("small")).is(200)
