@@ -28,15 +28,21 @@ import (
 	"time"
 )
 
+// countedShare is the most of a link's time that is set aside for bytes which take no turns.
+// Those are uploads, which leave a gateway more than twice over, so only a flood of uploads
+// that are never stored can sustain more. Counted in full, it would stop all turns.
+const countedShare = 0.5
+
 // Link is one direction of a link. It is safe for concurrent use. A nil Link has no limit.
 type Link struct {
 	rate  float64
 	burst time.Duration
 
-	mu        sync.Mutex
-	busyUntil time.Time // when all the bytes that have had their turn will have passed
-	waiting   []*turn   // in order of due time
-	timer     *time.Timer
+	mu           sync.Mutex
+	busyUntil    time.Time // when all the bytes that have had their turn will have passed
+	countedUntil time.Time // the same for those that took no turn, had they only countedShare of the link
+	waiting      []*turn   // in order of due time
+	timer        *time.Timer
 }
 
 type turn struct {
@@ -76,18 +82,26 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	}
 }
 
-// Count takes note of bytes that use the link without waiting for a turn.
+// Count takes note of bytes that use the link without waiting for a turn, up to countedShare of it.
 func (l *Link) Count(bytes int64) {
-	if l != nil {
-		l.update(func() { l.occupy(time.Now(), bytes) })
+	if l == nil {
+		return
 	}
+	l.update(func() {
+		now := time.Now()
+		if l.countedUntil.Sub(now) <= l.burst {
+			l.countedUntil = extend(l.countedUntil, now, bytes, countedShare*l.rate)
+			l.busyUntil = extend(l.busyUntil, now, bytes, l.rate)
+		}
+	})
 }
 
-func (l *Link) occupy(now time.Time, bytes int64) {
-	if l.busyUntil.Before(now) {
-		l.busyUntil = now
+// extend returns when bytes will have passed at a rate, if they come now to a link that is busy until then.
+func extend(until, now time.Time, bytes int64, rate float64) time.Time {
+	if until.Before(now) {
+		until = now
 	}
-	l.busyUntil = l.busyUntil.Add(time.Duration(float64(bytes) / l.rate * float64(time.Second)))
+	return until.Add(time.Duration(float64(bytes) / rate * float64(time.Second)))
 }
 
 // update makes a change, and then gives all the turns that the link has room for.
@@ -103,7 +117,7 @@ func (l *Link) update(change func()) {
 		}
 		next := l.waiting[0]
 		l.waiting = l.waiting[1:]
-		l.occupy(now, next.bytes)
+		l.busyUntil = extend(l.busyUntil, now, next.bytes, l.rate)
 		close(next.given)
 	}
 }

@@ -72,3 +72,26 @@ func TestIdlingEarnsOneBurstAndAWaitThatIsGivenUpCostsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestBytesThatTakeNoTurnsCannotStarveThoseThatDo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink()
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		defer stop()
+		flood.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				l.Count(1050) // a real link carries a little more than it is paced to
+			}
+		})
+		time.Sleep(30 * time.Second)
+		start := time.Now()
+		for range 1000 {
+			l.Wait(ctx, time.Now(), 1000)
+		}
+		if took := time.Since(start); took > 5*time.Second {
+			t.Errorf("a second's worth of turns took %v", took)
+		}
+	})
+}
