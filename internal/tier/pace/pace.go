@@ -33,6 +33,10 @@ import (
 // that are never stored can sustain more. Counted in full, it would stop all turns.
 const countedShare = 0.5
 
+// mostOverdue is the most lateness that counts for a turn. Readers who are seconds behind would
+// otherwise hold up everybody else until all of them had finished.
+const mostOverdue = 500 * time.Millisecond
+
 // Link is one direction of a link. It is safe for concurrent use. A nil Link has no limit.
 type Link struct {
 	rate  float64
@@ -67,6 +71,9 @@ func New(rate float64, burst time.Duration) *Link {
 func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	if l == nil {
 		return
+	}
+	if earliest := time.Now().Add(-mostOverdue); due.Before(earliest) {
+		due = earliest
 	}
 	t := &turn{due: due, bytes: bytes, given: make(chan struct{})}
 	l.update(func() {

@@ -95,3 +95,25 @@ func TestBytesThatTakeNoTurnsCannotStarveThoseThatDo(t *testing.T) {
 		}
 	})
 }
+
+// A write that waited for a whole backlog of reads would be taken for a sign of a slow bucket.
+func TestABacklogThatIsLongOverdueLetsANewcomerPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := newLink(), time.Now()
+		var backlog sync.WaitGroup
+		defer backlog.Wait()
+		for range 10 {
+			backlog.Go(func() {
+				for range 1000 {
+					l.Wait(t.Context(), start, 1000)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		came := time.Now()
+		l.Wait(t.Context(), came, 1000)
+		if took := time.Since(came); took > time.Second {
+			t.Errorf("it passed after %v", took)
+		}
+	})
+}
