@@ -87,6 +87,17 @@ func TestABlockKeepsItsPlaceInAQueueThatOutlastsTheHedge(t *testing.T) {
 	s.expect(response, 200, data)
 }
 
+func TestASlowGatewayIsNotTakenForASlowClient(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	data := s.putLong("/bkt/k", 12<<20)
+	s.tier.queue.Store(int64(2 * time.Second))
+	s.expect(s.open("GET /bkt/k"), 200, data)
+	s.eventually("both blocks have been reported", func() bool { return s.count("ResumeRead OK") >= 2 })
+	if n := s.count("ResumeRead OK"); n > 2 {
+		t.Errorf("two blocks took %d requests", n)
+	}
+}
+
 func TestAReadThatHasNotBegunMovesOn(t *testing.T) {
 	s := newSite(t, options{gateways: 3})
 	s.do("PUT /bkt/k", []byte("small")).is(200)
@@ -164,6 +175,18 @@ func TestRangesMeetAndObjectsSpreadAndACrowdSpills(t *testing.T) {
 			s.open("GET /bkt/crowded").Body.Close()
 		}
 		return s.count("GetObject OK") > home.count("GetObject OK")
+	})
+}
+
+func TestACrowdOnABlockSpillsAndGetsItsBytes(t *testing.T) {
+	s := newSite(t, options{gateways: 3})
+	data := s.putLong("/bkt/k", 12<<20) // two blocks, so one gateway is home to neither
+	s.eventually("every gateway has served a block", func() bool {
+		for range 20 {
+			s.open("GET /bkt/k").Body.Close()
+		}
+		s.expect(s.open("GET /bkt/k"), 200, data)
+		return !slices.ContainsFunc(s.gateways, func(g *gateway) bool { return g.count("ResumeRead OK") == 0 })
 	})
 }
 

@@ -158,6 +158,33 @@ func TestTheStoreTestsCatch(t *testing.T) {
 	}
 }
 
+// The checker's faults seldom strike in the middle of a block, and these tests aim there.
+func TestTheAgentTestsCatch(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		bug   bug
+		tests string
+	}{
+		{"a block that resumes a byte early", bug{"internal/agent/block.go",
+			`b.log.Debug("resuming a read",`, `b.next, b.end = b.next-1, b.end-1; b.log.Debug("resuming a read",`},
+			"OutlivesItsGateway/killed,_in_blocks"},
+		{"a step to one piece that goes back to the start of a frame", bug{"internal/agent/download.go",
+			"d.sent, d.length)", "d.sent-d.sent%largeBuffer, d.length-d.sent%largeBuffer)"},
+			"AStalledClient"},
+		{"a stalled client that keeps its blocks", bug{"internal/agent/download.go",
+			"if d.planned && (", "if false && ("},
+			"AStalledClient"},
+		{"a slow gateway that is taken for a slow client", bug{"internal/agent/download.go",
+			"before := d.waited\n", "d.waited += time.Since(d.ticketEnds.Add(ticketMargin - protocol.TicketLife(d.length))); before := d.waited\n"},
+			"ASlowGateway"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			output, err := run("go", "test", "-overlay", c.bug.plant(t), "-vet=off", "-run", c.tests, "./internal/agent")
+			expect(t, `--- FAIL: .*\n.*`, output, err)
+		})
+	}
+}
+
 func expect(t *testing.T, pattern string, output []byte, err error) {
 	t.Helper()
 	caught := regexp.MustCompile(pattern).Find(output)
