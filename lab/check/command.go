@@ -43,6 +43,7 @@ type Command struct {
 	Settings  bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
 	Chores    bool    `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
 	Transfers bool    `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
+	Stream    bool    `help:"Add a client that reads one long object without a break, so that faults strike in the middle of its blocks."`
 	Retries   bool    `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
 	MinOps    int     `default:"2000" help:"Fail unless so many operations succeed."`
 	MinFaults int     `default:"1" help:"Fail unless so many faults are injected."`
@@ -71,6 +72,7 @@ func (*Command) Help() string {
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
     mayfly check --rivals --settings --up=--gateway-cache=24MiB
     mayfly check --retries --up=--agents=3
+    mayfly check --stream --only gateway-kill --up=--agents=2 --up=--gateway-flag=--network-gbit=2
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
     mayfly check --clocks
     mayfly check --days 3 --time-scale 2880
@@ -146,7 +148,7 @@ func (c *Command) load() traffic.Config {
 	const platformDawdle = 20 * time.Minute
 	return traffic.Config{
 		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Transfers: c.Transfers,
-		Retries: c.Retries, Dates: c.Clocks, Aging: c.Days > 0,
+		Stream: c.Stream, Retries: c.Retries, Dates: c.Clocks, Aging: c.Days > 0,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }

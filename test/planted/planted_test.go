@@ -20,6 +20,10 @@ const root = "../.."
 // bug replaces one text in one file.
 type bug struct{ file, right, wrong string }
 
+func resumingEarly() bug {
+	return bug{"internal/agent/block.go", `b.log.Debug("resuming a read",`, `b.next--; b.end--; b.log.Debug("resuming a read",`}
+}
+
 func TestTheCheckerCatches(t *testing.T) {
 	for _, c := range []struct {
 		name  string
@@ -109,6 +113,8 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"dropping a write for one that was given up before it", bug{"internal/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
 			"--only=backing-(pause|cut) --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
+		{"a block that resumes a byte early", resumingEarly(),
+			"--only=^gateway-kill$ --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
 		{"an expiry that deletes a later version", bug{"internal/garbage/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
 			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
@@ -158,15 +164,14 @@ func TestTheStoreTestsCatch(t *testing.T) {
 	}
 }
 
-// The checker's faults seldom strike in the middle of a block, and these tests aim there.
+// These tests aim at the middle of a block, and at the step from blocks to one piece.
 func TestTheAgentTestsCatch(t *testing.T) {
 	for _, c := range []struct {
 		name  string
 		bug   bug
 		tests string
 	}{
-		{"a block that resumes a byte early", bug{"internal/agent/block.go",
-			`b.log.Debug("resuming a read",`, `b.next, b.end = b.next-1, b.end-1; b.log.Debug("resuming a read",`},
+		{"a block that resumes a byte early", resumingEarly(),
 			"OutlivesItsGateway/killed,_in_blocks"},
 		{"a step to one piece that goes back to the start of a frame", bug{"internal/agent/download.go",
 			"d.sent, d.length)", "d.sent-d.sent%largeBuffer, d.length-d.sent%largeBuffer)"},

@@ -42,6 +42,8 @@ type Config struct {
 	Chores bool
 	// Transfers adds clients that finish each other's uploads, and one that downloads in ranges.
 	Transfers bool
+	// Stream adds a client that reads one long object without a break.
+	Stream bool
 	// Retries adds clients that repeat a write until it succeeds, as SDKs do, and others
 	// that send a different write instead.
 	Retries bool
@@ -109,6 +111,9 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	}
 	if config.Transfers {
 		t.startTransfers(ctx)
+	}
+	if config.Stream {
+		t.startStream(ctx)
 	}
 	if config.Retries {
 		t.startRetriers(ctx)
