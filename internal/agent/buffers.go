@@ -30,11 +30,12 @@ type allowances struct {
 
 func divideMemory(limit int64, encrypted bool) allowances {
 	a := allowances{buffers: limit / 16, readAhead: limit / 3}
-	rest := limit - programSize - a.buffers - a.readAhead
-	a.connections = rest / perPlainConnection
+	perConnection := int64(perPlainConnection)
 	if encrypted {
-		a.connections = rest / perTLSConnection
+		perConnection = perTLSConnection
+		a.readAhead = limit / 5 // or the default limit would not hold 1,000 clients
 	}
+	a.connections = (limit - programSize - a.buffers - a.readAhead) / perConnection
 	return a
 }
 
