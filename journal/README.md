@@ -100,5 +100,6 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [second-round-check](second-round-check.md) | Do the promises still hold after the second round's changes? |
 | [review](review.md) | What did reading the code find that the tests had missed? |
 | [third-review](third-review.md) | What was wrong with the fixes for abandoned writes, salvage, the leader and strangers? |
+| [fourth-review](fourth-review.md) | What was wrong with blocks and turns? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |

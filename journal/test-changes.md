@@ -425,3 +425,24 @@ The reviewer changed these, and **nobody else has checked them yet**:
 | `ADownloadKeepsItsBytesFromTheCollectorOnTwoGateways` | As above. |
 | `mayfly check --retries` | It has four more clients for each endpoint, which follow a failed write with a different one. The old clients are as they were. `RuleNotUndone` now forgets every failed write that a successful one followed, which for those clients is the same rule. |
 | the checker's evidence that a fault was felt | A request that its client gave up counts only if it had stalled for a second, since the new clients also give up when nothing is at fault. |
+
+## A ninth review, of blocks and turns
+
+The reviewer wrote none of these changes. [The review](fourth-review.md) has the defects, and the runs that failed.
+
+| change | verdict |
+| --- | --- |
+| `agent`: `long` grew from 40 to 90 MiB, and `AReadOutlivesItsGatewayAndItsKey` counts resumptions beyond a gateway's own five blocks | As strict. It fails if a block resumes a byte early. |
+| `BodiesOfEverySizeArriveWhole` counts six blocks, and has no least number of connections | As strict. The count is exact, and shows that bodies were cut and that a fast client kept its blocks. |
+| `AStalledClientGivesUpItsBlocks…` | As strict. It fails if the blocks are kept, and if the one piece starts in the wrong place. Like the old test, it does not time the 2 s. |
+| `RangesMeetAndObjectsSpreadAndACrowdSpills` keeps its ranges and its crowd within one block | **Weaker**, since no test made a planned block spill. `ACrowdOnABlockSpillsAndGetsItsBytes` now does. |
+| `route`: `TestPace` went with `Pace`; a test of consecutive homes came; statuses lost their store | **Weaker** in one case: nothing held that a slow gateway is not taken for a slow client. `ASlowGatewayIsNotTakenForASlowClient` now does. The rest is as strict. |
+| `tier`: the lane's test went with the lane | Rightly removed. The tests of `pace` hold the order of turns. |
+| `UtilisationRisesAndFallsWithAGatewaysOwnLoad` failed, and now wants 0.85 to 1.05 in place of over 1 | The old test was wrong once gateways kept to their links. The new one is stricter: a reader on loopback passed the old floor many times over, so a meter that was far out passed too. |
+
+The reviewer changed these, and **nobody else has checked them yet**:
+
+| test | change |
+| --- | --- |
+| the agent's rig | Its streams can wait before they write. By default they do not. |
+| `mayfly check --stream` | It is a new client behind a new flag, so no other run has changed. A first draft, which read at 160 MiB/s on links of full speed, missed the planted bug and was dropped. |
