@@ -33,6 +33,7 @@ import (
 
 	"mayfly/internal/network"
 	"mayfly/internal/network/connlimit"
+	"mayfly/internal/tier/pace"
 	"mayfly/internal/version"
 )
 
@@ -48,6 +49,13 @@ const (
 	// headers and a long target. Every connection may hold a few copies of it.
 	maxHeaderBytes = 12 << 10
 
+	// The agent reads bodies no faster than usableShare of its machine's link. Senders keep to that,
+	// because they may be only a little ahead (network.LimitIncoming). Otherwise a dozen gateways
+	// overflow the queue in front of the machine, and a small read that loses a packet there waits
+	// 200 ms. See journal/the-peak.md.
+	usableShare = 0.9
+	readBurst   = time.Millisecond
+
 	// mostRenewals may run at once. Each needs connections, and a crowd of downloads
 	// that began together would otherwise open two more apiece.
 	mostRenewals = 16
@@ -61,6 +69,7 @@ type Agent struct {
 	pool        *pool
 	monitor     *monitor
 	buffers     *buffers
+	link        *pace.Link // this machine's, inwards
 	window      *window
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
@@ -100,6 +109,7 @@ func New(c Config, log *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, log: log, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), window: newWindow(memory.readAhead),
+		link:        pace.New(usableShare*c.NetworkGbit*1e9/8, readBurst),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		complaints: rate.Sometimes{Interval: time.Second},
 	}

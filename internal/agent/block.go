@@ -37,6 +37,7 @@ type block struct {
 	ctx    context.Context
 	ticket string
 	key    route.Key
+	slack  time.Duration // how long its bytes can be put off at this machine's link
 
 	next, end int64   // the offsets in the body of the bytes that are still to come
 	source    *answer // nil when it has to be replaced
@@ -55,6 +56,9 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 	for {
 		if b.source != nil {
 			c := b.source.conn
+			if !c.local {
+				b.link.Wait(b.ctx, time.Now().Add(b.slack), int64(len(p)))
+			}
 			_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
 			n, err := c.readBody(p, whole)
 			if n > 0 {

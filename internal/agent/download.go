@@ -57,6 +57,7 @@ type download struct {
 	*Agent
 	ctx   context.Context
 	path  string
+	slack time.Duration
 	skims bool // the client will probably hang up early
 
 	ticket       string
@@ -97,7 +98,7 @@ func (d *download) begin(found *answer, key route.Key) (err error) {
 }
 
 func (d *download) newBlock(key route.Key, from, to int64) *block {
-	return &block{Agent: d.Agent, ctx: d.ctx, ticket: d.ticket, key: key, next: from, end: to}
+	return &block{Agent: d.Agent, ctx: d.ctx, ticket: d.ticket, key: key, slack: d.slack, next: from, end: to}
 }
 
 // nextBlock takes a block off the plan.

@@ -53,6 +53,7 @@ type conn struct {
 	socket  *net.TCPConn // beneath Conn
 	in      *bufio.Reader
 	address string
+	local   bool      // it is on loopback, and so crosses no link
 	since   time.Time // when it became idle
 	last    bool      // the gateway closes it after the present answer
 }
@@ -104,7 +105,7 @@ func (p *pool) dial(ctx context.Context, address string) (*conn, error) {
 		return nil, err
 	}
 	network.LimitIncoming(plain)
-	c := &conn{Conn: nonblock.Wrap(plain), socket: plain.(*net.TCPConn), address: address}
+	c := &conn{Conn: nonblock.Wrap(plain), socket: plain.(*net.TCPConn), address: address, local: network.IsLoopback(address)}
 	if p.tls != nil {
 		secure := bulktls.Client(c.Conn, p.tls, &p.batches)
 		if err := secure.HandshakeContext(ctx); err != nil {

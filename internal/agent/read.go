@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
@@ -80,6 +81,8 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r), ticket: found.Header.Get(protocol.TicketHeader)}
+	slack, _ := strconv.ParseInt(found.Header.Get(protocol.SlackHeader), 10, 64) // absent is 0
+	d.slack = time.Duration(slack) * time.Millisecond
 	defer d.close()
 	if err := d.begin(found, key); err != nil {
 		a.unavailable(w, r, err)

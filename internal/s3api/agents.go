@@ -111,6 +111,7 @@ func (c *call) issueTicket(t ticket.Ticket, holder string) error {
 	c.store.Lease(t.Excerpt)
 	text, err := c.config.Agents.Tickets.Seal(t, holder)
 	c.set(protocol.TicketHeader, text)
+	c.set(protocol.SlackHeader, strconv.FormatInt(t.Slack.Milliseconds(), 10))
 	return err
 }
 

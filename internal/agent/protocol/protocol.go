@@ -65,6 +65,8 @@ const (
 	ProofHeader = HeaderPrefix + "Proof"
 	// TicketHeader holds a ticket: the right to the rest of this body, on any gateway.
 	TicketHeader = HeaderPrefix + "Ticket"
+	// SlackHeader comes with a ticket. It is for how many milliseconds the body should let others pass.
+	SlackHeader = HeaderPrefix + "Slack"
 	// PlanHeader holds a Plan. The answer then has no body, and its other headers are the client's.
 	PlanHeader = HeaderPrefix + "Plan"
 )
