@@ -56,9 +56,7 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 	for {
 		if b.source != nil {
 			c := b.source.conn
-			if !c.local {
-				b.link.Wait(b.ctx, time.Now().Add(b.slack), int64(len(p)))
-			}
+			b.takeTurn(int64(len(p)))
 			_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
 			n, err := c.readBody(p, whole)
 			if n > 0 {
@@ -73,6 +71,17 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 		if err := b.findSource(true); err != nil {
 			return 0, err
 		}
+	}
+}
+
+// takeTurn holds a large download to the speed of this machine's link. A small one never waits.
+func (b *block) takeTurn(bytes int64) {
+	switch {
+	case b.source.conn.local:
+	case b.slack == 0:
+		b.link.Count(bytes)
+	default:
+		b.link.Wait(b.ctx, time.Now().Add(b.slack), bytes)
 	}
 }
 
