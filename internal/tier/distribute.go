@@ -40,7 +40,7 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why R
 		t.coder.Encode(k, all[i])
 	}
 	defer t.free(parity)
-	due := time.Now().Add(writeSlack)
+	due := time.Now().Add(writeSlack(s))
 
 	var (
 		wg             sync.WaitGroup

@@ -3,6 +3,8 @@ package tier
 import (
 	"math"
 	"time"
+
+	"mayfly/internal/stripe"
 )
 
 // All bytes have a time at which they are due, and every queue on their way serves the
@@ -36,8 +38,9 @@ const (
 	// rangesPerDownload is how many ranges a request is assumed to be one of, unless
 	// its object is too small for that.
 	rangesPerDownload = 32
-	// writeSlack is that of an upload's bytes, which have to wait for the bucket anyway.
-	writeSlack = 800 * time.Millisecond
+	// partSlack is that of a stripe of usualPart bytes or more that is being written.
+	partSlack = 800 * time.Millisecond
+	usualPart = 8 << 20
 	// upkeepSlack is that of bytes which no client is waiting for yet.
 	upkeepSlack = 800 * time.Millisecond
 
@@ -65,6 +68,12 @@ func SlackOf(objectSize, length int64) time.Duration {
 		slack *= oneStreamFactor
 	}
 	return min(time.Duration(slack), maxSlack)
+}
+
+// writeSlack is how long a stripe that is being written can be put off. A part has to wait for
+// the bucket anyway. A small file hardly takes up the link, so it need not let others pass.
+func writeSlack(s stripe.Stripe) time.Duration {
+	return partSlack * time.Duration(min(s.Size, usualPart)) / usualPart
 }
 
 // slack is how long the stream's next fetch can be put off without harm.

@@ -168,7 +168,7 @@ func (t *Tier) giveWay(s stripe.Stripe) {
 }
 
 func (w *write) upload(s stripe.Stripe, data grid) error {
-	due := time.Now().Add(writeSlack)
+	due := time.Now().Add(writeSlack(s))
 	g, together := errgroup.WithContext(w.ctx)
 	for _, segment := range s.Segments() {
 		g.Go(func() error {
