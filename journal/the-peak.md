@@ -105,6 +105,19 @@ packet long cannot. So a connection to a nearby machine now has a bounded receiv
 **The limit was first tried without more memory, lost, and was removed** (`847402d`). The kernel's buffers had been doing half of the reading ahead, and without them one stream slowed to the 51 MB that the agent could hold. The
 product now has 384 KiB, 96 MiB and 85 MB. The last row shows that a smaller window alone may do nearly as well, and one run cannot tell them apart. We chose the row with fewer drops.
 
+**That was not enough at the whole peak.** There a machine takes blocks from a dozen gateways at once, and [18 small reads in 3,150](the-full-peak.md) still met the timeout. A bound for each connection does not bound their sum.
+So the agent also takes turns at its own link, with the gateways' scheduler. Since a sender may be only a little ahead, pacing what is read paces what is sent. Four gateways cannot show this, so these runs had
+16 lightly loaded ones and 8 pipeline machines:
+
+| | packets dropped on the way to pipelines | small reads over 200 ms | the slowest |
+| --- | --- | --- | --- |
+| no turns at the agent | 8,893; 8,006; 9,816 | 2, 3, 3 | 284, 251, 314 |
+| **large downloads take turns, and small ones are only counted** | 621; 467; 357 | 0, 0, 0 | 122, 157, 159 |
+
+At first small downloads took turns too, ahead of the others. On four gateways that made their p99 in one stream longer, at 145 and 164 against 118.
+
+A stripe that is being written has less slack if it is under 8 MiB. With 800 ms for all, the checker's PUTs of under 128 KiB had a median of 1.1 s on a link that it had overloaded.
+
 ## What it costs
 
 - **The agent copies every byte**, where it used to splice: 1.0 to 1.1 core-seconds for each GB at the peak, against 0.95 to 1.0. It was 1.2 until it was woken once for each frame and not for each packet.

@@ -49,7 +49,7 @@ const (
 	// headers and a long target. Every connection may hold a few copies of it.
 	maxHeaderBytes = 12 << 10
 
-	// The agent reads bodies no faster than usableShare of its machine's link. Senders keep to that,
+	// The agent reads large downloads no faster than usableShare of its machine's link. Senders keep to that,
 	// because they may be only a little ahead (network.LimitIncoming). Otherwise a dozen gateways
 	// overflow the queue in front of the machine, and a small read that loses a packet there waits
 	// 200 ms. See journal/the-peak.md.

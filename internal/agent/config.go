@@ -24,7 +24,7 @@ type Config struct {
 	CA          string        `name:"ca" help:"PEM authorities to trust for HTTPS, in place of the system's." placeholder:"FILE"`
 	Listen      string        `default:"127.0.0.1:9600" help:"Address at which clients on this machine find S3."`
 	TrustLocal  bool          `help:"Sign every request with the agent's key, whatever credentials its caller used. Every process on this machine can then act as that user."`
-	NetworkGbit float64       `default:"25" help:"Speed that this machine's link sustains, in Gbit/s. Downloads are paced to just under it, the small ones first; 0 paces nothing."`
+	NetworkGbit float64       `default:"25" help:"Speed that this machine's link sustains, in Gbit/s. Large downloads are paced to just under it; 0 paces nothing."`
 	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for the whole process. It bounds connections and buffers."`
 }
 

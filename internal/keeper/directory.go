@@ -23,8 +23,9 @@ const (
 	operatorPatience = 5 * time.Second
 	// coldStartWait is how long a placement waits for instances that are starting.
 	coldStartWait = 1500 * time.Millisecond
-	// inventoryWait is how long a lookup waits for a new owner's inventories.
-	inventoryWait = 150 * time.Millisecond
+	// inventoryWait is how long a lookup waits for a new owner's inventories. It is less than the
+	// bucket would take, since the read may have to go there afterwards. See journal/the-full-peak.md.
+	inventoryWait = 50 * time.Millisecond
 
 	recallMethod peer.Method[question[stripe.Stripe], tier.Location] = "Recall"
 )
