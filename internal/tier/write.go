@@ -79,7 +79,13 @@ type write struct {
 
 func (w *write) makeDurable() error {
 	for i := 0; i < w.blob.Stripes() && w.ctx.Err() == nil; i++ {
-		if err := w.admit(w.blob.Stripe(i)); err != nil {
+		s := w.blob.Stripe(i)
+		if i > 0 {
+			// Stripes that wait for the link hold turns at the bucket, which small writes need too.
+			// So a long write takes in more only once its earlier stripes are on their way.
+			w.outbound.Wait(w.ctx, time.Now().Add(writeSlack(s)), 0)
+		}
+		if err := w.admit(s); err != nil {
 			w.fail(err)
 		}
 	}
