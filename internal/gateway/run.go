@@ -59,7 +59,6 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.hub.Serve(ctx, l.link) })
 	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.keeper.Run(ctx, g.tier) }))
 	parts.Go(g.onceAdmitted(ctx, g.commits.Run))
-	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { g.store.Follow(ctx, g.kv); return nil }))
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })

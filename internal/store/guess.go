@@ -1,12 +1,10 @@
 package store
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"sync"
 
-	"mayfly/internal/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 	"mayfly/internal/without"
@@ -16,7 +14,8 @@ import (
 // 24 parts at the least.
 const guessMemory = 48 << 20
 
-// Guess is what a key held when this gateway last heard. It cannot be read from:
+// Guess is what a key held when this gateway last looked it up, as for a HEAD.
+// It cannot be read from:
 // it only starts fetches, which a Reading shares if it wants the same blobs.
 type Guess struct {
 	Size  int64
@@ -39,15 +38,6 @@ func (s *Store) Guess(bucket, key string) (g Guess, ok bool) {
 // begun, or will not.
 func (g Guess) Prefetch(offset, length int64, intent Intent) (stop func()) {
 	return g.tier.Prefetch(g.blobs, offset, length, intent)
-}
-
-// Follow learns of other gateways' writes until ctx ends, so that even the first
-// read of an object has a guess.
-func (s *Store) Follow(ctx context.Context, feed catalog.Feed) {
-	if without.The("guess") {
-		return
-	}
-	catalog.Follow(ctx, feed, func(bucket, key string, v *object.Version) { s.guesses.learn(name{bucket, key}, v) })
 }
 
 type name struct{ bucket, key string }
