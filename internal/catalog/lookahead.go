@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"mayfly/internal/without"
-
 	"context"
 	"maps"
 	"slices"
@@ -36,9 +34,6 @@ func (c *Catalog) Lookahead(from Head) *Lookahead {
 
 // Expect starts the reading for an entry. It may be called while Apply runs.
 func (l *Lookahead) Expect(ctx context.Context, e Entry) {
-	if without.The("lookahead") {
-		return
-	}
 	p := &preview{state: newState(ctx, l.kv), read: make(chan struct{})}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -8,7 +8,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/sleep"
-	"mayfly/internal/without"
 )
 
 // Entries are applied in order, so one slow request to the bucket delays every commit
@@ -43,9 +42,6 @@ type hedgeDelay struct {
 }
 
 func (h *hedgeDelay) get() time.Duration {
-	if without.The("hedge") {
-		return maxHedgeDelay
-	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.delay

@@ -71,7 +71,6 @@ type gateway struct {
 	tier   *tier.Tier
 
 	// buildStore
-	kv        *etcdkv.KV
 	catalog   *catalog.Catalog
 	commits   *commitlog.Log
 	watchdog  *commitlog.Watchdog
@@ -187,8 +186,7 @@ func (g *gateway) linkAddresses() (addresses []string) {
 
 // buildStore puts names and order on top of the data path.
 func (g *gateway) buildStore() {
-	g.kv = etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix)
-	g.catalog = catalog.New(g.kv)
+	g.catalog = catalog.New(etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix))
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
 		Catalog: g.catalog, Bucket: g.bucket, Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},

@@ -1,8 +1,6 @@
 package keeper
 
 import (
-	"mayfly/internal/without"
-
 	"math"
 	"time"
 )
@@ -26,9 +24,6 @@ func (l *lag) answered(now time.Time, took time.Duration) {
 // stretch returns how long a ping may go unanswered, given what a calm link allows.
 // A write is given no longer: when a gateway is cut off, its commit must wait as well.
 func (l *lag) stretch(now time.Time, patience time.Duration) time.Duration {
-	if without.The("lag") {
-		return patience
-	}
 	return max(patience, min(2*l.recent(now), writePatience))
 }
 

@@ -3,7 +3,6 @@ package pool
 import (
 	"mayfly/internal/stripe"
 	"mayfly/internal/wire"
-	"mayfly/internal/without"
 )
 
 // A read of an object asks for all its stripes at once, and is as slow as its busiest
@@ -60,14 +59,6 @@ func (d *dealer) roundOf(content stripe.ContentID) *slotSet {
 // deal picks up to n of the open instances for chunks of one stripe. It reorders open.
 func (p *Pool) deal(content stripe.ContentID, open []*instance, n int) []*instance {
 	n = min(n, len(open))
-	if without.The("deal") {
-		for i := range n {
-			j := i + p.rng.IntN(len(open)-i)
-			open[i], open[j] = open[j], open[i]
-			open[i].young = true
-		}
-		return open[:n]
-	}
 	ofObject, ofShard := p.dealer.roundOf(content), &p.dealer.round
 	for picked := 0; picked < n; {
 		waiting := moveToFront(open[picked:], func(in *instance) bool { return !ofObject.has(in) })

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"mayfly/internal/stripe"
-	"mayfly/internal/without"
 )
 
 const (
@@ -57,7 +56,7 @@ func (e *entry) provenQueue() queueID {
 // staleness orders stripes for eviction: the stalest goes first.
 func (p *Pool) staleness(e *entry) time.Duration {
 	idle := p.now - e.lastUse
-	if e.provenQueue() == heads && !without.The("heads") {
+	if e.provenQueue() == heads {
 		return idle / headAdvantage
 	}
 	return idle
@@ -82,8 +81,5 @@ func (p *Pool) notePressure(victim *entry) {
 
 // leavesToBucket reports whether s is a tail, and the pool is under pressure.
 func (p *Pool) leavesToBucket(s stripe.Stripe) bool {
-	if without.The("tails") {
-		return false
-	}
 	return p.now < p.pressedUntil && likelyOffset(s) >= tailStart
 }

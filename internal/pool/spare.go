@@ -1,6 +1,5 @@
 package pool
 
-import "mayfly/internal/without"
 import "mayfly/internal/stripe"
 
 // A read begins when enough holders of its first stripe have woken, and the tenth
@@ -19,9 +18,6 @@ type spares struct {
 
 // spareColumns lists up to room columns that a new stripe may have beyond its own.
 func (p *Pool) spareColumns(s stripe.Stripe, room int) (columns []uint8) {
-	if without.The("spare") {
-		return nil
-	}
 	if !s.ID.First() || s.Data < narrow {
 		return nil
 	}

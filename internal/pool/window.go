@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mayfly/internal/stripe"
-	"mayfly/internal/without"
 )
 
 // The window has two halves. A stripe stays for Config.Window after its last use.
@@ -162,9 +161,6 @@ func (p *Pool) release(in *instance) {
 // warm counts a hit, and asks for more copies of a stripe that its holders cannot
 // serve fast enough.
 func (p *Pool) warm(e *entry) {
-	if without.The("copies") {
-		return
-	}
 	if p.now >= e.heatUntil {
 		e.heat, e.heatUntil = 0, p.now+time.Second
 	}

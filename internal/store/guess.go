@@ -7,7 +7,6 @@ import (
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
-	"mayfly/internal/without"
 )
 
 // guessMemory is roughly the bytes that guesses take: enough for 20,000 objects of
@@ -26,9 +25,6 @@ type Guess struct {
 // Guess returns at once what a Get of the key will probably find, if that has
 // bytes to fetch.
 func (s *Store) Guess(bucket, key string) (g Guess, ok bool) {
-	if without.The("guess") {
-		return g, false
-	}
 	g, ok = s.guesses.get(name{bucket, key})
 	g.tier = s.tier
 	return g, ok
@@ -61,9 +57,6 @@ func (gs *guesses) get(n name) (Guess, bool) {
 
 // learn takes nil for a key that is absent.
 func (gs *guesses) learn(n name, v *object.Version) {
-	if without.The("guess") {
-		return
-	}
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
 	if old, ok := gs.newer[n]; ok {

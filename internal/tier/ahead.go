@@ -32,7 +32,6 @@ import (
 
 	"mayfly/internal/stripe"
 	"mayfly/internal/tier/downloads"
-	"mayfly/internal/without"
 )
 
 // EarlyLife is how long pieces are held for a range that has not been asked for. It keeps
@@ -54,9 +53,6 @@ func (d *downloadTracker) note(r downloads.Range) (offsets []int64) {
 // ReadAhead notes that a client has asked for a range of the blobs, and starts on those that
 // it is likely to ask for next. It returns at once.
 func (t *Tier) ReadAhead(client string, blobs []stripe.Blob, offset, length int64) {
-	if without.The("ahead") {
-		return
-	}
 	asked := downloads.Range{Client: client, Content: blobs[0].Content, ObjectSize: sizeOfBlobs(blobs), Offset: offset, Length: length}
 	for _, later := range t.downloads.note(asked) {
 		for _, span := range spansOf(blobs, later, min(later+length, asked.ObjectSize)) {

@@ -61,10 +61,9 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a stale catalog read, from one member's own copy", bug{"internal/catalog/etcdkv/etcdkv.go",
 			"clientv3.OpGet(kv.prefix + key)", "clientv3.OpGet(kv.prefix+key, clientv3.WithSerializable())"},
 			"--only=alone", validate.RuleNoMajority},
-		// The watch keeps guesses so fresh that a wrong one is rare, so this one does without it.
 		{"reading the blobs of a guess", bug{"internal/store/read.go",
-			"s.guesses.learn(name{b.Name, key}, found.Version)", `g, guessed := s.Guess("unwatched "+b.Name, key)
-			s.guesses.learn(name{"unwatched " + b.Name, key}, found.Version)
+			"s.guesses.learn(name{b.Name, key}, found.Version)", `g, guessed := s.Guess(b.Name, key)
+			s.guesses.learn(name{b.Name, key}, found.Version)
 			if guessed && found.Version != nil && g.Size >= found.Version.Size { found.Version.Blobs = g.blobs }`},
 			"--only=instances-kill", validate.RuleRightBytes},
 		{"collecting a segment under a running read", bug{"internal/garbage/collect.go",
