@@ -28,13 +28,18 @@ type Applied struct {
 // calls, or on who makes them. A large entry takes several batches; whoever
 // finishes it skips, by their receipts, the commands that are done.
 func (c *Catalog) Apply(ctx context.Context, from Head, entries []Entry) (Applied, error) {
-	return c.Lookahead(from).Apply(ctx, entries)
+	a := applier{
+		state: newState(ctx, c.kv),
+		done:  Applied{Head: from, Results: map[CommandID]Result{}}, pending: map[CommandID]Result{},
+	}
+	a.head = from
+	err := a.entries(entries)
+	return a.done, err
 }
 
 // applier is one call of Apply.
 type applier struct {
 	*state
-	written func(delta) // hears of each batch
 	done    Applied
 	pending map[CommandID]Result
 }
@@ -102,18 +107,26 @@ func (a *applier) flush() error {
 	a.done.Released = append(a.done.Released, a.released...)
 	maps.Copy(a.done.Results, a.pending)
 
-	c := delta{a.clears, a.writes}
-	a.absorb(c)
-	// A key that is soon replaced again would otherwise cost a trip, to learn who shares its bytes.
-	for _, key := range a.sharesOf(slices.Collect(maps.Keys(a.writes))) {
-		if count, known := a.stored[key]; known {
-			c.values[key] = count
-		}
-	}
-	a.written(c)
+	a.absorbBatch()
 	clear(a.pending)
 	a.writes, a.clears, a.released, a.size = map[string][]byte{}, nil, nil, 0
 	return nil
+}
+
+// absorbBatch makes what was read before the batch true of the KV after it.
+func (s *state) absorbBatch() {
+	maps.DeleteFunc(s.stored, func(key string, _ []byte) bool { return within(s.clears, key) })
+	maps.Copy(s.stored, s.writes)
+	maps.DeleteFunc(s.ranges, func(r Range, _ []Pair) bool { return s.batchAlters(r) })
+}
+
+func (s *state) batchAlters(r Range) bool {
+	for key := range s.writes {
+		if r.Contains(key) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.clears, func(cleared Range) bool { return cleared.From < r.To && r.From < cleared.To })
 }
 
 // Receipts returns the results of those commands that the catalog shows applied.

@@ -127,8 +127,8 @@ func (r *Salvager) Apply(ctx context.Context, e Entry, mayBeVoid bool) error {
 		r.lose(e.Number - 1)
 	}
 	a := applier{
-		state: newState(ctx, r.catalog.kv), written: func(delta) {},
-		done: Applied{Head: r.head, Results: map[CommandID]Result{}},
+		state: newState(ctx, r.catalog.kv),
+		done:  Applied{Head: r.head, Results: map[CommandID]Result{}},
 	}
 	a.head = r.head
 	a.head.Number = e.Number - 1

@@ -144,7 +144,6 @@ type flight struct {
 // pipeline is the state of one streak.
 type pipeline struct {
 	head    catalog.Head
-	catalog *catalog.Lookahead
 	flights []*flight // consecutive, from head.Number+1
 	depth   int
 	won     bool // some entry of the streak has been applied
@@ -164,7 +163,6 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			return err
 		}
 	}
-	p.catalog = a.catalog.Lookahead(p.head)
 	var launched time.Time
 	var gapEnds <-chan time.Time
 	var applying <-chan landing // nil unless the leading flights are being applied
@@ -190,7 +188,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			if err := p.flights[0].err; err != nil {
 				return err
 			}
-			applying = a.land(ctx, p.catalog, p.arrived())
+			applying = a.land(ctx, p.head, p.arrived())
 		case done := <-applying:
 			if applying = nil; done.err != nil {
 				return done.err
@@ -213,7 +211,6 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 	}
 	data := f.entry.Seal()
 	p.flights = append(p.flights, f)
-	p.catalog.Expect(ctx, f.entry)
 	go func() {
 		defer close(f.landed)
 		f.err = claim(ctx, a.bucket, f.entry.Number, data, &a.hedge)
@@ -235,7 +232,7 @@ type landing struct {
 }
 
 // land applies flights and answers their callers, while the streak goes on launching.
-func (a *appender) land(ctx context.Context, to *catalog.Lookahead, flights []*flight) <-chan landing {
+func (a *appender) land(ctx context.Context, from catalog.Head, flights []*flight) <-chan landing {
 	entries, done := make([]catalog.Entry, len(flights)), make(chan landing, 1)
 	for i, f := range flights {
 		entries[i] = f.entry
@@ -243,7 +240,7 @@ func (a *appender) land(ctx context.Context, to *catalog.Lookahead, flights []*f
 	go func() {
 		// Winning a number is not committing: it may be one that truncation has
 		// freed. Then the head has moved on, and Apply says so.
-		applied, err := a.apply(ctx, to, entries)
+		applied, err := a.apply(ctx, from, entries)
 		for _, f := range flights {
 			f.requests = settle(f.requests, applied.Results)
 		}
@@ -252,8 +249,8 @@ func (a *appender) land(ctx context.Context, to *catalog.Lookahead, flights []*f
 	return done
 }
 
-func (a *appender) apply(ctx context.Context, to *catalog.Lookahead, entries []catalog.Entry) (catalog.Applied, error) {
-	applied, err := to.Apply(ctx, entries)
+func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
+	applied, err := a.catalog.Apply(ctx, from, entries)
 	a.marker.note(applied.Head.Position)
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
@@ -280,7 +277,7 @@ func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head
 			return head, err
 		}
 		if more = len(entries) > a.depth; len(entries) > 0 {
-			applied, err := a.apply(ctx, a.catalog.Lookahead(head), entries)
+			applied, err := a.apply(ctx, head, entries)
 			if head = applied.Head; err != nil {
 				return head, errors.Join(err, a.collectReceipts(ctx))
 			}
