@@ -38,7 +38,6 @@ func (p *Pool) Locate(now time.Duration, s stripe.Stripe, peek bool) tier.Locati
 	}
 	if len(loc.Holders) >= int(s.Data) {
 		p.counters.Hits++
-		p.warm(e)
 		return loc
 	}
 	p.counters.Misses++
@@ -213,7 +212,7 @@ func (p *Pool) merge(in *instance, c stripe.Chunk, inherited bool) {
 	if i := e.find(in); i >= 0 && e.copies[i].column == c.Column {
 		return
 	}
-	if e.find(in) >= 0 || e.copiesOf(c.Column) > int(e.extra) || in.used+e.size > in.capacity {
+	if e.find(in) >= 0 || e.copiesOf(c.Column) > 0 || in.used+e.size > in.capacity {
 		in.drops = append(in.drops, c.ID())
 		return
 	}

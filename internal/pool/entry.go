@@ -22,12 +22,6 @@ type entry struct {
 	pinnedUntil  time.Duration
 	refillUntil  time.Duration // someone is bringing it back until then
 
-	// heat counts uses in the second that ends at heatUntil. Extra copies of each
-	// column are wanted until hotUntil.
-	heat                uint16
-	extra               uint8
-	heatUntil, hotUntil time.Duration
-
 	spare int32 // columns beyond full redundancy that it has been given
 
 	// hearsay is set while the stripe is known only from inventories: it may be the
@@ -76,22 +70,16 @@ func (e *entry) countColumns(counts func(chunkCopy) bool) int {
 	return bits.OnesCount64(columns)
 }
 
-// lacking lists the columns that need one more copy: lost ones if there are any,
-// else those on retiring instances or wanted again for a hot stripe.
-func (e *entry) lacking(columns int) []uint8 {
-	var staying [stripe.MaxData + stripe.MaxParity]uint8
+// lacking lists the columns that have no copy, or only copies on retiring instances.
+func (e *entry) lacking(columns int) (lacking []uint8) {
+	var staying [stripe.MaxData + stripe.MaxParity]bool
 	for _, c := range e.copies {
 		if !c.on.retiring {
-			staying[c.column]++
+			staying[c.column] = true
 		}
 	}
-	fewest := slices.Min(staying[:columns])
-	if fewest > e.extra {
-		return nil
-	}
-	var lacking []uint8
-	for column, n := range staying[:columns] {
-		if n == fewest {
+	for column, stays := range staying[:columns] {
+		if !stays {
 			lacking = append(lacking, uint8(column))
 		}
 	}

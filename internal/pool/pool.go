@@ -47,7 +47,6 @@ type Pool struct {
 	stripes map[stripe.ID]*entry
 	queues  [queueCount]queue
 	puts    []awaited // oldest first
-	hot     []*entry  // stripes that want extra copies
 	spares  spares
 	pinned  int64 // bytes
 	// pressedUntil is when the pool stops being under pressure. See position.go.
@@ -137,7 +136,6 @@ func (p *Pool) Tick(now time.Duration) {
 	p.abandonPuts()
 	p.unpin()
 	p.expire()
-	p.cool()
 	p.shedSpares()
 	p.age()
 	p.resize()

@@ -21,11 +21,6 @@ const (
 	forgottenFor = 8 * time.Second
 	// minGhosts is how many misses even an empty pool remembers.
 	minGhosts = 1024
-
-	// usesPerCopy a second keep the holders of a full stripe half busy.
-	usesPerCopy = 40
-	maxExtra    = 3
-	hotFor      = time.Minute
 )
 
 // touch records a read of a stripe, whose entry may be nil.
@@ -158,45 +153,7 @@ func (p *Pool) release(in *instance) {
 	p.vacate(in)
 }
 
-// warm counts a hit, and asks for more copies of a stripe that its holders cannot
-// serve fast enough.
-func (p *Pool) warm(e *entry) {
-	if p.now >= e.heatUntil {
-		e.heat, e.heatUntil = 0, p.now+time.Second
-	}
-	e.heat = min(e.heat+1, usesPerCopy*(maxExtra+1))
-	if e.heat%usesPerCopy != 0 {
-		return
-	}
-	e.hotUntil = p.now + min(hotFor, p.cfg.Window)
-	extra := min(int(e.heat/usesPerCopy), maxExtra, p.count()/p.cfg.columns(e.stripe)-1)
-	if extra <= int(e.extra) {
-		return
-	}
-	if e.extra == 0 {
-		p.hot = append(p.hot, e)
-	}
-	e.extra = uint8(extra)
-	if e.queue == onTrial {
-		p.use(e, e.provenQueue())
-	}
-	p.repairAfter(e, 0)
-	p.recover()
-}
-
-// cool takes the extra copies from stripes that are no longer hot.
-func (p *Pool) cool() {
-	p.hot = slices.DeleteFunc(p.hot, func(e *entry) bool {
-		if p.now < e.hotUntil {
-			return false
-		}
-		e.extra = 0
-		p.trim(e)
-		return true
-	})
-}
-
-// trim drops stored copies beyond the number wanted, and those on retiring
+// trim drops second copies of a column, and those on retiring
 // instances once they have been replaced, or will not be.
 func (p *Pool) trim(e *entry) {
 	var kept [stripe.MaxData + stripe.MaxParity]uint8
@@ -205,7 +162,7 @@ func (p *Pool) trim(e *entry) {
 			return false
 		}
 		kept[c.column]++
-		return kept[c.column] > e.extra+1
+		return kept[c.column] > 1
 	})
 	p.dropCopies(e, func(c chunkCopy) bool { return c.on.retiring && (kept[c.column] > 0 || p.isSpare(e, c.column)) })
 }
