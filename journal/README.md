@@ -28,6 +28,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [bursts](bursts.md) | Why was the tail no better than the bucket's on pipeline traffic? |
 | [sharing-between-gateways](sharing-between-gateways.md) | How do many gateways read one file without queueing at its holders? |
 | [before-the-first-byte](before-the-first-byte.md) | Can the wake-up and the lookup be hidden? |
+| [what-earns-its-place](what-earns-its-place.md) | Which mechanisms of the read and commit paths show a gain when each is switched off? |
 | [admission-control](admission-control.md) | What happens when the bucket is slower than the writers? |
 | [write-cost](write-cost.md) | What does a written byte cost a gateway, and how do small calls get past it? |
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |

@@ -40,7 +40,7 @@ Larger objects do not change. In [the simulated day](simulated-day.md) it costs 
 A gateway remembers what each key held, and starts the first fetch while it asks the catalog. The main job's reader comes to
 another gateway than the writer, for an object nobody has read, so memory of past lookups would miss just the reads that count.
 Gateways therefore watch the catalog's versions. Telling peers directly would cost a call for each pair of gateways and commit;
-a second, serializable read would double etcd's load. The watch rests when it is flooded.
+a second, serializable read would double etcd's load. The watch rests when it is flooded. **It has since been [removed](what-earns-its-place.md).**
 
 The guess cannot become an answer, because nothing compares it with the truth. It only puts pieces in the table that all readers
 share, under the ids of their bytes, and the read then asks for the ids that the catalog gave it.

@@ -25,7 +25,7 @@ Waking, which the first round had worked hardest on, took 10 to 25 ms in nearly 
 - **A shard that starts from nothing waits for its width.** A placement used to go ahead as soon as one stripe's worth of instances was up.
   It now waits for those that are starting, if they would widen the choice by a third. The first writes pay up to one cold start.
 - **An object's chunks go to distinct instances** for as long as there are any, also when several objects are written at once
-  ([`pool/deal.go`](../internal/pool/deal.go)). This was not timed by itself. A unit test shows the spread.
+  ([`pool/deal.go`](../internal/pool/deal.go)). It was timed by itself only [later](what-earns-its-place.md). A unit test shows the spread.
 - **Every fetch is due at some time** ([`tier/due.go`](../internal/tier/due.go)), and both queues serve the earliest first: the gateway's lane, and
   the instance's link. The lane now also takes the ranges of a large download, which used to pass it because each is short.
 - **Gateways share fetches**, and ranges are widened to whole pieces so that they can. That has [its own entry](sharing-between-gateways.md). It

@@ -16,7 +16,7 @@ There are two ways out: fewer trips, or a shorter line.
 
 **Fewer trips.**
 
-- The appender reads what an entry needs while the entry is on its way to the bucket (`catalog.Lookahead`). Applying it takes one trip, not three.
+- The appender reads what an entry needs while the entry is on its way to the bucket (`catalog.Lookahead`). Applying it takes one trip, not three. **This has been [removed](what-earns-its-place.md).**
 - Lookups shared two trips to the catalog at a time, so under load each waited for one trip and then made its own. Now another may leave every 10 ms.
 - A commit no longer asks where the log stands if a lookup has just been told.
 

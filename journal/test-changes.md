@@ -446,3 +446,16 @@ The reviewer changed these, and **nobody else has checked them yet**:
 | --- | --- |
 | the agent's rig | Its streams can wait before they write. By default they do not. |
 | `mayfly check --stream` | It is a new client behind a new flag, so no other run has changed. A first draft, which read at 160 MiB/s on links of full speed, missed the planted bug and was dropped. |
+
+## Mechanisms that were removed after being switched off
+
+[The measurements](what-earns-its-place.md) say why. **Nobody else has checked these yet.**
+
+| test | change |
+| --- | --- |
+| `ReadingAheadChangesNothing`, `AnExpectedEntryIsAppliedWithoutReading`, `WhatWasReadBeforeARivalWroteIsNeverApplied` | They went with the catalog's lookahead. The planted bug "apply without compare-and-swap" still guards the conflict. |
+| `AWatchTellsOfWritesUntilItIsFlooded` | It went with the watch. |
+| the scene of a hot stripe in `pool/testdata/window.txt` | It went with the extra copies. No other line of a transcript changed. |
+| the planted bug "reading the blobs of a guess" | It used a name of its own to escape the watch, and now uses the key's. |
+
+`TheDayIsServedFromAPoolThatFollowsTheLoad` and five transcripts failed when chunks were placed at random. Dealing was put back, and they are as they were.
