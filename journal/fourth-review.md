@@ -20,14 +20,18 @@ the changes to `admission` and to the receiving of stripes; and [the changes to 
 With 1,000 slow and stalled clients of objects of 100 MB, an agent peaked at 243 MB with HTTPS and 209 MB without. It had 104 descriptors left afterwards.
 The tests of `md5lanes` and `payload` pass with AVX-512 switched off, and the product builds for arm64, where it was not run. Reading found no wrong or misplaced byte.
 
+## What was mended afterwards
+
+**On slow links, small writes stalled for over 3 s.** This run failed, with four small PUTs that stalled for 3.5 to 5.0 s. They ended with the last of three uploads
+of 512 MiB in all, over two links of 2 Gbit/s:
+
+    mayfly check --seed=1 --only '^gateway-(kill|pause|cut)$' --duration=30s --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2
+
+Giving small writes less slack was not enough, and the run failed again at 4.0 s. A long upload took in stripe after stripe while the earlier ones still waited for the link,
+and each of them held a turn at the bucket that a small write needed. Now a write takes in more only once its earlier stripes are on their way (`d1b8b71`). The same run then passed, with a longest stall of 0.97 s.
+
 ## What was not mended
 
-- **On slow links, a wait for the link still counts as the bucket's time, and small writes can stall for over 3 s.** This run failed, with four small PUTs that stalled for 3.5 to 5.0 s.
-  They ended with the last of three uploads of 512 MiB in all, over two links of 2 Gbit/s:
-
-      mayfly check --seed=1 --only '^gateway-(kill|pause|cut)$' --duration=30s --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2
-
-  The likely cause is that admission then takes the bucket for slow, and serves the oldest job first. It was not confirmed, and was not seen at 25 Gbit/s.
 - **A run with 1,000 clients that stop reading, through an agent, failed with a stall of 3.9 s.** A second cluster was running on the same eight cores. Alone on them, the longest stall was 2.74 s,
   against 2.77 s at 662a557, so there is little to spare. Instances and the bucket sent 24.0 GB against 17.6 GB, probably because dropped blocks are fetched again.
 - In the quick tour, the faults of a gateway follow each other so closely that an agent may still be avoiding it. Run each alone to test agents.

@@ -418,7 +418,7 @@ The reviewer wrote none of these changes, and read every difference in existing 
 | not listed: `BodiesOfEverySizeArriveWhole` counts blocks and not flows; ranges meet within one block; a crowd of 20 spills; `TestPace` and the lane's test are gone | As strict for the new design. What went tested code that is gone. |
 | not listed: `Intent` in place of a flag, and the count that `ReadFull` returns | No change in what is tested. |
 
-The reviewer changed these, and **nobody else has checked them yet**:
+The reviewer changed these. Somebody who wrote none of the changes read them, and found each as strict or stricter:
 
 | test | change |
 | --- | --- |
@@ -440,7 +440,7 @@ The reviewer wrote none of these changes. [The review](fourth-review.md) has the
 | `tier`: the lane's test went with the lane | Rightly removed. The tests of `pace` hold the order of turns. |
 | `UtilisationRisesAndFallsWithAGatewaysOwnLoad` failed, and now wants 0.85 to 1.05 in place of over 1 | The old test was wrong once gateways kept to their links. The new one is stricter: a reader on loopback passed the old floor many times over, so a meter that was far out passed too. |
 
-The reviewer changed these, and **nobody else has checked them yet**:
+The reviewer changed these. Somebody who wrote neither change read them, and found that they only add to what is tested:
 
 | test | change |
 | --- | --- |
@@ -449,12 +449,13 @@ The reviewer changed these, and **nobody else has checked them yet**:
 
 ## Mechanisms that were removed after being switched off
 
-[The measurements](what-earns-its-place.md) say why. **Nobody else has checked these yet.**
+[The measurements](what-earns-its-place.md) say why. Somebody who wrote none of these changes read them: each test that went held only code that went too, and the planted bug is the same.
 
 | test | change |
 | --- | --- |
 | `ReadingAheadChangesNothing`, `AnExpectedEntryIsAppliedWithoutReading`, `WhatWasReadBeforeARivalWroteIsNeverApplied` | They went with the catalog's lookahead. The planted bug "apply without compare-and-swap" still guards the conflict. |
 | `AWatchTellsOfWritesUntilItIsFlooded` | It went with the watch. |
+| the three tests of the catalog's lookahead | They went with it. |
 | the scene of a hot stripe in `pool/testdata/window.txt` | It went with the extra copies. No other line of a transcript changed. |
 | the planted bug "reading the blobs of a guess" | It used a name of its own to escape the watch, and now uses the key's. |
 

@@ -117,6 +117,7 @@ So the agent also takes turns at its own link, with the gateways' scheduler. Sin
 At first small downloads took turns too, ahead of the others. On four gateways that made their p99 in one stream longer, at 145 and 164 against 118.
 
 A stripe that is being written has less slack if it is under 8 MiB. With 800 ms for all, the checker's PUTs of under 128 KiB had a median of 1.1 s on a link that it had overloaded.
+A long write also [takes in no more](fourth-review.md#what-was-mended-afterwards) while its earlier stripes wait for the link.
 
 ## What it costs
 
@@ -124,7 +125,7 @@ A stripe that is being written has less slack if it is under 8 MiB. With 800 ms 
 - **A download takes one more round trip**, and one request for each block.
 - **A gateway keeps to `--network-gbit`.** Too low a figure now wastes the link.
 - **One silent gateway stalls every large download** for the second that it takes to notice, and a dead one fails a part of nearly every large upload.
-- **An agent has room for fewer connections**: about 1,250 plain, against 2,000.
+- **An agent has room for fewer connections**: about 1,250 plain, against 2,000. With HTTPS it keeps less for reading ahead, so that it still holds 1,000.
 
 ## DNS alone
 
