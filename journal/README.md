@@ -2,7 +2,7 @@
 
 Why Mayfly is as it is: one entry for each decision, with the options tried, their figures, and the wrong guesses. Entries
 were written as the work went, and a figure belongs to the commit and the machine on which it was taken. For how things
-stand now, read [the architecture](../docs/architecture.md) and [the performance](../docs/performance.md).
+stand now, read [the architecture](../docs/architecture.md) and [the results](../docs/results.md).
 
 ## The job
 
@@ -12,6 +12,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the performance
 | [several-machines](several-machines.md) | Why is one machine not enough? |
 | [baseline](baseline.md) | How fast was the first version that worked? |
 | [first-round-results](first-round-results.md) | How fast was the first round's store on smooth traffic? |
+| [second-round-results](../docs/performance.md) | How fast was the second round's store on pipeline traffic, over loopback? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
 | [measuring-the-peak](measuring-the-peak.md) | How is the peak measured on one machine, with real links? |
 | [the-peak](the-peak.md) | Why was the tail worse than the bucket's at the peak, and which design cured it? |
