@@ -22,6 +22,27 @@ type durableFlags struct {
 	Network network.Config   `embed:""`
 }
 
+// durableStore is a catalog, and the bucket that it is known to belong to.
+type durableStore struct {
+	etcd    *etcdclient.Client
+	catalog *catalog.Catalog
+	bucket  backing.Bucket
+}
+
+// withStore connects to the store for as long as use runs.
+func (f durableFlags) withStore(ctx context.Context, use func(durableStore) error) error {
+	etcd, bucket, err := f.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	cat, err := f.catalogOf(ctx, etcd, bucket)
+	if err != nil {
+		return err
+	}
+	return use(durableStore{etcd: etcd, catalog: cat, bucket: bucket})
+}
+
 func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Bucket, error) {
 	nw, err := network.New(f.Network)
 	if err != nil {

@@ -7,11 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/bytesize"
-	"mayfly/internal/catalog"
 	"mayfly/internal/commitlog"
-	"mayfly/internal/etcdclient"
 	"mayfly/internal/garbage"
 )
 
@@ -49,22 +46,18 @@ Examples:
 }
 
 func (c *fsckCommand) Run(ctx context.Context, out io.Writer) error {
-	etcd, bucket, err := c.open(ctx)
-	if err != nil {
-		return err
-	}
-	defer etcd.Close()
-	cat, err := c.catalogOf(ctx, etcd, bucket)
-	if err != nil {
-		return err
-	}
+	return c.withStore(ctx, func(s durableStore) error { return c.check(ctx, s, out) })
+}
+
+func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) error {
 	var found findings
 	if !c.SkipRebuild {
-		if err := c.checkHistory(ctx, etcd, cat, bucket, &found); err != nil {
+		if err := c.checkHistory(ctx, s, &found); err != nil {
 			return err
 		}
 	}
-	found.Report, err = garbage.Audit(ctx, cat, bucket, time.Now().Add(-c.MinAge))
+	var err error
+	found.Report, err = garbage.Audit(ctx, s.catalog, s.bucket, time.Now().Add(-c.MinAge))
 	if err != nil {
 		return err
 	}
@@ -80,20 +73,20 @@ func (c *fsckCommand) Run(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-func (c *fsckCommand) checkHistory(ctx context.Context, etcd *etcdclient.Client, cat *catalog.Catalog, bucket backing.Bucket, found *findings) error {
-	proof, err := commitlog.Prove(ctx, cat, bucket)
+func (c *fsckCommand) checkHistory(ctx context.Context, s durableStore, found *findings) error {
+	proof, err := commitlog.Prove(ctx, s.catalog, s.bucket)
 	found.History = &proof
 	if err != nil || len(proof.Faults) == 0 || !c.Repair {
 		return err
 	}
 	// The bucket has been matched with the catalog, and the members append only to one that they have vetted.
-	members := commitlog.RemoteMembers{Client: etcd, Vetted: func() bool { return true }}
-	log := commitlog.New(commitlog.Config{Catalog: cat, Bucket: bucket, Members: members})
+	members := commitlog.RemoteMembers{Client: s.etcd, Vetted: func() bool { return true }}
+	log := commitlog.New(commitlog.Config{Catalog: s.catalog, Bucket: s.bucket, Members: members})
 	if err := log.Repair(ctx); err != nil {
 		return fmt.Errorf("repair: %w", err)
 	}
 	found.Repaired = true
-	proof, err = commitlog.Prove(ctx, cat, bucket)
+	proof, err = commitlog.Prove(ctx, s.catalog, s.bucket)
 	return err
 }
 

@@ -41,17 +41,12 @@ Example:
 }
 
 func (c *salvageCommand) Run(ctx context.Context, out io.Writer) error {
-	etcd, bucket, err := c.open(ctx)
-	if err != nil {
-		return err
-	}
-	defer etcd.Close()
-	cat, err := c.catalogOf(ctx, etcd, bucket)
-	if err != nil {
-		return err
-	}
+	return c.withStore(ctx, func(s durableStore) error { return c.salvage(ctx, s, out) })
+}
+
+func (c *salvageCommand) salvage(ctx context.Context, s durableStore, out io.Writer) error {
 	stuck := func() error {
-		obstacle, err := cat.Obstacle(ctx)
+		obstacle, err := s.catalog.Obstacle(ctx)
 		if err == nil && obstacle == "" {
 			return errors.New("no rebuild of this catalog is stuck; while it serves, mayfly fsck --repair mends the bucket without any loss")
 		}
@@ -60,7 +55,7 @@ func (c *salvageCommand) Run(ctx context.Context, out io.Writer) error {
 	if err := stuck(); err != nil {
 		return err
 	}
-	salvaged, err := commitlog.Salvage(ctx, bucket)
+	salvaged, err := commitlog.Salvage(ctx, s.bucket)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,18 @@ const (
 	leastGatewayMemory  = 256 << 20
 )
 
+// The shape of new data. journal/stripe-shape-and-linger.md compares the alternatives.
+const (
+	// chunkSize is the most object bytes in a chunk. Uploads of many stripes get larger ones.
+	chunkSize = 1 << 20
+	// spareParity is how many more parity chunks the first stripe of a new object gets, so
+	// that its reads begin sooner. See journal/before-the-first-byte.md.
+	spareParity = 4
+	// wideParts is how many parts of an upload get all the columns. Later ones get half as many,
+	// twice as large, and take half the invocations. See journal/fewer-invocations.md.
+	wideParts = 1
+)
+
 // Config is the flags of `mayfly gateway`.
 type Config struct {
 	Name         string        `required:"" help:"This gateway's name, unique in the cluster."`
@@ -82,11 +94,7 @@ type FunctionFlags struct {
 type TuningFlags struct {
 	MinInstances   int           `default:"0" help:"Instances kept warm even when idle."`
 	Stripe         Code          `default:"10+4" help:"Data and parity chunks in a stripe."`
-	SpareParity    uint8         `default:"4" help:"More parity chunks for the first stripe of a new object, so that its reads begin sooner. They take 5 % of the fleet at most."`
-	ChunkSize      bytesize.Size `default:"1MiB" help:"Most object bytes in a chunk. Uploads of many stripes get larger ones, up to 4MiB."`
-	WideParts      int           `default:"1" help:"Parts of an upload that get all the columns. Later ones get half as many, twice as large, and take half the invocations."`
 	Window         time.Duration `default:"60m" help:"How long data stays in memory after its last use."`
-	WindowSpan     time.Duration `default:"10m" help:"Width of one age group of instances."`
 	RecoveryReads  float64       `default:"3000" help:"Bucket requests a second that recovery may make, in the whole cluster."`
 	RecoverySource pool.Source   `default:"both" enum:"both,bucket,parity" help:"What lost chunks are rebuilt from: both, bucket or parity."`
 	SweepLimit     float64       `default:"0.1" help:"Share of the bucket's segments that a sweep may delete as orphans. Beyond it the sweep stops and alerts; 1 never stops it."`
@@ -117,12 +125,10 @@ func (c Config) check() error {
 		return errors.New("--memory-limit must be at least 256MiB")
 	case c.NetworkGbit <= 0:
 		return errors.New("--network-gbit must be above zero")
-	case t.ChunkSize < stripe.MaxCell || t.ChunkSize > stripe.MaxCell*stripe.MaxRows:
-		return errors.New("--chunk-size must be from 16KiB to 4MiB")
 	case t.SweepLimit <= 0 || t.SweepLimit > 1:
 		return errors.New("--sweep-limit must be above 0, and at most 1")
-	case t.TimeScale <= 0 || t.Window <= 0 || t.WindowSpan <= 0 || t.RecoveryReads <= 0:
-		return errors.New("--time-scale, --window, --window-span and --recovery-reads must be above zero")
+	case t.TimeScale <= 0 || t.Window <= 0 || t.RecoveryReads <= 0:
+		return errors.New("--time-scale, --window and --recovery-reads must be above zero")
 	}
 	return cmp.Or(
 		c.Links.RequireSecret(),
@@ -151,8 +157,8 @@ func (c Config) fleet() pool.Fleet {
 	t := c.Tuning
 	f := pool.Fleet{
 		MinInstances: t.MinInstances, MaxInstances: c.Functions.MaxInstances, InstanceMemory: int64(c.Functions.InstanceMemory),
-		Data: t.Stripe.Data, Parity: t.Stripe.Parity, Spare: int(t.SpareParity), TimeScale: t.TimeScale,
-		Window: t.Window, Span: t.WindowSpan, RecoveryReads: t.RecoveryReads, RecoverySource: t.RecoverySource,
+		Data: t.Stripe.Data, Parity: t.Stripe.Parity, Spare: spareParity, TimeScale: t.TimeScale,
+		Window: t.Window, Span: pool.DefaultSpan, RecoveryReads: t.RecoveryReads, RecoverySource: t.RecoverySource,
 	}
 	if slots, columns := f.MaxInstances/f.Shards(), f.Data+f.Parity; 0 < slots && slots < columns {
 		f.Data = max(1, slots*f.Data/columns)
@@ -162,7 +168,7 @@ func (c Config) fleet() pool.Fleet {
 }
 
 func (c Config) shape() stripe.Shape {
-	return stripe.Shape{Data: uint8(c.fleet().Data), Rows: uint16(c.Tuning.ChunkSize / stripe.MaxCell)}
+	return stripe.Shape{Data: uint8(c.fleet().Data), Rows: chunkSize / stripe.MaxCell}
 }
 
 // serverTLS is nil for plain HTTP.

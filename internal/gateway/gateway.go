@@ -169,7 +169,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Log: g.log,
 	})
 	g.tier = tier.New(tier.Config{
-		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: c.Tuning.WideParts,
+		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: wideParts,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
 		Peers: tier.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Background: &g.background, Log: g.log,
