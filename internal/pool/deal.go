@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"mayfly/internal/recent"
 	"mayfly/internal/stripe"
 	"mayfly/internal/wire"
 )
@@ -35,24 +36,17 @@ func (s *slotSet) has(in *instance) bool {
 // dealer remembers who has had a turn.
 type dealer struct {
 	round slotSet // the instances that have had their turn in this round
-	// The same for each recent object. When newer is full, older is forgotten.
-	newer, older map[stripe.ContentID]*slotSet
+	// The same for each recent object.
+	rounds recent.Map[stripe.ContentID, *slotSet]
 }
 
 // roundOf returns the instances that have had their turn at an object.
 func (d *dealer) roundOf(content stripe.ContentID) *slotSet {
-	if round := d.newer[content]; round != nil {
-		return round
-	}
-	round := d.older[content]
+	round := d.rounds.Get(content)
 	if round == nil {
 		round = &slotSet{}
 	}
-	if d.newer == nil || len(d.newer) >= objectsRemembered {
-		d.older = d.newer
-		d.newer = map[stripe.ContentID]*slotSet{}
-	}
-	d.newer[content] = round
+	d.rounds.Put(content, round, objectsRemembered)
 	return round
 }
 

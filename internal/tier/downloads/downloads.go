@@ -23,6 +23,7 @@ package downloads
 import (
 	"time"
 
+	"mayfly/internal/recent"
 	"mayfly/internal/stripe"
 )
 
@@ -59,8 +60,7 @@ type Range struct {
 // Tracker follows the downloads of one gateway. The zero value is ready. It is not safe
 // for concurrent use.
 type Tracker struct {
-	// When newer is full, older is forgotten.
-	newer, older map[key]*download
+	downloads recent.Map[key, *download]
 }
 
 type key struct {
@@ -87,7 +87,7 @@ func (t *Tracker) Note(now time.Time, r Range) (offsets []int64) {
 	}
 	k := key{r.Client, r.Content, r.Length}
 	number := r.Offset / r.Length
-	d := t.take(k)
+	d := t.downloads.Get(k)
 	var rounds int64
 	if d == nil || d.isOver(now, number) {
 		d = &download{began: now, first: number, furthest: number}
@@ -99,7 +99,7 @@ func (t *Tracker) Note(now time.Time, r Range) (offsets []int64) {
 		rounds = d.roundsAhead(now)
 	}
 	d.latest = now
-	t.newer[k] = d
+	t.downloads.Put(k, d, remembered)
 
 	last := number + min(rounds*perRound, mostAhead/r.Length)
 	named := &d.named[number%perRound]
@@ -108,19 +108,6 @@ func (t *Tracker) Note(now time.Time, r Range) (offsets []int64) {
 		*named = next
 	}
 	return offsets
-}
-
-// take returns a download or nil, and leaves room for it in t.newer.
-func (t *Tracker) take(k key) *download {
-	if d := t.newer[k]; d != nil {
-		return d
-	}
-	d := t.older[k]
-	if t.newer == nil || len(t.newer) >= remembered {
-		t.older = t.newer
-		t.newer = map[key]*download{}
-	}
-	return d
 }
 
 // isOver reports whether a range belongs to a new download of the same object.
