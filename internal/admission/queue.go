@@ -92,6 +92,25 @@ func (j *job) compare(other *job) int {
 }
 
 // queue decides who gets memory, and whose turn it is. It does no I/O and reads no clock.
+//
+// The problem: when the bucket is slower than the writers, taking their stripes in order of
+// arrival advances every upload a little and finishes none. The clients time out, and all
+// that the bucket took from them is wasted. So a client's older job goes before its newer ones.
+//
+// Each stripe has a Pass, which goes through these states:
+//
+//  1. Waiting for memory, in the line called room.
+//  2. Being received from its sender.
+//  3. Waiting for a turn, in the line called turns. The limiter says how many bytes may have one.
+//  4. Uploading, and then holding its memory until its writer lets go.
+//
+// Order in the line is not enough, because an old job is often not in it: its next stripe is
+// still being received. So a job that has begun also reserves the turns that it will soon want.
+//
+// For example, a slow bucket has room for 40 MB at once, and one client sends objects A and B in
+// stripes of 10 MB. A is uploading one stripe, and has reserved 30 MB more. B's first stripe is
+// ready, but waits until A needs less. So A is acknowledged early, and is not lost if B has to
+// be refused. See journal/admission-control.md.
 type queue struct {
 	memory int64
 	window window

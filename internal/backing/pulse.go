@@ -92,9 +92,17 @@ func (p *pulse) judge(now time.Time, f *flight) (probe bool, err error) {
 	return probe, nil
 }
 
-// excuses reports whether a slow server would explain a request's silence. It does not
-// if a later upload of like size was quick, or the last was and no other is in the way.
-// A smaller one counts once its speed would have carried this one several times over.
+// excuses reports whether a silent upload should be given more time.
+//
+// A slow bucket and a hung connection look alike, so we compare with the most recent
+// upload that finished quickly. This one is hung if both of these hold:
+//
+//  1. The quick upload is comparable: it was at least half this size, or at its rate
+//     this one would have finished four times by now.
+//  2. It shows how the bucket is doing now: it started after this one, or it was the
+//     last to finish and no other large upload is running.
+//
+// A small request is never given more time. See journal/bucket-client.md.
 func (p *pulse) excuses(f *flight, idle time.Duration) bool {
 	overtaken := p.quick.began.Sub(f.began) > p.stall/16
 	alone := p.uploads == 1 && p.lastQuick

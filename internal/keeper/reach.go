@@ -27,6 +27,13 @@ var errOwnerSilent = errors.New("the shard's owner does not answer")
 
 // reach tells quickly that another gateway has stopped answering, and remembers it
 // until it answers again. So one call pays for finding out, and the rest fail at once.
+//
+// A call may be slow for good reason, so a slow call only makes its gateway a suspect, and
+// a suspect is pinged. An answer clears it. Without one, calls to it end at their silence limit.
+//
+// For example, a shard's owner is paused. A read's call to it is 25 ms old when the first ping
+// goes out. 75 ms later the call is ended, and the read turns to the bucket. Later reads do so
+// without calling, until a ping is answered.
 type reach struct {
 	k *Keeper
 

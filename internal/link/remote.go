@@ -18,6 +18,23 @@ const (
 )
 
 // remote is one copy of one function, as this gateway knows it.
+//
+// The problem: an instance runs only during an invocation, and a function takes one
+// invocation at a time. Many reads on this gateway may want it at once, and another gateway
+// may have it awake already. So the gateway sends a hold on the instance's socket, which asks it
+// to stay awake, and invokes it as well. Whoever's invocation wakes it, it confirms the hold.
+//
+// A remote is in one of these states:
+//
+//  1. Unwanted. There is no shift.
+//  2. Waking. A shift has begun, and its hold is unconfirmed. The waker says when to invoke.
+//  3. Awake. The hold is confirmed. When the last user leaves, a release lets the instance sleep.
+//  4. Failed. For failureTTL, new users get the same error at once. Only a probe tries again.
+//  5. Retired. Another copy has the slot, and this one is never used again.
+//
+// For example, read A wants a sleeping instance, so a shift begins with a hold and an invocation.
+// Read B comes 2 ms later, and joins the same shift. The instance wakes and confirms, and both reads
+// make their calls. A leaves, and then B, which sends the release. One invocation has served both.
 type remote struct {
 	hub  *Hub
 	slot wire.Slot

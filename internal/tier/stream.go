@@ -31,9 +31,24 @@ const (
 	lead = 250 * time.Millisecond
 )
 
-// Stream is a range of an object, fetched in a bounded window ahead of its
-// reader. Instances are awake only while a fetch runs, however slow the reader.
-// It is for one goroutine. This file fills the window, and deliver.go empties it.
+// Stream is a range of an object on its way to one client. It is for one goroutine.
+//
+// The problem: a client should never wait for the next stripe, so stripes must be fetched
+// before it asks. But what is fetched early takes memory that all readers share, and is
+// wasted if the client hangs up. So a stream fetches about as much as its client takes in a
+// quarter of a second, within its share of the gateway's memory (see readAheadSize).
+//
+// The offsets start, given, fetched and end cut the range into three:
+//
+//  1. Given. The client has had these bytes, and their memory is free again.
+//  2. Ahead. These are in pieces that have arrived or are being fetched. Other streams
+//     may hold the same pieces. This file adds to them, and deliver.go sends them.
+//  3. The rest, which nobody has asked for yet.
+//
+// For example, a client reads 1 GB at 200 MB/s. At first its speed is unknown, so the stream
+// fetches 128 MiB ahead, if memory allows. Then it settles at 50 MB ahead, and begins one more
+// stripe whenever the client has had one. Instances are awake only while a fetch runs,
+// however slow the client is.
 type Stream struct {
 	tier  *Tier
 	ctx   context.Context
