@@ -75,7 +75,8 @@ func (c *statCommand) Run(ctx context.Context, out io.Writer) error {
 
 func (s *selection) do(ctx context.Context, out io.Writer, request residency.Request) (r residency.Result, err error) {
 	path, ok := strings.CutPrefix(s.Target, "s3://")
-	if request.Bucket, request.Prefix, _ = strings.Cut(path, "/"); !ok || request.Bucket == "" {
+	request.Bucket, request.Prefix, _ = strings.Cut(path, "/")
+	if !ok || request.Bucket == "" {
 		return r, fmt.Errorf("%q is not of the form s3://BUCKET/PREFIX", s.Target)
 	}
 	line := newProgressLine()

@@ -142,7 +142,8 @@ func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
 		j = &job{client: client, number: g.lastJob}
 		g.jobs[jobName] = j
 	}
-	j.open, j.writers = j.open+1, j.writers+1
+	j.open++
+	j.writers++
 	w := &Writer{gate: g, jobName: jobName, job: j, refusals: j.refusals}
 	g.queue.expect(w, size)
 	return w
@@ -161,7 +162,8 @@ func (w *Writer) Close() {
 	time.AfterFunc(jobMemory, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if w.job.writers--; w.job.writers == 0 {
+		w.job.writers--
+		if w.job.writers == 0 {
 			delete(g.jobs, w.jobName)
 		}
 	})

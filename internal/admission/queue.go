@@ -27,7 +27,8 @@ const (
 type shares map[string]int64
 
 func (s shares) add(client string, bytes int64) {
-	if s[client] += bytes; s[client] == 0 {
+	s[client] += bytes
+	if s[client] == 0 {
 		delete(s, client)
 	}
 }
@@ -163,7 +164,8 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 		q.turns.use(p, p.size)
 		q.window.start(now)
 		q.hold(p, p.size, false)
-		p.began, p.writer.job.begun = now, true
+		p.began = now
+		p.writer.job.begun = true
 		q.expect(p.writer, -p.size)
 		granted = append(granted, p)
 	}

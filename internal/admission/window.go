@@ -45,9 +45,11 @@ func (w *window) end(now, began time.Time, size int64) {
 	if took > horizon { // slow uploads end in a crowd, which is no sign of speed
 		size = int64(float64(size) * horizon.Seconds() / took.Seconds())
 	}
-	w.recent, w.delivered = append(w.recent, delivery{now, size}), w.delivered+size
+	w.recent = append(w.recent, delivery{now, size})
+	w.delivered += size
 	w.round = min(horizon, max(took*5/4, w.round*7/8))
-	if w.slowUntil = now; took > horizon {
+	w.slowUntil = now
+	if took > horizon {
 		w.slowUntil = now.Add(slowFor)
 	}
 }

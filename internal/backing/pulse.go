@@ -62,13 +62,15 @@ func (p *pulse) end(now time.Time, f *flight, answered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if answered {
-		p.heard, p.silentSince = now, time.Time{}
+		p.heard = now
+		p.silentSince = time.Time{}
 	}
 	if !f.large() {
 		return
 	}
 	p.uploads--
-	if p.lastQuick = answered && now.Sub(f.began) < p.stall/4; p.lastQuick {
+	p.lastQuick = answered && now.Sub(f.began) < p.stall/4
+	if p.lastQuick {
 		p.quick, p.quickTook = *f, now.Sub(f.began)
 	}
 }

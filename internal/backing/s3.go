@@ -51,7 +51,8 @@ func NewS3(c Config) *S3 {
 		ContinueHeaderThresholdBytes: -1,
 	}
 	if c.Endpoint != "" {
-		options.BaseEndpoint, options.UsePathStyle = &c.Endpoint, true
+		options.BaseEndpoint = &c.Endpoint
+		options.UsePathStyle = true
 	}
 	b.client = s3.New(options)
 	b.presigner = s3.NewPresignClient(b.client)

@@ -101,7 +101,8 @@ func merge(pages []Page) (merged Page) {
 			return Page{More: true}
 		}
 		last, _ := slices.BinarySearchFunc(merged.Entries, page.Entries[len(page.Entries)-1], byKey)
-		keep, merged.More = min(keep, last+1), true
+		keep = min(keep, last+1)
+		merged.More = true
 	}
 	return Page{Entries: merged.Entries[:keep], More: merged.More || keep < len(merged.Entries)}
 }

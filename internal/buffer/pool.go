@@ -53,7 +53,9 @@ func (p *Pool) pop(s *shelf) []byte {
 	last := len(s.slices) - 1
 	b := s.slices[last]
 	s.slices[last] = nil
-	s.slices, s.unused, p.idle = s.slices[:last], min(s.unused, last), p.idle-int64(cap(b))
+	s.slices = s.slices[:last]
+	s.unused = min(s.unused, last)
+	p.idle -= int64(cap(b))
 	return b
 }
 
@@ -106,7 +108,8 @@ func (p *Pool) trim() {
 		s.slices = append([][]byte(nil), s.slices[s.unused:]...)
 		s.unused = len(s.slices)
 	}
-	if p.trimming = p.idle > 0; p.trimming {
+	p.trimming = p.idle > 0
+	if p.trimming {
 		time.AfterFunc(keep, p.trim)
 	}
 }

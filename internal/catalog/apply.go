@@ -109,7 +109,10 @@ func (a *applier) flush() error {
 
 	a.absorbBatch()
 	clear(a.pending)
-	a.writes, a.clears, a.released, a.size = map[string][]byte{}, nil, nil, 0
+	a.writes = map[string][]byte{}
+	a.clears = nil
+	a.released = nil
+	a.size = 0
 	return nil
 }
 

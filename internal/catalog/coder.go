@@ -144,7 +144,8 @@ func (c *coder) time(p *time.Time) {
 		ms := p.UnixMilli()
 		v = uint64(ms<<1^ms>>63) + 1
 	}
-	if v = c.value(v); c.reading && v > 0 {
+	v = c.value(v)
+	if c.reading && v > 0 {
 		*p = time.UnixMilli(int64((v-1)>>1) ^ -int64((v-1)&1)).UTC()
 	}
 }
@@ -254,7 +255,8 @@ func list[T any](c *coder, p *[]T, code func(*coder, *T)) {
 
 func optional[T any](c *coder, p **T, code func(*coder, *T)) {
 	present := *p != nil
-	if c.flag(&present); present {
+	c.flag(&present)
+	if present {
 		set(c, p, new(T))
 		code(c, *p)
 	}

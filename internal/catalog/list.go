@@ -67,18 +67,24 @@ func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q 
 			}
 		}
 		if len(page.Items)+len(page.Prefixes) == limit {
-			page.Truncated, page.Next, page.NextUpload = true, last, lastUpload
+			page.Truncated = true
+			page.Next = last
+			page.NextUpload = lastUpload
 			break
 		}
 		if grouped {
-			page.Prefixes, last, lastUpload = append(page.Prefixes, group), group, ""
+			page.Prefixes = append(page.Prefixes, group)
+			last = group
+			lastUpload = ""
 			continue
 		}
 		item, err := l.item(name, p.Value)
 		if err != nil {
 			return page, err
 		}
-		page.Items, last, lastUpload = append(page.Items, item), name, upload
+		page.Items = append(page.Items, item)
+		last = name
+		lastUpload = upload
 	}
 	return page, keys.close(ctx)
 }
@@ -137,7 +143,8 @@ func (c *cursor) seek(key string) {
 	if skipped > 0 && skipped == len(c.fetched) {
 		c.page = skipPage
 	}
-	c.fetched, c.rest.From = c.fetched[skipped:], max(c.rest.From, key)
+	c.fetched = c.fetched[skipped:]
+	c.rest.From = max(c.rest.From, key)
 }
 
 // close reports whether what the cursor gave can be believed. A revision means

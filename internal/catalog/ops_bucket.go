@@ -17,7 +17,8 @@ func (o CreateBucket) apply(s *state) error {
 	case !s.empty(uploadsOf(o.Bucket.Name)):
 		return object.ErrUploadsRemain
 	}
-	o.Bucket.Incarnation, o.Bucket.Stamp = s.head.Stamp, s.head.Stamp
+	o.Bucket.Incarnation = s.head.Stamp
+	o.Bucket.Stamp = s.head.Stamp
 	return s.store(BucketRecord(o.Bucket))
 }
 

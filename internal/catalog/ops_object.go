@@ -102,9 +102,11 @@ func (o Copy) apply(s *state) error {
 		return err
 	}
 	given := o.Source.Attributes
-	v.Modified, v.ACL = o.Time, given.ACL
+	v.Modified = o.Time
+	v.ACL = given.ACL
 	if o.Source.ReplaceMetadata {
-		v.Headers, v.Metadata = given.Headers, given.Metadata
+		v.Headers = given.Headers
+		v.Metadata = given.Metadata
 	}
 	if o.Source.ReplaceTags {
 		v.Tags = given.Tags
@@ -156,7 +158,8 @@ func (o SetObject) apply(s *state) error {
 	}
 	change(&v.ACL, o.Settings.ACL)
 	change(&v.Tags, o.Settings.Tags)
-	v.Key, v.Stamp = o.Key, s.head.Stamp
+	v.Key = o.Key
+	v.Stamp = s.head.Stamp
 	return s.store(VersionRecord(o.Bucket.Name, *v))
 }
 

@@ -53,7 +53,8 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !asked.Before(c.seenAt) {
-		c.seen, c.seenAt = head.Number, asked
+		c.seen = head.Number
+		c.seenAt = asked
 	}
 	return &Snapshot{Head: head, catalog: c, revision: revision}, values[:len(keys)], nil
 }

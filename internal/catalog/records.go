@@ -142,7 +142,8 @@ func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]ob
 	if n > 0 && (*p)[n-1].Number == n && slices.EqualFunc(*p, blobs, func(p object.Part, b stripe.Blob) bool { return p.Size == b.Size }) {
 		n = likeBlobs
 	}
-	switch n = c.count(n, likeBlobs); {
+	n = c.count(n, likeBlobs)
+	switch {
 	case n == 0:
 		return
 	case n < likeBlobs:
@@ -160,7 +161,8 @@ func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]ob
 		}
 	}
 	summed := slices.ContainsFunc(*p, func(part object.Part) bool { return part.Checksum.Value != "" })
-	if c.flag(&summed); summed {
+	c.flag(&summed)
+	if summed {
 		for i := range *p {
 			c.hash(&(*p)[i].Checksum.Value)
 			set(c, &(*p)[i].Checksum.Algorithm, algorithm)

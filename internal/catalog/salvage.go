@@ -138,7 +138,8 @@ func (r *Salvager) Apply(ctx context.Context, e Entry, mayBeVoid bool) error {
 			return err
 		}
 	}
-	a.head.Number, a.head.Hash = e.Number, e.Hash
+	a.head.Number = e.Number
+	a.head.Hash = e.Hash
 	err := a.flush()
 	r.head = a.head
 	return err
@@ -251,7 +252,8 @@ func (r *Salvager) recount(ctx context.Context) error {
 		return err
 	}
 	head, versions := s.Head, map[stripe.ContentID]int{}
-	head.Objects, head.Bytes = 0, 0
+	head.Objects = 0
+	head.Bytes = 0
 	err = visitAll(ctx, s, versionKeys, skimVersion, func(v object.Version) error {
 		head.Objects++
 		head.Bytes += v.Size

@@ -303,7 +303,8 @@ func (r *Salvager) noteDropped(op Op, released []stripe.Blob) {
 	case Complete:
 		named = o.Version.Blobs
 	case DropUpload:
-		bucket.Name, key = o.Bucket, o.Key
+		bucket.Name = o.Bucket
+		key = o.Key
 	}
 	for _, b := range slices.Concat(released, named) {
 		r.dropped = append(r.dropped, Dropped{bucket.Name, key, b})

@@ -190,21 +190,26 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			}
 			applying = a.land(ctx, p.head, p.arrived())
 		case done := <-applying:
-			if applying = nil; done.err != nil {
+			applying = nil
+			if done.err != nil {
 				return done.err
 			}
 			p.flights = p.flights[done.head.Number-p.head.Number:]
-			p.head, p.depth, p.won = done.head, a.depth, true
+			p.head = done.head
+			p.depth = a.depth
+			p.won = true
 		}
 	}
 }
 
 func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) {
 	f := &flight{requests: requests, landed: make(chan struct{})}
-	f.entry.Number, f.entry.Previous = p.head.Number+1, p.head.Hash
+	f.entry.Number = p.head.Number + 1
+	f.entry.Previous = p.head.Hash
 	if n := len(p.flights); n > 0 {
 		last := p.flights[n-1].entry
-		f.entry.Number, f.entry.Previous = last.Number+1, last.Hash
+		f.entry.Number = last.Number + 1
+		f.entry.Previous = last.Hash
 	}
 	for _, r := range requests {
 		f.entry.Commands = append(f.entry.Commands, r.Command)
@@ -276,9 +281,11 @@ func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head
 		if err != nil {
 			return head, err
 		}
-		if more = len(entries) > a.depth; len(entries) > 0 {
+		more = len(entries) > a.depth
+		if len(entries) > 0 {
 			applied, err := a.apply(ctx, head, entries)
-			if head = applied.Head; err != nil {
+			head = applied.Head
+			if err != nil {
 				return head, errors.Join(err, a.collectReceipts(ctx))
 			}
 		}

@@ -117,7 +117,8 @@ func (m *manifest) writeParts(ctx context.Context, bucket backing.Bucket, record
 	var part []byte
 	upload := func() {
 		key, plain := m.partKey(m.Parts), part
-		m.Parts, part = m.Parts+1, nil
+		m.Parts++
+		part = nil
 		uploads.Go(func() error {
 			packed := compress(plain)
 			if err := bucket.Put(ctx, key, packed); err != nil {
@@ -127,7 +128,8 @@ func (m *manifest) writeParts(ctx context.Context, bucket backing.Bucket, record
 		})
 	}
 	err := records(ctx, func(p catalog.Pair) error {
-		if part = appendField(appendField(part, []byte(p.Key)), p.Value); len(part) >= partSize {
+		part = appendField(appendField(part, []byte(p.Key)), p.Value)
+		if len(part) >= partSize {
 			upload()
 		}
 		return ctx.Err()
@@ -223,7 +225,8 @@ func parsePart(packed []byte) ([]catalog.Pair, error) {
 		if !ok {
 			return nil, errors.New("malformed checkpoint part")
 		}
-		records, part = append(records, catalog.Pair{Key: string(key), Value: value}), rest
+		records = append(records, catalog.Pair{Key: string(key), Value: value})
+		part = rest
 	}
 	return records, nil
 }

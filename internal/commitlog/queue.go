@@ -118,9 +118,11 @@ func (q *queue) take(count, size int) []request {
 	for len(q.requests) > 0 && len(taken) < count && size > 0 {
 		r := q.requests[0]
 		q.requests[0] = request{}
-		q.requests, q.size = q.requests[1:], q.size-r.size
+		q.requests = q.requests[1:]
+		q.size -= r.size
 		if r.caller.Err() == nil {
-			taken, size = append(taken, r), size-r.size
+			taken = append(taken, r)
+			size -= r.size
 		}
 	}
 	return taken

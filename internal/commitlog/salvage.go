@@ -80,8 +80,10 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []
 		return nil, err
 	}
 	head := s.salvager.Head()
-	s.Objects, s.Bytes = head.Objects, head.Bytes
-	s.Doubts, s.Ownerless = findings.Doubts, findings.Ownerless
+	s.Objects = head.Objects
+	s.Bytes = head.Bytes
+	s.Doubts = findings.Doubts
+	s.Ownerless = findings.Ownerless
 	s.Discarded, err = stillStored(ctx, bucket, findings.Dropped)
 	return s, err
 }
@@ -203,7 +205,8 @@ func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mar
 	case s.number == head.Number && (head.Number == 0 || head.Hash != catalog.Hash{}):
 		anchor = mark{head.Number, head.Hash} // there is no gap, and no manifest was guessed
 	default:
-		anchor, guessed = endOfLongestChain(run), true
+		anchor = endOfLongestChain(run)
+		guessed = true
 	}
 	counted := anchor.chainThrough(run)
 	mayBeVoid := guessed && len(counted) <= defaultDepth

@@ -110,7 +110,8 @@ func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end 
 		}
 		var keys []string
 		for _, e := range page.Entries {
-			if after = e.Key; e.Key < end {
+			after = e.Key
+			if e.Key < end {
 				keys = append(keys, e.Key)
 			}
 		}

@@ -104,7 +104,8 @@ func (r *router) passed(p proof) {
 		r.spare = proof{}
 	}
 	ended, end := context.WithCancel(r.closed)
-	r.current, r.latest = &route{conn: p.conn, ended: ended, end: end}, p
+	r.current = &route{conn: p.conn, ended: ended, end: end}
+	r.latest = p
 }
 
 // drop stops using a connection that is about to be closed.
@@ -116,7 +117,8 @@ func (r *router) drop(conn *grpc.ClientConn) {
 	}
 	if r.current != nil && r.current.conn == conn {
 		r.current.end()
-		r.current, r.found = nil, make(chan struct{})
+		r.current = nil
+		r.found = make(chan struct{})
 	}
 }
 

@@ -90,12 +90,15 @@ func (l *link) admit(h wire.Header) (current bool) {
 		in.woken.Wait()
 	}
 	in.raise(h.Generation)
-	l.greeted, l.active = true, time.Now()
+	l.greeted = true
+	l.active = time.Now()
 	switch h.Kind {
 	case wire.KindHold:
-		l.hold, l.held = h.Call, true
+		l.hold = h.Call
+		l.held = true
 	case wire.KindRelease:
-		l.hold, l.held = h.Call, false
+		l.hold = h.Call
+		l.held = false
 		if !in.held() {
 			in.demand.Rest(l.active)
 		}

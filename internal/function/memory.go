@@ -126,7 +126,8 @@ func (m *memory) slices(e *entry, offset, length int) (runs [][]byte) {
 		}
 		n = min(n, length)
 		runs = append(runs, m.arena[start:start+n])
-		offset, length = offset+n, length-n
+		offset += n
+		length -= n
 	}
 	return runs
 }
@@ -140,7 +141,8 @@ func (m *memory) remove(id stripe.ChunkID) {
 }
 
 func (m *memory) unuse(e *entry) {
-	if e.users--; e.users > 0 {
+	e.users--
+	if e.users > 0 {
 		return
 	}
 	for _, b := range e.blocks {

@@ -156,7 +156,8 @@ func (r *Report) check(owner Damage, blobs []stripe.Blob, books ledger) {
 	if owner.Missing == 0 {
 		return
 	}
-	if r.DamagedCount++; len(r.Damaged) < maxListed {
+	r.DamagedCount++
+	if len(r.Damaged) < maxListed {
 		r.Damaged = append(r.Damaged, owner)
 	}
 }

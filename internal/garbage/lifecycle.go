@@ -127,7 +127,8 @@ type batch struct {
 }
 
 func (b *batch) add(ctx context.Context, op catalog.Op) error {
-	if b.ops = append(b.ops, op); len(b.ops) < batchOps {
+	b.ops = append(b.ops, op)
+	if len(b.ops) < batchOps {
 		return nil
 	}
 	return b.flush(ctx)

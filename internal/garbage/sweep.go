@@ -117,11 +117,13 @@ func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
 	scanned, listed := time.Now(), 0
 	found, segments, enough := suspects{}, 0, errors.New("enough for one sweep")
 	err = walkSegments(ctx, c.cfg.Bucket, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
-		if listed++; e.Modified.After(cutoff) || named.mayHave(a) {
+		listed++
+		if e.Modified.After(cutoff) || named.mayHave(a) {
 			return nil
 		}
 		found[a] = append(found[a], e.Key)
-		if segments++; segments >= maxSuspects {
+		segments++
+		if segments >= maxSuspects {
 			return enough
 		}
 		return nil

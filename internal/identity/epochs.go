@@ -100,7 +100,9 @@ func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 // Claim stores a charter as the successor of e.Last, and fails if that has one already.
 // A claim that fails, or is never used, only leaves a gap in the numbers.
 func (e Epochs) Claim(ctx context.Context, bucket backing.Bucket, charter Charter) (*Charter, error) {
-	charter.Format, charter.Store, charter.Epoch = storeFormat, e.Last.Store, e.Last.Epoch+1
+	charter.Format = storeFormat
+	charter.Store = e.Last.Store
+	charter.Epoch = e.Last.Epoch + 1
 	if charter.Store == "" {
 		charter.Store = rand.Text()
 	}

@@ -153,7 +153,8 @@ func (s *shard) findHolders(ctx context.Context, r locateRequest) (loc tier.Loca
 			unsure = len(loc.Holders) < int(r.Stripe.Data) && p.Inheriting()
 		})
 	}
-	if look(r.Peek); !unsure {
+	look(r.Peek)
+	if !unsure {
 		return loc, nil
 	}
 	// The directory is still being rebuilt. If the last owner lives, it knows.

@@ -18,7 +18,8 @@ type lag struct {
 
 // answered notes a ping that came back.
 func (l *lag) answered(now time.Time, took time.Duration) {
-	l.worst, l.at = max(l.recent(now), took), now
+	l.worst = max(l.recent(now), took)
+	l.at = now
 }
 
 // stretch returns how long a ping may go unanswered, given what a calm link allows.

@@ -114,8 +114,10 @@ func (o *outbox) next() []note {
 	defer o.mu.Unlock()
 	n := min(len(o.notes), maxBatch)
 	batch := o.notes[:n]
-	if o.notes = o.notes[n:]; n == 0 {
-		o.notes, o.sending = nil, false
+	o.notes = o.notes[n:]
+	if n == 0 {
+		o.notes = nil
+		o.sending = false
 	}
 	return batch
 }

@@ -48,7 +48,8 @@ func (k *Keeper) perform(ctx context.Context, a pool.Action) (r pool.Result) {
 	case pool.Restore:
 		err = k.restore(ctx, a)
 	}
-	if r.Outcome = outcome(err); err != nil {
+	r.Outcome = outcome(err)
+	if err != nil {
 		k.cfg.Log.Debug("pool action failed", "action", a.Kind, "instance", a.Instance, "error", err)
 	}
 	return r

@@ -125,6 +125,7 @@ func (r *reach) ping(address string, d *doubt) bool {
 	if refused && !d.refused {
 		r.k.replan()
 	}
-	d.failed, d.refused = true, refused
+	d.failed = true
+	d.refused = refused
 	return true
 }

@@ -120,14 +120,16 @@ func (s *shard) record() {
 		}
 		sharers, err := s.k.ledger.save(s.ctx, s.index, s.claim, legacy, recovering)
 		if err != nil {
-			if saved = nil; errors.Is(err, errClaimLost) {
+			saved = nil
+			if errors.Is(err, errClaimLost) {
 				s.k.replan()
 			}
 			continue
 		}
 		saved = &legacy
 		s.with(func(p *pool.Pool, now time.Duration) {
-			if s.flagged = (time.Time{}); recovering {
+			s.flagged = (time.Time{})
+			if recovering {
 				s.flagged = time.Now()
 			} else {
 				sharers = len(s.k.shards)

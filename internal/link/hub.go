@@ -191,7 +191,8 @@ func (h *Hub) learn(inst wire.Instance) *remote {
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch r = h.remotes[inst.Slot]; {
+	r = h.remotes[inst.Slot]
+	switch {
 	case r == nil:
 	case r.boot == inst.Boot:
 		r.raise(inst.Generation)

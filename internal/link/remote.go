@@ -81,7 +81,8 @@ func (r *remote) raise(g wire.Generation) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if g.Compare(r.generation) > 0 {
-		r.generation, r.failure = g, nil
+		r.generation = g
+		r.failure = nil
 	}
 }
 
@@ -168,7 +169,8 @@ func (r *remote) leave(s *shift) {
 
 func (r *remote) endShift(err error) {
 	s := r.shift
-	r.shift, s.err = nil, err
+	r.shift = nil
+	s.err = err
 	if s.started.IsZero() {
 		close(s.ready)
 	}
@@ -176,7 +178,8 @@ func (r *remote) endShift(err error) {
 }
 
 func (r *remote) fail(err error) {
-	r.failure, r.failedAt = err, time.Now()
+	r.failure = err
+	r.failedAt = time.Now()
 	if r.shift != nil {
 		r.endShift(err)
 	}

@@ -110,7 +110,8 @@ func (s *Session) send(h wire.Header, meta []byte, c *call) {
 	}
 	sock.lastCall++
 	h.Call, sock.calls[sock.lastCall], c.socket = sock.lastCall, c, sock
-	if c.id, c.head = h.Call, h.Encode(meta); c.body == nil {
+	c.id, c.head = h.Call, h.Encode(meta)
+	if c.body == nil {
 		sock.sendSmall(c.head)
 	} else {
 		sock.sendPut(c)

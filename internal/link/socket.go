@@ -46,7 +46,9 @@ func (r *remote) serve(conn net.Conn) {
 		if r.socket != nil {
 			r.socket.close(ErrSilent)
 		}
-		r.socket, r.hungUp, r.failure = s, false, nil
+		r.socket = s
+		r.hungUp = false
+		r.failure = nil
 		if r.shift != nil {
 			r.sendHold()
 		} else {
@@ -147,7 +149,8 @@ func (r *remote) write(s *socket) {
 		s.small = nil
 		var put *call
 		if len(s.puts) > 0 {
-			put, s.puts = s.puts[0], s.puts[1:]
+			put = s.puts[0]
+			s.puts = s.puts[1:]
 			frames = append(append(frames, put.head), put.body...)
 		}
 		r.mu.Unlock()

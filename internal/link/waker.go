@@ -60,7 +60,9 @@ func (w *waker) next(now time.Time, invoking, calling bool) (wakeAction, time.Ti
 		if due := w.heard.Add(quietPing); now.Before(due) {
 			return wait, due
 		}
-		w.confirmed, w.invokeAt, w.retry = false, now.Add(firstRetry), refusedRetry
+		w.confirmed = false
+		w.invokeAt = now.Add(firstRetry)
+		w.retry = refusedRetry
 		return ping, now
 	}
 	deadline := w.heard.Add(silence)
@@ -104,7 +106,8 @@ func (w *waker) returned(now time.Time, outcome error) (again bool, err error) {
 		w.limited = true
 		return false, nil
 	case errors.Is(outcome, ErrBusy), w.confirmed && undelivered(outcome):
-		w.invokeAt, w.retry = now.Add(w.retry), min(2*w.retry, lastRetry)
+		w.invokeAt = now.Add(w.retry)
+		w.retry = min(2*w.retry, lastRetry)
 		return false, nil
 	case errors.Is(outcome, errOtherCopy):
 		w.invokeAt = now

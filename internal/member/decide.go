@@ -99,7 +99,8 @@ func (d *decider) bestLed(all []Status) *Status {
 	var best *Status
 	for i, s := range all {
 		if s.Led && s.Epoch >= d.served {
-			best, d.served = &all[i], s.Epoch
+			best = &all[i]
+			d.served = s.Epoch
 		}
 	}
 	return best
@@ -145,7 +146,8 @@ func (d *decider) endured(t trouble, elapsed time.Duration) bool {
 	if t == d.trouble {
 		d.lasted += elapsed
 	} else {
-		d.trouble, d.lasted = t, 0
+		d.trouble = t
+		d.lasted = 0
 	}
 	return d.lasted >= t.patience
 }

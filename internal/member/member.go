@@ -159,7 +159,8 @@ func (m *Member) Status() Status {
 	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load(), Store: *m.store.Load()}
 	s.BucketTrouble = *m.bucketTrouble.Load()
 	if l := m.life.Load(); l != nil && !l.over() {
-		s.Epoch, s.Charter = l.epoch, l.charter
+		s.Epoch = l.epoch
+		s.Charter = l.charter
 		s.Voter, s.Led = l.standing()
 	}
 	return s

@@ -61,7 +61,9 @@ func (m *Member) serverConfig(id credentials, log *slog.Logger) config.ServerCon
 	defaults := embed.NewConfig()
 	tls := transport.TLSInfo{LocalAddr: m.cfg.SourceAddress}
 	if m.files != (network.Files{}) {
-		tls.TrustedCAFile, tls.CertFile, tls.KeyFile = m.files.CA, m.files.Cert, m.files.Key
+		tls.TrustedCAFile = m.files.CA
+		tls.CertFile = m.files.Cert
+		tls.KeyFile = m.files.Key
 		tls.ServerName = network.ServerName
 	}
 	return config.ServerConfig{

@@ -12,7 +12,8 @@ import (
 // ServeHTTP runs a server for small control requests until ctx ends, with
 // limits on what a stranger can make it hold.
 func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server, log *slog.Logger) error {
-	server.ReadHeaderTimeout, server.MaxHeaderBytes = 5*time.Second, 16<<10
+	server.ReadHeaderTimeout = 5 * time.Second
+	server.MaxHeaderBytes = 16 << 10
 	server.ErrorLog = slog.NewLogLogger(log.Handler(), slog.LevelDebug)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -51,7 +51,8 @@ func New(c Config, advertised ...string) (*Network, error) {
 		if ip == nil {
 			return nil, fmt.Errorf("--source-address %q is not an IP address", c.SourceAddress)
 		}
-		n.dialer.LocalAddr, n.dialer.Control = &net.TCPAddr{IP: ip}, choosePortLate
+		n.dialer.LocalAddr = &net.TCPAddr{IP: ip}
+		n.dialer.Control = choosePortLate
 	}
 	if !c.InternalTLS {
 		return n, nil

@@ -37,8 +37,10 @@ func newIdentity(secret string, addresses []string) (*identity, error) {
 	}
 	caKey := ed25519.NewKeyFromSeed(seed)
 	ca := template("Mayfly cluster")
-	ca.SerialNumber, ca.KeyUsage = big.NewInt(1), x509.KeyUsageCertSign
-	ca.IsCA, ca.BasicConstraintsValid = true, true
+	ca.SerialNumber = big.NewInt(1)
+	ca.KeyUsage = x509.KeyUsageCertSign
+	ca.IsCA = true
+	ca.BasicConstraintsValid = true
 
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {

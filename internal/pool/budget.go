@@ -64,9 +64,11 @@ func newBudget(cfg Config) budget {
 func (p *Pool) Share(shards int) {
 	switch b := &p.budget; {
 	case shards <= 1 || shards >= b.sharers:
-		b.sharers, b.fewer = max(1, shards), 0
+		b.sharers = max(1, shards)
+		b.fewer = 0
 	case b.fewer == 0:
-		b.fewer, b.fewerAt = shards, p.now+time.Second
+		b.fewer = shards
+		b.fewerAt = p.now + time.Second
 	default:
 		b.fewer = shards
 	}
@@ -76,12 +78,14 @@ func (b *budget) rate() float64 { return b.fleet / float64(b.sharers) * b.factor
 
 func (b *budget) advance(now time.Duration) {
 	if b.fewer > 0 && now >= b.fewerAt {
-		b.sharers, b.fewer = b.fewer, 0
+		b.sharers = b.fewer
+		b.fewer = 0
 	}
 	elapsed := (now - b.at).Seconds()
 	earned := elapsed * b.rate()
 	paid := min(b.owed, earned*usersShare)
-	b.at, b.owed = now, b.owed-paid
+	b.at = now
+	b.owed -= paid
 	b.tokens = min(b.tokens+earned-paid, max(b.rate()*burst, minBurst))
 	b.factor = min(1, b.factor+elapsed/10)
 }
@@ -110,6 +114,7 @@ func (b *budget) slowDown(now time.Duration) {
 	b.advance(now)
 	b.tokens = min(b.tokens, 0)
 	if now >= b.nextCut {
-		b.factor, b.nextCut = max(b.factor/2, 1.0/64), now+250*time.Millisecond
+		b.factor = max(b.factor/2, 1.0/64)
+		b.nextCut = now + 250*time.Millisecond
 	}
 }

@@ -42,7 +42,8 @@ func (p *Pool) Locate(now time.Duration, s stripe.Stripe, peek bool) tier.Locati
 	}
 	p.counters.Misses++
 	p.budget.yield(now, int(s.Data))
-	if loc.Refill = p.shouldRefill(e); loc.Refill {
+	loc.Refill = p.shouldRefill(e)
+	if loc.Refill {
 		e.refillUntil = now + refillTurn
 		p.resize()
 	}
@@ -73,7 +74,8 @@ func (p *Pool) holders(e *entry) []tier.Holder {
 			score += 1 << 33
 		}
 		if b := &best[c.column]; score > b.score {
-			b.on, b.score = c.on, score
+			b.on = c.on
+			b.score = score
 		}
 	}
 	holders := make([]tier.Holder, 0, len(e.copies))
@@ -117,7 +119,8 @@ func (p *Pool) putStored(s stripe.Stripe, h tier.Holder) {
 	}
 	if e := p.stripes[s.ID]; e != nil {
 		if i := e.find(in); i >= 0 && e.copies[i].column == h.Column {
-			e.copies[i].stored, e.copies[i].since = true, p.now
+			e.copies[i].stored = true
+			e.copies[i].since = p.now
 			return
 		}
 	}

@@ -108,7 +108,8 @@ type queue struct {
 }
 
 func (q *queue) insert(e, newer, older *entry) {
-	e.newer, e.older = newer, older
+	e.newer = newer
+	e.older = older
 	if newer == nil {
 		q.newest = e
 	} else {
@@ -134,7 +135,8 @@ func (q *queue) remove(e *entry) {
 	} else {
 		e.older.newer = e.newer
 	}
-	e.newer, e.older = nil, nil
+	e.newer = nil
+	e.older = nil
 	q.len--
 	q.bytes -= int64(e.stripe.Size)
 }
@@ -142,7 +144,8 @@ func (q *queue) remove(e *entry) {
 // use makes e the newest entry of a queue.
 func (p *Pool) use(e *entry, to queueID) {
 	p.unlink(e)
-	e.queue, e.lastUse = to, p.now
+	e.queue = to
+	e.lastUse = p.now
 	p.queues[to].insert(e, nil, p.queues[to].newest)
 	if to == pins {
 		p.pinned += p.weight(e.stripe)

@@ -153,7 +153,9 @@ func (p *Pool) Pin(now time.Duration, s stripe.Stripe, d time.Duration) bool {
 	if e == nil {
 		e = p.newEntry(s)
 	}
-	e.hearsay, e.pinnedUntil, e.repair.retry = false, now+d, backoff{}
+	e.hearsay = false
+	e.pinnedUntil = now + d
+	e.repair.retry = backoff{}
 	if d > 0 {
 		p.use(e, pins)
 		p.nextUnpin = min(p.nextUnpin, e.pinnedUntil)

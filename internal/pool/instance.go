@@ -80,7 +80,8 @@ func (in *instance) usable() bool { return in.health == healthy && !in.inherited
 func (in *instance) takeDrops() []stripe.ChunkID {
 	n := min(len(in.drops), maxDrops)
 	drops := in.drops[:n:n]
-	if in.drops = in.drops[n:]; len(in.drops) == 0 {
+	in.drops = in.drops[n:]
+	if len(in.drops) == 0 {
 		in.drops = nil
 	}
 	return drops
@@ -148,7 +149,9 @@ func (p *Pool) adopted(a Action, r Result) {
 		in := &instance{id: a.Instance, capacity: r.Capacity, young: true, checkedAt: p.now}
 		in.id.Boot = r.Boot
 		in.nextCheck.until = p.now + p.jitter(p.cfg.ProbeEvery)
-		s.instance, s.retry, p.platform = in, backoff{}, backoff{}
+		s.instance = in
+		s.retry = backoff{}
+		p.platform = backoff{}
 		p.takeStock(in, r.Inventory)
 		p.resize()
 	}
@@ -167,12 +170,14 @@ func (p *Pool) takeStock(in *instance, inventory []stripe.Chunk) {
 	for _, c := range inventory {
 		p.merge(in, c, !s.visited)
 	}
-	s.visited, in.inherited = true, false
+	s.visited = true
+	in.inherited = false
 }
 
 func (p *Pool) dismiss(id wire.Slot) {
 	s := &p.slots[id.Index()]
-	s.busy, s.since = true, p.now
+	s.busy = true
+	s.since = p.now
 	p.do(Action{Kind: Dismiss, Instance: wire.Instance{Slot: id, Generation: p.nextGeneration()}})
 }
 
@@ -204,7 +209,8 @@ func (p *Pool) check(in *instance) {
 	in.checking = true
 	a := Action{Kind: Probe, Instance: in.id, started: p.now}
 	if in.needsAudit {
-		a.Kind, in.needsAudit = Audit, false
+		a.Kind = Audit
+		in.needsAudit = false
 	} else {
 		a.Drop = in.takeDrops()
 	}
@@ -216,7 +222,8 @@ func (p *Pool) checked(a Action, r Result) {
 	if in == nil || in.id != a.Instance {
 		return
 	}
-	in.checking, in.checkedAt = false, p.now
+	in.checking = false
+	in.checkedAt = p.now
 	switch r.Outcome {
 	case OK:
 		p.answered(in, a, r)
@@ -253,7 +260,8 @@ func (p *Pool) refused(in *instance) {
 	if p.answers != in.answersAtRefusal {
 		in.refusals++
 	}
-	if in.answersAtRefusal = p.answers; in.health == suspected {
+	in.answersAtRefusal = p.answers
+	if in.health == suspected {
 		in.health = unreachable
 	}
 	p.platform.fail(p.now, 50*time.Millisecond, time.Second)
@@ -261,7 +269,10 @@ func (p *Pool) refused(in *instance) {
 
 func (p *Pool) answered(in *instance, a Action, r Result) {
 	p.answers++
-	in.health, in.silent, in.refusals, p.platform = healthy, 0, 0, backoff{}
+	in.health = healthy
+	in.silent = 0
+	in.refusals = 0
+	p.platform = backoff{}
 	in.nextCheck = backoff{until: p.now + p.jitter(p.cfg.ProbeEvery)}
 	if a.Kind == Audit {
 		if !in.inherited {

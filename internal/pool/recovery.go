@@ -85,7 +85,9 @@ func (p *Pool) repairAfter(e *entry, delay time.Duration) {
 	}
 	if len(e.lacking(p.cfg.columns(e.stripe))) == 0 {
 		if e.stored() == e.held() {
-			r.retry, r.fillFailed, r.restoreFailed = backoff{}, false, false
+			r.retry = backoff{}
+			r.fillFailed = false
+			r.restoreFailed = false
 		}
 		return
 	}
@@ -108,7 +110,9 @@ func (p *Pool) repairAfter(e *entry, delay time.Duration) {
 	if !r.queued {
 		b.queued++
 	}
-	r.queued, r.urgency, b.lines[u] = true, u, append(b.lines[u], e)
+	r.queued = true
+	r.urgency = u
+	b.lines[u] = append(b.lines[u], e)
 }
 
 // wake puts back in line the stripes whose wait is over.
@@ -141,7 +145,8 @@ func (p *Pool) recover() {
 			b.lines[u][0], b.lines[u] = nil, b.lines[u][1:]
 			if current {
 				// Whatever it still lacks cannot be had now.
-				e.repair.queued, e.repair.retry.until = false, max(e.repair.retry.until, p.now+time.Second)
+				e.repair.queued = false
+				e.repair.retry.until = max(e.repair.retry.until, p.now+time.Second)
 				b.queued--
 				p.repairAfter(e, 0)
 			}
@@ -206,7 +211,8 @@ func (p *Pool) prefersRestore(e *entry, columns []uint8) bool {
 	}
 	moved := 0
 	for _, column := range columns {
-		if moved++; column >= e.stripe.Data {
+		moved++
+		if column >= e.stripe.Data {
 			moved += int(e.stripe.Data) - 1
 		}
 	}
@@ -263,7 +269,8 @@ func (p *Pool) filled(a Action, r Result) {
 	case Throttled, Failed:
 		if e != nil {
 			p.dropCopies(e, func(c chunkCopy) bool { return c.on == in && !c.stored })
-			e.repair.fillFailed, e.repair.restoreFailed = true, false
+			e.repair.fillFailed = true
+			e.repair.restoreFailed = false
 			e.repair.retry.fail(p.now, 100*time.Millisecond, 5*time.Minute)
 		}
 	default:
@@ -298,7 +305,9 @@ func (p *Pool) restored(a Action, r Result) {
 	if e == nil {
 		return
 	}
-	e.repair.restoring, e.repair.fillFailed, e.repair.restoreFailed = false, false, r.Outcome != OK
+	e.repair.restoring = false
+	e.repair.fillFailed = false
+	e.repair.restoreFailed = r.Outcome != OK
 	// The backoff ends once the stripe is whole. Until then it also covers restores
 	// that succeed without getting anywhere.
 	e.repair.retry.fail(p.now, 100*time.Millisecond, 5*time.Minute)

@@ -31,7 +31,8 @@ type demand struct {
 func (p *Pool) want(bytes int64) {
 	d := &p.demand
 	d.rate = d.rate*math.Exp(-float64(p.now-d.lastUse)/float64(rateMemory)) + float64(bytes)/rateMemory.Seconds()
-	d.peak, d.lastUse = max(d.peak, d.rate), p.now
+	d.peak = max(d.peak, d.rate)
+	d.lastUse = p.now
 }
 
 // width is the number of young instances with room that the shard should have.
@@ -85,12 +86,14 @@ func (p *Pool) grow(n int) {
 		if p.now < p.platform.until {
 			return
 		}
-		n, p.platform.until = 1, p.now+time.Second
+		n = 1
+		p.platform.until = p.now + time.Second
 	}
 	for i := 0; i < len(p.slots) && n > 0; i++ {
 		if s := &p.slots[i]; s.free(p.now) {
 			n--
-			s.busy, s.since = true, p.now
+			s.busy = true
+			s.since = p.now
 			p.do(Action{Kind: Adopt, Instance: wire.Instance{Slot: wire.NewSlot(p.cfg.Shard, i), Generation: p.nextGeneration()}})
 		}
 	}

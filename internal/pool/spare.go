@@ -45,7 +45,8 @@ func (p *Pool) shedSpares() {
 	for float64(s.bytes) > spareShare*float64(p.cfg.Capacity)*float64(p.cfg.Slots) {
 		e := s.entries[0]
 		s.entries[0], s.entries = nil, s.entries[1:]
-		s.bytes, e.spare = s.bytes-int64(e.spare)*e.size, 0
+		s.bytes -= int64(e.spare) * e.size
+		e.spare = 0
 		p.dropCopies(e, func(c chunkCopy) bool { return p.isSpare(e, c.column) })
 	}
 }

@@ -93,7 +93,8 @@ func (p *Pool) age() {
 				spare--
 				p.release(in)
 			} else {
-				in.young, in.retiring = true, false
+				in.young = true
+				in.retiring = false
 			}
 		case p.now >= in.reviewAt:
 			p.review(in, spare > 0)
@@ -103,7 +104,8 @@ func (p *Pool) age() {
 
 // slide starts a new age group, only as wide as the load of the last span needed.
 func (p *Pool) slide() {
-	p.demand.lastPeak, p.demand.peak = p.demand.peak, 0
+	p.demand.lastPeak = p.demand.peak
+	p.demand.peak = 0
 	var young []*instance
 	for in := range p.instances {
 		if in.young {

@@ -86,7 +86,8 @@ func (p *Provisioner) function(ctx context.Context, name *string) (Outcome, erro
 	outcome := Unchanged
 	found, err := call(ctx, p, p.api.GetFunction, &lambda.GetFunctionInput{FunctionName: name})
 	if is[*types.ResourceNotFoundException](err) {
-		outcome, found = Created, &lambda.GetFunctionOutput{}
+		outcome = Created
+		found = &lambda.GetFunctionOutput{}
 		err = p.create(ctx, name)
 	}
 	if err != nil {

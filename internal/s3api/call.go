@@ -111,8 +111,10 @@ func (c *call) parseTarget() (err error) {
 	if err != nil || !rooted || !utf8.ValidString(path) {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
-	if c.hostBucket = bucketOfHost(c.r.Host, c.config.Domains); c.hostBucket != "" {
-		c.bucketName, c.key = c.hostBucket, path
+	c.hostBucket = bucketOfHost(c.r.Host, c.config.Domains)
+	if c.hostBucket != "" {
+		c.bucketName = c.hostBucket
+		c.key = path
 	} else {
 		c.bucketName, c.key, _ = strings.Cut(path, "/")
 	}

@@ -142,8 +142,10 @@ func (in *incoming) Read(p []byte) (int, error) {
 	n, err := in.body.Read(p)
 	in.clock.Stop()
 	in.total += int64(n)
-	if in.waited += time.Since(start); in.total-in.mark >= minProgress {
-		in.mark, in.waited = in.total, 0
+	in.waited += time.Since(start)
+	if in.total-in.mark >= minProgress {
+		in.mark = in.total
+		in.waited = 0
 	}
 	switch {
 	case err == nil || err == io.EOF:

@@ -161,7 +161,8 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 		return object.Version{}, s3err.GetCopySourceObjectTooLargeErr(maxUpload)
 	}
 	if !order.ReplaceMetadata {
-		attributes.Headers, attributes.Metadata = old.Headers, old.Metadata
+		attributes.Headers = old.Headers
+		attributes.Metadata = old.Metadata
 	}
 	if !order.ReplaceTags {
 		attributes.Tags = old.Tags

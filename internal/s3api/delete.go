@@ -83,7 +83,8 @@ func (c *call) deleteObjects() error {
 		outcome := deleteOutcome{Key: o.Key, VersionID: o.VersionID}
 		if failures[i] != nil {
 			why := c.translate(failures[i]).BaseError()
-			outcome.Code, outcome.Message = why.Code, why.Description
+			outcome.Code = why.Code
+			outcome.Message = why.Description
 			out.Error = append(out.Error, outcome)
 		} else if !request.Quiet {
 			out.Deleted = append(out.Deleted, outcome)
@@ -102,8 +103,10 @@ func (c *call) deleteEach(objects []doomedObject) ([]error, error) {
 			return nil, apiError(http.StatusBadRequest, "UserKeyMustBeSpecified", "User key must be specified")
 		}
 		var d object.Deletion
-		if d, failures[i] = o.deletion(); failures[i] == nil {
-			deletions, places = append(deletions, d), append(places, i)
+		d, failures[i] = o.deletion()
+		if failures[i] == nil {
+			deletions = append(deletions, d)
+			places = append(places, i)
 		}
 	}
 	if len(deletions) == 0 {

@@ -105,7 +105,8 @@ func (c *call) sendBody(stream store.Stream, length int64) {
 	if err == nil {
 		return
 	}
-	if c.served.Broken = !body.clientFailed && c.ctx.Err() == nil; c.served.Broken {
+	c.served.Broken = !body.clientFailed && c.ctx.Err() == nil
+	if c.served.Broken {
 		c.config.Log.Warn("a read failed in mid-body", "request", c.served.RequestID, "sent", c.served.BytesOut, "error", err)
 	}
 	panic(http.ErrAbortHandler) // net/http's way to break the connection
@@ -322,7 +323,8 @@ func (c *call) partsOf(v object.Version) (*partsAttribute, error) {
 		if p.Number <= page.PartNumberMarker {
 			continue
 		}
-		if page.IsTruncated = len(page.Part) == page.MaxParts; page.IsTruncated {
+		page.IsTruncated = len(page.Part) == page.MaxParts
+		if page.IsTruncated {
 			break
 		}
 		page.add(listedPart{PartNumber: p.Number, Size: p.Size, Checksum: checksumElement(p.Checksum)})

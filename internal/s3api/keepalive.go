@@ -57,5 +57,6 @@ func (c *call) conclude(status int, document []byte) {
 		_, document, _ = bytes.Cut(document, []byte("?>"))
 	}
 	n, _ := c.w.Write(document)
-	c.served.Status, c.served.BytesOut = status, c.served.BytesOut+int64(n)
+	c.served.Status = status
+	c.served.BytesOut += int64(n)
 }

@@ -185,12 +185,14 @@ func (t lifecycleTests) apply(r *object.Rule) (err error) {
 		r.Prefix = *t.Prefix
 	}
 	if over := t.ObjectSizeGreaterThan; over != nil {
-		if r.AtLeast = *over + 1; r.AtLeast < 1 {
+		r.AtLeast = *over + 1
+		if r.AtLeast < 1 {
 			return errInvalidArgument("ObjectSizeGreaterThan", fmt.Sprint(*over), "The size is out of range")
 		}
 	}
 	if under := t.ObjectSizeLessThan; under != nil {
-		if r.SmallerThan = *under; r.SmallerThan < max(r.AtLeast, 1) {
+		r.SmallerThan = *under
+		if r.SmallerThan < max(r.AtLeast, 1) {
 			return errInvalidArgument("ObjectSizeLessThan", fmt.Sprint(*under), "The size must be positive, and above ObjectSizeGreaterThan")
 		}
 	}
@@ -203,7 +205,8 @@ func (w lifecycleRule) applyActions(r *object.Rule) (err error) {
 		return errInvalidRequest("At least one action needs to be specified in a rule")
 	}
 	if abort := w.AbortIncompleteMultipartUpload; abort != nil {
-		if r.AbortAfterDays = int(abort.DaysAfterInitiation); r.AbortAfterDays < 1 {
+		r.AbortAfterDays = int(abort.DaysAfterInitiation)
+		if r.AbortAfterDays < 1 {
 			return errInvalidArgument("DaysAfterInitiation", fmt.Sprint(r.AbortAfterDays), "'DaysAfterInitiation' must be a positive integer")
 		}
 		if r.Tags != nil || r.AtLeast > 0 || r.SmallerThan > 0 {
@@ -215,7 +218,8 @@ func (w lifecycleRule) applyActions(r *object.Rule) (err error) {
 	case len(e.Others) > 0:
 		err = errMalformedXML()
 	case e.Days != nil && e.Date == nil:
-		if r.ExpireAfterDays = int(*e.Days); r.ExpireAfterDays < 1 {
+		r.ExpireAfterDays = int(*e.Days)
+		if r.ExpireAfterDays < 1 {
 			return errInvalidArgument("Days", fmt.Sprint(*e.Days), "'Days' for Expiration action must be a positive integer")
 		}
 	case e.Date != nil && e.Days == nil:

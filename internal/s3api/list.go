@@ -28,7 +28,8 @@ func (c *call) parseListing(limitName, after string) (l listing, err error) {
 	if l.asked, err = c.count(limitName, object.MaxPage); err != nil {
 		return l, err
 	}
-	if l.encoding = c.query.Get("encoding-type"); c.query.Has("encoding-type") && l.encoding != "url" {
+	l.encoding = c.query.Get("encoding-type")
+	if c.query.Has("encoding-type") && l.encoding != "url" {
 		return l, errInvalidArgument("encoding-type", l.encoding, "Invalid Encoding Method specified in Request")
 	}
 	l.Query = object.Query{Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), After: after, Limit: min(l.asked, object.MaxPage)}
@@ -228,10 +229,12 @@ func (c *call) listVersions() error {
 		KeyMarker: l.spell(after), VersionIDMarker: afterVersion,
 		Version: l.objects(page.Items, accountOf(c.bucket.Owner)), CommonPrefixes: l.prefixes(page.Prefixes)}
 	for i := range out.Version {
-		out.Version[i].VersionID, out.Version[i].IsLatest = nullVersion, true
+		out.Version[i].VersionID = nullVersion
+		out.Version[i].IsLatest = true
 	}
 	if page.Truncated {
-		out.NextKeyMarker, out.NextVersionIDMarker = l.spell(page.Next), nullVersion
+		out.NextKeyMarker = l.spell(page.Next)
+		out.NextVersionIDMarker = nullVersion
 	}
 	return c.replyXML("ListVersionsResult", out)
 }
@@ -282,7 +285,8 @@ func (c *call) listUploads() error {
 		listed := c.describeUpload(u)
 		listed.Key, listed.Initiated = l.spell(u.Key), timestamp(u.Initiated)
 		out.Upload = append(out.Upload, listed)
-		out.NextKeyMarker, out.NextUploadIDMarker = listed.Key, u.ID
+		out.NextKeyMarker = listed.Key
+		out.NextUploadIDMarker = u.ID
 	}
 	if page.Truncated {
 		out.NextKeyMarker, out.NextUploadIDMarker = l.spell(page.Next), page.NextUpload

@@ -134,7 +134,8 @@ func newPartPage(marker, limit string) (page partPage, err error) {
 }
 
 func (p *partPage) add(part listedPart) {
-	p.Part, p.NextPartNumberMarker = append(p.Part, part), part.PartNumber
+	p.Part = append(p.Part, part)
+	p.NextPartNumberMarker = part.PartNumber
 }
 
 func (c *call) listParts() error {

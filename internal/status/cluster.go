@@ -207,7 +207,10 @@ func gatewayRow(member roster.Member, r *Report) Gateway {
 }
 
 func (t *Traffic) set(rates Activity, waits *hdrhistogram.Histogram) {
-	t.ReadRate, t.WriteRate, t.RequestRate, t.FailureRate = rates.BytesOut, rates.BytesIn, rates.Requests, rates.Failures
+	t.ReadRate = rates.BytesOut
+	t.WriteRate = rates.BytesIn
+	t.RequestRate = rates.Requests
+	t.FailureRate = rates.Failures
 	if waits != nil {
 		t.Reads, t.ReadP99 = waits.TotalCount(), waits.ValueAtQuantile(99)
 	}

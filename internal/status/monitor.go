@@ -141,7 +141,8 @@ func (m *Monitor) sample(v Vitals, elapsed time.Duration) {
 	m.current.Totals.add(v.totals(), 1)
 	m.current.Totals.add(m.latest.totals(), -1)
 	m.samples = append(m.samples[max(0, len(m.samples)+1-samplesKept):], m.current)
-	m.current, m.latest = Activity{}, v
+	m.current = Activity{}
+	m.latest = v
 	m.waits.Rotate()
 }
 

@@ -70,7 +70,8 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 				theirPlaces = append(theirPlaces, places[i])
 			}
 		}
-		ops, places = overtaken, theirPlaces
+		ops = overtaken
+		places = theirPlaces
 	}
 	return results, nil
 }

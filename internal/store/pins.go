@@ -30,7 +30,8 @@ func (p *pins) hold(content stripe.ContentID) (release func()) {
 	return sync.OnceFunc(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.counts[content]--; p.counts[content] == 0 {
+		p.counts[content]--
+		if p.counts[content] == 0 {
 			delete(p.counts, content)
 		}
 	})

@@ -55,7 +55,8 @@ func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInl
 	if s.catalog.Full(ctx) {
 		return part, object.ErrCatalogFull
 	}
-	switch part.Size = body.Size; {
+	part.Size = body.Size
+	switch {
 	case body.Size == 0:
 	case body.Size <= object.MaxInline && mayInline:
 		part.Inline = make([]byte, body.Size)
@@ -114,7 +115,8 @@ func (s *Store) DeleteMany(ctx context.Context, b object.BucketRef, deletions []
 	errs := make([]error, len(results))
 	gone := 0
 	for i, r := range results {
-		if errs[i] = r.Err(); r.Refusal == object.ErrNoSuchBucket || r.Refusal == object.ErrBucketReplaced {
+		errs[i] = r.Err()
+		if r.Refusal == object.ErrNoSuchBucket || r.Refusal == object.ErrBucketReplaced {
 			gone++
 		}
 	}

@@ -44,7 +44,8 @@ func (p Span) Cells(dst, columns [][]byte, from, to int) [][]byte {
 	for from < to {
 		index, skip := from/cell, from%cell
 		n := min(cell-skip, to-from)
-		dst, from = append(dst, columns[index%k][index/k*size+skip:][:n]), from+n
+		dst = append(dst, columns[index%k][index/k*size+skip:][:n])
+		from += n
 	}
 	return dst
 }

@@ -106,7 +106,9 @@ func (t *Table) Learn(now time.Duration, shard int, c Claim) bool {
 	if !c.After(r.claim) {
 		return false
 	}
-	r.claim, r.lapsed, r.since = c, false, now
+	r.claim = c
+	r.lapsed = false
+	r.since = now
 	return true
 }
 
@@ -118,7 +120,8 @@ func (t *Table) Observe(now time.Duration, reading Reading) {
 		if c, ok := reading.Claims[shard]; ok {
 			t.Learn(now, shard, c)
 		} else if r.claim != (Claim{}) && !r.lapsed && asOf.After(r.claim) {
-			r.lapsed, r.since = true, now
+			r.lapsed = true
+			r.since = now
 		}
 	}
 }
@@ -182,7 +185,8 @@ func assign(shards int, alive []Gateway) []Gateway {
 	for shard := range heirs {
 		heir := slices.MaxFunc(willing, func(a, b Gateway) int { return cmp.Compare(rank(a, shard), rank(b, shard)) })
 		heirs[shard] = heir
-		if load[heir.Name]++; load[heir.Name] == most {
+		load[heir.Name]++
+		if load[heir.Name] == most {
 			willing = slices.DeleteFunc(willing, func(g Gateway) bool { return g == heir })
 		}
 	}

@@ -56,8 +56,12 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why R
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				failed, errs = append(failed, target.Holder), append(errs, err)
-			} else if stored = append(stored, target.Holder); len(stored) == k {
+				failed = append(failed, target.Holder)
+				errs = append(errs, err)
+				return
+			}
+			stored = append(stored, target.Holder)
+			if len(stored) == k {
 				enough()
 			}
 		})

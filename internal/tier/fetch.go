@@ -159,7 +159,8 @@ func (f *fetcher) run() (left []*piece, err error) {
 func (f *fetcher) update(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if change(); f.ctx.Err() != nil {
+	change()
+	if f.ctx.Err() != nil {
 		return
 	}
 	now := time.Now()
@@ -208,13 +209,16 @@ func (f *fetcher) wake(column int) {
 	f.update(func() {
 		if err != nil {
 			f.lose(column, err)
-		} else if f.sessions[column] = session; f.ctx.Err() != nil {
+			return
+		}
+		f.sessions[column] = session
+		if f.ctx.Err() != nil {
 			f.sleep(column)
-		} else {
-			f.race.Awake(column)
-			if f.race.EnoughAwake() {
-				f.wanted[0].origin.timeline.Enter(trace.Transfer, time.Now())
-			}
+			return
+		}
+		f.race.Awake(column)
+		if f.race.EnoughAwake() {
+			f.wanted[0].origin.timeline.Enter(trace.Transfer, time.Now())
 		}
 	})
 }

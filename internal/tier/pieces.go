@@ -152,7 +152,8 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 		return c.pieces, nil
 	}
 
-	c.granted, c.since = make(chan struct{}), time.Now()
+	c.granted = make(chan struct{})
+	c.since = time.Now()
 	if d.divisible {
 		c.shorten = func(spans []stripe.Span) []stripe.Span { return t.fairTurn(spans, d.firstRow) }
 	}
@@ -225,7 +226,8 @@ func (pt *pieceTable) grant(c *claim, limit int64) bool {
 	spans := c.spans
 	pieces, need := make([]*piece, len(spans)), int64(0)
 	for i, span := range spans {
-		if pieces[i] = pt.pieces[span]; pieces[i] == nil {
+		pieces[i] = pt.pieces[span]
+		if pieces[i] == nil {
 			need += int64(span.Size())
 		}
 	}
@@ -242,7 +244,8 @@ func (pt *pieceTable) grant(c *claim, limit int64) bool {
 		}
 		pt.addReader(p)
 	}
-	if j.wanted = len(j.pieces); j.wanted > 0 {
+	j.wanted = len(j.pieces)
+	if j.wanted > 0 {
 		var ctx context.Context
 		ctx, j.cancel = context.WithCancel(context.Background())
 		c.start(ctx, j)
@@ -303,7 +306,9 @@ func (pt *pieceTable) finish(p *piece, columns [][]byte, err error) {
 	defer pt.mu.Unlock()
 	defer pt.serveWaiting()
 	j := p.job
-	p.columns, p.err, p.job = columns, err, nil
+	p.columns = columns
+	p.err = err
+	p.job = nil
 	close(p.ready)
 	if err != nil {
 		pt.unlist(p)
@@ -321,7 +326,8 @@ func (pt *pieceTable) release(pieces ...*piece) {
 	defer pt.mu.Unlock()
 	defer pt.serveWaiting()
 	for _, p := range pieces {
-		if p.readers--; p.readers > 0 {
+		p.readers--
+		if p.readers > 0 {
 			continue
 		}
 		switch {
@@ -338,7 +344,8 @@ func (pt *pieceTable) release(pieces ...*piece) {
 }
 
 func (j *job) drop() {
-	if j.wanted--; j.wanted == 0 {
+	j.wanted--
+	if j.wanted == 0 {
 		j.cancel()
 	}
 }

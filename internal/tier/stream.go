@@ -213,7 +213,8 @@ func (s *Stream) turnsCold() bool {
 func (s *Stream) advance(n int) {
 	s.given += int64(n)
 	head := &s.window[0]
-	if head.from += n; head.from == head.to {
+	head.from += n
+	if head.from == head.to {
 		s.tier.pieces.release(head.piece)
 		s.window = s.window[1:]
 	}
@@ -300,7 +301,8 @@ func (s *Stream) bite(st stripe.Stripe, from, end int, reach int64) (to, rows in
 	if int64(end-from) <= reach {
 		return end, pieceRows
 	}
-	if rows = pieceRows; reach < 2*int64(rows*st.RowSize()) {
+	rows = pieceRows
+	if reach < 2*int64(rows*st.RowSize()) {
 		rows /= 4
 	}
 	step := rows * st.RowSize()

@@ -13,7 +13,8 @@ type stripeWalk struct {
 // locate returns the stripe that holds an offset of the object, and where it starts.
 func (w *stripeWalk) locate(offset int64) (stripe.Stripe, int64) {
 	if offset < w.blobStart {
-		w.blob, w.blobStart = 0, 0
+		w.blob = 0
+		w.blobStart = 0
 	}
 	for offset >= w.blobStart+w.blobs[w.blob].Size {
 		w.blobStart += w.blobs[w.blob].Size

@@ -112,7 +112,8 @@ type decoder struct {
 
 func (d *decoder) take(n int) []byte {
 	if len(d.b) < n {
-		d.b, d.bad = nil, true
+		d.b = nil
+		d.bad = true
 		return make([]byte, n)
 	}
 	b := d.b[:n]

@@ -95,7 +95,8 @@ func (c *Command) scenario() (scenario, error) {
 		stage.Clients = cmp.Or(w.Clients, stage.Clients)
 	}
 	warmup := stage{Phase: s.stages[0].Phase}
-	warmup.Name, warmup.Length = "", w.Warmup
+	warmup.Name = ""
+	warmup.Length = w.Warmup
 	if warmup.Reads > 0 {
 		s.stages = slices.Insert(s.stages, 0, warmup)
 	}
@@ -155,7 +156,8 @@ func (s scenario) planOf(stages []stage) load.Plan {
 // without all that follows the first measured fault.
 func (s scenario) forRivals() scenario {
 	stages := s.stages
-	s.stages, s.plan.Failover = nil, false
+	s.stages = nil
+	s.plan.Failover = false
 	for _, stage := range stages {
 		if len(stage.faults) == 0 {
 			s.stages = append(s.stages, stage)

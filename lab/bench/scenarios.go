@@ -50,7 +50,8 @@ func steady(name string, durations float64, faults ...fault) stage {
 }
 
 func (s stage) at(reads, writes float64) stage {
-	s.Reads, s.Writes = reads, writes
+	s.Reads = reads
+	s.Writes = writes
 	return s
 }
 
@@ -116,7 +117,8 @@ func peakScenarios() []scenario {
 			s.stages = through("storm", fault{Fault: hit(labapi.RoleInstance, labapi.Kill), share: 0.08, spread: true})
 		}),
 		peak("gateway-killed", "peak on the other gateways, once one is killed", func(s *scenario) {
-			s.cluster, s.plan.Failover = append(s.cluster, "--gateways=3"), true
+			s.cluster = append(s.cluster, "--gateways=3")
+			s.plan.Failover = true
 			s.stages = through("killed", fault{Fault: labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Names: []string{"gateway-0"}}})
 		}),
 		peak("leader-killed", "peak once the catalog's leader is killed", func(s *scenario) {
@@ -135,22 +137,28 @@ func peakScenarios() []scenario {
 			s.only(2 * gb)
 			s.cluster = append(s.cluster, "--gateways=4", "--max-instances=0")
 			spread := asTheCLI()
-			spread.Name, spread.Spread = "spread", true
+			spread.Name = "spread"
+			spread.Spread = true
 			s.plan.Shapes = append(s.plan.Shapes, asTheCLI(), spread)
-			s.plan.Hot, s.plan.WriteRate, s.plan.PartSize = 2*gb, 0, cliPart
+			s.plan.Hot = 2 * gb
+			s.plan.WriteRate = 0
+			s.plan.PartSize = cliPart
 			s.stages, s.headline = []stage{steady("cold", 1).by(1)}, []string{"moved_per_byte_read", "gateway_peak_mb"}
 		}),
 		peak("overflow", "the simulated peak in parts and ranges, with a working set twice the fleet's memory", func(s *scenario) {
 			s.cluster = append(s.cluster, "--instance-memory=96MiB") // room for 9 GB of objects
 			s.plan.PartSize, s.plan.Shapes = cliPart, []load.Shape{asTheCLI()}
-			s.plan.Hot, s.plan.Lag = 18*gb, 8*time.Second
+			s.plan.Hot = 18 * gb
+			s.plan.Lag = 8 * time.Second
 		}),
 	}
 }
 
 // onlyInTheBucket has each object read once, after memory has lost all of them.
 func (s *scenario) onlyInTheBucket() {
-	s.plan.Once, s.plan.ReadRate, s.plan.WriteRate = true, 250*mb, 0
+	s.plan.Once = true
+	s.plan.ReadRate = 250 * mb
+	s.plan.WriteRate = 0
 	// The gateways go too, or they would rebuild what the instances held.
 	forget := stage{Phase: load.Phase{Length: 20 * time.Second}, faults: []fault{
 		{Fault: labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All, ForS: 1}},
@@ -162,7 +170,10 @@ func (s *scenario) onlyInTheBucket() {
 func shapeScenarios() []scenario {
 	reading := func(s *scenario, size int64, rate float64, hot int64, shape load.Shape) {
 		s.only(size)
-		s.plan.ReadRate, s.plan.WriteRate, s.plan.Hot, s.plan.Shapes = rate, 0, hot, []load.Shape{shape}
+		s.plan.ReadRate = rate
+		s.plan.WriteRate = 0
+		s.plan.Hot = hot
+		s.plan.Shapes = []load.Shape{shape}
 		s.stages, s.headline = []stage{steady("steady", 1)}, append(s.headline, "moved_per_byte_read")
 	}
 	return []scenario{
@@ -172,7 +183,8 @@ func shapeScenarios() []scenario {
 		}),
 		peak("aws-cli", "HEAD, then ten 8 MiB ranges at a time, of multipart objects", func(s *scenario) {
 			reading(s, 100*mb, 1*gb, 5*gb, asTheCLI())
-			s.plan.PartSize, s.plan.WriteRate = cliPart, 240*mb
+			s.plan.PartSize = cliPart
+			s.plan.WriteRate = 240 * mb
 		}),
 		peak("regions", "as samtools: an open-ended range, abandoned after 250 kB", func(s *scenario) {
 			reading(s, 1*gb, 12.5*mb, 4*gb, load.Shape{Name: report.Region, Region: 250_000})
@@ -188,13 +200,17 @@ func failureScenarios() []scenario {
 		peak("storm", "after a lull, a fifth of 2,000 instances vanish as traffic returns", func(s *scenario) {
 			s.alone("instances_killed", "bucket_throttled_pct", "degraded_until_s")
 			s.cluster = append(s.cluster, "--min-instances=2000", "--max-instances=2000", "--instance-memory=64MiB", "--shared-prefix-limit")
-			s.plan.Hot, s.plan.Zipf, s.plan.ReadRate, s.plan.WriteRate = 20*gb, 0.5, 500*mb, 120*mb
+			s.plan.Hot = 20 * gb
+			s.plan.Zipf = 0.5
+			s.plan.ReadRate = 500 * mb
+			s.plan.WriteRate = 120 * mb
 			storm := fault{Fault: hit(labapi.RoleInstance, labapi.Kill), share: 0.2, spread: true}
 			s.stages = []stage{steady(report.Calm, 0.5), steady("", 0.3).at(0, 0), steady("storm", 1, storm), steady("after", 1)}
 		}),
 		peak("zombies", "instances pause, are cut off and duplicated, and return to keys that were overwritten", func(s *scenario) {
 			s.alone("fenced_copies")
-			s.plan.Retire, s.plan.Hot = load.Overwrite, 2*gb
+			s.plan.Retire = load.Overwrite
+			s.plan.Hot = 2 * gb
 			on := func(action labapi.Action) fault { return fault{Fault: hit(labapi.RoleInstance, action), share: 0.05} }
 			s.stages = []stage{
 				steady(report.Calm, 0.5), steady("silent", 0.5, on(labapi.Pause), on(labapi.Cut), on(labapi.Duplicate)), steady("revived", 0.5),
@@ -202,15 +218,20 @@ func failureScenarios() []scenario {
 		}),
 		peak("backlog", "writers offer ten times the 200 MB/s that the bucket takes", func(s *scenario) {
 			s.alone("written_gb_s", "gateway_peak_mb")
-			s.plan.WriteRate, s.plan.Hot = 200*mb, 4*gb
+			s.plan.WriteRate = 200 * mb
+			s.plan.Hot = 4 * gb
 			slow := fault{Fault: labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Throttle, TotalMBPerS: 200}}
 			s.stages = []stage{steady(report.Calm, 0.5).at(1, 0.5), steady("backlog", 1, slow).at(1, 10), steady("after", 0.5).at(1, 0.5)}
 		}),
 		peak("day", "a compressed day: the load rises and falls, and the hot set keeps moving", func(s *scenario) {
 			s.alone("billed_gb_s_per_gb", "instances")
 			s.cluster = append(s.cluster, "--time-scale=120", "--instance-memory=64MiB")
-			s.plan.WriteRate, s.plan.HotFor, s.plan.Retire = 120*mb, 15*time.Second, load.Leave
-			s.plan.Hot, s.duration, s.stages = 2*gb, 4*time.Minute, nil
+			s.plan.WriteRate = 120 * mb
+			s.plan.HotFor = 15 * time.Second
+			s.plan.Retire = load.Leave
+			s.plan.Hot = 2 * gb
+			s.duration = 4 * time.Minute
+			s.stages = nil
 			for hour := range 24 {
 				level := 0.05 + 0.95*math.Pow(math.Sin(math.Pi*float64(hour)/24), 2)
 				s.stages = append(s.stages, steady("day", 1.0/24).at(level, level))
@@ -224,7 +245,8 @@ func softwareScenarios() []scenario {
 	flatOut := func(s *scenario, size int64, rivals ...string) {
 		s.only(size)
 		s.plan.Shapes, s.plan.WriteRate, s.plan.Hot = inStreams(1), 0, 4*gb
-		s.rivals, s.duration = rivals, 15*time.Second
+		s.rivals = rivals
+		s.duration = 15 * time.Second
 		s.cluster = []string{
 			"--profile=brief", "--min-instances=64", "--max-instances=64", "--instance-memory=256MiB",
 			"--gateway-flag=--network-gbit=1000", // the rivals have all of loopback too
@@ -234,7 +256,8 @@ func softwareScenarios() []scenario {
 	return []scenario{
 		peak("relay", "hot reads flat out, by 32 clients and by one, against a bare two-hop relay", func(s *scenario) {
 			flatOut(s, 100*mb, "relay", "splice")
-			s.cluster, s.plan.Zipf = append(s.cluster, "--gateway-cache=0"), 0
+			s.cluster = append(s.cluster, "--gateway-cache=0")
+			s.plan.Zipf = 0
 			s.stages = []stage{steady("many", 1).by(32), steady("", 0.1).by(1), steady("one", 1).by(1)}
 		}),
 		peak("nginx", "skewed reads flat out, with the default gateway cache, against nginx", func(s *scenario) {

@@ -162,11 +162,13 @@ func (c *Command) demands() validate.Demands {
 	if c.Storm > 0 {
 		demands.Faults = []string{"instance kill", "instance duplicate"}
 	} else if c.SlowClients > 0 {
-		demands.Faults, demands.Crowd = []string{"client stall"}, c.SlowClients
+		demands.Faults = []string{"client stall"}
+		demands.Crowd = c.SlowClients
 	} else if c.Slips {
 		demands.Faults = faults.EverySlip()
 	} else if c.Only == nil && !c.Clocks && c.Days == 0 && !c.Rivals {
-		demands.Faults, demands.NeedsGC = faults.Every(), true
+		demands.Faults = faults.Every()
+		demands.NeedsGC = true
 		demands.Soak = c.Duration >= fullSoak
 	}
 	return demands

@@ -102,7 +102,8 @@ func reportWaits(w io.Writer, h *history.History, phase history.Phase) {
 			waits = append(waits, op.Return-op.Call)
 		}
 	}
-	if slices.Sort(waits); len(waits) > 0 {
+	slices.Sort(waits)
+	if len(waits) > 0 {
 		at := func(share float64) float64 { return waits[int(share*float64(len(waits)-1))].Seconds() * 1000 }
 		fmt.Fprintf(w, "%s: read p50 %.1f ms, p99 %.1f ms, max %.1f ms, of %d\n", phase.Kind, at(0.5), at(0.99), at(1), len(waits))
 	}

@@ -126,7 +126,8 @@ func (c *cluster) chooseNetwork() error {
 		})
 		switch {
 		case err == nil:
-			c.network, c.flags.CutBy = filters, "filters"
+			c.network = filters
+			c.flags.CutBy = "filters"
 		case c.flags.CutBy == "filters":
 			return fmt.Errorf("--cut-by=filters: %w", err)
 		default:
@@ -164,7 +165,8 @@ func (c *cluster) targets() map[labapi.Role]target {
 	var onGateways, onMembers []labapi.Action
 	if c.network != nil {
 		weather.isolate = c.network.Isolate
-		onStore, onGateways = append(onStore, labapi.Cut), []labapi.Action{labapi.CutPeers, labapi.CutBucket}
+		onStore = append(onStore, labapi.Cut)
+		onGateways = []labapi.Action{labapi.CutPeers, labapi.CutBucket}
 		onMembers = []labapi.Action{labapi.CutPeers, labapi.CutGateways, labapi.CutBucket}
 	}
 	schedulers := c.withRole(labapi.RoleScheduler)

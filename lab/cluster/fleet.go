@@ -78,7 +78,8 @@ func (f *fleet) hit(fault labapi.Fault, victims []string) (undo, error) {
 		var freed []string
 		for _, name := range victims {
 			key := instanceFault{name, fault.Action}
-			if f.depth[key]--; f.depth[key] == 0 {
+			f.depth[key]--
+			if f.depth[key] == 0 {
 				delete(f.depth, key)
 				freed = append(freed, name)
 			}

@@ -152,5 +152,6 @@ func (in *injector) close() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.era++
-	in.active, in.closed = nil, true
+	in.active = nil
+	in.closed = true
 }

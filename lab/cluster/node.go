@@ -76,7 +76,8 @@ func (n *node) takeDown() *process.Process {
 func (n *node) up() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.downs--; n.downs > 0 {
+	n.downs--
+	if n.downs > 0 {
 		return nil
 	}
 	p, err := n.family.Start(slices.Concat(n.argv, n.once), n.env, n.log)
@@ -134,7 +135,8 @@ func (n *node) pause() (resume func()) {
 	if p == nil {
 		return func() {}
 	}
-	if n.pauses++; n.pauses == 1 {
+	n.pauses++
+	if n.pauses == 1 {
 		p.Pause()
 	}
 	return func() {
@@ -143,7 +145,8 @@ func (n *node) pause() (resume func()) {
 		if n.current.Load() != p {
 			return
 		}
-		if n.pauses--; n.pauses == 0 {
+		n.pauses--
+		if n.pauses == 0 {
 			p.Resume()
 		}
 	}

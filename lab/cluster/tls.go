@@ -19,14 +19,16 @@ func (l *layout) secure() {
 		hosts = append(hosts, machine.Address.String())
 	}
 	self, err := network.New(network.Config{InternalTLS: true, ClusterSecret: l.home.secrets.Cluster}, hosts...)
-	if l.note(err); err != nil {
+	l.note(err)
+	if err != nil {
 		return
 	}
 	l.web = &http.Client{Transport: &http.Transport{TLSClientConfig: self.ClientTLS()}}
 	if l.flags.HTTPS {
 		files, err := self.WriteFiles(l.home.path("tls"))
 		l.note(err)
-		l.description.CA, l.certificateFlags = files.CA, []string{"--tls-cert", files.Cert, "--tls-key", files.Key}
+		l.description.CA = files.CA
+		l.certificateFlags = []string{"--tls-cert", files.Cert, "--tls-key", files.Key}
 	}
 }
 

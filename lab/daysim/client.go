@@ -38,7 +38,9 @@ func (w *world) newObject(size int64) *object {
 		b.Shape = shapes.Of(number, b.Size)
 		for i := range b.Stripes() {
 			s := b.Stripe(i)
-			o.stripes, o.starts, o.size = append(o.stripes, s), append(o.starts, o.size), o.size+int64(s.Size)
+			o.stripes = append(o.stripes, s)
+			o.starts = append(o.starts, o.size)
+			o.size += int64(s.Size)
 		}
 	}
 	return o

@@ -49,7 +49,8 @@ func (w *world) distribute(c caller, s stripe.Stripe, why tier.Reason, patientUn
 		in.receiving = max(in.receiving, awake-burst) + chunk
 		w.hold(c.gateway, in, in.receiving)
 		in.chunks.store(stripe.Chunk{Stripe: s, Column: t.Column}, t.Drop)
-		stored, end = append(stored, t.Holder), max(end, awake, in.receiving)
+		stored = append(stored, t.Holder)
+		end = max(end, awake, in.receiving)
 	}
 	w.at(end, func() {
 		if len(targets) > 0 {

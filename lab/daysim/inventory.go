@@ -57,7 +57,8 @@ func (v *inventory) settle() {
 			kept = append(kept, c)
 		}
 	}
-	v.log, v.settled = kept, len(kept)
+	v.log = kept
+	v.settled = len(kept)
 }
 
 func (v *inventory) list() []stripe.Chunk {

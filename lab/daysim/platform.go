@@ -127,7 +127,8 @@ func asTime(t time.Duration) time.Time { return time.Unix(0, int64(t)) }
 // hold keeps an instance awake, and billed, until a moment after t.
 func (w *world) hold(g gateway, in *instance, t time.Duration) {
 	until := max(t, w.now, in.awakeFrom) + linger
-	if in.inUse[g] = max(in.inUse[g], until); until > in.awakeUntil {
+	in.inUse[g] = max(in.inUse[g], until)
+	if until > in.awakeUntil {
 		w.meter.awake += until - in.awakeUntil
 		in.awakeUntil = until
 	}

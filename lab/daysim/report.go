@@ -29,9 +29,11 @@ type rate struct {
 
 func (r *rate) add(now time.Duration, n int) {
 	if second := int64(now / time.Second); second != r.second {
-		r.second, r.inSecond = second, 0
+		r.second = second
+		r.inSecond = 0
 	}
-	r.Total, r.inSecond = r.Total+int64(n), r.inSecond+int64(n)
+	r.Total += int64(n)
+	r.inSecond += int64(n)
 	r.Peak = max(r.Peak, r.inSecond)
 }
 
@@ -123,13 +125,16 @@ func (w *world) sample() {
 	}
 	for _, p := range w.pools {
 		s := p.Snapshot(w.now)
-		stripes, degraded, bytes = stripes+s.Stripes, degraded+s.Degraded, bytes+s.ObjectBytes
+		stripes += s.Stripes
+		degraded += s.Degraded
+		bytes += s.ObjectBytes
 		m.peakStripes = max(m.peakStripes, s.Stripes)
 	}
 	if degraded > stripes/20 {
 		m.degradedMinutes++
 	}
-	m.instanceMinutes, m.peakBytes = m.instanceMinutes+alive, max(m.peakBytes, bytes)
+	m.instanceMinutes += alive
+	m.peakBytes = max(m.peakBytes, bytes)
 	h := &m.hours[len(m.hours)-1]
 	seconds, read := ((w.now-1)%time.Hour + 1).Seconds(), m.soFar.read-m.before.read
 	*h = Hour{

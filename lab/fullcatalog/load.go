@@ -110,7 +110,8 @@ func (s *stream) run(ctx context.Context, gateways int, duration time.Duration) 
 		slots <- struct{}{}
 		running.Go(func() {
 			err := s.do(i % gateways)
-			if <-slots; offset >= warmUp {
+			<-slots
+			if offset >= warmUp {
 				s.record(time.Since(start)-offset, err)
 			}
 		})
@@ -122,8 +123,10 @@ func (s *stream) run(ctx context.Context, gateways int, duration time.Duration) 
 func (s *stream) record(wait time.Duration, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waits = append(s.waits, wait); err != nil {
-		s.failed, s.lastErr = s.failed+1, err
+	s.waits = append(s.waits, wait)
+	if err != nil {
+		s.failed++
+		s.lastErr = err
 	}
 }
 

@@ -63,7 +63,8 @@ func StartFrom(ctx context.Context, bin, dir string, upFlags ...string) (*Cluste
 	defer log.Close()
 
 	c.up = exec.Command(filepath.Join(bin, "mayfly"), append([]string{"up", "--dir", dir, "--port", "0"}, upFlags...)...)
-	c.up.Stdout, c.up.Stderr = log, log
+	c.up.Stdout = log
+	c.up.Stderr = log
 	c.up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)
 	go c.run(started)
@@ -93,7 +94,8 @@ func (c *Cluster) awaitDescription(ctx context.Context) error {
 	for {
 		description, err := labapi.ReadCluster(c.Dir)
 		if !errors.Is(err, os.ErrNotExist) {
-			c.Cluster, c.API = description, labapi.Client{URL: description.Lab}
+			c.Cluster = description
+			c.API = labapi.Client{URL: description.Lab}
 			return err
 		}
 		select {

@@ -138,7 +138,8 @@ func (x *exchange) copyChunks(sink io.Writer, size int64) (textproto.MIMEHeader,
 				return nil, errSignature
 			}
 		}
-		if size -= int64(chunk.Len()); size < 0 || size > 0 && chunk.Len() == 0 {
+		size -= int64(chunk.Len())
+		if size < 0 || size > 0 && chunk.Len() == 0 {
 			return nil, errIncompleteBody
 		}
 		if chunk.Len() == 0 {

@@ -82,7 +82,8 @@ func (s *Server) draw() (time.Duration, accident) {
 
 	shares := [...]*atomicFloat{&s.panel.errors, &s.panel.resets, &s.panel.hangs, &s.panel.lostReplies}
 	for i, share := range shares {
-		if luck -= share.load(); luck < 0 {
+		luck -= share.load()
+		if luck < 0 {
 			return wait, serverError + accident(i)
 		}
 	}

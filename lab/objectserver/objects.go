@@ -102,7 +102,9 @@ func (x *exchange) getObject() error {
 		if first > last {
 			return newError(416, "InvalidRange", "The requested range is not satisfiable.")
 		}
-		status, offset, length = http.StatusPartialContent, first, last-first+1
+		status = http.StatusPartialContent
+		offset = first
+		length = last - first + 1
 		x.w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, object.Size))
 	}
 	x.describe(object.Object, length)

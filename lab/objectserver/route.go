@@ -26,7 +26,8 @@ func (x *exchange) route() operation {
 	}
 	switch x.shape() {
 	case "GET service":
-		op.run, op.counter = x.listBuckets, &x.panel.lists
+		op.run = x.listBuckets
+		op.counter = &x.panel.lists
 	case "PUT bucket":
 		op.run = x.createBucket
 	case "HEAD bucket":

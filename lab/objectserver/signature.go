@@ -58,7 +58,8 @@ func parseSignature(r *http.Request) (sig signature, err error) {
 	if header := r.Header.Get("Authorization"); strings.HasPrefix(header, algorithm+" ") {
 		sig.credential, sig.value = authorizationField(header, "Credential"), authorizationField(header, "Signature")
 		headers, date = authorizationField(header, "SignedHeaders"), r.Header.Get("X-Amz-Date")
-		if sig.payloadHash = r.Header.Get("X-Amz-Content-Sha256"); sig.payloadHash == "" {
+		sig.payloadHash = r.Header.Get("X-Amz-Content-Sha256")
+		if sig.payloadHash == "" {
 			return sig, newError(400, "InvalidRequest", "Missing required header: x-amz-content-sha256")
 		}
 	} else if query := r.URL.Query(); query.Get("X-Amz-Algorithm") == algorithm {

@@ -128,7 +128,8 @@ func take(buffers *net.Buffers, limit int) (batch net.Buffers, size int) {
 	for len(*buffers) > 0 && (size < limit || len((*buffers)[0]) == 0) {
 		first := (*buffers)[0]
 		n := min(len(first), limit-size)
-		batch, size = append(batch, first[:n]), size+n
+		batch = append(batch, first[:n])
+		size += n
 		if n == len(first) {
 			*buffers = (*buffers)[1:]
 		} else {

@@ -98,12 +98,14 @@ func (p controlPlane) reserve(name string, s settings) (any, *apiError) {
 
 func (s settings) revise(config configuration) (*configuration, *apiError) {
 	if s.MemorySize != nil {
-		if config.memoryMiB = *s.MemorySize; config.memoryMiB < leastMemoryMiB || config.memoryMiB > mostMemoryMiB {
+		config.memoryMiB = *s.MemorySize
+		if config.memoryMiB < leastMemoryMiB || config.memoryMiB > mostMemoryMiB {
 			return nil, invalid("MemorySize must be from 128 to 10240")
 		}
 	}
 	if s.Timeout != nil {
-		if config.timeout = time.Duration(*s.Timeout) * time.Second; config.timeout <= 0 || config.timeout > longestTimeout {
+		config.timeout = time.Duration(*s.Timeout) * time.Second
+		if config.timeout <= 0 || config.timeout > longestTimeout {
 			return nil, invalid("Timeout must be from 1 to 900")
 		}
 	}

@@ -108,7 +108,8 @@ func (f *fleet) run(m *member, id string, payload []byte) (outcome result, final
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	m.busy, m.unweighed = false, true
+	m.busy = false
+	m.unweighed = true
 	m.wasReset = outcome.reset
 	m.reclaimAt = time.Now().Add(f.platform.idleLimit())
 	return outcome, true

@@ -93,7 +93,8 @@ func (in *instance) deliver(call *invocation) *invocation {
 	if in.gone {
 		return nil
 	}
-	in.running, in.waiting = call, false
+	in.running = call
+	in.waiting = false
 	in.row.Running.Store(true)
 	call.delivered = time.Now()
 	in.stopOrContinue()
@@ -202,7 +203,9 @@ func (in *instance) settle(status syscall.WaitStatus) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.charge()
-	in.gone, in.running, in.status = true, nil, status
+	in.gone = true
+	in.running = nil
+	in.status = status
 	in.row.Vacate()
 	if in.cause == reclaimed {
 		in.totals.Reclaimed.Add(1)
@@ -226,7 +229,8 @@ func (in *instance) lastWords(call *invocation, status syscall.WaitStatus) resul
 	case in.cause == timedOut:
 		kind, what = "Sandbox.Timedout", fmt.Sprintf("Task timed out after %.2f seconds", in.config.timeout.Seconds())
 	case in.cause == outOfMemory:
-		kind, what = "Runtime.OutOfMemory", "Runtime exited with error: signal: killed"
+		kind = "Runtime.OutOfMemory"
+		what = "Runtime exited with error: signal: killed"
 	case status.Signaled():
 		what = "Runtime exited with error: signal: " + status.Signal().String()
 	case status.ExitStatus() == 0:

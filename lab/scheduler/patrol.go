@@ -59,7 +59,8 @@ func (f *fleet) due(now time.Time) (due round) {
 		due.weigh = due.weigh[:mostWeighed]
 	}
 	for _, m := range due.weigh {
-		m.unweighed, m.weighedAt = false, now
+		m.unweighed = false
+		m.weighedAt = now
 	}
 	return due
 }

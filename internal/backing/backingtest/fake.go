@@ -64,7 +64,8 @@ func New() *Fake { return &Fake{objects: map[string]stored{}} }
 func (f *Fake) SetHook(hook func(Call) Fault) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.hook, f.calls = hook, 0
+	f.hook = hook
+	f.calls = 0
 }
 
 // Nth returns a hook that injects fault into the nth call only.
@@ -143,7 +144,8 @@ func (f *Fake) read(ctx context.Context, key string) ([]byte, error) {
 	var object stored
 	err := f.call(ctx, "get", key, func() error {
 		var found bool
-		if object, found = f.objects[key]; !found {
+		object, found = f.objects[key]
+		if !found {
 			return backing.ErrNotFound
 		}
 		return nil

@@ -158,7 +158,8 @@ func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, 
 		reply, err := kv.client.Get(ctx, kv.prefix+q.From,
 			clientv3.WithRange(kv.prefix+q.To), clientv3.WithRev(q.Revision), clientv3.WithLimit(int64(q.Limit)))
 		if err == nil {
-			found, more = reply.Kvs, reply.More
+			found = reply.Kvs
+			more = reply.More
 		}
 		return err
 	})
@@ -195,7 +196,8 @@ func (kv *KV) stream(ctx context.Context, q catalog.Query) (found []*mvccpb.KeyV
 			if len(found) == q.Limit || size > maxScanBytes {
 				return found, true, nil
 			}
-			found, size = append(found, f), size+len(f.Value)
+			found = append(found, f)
+			size += len(f.Value)
 		}
 		if last(chunk.RangeResponse) {
 			return found, false, nil

@@ -107,6 +107,7 @@ func (s *sharer) next() *trip {
 
 func (s *sharer) depart() *trip {
 	t := s.waiting[0]
-	s.waiting, s.lastLeft = s.waiting[1:], time.Now()
+	s.waiting = s.waiting[1:]
+	s.lastLeft = time.Now()
 	return t
 }

@@ -66,7 +66,8 @@ func Parse(text []byte, owner string) (List, error) {
 		}
 		kind, name := "id", asked.Grantee.ID
 		if asked.Grantee.URI != "" {
-			kind, name = "uri", asked.Grantee.URI
+			kind = "uri"
+			name = asked.Grantee.URI
 		} else if asked.Grantee.EmailAddress != "" {
 			kind = "emailaddress"
 		}

@@ -68,7 +68,9 @@ func (h *hashes) write(p []byte) {
 			h.current, h.filled = blockPool.Get().(*block), 0
 		}
 		n := copy(h.current.bytes[h.filled:], p)
-		if h.filled, p = h.filled+n, p[n:]; h.filled == blockSize {
+		h.filled += n
+		p = p[n:]
+		if h.filled == blockSize {
 			h.handOver()
 		}
 	}

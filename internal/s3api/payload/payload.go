@@ -78,7 +78,8 @@ func (b *Body) Read(p []byte) (int, error) {
 	n, err := b.in.Read(p)
 	b.hashes.write(p[:n])
 	b.read += int64(n)
-	if b.err = err; err != io.EOF || b.read < b.promise.Size {
+	b.err = err
+	if err != io.EOF || b.read < b.promise.Size {
 		b.err = cutShort(err)
 	}
 	return n, b.err
@@ -128,7 +129,8 @@ func (b *Body) verifyChecksum() (string, error) {
 		return "", nil
 	}
 	if p.trailer != "" {
-		if p.checksum = b.chunks.trailerValue; !p.Algorithm.wellFormed(p.checksum) {
+		p.checksum = b.chunks.trailerValue
+		if !p.Algorithm.wellFormed(p.checksum) {
 			return "", s3err.GetInvalidTrailingChecksumHeaderErr(p.trailer)
 		}
 	}

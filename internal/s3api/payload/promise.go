@@ -54,7 +54,8 @@ func (p *Promise) parseFraming(h http.Header, contentSHA256 string, signatures S
 		return nil
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
 	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
-		if p.signatures = signatures; signatures == nil {
+		p.signatures = signatures
+		if signatures == nil {
 			return s3err.GetAPIError(s3err.ErrUnsupportedAnonymousSignedStreaming)
 		}
 	default:
@@ -67,7 +68,8 @@ func (p *Promise) parseFraming(h http.Header, contentSHA256 string, signatures S
 	if err != nil {
 		return s3err.GetAPIError(s3err.ErrMissingContentLength)
 	}
-	p.chunked, p.Size = true, int64(size)
+	p.chunked = true
+	p.Size = int64(size)
 	return nil
 }
 
@@ -78,12 +80,14 @@ func (p *Promise) parseChecksum(h http.Header) (err error) {
 	if p.Algorithm != "" && !p.Algorithm.wellFormed(p.checksum) {
 		return s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithm(p.Algorithm)) // no body could match it
 	}
-	if p.trailer = strings.ToLower(h.Get("X-Amz-Trailer")); p.trailer != "" {
+	p.trailer = strings.ToLower(h.Get("X-Amz-Trailer"))
+	if p.trailer != "" {
 		if p.Algorithm != "" {
 			return s3err.GetAPIError(s3err.ErrMultipleChecksumHeaders)
 		}
 		name, ok := strings.CutPrefix(p.trailer, checksumPrefix)
-		if p.Algorithm, _ = ParseAlgorithm(name); !ok || p.Algorithm == "" {
+		p.Algorithm, _ = ParseAlgorithm(name)
+		if !ok || p.Algorithm == "" {
 			return s3err.GetAPIError(s3err.ErrTrailerHeaderNotSupported)
 		}
 		if !p.chunked {

@@ -86,7 +86,9 @@ func New(now time.Time, plan Plan) *Race {
 // Step returns what to do now.
 func (r *Race) Step(now time.Time) (actions []Action) {
 	if !now.Before(r.progress.Add(r.patience)) {
-		r.late, r.progress, r.patience = true, now, 2*r.patience
+		r.late = true
+		r.progress = now
+		r.patience = 2 * r.patience
 		actions = append(actions, Action{Kind: Late})
 	}
 	for i := range r.pieces {
@@ -230,7 +232,8 @@ func (r *Race) Delivered(now time.Time, piece, column int) bool {
 		p.bucket = p.bucket.without(column) // in case the piece is spoilt
 		return false
 	}
-	p.have, r.progress = p.have.With(column), now
+	p.have = p.have.With(column)
+	r.progress = now
 	return true
 }
 
@@ -248,5 +251,6 @@ func (r *Race) Assembled(piece int) { r.pieces[piece].assembling, r.pieces[piece
 // Spoilt reports that a piece's parity was wrong, and has been thrown away.
 func (r *Race) Spoilt(piece int) {
 	p := &r.pieces[piece]
-	p.assembling, p.have = false, p.have&(1<<r.need-1)
+	p.assembling = false
+	p.have = p.have & (1<<r.need - 1)
 }

@@ -248,7 +248,8 @@ func (r *Runner) claimKey(content payload.Content) string {
 	defer r.mu.Unlock()
 	key := fmt.Sprintf("%02x/%016x", byte(content), uint64(content))
 	if len(r.spare) > 0 {
-		key, r.spare = r.spare[0], r.spare[1:]
+		key = r.spare[0]
+		r.spare = r.spare[1:]
 	}
 	r.keys[key] = true
 	return key

@@ -45,7 +45,8 @@ func (s *shelf) add(o *object) (out []*object) {
 	o.holders = 1
 	s.objects = append(s.objects, o)
 	for len(s.objects) > len(s.popularity) || s.hotFor > 0 && o.written.Sub(s.objects[0].written) > s.hotFor {
-		out, s.objects = append(out, s.objects[0]), s.objects[1:]
+		out = append(out, s.objects[0])
+		s.objects = s.objects[1:]
 	}
 	return out
 }

@@ -67,7 +67,8 @@ func (c Content) Check(got []byte, offset int64) error {
 		if !bytes.Equal(got[:len(want)], want) {
 			return fmt.Errorf("%w among the %d at offset %d", ErrWrongBytes, len(want), offset)
 		}
-		got, offset = got[len(want):], offset+int64(len(want))
+		got = got[len(want):]
+		offset += int64(len(want))
 	}
 	return nil
 }

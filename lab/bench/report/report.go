@@ -121,7 +121,8 @@ func Summarize(rec Recording) Run {
 		samples := slices.DeleteFunc(slices.Clone(rec.Samples), func(s load.Sample) bool { return s.Phase < first || s.Phase >= end })
 		from, to := rec.Edges[first], rec.Edges[end]
 		if len(samples) == 0 { // the last bytes of the phase before are nothing to divide by
-			to.Read, to.Written = from.Read, from.Written
+			to.Read = from.Read
+			to.Written = from.Written
 		}
 		phase := Phase{rec.Phases[first], from.At, to.At, rows(samples), figures(from, to, rec.InstanceGB)}
 		phase.noteDegradation(run.Timeline)
@@ -136,7 +137,8 @@ func (p Phase) noteCache(ticks []Snapshot) {
 	var sum, count float64
 	for _, tick := range ticks {
 		if tick.At > p.From && tick.At <= p.To && tick.Cached > 0 {
-			sum, count = sum+float64(tick.Cached), count+1
+			sum += float64(tick.Cached)
+			count++
 		}
 	}
 	p.Figures.ratio("mean_cache_mb", sum/1e6, count)

@@ -78,8 +78,10 @@ func Draw(w io.Writer, title string, run Run) error {
 	top.Title.Text = title
 	plots[len(plots)-1][0].X.Label.Text = "seconds"
 	if len(waits) > 0 {
-		top.Y.Min, top.Y.Max = 1, max(10, top.Y.Max*3)
-		top.Y.Scale, top.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
+		top.Y.Min = 1
+		top.Y.Max = max(10, top.Y.Max*3)
+		top.Y.Scale = plot.LogScale{}
+		top.Y.Tick.Marker = plot.LogTicks{Prec: -1}
 	}
 
 	picture := vgimg.New(10*vg.Inch, 11*vg.Inch)
@@ -131,7 +133,8 @@ func (r Run) markPhases(p *plot.Plot, named bool) error {
 		if err != nil {
 			return err
 		}
-		line.Color, line.Dashes = color.Gray{Y: 140}, []vg.Length{3, 3}
+		line.Color = color.Gray{Y: 140}
+		line.Dashes = []vg.Length{3, 3}
 		p.Add(line)
 		if named {
 			name, err := plotter.NewLabels(plotter.XYLabels{XYs: ends[:1], Labels: []string{" " + phase.Name}})

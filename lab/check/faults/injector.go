@@ -73,7 +73,8 @@ func (in *Injector) closeFaults(undoing history.Time) {
 	in.Recorder.Update(func(h *history.History) {
 		for i := range h.Faults {
 			if f := &h.Faults[i]; f.Began <= undoing {
-				f.Undoing, f.Undone = min(f.Undoing, undoing), min(f.Undone, undone)
+				f.Undoing = min(f.Undoing, undoing)
+				f.Undone = min(f.Undone, undone)
 			}
 		}
 	})

@@ -223,7 +223,9 @@ func (in *Injector) Finale(ctx context.Context, destroy func()) error {
 		s.wait(5 * time.Second)
 		death := history.Fault{Episode: s.name, Asked: in.Recorder.Now(), Undoing: never, Undone: never}
 		destroy()
-		death.Began, death.Role, death.Action = in.Recorder.Now(), labapi.RoleGateway, labapi.Kill
+		death.Began = in.Recorder.Now()
+		death.Role = labapi.RoleGateway
+		death.Action = labapi.Kill
 		for i := range in.Cluster.S3 {
 			death.Victims = append(death.Victims, fmt.Sprint("gateway-", i))
 		}

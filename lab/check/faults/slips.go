@@ -118,7 +118,8 @@ func (s *scene) loseEntriesForAWhile(choose func([]string) []string) {
 // lose deletes some of the objects under prefix from the store's bucket, and returns what they held.
 func (s *scene) lose(prefix string, choose func([]string) []string) map[string][]byte {
 	record := history.Fault{Episode: s.name, Asked: s.Recorder.Now(), Undoing: never, Undone: never}
-	record.Role, record.Action = labapi.RoleBacking, history.Lose
+	record.Role = labapi.RoleBacking
+	record.Action = history.Lose
 	keys := s.keys(prefix)
 	if len(keys) == 0 {
 		s.fail(fmt.Errorf("the bucket has nothing under %s to lose", prefix))

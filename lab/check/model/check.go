@@ -156,7 +156,8 @@ func checkKey(key string, events []event) (Anomaly, bool) {
 	for i, e := range events {
 		end := e.op.Answer
 		if e.doubtful {
-			e.index, end = len(r.doubtful), e.op.Call
+			e.index = len(r.doubtful)
+			end = e.op.Call
 			r.doubtful = append(r.doubtful, e.step)
 		}
 		if _, seen := lanes[e.op.Client]; !seen {
@@ -184,7 +185,8 @@ func stuckAt(events []event, info porcupine.LinearizationInfo) *history.Op {
 	stuck, found := events[0].op, false
 	for i, e := range events {
 		if (!found || e.op.Answer < stuck.Answer) && !e.doubtful && !slices.Contains(longest, i) {
-			stuck, found = e.op, true
+			stuck = e.op
+			found = true
 		}
 	}
 	return stuck

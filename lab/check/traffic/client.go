@@ -50,7 +50,8 @@ func (c *client) do(ctx context.Context, op history.Op, send func(context.Contex
 	w.stop()
 	op.Return = c.recorder.Now()
 	w.locked(func() {
-		op.Stall, op.Status = w.longest, w.status
+		op.Stall = w.longest
+		op.Status = w.status
 		op.Outcome = classify(&op, err, w.connected)
 	})
 	if op.Answer == 0 {

@@ -129,7 +129,8 @@ func (c *Crowd) act(ctx context.Context, member *client, habit Habit, finishes b
 	p := &pace{crowd: c, vanishes: !finishes, stopAt: member.random.Int64N(crowdBody)}
 	switch habit {
 	case TricklingGet, TricklingPut:
-		p.stopAt, p.trickles = 0, true
+		p.stopAt = 0
+		p.trickles = true
 	case LatePut:
 		p.stopAt = 9_000_000
 	}

@@ -74,7 +74,8 @@ func (k *keyspace) turn(random *rand.Rand) (g *group, last bool) {
 	defer k.mu.Unlock()
 	i := random.IntN(len(k.active))
 	g = k.active[i]
-	if g.turns++; g.turns < groupTurns {
+	g.turns++
+	if g.turns < groupTurns {
 		return g, false
 	}
 	k.active[i] = k.newGroup()

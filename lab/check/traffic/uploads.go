@@ -79,7 +79,8 @@ func (c *client) copyInParts(ctx context.Context, uploads *watchedUploads) histo
 		return last
 	}
 	if last.Outcome == history.Done {
-		if last = target.note(c.complete(ctx, op, &id, parts)); last.Outcome == history.Done {
+		last = target.note(c.complete(ctx, op, &id, parts))
+		if last.Outcome == history.Done {
 			return last
 		}
 	}
@@ -113,7 +114,8 @@ func (c *client) copyParts(ctx context.Context, op history.Op, id string) (chose
 			part := types.Part{PartNumber: number, ETag: new(fmt.Sprintf(`"%x"`, digest(body))), Size: new(body.Size())}
 			parts = append(parts[:len(chosen)], part)
 			op.Range, op.Bytes, op.Parts = span{s.offset, body.Size()}.header(), body.Size(), versionOf(parts)
-			if last = c.copyPart(ctx, op, id, part); last.Outcome != history.Done {
+			last = c.copyPart(ctx, op, id, part)
+			if last.Outcome != history.Done {
 				return nil, last
 			}
 		}

@@ -63,7 +63,9 @@ func (c *Crowd) sendAndVanish(habit Habit, p *pace) {
 	case StoppingPart:
 		target = uploadKey + "?partNumber=1&uploadId=" + url.QueryEscape(c.uploadID)
 	case StoppingXML:
-		method, target, size = http.MethodPost, "?delete", documentSize
+		method = http.MethodPost
+		target = "?delete"
+		size = documentSize
 		p.stopAt %= size
 	case StoppingChunks:
 		header.Set("Content-Encoding", "aws-chunked")
@@ -98,7 +100,8 @@ func (c *Crowd) send(method, target string, header http.Header, body io.Reader, 
 	if header.Get("X-Amz-Content-Sha256") == "" {
 		header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 	}
-	request.Header, request.ContentLength = header, size
+	request.Header = header
+	request.ContentLength = size
 	key := aws.Credentials{AccessKeyID: c.target.AccessKey, SecretAccessKey: c.target.SecretKey}
 	err = v4.NewSigner().SignHTTP(c.leaving, key, request, header.Get("X-Amz-Content-Sha256"), "s3", c.target.Region, time.Now())
 	if err != nil {

@@ -87,8 +87,10 @@ func (c *client) uploadSize() int64 {
 }
 
 func (c *client) withCondition(op history.Op, k *key) history.Op {
-	if op.IfMatch = k.guess(); op.IfMatch == 0 || c.random.IntN(5) == 0 {
-		op.IfMatch, op.IfAbsent = 0, true
+	op.IfMatch = k.guess()
+	if op.IfMatch == 0 || c.random.IntN(5) == 0 {
+		op.IfMatch = 0
+		op.IfAbsent = true
 	}
 	return op
 }

@@ -27,7 +27,8 @@ func (c *client) put(ctx context.Context, op history.Op, size int64) history.Op 
 // putVersion is put for an op that has its version too.
 func (c *client) putVersion(ctx context.Context, op history.Op) history.Op {
 	size := op.Version.Content.Size()
-	op.Kind, op.Bytes = history.Put, size
+	op.Kind = history.Put
+	op.Bytes = size
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &c.bucket, Key: &op.Key, Metadata: describe(op.Version),
@@ -82,7 +83,8 @@ func (c *client) upload(ctx context.Context, op history.Op, size int64) history.
 	}
 	parts, last := c.sendParts(ctx, op, id)
 	if last.Outcome == history.Done && c.random.IntN(8) > 0 {
-		if last = c.complete(ctx, op, id, parts); last.Outcome == history.Done {
+		last = c.complete(ctx, op, id, parts)
+		if last.Outcome == history.Done {
 			return last
 		}
 	}

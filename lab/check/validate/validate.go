@@ -82,7 +82,8 @@ type Tally struct {
 func (t Tally) with(op *history.Op) Tally {
 	all, failed := &t.Writes, &t.FailedWrites
 	if op.Kind.Reads() {
-		all, failed = &t.Reads, &t.FailedReads
+		all = &t.Reads
+		failed = &t.FailedReads
 	}
 	*all++
 	if !op.Outcome.Succeeded() {

@@ -169,7 +169,8 @@ func (d *Disk) update(edit func(*change) error) error {
 	if first {
 		d.commitWaiting()
 	}
-	if <-c.done; c.err != nil {
+	<-c.done
+	if c.err != nil {
 		return c.err
 	}
 	d.stored.Add(c.grown)
@@ -189,7 +190,8 @@ func (d *Disk) commitWaiting() {
 		stored := storedBytes(tx)
 		for _, c := range changes {
 			c.tx = tx
-			if c.refusal = c.edit(c); c.err != nil {
+			c.refusal = c.edit(c)
+			if c.err != nil {
 				return c.err
 			}
 			stored += c.grown

@@ -142,7 +142,8 @@ func (f *files) unpin(o Object) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p := f.pins[pinName(o)]
-	if p.readers--; p.readers > 0 {
+	p.readers--
+	if p.readers > 0 {
 		return
 	}
 	delete(f.pins, pinName(o))

@@ -172,7 +172,8 @@ func (d *Disk) List(bucket string, q Query) (page []Entry, more bool, err error)
 			if entry.Name <= q.After {
 				continue
 			}
-			if more = len(page) == q.Limit; more {
+			more = len(page) == q.Limit
+			if more {
 				break
 			}
 			page = append(page, entry)

@@ -31,7 +31,8 @@ func (d *Disk) Begin(bucket, key string, headers map[string]string) (Upload, err
 			return err
 		}
 		parts, err := c.uploads().CreateBucket(upload.name())
-		if c.check(err); err == nil {
+		c.check(err)
+		if err == nil {
 			c.put(parts, partKey(0), Object{Headers: headers})
 		}
 		return nil

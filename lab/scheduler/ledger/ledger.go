@@ -168,7 +168,8 @@ func (l *Ledger) Stats() labapi.InstanceStats {
 	}
 	if !l.claimed() {
 		stats.Killed += stats.Alive
-		stats.Alive, stats.Running = 0, 0
+		stats.Alive = 0
+		stats.Running = 0
 	}
 	return stats
 }
