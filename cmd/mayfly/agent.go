@@ -18,6 +18,6 @@ Example, with MAYFLY_ACCESS_KEY and MAYFLY_SECRET_KEY in the environment:
   aws --endpoint-url http://127.0.0.1:9600 s3 ls`
 }
 
-func (c *agentCommand) Run(ctx context.Context, log *slog.Logger) error {
-	return agent.Run(ctx, c.Config, log)
+func (c *agentCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return agent.Run(ctx, c.Config, logger)
 }

@@ -48,7 +48,7 @@ Example, on the first of three machines:
     --peer-listen 10.0.0.1:2380 --client-listen 10.0.0.1:2379`
 }
 
-func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
+func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	clientAddress := cmp.Or(c.ClientAdvertise, c.ClientListen)
 	nw, err := network.New(c.Network, append(slices.Collect(maps.Values(c.Members)), clientAddress)...)
 	if err != nil {
@@ -58,19 +58,19 @@ func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	bucket := handover.NewWatch(opened, log)
+	bucket := handover.NewWatch(opened, logger)
 	vetted := backing.WithVetting(backing.WithRetry(bucket))
 	calls := peer.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
 	var m *member.Member
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Logger: log, Others: commitlog.RemoteOthers{
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Logger: logger, Others: commitlog.RemoteOthers{
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
 	m, err = member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
-		TakeOver: c.OldCatalogStopped, Log: log, Appender: c.appender(host, vetted, log),
+		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger),
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)
 			if err != nil {
@@ -95,13 +95,13 @@ func (c *catalogCommand) Run(ctx context.Context, log *slog.Logger) error {
 }
 
 // appender connects the commit log's part of this process to the member.
-func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, log *slog.Logger) *member.Appender {
+func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, logger *slog.Logger) *member.Appender {
 	server := peer.NewServer(c.Network.ClusterSecret)
 	host.Register(server)
 	return &member.Appender{
 		Admit: func(ctx context.Context, store identity.Store) (err error) {
 			if !bucket.Passed() {
-				err = bucket.Vet(ctx, log)
+				err = bucket.Vet(ctx, logger)
 			}
 			if bucket.Passed() {
 				host.Admit(store.Tag())

@@ -20,6 +20,6 @@ Example, with MAYFLY_CLUSTER_SECRET in the environment:
     --s3-listen :9000 --tls-cert cert.pem --tls-key key.pem`
 }
 
-func (c *gatewayCommand) Run(ctx context.Context, log *slog.Logger) error {
-	return gateway.Run(ctx, c.Config, log)
+func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return gateway.Run(ctx, c.Config, logger)
 }

@@ -91,7 +91,7 @@ func TestAGatewayRefusesABucketThatIgnoresConditions(t *testing.T) {
 		case r.URL.Query().Has("list-type"):
 			io.WriteString(w, "<ListBucketResult><Contents><Key>epochs/4294967294</Key></Contents></ListBucketResult>")
 		case r.Method == http.MethodGet:
-			json.NewEncoder(w).Encode(identity.Charter{Store: store.ID, Epoch: 1})
+			json.NewEncoder(w).Encode(identity.EpochRecord{Store: store.ID, Epoch: 1})
 		}
 	}))
 	defer careless.Close()

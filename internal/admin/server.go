@@ -51,7 +51,7 @@ type Config struct {
 	Metrics   prometheus.Gatherer
 	Status    func(context.Context) status.Cluster
 	Residency residency.Service
-	Log       *slog.Logger
+	Logger    *slog.Logger
 }
 
 // CheckExposure fails if address would offer the port to a network without a login.
@@ -76,7 +76,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	open.HandleFunc("GET /readyz", c.readiness)
 	open.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	open.Handle("/", c.guard(c.guarded(network.IsLoopback(address))))
-	return network.ServeHTTP(ctx, listener, &http.Server{Handler: open, IdleTimeout: time.Minute}, c.Log)
+	return network.ServeHTTP(ctx, listener, &http.Server{Handler: open, IdleTimeout: time.Minute}, c.Logger)
 }
 
 func (c Config) guarded(onLoopback bool) http.Handler {
@@ -171,7 +171,7 @@ func (c Config) residency(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	c.Log.Info("operator request", "action", request.Action, "bucket", request.Bucket, "prefix", request.Prefix, "pin", request.Pin, "from", r.RemoteAddr)
+	c.Logger.Info("operator request", "action", request.Action, "bucket", request.Bucket, "prefix", request.Prefix, "pin", request.Pin, "from", r.RemoteAddr)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	lines, last := json.NewEncoder(w), time.Now()
 	result, err := c.Residency.Do(r.Context(), request, func(bytes int64) {

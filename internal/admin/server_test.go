@@ -20,7 +20,7 @@ func serve(t *testing.T, password string, cluster status.Cluster) string {
 		t.Fatal(err)
 	}
 	go admin.Serve(t.Context(), listener, admin.Config{
-		Password: password, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
+		Password: password, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 		Ready:  func() error { return errors.New("draining") },
 		Status: func(context.Context) status.Cluster { return cluster },
 	})

@@ -26,10 +26,10 @@ const (
 	SocketBuffers = 32 << 20
 	maxWaiting    = 2048
 
-	// A job claims the turns that its senders could fill in claimAhead, up to
-	// maxClaim, and loses them when one of its stripes is overdue.
-	claimAhead = time.Second
-	maxClaim   = 128 << 20
+	// A job reserves the turns that its senders could fill in reserveAhead, up to
+	// maxReserved, and loses them when one of its stripes is overdue.
+	reserveAhead = time.Second
+	maxReserved  = 128 << 20
 	// jobMemory is how long an upload keeps its place between two parts.
 	jobMemory = 10 * time.Second
 )
@@ -74,7 +74,7 @@ func (g *Gate) Stats() Stats {
 func (g *Gate) Starved() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.queue.room.waiting) > 0 && !g.queue.window.slow(time.Now())
+	return len(g.queue.room.waiting) > 0 && !g.queue.limiter.slow(time.Now())
 }
 
 // Backlogged reports whether uploads are queueing at the bucket, so that anything else
@@ -82,12 +82,12 @@ func (g *Gate) Starved() bool {
 func (g *Gate) Backlogged() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	window := &g.queue.window
+	window := &g.queue.limiter
 	return len(window.started) > 0 && window.strained(time.Now())
 }
 
 // TurnAway fails every write that is waiting. It is for when the bucket is gone:
-// finding that out one windowful after another would take too long.
+// finding that out one round after another would take too long.
 func (g *Gate) TurnAway(cause error) {
 	g.update(func(q *queue) { refuse(q, cause, func(*Pass) bool { return true }) })
 }
@@ -149,8 +149,8 @@ func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
 	return w
 }
 
-// Patience is how much longer the client may be left without progress.
-func (w *Writer) Patience() time.Duration { return maxStall - w.stalled }
+// StallLeft is how much longer the client may be left without progress.
+func (w *Writer) StallLeft() time.Duration { return maxStall - w.stalled }
 
 // Close ends the write.
 func (w *Writer) Close() {
@@ -220,7 +220,7 @@ func (p *Pass) AwaitTurn(ctx context.Context) error {
 	w.gate.update(func(q *queue) {
 		q.markReceived(p)
 		onDisk = p.held == 0
-		q.claim(w.job, min(maxClaim, p.size*int64(claimAhead)/int64(filling)*int64(w.job.open)))
+		q.reserve(w.job, min(maxReserved, p.size*int64(reserveAhead)/int64(filling)*int64(w.job.open)))
 		if w.left-p.size > SocketBuffers {
 			w.stalled = 0
 		}
@@ -285,8 +285,8 @@ func (p *Pass) review(q *queue, waited time.Duration) {
 	}
 	// After the first review the body is on its way, and refusing it would only free
 	// its place for another. So it stays, and later ones are refused in time.
-	hopeless := waited < 2*reviewEvery && !p.received && q.window.lagging(now) && q.farBack(now, p)
-	surplus := !w.job.begun && (hopeless || waited >= newWait && q.window.slow(now))
+	hopeless := waited < 2*reviewEvery && !p.received && q.limiter.lagging(now) && q.farBack(now, p)
+	surplus := !w.job.begun && (hopeless || waited >= newWait && q.limiter.slow(now))
 	if len(p.verdict) > 0 || !surplus && w.stalled+waited < maxStallInLine {
 		return
 	}

@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// widest bounds the window unless memory is ample. What is in flight when the
+	// widest bounds the limit unless memory is ample. What is in flight when the
 	// bucket slows down cannot be taken back, and must drain before clients give up.
 	widest = 192 << 20
-	// minReserve is memory that only work which has begun may wait in.
-	minReserve = 24 << 20
+	// minBegunMemory is memory that only work which has begun may wait in.
+	minBegunMemory = 24 << 20
 )
 
 // shares counts bytes by client.
@@ -75,9 +75,9 @@ type job struct {
 	number        uint64 // in order of arrival
 	begun         bool   // it has had a turn
 	refusals      int    // before it began
-	proven        bool   // and finished one
+	finishedOne   bool   // and finished one
 	left          int64  // bytes of its open writes that have had none
-	appetite      int64  // how many of them it could be ready to upload soon
+	readyBytes    int64  // how many of them it could be ready to upload soon
 	open, writers int    // the latter counts those that closed lately too
 }
 
@@ -113,12 +113,12 @@ func (j *job) compare(other *job) int {
 // ready, but waits until A needs less. So A is acknowledged early, and is not lost if B has to
 // be refused. See journal/admission-control.md.
 type queue struct {
-	memory int64
-	window window
+	memory  int64
+	limiter uploadLimiter
 
 	room, turns line
 	unbegun     int64         // the part of room.used that work holds which has had no turn
-	running     map[*job]bool // those that have begun and claim more turns
+	running     map[*job]bool // those that have begun and have reserved more turns
 
 	overdueBytes int64          // the size of all stripes that are overdue and still arriving
 	evictable    map[*Pass]bool // those of them that hold memory, and have not been evicted
@@ -133,7 +133,7 @@ func newQueue(memory int64) *queue {
 
 // limit is the most bytes that may be uploading.
 func (q *queue) limit(now time.Time) int64 {
-	return min(q.window.size(now), max(widest, q.memory/2), q.memory)
+	return min(q.limiter.size(now), max(widest, q.memory/2), q.memory)
 }
 
 // grant returns the passes whose wait is over.
@@ -143,17 +143,17 @@ func (q *queue) grant(now time.Time) []*Pass {
 }
 
 func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
-	limit, strained, deadlocked := q.limit(now), q.window.strained(now), q.deadlocked()
+	limit, strained, deadlocked := q.limit(now), q.limiter.strained(now), q.deadlocked()
 	eligible := func(p *Pass) bool {
-		if p.waitedLong && q.window.keepingUp(now) {
+		if p.waitedLong && q.limiter.keepingUp(now) {
 			return true
 		}
-		claimed := q.claimedAhead(p, strained)
+		reserved := q.reservedAhead(p, strained)
 		// Other clients would take what it left free, so near its own share it may go on. It may
-		// plan for more than that share, since claims lie idle for part of the time.
+		// plan for more than that share, since reservations lie idle for part of the time.
 		own, share := q.turns.clients[p.writer.job.client], limit/int64(max(1, len(q.turns.clients)))
-		fits := q.turns.used+claimed+p.size <= limit || own+claimed+p.size <= (share+limit)/2
-		return claimed == 0 || fits || deadlocked && q.turns.used == 0
+		fits := q.turns.used+reserved+p.size <= limit || own+reserved+p.size <= (share+limit)/2
+		return reserved == 0 || fits || deadlocked && q.turns.used == 0
 	}
 	for {
 		p := q.choose(now, &q.turns, eligible)
@@ -162,7 +162,7 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 		}
 		q.turns.withdraw(p)
 		q.turns.use(p, p.size)
-		q.window.start(now)
+		q.limiter.start(now)
 		q.hold(p, p.size, false)
 		p.began = now
 		p.writer.job.begun = true
@@ -171,23 +171,23 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 	}
 }
 
-// claimedAhead is the turns that a pass must leave to its client's older jobs.
-// While the bucket keeps up, claims only guard against its slowing down at any
+// reservedAhead is the turns that a pass must leave to its client's older jobs.
+// While the bucket keeps up, reservations only guard against its slowing down at any
 // moment: they last for a job's first upload, and hold back only jobs of several turns.
-func (q *queue) claimedAhead(p *Pass, strained bool) (claimed int64) {
+func (q *queue) reservedAhead(p *Pass, strained bool) (reserved int64) {
 	j := p.writer.job
 	if !strained && (j.begun || j.left == p.size) {
 		return 0
 	}
 	for other := range q.running {
-		if other.client == j.client && other.compare(j) < 0 && (strained || !other.proven) {
-			claimed += min(other.left, other.appetite)
+		if other.client == j.client && other.compare(j) < 0 && (strained || !other.finishedOne) {
+			reserved += min(other.left, other.readyBytes)
 		}
 	}
-	return claimed
+	return reserved
 }
 
-// deadlocked reports whether a claim may be waiting for memory that will never
+// deadlocked reports whether a reservation may be waiting for memory that will never
 // come, because all of it waits for a turn.
 func (q *queue) deadlocked() bool {
 	var inLine int64
@@ -198,9 +198,9 @@ func (q *queue) deadlocked() bool {
 }
 
 func (q *queue) grantRoom(now time.Time) (granted []*Pass) {
-	open := q.memory - max(q.memory/4, minReserve)
+	open := q.memory - max(q.memory/4, minBegunMemory)
 	ration := q.memory
-	if q.window.slow(now) { // more would be received only to be refused
+	if q.limiter.slow(now) { // more would be received only to be refused
 		ration = 2 * q.limit(now)
 	}
 	eligible := func(p *Pass) bool {
@@ -234,13 +234,13 @@ func (q *queue) farBack(now time.Time, p *Pass) bool {
 func (q *queue) expect(w *Writer, bytes int64) {
 	w.left += bytes
 	w.job.left += bytes
-	q.claim(w.job, w.job.appetite)
+	q.reserve(w.job, w.job.readyBytes)
 }
 
-// claim sets how many bytes a job could be ready to upload soon.
-func (q *queue) claim(j *job, appetite int64) {
-	j.appetite = appetite
-	if j.begun && j.left > 0 && appetite > 0 {
+// reserve sets how many bytes a job could be ready to upload soon.
+func (q *queue) reserve(j *job, readyBytes int64) {
+	j.readyBytes = readyBytes
+	if j.begun && j.left > 0 && readyBytes > 0 {
 		q.running[j] = true
 	} else {
 		delete(q.running, j)
@@ -262,8 +262,8 @@ func (q *queue) hold(p *Pass, bytes int64, unbegun bool) {
 // uploaded ends a turn in which the bucket took so many bytes.
 func (q *queue) uploaded(now time.Time, p *Pass, bytes int64) {
 	q.turns.use(p, -p.size)
-	q.window.end(now, p.began, bytes)
-	p.writer.job.proven = true
+	q.limiter.end(now, p.began, bytes)
+	p.writer.job.finishedOne = true
 }
 
 // remove takes the chosen passes out of both lines, and returns them.

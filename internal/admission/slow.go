@@ -39,7 +39,7 @@ func (q *queue) markOverdue(p *Pass) {
 		return
 	}
 	p.slow = true
-	q.claim(p.writer.job, 0)
+	q.reserve(p.writer.job, 0)
 	q.overdueBytes += p.size
 	if p.held > 0 {
 		q.evictable[p] = true
@@ -58,7 +58,7 @@ func (q *queue) markReceived(p *Pass) {
 // crowded reports whether slow senders are what other writers would wait for. When the
 // bucket is slow it is the bucket, and writers must be slowed rather than received.
 func (q *queue) crowded(now time.Time) bool {
-	return q.overdueBytes >= q.memory/4 && !q.window.slow(now)
+	return q.overdueBytes >= q.memory/4 && !q.limiter.slow(now)
 }
 
 // demerits counts the reasons to serve a pass after others:
@@ -87,7 +87,7 @@ func (p *Pass) demerits(slowBucket, crowded bool) (count int) {
 // after all others, and among them the newest is first: it is the least likely to belong
 // to the crowd.
 func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass {
-	keepingUp, slowBucket, crowded := q.window.keepingUp(now), q.window.slow(now), q.crowded(now)
+	keepingUp, slowBucket, crowded := q.limiter.keepingUp(now), q.limiter.slow(now), q.crowded(now)
 	order := func(a, b *Pass) int {
 		aDemerits, bDemerits := a.demerits(slowBucket, crowded), b.demerits(slowBucket, crowded)
 		switch {

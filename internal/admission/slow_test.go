@@ -54,7 +54,7 @@ func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
 					}
 				}
 
-				// One sender has begun, and so claims turns, before it stops.
+				// One sender has begun, and so reserves turns, before it stops.
 				begun := gate.NewWriter("client", "begun", 1000*mb)
 				first, _ := begun.Enter(t.Context(), stripeSize)
 				if err := first.AwaitTurn(t.Context()); err != nil {

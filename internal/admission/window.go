@@ -6,20 +6,20 @@ import (
 )
 
 const (
-	// horizon is the queue that the window allows at the bucket. A longer one adds
+	// horizon is the queue that the limit allows at the bucket. A longer one adds
 	// no throughput. A shorter one would take slow connections for a full bucket.
 	horizon = 2 * time.Second
-	// The window is this much wider than what the bucket has shown it can take.
+	// The limit is this much wider than what the bucket has shown it can take.
 	calmHeadroom = 96 << 20
 	slowHeadroom = 20 << 20
 	// slowFor is how long a slow upload is remembered.
 	slowFor = 5 * time.Second
 )
 
-// window follows the bucket's speed. It is what the bucket took in the last
+// uploadLimiter follows the bucket's speed. The limit is what the bucket took in the last
 // round of uploads, and some headroom: so it widens with every quick round, and
 // narrows as soon as one is overdue, without waiting for a slow upload to end.
-type window struct {
+type uploadLimiter struct {
 	started   []time.Time   // of the uploads under way, oldest first
 	recent    []delivery    // within the round, oldest first
 	delivered int64         // their sum
@@ -32,10 +32,10 @@ type delivery struct {
 	size int64
 }
 
-func (w *window) start(now time.Time) { w.started = append(w.started, now) }
+func (w *uploadLimiter) start(now time.Time) { w.started = append(w.started, now) }
 
 // end notes that the upload which began then has delivered so many bytes.
-func (w *window) end(now, began time.Time, size int64) {
+func (w *uploadLimiter) end(now, began time.Time, size int64) {
 	i := slices.Index(w.started, began)
 	w.started = slices.Delete(w.started, i, i+1)
 	if size == 0 {
@@ -55,24 +55,24 @@ func (w *window) end(now, began time.Time, size int64) {
 }
 
 // slow reports whether uploads are queueing at the bucket.
-func (w *window) slow(now time.Time) bool {
+func (w *uploadLimiter) slow(now time.Time) bool {
 	return now.Before(w.slowUntil) || len(w.started) > 0 && now.Sub(w.started[0]) > horizon
 }
 
 // lagging is steadier than slow. A full bucket takes about the horizon for each
 // upload, and one that just beats it does not end this.
-func (w *window) lagging(now time.Time) bool { return w.slow(now) || w.round >= horizon }
+func (w *uploadLimiter) lagging(now time.Time) bool { return w.slow(now) || w.round >= horizon }
 
 // strained is an earlier sign than slow. With little memory, too little is in flight
 // for even a very slow bucket to take long over it.
-func (w *window) strained(now time.Time) bool { return w.slow(now) || w.round >= horizon/2 }
+func (w *uploadLimiter) strained(now time.Time) bool { return w.slow(now) || w.round >= horizon/2 }
 
 // keepingUp reports whether the bucket is not strained, and no upload under way suggests that it soon will be.
-func (w *window) keepingUp(now time.Time) bool {
+func (w *uploadLimiter) keepingUp(now time.Time) bool {
 	return !w.strained(now) && (len(w.started) == 0 || now.Sub(w.started[0]) < horizon/2)
 }
 
-func (w *window) size(now time.Time) int64 {
+func (w *uploadLimiter) size(now time.Time) int64 {
 	for len(w.recent) > 0 && now.Sub(w.recent[0].at) > w.round {
 		w.recent, w.delivered = w.recent[1:], w.delivered-w.recent[0].size
 	}

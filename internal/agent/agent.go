@@ -64,13 +64,13 @@ const (
 // Agent serves local clients.
 type Agent struct {
 	config      Config
-	log         *slog.Logger
+	logger      *slog.Logger
 	signer      *signer
 	pool        *pool
 	monitor     *monitor
 	buffers     *buffers
 	link        *pace.Link // this machine's, inwards
-	window      *window
+	budget      *aheadBudget
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
 
@@ -78,8 +78,8 @@ type Agent struct {
 }
 
 // Run serves until ctx ends, then lets running requests finish.
-func Run(ctx context.Context, c Config, log *slog.Logger) error {
-	a, err := New(c, log)
+func Run(ctx context.Context, c Config, logger *slog.Logger) error {
+	a, err := New(c, logger)
 	if err != nil {
 		return err
 	}
@@ -88,15 +88,15 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	log.Info("starting", "version", version.String(), "s3", l.Addr().String(), "trust_local", c.TrustLocal)
+	logger.Info("starting", "version", version.String(), "s3", l.Addr().String(), "trust_local", c.TrustLocal)
 	if !network.IsLoopback(c.Listen) {
-		log.Warn("serving plain HTTP off loopback")
+		logger.Warn("serving plain HTTP off loopback")
 	}
 	return a.Serve(ctx, l)
 }
 
 // New checks the configuration and returns an agent that is not yet serving.
-func New(c Config, log *slog.Logger) (*Agent, error) {
+func New(c Config, logger *slog.Logger) (*Agent, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
@@ -107,13 +107,13 @@ func New(c Config, log *slog.Logger) (*Agent, error) {
 	memory := divideMemory(int64(c.MemoryLimit), secure != nil)
 	signer := newSigner(c)
 	a := &Agent{
-		config: c, log: log, signer: signer, pool: newPool(signer, secure),
-		buffers: newBuffers(memory.buffers), window: newWindow(memory.readAhead),
+		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
+		buffers: newBuffers(memory.buffers), budget: newAheadBudget(memory.readAhead),
 		link:        pace.New(usableShare*c.NetworkGbit*1e9/8, readBurst),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		complaints: rate.Sometimes{Interval: time.Second},
 	}
-	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, log: log}
+	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, logger: logger}
 	return a, nil
 }
 
@@ -128,7 +128,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 
 	server := &http.Server{
 		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,
-		ConnContext: withConn, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
+		ConnContext: withConn, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
@@ -141,7 +141,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 	drain, cancel := context.WithTimeout(background, drainLimit)
 	defer cancel()
 	if server.Shutdown(drain) != nil {
-		a.log.Warn("requests were still running at shutdown, and were cut off")
+		a.logger.Warn("requests were still running at shutdown, and were cut off")
 	}
 	return nil
 }
@@ -179,7 +179,7 @@ func (a *Agent) tellReadiness(w http.ResponseWriter) {
 // unavailable answers 503, and says why in the log.
 func (a *Agent) unavailable(w http.ResponseWriter, r *http.Request, why error) {
 	if r.Context().Err() == nil {
-		a.complaints.Do(func() { a.log.Warn("answering 503", "method", r.Method, "error", why) })
+		a.complaints.Do(func() { a.logger.Warn("answering 503", "method", r.Method, "error", why) })
 	}
 	refuse(w, r, http.StatusServiceUnavailable, "ServiceUnavailable", "The Mayfly agent got no answer from a gateway. Please try again.")
 }

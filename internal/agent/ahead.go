@@ -10,16 +10,16 @@ import (
 
 // journal/the-peak.md has the reasons for these.
 const (
-	// windowSize is how many bytes of one object may have been asked for and not yet given to
+	// aheadLimit is how many bytes of one object may have been asked for and not yet given to
 	// clients. It allows 2.5 GB/s, since a block takes 40 ms to come, and it fits the default memory.
-	windowSize = 96 << 20
+	aheadLimit = 96 << 20
 	// mostBlocksAhead bounds the connections that all downloads together have for reading ahead.
 	mostBlocksAhead = 64
 )
 
-// window bounds what an agent reads ahead of its clients. Nobody waits for it: a download
+// aheadBudget bounds what an agent reads ahead of its clients. Nobody waits for it: a download
 // that finds it taken asks for one block at a time.
-type window struct {
+type aheadBudget struct {
 	blocks *semaphore.Weighted
 	frames *buffers
 
@@ -27,17 +27,17 @@ type window struct {
 	readers map[string]int64 // by path
 }
 
-func newWindow(memory int64) *window {
-	return &window{blocks: semaphore.NewWeighted(mostBlocksAhead), frames: newBuffers(memory), readers: map[string]int64{}}
+func newAheadBudget(memory int64) *aheadBudget {
+	return &aheadBudget{blocks: semaphore.NewWeighted(mostBlocksAhead), frames: newBuffers(memory), readers: map[string]int64{}}
 }
 
 // join counts a reader of a path until leave is called.
-func (w *window) join(path string) (leave func()) {
+func (w *aheadBudget) join(path string) (leave func()) {
 	w.count(path, 1)
 	return func() { w.count(path, -1) }
 }
 
-func (w *window) count(path string, change int64) {
+func (w *aheadBudget) count(path string, change int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.readers[path] += change
@@ -46,19 +46,19 @@ func (w *window) count(path string, change int64) {
 	}
 }
 
-// share returns one reader's part of the window. Ten ranges of an object get a tenth each,
+// share returns one reader's part of the budget. Ten ranges of an object get a tenth each,
 // since together they need no more than one stream does.
-func (w *window) share(path string) int64 {
+func (w *aheadBudget) share(path string) int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return windowSize / w.readers[path]
+	return aheadLimit / w.readers[path]
 }
 
 // readAhead is a block that a goroutine is reading into memory. The goroutine stops when the
 // block is whole, when memory runs out, or when the block's turn comes. What it has not read
 // by then waits in the socket and in the gateway.
 type readAhead struct {
-	window *window
+	budget *aheadBudget
 	waited time.Duration // the download's, when the block was asked for
 	cancel context.CancelFunc
 	turn   chan struct{}
@@ -75,8 +75,8 @@ type frame struct {
 }
 
 // start reads a block ahead, for which the caller has taken one of w.blocks.
-func (w *window) start(b *block, waited time.Duration) *readAhead {
-	a := &readAhead{window: w, waited: waited, block: b, turn: make(chan struct{}), frames: make(chan frame, (b.end-b.next)/largeBuffer+1)}
+func (w *aheadBudget) start(b *block, waited time.Duration) *readAhead {
+	a := &readAhead{budget: w, waited: waited, block: b, turn: make(chan struct{}), frames: make(chan frame, (b.end-b.next)/largeBuffer+1)}
 	parent := b.ctx
 	b.ctx, a.cancel = context.WithCancel(parent)
 	go func() {
@@ -98,7 +98,7 @@ func (a *readAhead) read() error {
 			return nil
 		default:
 		}
-		buffer, release, ok := a.window.frames.tryGet()
+		buffer, release, ok := a.budget.frames.tryGet()
 		if !ok {
 			return nil
 		}
@@ -115,7 +115,7 @@ func (a *readAhead) read() error {
 // finish passes on all that was read ahead, and returns the block for its rest to be read.
 // The caller must close the block, also after an error.
 func (a *readAhead) finish(give func([]byte) error) (_ *block, err error) {
-	defer a.window.blocks.Release(1)
+	defer a.budget.blocks.Release(1)
 	defer a.cancel()
 	close(a.turn)
 	for f := range a.frames {

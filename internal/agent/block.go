@@ -64,7 +64,7 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 				return n, nil
 			}
 			if !errors.Is(err, os.ErrDeadlineExceeded) {
-				b.log.Debug("resuming a read", "gateway", b.source.address, "offset", b.next, "error", err)
+				b.logger.Debug("resuming a read", "gateway", b.source.address, "offset", b.next, "error", err)
 				b.close()
 			}
 		}

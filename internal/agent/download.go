@@ -109,15 +109,15 @@ func (d *download) nextBlock() *block {
 	return b
 }
 
-// topUp asks for blocks until the window is full. One block ahead is always within it.
+// topUp asks for blocks until its share of the budget is used. One block ahead is always within it.
 func (d *download) topUp() {
-	window := d.window.share(d.path)
+	allowed := d.budget.share(d.path)
 	for len(d.plan.Lengths) > 0 {
-		full := len(d.ahead) > 0 && d.asked+d.plan.Lengths[0]-d.sent > window
-		if full || !d.window.blocks.TryAcquire(1) {
+		full := len(d.ahead) > 0 && d.asked+d.plan.Lengths[0]-d.sent > allowed
+		if full || !d.budget.blocks.TryAcquire(1) {
 			return
 		}
-		d.ahead = append(d.ahead, d.window.start(d.nextBlock(), d.waited))
+		d.ahead = append(d.ahead, d.budget.start(d.nextBlock(), d.waited))
 	}
 }
 
@@ -146,7 +146,7 @@ func (d *download) serve(w http.ResponseWriter, status int) error {
 			err = d.sendFirst(client)
 		}
 		if err != nil && d.ctx.Err() == nil {
-			d.complaints.Do(func() { d.log.Warn("a read failed in mid-body", "sent", d.sent, "error", err) })
+			d.complaints.Do(func() { d.logger.Warn("a read failed in mid-body", "sent", d.sent, "error", err) })
 		}
 		return d.sent, err
 	})
@@ -157,7 +157,7 @@ func (d *download) sendBlocks(client net.Conn) error {
 		if err := d.sendFirst(client); err != nil || d.sent == d.length {
 			return err
 		}
-		if len(d.ahead) == 0 { // other downloads have the whole window
+		if len(d.ahead) == 0 { // other downloads have the whole budget
 			d.first = d.nextBlock()
 			d.since = d.waited
 			d.topUp()

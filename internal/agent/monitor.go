@@ -20,9 +20,9 @@ const probeLimit = 2 * time.Second
 
 // monitor does the I/O for a route.Table: it probes the gateways, and publishes the view.
 type monitor struct {
-	seeds []string
-	pool  *pool
-	log   *slog.Logger
+	seeds  []string
+	pool   *pool
+	logger *slog.Logger
 
 	probes  sync.WaitGroup
 	current atomic.Pointer[route.View]
@@ -73,7 +73,7 @@ func (m *monitor) askSeed(ctx context.Context, seed string, ticks int) {
 	defer cancel()
 	status, err := m.pool.askSeed(limited, address)
 	if err != nil && ctx.Err() == nil && ticks%ticksPerComplaint == 0 {
-		m.log.Warn("cannot learn the gateways", "from", seed, "error", err)
+		m.logger.Warn("cannot learn the gateways", "from", seed, "error", err)
 	}
 	m.update(func() {
 		if err != nil {
@@ -130,7 +130,7 @@ func (m *monitor) update(change func()) {
 	m.current.Store(&after)
 	for _, g := range after {
 		if g.Health != before.Find(g.Address).Health {
-			m.log.Info("a gateway's health changed", "gateway", g.Address, "health", g.Health.String())
+			m.logger.Info("a gateway's health changed", "gateway", g.Address, "health", g.Health.String())
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 		if !skims(r) {
 			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}
-		defer a.window.join(r.URL.Path)()
+		defer a.budget.join(r.URL.Path)()
 	}
 	key := keyOf(r, block)
 	found, err := a.askHome(r.Context(), key, func(ctx context.Context, address string, spill bool) (*answer, error) {

@@ -106,11 +106,11 @@ func (s *site) serve(serve func(context.Context, net.Listener) error) (address s
 
 func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, stallLimit time.Duration) *gateway {
 	g := &gateway{served: map[string]int{}, running: make(chan struct{})}
-	g.store = store.New(store.Config{Catalog: rig.Catalog, Log: rig.Log, Tier: &s.tier})
+	g.store = store.New(store.Config{Catalog: rig.Catalog, CommitLog: rig.CommitLog, Tier: &s.tier})
 	g.cluster.Store("ours")
 	close(g.running)
 	server, err := s3api.New(s3api.Config{
-		Store: g.store, Log: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: stallLimit,
+		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: stallLimit,
 		Users:  []s3api.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
 		Agents: s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }},
 	})

@@ -9,15 +9,15 @@ const (
 	// largeUpload is a body that a slow bucket may need longer than the stall limit for.
 	largeUpload = 256 << 10
 	// maxExcuse, in stall limits, ends even an upload that seems only slow.
-	maxExcuse = 7
+	slowUploadLimit = 7
 	// unluckiest is how many times slower than another an upload may be, byte for byte.
 	unluckiest = 4
 )
 
-// pulse tells a slow server from a dead one, and both from one request that hangs.
+// stallDetector tells a slow server from a dead one, and both from one request that hangs.
 // An upload cannot tell by itself: socket buffers swallow its body at once, and
 // then all three look like silence. It does no I/O and reads no clock.
-type pulse struct {
+type stallDetector struct {
 	stall time.Duration
 
 	mu          sync.Mutex
@@ -38,7 +38,7 @@ type flight struct {
 
 func (f *flight) large() bool { return f.size >= largeUpload }
 
-func (p *pulse) begin(now time.Time, size int64) *flight {
+func (p *stallDetector) begin(now time.Time, size int64) *flight {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f := &flight{size: size, began: now, progress: now}
@@ -52,13 +52,13 @@ func (p *pulse) begin(now time.Time, size int64) *flight {
 }
 
 // sent notes that the socket took more of the body.
-func (p *pulse) sent(now time.Time, f *flight) {
+func (p *stallDetector) sent(now time.Time, f *flight) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f.progress = now
 }
 
-func (p *pulse) end(now time.Time, f *flight, answered bool) {
+func (p *stallDetector) end(now time.Time, f *flight, answered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if answered {
@@ -76,7 +76,7 @@ func (p *pulse) end(now time.Time, f *flight, answered bool) {
 }
 
 // judge says whether to ask the server for a sign of life, and whether to give a request up.
-func (p *pulse) judge(now time.Time, f *flight) (probe bool, err error) {
+func (p *stallDetector) judge(now time.Time, f *flight) (probe bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	age, idle := now.Sub(f.began), now.Sub(f.progress)
@@ -84,7 +84,7 @@ func (p *pulse) judge(now time.Time, f *flight) (probe bool, err error) {
 	switch {
 	case f.size > 0 && silent && idle > p.stall/2: // the silence may be old news: allow for a probe
 		return false, ErrUnreachable
-	case idle >= p.stall && !p.excuses(f, idle), idle >= maxExcuse*p.stall:
+	case idle >= p.stall && !p.mayJustBeSlow(f, idle), idle >= slowUploadLimit*p.stall:
 		return false, ErrStalled
 	}
 	probe = f.size > 0 && min(age, now.Sub(p.heard), now.Sub(p.probed)) >= p.stall/4
@@ -94,7 +94,7 @@ func (p *pulse) judge(now time.Time, f *flight) (probe bool, err error) {
 	return probe, nil
 }
 
-// excuses reports whether a silent upload should be given more time.
+// mayJustBeSlow reports whether a silent upload should be given more time.
 //
 // A slow bucket and a hung connection look alike, so we compare with the most recent
 // upload that finished quickly. This one is hung if both of these hold:
@@ -105,7 +105,7 @@ func (p *pulse) judge(now time.Time, f *flight) (probe bool, err error) {
 //     last to finish and no other large upload is running.
 //
 // A small request is never given more time. See journal/bucket-client.md.
-func (p *pulse) excuses(f *flight, idle time.Duration) bool {
+func (p *stallDetector) mayJustBeSlow(f *flight, idle time.Duration) bool {
 	overtaken := p.quick.began.Sub(f.began) > p.stall/16
 	alone := p.uploads == 1 && p.lastQuick
 	outrun := idle.Seconds()*float64(p.quick.size) > unluckiest*p.quickTook.Seconds()*float64(f.size)

@@ -13,7 +13,7 @@ func TestSmallerUploadsExposeALargeOneThatHangs(t *testing.T) {
 		80 * time.Millisecond:  ErrStalled, // at that speed the large one needs a second
 		600 * time.Millisecond: nil,        // and at this, eight
 	} {
-		p, start := &pulse{stall: stall}, time.Now()
+		p, start := &stallDetector{stall: stall}, time.Now()
 		large := p.begin(start, 4<<20)
 		small := p.begin(start.Add(stall), 300<<10)
 		p.end(small.began.Add(took), small, true)

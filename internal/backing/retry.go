@@ -14,7 +14,7 @@ import (
 const (
 	// With the default stall limit this allows two stalled attempts, so that
 	// an unreachable bucket is reported within 10 s.
-	retryWindow  = 5 * time.Second
+	retryPeriod  = 5 * time.Second
 	firstBackoff = 20 * time.Millisecond
 	maxBackoff   = 500 * time.Millisecond
 )
@@ -89,7 +89,7 @@ func retry(ctx context.Context, worthRepeating func(error) bool, attempt func() 
 		if FateUnknown(err) {
 			unknown = err
 		}
-		late := backoff > firstBackoff && time.Since(start) > retryWindow
+		late := backoff > firstBackoff && time.Since(start) > retryPeriod
 		if worthRepeating(err) && !late && sleep.For(ctx, backoff/2+rand.N(backoff)) {
 			continue
 		}

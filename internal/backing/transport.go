@@ -23,16 +23,16 @@ const (
 // transport sends HTTP requests, and abandons those that stop making progress.
 // A deadline would not do: it cannot tell a slow transfer from a dead one.
 type transport struct {
-	http  *http.Transport
-	stall time.Duration
-	pulse *pulse
-	probe func() // sends a small request through this transport
+	http   *http.Transport
+	stall  time.Duration
+	stalls *stallDetector
+	probe  func() // sends a small request through this transport
 }
 
 func newTransport(c Config, probe func()) *transport {
 	stall := cmp.Or(c.Stall, defaultStall)
 	return &transport{
-		stall: stall, pulse: &pulse{stall: stall}, probe: probe,
+		stall: stall, stalls: &stallDetector{stall: stall}, probe: probe,
 		http: &http.Transport{
 			DialContext:         c.Dial,
 			MaxIdleConnsPerHost: idleConnections,
@@ -50,15 +50,15 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 		t.http.CloseIdleConnections()
 		cancel(cause)
 	}
-	f := t.pulse.begin(time.Now(), request.ContentLength)
+	f := t.stalls.begin(time.Now(), request.ContentLength)
 	request = request.WithContext(ctx)
 	if request.Body != nil && request.Body != http.NoBody {
-		request.Body = &sentBody{request.Body, t.pulse, f}
+		request.Body = &sentBody{request.Body, t.stalls, f}
 	}
 	stop := t.watch(f, abandon)
 	response, err := t.http.RoundTrip(request)
 	stop()
-	t.pulse.end(time.Now(), f, err == nil)
+	t.stalls.end(time.Now(), f, err == nil)
 	if err != nil {
 		cancel(err)
 		return nil, context.Cause(ctx)
@@ -74,7 +74,7 @@ func (t *transport) watch(f *flight, abandon func(error)) (stop func()) {
 	interval, stopped := t.stall/8, make(chan struct{})
 	first := time.AfterFunc(interval, func() { // most requests are over before this
 		for {
-			probe, err := t.pulse.judge(time.Now(), f)
+			probe, err := t.stalls.judge(time.Now(), f)
 			if err != nil {
 				abandon(err)
 				return
@@ -98,12 +98,12 @@ func (t *transport) watch(f *flight, abandon func(error)) (stop func()) {
 // sentBody counts each read by the transport as progress.
 type sentBody struct {
 	io.ReadCloser
-	pulse  *pulse
+	stalls *stallDetector
 	flight *flight
 }
 
 func (b *sentBody) Read(p []byte) (int, error) {
-	b.pulse.sent(time.Now(), b.flight)
+	b.stalls.sent(time.Now(), b.flight)
 	return b.ReadCloser.Read(p)
 }
 

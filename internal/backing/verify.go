@@ -29,7 +29,7 @@ type Vetted struct {
 func WithVetting(b Bucket) *Vetted { return &Vetted{b, make(chan struct{})} }
 
 // Vet tries until the bucket gives a verdict or ctx ends. It fails if the bucket is unfit.
-func (v *Vetted) Vet(ctx context.Context, log *slog.Logger) error {
+func (v *Vetted) Vet(ctx context.Context, logger *slog.Logger) error {
 	for {
 		switch err := verifyCreate(ctx, v.Bucket); {
 		case err == nil:
@@ -38,7 +38,7 @@ func (v *Vetted) Vet(ctx context.Context, log *slog.Logger) error {
 		case errors.Is(err, ErrUnconditional), errors.Is(err, ErrRejected):
 			return err
 		case ctx.Err() == nil:
-			log.Warn("waiting for the backing bucket", "error", err)
+			logger.Warn("waiting for the backing bucket", "error", err)
 		}
 		if !sleep.For(ctx, time.Second) {
 			return nil

@@ -71,14 +71,14 @@ func (a *applier) entry(e Entry) error {
 	}
 	a.head.Number = e.Number
 	a.forgetOutlived()
-	if e.Number%receiptSweep == 0 && e.Number > Window {
-		a.clear(Range{receiptsAt(e.Number - Window - receiptSweep), receiptsAt(e.Number - Window)})
+	if e.Number%receiptSweep == 0 && e.Number > CommandLife {
+		a.clear(Range{receiptsAt(e.Number - CommandLife - receiptSweep), receiptsAt(e.Number - CommandLife)})
 	}
 	return a.err
 }
 
 func (a *applier) command(command Command, entry uint64) Result {
-	if command.ID.Seen+Window < entry {
+	if command.ID.Seen+CommandLife < entry {
 		return Result{Expired: true}
 	}
 	key := command.ID.receiptKey()

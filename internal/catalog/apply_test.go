@@ -145,7 +145,7 @@ func TestARepeatedCommandNeverRevivesAKey(t *testing.T) {
 	put := log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}})
 	log.add(put)
 	log.add(log.command(catalog.Delete{Bucket: bucket, Key: "k"}))
-	for range catalog.Window + 200 {
+	for range catalog.CommandLife + 200 {
 		log.add(put)
 	}
 	c, head := readyCatalog(t, kv)

@@ -11,9 +11,9 @@ import (
 	"mayfly/internal/object"
 )
 
-// Window is how many entries a command stays valid for, and so how long its
+// CommandLife is how many entries a command stays valid for, and so how long its
 // receipt must be kept.
-const Window = 2048
+const CommandLife = 2048
 
 // An Op is one change to the catalog.
 type Op interface {
@@ -71,7 +71,7 @@ func (c Command) AsLogged() (Command, error) {
 // Result is how a command was judged.
 type Result struct {
 	Refusal object.Refusal // zero if it took effect
-	// Expired means that the command came more than Window entries late, when its
+	// Expired means that the command came more than CommandLife entries late, when its
 	// receipt may be gone: it does nothing now, but may have taken effect before.
 	Expired bool
 	Copied  *Copied

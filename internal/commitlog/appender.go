@@ -218,7 +218,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 	p.flights = append(p.flights, f)
 	go func() {
 		defer close(f.landed)
-		f.err = claim(ctx, a.bucket, f.entry.Number, data, &a.hedge)
+		f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.hedge)
 	}()
 }
 

@@ -18,11 +18,11 @@ var errTaken = errors.New("another appender has this entry's number")
 
 func numbered(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }
 
-// claim returns nil if the bucket holds data as the entry of that number. Every
+// createEntry returns nil if the bucket holds data as the entry of that number. Every
 // try sends the same bytes, so it does not matter which of them lands, or when.
-func claim(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, hedge *hedgeDelay) error {
+func createEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, hedge *hedgeDelay) error {
 	began, delay := time.Now(), hedge.get()
-	won, err := insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryClaim(ctx, bucket, number, data) })
+	won, err := insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryCreateEntry(ctx, bucket, number, data) })
 	hedge.learn(time.Since(began) > delay)
 	if err == nil && !won {
 		return errTaken
@@ -30,8 +30,8 @@ func claim(ctx context.Context, bucket backing.Bucket, number uint64, data []byt
 	return err
 }
 
-// tryClaim creates the entry unless it exists, and reports whether it now holds data.
-func tryClaim(ctx context.Context, bucket backing.Bucket, number uint64, data []byte) (won bool, err error) {
+// tryCreateEntry creates the entry unless it exists, and reports whether it now holds data.
+func tryCreateEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte) (won bool, err error) {
 	key := numbered(logPrefix, number)
 	if err := bucket.Create(ctx, key, data); !errors.Is(err, backing.ErrExists) {
 		return err == nil, err

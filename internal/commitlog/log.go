@@ -1,6 +1,6 @@
 // Package commitlog puts every change in one order, in the backing bucket.
 //
-// An entry is claimed by creating the object that bears its number, and takes
+// An entry is stored by creating the object that bears its number, and takes
 // effect when it is applied to the catalog. The package guarantees that
 //
 //   - a commit is answered only once the catalog shows it applied, and only an
@@ -39,7 +39,7 @@ const (
 	// commitLimit keeps a refusal within 10 s, and outlasts an election in the catalog.
 	commitLimit = 6 * time.Second
 	// seenFor is how long one reading of the catalog's position serves for new
-	// command ids. An older one is safe too, but leaves less of catalog.Window.
+	// command ids. An older one is safe too, but leaves less of catalog.CommandLife.
 	seenFor = time.Second
 
 	defaultDepth           = 12
@@ -58,7 +58,7 @@ type Config struct {
 	// OnRelease, if set, hears of some of the blobs that the log has released. Each is
 	// told to one gateway at most. It must not block.
 	OnRelease func([]stripe.Blob)
-	Log       *slog.Logger
+	Logger    *slog.Logger
 
 	// CheckpointEvery is the least replay work, in commands, that is worth a
 	// checkpoint. Zero is the default.
@@ -80,7 +80,7 @@ type Log struct {
 // New returns a Log. Commits need no call of Run, but their spare marks do.
 func New(cfg Config) *Log {
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, defaultCheckpointEvery)
-	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.OnRelease == nil {
 		cfg.OnRelease = func([]stripe.Blob) {}
 	}

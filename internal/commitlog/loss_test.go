@@ -159,7 +159,7 @@ func TestTheLeaderRepairsALossByItself(t *testing.T) {
 			lost := choose()
 			must(t, r.Backing.Delete(t.Context(), lost...))
 			time.Sleep(time.Minute)
-			if health := r.Log.Health(); health != (commitlog.Health{Repairs: int64(i + 1)}) {
+			if health := r.CommitLog.Health(); health != (commitlog.Health{Repairs: int64(i + 1)}) {
 				t.Fatalf("after losing %v: %+v", lost, health)
 			}
 			if proof, err := commitlog.Prove(t.Context(), r.Catalog, r.Backing); err != nil || len(proof.Faults) > 0 {
@@ -182,7 +182,7 @@ func TestALossThatCannotBeRepairedRaisesTheAlert(t *testing.T) {
 			return backingtest.None
 		})
 		time.Sleep(time.Minute)
-		if !r.Log.Health().AtRisk {
+		if !r.CommitLog.Health().AtRisk {
 			t.Error("no alert")
 		}
 	})
@@ -373,7 +373,7 @@ func TestADeathBetweenAManifestAndItsCopyRaisesNoAlarm(t *testing.T) {
 		}
 
 		time.Sleep(time.Minute)
-		if health := r.Log.Health(); health != (commitlog.Health{}) {
+		if health := r.CommitLog.Health(); health != (commitlog.Health{}) {
 			t.Errorf("%+v", health)
 		}
 		if manifests, entries := under(r, "checkpoints/"), under(r, "log/"); len(manifests) != 2 || len(entries) != 0 {

@@ -12,8 +12,8 @@ import (
 
 // Replay fetches this many entries at once, starting small for the usual short tail.
 const (
-	firstReplayWindow = 16
-	maxReplayWindow   = 256
+	firstReplayBatch = 16
+	maxReplayBatch   = 256
 )
 
 // ErrIncomplete means that the bucket has lost something that a rebuild needs. The error says what.
@@ -123,7 +123,7 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	if err != nil {
 		return err
 	}
-	for window := firstReplayWindow; ; window = min(4*window, maxReplayWindow) {
+	for window := firstReplayBatch; ; window = min(4*window, maxReplayBatch) {
 		count := int(min(uint64(window), r.last-min(r.last, head.Number)))
 		entries, err := fetch(ctx, r.bucket, head.Number+1, count)
 		if err != nil {

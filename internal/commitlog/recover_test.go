@@ -38,7 +38,7 @@ func grow(t *testing.T, r *storetest.Rig, n int) {
 		ops = append(ops, catalog.Put{Bucket: b.BucketRef, Version: v})
 	}
 	for batch := range slices.Chunk(ops, 1000) {
-		_, err := r.Log.CommitAll(t.Context(), batch)
+		_, err := r.CommitLog.CommitAll(t.Context(), batch)
 		must(t, err)
 	}
 	time.Sleep(time.Minute)

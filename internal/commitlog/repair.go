@@ -84,7 +84,7 @@ func exists(ctx context.Context, bucket backing.Bucket, key string) (bool, error
 
 func (l *Log) repairLoss(ctx context.Context, faults []string) error {
 	l.atRisk.Store(true)
-	l.cfg.Log.Error("the bucket lacks part of the store's history, so a new checkpoint will replace it", "faults", faults)
+	l.cfg.Logger.Error("the bucket lacks part of the store's history, so a new checkpoint will replace it", "faults", faults)
 	if err := l.Repair(ctx); err != nil {
 		return err
 	}

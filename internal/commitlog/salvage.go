@@ -102,7 +102,7 @@ func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 	// The number lies beyond every trace of the old history, and beyond any entry still on its
 	// way. Writes that began before it are refused, since their tombstones may be among the lost.
 	at := snapshot.Head.Position
-	at.Number = s.number + catalog.Window
+	at.Number = s.number + catalog.CommandLife
 	at.Horizon = at.Number
 	// Stamps must not repeat, so this is the most commands that so many entries can hold.
 	at.Stamp = at.Number * maxBatch
@@ -260,7 +260,7 @@ func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
 	}
 	found, damaged := make([]*catalog.Entry, len(numbers)), make([]bool, len(numbers))
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxReplayWindow)
+	reads.SetLimit(maxReplayBatch)
 	for i, number := range numbers {
 		reads.Go(func() (err error) {
 			found[i], err = fetchOne(ctx, s.bucket, number)
@@ -300,7 +300,7 @@ func (s *Salvaged) noteLostUpTo(number uint64) {
 func stillStored(ctx context.Context, bucket backing.Bucket, dropped []catalog.Dropped) ([]Discard, error) {
 	all, stored := make([]Discard, len(dropped)), make([]bool, len(dropped))
 	looks, ctx := errgroup.WithContext(ctx)
-	looks.SetLimit(maxReplayWindow)
+	looks.SetLimit(maxReplayBatch)
 	for i, d := range dropped {
 		all[i] = Discard{Bucket: d.Bucket, Key: d.Key, Bytes: d.Blob.Size, Segment: d.Blob.SegmentKeys()[0]}
 		looks.Go(func() (err error) {

@@ -41,7 +41,7 @@ func (l *Log) keepCheckpoints(ctx context.Context) {
 			nextCheck = began.Add(checkEvery * time.Duration(1+snapshot.Head.Objects/objectsPerCheckPeriod))
 		}
 		if err != nil && ctx.Err() == nil {
-			l.cfg.Log.Warn("the upkeep of checkpoints failed, and will be tried again", "error", err)
+			l.cfg.Logger.Warn("the upkeep of checkpoints failed, and will be tried again", "error", err)
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot) error 
 		return err
 	}
 	l.atRisk.Store(false)
-	l.cfg.Log.Info("checkpoint written", "entry", at.Number, "objects", at.Objects, "took", time.Since(start))
+	l.cfg.Logger.Info("checkpoint written", "entry", at.Number, "objects", at.Objects, "took", time.Since(start))
 	return truncate(ctx, l.cfg.Bucket, at)
 }
 

@@ -52,7 +52,7 @@ func (w *Watchdog) Run(ctx context.Context) error {
 		stuck := w.examine(ctx)
 		w.stuck.Store(&stuck)
 		if stuck != nil && !wasStuck {
-			w.log.cfg.Log.Error("no write can succeed", "error", stuck)
+			w.log.cfg.Logger.Error("no write can succeed", "error", stuck)
 		}
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 func watched(t *testing.T, test func(t *testing.T, r *storetest.Rig, busy, idle *commitlog.Watchdog)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
-		busy, idle := commitlog.NewWatchdog(r.Log), commitlog.NewWatchdog(r.Log)
+		busy, idle := commitlog.NewWatchdog(r.CommitLog), commitlog.NewWatchdog(r.CommitLog)
 		var running sync.WaitGroup
 		running.Go(func() { _ = busy.Run(t.Context()) })
 		running.Go(func() { _ = idle.Run(t.Context()) })

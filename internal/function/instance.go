@@ -30,9 +30,9 @@ import (
 )
 
 const (
-	// patience is how long an instance stays awake for a gateway that has gone
+	// quietTimeout is how long an instance stays awake for a gateway that has gone
 	// quiet. One that still needs it invokes it again.
-	patience = 250 * time.Millisecond
+	quietTimeout = 250 * time.Millisecond
 	// longSilence is how long a gateway may say nothing during one invocation before its
 	// socket is replaced. See replaceSilent.
 	longSilence = 3 * time.Second
@@ -187,7 +187,7 @@ func (in *Instance) replaceSilent(w wire.Wake, start time.Time) {
 	for address, l := range in.links {
 		limit := longSilence
 		if l.owesHold(w) {
-			limit = patience
+			limit = quietTimeout
 		}
 		silence := min(time.Since(start), time.Since(l.active))
 		if silence >= limit && l.dialled.Before(start) {
@@ -215,7 +215,7 @@ func (in *Instance) serve(w wire.Wake) {
 	defer timer.Stop()
 	for {
 		in.replaceSilent(w, start)
-		wait := min(time.Until(in.bedtime(w, start)), longestShift-time.Since(start))
+		wait := min(time.Until(in.sleepTime(w, start)), longestShift-time.Since(start))
 		if wait <= 0 {
 			break
 		}
@@ -236,11 +236,11 @@ func (in *Instance) serve(w wire.Wake) {
 	}
 }
 
-// bedtime is when the instance may sleep if nothing more happens.
-func (in *Instance) bedtime(w wire.Wake, start time.Time) time.Time {
+// sleepTime is when the instance may sleep if nothing more happens.
+func (in *Instance) sleepTime(w wire.Wake, start time.Time) time.Time {
 	t := in.demand.StayUntil()
 	until := func(since time.Time) {
-		if end := since.Add(patience); end.After(t) {
+		if end := since.Add(quietTimeout); end.After(t) {
 			t = end
 		}
 	}

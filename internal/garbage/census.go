@@ -35,7 +35,7 @@ var errUnsettled = errors.New("the list of gateways has not settled")
 
 // Roster is the list of live gateways.
 type Roster interface {
-	Members() []roster.Member
+	Members() []roster.Gateway
 	Registered() bool
 }
 
@@ -115,14 +115,14 @@ type roll struct {
 }
 
 type entry struct {
-	roster.Member
+	roster.Gateway
 	listed bool
 	heard  time.Time
 }
 
 // observe takes in the roster. It returns who may be serving, and whether that
 // list can be trusted.
-func (r *roll) observe(now time.Time, members []roster.Member, registered bool) (gateways []entry, settled bool) {
+func (r *roll) observe(now time.Time, members []roster.Gateway, registered bool) (gateways []entry, settled bool) {
 	if !registered || now.Sub(r.observed) > settleTime { // cut off, paused, or new
 		r.blindAt = now
 	}
@@ -136,7 +136,7 @@ func (r *roll) observe(now time.Time, members []roster.Member, registered bool) 
 		}
 	}
 	for _, m := range members {
-		r.known[m.Name] = entry{Member: m, listed: true, heard: now}
+		r.known[m.Name] = entry{Gateway: m, listed: true, heard: now}
 	}
 	for _, e := range r.known {
 		gateways = append(gateways, e)

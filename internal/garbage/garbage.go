@@ -57,12 +57,12 @@ type Log interface {
 
 // Config connects a collector to its gateway.
 type Config struct {
-	Catalog *catalog.Catalog
-	Log     Log
-	Bucket  backing.Bucket
-	Roster  Roster
-	Peers   *peer.Client
-	Server  *peer.Server
+	Catalog   *catalog.Catalog
+	CommitLog Log
+	Bucket    backing.Bucket
+	Roster    Roster
+	Peers     *peer.Client
+	Server    *peer.Server
 	// InUse lists the contents that this gateway is reading or writing. It must
 	// cover every read whose catalog lookup began before the call.
 	InUse func(context.Context) ([]stripe.ContentID, error)
@@ -137,7 +137,7 @@ type pass struct {
 func (c *Collector) repeat(ctx context.Context, p pass) {
 	for pause := p.pause; sleep.For(ctx, pause); {
 		pause = p.pause
-		if !c.cfg.Log.Leads() {
+		if !c.cfg.CommitLog.Leads() {
 			c.held.Store(0) // the alert is the leader's to raise
 			continue
 		}
@@ -186,7 +186,7 @@ func (c *Collector) commit(ctx context.Context, ops ...catalog.Op) error {
 	if len(ops) == 0 {
 		return nil
 	}
-	results, err := c.cfg.Log.CommitAll(ctx, ops)
+	results, err := c.cfg.CommitLog.CommitAll(ctx, ops)
 	for _, r := range results {
 		if err == nil {
 			err = r.Err()

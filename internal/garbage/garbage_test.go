@@ -88,7 +88,7 @@ func TestADeadGatewayHoldsNothingUp(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	r.must(errors.Join(err, listener.Close()))
 	alive := r.roster.Members()
-	r.roster.set(roster.Member{Name: "dead", Peer: listener.Addr().String()})
+	r.roster.set(roster.Gateway{Name: "dead", Peer: listener.Addr().String()})
 	r.collector.census.observe()
 	r.roster.set(alive...)
 	r.put("key", nil)
@@ -165,8 +165,8 @@ func TestAWriterThatWakesJustInTimeKeepsItsBytes(t *testing.T) {
 
 func TestRoll(t *testing.T) {
 	r, now := roll{known: map[string]entry{}}, time.Now()
-	both := []roster.Member{{Name: "a"}, {Name: "b"}}
-	expect := func(after string, d time.Duration, members []roster.Member, registered bool, wantAsked int, wantSettled bool) {
+	both := []roster.Gateway{{Name: "a"}, {Name: "b"}}
+	expect := func(after string, d time.Duration, members []roster.Gateway, registered bool, wantAsked int, wantSettled bool) {
 		t.Helper()
 		var asked []entry
 		var settled bool

@@ -74,7 +74,7 @@ func (c *Collector) expire(ctx context.Context) error {
 // expireObjects makes each delete conditional on all that it was judged by: it
 // does nothing if the key, its tags or the bucket's rules have changed since.
 func (c *Collector) expireObjects(ctx context.Context, snapshot *catalog.Snapshot, b object.Bucket, today calendar) error {
-	deletes := batch{log: c.cfg.Log, done: &c.expired}
+	deletes := batch{log: c.cfg.CommitLog, done: &c.expired}
 	for _, prefix := range expiringPrefixes(b.Lifecycle) {
 		err := snapshot.Versions(ctx, b.Name, prefix, func(v object.Version) error {
 			if !today.expires(b.Lifecycle, v) {
@@ -93,7 +93,7 @@ func (c *Collector) abortUploads(ctx context.Context, snapshot *catalog.Snapshot
 	if !slices.ContainsFunc(b.Lifecycle, func(r object.Rule) bool { return r.AbortAfterDays > 0 }) {
 		return nil
 	}
-	aborts := batch{log: c.cfg.Log, done: &c.aborted}
+	aborts := batch{log: c.cfg.CommitLog, done: &c.aborted}
 	err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
 		if !today.aborts(b.Lifecycle, u) {
 			return nil
@@ -108,7 +108,7 @@ func (c *Collector) abortUploads(ctx context.Context, snapshot *catalog.Snapshot
 
 // dropAbandoned finishes the work of a gateway that failed just after it deleted a bucket.
 func (c *Collector) dropAbandoned(ctx context.Context, snapshot *catalog.Snapshot) error {
-	drops := batch{log: c.cfg.Log, done: &c.aborted}
+	drops := batch{log: c.cfg.CommitLog, done: &c.aborted}
 	err := snapshot.Abandoned(ctx, func(drop catalog.DropUpload) error { return drops.add(ctx, drop) })
 	if err != nil {
 		return err

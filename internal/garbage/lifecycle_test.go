@@ -94,7 +94,7 @@ func TestTheUploadsOfADeletedBucketAreCollected(t *testing.T) {
 	r.expire()
 	r.collect()
 	r.expectSegments(1)
-	_, err := r.Log.Commit(t.Context(), catalog.DeleteBucket{Bucket: r.bucket}) // and then its gateway dies
+	_, err := r.CommitLog.Commit(t.Context(), catalog.DeleteBucket{Bucket: r.bucket}) // and then its gateway dies
 	r.must(err)
 	r.expire()
 	r.collect()

@@ -19,7 +19,7 @@ func TestUnconfirmedPartsAreNotSweptAndNotReportedAsDamage(t *testing.T) {
 	tier := storetest.Tier{Bucket: r.Backing}
 	for number := 1; number <= 2; number++ {
 		part := object.Part{Number: number, Blob: tier.NewBlob(content, int64(len(data())))}
-		_, err := r.Log.Commit(t.Context(), catalog.AnnouncePart{Bucket: r.bucket, Key: "key", ID: id, Part: part})
+		_, err := r.CommitLog.Commit(t.Context(), catalog.AnnouncePart{Bucket: r.bucket, Key: "key", ID: id, Part: part})
 		r.must(err)
 		if number == 1 {
 			r.must(tier.Write(t.Context(), part.Blob, "", bytes.NewReader(data())))

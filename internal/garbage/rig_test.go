@@ -36,18 +36,18 @@ type rig struct {
 
 type fakeRoster struct {
 	mu      sync.Mutex
-	members []roster.Member
+	members []roster.Gateway
 }
 
 func (*fakeRoster) Registered() bool { return true }
 
-func (f *fakeRoster) Members() []roster.Member {
+func (f *fakeRoster) Members() []roster.Gateway {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.members
 }
 
-func (f *fakeRoster) set(members ...roster.Member) {
+func (f *fakeRoster) set(members ...roster.Gateway) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.members = members
@@ -70,7 +70,7 @@ func (h *hookedLog) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.
 func newRig(t *testing.T) *rig {
 	t.Parallel()
 	r := &rig{Rig: storetest.New(t), t: t, roster: &fakeRoster{}}
-	r.log = &hookedLog{Log: r.Log}
+	r.log = &hookedLog{Log: r.CommitLog}
 	r.must(r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
 	b, err := r.Bucket(t.Context(), "b")
 	r.must(err)
@@ -92,13 +92,13 @@ func (r *rig) addGateway(name string, inUse func(context.Context) ([]stripe.Cont
 	r.must(err)
 	server, client := peer.NewServer(secret), peer.NewClient(plain, secret)
 	c := New(Config{
-		Catalog: r.Catalog, Log: r.log, Bucket: r.Backing, Roster: r.roster, Peers: client, Server: server,
+		Catalog: r.Catalog, CommitLog: r.log, Bucket: r.Backing, Roster: r.roster, Peers: client, Server: server,
 		InUse: inUse, TimeScale: 1e6, Logger: slog.New(slog.DiscardHandler),
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(r.t.Context(), listener) })
 	r.t.Cleanup(func() { client.Close(); serving.Wait() })
-	r.roster.set(append(slices.Clone(r.roster.Members()), roster.Member{Name: name, Peer: listener.Addr().String()})...)
+	r.roster.set(append(slices.Clone(r.roster.Members()), roster.Gateway{Name: name, Peer: listener.Addr().String()})...)
 	return c
 }
 
@@ -160,7 +160,7 @@ func (r *rig) orphan(key string) (commit func() error) {
 	r.must(tier.Write(r.t.Context(), blob, "", bytes.NewReader(data())))
 	return func() error {
 		v := object.Version{Key: key, Size: blob.Size, Content: blob.Content, Blobs: []stripe.Blob{blob}}
-		_, err := r.Log.Commit(r.t.Context(), catalog.Put{Bucket: r.bucket, Version: v, Began: head.Number})
+		_, err := r.CommitLog.Commit(r.t.Context(), catalog.Put{Bucket: r.bucket, Version: v, Began: head.Number})
 		return err
 	}
 }

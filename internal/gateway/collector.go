@@ -17,8 +17,8 @@ const (
 	leastSlack   = 48 << 20
 )
 
-// paceCollector keeps the garbage collector's slack at the larger of the two.
-func paceCollector(ctx context.Context) {
+// paceGoGC keeps the garbage collector's slack at the larger of the two.
+func paceGoGC(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := 0; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		metrics.Read(live)

@@ -39,7 +39,7 @@ import (
 
 type gateway struct {
 	config   Config
-	log      *slog.Logger
+	logger   *slog.Logger
 	registry *prometheus.Registry
 	spool    *spool.Disk
 	draining atomic.Bool
@@ -57,13 +57,13 @@ type gateway struct {
 	admitted chan struct{}
 
 	// connect
-	network    *network.Network
-	bucket     *backing.Vetted
-	reach      *reach
-	etcd       *etcdclient.Client
-	roster     *roster.Roster
-	peerServer *peer.Server
-	peerClient *peer.Client
+	network     *network.Network
+	bucket      *backing.Vetted
+	bucketWatch *bucketWatch
+	etcd        *etcdclient.Client
+	roster      *roster.Roster
+	peerServer  *peer.Server
+	peerClient  *peer.Client
 
 	// buildMemory
 	hub    *link.Hub
@@ -86,8 +86,8 @@ type gateway struct {
 }
 
 // assemble builds the parts from the bottom up, without starting any.
-func assemble(ctx context.Context, c Config, log *slog.Logger) (*gateway, error) {
-	g := &gateway{config: c, log: log, registry: prometheus.NewRegistry(), admitted: make(chan struct{})}
+func assemble(ctx context.Context, c Config, logger *slog.Logger) (*gateway, error) {
+	g := &gateway{config: c, logger: logger, registry: prometheus.NewRegistry(), admitted: make(chan struct{})}
 	g.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	g.spool = &spool.Disk{Dir: c.ScratchDir, Limit: int64(c.ScratchLimit)}
 	if err := g.spool.Check(); err != nil {
@@ -130,13 +130,13 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	}
 	watched := backing.WithWatching(backing.WithMetrics(bucket, g.registry))
 	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))))
-	g.reach = &reach{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, log: g.log}
+	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, logger: g.logger}
 
 	if g.etcd, err = links.Connect(g.network); err != nil {
 		return err
 	}
-	self := roster.Member{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address()}
-	g.roster = roster.New(g.etcd.Client, self, g.log)
+	self := roster.Gateway{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address()}
+	g.roster = roster.New(g.etcd.Client, self, g.logger)
 	g.peerServer, g.peerClient = peer.NewServer(links.ClusterSecret), peer.NewClient(g.network, links.ClusterSecret)
 	askProbe.Handle(g.peerServer, g.probeForPeer)
 	return nil
@@ -163,16 +163,16 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	}
 	g.hub = link.New(link.Config{
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
-		Invoker: invoker, Gateways: g.linkAddresses, Log: g.log,
+		Invoker: invoker, Gateways: g.linkAddresses, Logger: g.logger,
 	})
 	g.keeper = keeper.New(keeper.Config{
-		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Log: g.log,
+		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Logger: g.logger,
 	})
 	g.tier = tier.New(tier.Config{
 		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: wideParts,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
 		Peers: tier.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
-		Spool: g.spool, Background: &g.background, Log: g.log,
+		Spool: g.spool, Background: &g.background, Logger: g.logger,
 	})
 	return nil
 }
@@ -190,13 +190,13 @@ func (g *gateway) buildStore() {
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
 		Catalog: g.catalog, Bucket: g.bucket, Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
-		Leads: g.roster.First, OnRelease: g.tier.Forget, Log: g.log,
+		Leads: g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
 	})
 	g.watchdog = commitlog.NewWatchdog(g.commits)
-	g.store = store.New(store.Config{Catalog: g.catalog, Log: g.commits, Tier: store.MemoryTier{Tier: g.tier}})
+	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier}})
 	g.collector = garbage.New(garbage.Config{
-		Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
-		InUse: g.store.InUse, TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.log,
+		Catalog: g.catalog, CommitLog: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
+		InUse: g.store.InUse, TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.logger,
 	})
 }
 
@@ -215,7 +215,7 @@ func (g *gateway) buildFront() error {
 	g.survey = status.NewSurvey(g.monitor, g.etcd, g.roster, g.peerServer, g.peerClient)
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
-		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Log: g.log, Observe: g.observe,
+		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Logger: g.logger, Observe: g.observe,
 		Agents: g.agentConfig(),
 	})
 	return err

@@ -21,7 +21,7 @@ const (
 // ready says why requests should go to another gateway. An outage of the instances, or of
 // the bucket for everybody, is no reason: all gateways share them, and reads can outlive either.
 func (g *gateway) ready() error {
-	obstacle, loss := g.obstacle.Load(), g.reach.loss.Load()
+	obstacle, loss := g.obstacle.Load(), g.bucketWatch.loss.Load()
 	switch {
 	case g.draining.Load():
 		return errors.New("draining")
@@ -47,9 +47,9 @@ func (g *gateway) probeCatalog(ctx context.Context) error {
 		cancel()
 		switch served := g.catalogServes.Swap(err == nil); {
 		case err == nil && !served:
-			g.log.Info("the catalog is serving")
+			g.logger.Info("the catalog is serving")
 		case err != nil && served && ctx.Err() == nil:
-			g.log.Warn("the catalog is not serving", "error", err)
+			g.logger.Warn("the catalog is not serving", "error", err)
 		}
 		select {
 		case <-time.After(probePeriod):
@@ -70,13 +70,13 @@ func (g *gateway) noteObstacle(ctx context.Context, probed error) {
 		return
 	}
 	if before := g.obstacle.Swap(&reason); before == nil {
-		g.log.Error("the catalog cannot be rebuilt: see mayfly salvage --help", "error", reason)
+		g.logger.Error("the catalog cannot be rebuilt: see mayfly salvage --help", "error", reason)
 	}
 }
 
 func (g *gateway) vitals() status.Vitals {
 	return status.Vitals{
-		Ready: g.ready() == nil, NoBucket: g.reach.loss.Load() != nil,
+		Ready: g.ready() == nil, NoBucket: g.bucketWatch.loss.Load() != nil,
 		InUse: g.meter.Shares(), Shards: g.keeper.Snapshot(), Tier: g.tier.Stats(), Links: g.hub.Stats(),
 		Garbage: g.collector.Stats(), History: g.commits.Health(), InstanceMemory: int64(g.config.Functions.InstanceMemory),
 	}
@@ -89,10 +89,10 @@ func (g *gateway) observe(s s3api.Served) {
 		g.watchdog.Suspect()
 	}
 	if limit := g.config.Operators.SlowRead; limit > 0 && s.IsRead() && s.Duration > limit {
-		g.log.Info("slow read", "request", s.RequestID, "bytes", s.BytesOut, "duration", s.Duration, "waited", s.Waits)
+		g.logger.Info("slow read", "request", s.RequestID, "bytes", s.BytesOut, "duration", s.Duration, "waited", s.Waits)
 	}
-	if g.log.Enabled(context.Background(), slog.LevelDebug) {
-		g.log.Debug("S3 request", "request", s.RequestID, "operation", s.Operation, "bucket", s.Bucket, "status", s.Status,
+	if g.logger.Enabled(context.Background(), slog.LevelDebug) {
+		g.logger.Debug("S3 request", "request", s.RequestID, "operation", s.Operation, "bucket", s.Bucket, "status", s.Status,
 			"code", s.Code, "bytes_in", s.BytesIn, "bytes_out", s.BytesOut, "first_byte", s.FirstByte, "duration", s.Duration)
 	}
 }

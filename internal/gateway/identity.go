@@ -49,7 +49,7 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 		return err
 	}
 	admit()
-	if err := g.bucket.Vet(ctx, g.log); err != nil {
+	if err := g.bucket.Vet(ctx, g.logger); err != nil {
 		return err
 	}
 	return g.watchStore(ctx, inBucket)
@@ -80,7 +80,7 @@ func (g *gateway) awaitBucketStore(ctx context.Context) (identity.Store, error) 
 		case errors.Is(err, backing.ErrRejected):
 			return store, err
 		}
-		g.log.Warn("waiting for the backing bucket", "error", err)
+		g.logger.Warn("waiting for the backing bucket", "error", err)
 		sleep.For(ctx, askAgainAfter)
 	}
 }
@@ -97,7 +97,7 @@ func (g *gateway) watchStore(ctx context.Context, inBucket identity.Store) error
 				return mismatch
 			}
 			if logged[address] != store {
-				g.log.Error("an address in --etcd leads to another store, and is not used", "address", address, "error", mismatch)
+				g.logger.Error("an address in --etcd leads to another store, and is not used", "address", address, "error", mismatch)
 			}
 		}
 		logged = strangers

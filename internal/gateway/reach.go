@@ -30,13 +30,13 @@ const (
 	askProbe peer.Method[struct{}, struct{}] = "ProbeBucket"
 )
 
-// reach watches one gateway's way to the bucket.
-type reach struct {
+// bucketWatch watches one gateway's way to the bucket.
+type bucketWatch struct {
 	bucket   backing.Bucket
 	evidence func() backing.Evidence
 	// othersCan reports whether another gateway can use the bucket now.
 	othersCan func(context.Context) bool
-	log       *slog.Logger
+	logger    *slog.Logger
 
 	seen backing.Evidence // at the start of the last check
 	loss atomic.Pointer[bucketLoss]
@@ -48,7 +48,7 @@ type bucketLoss struct {
 	alone bool // another gateway can
 }
 
-func (r *reach) check(ctx context.Context) {
+func (r *bucketWatch) check(ctx context.Context) {
 	var loss *bucketLoss
 	if err := r.probe(ctx); err != nil {
 		loss = &bucketLoss{cause: err, alone: r.othersCan(ctx)}
@@ -59,14 +59,14 @@ func (r *reach) check(ctx context.Context) {
 	before := r.loss.Swap(loss)
 	switch {
 	case loss == nil && before != nil:
-		r.log.Info("this gateway can use the bucket again")
+		r.logger.Info("this gateway can use the bucket again")
 	case loss != nil && (before == nil || before.alone != loss.alone):
-		r.log.Warn("this gateway cannot use the bucket", "others_can", loss.alone, "error", loss.cause)
+		r.logger.Warn("this gateway cannot use the bucket", "others_can", loss.alone, "error", loss.cause)
 	}
 }
 
 // probe sends nothing while requests are being answered, and writes only after a sign of trouble.
-func (r *reach) probe(ctx context.Context) error {
+func (r *bucketWatch) probe(ctx context.Context) error {
 	earlier, now := r.seen, r.evidence()
 	r.seen = now
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
@@ -90,7 +90,7 @@ func (r *reach) probe(ctx context.Context) error {
 func (g *gateway) watchBucket(ctx context.Context) error {
 	for sleep.For(ctx, reachPeriod) {
 		if g.bucket.Passed() {
-			g.reach.check(ctx)
+			g.bucketWatch.check(ctx)
 		}
 	}
 	return nil

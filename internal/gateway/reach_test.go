@@ -26,10 +26,10 @@ func (b *moodyBucket) Put(context.Context, string, ...[]byte) error {
 	return b.put
 }
 
-func newReach(bucket *moodyBucket, othersCan bool) *reach {
+func newReach(bucket *moodyBucket, othersCan bool) *bucketWatch {
 	watched := backing.WithWatching(bucket)
-	return &reach{
-		bucket: watched, evidence: watched.Evidence, log: slog.New(slog.DiscardHandler),
+	return &bucketWatch{
+		bucket: watched, evidence: watched.Evidence, logger: slog.New(slog.DiscardHandler),
 		othersCan: func(context.Context) bool { return othersCan },
 	}
 }

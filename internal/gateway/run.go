@@ -21,16 +21,16 @@ const handoverLimit = 10 * time.Second
 
 // Run serves until ctx ends, then drains. It returns early only for a fault
 // that waiting cannot mend, such as a bad flag, or an unfit or wrong bucket.
-func Run(ctx context.Context, c Config, log *slog.Logger) error {
+func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 	if err := c.check(); err != nil {
 		return err
 	}
 	// The collector's limit is soft, and leaves out the program's own image.
 	debug.SetMemoryLimit(int64(c.MemoryLimit) * 85 / 100)
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx)
+		go paceGoGC(ctx)
 	}
-	g, err := assemble(ctx, c, log.With("gateway", c.Name))
+	g, err := assemble(ctx, c, logger.With("gateway", c.Name))
 	if err != nil {
 		return err
 	}
@@ -41,9 +41,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	g.log.Info("starting", "version", version.String(), "s3", l.s3.Addr().String(), "admin", l.admin.Addr().String())
+	g.logger.Info("starting", "version", version.String(), "s3", l.s3.Addr().String(), "admin", l.admin.Addr().String())
 	if g.publicTLS == nil && !(network.IsLoopback(c.Clients.S3Listen) && network.IsLoopback(c.Operators.AdminListen)) {
-		g.log.Warn("serving plain HTTP off loopback: give --tls-cert, or terminate TLS in front")
+		g.logger.Warn("serving plain HTTP off loopback: give --tls-cert, or terminate TLS in front")
 	}
 	return g.run(ctx, l)
 }
@@ -83,14 +83,14 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 
 // handOver gives this gateway's work to the others, while it still serves.
 func (g *gateway) handOver(ctx context.Context) {
-	g.log.Info("draining")
+	g.logger.Info("draining")
 	g.draining.Store(true)
 	noticed := time.After(g.drainDelay())
 	g.roster.Drain()
 	ctx, cancel := context.WithTimeout(ctx, handoverLimit)
 	defer cancel()
 	if err := g.keeper.Drain(ctx); err != nil {
-		g.log.Warn("shards were not handed over; others will take them when the lease ends", "error", err)
+		g.logger.Warn("shards were not handed over; others will take them when the lease ends", "error", err)
 	}
 	<-noticed
 }
@@ -99,7 +99,7 @@ func (g *gateway) adminConfig() admin.Config {
 	return admin.Config{
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
 		Ready: g.ready, Metrics: g.registry, Status: g.survey.Take,
-		Residency: residency.Service{Catalog: g.catalog, Memory: g.keeper}, Log: g.log,
+		Residency: residency.Service{Catalog: g.catalog, Memory: g.keeper}, Logger: g.logger,
 	}
 }
 

@@ -14,23 +14,23 @@ import (
 )
 
 const (
-	// epochPrefix holds a charter for every epoch ever claimed.
+	// epochPrefix holds the record of every epoch.
 	epochPrefix = "epochs/"
-	// openedSuffix marks a second copy of a charter, written once its epoch has had a leader.
+	// openedSuffix marks a second copy of an epoch record, written once its epoch has had a leader.
 	openedSuffix = ".opened"
-	// challengePrefix sorts before the charters, so that one listing shows the newest of both.
+	// challengePrefix sorts before the epoch records, so that one listing shows the newest of both.
 	challengePrefix = epochPrefix + "-challenge-"
 
-	// storeFormat covers the whole bucket. Charters of format 1 have no such field, and
+	// storeFormat covers the whole bucket. Epoch records of format 1 have no such field, and
 	// their buckets have no store id, no marks and no copies of checkpoints.
 	storeFormat = 2
 )
 
-// Charter opens an epoch, which is one life of the catalog. It names processes, not members:
+// EpochRecord opens an epoch, which is one incarnation of the catalog. It names processes, not members:
 // a founder that restarts is no longer one, so no founding identity is ever used twice.
-type Charter struct {
+type EpochRecord struct {
 	Format int `json:"format"`
-	// Store is the store's id. Each charter takes it from the one before.
+	// Store is the store's id. Each epoch record takes it from the one before.
 	Store string `json:"store"`
 	Epoch uint64 `json:"epoch"`
 	// Members are the names of all who may join. Earlier versions wrote none for an outside etcd.
@@ -45,8 +45,8 @@ type Charter struct {
 
 // Epochs is what a bucket says about its catalogs.
 type Epochs struct {
-	// Last is the newest charter. It is zero in a new bucket.
-	Last Charter
+	// Last is the newest epoch record. It is zero in a new bucket.
+	Last EpochRecord
 	// Opened is the newest epoch that is known to have had a leader, or 0.
 	Opened uint64
 	// Challenges are the keys that would-be founders have left for a live catalog to delete.
@@ -78,7 +78,7 @@ func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error
 	return e, err
 }
 
-// ReadEpochs is ListEpochs, and reads the newest charter too.
+// ReadEpochs is ListEpochs, and reads the newest epoch record too.
 func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 	e, err := ListEpochs(ctx, bucket)
 	if err != nil || e.lastKey == "" {
@@ -97,34 +97,34 @@ func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 	return e, nil
 }
 
-// Claim stores a charter as the successor of e.Last, and fails if that has one already.
-// A claim that fails, or is never used, only leaves a gap in the numbers.
-func (e Epochs) Claim(ctx context.Context, bucket backing.Bucket, charter Charter) (*Charter, error) {
-	charter.Format = storeFormat
-	charter.Store = e.Last.Store
-	charter.Epoch = e.Last.Epoch + 1
-	if charter.Store == "" {
-		charter.Store = rand.Text()
+// Append stores an epoch record as the successor of e.Last, and fails if that has one already.
+// A record that cannot be stored, or is never used, only leaves a gap in the numbers.
+func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochRecord) (*EpochRecord, error) {
+	record.Format = storeFormat
+	record.Store = e.Last.Store
+	record.Epoch = e.Last.Epoch + 1
+	if record.Store == "" {
+		record.Store = rand.Text()
 	}
-	if err := create(ctx, bucket, epochKey(charter.Epoch), charter); err != nil {
-		return nil, fmt.Errorf("claim epoch %d: %w", charter.Epoch, err)
+	if err := create(ctx, bucket, epochKey(record.Epoch), record); err != nil {
+		return nil, fmt.Errorf("claim epoch %d: %w", record.Epoch, err)
 	}
-	return &charter, nil
+	return &record, nil
 }
 
-// MarkOpened records that an epoch has had a leader, and returns its charter.
-func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (charter Charter, err error) {
+// MarkOpened records that an epoch has had a leader, and returns its epoch record.
+func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (record EpochRecord, err error) {
 	body, err := bucket.Get(ctx, epochKey(epoch))
 	if err == nil {
-		err = json.Unmarshal(body, &charter)
+		err = json.Unmarshal(body, &record)
 	}
 	if err == nil {
-		err = create(ctx, bucket, epochKey(epoch)+openedSuffix, charter)
+		err = create(ctx, bucket, epochKey(epoch)+openedSuffix, record)
 	}
 	if err != nil && !errors.Is(err, backing.ErrExists) {
-		return charter, fmt.Errorf("open epoch %d: %w", epoch, err)
+		return record, fmt.Errorf("open epoch %d: %w", epoch, err)
 	}
-	return charter, nil
+	return record, nil
 }
 
 // Challenge leaves an object in the bucket for a live catalog to delete, and returns its key.
@@ -133,8 +133,8 @@ func Challenge(ctx context.Context, bucket backing.Bucket) (key string, err erro
 	return key, bucket.Create(ctx, key, []byte("A catalog that is alive deletes this object.\n"))
 }
 
-func create(ctx context.Context, bucket backing.Bucket, key string, charter Charter) error {
-	body, err := json.Marshal(charter)
+func create(ctx context.Context, bucket backing.Bucket, key string, record EpochRecord) error {
+	body, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,7 @@
 // on the word of another store's catalog.
 //
 // A store gets a random id when its first catalog opens. The bucket keeps that id
-// in the charter of every epoch (see Epochs), and each catalog keeps a copy. A
+// in the record of every epoch (see Epochs), and each catalog keeps a copy. A
 // gateway, a catalog member, `mayfly salvage` and `mayfly fsck` all compare the two
 // before they write or delete anything, and exit if they differ.
 //

@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// readPatience is about what the bucket would take instead.
-	readPatience = 75 * time.Millisecond
-	// writePatience is longer: a write that skips memory slows its first reader too.
-	writePatience = 500 * time.Millisecond
-	// operatorPatience outlasts a takeover.
-	operatorPatience = 5 * time.Second
+	// readSilenceLimit is about what the bucket would take instead.
+	readSilenceLimit = 75 * time.Millisecond
+	// writeSilenceLimit is longer: a write that skips memory slows its first reader too.
+	writeSilenceLimit = 500 * time.Millisecond
+	// operatorSilenceLimit outlasts a takeover.
+	operatorSilenceLimit = 5 * time.Second
 	// coldStartWait is how long a placement waits for instances that are starting.
 	coldStartWait = 1500 * time.Millisecond
 	// inventoryWait is how long a lookup waits for a new owner's inventories. It is less than the
@@ -40,13 +40,13 @@ var (
 
 // calls are the routes to a shard.
 type calls struct {
-	locate route[locateRequest, tier.Location]
-	claim  route[claimRequest, bool]
-	place  route[placeRequest, []tier.Target]
-	notes  route[[]note, struct{}]
-	stat   route[stripe.Stripe, pool.StripeState]
-	pin    route[pinRequest, bool]
-	evict  route[stripe.ID, struct{}]
+	locate  route[locateRequest, tier.Location]
+	reserve route[reserveRequest, bool]
+	place   route[placeRequest, []tier.Target]
+	notes   route[[]note, struct{}]
+	stat    route[stripe.Stripe, pool.StripeState]
+	pin     route[pinRequest, bool]
+	evict   route[stripe.ID, struct{}]
 }
 
 type (
@@ -54,7 +54,7 @@ type (
 		Stripe stripe.Stripe
 		tier.Use
 	}
-	claimRequest struct {
+	reserveRequest struct {
 		Stripe stripe.Stripe
 		Offer  offers.Offer
 	}
@@ -72,13 +72,13 @@ func newCalls(k *Keeper) calls {
 	offerMethod.Handle(k.cfg.Server, k.acceptOffer)
 	recallMethod.Handle(k.cfg.Server, k.recall)
 	return calls{
-		locate: newRoute(k, "Locate", readPatience, (*shard).locate),
-		claim:  newRoute(k, "ClaimRows", readPatience, (*shard).claimRows),
-		place:  newRoute(k, "Place", writePatience, (*shard).place),
-		notes:  newRoute(k, "Notes", writePatience, (*shard).note),
-		stat:   newRoute(k, "StatStripe", operatorPatience, (*shard).stat),
-		pin:    newRoute(k, "PinStripe", operatorPatience, (*shard).pin),
-		evict:  newRoute(k, "EvictStripe", operatorPatience, (*shard).evict),
+		locate:  newRoute(k, "Locate", readSilenceLimit, (*shard).locate),
+		reserve: newRoute(k, "ClaimRows", readSilenceLimit, (*shard).reserveRows),
+		place:   newRoute(k, "Place", writeSilenceLimit, (*shard).place),
+		notes:   newRoute(k, "Notes", writeSilenceLimit, (*shard).note),
+		stat:    newRoute(k, "StatStripe", operatorSilenceLimit, (*shard).stat),
+		pin:     newRoute(k, "PinStripe", operatorSilenceLimit, (*shard).pin),
+		evict:   newRoute(k, "EvictStripe", operatorSilenceLimit, (*shard).evict),
 	}
 }
 
@@ -87,9 +87,9 @@ func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, use tier.Use) (tie
 	return k.calls.locate.call(ctx, k.cfg.Fleet.ShardOf(s.ID), locateRequest{s, use})
 }
 
-// Claim implements tier.Directory.
-func (k *Keeper) Claim(ctx context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
-	return k.calls.claim.call(ctx, k.cfg.Fleet.ShardOf(s.ID), claimRequest{s, offer})
+// Reserve implements tier.Directory.
+func (k *Keeper) Reserve(ctx context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
+	return k.calls.reserve.call(ctx, k.cfg.Fleet.ShardOf(s.ID), reserveRequest{s, offer})
 }
 
 // Place implements tier.Directory.
@@ -135,10 +135,10 @@ func (s *shard) locate(ctx context.Context, r locateRequest) (tier.Location, err
 	return loc, err
 }
 
-func (s *shard) claimRows(_ context.Context, r claimRequest) (granted bool, err error) {
+func (s *shard) reserveRows(_ context.Context, r reserveRequest) (granted bool, err error) {
 	s.with(func(p *pool.Pool, now time.Duration) {
 		if !p.Holds(r.Stripe) && !p.Inheriting() {
-			granted = s.offers.Claim(now, r.Stripe.ID, r.Offer)
+			granted = s.offers.Reserve(now, r.Stripe.ID, r.Offer)
 		}
 	})
 	return granted, nil
@@ -174,7 +174,7 @@ func (k *Keeper) askFormer(ctx context.Context, former tenure.Claim, q *question
 	if former.Owner == k.name || former.Owner == "" {
 		return k.recall(ctx, q)
 	}
-	err = k.reach.guard(ctx, former.Address, readPatience, func(ctx context.Context) (err error) {
+	err = k.detector.guard(ctx, former.Address, readSilenceLimit, func(ctx context.Context) (err error) {
 		loc, err = recallMethod.Call(ctx, k.cfg.Client, former.Address, q)
 		return err
 	})

@@ -45,12 +45,12 @@ func TestAHandoverNeverMakesAStripeSeemAbsent(t *testing.T) {
 					Hub:   slowHub{stripe: st, takes: c.inventoriesTake},
 				}}
 				defer k.tasks.wait()
-				var legacy pool.Legacy
+				var handoff pool.Handoff
 				for i := range 6 {
-					legacy.Instances = append(legacy.Instances, pool.Known{Index: i, Boot: wire.Boot(i + 1), Capacity: 32 << 20})
+					handoff.Instances = append(handoff.Instances, pool.Known{Index: i, Boot: wire.Boot(i + 1), Capacity: 32 << 20})
 				}
 				inherit := func(term uint64) *shard {
-					s := newShard(k, 0, tenure.Claim{Term: term}, tenure.Claim{}, legacy)
+					s := newShard(k, 0, tenure.Claim{Term: term}, tenure.Claim{}, handoff)
 					s.with((*pool.Pool).Tick)
 					return s
 				}

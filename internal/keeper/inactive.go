@@ -24,13 +24,13 @@ const keepActiveEvery = 15 * time.Minute
 func (s *shard) keepActive() {
 	slots := s.k.cfg.Fleet.Shard(s.index).Slots
 	for sleep.For(s.ctx, keepActiveEvery) {
-		index, due := vacantSlotDue(time.Now(), slots, s.legacy().Instances)
+		index, due := vacantSlotDue(time.Now(), slots, s.handoff().Instances)
 		if !due {
 			continue
 		}
 		slot := wire.NewSlot(s.index, index)
 		if err := s.k.cfg.Hub.KeepActive(s.ctx, slot); err != nil {
-			s.k.cfg.Log.Debug("keeping a function active", "slot", slot, "error", err)
+			s.k.cfg.Logger.Debug("keeping a function active", "slot", slot, "error", err)
 		}
 	}
 }

@@ -57,7 +57,7 @@ type Config struct {
 	Client *peer.Client
 	Hub    Hub
 	Bucket backing.Bucket
-	Log    *slog.Logger
+	Logger *slog.Logger
 }
 
 // maxRestores bounds the stripes that recovery holds in this gateway's memory.
@@ -70,7 +70,7 @@ type Keeper struct {
 	start    time.Time
 	ledger   ledger
 	calls    calls
-	reach    *reach
+	detector *failureDetector
 	outboxes []outbox
 	nudge    chan struct{}
 	offers   chan offer
@@ -99,7 +99,7 @@ func New(cfg Config) *Keeper {
 		table: tenure.NewTable(name, n), shards: make([]*shard, n), former: make([]*shard, n),
 	}
 	k.ctx, k.stop = context.WithCancel(context.Background())
-	k.reach = newReach(k)
+	k.detector = newFailureDetector(k)
 	k.calls = newCalls(k)
 	return k
 }

@@ -46,8 +46,8 @@ type gateway struct {
 	name   string
 	tier   *tier.Tier
 	roster *roster.Roster
-	// deaf makes its peer port accept connections and answer nothing.
-	deaf atomic.Bool
+	// unresponsive makes its peer port accept connections and answer nothing.
+	unresponsive atomic.Bool
 	// delay is how long that port takes over each thing it sends.
 	delay atomic.Int64
 	// crash stops everything but the roster entry, which stays as if its lease ran on.
@@ -70,22 +70,22 @@ func (c *cluster) must(err error) {
 }
 
 func (c *cluster) start(name string) *gateway {
-	log := slog.New(slog.DiscardHandler)
+	logger := slog.New(slog.DiscardHandler)
 	n, err := network.New(network.Config{ClusterSecret: secret})
 	c.must(err)
 	listener, err := n.ListenForNodes("127.0.0.1:0")
 	c.must(err)
 	hub, link := c.platform.NewHub()
-	g := &gateway{name: name, roster: roster.New(c.etcd.Client, roster.Member{Name: name, Peer: listener.Addr().String(), Link: link}, log)}
+	g := &gateway{name: name, roster: roster.New(c.etcd.Client, roster.Gateway{Name: name, Peer: listener.Addr().String(), Link: link}, logger)}
 	server := peer.NewServer(secret)
 	g.Keeper = keeper.New(keeper.Config{
 		// Two shards of 65 slots.
 		Fleet: pool.Fleet{MaxInstances: 130, InstanceMemory: 64 << 20, Data: 4, Parity: 2},
-		Etcd:  c.etcd, Roster: g.roster, Server: server, Client: peer.NewClient(n, secret), Hub: hub, Bucket: c.bucket, Log: log,
+		Etcd:  c.etcd, Roster: g.roster, Server: server, Client: peer.NewClient(n, secret), Hub: hub, Bucket: c.bucket, Logger: logger,
 	})
 	g.tier = tier.New(tier.Config{
 		Bucket: c.bucket, Hub: hub, Directory: g.Keeper, Peers: tier.Peers{Server: server},
-		Shape: stripe.Shape{Data: 4, Rows: 8}, MemoryLimit: 1 << 30, Log: log,
+		Shape: stripe.Shape{Data: 4, Rows: 8}, MemoryLimit: 1 << 30, Logger: logger,
 	})
 
 	ctx, cancel := context.WithCancel(c.Context())
@@ -114,7 +114,7 @@ func (l faultyListener) Accept() (net.Conn, error) {
 }
 
 func (c faultyConn) Write(b []byte) (int, error) {
-	if c.deaf.Load() {
+	if c.unresponsive.Load() {
 		return len(b), nil
 	}
 	time.Sleep(time.Duration(c.delay.Load()))
@@ -310,7 +310,7 @@ func TestASilentOwnerIsRememberedUntilItAnswers(t *testing.T) {
 	c.settle(a, b)
 	c.write(a)
 	remote := c.stripeOf(b)
-	b.deaf.Store(true)
+	b.unresponsive.Store(true)
 	if _, err := a.Locate(t.Context(), remote, tier.Use{Peek: true}); err == nil {
 		t.Fatal("a silent owner answered")
 	}
@@ -320,7 +320,7 @@ func TestASilentOwnerIsRememberedUntilItAnswers(t *testing.T) {
 	if _, err := a.Locate(over, remote, tier.Use{Peek: true}); err == nil || errors.Is(err, context.Canceled) {
 		t.Errorf("the second call went out again: %v", err)
 	}
-	b.deaf.Store(false)
+	b.unresponsive.Store(false)
 	c.eventually("the owner is asked again", func() bool {
 		loc, err := a.Locate(t.Context(), remote, tier.Use{Peek: true})
 		return err == nil && len(loc.Holders) == 6
@@ -335,12 +335,12 @@ func TestAWriteThatItsOwnerMissedStillReachesMemory(t *testing.T) {
 	for a.Owners()[c.blob.Stripe(0).ID.Hash()%2] != "b" {
 		c.blob.Attempt++
 	}
-	b.deaf.Store(true)
+	b.unresponsive.Store(true)
 	if _, err := a.Stat(t.Context(), c.blob.Stripe(0)); err == nil { // after this, nothing is sent to it
 		t.Fatal("a silent owner answered")
 	}
 	c.must(a.tier.Write(t.Context(), c.blob, "test", bytes.NewReader(make([]byte, c.blob.Size))))
-	b.deaf.Store(false)
+	b.unresponsive.Store(false)
 	c.awaitColumns(b, 6)
 }
 

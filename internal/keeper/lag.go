@@ -24,8 +24,8 @@ func (l *lag) answered(now time.Time, took time.Duration) {
 
 // stretch returns how long a ping may go unanswered, given what a calm link allows.
 // A write is given no longer: when a gateway is cut off, its commit must wait as well.
-func (l *lag) stretch(now time.Time, patience time.Duration) time.Duration {
-	return max(patience, min(2*l.recent(now), writePatience))
+func (l *lag) stretch(now time.Time, silenceLimit time.Duration) time.Duration {
+	return max(silenceLimit, min(2*l.recent(now), writeSilenceLimit))
 }
 
 func (l *lag) recent(now time.Time) time.Duration {

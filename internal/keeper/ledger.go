@@ -19,7 +19,7 @@ import (
 // The keys of one shard end in its number.
 const (
 	claimPrefix      = "shards/claim/"      // its owner; the key's revision is the term
-	legacyPrefix     = "shards/legacy/"     // its instances, for the next owner
+	handoffPrefix    = "shards/legacy/"     // its instances, for the next owner
 	recoveringPrefix = "shards/recovering/" // present while it draws on the recovery budget
 
 	ledgerTimeout = time.Second
@@ -62,41 +62,41 @@ func (l ledger) read(ctx context.Context) (r tenure.Reading, recovering int, err
 }
 
 // take replaces the expected claim, and returns what the last owner saved.
-func (l ledger) take(ctx context.Context, shard int, expect tenure.Claim, self claimRecord) (c tenure.Claim, legacy pool.Legacy, err error) {
+func (l ledger) take(ctx context.Context, shard int, expect tenure.Claim, self claimRecord) (c tenure.Claim, handoff pool.Handoff, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	record, _ := json.Marshal(self)
 	reply, err := l.etcd.Txn(ctx).If(claimIs(shard, expect)...).Then(
 		clientv3.OpGet(etcdclient.EpochKey),
-		clientv3.OpGet(key(legacyPrefix, shard)),
+		clientv3.OpGet(key(handoffPrefix, shard)),
 		clientv3.OpPut(key(claimPrefix, shard), string(record)),
 		clientv3.OpDelete(key(recoveringPrefix, shard)),
 	).Commit()
 	if err != nil {
-		return c, legacy, err
+		return c, handoff, err
 	}
 	if !reply.Succeeded {
-		return c, legacy, errClaimLost
+		return c, handoff, errClaimLost
 	}
-	if saved := reply.Responses[1].GetResponseRange().Kvs; len(saved) > 0 && json.Unmarshal(saved[0].Value, &legacy) != nil {
-		legacy = pool.Legacy{} // the shard starts cold
+	if saved := reply.Responses[1].GetResponseRange().Kvs; len(saved) > 0 && json.Unmarshal(saved[0].Value, &handoff) != nil {
+		handoff = pool.Handoff{} // the shard starts cold
 	}
 	c = tenure.Claim{Owner: self.Owner, Address: self.Address, Term: uint64(reply.Header.Revision)}
 	c.Epoch, err = epochOf(reply)
-	return c, legacy, err
+	return c, handoff, err
 }
 
 // save records a shard's state, and returns the number of shards that are recovering.
-func (l ledger) save(ctx context.Context, shard int, c tenure.Claim, legacy pool.Legacy, recovering bool) (int, error) {
+func (l ledger) save(ctx context.Context, shard int, c tenure.Claim, handoff pool.Handoff, recovering bool) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	record, _ := json.Marshal(legacy)
+	record, _ := json.Marshal(handoff)
 	flag := clientv3.OpDelete(key(recoveringPrefix, shard))
 	if recovering {
 		flag = clientv3.OpPut(key(recoveringPrefix, shard), "")
 	}
 	reply, err := l.etcd.Txn(ctx).If(claimIs(shard, c)...).Then(
-		clientv3.OpPut(key(legacyPrefix, shard), string(record)), flag, countRecovering(),
+		clientv3.OpPut(key(handoffPrefix, shard), string(record)), flag, countRecovering(),
 	).Commit()
 	if err != nil {
 		return 0, err

@@ -28,8 +28,8 @@ const (
 type offerRequest struct {
 	Shard int
 	Claim tenure.Claim
-	// Legacy is fresher than the one in the catalog.
-	Legacy pool.Legacy
+	// Handoff is fresher than the one in the catalog.
+	Handoff pool.Handoff `cbor:"Legacy"`
 }
 
 // offer is a request on its way to the goroutine that takes and yields shards.
@@ -67,7 +67,7 @@ func (k *Keeper) own() {
 		case <-changed:
 		case <-k.nudge:
 		case o := <-k.offers:
-			o.done <- k.take(o.Shard, o.Claim, &o.Legacy)
+			o.done <- k.take(o.Shard, o.Claim, &o.Handoff)
 		case <-k.ctx.Done():
 			return
 		}
@@ -87,7 +87,7 @@ func (k *Keeper) poll() bool {
 	asked := time.Now()
 	reading, recovering, err := k.ledger.read(k.ctx)
 	if err != nil {
-		k.cfg.Log.Debug("shard claims not read", "error", err)
+		k.cfg.Logger.Debug("shard claims not read", "error", err)
 		recovering = len(k.shards)
 	} else {
 		k.mu.Lock()
@@ -104,7 +104,7 @@ func (k *Keeper) poll() bool {
 // wait for their leases.
 func (k *Keeper) alive() (alive []tenure.Gateway) {
 	for _, m := range k.cfg.Roster.Members() {
-		if !k.reach.refuses(m.Peer) {
+		if !k.detector.refuses(m.Peer) {
 			alive = append(alive, tenure.Gateway{Name: m.Name, Address: m.Peer, Draining: m.Draining})
 		}
 	}
@@ -112,8 +112,8 @@ func (k *Keeper) alive() (alive []tenure.Gateway) {
 }
 
 // take claims a shard and starts its pool on the instances of the last owner.
-func (k *Keeper) take(index int, expect tenure.Claim, handed *pool.Legacy) error {
-	claim, legacy, err := k.ledger.take(k.ctx, index, expect, claimRecord{Owner: k.name, Address: k.cfg.Roster.Self().Peer})
+func (k *Keeper) take(index int, expect tenure.Claim, handed *pool.Handoff) error {
+	claim, handoff, err := k.ledger.take(k.ctx, index, expect, claimRecord{Owner: k.name, Address: k.cfg.Roster.Self().Peer})
 	if err != nil {
 		return err
 	}
@@ -121,12 +121,12 @@ func (k *Keeper) take(index int, expect tenure.Claim, handed *pool.Legacy) error
 	previous, running := k.table.Claim(index), k.shards[index]
 	k.mu.RUnlock()
 	if handed != nil {
-		legacy = *handed
+		handoff = *handed
 	} else if running != nil {
-		legacy = running.legacy().Merge(legacy)
+		handoff = running.handoff().Merge(handoff)
 	}
-	k.install(index, newShard(k, index, claim, previous, legacy))
-	k.cfg.Log.Info("took shard", "shard", index, "term", claim.Term, "from", previous.Owner, "instances", len(legacy.Instances))
+	k.install(index, newShard(k, index, claim, previous, handoff))
+	k.cfg.Logger.Info("took shard", "shard", index, "term", claim.Term, "from", previous.Owner, "instances", len(handoff.Instances))
 	return nil
 }
 
@@ -149,7 +149,7 @@ func (k *Keeper) install(index int, s *shard) {
 	k.shards[index] = s
 	if s == nil {
 		k.table.Yielded(index)
-		k.cfg.Log.Info("gave up shard", "shard", index, "to", k.table.Claim(index).Owner)
+		k.cfg.Logger.Info("gave up shard", "shard", index, "to", k.table.Claim(index).Owner)
 		return
 	}
 	k.table.Took(k.now(), index, s.claim)
@@ -166,9 +166,9 @@ func (k *Keeper) offer(m tenure.Move) {
 	}
 	ctx, cancel := context.WithTimeout(k.ctx, offerTimeout)
 	defer cancel()
-	claim, err := offerMethod.Call(ctx, k.cfg.Client, m.To.Address, &offerRequest{Shard: m.Shard, Claim: s.claim, Legacy: s.legacy()})
+	claim, err := offerMethod.Call(ctx, k.cfg.Client, m.To.Address, &offerRequest{Shard: m.Shard, Claim: s.claim, Handoff: s.handoff()})
 	if err != nil {
-		k.cfg.Log.Debug("shard not handed over", "shard", m.Shard, "to", m.To.Name, "error", err)
+		k.cfg.Logger.Debug("shard not handed over", "shard", m.Shard, "to", m.To.Name, "error", err)
 		return
 	}
 	k.learn(m.Shard, *claim)

@@ -50,7 +50,7 @@ func (k *Keeper) perform(ctx context.Context, a pool.Action) (r pool.Result) {
 	}
 	r.Outcome = outcome(err)
 	if err != nil {
-		k.cfg.Log.Debug("pool action failed", "action", a.Kind, "instance", a.Instance, "error", err)
+		k.cfg.Logger.Debug("pool action failed", "action", a.Kind, "instance", a.Instance, "error", err)
 	}
 	return r
 }

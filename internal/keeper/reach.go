@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// doubtAfter is how long a call may take before its gateway is pinged. A call
+	// suspectAfter is how long a call may take before its gateway is pinged. A call
 	// can be slow for good reason; a ping cannot.
-	doubtAfter  = 25 * time.Millisecond
-	pingTimeout = time.Second
-	pingGap     = 100 * time.Millisecond
+	suspectAfter = 25 * time.Millisecond
+	pingTimeout  = time.Second
+	pingGap      = 100 * time.Millisecond
 	// forgetAfter ends the pings to a gateway that nobody asks for any more.
 	forgetAfter = 10 * time.Second
 
@@ -25,7 +25,7 @@ const (
 
 var errOwnerSilent = errors.New("the shard's owner does not answer")
 
-// reach tells quickly that another gateway has stopped answering, and remembers it
+// failureDetector tells quickly that another gateway has stopped answering, and remembers it
 // until it answers again. So one call pays for finding out, and the rest fail at once.
 //
 // A call may be slow for good reason, so a slow call only makes its gateway a suspect, and
@@ -34,81 +34,81 @@ var errOwnerSilent = errors.New("the shard's owner does not answer")
 // For example, a shard's owner is paused. A read's call to it is 25 ms old when the first ping
 // goes out. 75 ms later the call is ended, and the read turns to the bucket. Later reads do so
 // without calling, until a ping is answered.
-type reach struct {
+type failureDetector struct {
 	k *Keeper
 
-	mu     sync.Mutex
-	doubts map[string]*doubt // by address, while a ping is unanswered
-	lag    lag
+	mu       sync.Mutex
+	suspects map[string]*suspicion // by address, while a ping is unanswered
+	lag      lag
 }
 
-type doubt struct {
+type suspicion struct {
 	since, lastAsked time.Time
 	failed, refused  bool
 }
 
-func newReach(k *Keeper) *reach {
+func newFailureDetector(k *Keeper) *failureDetector {
 	pingMethod.Handle(k.cfg.Server, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
-	return &reach{k: k, doubts: map[string]*doubt{}}
+	return &failureDetector{k: k, suspects: map[string]*suspicion{}}
 }
 
-// guard runs call, and ends it once the gateway has left a ping unanswered for patience,
+// guard runs call, and ends it once the gateway has left a ping unanswered for silenceLimit,
 // or for longer if answers have been slow of late.
-func (r *reach) guard(ctx context.Context, address string, patience time.Duration, call func(context.Context) error) error {
-	if r.silent(address, patience) {
+func (r *failureDetector) guard(ctx context.Context, address string, silenceLimit time.Duration, call func(context.Context) error) error {
+	if r.silent(address, silenceLimit) {
 		return errOwnerSilent
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(doubtAfter, func() {
-		for r.doubt(address); !r.silent(address, patience) && sleep.For(ctx, doubtAfter); {
-			r.doubt(address)
+	watchdog := time.AfterFunc(suspectAfter, func() {
+		for r.suspect(address); !r.silent(address, silenceLimit) && sleep.For(ctx, suspectAfter); {
+			r.suspect(address)
 		}
 		cancel()
 	})
 	defer watchdog.Stop()
 	err := call(ctx)
 	if errors.Is(err, peer.ErrUnreachable) && ctx.Err() == nil {
-		r.doubt(address)
+		r.suspect(address)
 	}
 	return err
 }
 
-func (r *reach) silent(address string, patience time.Duration) bool {
+func (r *failureDetector) silent(address string, silenceLimit time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	d := r.doubts[address]
+	d := r.suspects[address]
 	if d == nil {
 		return false
 	}
 	d.lastAsked = time.Now()
-	return d.failed || d.lastAsked.Sub(d.since) >= r.lag.stretch(d.lastAsked, patience)
+	return d.failed || d.lastAsked.Sub(d.since) >= r.lag.stretch(d.lastAsked, silenceLimit)
 }
 
 // refuses reports whether nothing listens at the address, so its gateway is dead.
-func (r *reach) refuses(address string) bool {
+func (r *failureDetector) refuses(address string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	d := r.doubts[address]
+	d := r.suspects[address]
 	return d != nil && d.refused
 }
 
-func (r *reach) doubt(address string) {
+func (r *failureDetector) suspect(address string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.doubts[address] != nil {
+	if r.suspects[address] != nil {
 		return
 	}
-	d := &doubt{since: time.Now(), lastAsked: time.Now()}
-	r.doubts[address] = d
+	d := &suspicion{since: time.Now(), lastAsked: time.Now()}
+	r.suspects[address] = d
 	r.k.tasks.start(func() {
 		for r.ping(address, d) && sleep.For(r.k.ctx, pingGap) {
 		}
 	})
 }
 
-// ping reports whether the doubt remains.
-func (r *reach) ping(address string, d *doubt) bool {
+// ping reports whether the gateway is still a suspect.
+func (r *failureDetector) ping(address string, d *suspicion) bool {
 	ctx, cancel := context.WithTimeout(r.k.ctx, pingTimeout)
 	defer cancel()
 	_, err := pingMethod.Call(ctx, r.k.cfg.Client, address, &struct{}{})
@@ -118,7 +118,7 @@ func (r *reach) ping(address string, d *doubt) bool {
 		r.lag.answered(time.Now(), time.Since(d.since))
 	}
 	if err == nil || time.Since(d.lastAsked) > forgetAfter {
-		delete(r.doubts, address)
+		delete(r.suspects, address)
 		return false
 	}
 	refused := errors.Is(err, syscall.ECONNREFUSED)

@@ -23,9 +23,9 @@ type route[Request, Reply any] struct {
 	k      *Keeper
 	method peer.Method[question[Request], answer[Reply]]
 	serve  func(s *shard, ctx context.Context, r Request) (Reply, error)
-	// patience is how long the call waits for an owner that shows no sign of life,
+	// silenceLimit is how long the call waits for an owner that shows no sign of life,
 	// or for a shard to get one.
-	patience time.Duration
+	silenceLimit time.Duration
 }
 
 type question[Request any] struct {
@@ -39,8 +39,8 @@ type answer[Reply any] struct {
 	Moved *tenure.Claim
 }
 
-func newRoute[Request, Reply any](k *Keeper, name string, patience time.Duration, serve func(*shard, context.Context, Request) (Reply, error)) route[Request, Reply] {
-	r := route[Request, Reply]{k, peer.Method[question[Request], answer[Reply]](name), serve, patience}
+func newRoute[Request, Reply any](k *Keeper, name string, silenceLimit time.Duration, serve func(*shard, context.Context, Request) (Reply, error)) route[Request, Reply] {
+	r := route[Request, Reply]{k, peer.Method[question[Request], answer[Reply]](name), serve, silenceLimit}
 	r.method.Handle(k.cfg.Server, r.local)
 	return r
 }
@@ -60,12 +60,12 @@ func (r route[Request, Reply]) local(ctx context.Context, q *question[Request]) 
 // call follows the shard to its owner.
 func (r route[Request, Reply]) call(ctx context.Context, shard int, request Request) (reply Reply, err error) {
 	q := &question[Request]{shard, request}
-	for deadline := time.Now().Add(r.patience); ; {
+	for deadline := time.Now().Add(r.silenceLimit); ; {
 		var a *answer[Reply]
 		if _, claim := r.k.find(shard); claim.Owner == r.k.name || claim.Owner == "" {
 			a, err = r.local(ctx, q)
 		} else {
-			err = r.k.reach.guard(ctx, claim.Address, r.patience, func(ctx context.Context) (err error) {
+			err = r.k.detector.guard(ctx, claim.Address, r.silenceLimit, func(ctx context.Context) (err error) {
 				a, err = r.method.Call(ctx, r.k.cfg.Client, claim.Address, q)
 				return err
 			})

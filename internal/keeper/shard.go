@@ -40,10 +40,10 @@ type shard struct {
 	flagged    time.Time // since when the catalog has said so; zero if it does not
 }
 
-func newShard(k *Keeper, index int, claim, previous tenure.Claim, legacy pool.Legacy) *shard {
+func newShard(k *Keeper, index int, claim, previous tenure.Claim, handoff pool.Handoff) *shard {
 	s := &shard{
 		k: k, index: index, claim: claim, previous: previous, start: time.Now(), urgent: make(chan struct{}, 1),
-		pool: pool.New(k.cfg.Fleet.Shard(index), claim.Generation(), legacy, rand.Uint64()),
+		pool: pool.New(k.cfg.Fleet.Shard(index), claim.Generation(), handoff, rand.Uint64()),
 	}
 	s.ctx, s.stop = context.WithCancel(k.ctx)
 	return s
@@ -94,16 +94,16 @@ func (s *shard) tick() {
 	}
 }
 
-func (s *shard) legacy() pool.Legacy {
+func (s *shard) handoff() pool.Handoff {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pool.Legacy()
+	return s.pool.Handoff()
 }
 
 // record keeps the shard's record in the catalog up to date. A write that succeeds
 // also proves that the claim stands.
 func (s *shard) record() {
-	var saved *pool.Legacy
+	var saved *pool.Handoff
 	for sleep.For(s.ctx, saveGap) {
 		select {
 		case <-s.urgent:
@@ -112,13 +112,13 @@ func (s *shard) record() {
 			return
 		}
 		s.mu.Lock()
-		legacy, deposed := s.pool.Legacy(), s.pool.Deposed()
+		handoff, deposed := s.pool.Handoff(), s.pool.Deposed()
 		recovering, flagged := time.Since(s.recovering) < recoveringFor, !s.flagged.IsZero()
 		s.mu.Unlock()
-		if !deposed && recovering == flagged && reflect.DeepEqual(saved, &legacy) {
+		if !deposed && recovering == flagged && reflect.DeepEqual(saved, &handoff) {
 			continue
 		}
-		sharers, err := s.k.ledger.save(s.ctx, s.index, s.claim, legacy, recovering)
+		sharers, err := s.k.ledger.save(s.ctx, s.index, s.claim, handoff, recovering)
 		if err != nil {
 			saved = nil
 			if errors.Is(err, errClaimLost) {
@@ -126,7 +126,7 @@ func (s *shard) record() {
 			}
 			continue
 		}
-		saved = &legacy
+		saved = &handoff
 		s.with(func(p *pool.Pool, now time.Duration) {
 			s.flagged = (time.Time{})
 			if recovering {

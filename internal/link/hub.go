@@ -63,7 +63,7 @@ type Config struct {
 	Invoker   Invoker
 	// Gateways returns the advertised addresses of all live gateways.
 	Gateways func() []string
-	Log      *slog.Logger
+	Logger   *slog.Logger
 }
 
 // Hub is one gateway's links to all instances.
@@ -123,7 +123,7 @@ func (h *Hub) Serve(ctx context.Context, l net.Listener) error {
 			return err
 		}
 		if err != nil {
-			h.cfg.Log.Warn("accepting an instance", "error", err)
+			h.cfg.Logger.Warn("accepting an instance", "error", err)
 			time.Sleep(100 * time.Millisecond)
 			<-unproven
 			continue

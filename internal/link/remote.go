@@ -12,9 +12,9 @@ import (
 const (
 	// invokeTimeout is longer than any invocation of a healthy instance.
 	invokeTimeout = 15 * time.Second
-	// grudge is how long a failure is remembered, so that the reads that follow
+	// failureTTL is how long a failure is remembered, so that the reads that follow
 	// do not each wait to find it again.
-	grudge = 500 * time.Millisecond
+	failureTTL = 500 * time.Millisecond
 )
 
 // remote is one copy of one function, as this gateway knows it.
@@ -135,7 +135,7 @@ func (r *remote) join(why purpose) (s *shift, err error) {
 			err = ErrSuperseded
 			return
 		}
-		if why != probing && r.failure != nil && now.Sub(r.failedAt) < grudge {
+		if why != probing && r.failure != nil && now.Sub(r.failedAt) < failureTTL {
 			err = r.failure
 			return
 		}

@@ -30,7 +30,7 @@ type Appender struct {
 
 // OtherLeader returns the peer address of the leader, if that is known to be another member.
 func (m *Member) OtherLeader() (address string, known bool) {
-	s := m.life.Load().running()
+	s := m.incarnation.Load().running()
 	if s == nil || s.leads() {
 		return "", false
 	}
@@ -62,22 +62,22 @@ func (s *server) duringEachTerm(ctx context.Context, duty func(context.Context))
 // lead gives the appender a connection through the server's own front, and not
 // s.localClient. Reads that the appender has given up on may still be running
 // when it returns, and only the front waits for such calls before etcd closes its database.
-func (l *life) lead(ctx context.Context, s *server, appender *Appender) {
+func (l *incarnation) lead(ctx context.Context, s *server, appender *Appender) {
 	client, err := etcdclient.New(etcdclient.Config{Endpoints: []string{l.member.cfg.ClientAddress}, Dial: s.clients.dial})
 	if err != nil {
-		l.log.Error("cannot append to the commit log", "error", err)
+		l.logger.Error("cannot append to the commit log", "error", err)
 		<-ctx.Done()
 		return
 	}
 	defer client.Close()
 	if store, known := awaitStore(ctx, client.Client); known {
-		l.log.Info("leading the catalog, and appending to the commit log")
+		l.logger.Info("leading the catalog, and appending to the commit log")
 		appender.Lead(ctx, client.Client, store)
 	}
 }
 
 // admit calls appender.Admit once the catalog and the bucket name the same store.
-func (l *life) admit(ctx context.Context, s *server, appender *Appender) {
+func (l *incarnation) admit(ctx context.Context, s *server, appender *Appender) {
 	client := s.localClient()
 	defer client.Close()
 	store, known := awaitStore(ctx, client)

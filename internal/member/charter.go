@@ -22,7 +22,7 @@ import (
 // is that a second catalog looks just like the first one with all its disks wiped, and
 // that one must rebuild with nobody's help. Three things keep a second catalog out:
 //
-//  1. Founders must have the names, peer addresses and cluster secret of the last charter.
+//  1. Founders must have the names, peer addresses and cluster secret of the last epoch record.
 //     A process that listens on a member's address shows that the member's last process
 //     has ended. Any other founders need the operator's word.
 //  2. Addresses can repeat in another network, and an operator can be mistaken. So founders
@@ -44,18 +44,18 @@ const (
 // errSecondCatalog ends the process.
 var errSecondCatalog = errors.New("one bucket cannot have two catalogs")
 
-// Charter opens an epoch.
-type Charter = identity.Charter
+// EpochRecord opens an epoch.
+type EpochRecord = identity.EpochRecord
 
 // invites reports whether s is a founder that has yet to take its place. A
 // process never founds an epoch at or below one that it has been in.
-func invites(c *Charter, s Status) bool {
+func invites(c *EpochRecord, s Status) bool {
 	return c != nil && c.Founders[s.Name] == s.Boot && c.Epoch > s.Highest
 }
 
-// draft describes this member's catalog, in a charter that has no founders yet.
-func (cfg Config) draft() Charter {
-	c := Charter{Members: slices.Sorted(maps.Keys(cfg.Members))}
+// draft describes this member's catalog, in an epoch record that has no founders yet.
+func (cfg Config) draft() EpochRecord {
+	c := EpochRecord{Members: slices.Sorted(maps.Keys(cfg.Members))}
 	for _, name := range c.Members {
 		c.Addresses = append(c.Addresses, cfg.Members[name])
 	}
@@ -67,7 +67,7 @@ func (cfg Config) draft() Charter {
 
 // mayFollow returns errSecondCatalog unless next is the catalog that wrote last,
 // or the operator has promised (takeOver) that that one is gone.
-func mayFollow(last, next Charter, takeOver bool) error {
+func mayFollow(last, next EpochRecord, takeOver bool) error {
 	namesOnly := last.Format == 0 // the first format recorded nothing else
 	var difference string
 	switch {
@@ -101,7 +101,7 @@ var errCalledOff = errors.New("no new epoch is needed any more")
 // challenge returns errSecondCatalog if a live catalog answers in time. It gives
 // up, with errCalledOff, as soon as needed returns false.
 func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) error {
-	ctx, cancel := context.WithTimeout(ctx, challengeWait+2*claimTimeout)
+	ctx, cancel := context.WithTimeout(ctx, challengeWait+2*recordTimeout)
 	defer cancel()
 	key, err := identity.Challenge(ctx, bucket)
 	if err != nil {
@@ -122,7 +122,7 @@ func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) e
 
 // defend answers any challenges. It returns errSecondCatalog if this epoch has been
 // replaced. Any other error is the bucket's.
-func (l *life) defend(ctx context.Context, etcd clientv3.KV) error {
+func (l *incarnation) defend(ctx context.Context, etcd clientv3.KV) error {
 	bucket := l.member.cfg.Bucket
 	epochs, err := identity.ListEpochs(ctx, bucket)
 	if err != nil || epochs.Opened <= l.epoch && len(epochs.Challenges) == 0 {
@@ -141,17 +141,17 @@ func (l *life) defend(ctx context.Context, etcd clientv3.KV) error {
 }
 
 // open records in the bucket that the epoch has a leader, and in its etcd which store it serves.
-func (l *life) open(ctx context.Context, etcd clientv3.KV) error {
+func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	cfg := l.member.cfg
 	bound, err := identity.InCatalog(ctx, etcd)
 	if err != nil || bound.ID != "" {
 		return err
 	}
-	charter, err := identity.MarkOpened(ctx, cfg.Bucket, l.epoch)
+	record, err := identity.MarkOpened(ctx, cfg.Bucket, l.epoch)
 	if err != nil {
 		return err
 	}
 	store := cfg.Store
-	store.ID = charter.Store
+	store.ID = record.Store
 	return identity.Bind(ctx, etcd, store)
 }

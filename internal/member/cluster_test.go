@@ -36,7 +36,7 @@ import (
 // its settings in the environment.
 const settingsVariable = "MEMBER_TEST_SETTINGS"
 
-// patience bounds every wait. It is for a wedged cluster, not a slow machine.
+// timeout bounds every wait. It is for a wedged cluster, not a slow machine.
 const patience = 90 * time.Second
 
 type settings struct {
@@ -68,15 +68,15 @@ func runMember(text string) error {
 	if err != nil {
 		return err
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name)
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name)
 	m, err := member.New(member.Config{
 		Name: s.Name, Dir: s.Dir, Members: s.Members, ClientAddress: s.Client, Quota: s.Quota,
-		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(folder{dir: s.Bucket}, log),
+		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(folder{dir: s.Bucket}, logger),
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			_, err := etcd.Put(ctx, "rebuilt", fmt.Sprint(epoch))
 			return err
 		},
-		Log: log,
+		Logger: logger,
 	})
 	if err != nil {
 		return err

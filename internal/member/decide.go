@@ -10,15 +10,15 @@ import (
 // How long each kind of trouble must last before a member acts on it. These
 // serve speed alone: acting too early costs a rebuild, never an answer.
 const (
-	// silentPatience: too few voters answer, but a silent member may be one.
-	silentPatience = 3 * time.Second
-	// electionPatience: enough voters answer, and still there is no leader.
-	electionPatience = 10 * time.Second
-	// strayPatience: the others have a leader, and this voter does not hear it.
-	strayPatience = 6 * time.Second
-	// turnPatience is added for each member with an earlier name, so that one
+	// silentTimeout: too few voters answer, but a silent member may be one.
+	silentTimeout = 3 * time.Second
+	// electionTimeout: enough voters answer, and still there is no leader.
+	electionTimeout = 10 * time.Second
+	// strayTimeout: the others have a leader, and this voter does not hear it.
+	strayTimeout = 6 * time.Second
+	// turnDelay is added for each member with an earlier name, so that one
 	// founds at a time, and the next steps in if it cannot reach the bucket.
-	turnPatience = 2 * time.Second
+	turnDelay = 2 * time.Second
 )
 
 // Status is what a member tells the others about itself.
@@ -39,15 +39,15 @@ type Status struct {
 	Led bool `json:"led"`
 	// BucketTrouble says why it cannot use the bucket, if it cannot.
 	BucketTrouble string `json:"bucket_trouble,omitempty"`
-	// Charter is set if it is a founder of its epoch.
-	Charter *Charter `json:"charter,omitempty"`
+	// Record is set if it is a founder of its epoch.
+	Record *EpochRecord `json:"charter,omitempty"`
 }
 
 // step is what a member does next. At most one field is set.
 type step struct {
-	join  *Status  // ask this member's epoch for a new identity
-	adopt *Charter // become a founder of this epoch
-	found bool     // claim a new epoch for the members that answered
+	join  *Status      // ask this member's epoch for a new identity
+	adopt *EpochRecord // become a founder of this epoch
+	found bool         // record a new epoch for the members that answered
 }
 
 // decider chooses a member's steps. It does no I/O and reads no clock.
@@ -61,8 +61,8 @@ type decider struct {
 
 // trouble identifies what is being waited out. Any change restarts the wait.
 type trouble struct {
-	patience time.Duration
-	epoch    uint64
+	timeout time.Duration
+	epoch   uint64
 }
 
 // next takes the member's own status, those of the others that answered, and
@@ -70,19 +70,19 @@ type trouble struct {
 func (d *decider) next(self Status, others []Status, elapsed time.Duration) step {
 	all := append([]Status{self}, others...)
 	led := d.bestLed(all)
-	charter := invitation(self, others)
+	record := invitation(self, others)
 	switch {
 	case led != nil && led.Epoch == self.Epoch:
-		if self.Voter && !self.Led && d.endured(trouble{strayPatience, self.Epoch}, elapsed) {
+		if self.Voter && !self.Led && d.endured(trouble{strayTimeout, self.Epoch}, elapsed) {
 			return step{join: led}
 		}
 		if self.Led || !self.Voter {
 			d.relax()
 		}
 		return step{}
-	case charter != nil && charter.Epoch >= d.served && (led == nil || led.Epoch == charter.Epoch):
+	case record != nil && record.Epoch >= d.served && (led == nil || led.Epoch == record.Epoch):
 		d.relax()
-		return step{adopt: charter}
+		return step{adopt: record}
 	case led != nil:
 		d.relax()
 		return step{join: led}
@@ -106,12 +106,12 @@ func (d *decider) bestLed(all []Status) *Status {
 	return best
 }
 
-// invitation returns the newest charter that self may still take up.
-func invitation(self Status, others []Status) *Charter {
-	var newest *Charter
+// invitation returns the newest epoch record that self may still take up.
+func invitation(self Status, others []Status) *EpochRecord {
+	var newest *EpochRecord
 	for _, s := range others {
-		if invites(s.Charter, self) && (newest == nil || s.Charter.Epoch > newest.Epoch) {
-			newest = s.Charter
+		if invites(s.Record, self) && (newest == nil || s.Record.Epoch > newest.Epoch) {
+			newest = s.Record
 		}
 	}
 	return newest
@@ -125,23 +125,23 @@ func (d *decider) leaderless(all []Status) trouble {
 	}
 	voters := 0
 	for _, s := range all {
-		if s.Voter && s.Epoch == t.epoch || slices.ContainsFunc(all, func(o Status) bool { return invites(o.Charter, s) }) {
+		if s.Voter && s.Epoch == t.epoch || slices.ContainsFunc(all, func(o Status) bool { return invites(o.Record, s) }) {
 			voters++
 		}
 		if s.Name < all[0].Name {
-			t.patience += turnPatience
+			t.timeout += turnDelay
 		}
 	}
 	switch {
 	case voters >= quorum(d.size):
-		t.patience += electionPatience
+		t.timeout += electionTimeout
 	case len(all) < d.size:
-		t.patience += silentPatience
+		t.timeout += silentTimeout
 	}
 	return t
 }
 
-// endured reports whether the same trouble has outlasted its patience.
+// endured reports whether the same trouble has outlasted its timeout.
 func (d *decider) endured(t trouble, elapsed time.Duration) bool {
 	if t == d.trouble {
 		d.lasted += elapsed
@@ -149,7 +149,7 @@ func (d *decider) endured(t trouble, elapsed time.Duration) bool {
 		d.trouble = t
 		d.lasted = 0
 	}
-	return d.lasted >= t.patience
+	return d.lasted >= t.timeout
 }
 
 func (d *decider) relax() { d.trouble, d.lasted = trouble{}, 0 }

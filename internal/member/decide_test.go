@@ -34,9 +34,9 @@ func led(name string, epoch uint64) Status {
 }
 
 func founding(s Status, names ...string) Status {
-	s.Charter = &Charter{Epoch: s.Epoch, Founders: map[string]string{}}
+	s.Record = &EpochRecord{Epoch: s.Epoch, Founders: map[string]string{}}
 	for _, name := range names {
-		s.Charter.Founders[name] = idle(name).Boot
+		s.Record.Founders[name] = idle(name).Boot
 	}
 	return s
 }
@@ -107,8 +107,8 @@ func TestTimeAloneDoesNotCountAgainstAnElection(t *testing.T) {
 	}
 }
 
-// claim takes the steps of Member.claim that involve the last charter.
-func claim(ctx context.Context, bucket backing.Bucket, draft Charter, takeOver bool) (*Charter, error) {
+// recordEpoch takes the steps of Member.recordEpoch that involve the last epoch record.
+func recordEpoch(ctx context.Context, bucket backing.Bucket, draft EpochRecord, takeOver bool) (*EpochRecord, error) {
 	epochs, err := identity.ReadEpochs(ctx, bucket)
 	if err == nil {
 		err = mayFollow(epochs.Last, draft, takeOver)
@@ -116,7 +116,7 @@ func claim(ctx context.Context, bucket backing.Bucket, draft Charter, takeOver b
 	if err != nil {
 		return nil, err
 	}
-	return epochs.Claim(ctx, bucket, draft)
+	return epochs.Append(ctx, bucket, draft)
 }
 
 func TestClaimsRiseThroughEveryFailure(t *testing.T) {
@@ -125,7 +125,7 @@ func TestClaimsRiseThroughEveryFailure(t *testing.T) {
 			bucket, last := backingtest.New(), uint64(0)
 			bucket.SetHook(backingtest.Nth(n, fault))
 			for range 12 {
-				if c, err := claim(t.Context(), bucket, Charter{}, false); err == nil {
+				if c, err := recordEpoch(t.Context(), bucket, EpochRecord{}, false); err == nil {
 					if c.Epoch <= last {
 						t.Fatalf("epoch %d after %d", c.Epoch, last)
 					}
@@ -140,14 +140,14 @@ func TestClaimsRiseThroughEveryFailure(t *testing.T) {
 }
 
 func TestOtherMembersNeedTheOperatorsWord(t *testing.T) {
-	bucket, strangers := backingtest.New(), Charter{Members: []string{"x"}}
-	if _, err := claim(t.Context(), bucket, Charter{Members: []string{"a", "b", "c"}}, false); err != nil {
+	bucket, strangers := backingtest.New(), EpochRecord{Members: []string{"x"}}
+	if _, err := recordEpoch(t.Context(), bucket, EpochRecord{Members: []string{"a", "b", "c"}}, false); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := claim(t.Context(), bucket, strangers, false); err == nil {
+	if _, err := recordEpoch(t.Context(), bucket, strangers, false); err == nil {
 		t.Error("a second catalog was let in beside the first")
 	}
-	if _, err := claim(t.Context(), bucket, strangers, true); err != nil {
+	if _, err := recordEpoch(t.Context(), bucket, strangers, true); err != nil {
 		t.Error(err)
 	}
 }
@@ -155,7 +155,7 @@ func TestOtherMembersNeedTheOperatorsWord(t *testing.T) {
 func TestTheSameNamesDoNotMakeTheSameCatalog(t *testing.T) {
 	first := Config{Members: map[string]string{"a": "10.0.0.1:2380"}, Secret: "production"}
 	bucket := backingtest.New()
-	original, err := claim(t.Context(), bucket, first.draft(), false)
+	original, err := recordEpoch(t.Context(), bucket, first.draft(), false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -163,11 +163,11 @@ func TestTheSameNamesDoNotMakeTheSameCatalog(t *testing.T) {
 		"address": {Members: map[string]string{"a": "10.0.1.1:2380"}, Secret: first.Secret},
 		"secret":  {Members: first.Members, Secret: "staging"},
 	} {
-		if _, err := claim(t.Context(), bucket, twin.draft(), false); !errors.Is(err, errSecondCatalog) {
+		if _, err := recordEpoch(t.Context(), bucket, twin.draft(), false); !errors.Is(err, errSecondCatalog) {
 			t.Errorf("with another %s: %v", name, err)
 		}
 	}
-	if again, err := claim(t.Context(), bucket, first.draft(), false); err != nil || again.Store != original.Store {
+	if again, err := recordEpoch(t.Context(), bucket, first.draft(), false); err != nil || again.Store != original.Store {
 		t.Errorf("the same catalog got %+v, %v", again, err)
 	}
 }

@@ -30,40 +30,40 @@ const (
 	maxRebuildPause = 2 * time.Second
 )
 
-// life is one etcd identity, from its empty directory to its last vote. It is
-// either a founder's, with a charter, or a joiner's, with a sponsor.
-type life struct {
+// incarnation is one etcd identity, from its empty directory to its last vote. It is
+// either a founder's, with an epoch record, or a joiner's, with a sponsor.
+type incarnation struct {
 	epoch   uint64
-	charter *Charter
+	record  *EpochRecord
 	sponsor string // the client address of a member that has a leader
 
 	member *Member
-	log    *slog.Logger
-	tag    string // tells this life from every other
+	logger *slog.Logger
+	tag    string // tells this incarnation from every other
 	server atomic.Pointer[server]
 	cancel context.CancelFunc
 	done   chan struct{}
 }
 
-func (l *life) start(ctx context.Context, m *Member) {
-	l.member, l.log, l.tag = m, m.cfg.Log.With("epoch", l.epoch), rand.Text()
+func (l *incarnation) start(ctx context.Context, m *Member) {
+	l.member, l.logger, l.tag = m, m.cfg.Logger.With("epoch", l.epoch), rand.Text()
 	ctx, l.cancel = context.WithCancel(ctx)
 	l.done = make(chan struct{})
 	go func() {
 		defer close(l.done)
 		if err := l.run(ctx); ctx.Err() == nil {
-			l.log.Warn("giving up this identity", "error", err)
+			l.logger.Warn("giving up this identity", "error", err)
 		}
 	}()
 }
 
-// stop returns once the life can never vote or answer again.
-func (l *life) stop() {
+// stop returns once the incarnation can never vote or answer again.
+func (l *incarnation) stop() {
 	l.cancel()
 	<-l.done
 }
 
-func (l *life) over() bool {
+func (l *incarnation) over() bool {
 	select {
 	case <-l.done:
 		return true
@@ -72,29 +72,29 @@ func (l *life) over() bool {
 	}
 }
 
-// running returns the life's server, if there is a life and it has one.
-func (l *life) running() *server {
+// running returns the incarnation's server, if there is an incarnation and it has one.
+func (l *incarnation) running() *server {
 	if l == nil {
 		return nil
 	}
 	return l.server.Load()
 }
 
-func (l *life) standing() (voter, led bool) {
+func (l *incarnation) standing() (voter, led bool) {
 	s := l.running()
 	if s == nil {
-		return l.charter != nil, false
+		return l.record != nil, false
 	}
 	open := s.open.Load()
-	return open || l.charter != nil, open && s.etcd.Lead() != 0
+	return open || l.record != nil, open && s.etcd.Lead() != 0
 }
 
-func (l *life) run(ctx context.Context) error {
+func (l *incarnation) run(ctx context.Context) error {
 	id, err := l.credentials(ctx)
 	if err != nil {
 		return err
 	}
-	s, err := startServer(ctx, l.member.serverConfig(id, l.log), l.epoch)
+	s, err := startServer(ctx, l.member.serverConfig(id, l.logger), l.epoch)
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (l *life) run(ctx context.Context) error {
 	if err := s.catchUp(ctx); err != nil {
 		return err
 	}
-	l.log.Info("caught up and voting", "id", s.etcd.MemberID().String())
+	l.logger.Info("caught up and voting", "id", s.etcd.MemberID().String())
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
@@ -134,7 +134,7 @@ func (l *life) run(ctx context.Context) error {
 	}
 }
 
-// credentials are what etcd needs to know to start a life.
+// credentials are what etcd needs to know to start an incarnation.
 type credentials struct {
 	dir     string
 	name    string
@@ -143,17 +143,17 @@ type credentials struct {
 	founder bool
 }
 
-func (l *life) credentials(ctx context.Context) (id credentials, err error) {
+func (l *incarnation) credentials(ctx context.Context) (id credentials, err error) {
 	m := l.member
 	id = credentials{dir: filepath.Join(m.dataDir(), l.tag), name: m.cfg.Name, peers: types.URLsMap{}}
-	if l.charter == nil {
-		l.log.Info("joining as a learner", "sponsor", l.sponsor)
+	if l.record == nil {
+		l.logger.Info("joining as a learner", "sponsor", l.sponsor)
 		id.peers, err = l.enrol(ctx)
 		return id, err
 	}
-	l.log.Info("founding a new epoch", "founders", len(l.charter.Founders))
+	l.logger.Info("founding a new epoch", "founders", len(l.record.Founders))
 	id.founder, id.token = true, "mayfly-"+strconv.FormatUint(l.epoch, 10)
-	for name, boot := range l.charter.Founders {
+	for name, boot := range l.record.Founders {
 		id.peers[name] = types.URLs{m.peerURL(name, boot)}
 	}
 	return id, nil
@@ -168,7 +168,7 @@ func (m *Member) peerURL(name, tag string) url.URL {
 
 // enrol replaces the identities at this address by one new learner, and
 // returns the resulting membership.
-func (l *life) enrol(ctx context.Context) (types.URLsMap, error) {
+func (l *incarnation) enrol(ctx context.Context) (types.URLsMap, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	cfg := l.member.cfg
@@ -228,10 +228,10 @@ func removeDead(ctx context.Context, cluster clientv3.Cluster, address string) e
 }
 
 // rebuild sees to it that the epoch gets filled, should this member lead it.
-func (l *life) rebuild(ctx context.Context, s *server) {
+func (l *incarnation) rebuild(ctx context.Context, s *server) {
 	client := s.localClient()
 	defer client.Close()
-	for pause := claimPause; ctx.Err() == nil; sleep.For(ctx, pollEvery) {
+	for pause := refusalPause; ctx.Err() == nil; sleep.For(ctx, pollEvery) {
 		if !s.leads() {
 			continue
 		}
@@ -243,11 +243,11 @@ func (l *life) rebuild(ctx context.Context, s *server) {
 		}
 		cancel()
 		if err == nil {
-			l.log.Info("the catalog is in step with the bucket", "took", time.Since(began))
+			l.logger.Info("the catalog is in step with the bucket", "took", time.Since(began))
 			return
 		}
 		if ctx.Err() == nil {
-			l.log.Warn("cannot rebuild the catalog yet", "error", err)
+			l.logger.Warn("cannot rebuild the catalog yet", "error", err)
 			sleep.For(ctx, pause)
 			pause = min(2*pause, maxRebuildPause)
 		}

@@ -11,11 +11,11 @@ import (
 
 // etcdLogger sends etcd's log to log, one level down: a missing peer is routine
 // here, and etcd warns of it many times a second.
-func etcdLogger(log *slog.Logger) *zap.Logger {
-	return zap.New(zapcore.NewSamplerWithOptions(slogCore{log.With("from", "etcd")}, 10*time.Second, 3, 0))
+func etcdLogger(logger *slog.Logger) *zap.Logger {
+	return zap.New(zapcore.NewSamplerWithOptions(slogCore{logger.With("from", "etcd")}, 10*time.Second, 3, 0))
 }
 
-type slogCore struct{ log *slog.Logger }
+type slogCore struct{ logger *slog.Logger }
 
 func slogLevel(level zapcore.Level) slog.Level {
 	switch {
@@ -31,11 +31,11 @@ func slogLevel(level zapcore.Level) slog.Level {
 }
 
 func (c slogCore) Enabled(level zapcore.Level) bool {
-	return c.log.Enabled(context.Background(), slogLevel(level))
+	return c.logger.Enabled(context.Background(), slogLevel(level))
 }
 
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
-	return slogCore{c.log.With(attributes(fields)...)}
+	return slogCore{c.logger.With(attributes(fields)...)}
 }
 
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
@@ -46,7 +46,7 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 }
 
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
-	c.log.Log(context.Background(), slogLevel(entry.Level), entry.Message, attributes(fields)...)
+	c.logger.Log(context.Background(), slogLevel(entry.Level), entry.Message, attributes(fields)...)
 	return nil
 }
 

@@ -7,7 +7,7 @@
 //
 //   - If the others have a leader, it removes its dead identity, joins as a
 //     learner under a new one, and is promoted once it has caught up.
-//   - If they cannot have one, a majority claims a new epoch in the bucket and
+//   - If they cannot have one, a majority records a new epoch in the bucket and
 //     starts an empty etcd cluster, which Config.Rebuild fills from the bucket.
 //
 // An old epoch cannot answer once a newer one has had a leader. That election
@@ -45,11 +45,11 @@ import (
 )
 
 const (
-	pollEvery    = 100 * time.Millisecond
-	pollTimeout  = 700 * time.Millisecond
-	claimTimeout = 3 * time.Second
-	// claimPause keeps a member from hammering a bucket that refuses it.
-	claimPause = 500 * time.Millisecond
+	pollEvery     = 100 * time.Millisecond
+	pollTimeout   = 700 * time.Millisecond
+	recordTimeout = 3 * time.Second
+	// refusalPause keeps a member from hammering a bucket that refuses it.
+	refusalPause = 500 * time.Millisecond
 )
 
 // Config describes one member.
@@ -79,19 +79,19 @@ type Config struct {
 	Rebuild func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error
 	// Appender, if set, is the commit log's part of this process.
 	Appender *Appender
-	Log      *slog.Logger
+	Logger   *slog.Logger
 }
 
 // Member is one catalog process.
 type Member struct {
-	cfg     Config
-	boot    string
-	files   network.Files
-	polls   *http.Client
-	life    atomic.Pointer[life] // nil between two lives
-	highest atomic.Uint64
-	store   atomic.Pointer[identity.Store]
-	fail    context.CancelCauseFunc // ends Serve
+	cfg         Config
+	boot        string
+	files       network.Files
+	polls       *http.Client
+	incarnation atomic.Pointer[incarnation] // nil between two incarnations
+	highest     atomic.Uint64
+	store       atomic.Pointer[identity.Store]
+	fail        context.CancelCauseFunc // ends Serve
 
 	bucketTrouble atomic.Pointer[string] // as in Status
 }
@@ -158,9 +158,9 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 func (m *Member) Status() Status {
 	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load(), Store: *m.store.Load()}
 	s.BucketTrouble = *m.bucketTrouble.Load()
-	if l := m.life.Load(); l != nil && !l.over() {
+	if l := m.incarnation.Load(); l != nil && !l.over() {
 		s.Epoch = l.epoch
-		s.Charter = l.charter
+		s.Record = l.record
 		s.Voter, s.Led = l.standing()
 	}
 	return s
@@ -176,9 +176,9 @@ func (m *Member) steer(ctx context.Context) {
 		last = time.Now()
 		switch next := d.next(m.Status(), others, elapsed); {
 		case next.join != nil:
-			m.begin(ctx, &life{epoch: next.join.Epoch, sponsor: next.join.Client})
+			m.begin(ctx, &incarnation{epoch: next.join.Epoch, sponsor: next.join.Client})
 		case next.adopt != nil:
-			m.begin(ctx, &life{epoch: next.adopt.Epoch, charter: next.adopt})
+			m.begin(ctx, &incarnation{epoch: next.adopt.Epoch, record: next.adopt})
 		case next.found:
 			m.found(ctx, &d, others)
 		}
@@ -188,22 +188,22 @@ func (m *Member) steer(ctx context.Context) {
 func (m *Member) found(ctx context.Context, d *decider, others []Status) {
 	// The bucket may be slow, and the trouble over before it answers.
 	needed := func() bool { return d.next(m.Status(), m.fellows(ctx), 0).found }
-	charter, err := m.claim(ctx, append(others, m.Status()), needed)
+	record, err := m.recordEpoch(ctx, append(others, m.Status()), needed)
 	switch {
 	case errors.Is(err, errCalledOff):
 	case errors.Is(err, errSecondCatalog):
 		m.fail(err)
 	case err != nil:
-		m.cfg.Log.Warn("the catalog has no leader, and cannot open a new epoch yet", "error", err)
-		sleep.For(ctx, claimPause)
+		m.cfg.Logger.Warn("the catalog has no leader, and cannot open a new epoch yet", "error", err)
+		sleep.For(ctx, refusalPause)
 	case needed():
 		d.relax()
-		m.begin(ctx, &life{epoch: charter.Epoch, charter: charter})
+		m.begin(ctx, &incarnation{epoch: record.Epoch, record: record})
 	}
 }
 
-// claim stores a charter for the founders, unless the bucket has another catalog.
-func (m *Member) claim(ctx context.Context, founders []Status, needed func() bool) (*Charter, error) {
+// recordEpoch stores an epoch record for the founders, unless the bucket has another catalog.
+func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func() bool) (*EpochRecord, error) {
 	epochs, err := m.readEpochs(ctx)
 	if err != nil {
 		return nil, err
@@ -222,9 +222,9 @@ func (m *Member) claim(ctx context.Context, founders []Status, needed func() boo
 	for _, s := range founders {
 		draft.Founders[s.Name] = s.Boot
 	}
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	return epochs.Claim(ctx, m.cfg.Bucket, draft)
+	return epochs.Append(ctx, m.cfg.Bucket, draft)
 }
 
 // confirm returns answer unless our own fellows may have given it, by opening an epoch
@@ -240,21 +240,21 @@ func (m *Member) confirm(ctx context.Context, before identity.Epochs, answer err
 	return fmt.Errorf("%w (this member was given %v)", answer, m.Status().Store)
 }
 
-// begin starts a life, strictly after the last one has stopped.
-func (m *Member) begin(ctx context.Context, l *life) {
+// begin starts an incarnation, strictly after the last one has stopped.
+func (m *Member) begin(ctx context.Context, l *incarnation) {
 	m.retire()
 	m.highest.Store(max(m.highest.Load(), l.epoch))
 	l.start(ctx, m)
-	m.life.Store(l)
+	m.incarnation.Store(l)
 }
 
 func (m *Member) retire() {
-	if l := m.life.Swap(nil); l != nil {
+	if l := m.incarnation.Swap(nil); l != nil {
 		l.stop()
 	}
 }
 
-// dataDir holds one directory for each life.
+// dataDir holds one directory for each incarnation.
 func (m *Member) dataDir() string { return filepath.Join(m.cfg.Dir, "etcd") }
 
 // prepareDir locks the directory, and discards what an earlier process left.

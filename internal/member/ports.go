@@ -19,7 +19,7 @@ import (
 )
 
 // Both ports stay open for as long as the process runs. What stands behind
-// them changes with each life.
+// them changes with each incarnation.
 
 const (
 	statusPath     = "/status"
@@ -42,7 +42,7 @@ func (m *Member) peerServer() *http.Server {
 		Handler:           http.HandlerFunc(m.servePeer),
 		ReadHeaderTimeout: 5 * time.Second,
 		IdleTimeout:       deadLinkAfter,
-		ErrorLog:          slog.NewLogLogger(m.cfg.Log.Handler(), slog.LevelDebug),
+		ErrorLog:          slog.NewLogLogger(m.cfg.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			if secure, ok := conn.(*tls.Conn); ok {
 				conn = secure.NetConn()
@@ -67,7 +67,7 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		m.cfg.Appender.Peers.ServeHTTP(w, r)
 		return
 	}
-	s := m.life.Load().running()
+	s := m.incarnation.Load().running()
 	switch {
 	case s == nil:
 		http.Error(w, "between two lives", http.StatusServiceUnavailable)
@@ -149,7 +149,7 @@ func (m *Member) acceptClients(listener net.Listener) error {
 			time.Sleep(pollEvery)
 			continue
 		}
-		if s := m.life.Load().running(); s == nil || !s.open.Load() || !s.clients.offer(conn) {
+		if s := m.incarnation.Load().running(); s == nil || !s.open.Load() || !s.clients.offer(conn) {
 			conn.Close()
 		}
 	}

@@ -57,7 +57,7 @@ var errStopped = errors.New("etcd stopped by itself")
 // serverConfig fills in etcd's lower-level configuration. The embed package
 // would do that, but it opens the ports itself, and refuses to dial from a
 // loopback source address.
-func (m *Member) serverConfig(id credentials, log *slog.Logger) config.ServerConfig {
+func (m *Member) serverConfig(id credentials, logger *slog.Logger) config.ServerConfig {
 	defaults := embed.NewConfig()
 	tls := transport.TLSInfo{LocalAddr: m.cfg.SourceAddress}
 	if m.files != (network.Files{}) {
@@ -75,7 +75,7 @@ func (m *Member) serverConfig(id credentials, log *slog.Logger) config.ServerCon
 		PeerURLs:            id.peers[id.name],
 		ClientURLs:          types.URLs{url.URL{Scheme: m.scheme(), Host: m.cfg.ClientAddress}},
 		PeerTLSInfo:         tls,
-		Logger:              etcdLogger(log),
+		Logger:              etcdLogger(logger),
 
 		// No later process reads this disk, so there is nothing to sync it for.
 		UnsafeNoFsync: true,

@@ -20,7 +20,7 @@ const alarmCheckEvery = time.Second
 // The catalog turns away new objects well below the quota, so what fills the
 // rest is history. Short of an alarm nothing is defragmented: freed pages are
 // reused, and defragmenting stalls a member.
-func (l *life) reclaimSpace(ctx context.Context, s *server) {
+func (l *incarnation) reclaimSpace(ctx context.Context, s *server) {
 	outOfSpace := func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_NOSPACE }
 	for ; ctx.Err() == nil; sleep.For(ctx, alarmCheckEvery) {
 		alarms := s.etcd.Alarms()
@@ -33,7 +33,7 @@ func (l *life) reclaimSpace(ctx context.Context, s *server) {
 				_, err = s.etcd.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: a.MemberID, Alarm: a.Alarm})
 			}
 		}
-		l.log.Warn("the database reached its quota, so its history was dropped", "bytes", s.etcd.Backend().Size(), "error", err)
+		l.logger.Warn("the database reached its quota, so its history was dropped", "bytes", s.etcd.Backend().Size(), "error", err)
 	}
 }
 

@@ -19,15 +19,15 @@ func (m *Member) learnStore(ctx context.Context) {
 		if errors.Is(err, backing.ErrRejected) || errors.Is(err, errSecondCatalog) {
 			m.fail(err)
 		}
-		if epochs.Last.Store != "" || !sleep.For(ctx, claimPause) {
+		if epochs.Last.Store != "" || !sleep.For(ctx, refusalPause) {
 			return
 		}
 	}
 }
 
-// readEpochs returns errSecondCatalog if this member may not follow the last charter.
+// readEpochs returns errSecondCatalog if this member may not follow the last epoch record.
 func (m *Member) readEpochs(ctx context.Context) (identity.Epochs, error) {
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	epochs, err := identity.ReadEpochs(ctx, m.cfg.Bucket)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 
 // watchBucket looks at the bucket every watchEvery, whether this member leads or not. It answers
 // challenges, ends the process if its epoch has been replaced, and says when it cannot use the bucket.
-func (l *life) watchBucket(ctx context.Context, s *server) {
+func (l *incarnation) watchBucket(ctx context.Context, s *server) {
 	client := s.localClient()
 	defer client.Close()
 	published := false // an earlier process may have left a note under this name
@@ -34,8 +34,8 @@ func (l *life) watchBucket(ctx context.Context, s *server) {
 	}
 }
 
-func (l *life) lookAtBucket(ctx context.Context, etcd clientv3.KV) error {
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+func (l *incarnation) lookAtBucket(ctx context.Context, etcd clientv3.KV) error {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	bucket := l.member.cfg.Bucket
 	if err := l.defend(ctx, etcd); err != nil || !bucket.InDoubt() {
@@ -53,15 +53,15 @@ func (m *Member) noteBucket(err error) (changed bool) {
 	before := m.bucketTrouble.Swap(&trouble)
 	changed = (*before == "") != (trouble == "")
 	if changed && err != nil {
-		m.cfg.Log.Error("this member cannot use the bucket", "error", err)
+		m.cfg.Logger.Error("this member cannot use the bucket", "error", err)
 	} else if changed {
-		m.cfg.Log.Info("this member can use the bucket again")
+		m.cfg.Logger.Info("this member can use the bucket again")
 	}
 	return changed
 }
 
 // publishTrouble leaves a note in the catalog for `mayfly status`, or takes it away.
-func (l *life) publishTrouble(ctx context.Context, etcd clientv3.KV) error {
+func (l *incarnation) publishTrouble(ctx context.Context, etcd clientv3.KV) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	key := etcdclient.NoBucketPrefix + l.member.cfg.Name

@@ -42,7 +42,7 @@ func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
 	quiet := slog.New(slog.DiscardHandler)
 	m, err := member.New(member.Config{
 		Name: "only", Dir: t.TempDir(), Members: map[string]string{"only": "127.0.0.1:2380"}, ClientAddress: listeners[1].Addr().String(),
-		Network: plain, Bucket: handover.NewWatch(bucket, quiet), TakeOver: takeOver, Log: quiet,
+		Network: plain, Bucket: handover.NewWatch(bucket, quiet), TakeOver: takeOver, Logger: quiet,
 		Rebuild: func(context.Context, *clientv3.Client, uint64) error {
 			close(s.opened)
 			return nil

@@ -11,10 +11,10 @@ import (
 
 // ServeHTTP runs a server for small control requests until ctx ends, with
 // limits on what a stranger can make it hold.
-func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server, log *slog.Logger) error {
+func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server, logger *slog.Logger) error {
 	server.ReadHeaderTimeout = 5 * time.Second
 	server.MaxHeaderBytes = 16 << 10
-	server.ErrorLog = slog.NewLogLogger(log.Handler(), slog.LevelDebug)
+	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -225,10 +225,10 @@ func (p *Pool) merge(in *instance, c stripe.Chunk, inherited bool) {
 
 func (p *Pool) adoptStripe(e *entry) {
 	if e.queue == ghosts {
-		p.use(e, e.provenQueue())
+		p.use(e, e.protectedQueue())
 		return
 	}
-	e.hearsay, e.queue, e.lastUse = true, e.provenQueue(), p.inheritedUse
+	e.fromInventory, e.queue, e.lastUse = true, e.protectedQueue(), p.inheritedUse
 	q := &p.queues[e.queue]
 	q.insert(e, q.oldest, nil)
 }

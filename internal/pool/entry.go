@@ -18,16 +18,16 @@ type entry struct {
 	queue        queueID
 	newer, older *entry
 	lastUse      time.Duration
-	firstMiss    time.Duration // when it became a ghost, or went on trial
+	firstMiss    time.Duration // when it became a ghost, or went on probation
 	pinnedUntil  time.Duration
 	refillUntil  time.Duration // someone is bringing it back until then
 
 	spare int32 // columns beyond full redundancy that it has been given
 
-	// hearsay is set while the stripe is known only from inventories: it may be the
+	// fromInventory is set while the stripe is known only from inventories: it may be the
 	// remains of something that an earlier owner evicted.
-	hearsay bool
-	repair  repair
+	fromInventory bool
+	repair        repair
 }
 
 // chunkCopy is one column on one instance.
@@ -93,7 +93,7 @@ const (
 	removed   queueID = iota // no longer in the directory
 	ghosts                   // missed once, and not in memory
 	forgotten                // deleted, and kept a moment for running reads
-	onTrial                  // brought back by one read
+	probation                // brought back by one read
 	bodies                   // written, or read again
 	heads                    // the same, but at the start of their objects; see position.go
 	pins                     // not to be evicted

@@ -153,14 +153,14 @@ func (p *Pool) Pin(now time.Duration, s stripe.Stripe, d time.Duration) bool {
 	if e == nil {
 		e = p.newEntry(s)
 	}
-	e.hearsay = false
+	e.fromInventory = false
 	e.pinnedUntil = now + d
 	e.repair.retry = backoff{}
 	if d > 0 {
 		p.use(e, pins)
 		p.nextUnpin = min(p.nextUnpin, e.pinnedUntil)
 	} else {
-		p.use(e, e.provenQueue())
+		p.use(e, e.protectedQueue())
 	}
 	p.want(int64(s.Size))
 	p.resize()
@@ -183,7 +183,7 @@ func (p *Pool) unpin() {
 		case p.now-e.lastUse >= p.cfg.Window:
 			p.remove(e)
 		default:
-			p.use(e, e.provenQueue())
+			p.use(e, e.protectedQueue())
 		}
 		e = older
 	}

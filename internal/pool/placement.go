@@ -95,9 +95,9 @@ func (p *Pool) admit(s stripe.Stripe, why tier.Reason) *entry {
 	}
 	p.want(int64(s.Size))
 	if why == tier.Written || p.cfg.TrialShare == 0 {
-		p.use(e, e.provenQueue())
+		p.use(e, e.protectedQueue())
 	} else {
-		p.use(e, onTrial)
+		p.use(e, probation)
 	}
 	for len(p.stripes)-p.queues[ghosts].len > maxStripes && p.evictFor(e) {
 	}
@@ -167,24 +167,24 @@ func (p *Pool) evictFor(e *entry) bool {
 		p.counters.Evicted++
 		p.notePressure(victim)
 	}
-	if victim.queue != onTrial {
+	if victim.queue != probation {
 		p.remove(victim)
 		return true
 	}
 	// If it is read again soon, it will be known for more than part of a scan.
 	p.dropCopies(victim, func(chunkCopy) bool { return true })
-	p.haunt(victim)
+	p.addGhost(victim)
 	return true
 }
 
-// victim prefers stripes on trial once they have their share, so a scan of cold
+// victim prefers stripes on probation once they have their share, so a scan of cold
 // data displaces at most that share of the rest.
 func (p *Pool) victim(e *entry) *entry {
 	if gone := p.queues[forgotten].oldest; gone != nil {
 		return gone
 	}
-	trial := &p.queues[onTrial]
-	victim := p.stalestProven()
+	trial := &p.queues[probation]
+	victim := p.stalestProtected()
 	if trial.oldest != nil && trial.oldest != e {
 		all := trial.bytes + p.queues[heads].bytes + p.queues[bodies].bytes
 		overShare := float64(trial.bytes) > p.cfg.TrialShare*float64(all)

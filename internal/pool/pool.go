@@ -67,9 +67,9 @@ type Pool struct {
 	counters Counters
 }
 
-// Legacy is what an owner leaves for the next one. The rest is rebuilt from the
+// Handoff is what an owner leaves for the next one. The rest is rebuilt from the
 // instances' inventories.
-type Legacy struct {
+type Handoff struct {
 	Instances []Known
 	// Idle is roughly how long the shard has gone unused, so that a change of
 	// owner does not restart the window.
@@ -77,7 +77,7 @@ type Legacy struct {
 }
 
 // Merge adds the instances of other that are in slots which l knows nothing of.
-func (l Legacy) Merge(other Legacy) Legacy {
+func (l Handoff) Merge(other Handoff) Handoff {
 	l.Instances = slices.Clone(l.Instances)
 	for _, known := range other.Instances {
 		if !slices.ContainsFunc(l.Instances, func(k Known) bool { return k.Index == known.Index }) {
@@ -95,19 +95,19 @@ type Known struct {
 }
 
 // New starts the pool of a shard claimed at term, whose Seq is ignored.
-func New(cfg Config, term wire.Generation, legacy Legacy, seed uint64) *Pool {
+func New(cfg Config, term wire.Generation, handoff Handoff, seed uint64) *Pool {
 	p := &Pool{
 		cfg:          cfg,
 		term:         wire.Generation{Epoch: term.Epoch, Term: term.Term},
 		rng:          rand.New(rand.NewPCG(seed, uint64(cfg.Shard))),
 		slots:        make([]slot, cfg.Slots),
 		stripes:      map[stripe.ID]*entry{},
-		inheritedUse: -legacy.Idle,
-		demand:       demand{lastUse: -legacy.Idle},
+		inheritedUse: -handoff.Idle,
+		demand:       demand{lastUse: -handoff.Idle},
 		nextSlide:    cfg.Span,
 		budget:       newBudget(cfg),
 	}
-	for _, k := range legacy.Instances {
+	for _, k := range handoff.Instances {
 		if k.Index >= 0 && k.Index < cfg.Slots {
 			p.inherit(k)
 		}
@@ -115,9 +115,9 @@ func New(cfg Config, term wire.Generation, legacy Legacy, seed uint64) *Pool {
 	return p
 }
 
-// Legacy returns what a successor would need now.
-func (p *Pool) Legacy() Legacy {
-	var l Legacy
+// Handoff returns what a successor would need now.
+func (p *Pool) Handoff() Handoff {
+	var l Handoff
 	for in := range p.instances {
 		l.Instances = append(l.Instances, Known{Index: in.id.Slot.Index(), Boot: in.id.Boot, Capacity: in.capacity})
 	}

@@ -45,8 +45,8 @@ func likelyOffset(s stripe.Stripe) int64 {
 	return earlierParts*partSize + inPart
 }
 
-// provenQueue is where a stripe belongs once it has been written, or read again.
-func (e *entry) provenQueue() queueID {
+// protectedQueue is where a stripe belongs once it has been written, or read again.
+func (e *entry) protectedQueue() queueID {
 	if likelyOffset(e.stripe) < headSize {
 		return heads
 	}
@@ -56,14 +56,14 @@ func (e *entry) provenQueue() queueID {
 // staleness orders stripes for eviction: the stalest goes first.
 func (p *Pool) staleness(e *entry) time.Duration {
 	idle := p.now - e.lastUse
-	if e.provenQueue() == heads {
+	if e.protectedQueue() == heads {
 		return idle / headAdvantage
 	}
 	return idle
 }
 
-// stalestProven returns nil if there are no heads and no bodies.
-func (p *Pool) stalestProven() *entry {
+// stalestProtected returns nil if there are no heads and no bodies.
+func (p *Pool) stalestProtected() *entry {
 	head, body := p.queues[heads].oldest, p.queues[bodies].oldest
 	if body == nil || head != nil && p.staleness(head) > p.staleness(body) {
 		return head
@@ -71,10 +71,10 @@ func (p *Pool) stalestProven() *entry {
 	return body
 }
 
-// notePressure is told of each eviction. One from trial is no sign of pressure, because a
+// notePressure is told of each eviction. One from probation is no sign of pressure, because a
 // scan causes those however large the pool is. Nor is one that was soon to expire anyway.
 func (p *Pool) notePressure(victim *entry) {
-	if victim.queue != onTrial && p.now-victim.lastUse < p.cfg.Window/2 {
+	if victim.queue != probation && p.now-victim.lastUse < p.cfg.Window/2 {
 		p.pressedUntil = p.now + pressureLasts
 	}
 }

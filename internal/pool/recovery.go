@@ -53,17 +53,17 @@ func (p *Pool) YieldBucket(now time.Duration) { p.backlog.yieldUntil = now + yie
 // Recovering reports whether the shard has use for the recovery budget.
 func (p *Pool) Recovering() bool { return p.backlog.queued > 0 }
 
-// worthRepair leaves out what is deleted, unproven or nearly out of the window.
+// worthRepair leaves out what is deleted, on probation or nearly out of the window.
 func (p *Pool) worthRepair(e *entry) bool {
 	readable := e.held() >= int(e.stripe.Data)
 	switch {
-	case e.queue < onTrial || p.aboutToExpire(e):
+	case e.queue < probation || p.aboutToExpire(e):
 		return false
-	case e.queue == onTrial:
+	case e.queue == probation:
 		// It was asked for just now and found no room, or it is whole enough to keep.
 		return readable || p.now-e.lastUse < 4*refillTurn
 	}
-	return readable || !e.hearsay
+	return readable || !e.fromInventory
 }
 
 func (p *Pool) urgency(e *entry) uint8 {
@@ -80,7 +80,7 @@ func (p *Pool) repairAfter(e *entry, delay time.Duration) {
 	if len(e.copies) > p.cfg.columns(e.stripe) {
 		p.trim(e)
 	}
-	if e.queue < onTrial || r.restoring {
+	if e.queue < probation || r.restoring {
 		return
 	}
 	if len(e.lacking(p.cfg.columns(e.stripe))) == 0 {
@@ -120,7 +120,7 @@ func (b *backlog) wake(p *Pool) {
 	waiting := b.deferred
 	b.deferred = nil
 	for _, e := range waiting {
-		if p.now < e.repair.retry.until && e.queue >= onTrial {
+		if p.now < e.repair.retry.until && e.queue >= probation {
 			b.deferred = append(b.deferred, e)
 			continue
 		}

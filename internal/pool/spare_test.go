@@ -45,7 +45,7 @@ func TestOnlyTheNewestFirstStripesHaveSpareParity(t *testing.T) {
 		if w.term == 1 && (holders(0) != 14 || holders(objects-1) != 18) {
 			t.Fatalf("the oldest has %d chunks and the newest %d", holders(0), holders(objects-1))
 		}
-		w.takeOver(w.pool.Legacy(), 2)
+		w.takeOver(w.pool.Handoff(), 2)
 	}
 }
 

@@ -223,7 +223,7 @@ func (w *world) doAnything(rng *rand.Rand) {
 	case n < 99:
 		w.platform.Bucket = []pool.Outcome{pool.OK, pool.OK, pool.Throttled, pool.Failed}[rng.IntN(4)]
 	default:
-		w.takeOver(w.pool.Legacy(), rng.Uint64())
+		w.takeOver(w.pool.Handoff(), rng.Uint64())
 	}
 }
 

@@ -114,7 +114,7 @@ func (s *script) run() string {
 	case "place-and-die":
 		s.platform.PutAll(s.object()[0], s.place(s.object()[0], tier.Written))
 	case "take-over":
-		s.takeOver(s.pool.Legacy(), 2)
+		s.takeOver(s.pool.Handoff(), 2)
 	case "platform":
 		s.platform.Down = s.HasArg("down")
 	case "bucket":

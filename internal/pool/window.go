@@ -28,22 +28,22 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 	switch {
 	case e == nil:
 		e = p.newEntry(s)
-		p.haunt(e)
+		p.addGhost(e)
 	case e.queue == ghosts && p.leavesToBucket(s) && p.now-e.lastUse > tailReuse:
 		e.firstMiss = p.now // the last miss was too long ago to count
 		p.use(e, ghosts)
-	case (e.queue == ghosts || e.queue == onTrial) && p.now-e.firstMiss >= oneRead:
-		p.use(e, e.provenQueue())
+	case (e.queue == ghosts || e.queue == probation) && p.now-e.firstMiss >= oneRead:
+		p.use(e, e.protectedQueue())
 	default:
 		p.use(e, e.queue)
 	}
-	e.hearsay = false
+	e.fromInventory = false
 	return e
 }
 
-// haunt remembers a stripe that is not in memory. A scan longer than the pool is
+// addGhost remembers a stripe that is not in memory. A scan longer than the pool is
 // out of mind before it comes round again.
-func (p *Pool) haunt(e *entry) {
+func (p *Pool) addGhost(e *entry) {
 	p.use(e, ghosts)
 	for q := &p.queues[ghosts]; q.len > max(minGhosts, p.queues[heads].len+p.queues[bodies].len); {
 		p.remove(q.oldest)
@@ -58,7 +58,7 @@ func (p *Pool) expire() {
 			keep = min(keep, forgottenFor)
 		}
 		for e := p.queues[q].oldest; e != nil && e.lastUse+keep <= p.now; e = p.queues[q].oldest {
-			if q >= onTrial {
+			if q >= probation {
 				p.counters.Expired++
 			}
 			p.remove(e)

@@ -38,14 +38,14 @@ type event struct {
 
 func newWorld(t testing.TB, cfg pool.Config, seed uint64) *world {
 	w := &world{t: t, cfg: cfg, platform: pooltest.NewPlatform(cfg.Capacity, seed)}
-	w.takeOver(pool.Legacy{}, seed)
+	w.takeOver(pool.Handoff{}, seed)
 	return w
 }
 
-func (w *world) takeOver(legacy pool.Legacy, seed uint64) {
+func (w *world) takeOver(handoff pool.Handoff, seed uint64) {
 	w.term++
 	w.born, w.pending = w.clock, nil
-	w.pool = pool.New(w.cfg, wire.Generation{Epoch: 1, Term: w.term}, legacy, seed)
+	w.pool = pool.New(w.cfg, wire.Generation{Epoch: 1, Term: w.term}, handoff, seed)
 }
 
 func (w *world) now() time.Duration { return w.clock - w.born }

@@ -28,8 +28,8 @@ const (
 	callTimeout = 700 * time.Millisecond
 )
 
-// Member is one live gateway.
-type Member struct {
+// Gateway is one live gateway.
+type Gateway struct {
 	Name     string `json:"name"`
 	Peer     string `json:"peer"` // host:port for calls from other gateways
 	Link     string `json:"link"` // host:port that instances dial
@@ -40,33 +40,33 @@ type Member struct {
 
 // Roster registers one gateway and follows the others.
 type Roster struct {
-	etcd  *clientv3.Client
-	log   *slog.Logger
-	nudge chan struct{}
-	lease clientv3.LeaseID // belongs to Run
+	etcd   *clientv3.Client
+	logger *slog.Logger
+	nudge  chan struct{}
+	lease  clientv3.LeaseID // belongs to Run
 
 	mu        sync.Mutex
-	self      Member
-	members   []Member
+	self      Gateway
+	members   []Gateway
 	changed   chan struct{}
 	confirmed time.Time
 }
 
 // New returns a roster that is empty until Run has reached etcd.
-func New(etcd *clientv3.Client, self Member, log *slog.Logger) *Roster {
+func New(etcd *clientv3.Client, self Gateway, logger *slog.Logger) *Roster {
 	self.Boot = rand.Text()
-	return &Roster{etcd: etcd, log: log, self: self, nudge: make(chan struct{}, 1), changed: make(chan struct{})}
+	return &Roster{etcd: etcd, logger: logger, self: self, nudge: make(chan struct{}, 1), changed: make(chan struct{})}
 }
 
 // Self returns this gateway's own entry.
-func (r *Roster) Self() Member {
+func (r *Roster) Self() Gateway {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.self
 }
 
 // Members returns the last known list, by name. It is shared: do not change it.
-func (r *Roster) Members() []Member {
+func (r *Roster) Members() []Gateway {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.members
@@ -75,7 +75,7 @@ func (r *Roster) Members() []Member {
 // First reports whether no other gateway ranks above this one. They rank by name, the draining ones last.
 func (r *Roster) First() bool {
 	self := r.Self()
-	return !slices.ContainsFunc(r.Members(), func(m Member) bool {
+	return !slices.ContainsFunc(r.Members(), func(m Gateway) bool {
 		return m.Name != self.Name && !m.Draining && (self.Draining || m.Name < self.Name)
 	})
 }
@@ -116,7 +116,7 @@ func (r *Roster) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	for {
 		if err := r.refresh(ctx); err != nil {
-			r.log.Debug("roster not refreshed", "error", err)
+			r.logger.Debug("roster not refreshed", "error", err)
 		}
 		select {
 		case <-ticker.C:
@@ -166,7 +166,7 @@ func (r *Roster) renewLease(ctx context.Context) error {
 	return nil
 }
 
-func (r *Roster) register(ctx context.Context, self Member) error {
+func (r *Roster) register(ctx context.Context, self Gateway) error {
 	entry, err := json.Marshal(self)
 	if err == nil {
 		_, err = r.etcd.Put(ctx, prefix+self.Name, string(entry), clientv3.WithLease(r.lease))
@@ -175,12 +175,12 @@ func (r *Roster) register(ctx context.Context, self Member) error {
 }
 
 // list also reports whether an entry hangs on this gateway's current lease.
-func (r *Roster) list(ctx context.Context) (members []Member, leased bool, err error) {
+func (r *Roster) list(ctx context.Context) (members []Gateway, leased bool, err error) {
 	response, err := r.etcd.Get(ctx, prefix, clientv3.WithPrefix())
 	if err != nil {
 		return nil, false, err
 	}
-	members = make([]Member, len(response.Kvs))
+	members = make([]Gateway, len(response.Kvs))
 	for i, entry := range response.Kvs {
 		if err := json.Unmarshal(entry.Value, &members[i]); err != nil {
 			return nil, false, err
@@ -190,7 +190,7 @@ func (r *Roster) list(ctx context.Context) (members []Member, leased bool, err e
 	return members, leased, nil
 }
 
-func (r *Roster) publish(members []Member, asOf time.Time) {
+func (r *Roster) publish(members []Gateway, asOf time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.confirmed = asOf
@@ -200,7 +200,7 @@ func (r *Roster) publish(members []Member, asOf time.Time) {
 	r.members = members
 	close(r.changed)
 	r.changed = make(chan struct{})
-	r.log.Info("roster changed", "gateways", len(members))
+	r.logger.Info("roster changed", "gateways", len(members))
 }
 
 // watch only makes a refresh come sooner. A watch can go quiet for good, on a

@@ -15,7 +15,7 @@ import (
 
 // join returns the roster, and a function that makes the gateway leave.
 func join(t *testing.T, etcd *clientv3.Client, name string) (*roster.Roster, func()) {
-	r := roster.New(etcd, roster.Member{Name: name}, slog.New(slog.DiscardHandler))
+	r := roster.New(etcd, roster.Gateway{Name: name}, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	go func() { r.Run(ctx); close(done) }()
@@ -25,7 +25,7 @@ func join(t *testing.T, etcd *clientv3.Client, name string) (*roster.Roster, fun
 }
 
 // await relies on Changed alone, so a lost notification fails it.
-func await(t *testing.T, r *roster.Roster, want ...roster.Member) {
+func await(t *testing.T, r *roster.Roster, want ...roster.Gateway) {
 	t.Helper()
 	for {
 		changed := r.Changed()

@@ -107,7 +107,7 @@ func (c *call) sendBody(stream store.Stream, length int64) {
 	}
 	c.served.Broken = !body.clientFailed && c.ctx.Err() == nil
 	if c.served.Broken {
-		c.config.Log.Warn("a read failed in mid-body", "request", c.served.RequestID, "sent", c.served.BytesOut, "error", err)
+		c.config.Logger.Warn("a read failed in mid-body", "request", c.served.RequestID, "sent", c.served.BytesOut, "error", err)
 	}
 	panic(http.ErrAbortHandler) // net/http's way to break the connection
 }

@@ -103,9 +103,9 @@ func (c *call) fail(err error) {
 	answer := c.translate(err)
 	c.served.Code = answer.BaseError().Code
 	if status := answer.StatusCode(); status == http.StatusInternalServerError {
-		c.config.Log.Error("S3 request failed", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
+		c.config.Logger.Error("S3 request failed", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
 	} else if status == http.StatusServiceUnavailable {
-		c.config.Log.Debug("S3 request refused", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
+		c.config.Logger.Debug("S3 request refused", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
 	}
 	if errors.Is(err, object.ErrNoSuchKey) {
 		c.set("x-amz-delete-marker", "false")
@@ -136,7 +136,7 @@ func (c *call) fail(err error) {
 		if stranger {
 			connlimit.Dismiss(c.r)
 		}
-		c.body.discard(c.patience())
+		c.body.discard(c.drainDeadline())
 	}
 }
 
@@ -152,8 +152,8 @@ func errorDocument(answer s3err.S3Error, requestID string) []byte {
 	return apiError(answer.StatusCode(), answer.BaseError().Code, "The details are too long to repeat.").XMLBody(requestID, "")
 }
 
-// patience is until when a refused body is read. A stranger gets less of it.
-func (c *call) patience() time.Time {
+// drainDeadline is until when a refused body is read. A stranger gets less of it.
+func (c *call) drainDeadline() time.Time {
 	if c.user.Name == "" {
 		return time.Now().Add(c.config.StallLimit / 3)
 	}

@@ -15,13 +15,13 @@ import (
 // the handshake only for a *tls.Conn, so these do it themselves, and report a failure as it would.
 type secureListener struct {
 	net.Listener
-	log *slog.Logger
+	logger *slog.Logger
 }
 
-func newSecureListener(plain net.Listener, config *tls.Config, log *slog.Logger) secureListener {
+func newSecureListener(plain net.Listener, config *tls.Config, logger *slog.Logger) secureListener {
 	config = config.Clone()
 	config.NextProtos = []string{"http/1.1"} // as on S3: parallel ranges should not share one connection
-	return secureListener{bulktls.NewListener(plain, config), log}
+	return secureListener{bulktls.NewListener(plain, config), logger}
 }
 
 func (l secureListener) Accept() (net.Conn, error) {
@@ -29,13 +29,13 @@ func (l secureListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &secureConn{Conn: conn.(*bulktls.Conn), log: l.log}, nil
+	return &secureConn{Conn: conn.(*bulktls.Conn), logger: l.logger}, nil
 }
 
 type secureConn struct {
 	*bulktls.Conn
 	replyCatcher
-	log      *slog.Logger
+	logger   *slog.Logger
 	greeting sync.Once
 }
 
@@ -53,7 +53,7 @@ func (c *secureConn) greet() {
 	if err == nil {
 		return
 	}
-	c.log.Warn("a TLS handshake failed", "client", c.RemoteAddr(), "error", err)
+	c.logger.Warn("a TLS handshake failed", "client", c.RemoteAddr(), "error", err)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 	}

@@ -68,8 +68,8 @@ type Config struct {
 	// If it is nil, a little room in the system's directory for temporary files is used.
 	Spool *spool.Disk
 	// Yield, if set, lets other work go before the next step of hashing.
-	Yield func()
-	Log   *slog.Logger
+	Yield  func()
+	Logger *slog.Logger
 	// Observe, if set, is told of every request once it has ended.
 	Observe func(Served)
 	Agents  AgentConfig
@@ -122,7 +122,7 @@ func New(config Config) (*Server, error) {
 	config.Region = cmp.Or(config.Region, defaultRegion)
 	config.StallLimit = cmp.Or(config.StallLimit, defaultStallLimit)
 	config.Spool = cmp.Or(config.Spool, &spool.Disk{Limit: documentBudget})
-	config.Log = cmp.Or(config.Log, slog.Default())
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	s := &Server{
 		config:     config,
@@ -149,7 +149,7 @@ func New(config Config) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	l = watchedListener{Listener: l, stall: readerStalls * s.config.StallLimit, downloads: &s.downloads}
 	if s.config.TLS != nil {
-		l = newSecureListener(l, s.config.TLS, s.config.Log)
+		l = newSecureListener(l, s.config.TLS, s.config.Logger)
 	}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(s.handle),
@@ -157,7 +157,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		ConnContext:       withConn,
 		IdleTimeout:       idleLimit,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- connlimit.Serve(server, l, maxConnections) }()
@@ -169,7 +169,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainLimit)
 	defer cancel()
 	if server.Shutdown(drain) != nil {
-		s.config.Log.Warn("S3 requests were still running at shutdown, and were cut off")
+		s.config.Logger.Warn("S3 requests were still running at shutdown, and were cut off")
 		return server.Close()
 	}
 	return nil

@@ -83,13 +83,13 @@ func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, leng
 func newSite(t testing.TB) *site {
 	rig := storetest.New(t)
 	s := &site{t: t, other: rig.Store, kv: &countingKV{KV: rig.KV}, tier: &hookedTier{Tier: storetest.Tier{Bucket: rig.Backing}}}
-	s.store = store.New(store.Config{Catalog: catalog.New(s.kv), Log: rig.Log, Tier: s.tier})
+	s.store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: rig.CommitLog, Tier: s.tier})
 	return s
 }
 
 // gateway starts a server, and returns a client of it that signs as "ada".
 func (s *site) gateway(adjust ...func(*s3api.Config)) client {
-	config := s3api.Config{Store: s.store, Log: slog.New(slog.DiscardHandler), Users: []s3api.User{
+	config := s3api.Config{Store: s.store, Logger: slog.New(slog.DiscardHandler), Users: []s3api.User{
 		{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"},
 		{Name: "ada", AccessKey: "ada-reads", SecretKey: "ada-reads-secret", ReadOnly: true},
 		{Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"},

@@ -123,8 +123,8 @@ func (s *Survey) Take(ctx context.Context) Cluster {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	self, members := s.roster.Self(), s.roster.Members()
-	if !slices.ContainsFunc(members, func(m roster.Member) bool { return m.Name == self.Name }) {
-		members = append([]roster.Member{self}, members...)
+	if !slices.ContainsFunc(members, func(m roster.Gateway) bool { return m.Name == self.Name }) {
+		members = append([]roster.Gateway{self}, members...)
 	}
 	reports := make([]*Report, len(members))
 	var asking sync.WaitGroup
@@ -143,7 +143,7 @@ func (s *Survey) Take(ctx context.Context) Cluster {
 }
 
 // merge takes a nil report for a gateway that did not answer.
-func merge(members []roster.Member, reports []*Report) Cluster {
+func merge(members []roster.Gateway, reports []*Report) Cluster {
 	c := Cluster{Fleet: Fleet{Instances: []Instance{}}}
 	var rates Activity
 	var waits *hdrhistogram.Histogram
@@ -186,7 +186,7 @@ func gatewaysWanted(rows []Gateway) int {
 
 func (r *Report) perSecond() float64 { return 1 / max(r.Recent.Seconds, samplePeriod.Seconds()) }
 
-func gatewayRow(member roster.Member, r *Report) Gateway {
+func gatewayRow(member roster.Gateway, r *Report) Gateway {
 	if r == nil {
 		return Gateway{Name: member.Name, State: "unreachable"}
 	}

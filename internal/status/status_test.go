@@ -37,7 +37,7 @@ func TestReportsMergeIntoOneCluster(t *testing.T) {
 	slow.Observe(s3api.Served{Operation: "GetObject", Status: 200, Broken: true})
 	slow.sample(Vitals{Shards: []pool.Snapshot{shard}, Tier: tier.Stats{BucketBytes: 100}}, time.Second)
 
-	c := merge([]roster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}, []*Report{new(fast.report()), new(slow.report()), nil})
+	c := merge([]roster.Gateway{{Name: "a"}, {Name: "b"}, {Name: "c"}}, []*Report{new(fast.report()), new(slow.report()), nil})
 	if got := c.Traffic; got.ReadRate != 100e6 || got.Reads != 100 || got.ReadP99 != 200 || got.FailureRate != 1 || *got.MemoryShare != 0.75 {
 		t.Errorf("traffic: %+v", got)
 	}
@@ -61,7 +61,7 @@ func TestTheGatewaysWantedFollowTheSumOfTheirUtilisations(t *testing.T) {
 		m.sample(Vitals{InUse: inUse}, time.Second)
 		reports = append(reports, new(m.report()))
 	}
-	c := merge(make([]roster.Member, len(reports)), reports)
+	c := merge(make([]roster.Gateway, len(reports)), reports)
 	if c.Gateways[2].Utilisation != 0.8 || c.GatewaysWanted != 5 {
 		t.Errorf("%d wanted for %+v", c.GatewaysWanted, c.Gateways)
 	}
@@ -73,7 +73,7 @@ func TestThePastFallsOutOfTheWindow(t *testing.T) {
 	for range samplesKept + 1 {
 		m.sample(Vitals{Tier: tier.Stats{MemoryBytes: 1e6}}, time.Second)
 	}
-	if got := merge([]roster.Member{{}}, []*Report{new(m.report())}).Traffic; got != (Traffic{}) {
+	if got := merge([]roster.Gateway{{}}, []*Report{new(m.report())}).Traffic; got != (Traffic{}) {
 		t.Errorf("idle, yet %+v", got)
 	}
 }

@@ -59,7 +59,7 @@ func (r *Reading) Blocks(offset, length int64) (first int64, lengths []int64) {
 }
 
 // Lease keeps an excerpt's bytes from being collected for a while, if they are still there.
-func (s *Store) Lease(e Excerpt) { s.pins.lease(e.Blobs[0].Content, time.Now()) }
+func (s *Store) Lease(e Excerpt) { s.inUse.lease(e.Blobs[0].Content, time.Now()) }
 
 // Resume is Get for an excerpt. It asks the catalog nothing, so it may only carry
 // on a read that began with Get. If every lease on the bytes lapsed in between, they
@@ -69,7 +69,7 @@ func (s *Store) Resume(e Excerpt) *Reading {
 	for _, b := range e.Blobs {
 		v.Size += b.Size
 	}
-	return &Reading{Version: v, tier: s.tier, release: s.pins.hold(v.Content)}
+	return &Reading{Version: v, tier: s.tier, release: s.inUse.hold(v.Content)}
 }
 
 // leases is a set of contents that forgets each after leaseTime, or up to a second

@@ -111,7 +111,7 @@ func TestTenThousandParts(t *testing.T) {
 			parts = append(parts, object.Part{Number: n, Size: blob.Size, Blob: blob, Digest: object.Digest{ETag: fmt.Sprint(n), Checksum: sum}})
 			ops = append(ops, catalog.PutPart{Bucket: f.b, Key: "k", ID: u.id, Part: parts[n-1]})
 		}
-		_, err := f.Log.CommitAll(ctx, ops)
+		_, err := f.CommitLog.CommitAll(ctx, ops)
 		f.want(err, nil)
 		_, page, truncated, err := f.Parts(ctx, f.b, "k", u.id, 8999, 1000)
 		if err != nil || !truncated || page[0].Number != 9000 || page[999].Number != 9999 {
@@ -174,7 +174,7 @@ func TestANewBucketInheritsNoUploads(t *testing.T) {
 			_, err := f.CreateUpload(f.t.Context(), f.b, object.Upload{Key: "more"})
 			f.want(err, nil)
 		}
-		_, err := f.Log.Commit(f.t.Context(), catalog.DeleteBucket{Bucket: f.b}) // and then its gateway dies
+		_, err := f.CommitLog.Commit(f.t.Context(), catalog.DeleteBucket{Bucket: f.b}) // and then its gateway dies
 		f.want(err, nil)
 		page, err := f.Uploads(f.t.Context(), f.makeBucket(f.b.Name), object.Query{Limit: 1})
 		if err != nil || len(page.Items) > 0 {

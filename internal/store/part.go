@@ -75,7 +75,7 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	if err != nil {
 		return object.Part{}, err
 	}
-	defer s.pins.hold(content)()
+	defer s.inUse.hold(content)()
 	blob := stripe.NewPart(content, number, body.Size, s.tier.PartShape(number, body.Size))
 	op := catalog.PutPart{
 		Bucket: b, Key: key, ID: id, Began: began,

@@ -125,7 +125,7 @@ func TestAnUploadCompletesWithPartsThatNobodyConfirmedAndPartsOfTheFirstRelease(
 			return catalog.PutPart{Bucket: f.b, Key: "k", ID: u.id, Part: part}
 		}
 		old, unconfirmed := stored(1, fullPart(1)), stored(2, large(2))
-		_, err := f.Log.CommitAll(f.t.Context(), []catalog.Op{old, catalog.AnnouncePart(unconfirmed)})
+		_, err := f.CommitLog.CommitAll(f.t.Context(), []catalog.Op{old, catalog.AnnouncePart(unconfirmed)})
 		f.want(err, nil)
 		u.lists(10, false, old.Part, unconfirmed.Part)
 		u.completes(nil, old.Part, unconfirmed.Part)

@@ -10,20 +10,20 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// pins counts the running reads and writes of each content.
-type pins struct {
+// inUse counts the running reads and writes of each content.
+type inUse struct {
 	mu      sync.Mutex
 	counts  map[stripe.ContentID]int
 	lookups map[chan struct{}]bool // reads that do not know their content yet
 	leases  leases                 // reads that may be resumed here or elsewhere
 }
 
-func newPins() *pins {
-	return &pins{counts: map[stripe.ContentID]int{}, lookups: map[chan struct{}]bool{}}
+func newInUse() *inUse {
+	return &inUse{counts: map[stripe.ContentID]int{}, lookups: map[chan struct{}]bool{}}
 }
 
-// hold pins a content until release is first called.
-func (p *pins) hold(content stripe.ContentID) (release func()) {
+// hold marks a content as in use until release is first called.
+func (p *inUse) hold(content stripe.ContentID) (release func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.counts[content]++
@@ -37,14 +37,14 @@ func (p *pins) hold(content stripe.ContentID) (release func()) {
 	})
 }
 
-func (p *pins) lease(content stripe.ContentID, now time.Time) {
+func (p *inUse) lease(content stripe.ContentID, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leases.add(content, now)
 }
 
 // lookingUp marks a read from before its lookup until it holds what it found.
-func (p *pins) lookingUp() (done func()) {
+func (p *inUse) lookingUp() (done func()) {
 	lookup := make(chan struct{})
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -61,7 +61,7 @@ func (p *pins) lookingUp() (done func()) {
 // content that was released before the call, and is not listed, will never be found
 // by a Get here: InUse waits for the lookups in flight, and later ones cannot find it.
 func (s *Store) InUse(ctx context.Context) ([]stripe.ContentID, error) {
-	p := s.pins
+	p := s.inUse
 	p.mu.Lock()
 	lookups := slices.Collect(maps.Keys(p.lookups))
 	p.mu.Unlock()

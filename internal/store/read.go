@@ -20,7 +20,7 @@ type Reading struct {
 
 // Get resolves a key, in one linearizable read of the catalog.
 func (s *Store) Get(ctx context.Context, b object.BucketRef, key string) (*Reading, error) {
-	defer s.pins.lookingUp()()
+	defer s.inUse.lookingUp()()
 	began := time.Now()
 	found, err := s.catalog.Lookup(ctx, b, key)
 	trace.FromContext(ctx).Since(began, trace.Lookup)
@@ -31,7 +31,7 @@ func (s *Store) Get(ctx context.Context, b object.BucketRef, key string) (*Readi
 	if found.Version == nil {
 		return nil, object.ErrNoSuchKey
 	}
-	return &Reading{Bucket: found.Bucket, Version: *found.Version, tier: s.tier, release: s.pins.hold(found.Version.Content)}, nil
+	return &Reading{Bucket: found.Bucket, Version: *found.Version, tier: s.tier, release: s.inUse.hold(found.Version.Content)}, nil
 }
 
 // Open returns a range of the version's bytes; closing it closes the Reading too.
@@ -50,7 +50,7 @@ func (r *Reading) Open(ctx context.Context, offset, length int64, intent Intent)
 	if err != nil {
 		return nil, err
 	}
-	return pinnedStream{stream, r}, nil
+	return heldStream{stream, r}, nil
 }
 
 // ReadAhead says that a client wants a range of the version, so that the ranges which
@@ -72,12 +72,12 @@ type inlineStream struct {
 	*Reading
 }
 
-type pinnedStream struct {
+type heldStream struct {
 	Stream
 	reading *Reading
 }
 
-func (p pinnedStream) Close() error {
+func (p heldStream) Close() error {
 	defer p.reading.Close()
 	return p.Stream.Close()
 }

@@ -3,7 +3,7 @@
 // A write stores its bytes under a fresh id, waits until the bucket holds them,
 // commits a record that names them, and only then returns. A part of an upload does
 // the first two at once: see part.go. A read looks its key up once, and from then on
-// asks only for the ids that it found, which stay pinned against collection until it
+// asks only for the ids that it found, which are kept from collection until it
 // is closed.
 //
 // An error that is an object.Refusal means that nothing changed. After any other,
@@ -49,9 +49,9 @@ type Stream interface {
 
 // Config is what a Store is made of.
 type Config struct {
-	Catalog *catalog.Catalog
-	Log     *commitlog.Log
-	Tier    Tier
+	Catalog   *catalog.Catalog
+	CommitLog *commitlog.Log
+	Tier      Tier
 }
 
 // Store is safe for concurrent use, and no answer rests on state that outlives a request.
@@ -59,13 +59,13 @@ type Store struct {
 	catalog *catalog.Catalog
 	log     *commitlog.Log
 	tier    Tier
-	pins    *pins
+	inUse   *inUse
 	guesses guesses
 }
 
 // New returns a Store.
 func New(cfg Config) *Store {
-	return &Store{catalog: cfg.Catalog, log: cfg.Log, tier: cfg.Tier, pins: newPins()}
+	return &Store{catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, inUse: newInUse()}
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.

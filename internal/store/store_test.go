@@ -218,10 +218,10 @@ func TestAnExpiryLosesToAChangeOfTheObjectOrTheRules(t *testing.T) {
 		} {
 			op := expiry()
 			change()
-			_, err := f.Log.Commit(ctx, op)
+			_, err := f.CommitLog.Commit(ctx, op)
 			f.want(err, object.ErrPreconditionFailed)
 		}
-		_, err := f.Log.Commit(ctx, expiry())
+		_, err := f.CommitLog.Commit(ctx, expiry())
 		f.want(err, nil)
 	})
 }
@@ -230,7 +230,7 @@ func TestACondemnedWriteCannotCommit(t *testing.T) {
 	for _, forgotten := range []bool{false, true} {
 		run(t, func(f fixture) {
 			commit := func(op catalog.Op) {
-				_, err := f.Log.Commit(f.t.Context(), op)
+				_, err := f.CommitLog.Commit(f.t.Context(), op)
 				f.want(err, nil)
 			}
 			_, err := f.put("k", object.Condition{}, during(large(1), func() {

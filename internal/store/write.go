@@ -35,7 +35,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	}
 
 	content := stripe.NewContentID()
-	defer s.pins.hold(content)()
+	defer s.inUse.hold(content)()
 	part, err := s.receive(ctx, s.tier.NewBlob(content, body.Size), body, true)
 	if err != nil {
 		return object.Version{}, err

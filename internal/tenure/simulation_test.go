@@ -183,7 +183,7 @@ func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 func TestPlantedFlawsAreCaught(t *testing.T) {
 	for name, f := range map[string]flaw{
 		"generations repeat after a rebuild": revisionsRestart,
-		"instances are not put on record":    legacyNotSaved,
+		"instances are not put on record":    handoffNotSaved,
 		"a stale owner can still write":      savedWithoutClaim,
 	} {
 		var err error

@@ -32,7 +32,7 @@ type flaw int
 const (
 	sound flaw = iota
 	revisionsRestart
-	legacyNotSaved
+	handoffNotSaved
 	savedWithoutClaim
 )
 
@@ -64,7 +64,7 @@ type catalog struct {
 	down            bool
 	epoch, revision uint64
 	claims          map[int]tenure.Claim
-	legacies        map[int]pool.Legacy
+	handoffs        map[int]pool.Handoff
 	leases          map[string]time.Duration
 }
 
@@ -103,7 +103,7 @@ func (w *world) rebuildCatalog() {
 	if w.flaw == revisionsRestart {
 		epoch = 1
 	}
-	w.catalog = catalog{epoch: epoch, claims: map[int]tenure.Claim{}, legacies: map[int]pool.Legacy{}, leases: map[string]time.Duration{}}
+	w.catalog = catalog{epoch: epoch, claims: map[int]tenure.Claim{}, handoffs: map[int]pool.Handoff{}, leases: map[string]time.Duration{}}
 }
 
 func (w *world) fail(format string, args ...any) {
@@ -203,7 +203,7 @@ func (w *world) poll(g *gateway) {
 	w.soon(g, func() { g.roster = roster })
 }
 
-func (w *world) take(g *gateway, shard int, expect tenure.Claim, handed *pool.Legacy) bool {
+func (w *world) take(g *gateway, shard int, expect tenure.Claim, handed *pool.Handoff) bool {
 	c := &w.catalog
 	if !w.reachesCatalog(g) {
 		return false
@@ -220,18 +220,18 @@ func (w *world) take(g *gateway, shard int, expect tenure.Claim, handed *pool.Le
 		w.seen.lostReplies++
 		return false
 	}
-	legacy := c.legacies[shard]
+	handoff := c.handoffs[shard]
 	if handed != nil {
-		legacy = *handed
+		handoff = *handed
 		w.seen.handovers++
 	} else if r := g.shards[shard]; r != nil {
-		legacy = r.Legacy().Merge(legacy)
+		handoff = r.Handoff().Merge(handoff)
 	} else if previous.Owner != "" {
 		w.seen.takeovers++
 	}
 	cfg := pool.Fleet{MaxInstances: slots, InstanceMemory: 128 << 20, Data: 2, Parity: 1}.Shard(0)
 	cfg.Shard, cfg.ProbeEvery = shard, 3*time.Second
-	g.shards[shard] = &running{pool.New(cfg, claim.Generation(), legacy, w.rng.Uint64()), claim, w.now}
+	g.shards[shard] = &running{pool.New(cfg, claim.Generation(), handoff, w.rng.Uint64()), claim, w.now}
 	g.table.Took(w.now, shard, claim)
 	return true
 }
@@ -241,10 +241,10 @@ func (w *world) offer(from *gateway, m tenure.Move) {
 	if from.cut || to.cut || to.dead || to.draining || w.lost() {
 		return
 	}
-	legacy := r.Legacy()
+	handoff := r.Handoff()
 	to.inbox = append(to.inbox, func() {
 		to.table.Learn(w.now, m.Shard, r.claim)
-		if w.take(to, m.Shard, r.claim, &legacy) && !w.lost() {
+		if w.take(to, m.Shard, r.claim, &handoff) && !w.lost() {
 			claim := to.table.Claim(m.Shard)
 			from.inbox = append(from.inbox, func() { from.table.Learn(w.now, m.Shard, claim) })
 		}
@@ -255,8 +255,8 @@ func (w *world) save(g *gateway, shard int, r *running) {
 	if !w.reachesCatalog(g) || w.catalog.claims[shard].Generation() != r.claim.Generation() && w.flaw != savedWithoutClaim {
 		return
 	}
-	if w.flaw != legacyNotSaved {
-		w.catalog.legacies[shard] = r.Legacy()
+	if w.flaw != handoffNotSaved {
+		w.catalog.handoffs[shard] = r.Handoff()
 	}
 	if r.Deposed() && r.claim != w.catalog.claims[shard] {
 		w.fail("%s goes on with shard %d, which is no longer its own", g.name, shard)

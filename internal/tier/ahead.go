@@ -18,8 +18,8 @@ package tier
 // For example, range 14 arrives at gateway A, and vouches for range 24.
 //
 //  1. A asks the owner of that stripe's shard. Memory lacks the stripe and no gateway has
-//     claimed it, so the owner gives A the claim, and A reads it from the bucket.
-//  2. Gateway B guesses range 24 too. The owner refuses its claim, so B does nothing.
+//     reserved it, so the owner gives A the reservation, and A reads it from the bucket.
+//  2. Gateway B guesses range 24 too. The owner refuses its reservation, so B does nothing.
 //  3. The client sends range 24 to gateway C. The owner refers C to A, as in share.go.
 //
 // Stripes that memory holds are left alone, since they arrive soon enough when asked for.
@@ -74,14 +74,14 @@ func spansOf(blobs []stripe.Blob, from, to int64) (spans []stripe.Span) {
 }
 
 // fetchEarly fetches and holds a span's pieces, if the gateway has memory to spare and the
-// shard's owner gives it the claim.
+// shard's owner gives it the reservation.
 func (t *Tier) fetchEarly(span stripe.Span) {
 	if t.pieces.scarce() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), locateTimeout)
 	defer cancel()
-	claimed, err := t.cfg.Directory.Claim(ctx, span.Stripe, t.offer(span, span))
+	claimed, err := t.cfg.Directory.Reserve(ctx, span.Stripe, t.offer(span, span))
 	if err != nil || !claimed {
 		return
 	}

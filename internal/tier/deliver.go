@@ -10,9 +10,9 @@ package tier
 // A stream is in one of three states:
 //
 //  1. Keeping up. Its client takes each piece within slowAfter.
-//  2. Slow. Its client is taking longer. It keeps its window while memory is plentiful,
+//  2. Slow. Its client is taking longer. It keeps its read-ahead while memory is plentiful,
 //     but fetches one stripe ahead at most, and takes no share of others' read-ahead.
-//  3. Slow and spooled. Memory was short, so the next stripe's worth of its window went to
+//  3. Slow and spooled. Memory was short, so the next stripe's worth of its read-ahead went to
 //     the scratch disk, and the rest was dropped. It fetches again when the client has
 //     taken what is on disk.
 //
@@ -103,7 +103,7 @@ func (s *Stream) writeSpooled(w io.Writer) (int64, error) {
 	return spooled.WriteTo(w)
 }
 
-// writePiece writes the head of the window.
+// writePiece writes the head of the read-ahead.
 //
 // A write that has begun cannot be taken back, so a piece that is written straight from
 // its columns stays in memory for as long as the client likes. Only a bounded number of
@@ -118,7 +118,7 @@ func (s *Stream) writePiece(w io.Writer) (n int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	began, head := time.Now(), s.window[0]
+	began, head := time.Now(), s.ahead[0]
 	s.tier.outbound.Wait(s.ctx, head.due, int64(head.to-head.from))
 	trace.FromContext(s.ctx).Since(began, trace.Link)
 	s.awaitClient() // the wait for the link was not the client's doing
@@ -137,11 +137,11 @@ func (s *Stream) writePiece(w io.Writer) (n int64, err error) {
 	return n, err
 }
 
-// writeDirectly takes the head out of the window, and writes its cells. It releases
+// writeDirectly takes the head out of the read-ahead, and writes its cells. It releases
 // s.mu while it waits for the client.
 func (s *Stream) writeDirectly(w io.Writer, cells net.Buffers) (int64, error) {
-	head := s.window[0]
-	s.window = s.window[1:]
+	head := s.ahead[0]
+	s.ahead = s.ahead[1:]
 	s.given += int64(head.to - head.from)
 	s.cells = nil // the write owns the list until it returns
 	s.mu.Unlock()
@@ -157,7 +157,7 @@ func (s *Stream) writeDirectly(w io.Writer, cells net.Buffers) (int64, error) {
 func (s *Stream) writeCopies(w io.Writer, cells net.Buffers) (total int64, err error) {
 	block := s.tier.buffers.Get(spool.BlockSize)
 	defer s.tier.buffers.Put(block)
-	for len(cells) > 0 && len(s.window) > 0 && err == nil {
+	for len(cells) > 0 && len(s.ahead) > 0 && err == nil {
 		n, _ := cells.Read(block)
 		s.advance(n)
 		s.mu.Unlock()
@@ -179,7 +179,7 @@ func (s *Stream) awaitClient() {
 	}
 }
 
-// checkClient runs on a timer for as long as a stream with a window waits for its client.
+// checkClient runs on a timer for as long as a stream with read-ahead waits for its client.
 func (s *Stream) checkClient() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -187,11 +187,11 @@ func (s *Stream) checkClient() {
 		return
 	}
 	s.setSlow(true)
-	if len(s.window) == 0 {
+	if len(s.ahead) == 0 {
 		return
 	}
 	if s.tier.pieces.scarce() {
-		s.spoolWindow()
+		s.spoolAhead()
 	} else {
 		s.watch.Reset(slowAfter)
 	}
@@ -206,9 +206,9 @@ func (s *Stream) setSlow(slow bool) {
 	s.counter().Add(1)
 }
 
-// spoolWindow empties the window. Up to a stripe of what has arrived goes to the scratch
+// spoolAhead empties the read-ahead. Up to a stripe of what has arrived goes to the scratch
 // disk. The rest will be fetched again, as will all of it if the disk fails.
-func (s *Stream) spoolWindow() {
+func (s *Stream) spoolAhead() {
 	s.shed(s.tier.cfg.Shape.StripeSize())
 	defer s.shed(0)
 	clear(s.cells[:cap(s.cells)]) // or they would keep their columns from the collector
@@ -221,15 +221,15 @@ func (s *Stream) spoolWindow() {
 		return
 	}
 	for range parts {
-		s.advance(s.window[0].to - s.window[0].from)
+		s.advance(s.ahead[0].to - s.ahead[0].from)
 	}
 	s.spooled = spooled
 }
 
-// copyArrived copies the window up to its first part that is not in hand, and returns
+// copyArrived copies the read-ahead up to its first part that is not in hand, and returns
 // how many parts that was.
 func (s *Stream) copyArrived(to *spool.Buffer) (parts int, err error) {
-	for _, p := range s.window {
+	for _, p := range s.ahead {
 		if !p.piece.arrived() {
 			break
 		}

@@ -16,10 +16,10 @@ type Directory interface {
 	Locate(ctx context.Context, s stripe.Stripe, use Use) (Location, error)
 	// Offer says that this gateway has cached a stripe that it wrote. It does not block.
 	Offer(s stripe.Stripe, offer offers.Offer)
-	// Claim asks whether this gateway should fetch the offered rows before any client wants
-	// them. It should if memory lacks the stripe and no other gateway has claimed them.
-	// A claim that is granted counts as an offer. It is not a use of the stripe.
-	Claim(ctx context.Context, s stripe.Stripe, offer offers.Offer) (granted bool, err error)
+	// Reserve asks whether this gateway should fetch the offered rows before any client wants
+	// them. It should if memory lacks the stripe and no other gateway has reserved them.
+	// A reservation that is granted counts as an offer. It is not a use of the stripe.
+	Reserve(ctx context.Context, s stripe.Stripe, offer offers.Offer) (granted bool, err error)
 	// Place chooses distinct instances for the columns that the stripe lacks: all
 	// of them if it is new. With no room it returns no targets.
 	Place(ctx context.Context, s stripe.Stripe, why Reason) ([]Target, error)

@@ -119,7 +119,7 @@ func (t *Tier) refill(s stripe.Stripe) {
 		ctx, cancel := context.WithTimeout(context.Background(), refillTimeout)
 		defer cancel()
 		if err := t.Restore(ctx, s); err != nil {
-			t.cfg.Log.Debug("refill failed", "stripe", s.ID, "error", err)
+			t.cfg.Logger.Debug("refill failed", "stripe", s.ID, "error", err)
 		}
 	}()
 }

@@ -19,8 +19,8 @@ import (
 const (
 	// locateTimeout is a last resort. The directory gives up on a silent owner sooner.
 	locateTimeout = time.Second
-	minPatience   = 100 * time.Millisecond
-	maxPatience   = time.Second
+	minHedgeDelay = 100 * time.Millisecond
+	maxHedgeDelay = time.Second
 )
 
 var errCorrupt = errors.New("chunk failed its checksum")
@@ -61,10 +61,10 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 	}
 }
 
-// patience is how long to wait for instances before racing the bucket. When all of
+// hedgeDelay is how long to wait for instances before racing the bucket. When all of
 // them are slow it is the gateway that is overloaded, and hedging would add to that.
-func (t *Tier) patience() time.Duration {
-	return min(max(minPatience, 5*time.Duration(t.usualWake.Load())), maxPatience)
+func (t *Tier) hedgeDelay() time.Duration {
+	return min(max(minHedgeDelay, 5*time.Duration(t.usualWake.Load())), maxHedgeDelay)
 }
 
 // locate returns a stripe's holders, and what to blame if the bucket is needed. No
@@ -127,7 +127,7 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []Holder
 		}
 	}
 	f.race = race.New(time.Now(), race.Plan{
-		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: due, Patience: t.patience(),
+		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: due, HedgeDelay: t.hedgeDelay(),
 	})
 	return f
 }

@@ -97,7 +97,7 @@ type pieceTable struct {
 	pieces       map[stripe.Span]*piece
 	used, cached int64
 	idle         list.List // of *piece, most recently used first
-	waiting      list.List // of *claim, in order of due time
+	waiting      list.List // of *pieceRequest, in order of due time
 }
 
 func newPieceTable(buffers *buffer.Pool, budget, cacheSize int64) *pieceTable {
@@ -124,8 +124,8 @@ func widen(span stripe.Span) stripe.Span {
 // isWhole reports whether a span is cut only where every reader may cut it.
 func isWhole(span stripe.Span) bool { return span == widen(span) }
 
-// claim is a reader's request for the pieces of some spans of one stripe.
-type claim struct {
+// pieceRequest is a reader's request for the pieces of some spans of one stripe.
+type pieceRequest struct {
 	spans   []stripe.Span
 	start   func(context.Context, *job)
 	shorten func([]stripe.Span) []stripe.Span // if set, is applied when its turn in line comes
@@ -139,7 +139,7 @@ type claim struct {
 // nobody else is. If there is no room for read-ahead it returns none.
 func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*piece, error) {
 	pt := t.pieces
-	c := &claim{spans: spans, due: d.due, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
+	c := &pieceRequest{spans: spans, due: d.due, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
 	limit := pt.budget
@@ -175,9 +175,9 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	return c.pieces, nil
 }
 
-func (pt *pieceTable) joinLine(c *claim) *list.Element {
+func (pt *pieceTable) joinLine(c *pieceRequest) *list.Element {
 	for before := pt.waiting.Back(); before != nil; before = before.Prev() {
-		if !before.Value.(*claim).due.After(c.due) {
+		if !before.Value.(*pieceRequest).due.After(c.due) {
 			return pt.waiting.InsertAfter(c, before)
 		}
 	}
@@ -187,7 +187,7 @@ func (pt *pieceTable) joinLine(c *claim) *list.Element {
 func (pt *pieceTable) serveWaiting() {
 	for pt.waiting.Len() > 0 {
 		first := pt.waiting.Front()
-		c := first.Value.(*claim)
+		c := first.Value.(*pieceRequest)
 		if c.shorten != nil {
 			c.spans = c.shorten(c.spans)
 		}
@@ -218,11 +218,11 @@ func (pt *pieceTable) crowded() bool {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
 	first := pt.waiting.Front()
-	return first != nil && time.Since(first.Value.(*claim).since) >= crowdedWait
+	return first != nil && time.Since(first.Value.(*pieceRequest).since) >= crowdedWait
 }
 
-// grant gives a claim its pieces, unless that would take the readers past limit.
-func (pt *pieceTable) grant(c *claim, limit int64) bool {
+// grant gives a request its pieces, unless that would take the readers past limit.
+func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	spans := c.spans
 	pieces, need := make([]*piece, len(spans)), int64(0)
 	for i, span := range spans {

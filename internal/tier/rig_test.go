@@ -55,10 +55,10 @@ func (d *directory) Locate(_ context.Context, s stripe.Stripe, use tier.Use) (ti
 	return tier.Location{Refill: refill, Referral: referral}, nil
 }
 
-func (d *directory) Claim(_ context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
+func (d *directory) Reserve(_ context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return !d.placed[s.ID] && d.board.Claim(0, s.ID, offer), nil
+	return !d.placed[s.ID] && d.board.Reserve(0, s.ID, offer), nil
 }
 
 func (d *directory) Offer(s stripe.Stripe, offer offers.Offer) {
@@ -158,7 +158,7 @@ func (r *rig) addGateway() gateway {
 	o := r.options
 	g := gateway{hub: hub, Tier: tier.New(tier.Config{
 		Bucket: r.bucket, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape,
-		MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: r.TempDir(), Limit: o.disk}, Log: slog.New(slog.DiscardHandler),
+		MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: r.TempDir(), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	go peers.Server.Serve(r.Context(), listener)
 	r.Cleanup(peers.Client.Close)

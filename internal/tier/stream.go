@@ -61,7 +61,7 @@ type Stream struct {
 	mu sync.Mutex
 	// Offsets in the object: of the next byte to give, to fetch, and of the end.
 	start, given, fetched, end int64
-	window                     []part
+	ahead                      []part
 	cells                      [][]byte // reused by next
 	stripes                    stripeWalk
 	// cold is set once memory has turned out to lack some of the range.
@@ -71,19 +71,19 @@ type Stream struct {
 	closed                 bool
 
 	watch     *time.Timer
-	readyAt   time.Time     // when the client was last offered bytes from the window
+	readyAt   time.Time     // when the client was last offered bytes from the read-ahead
 	slow      bool          // the client is not keeping up
-	spooled   *spool.Buffer // bytes that count as given, and come before the window
+	spooled   *spool.Buffer // bytes that count as given, and come before the read-ahead
 	rampStart int64         // a slow stream fetches little more than it has given since this offset
 }
 
 // class sorts streams by length. Each class shares read-ahead among its own, so that
-// a crowd of ranges, or one huge read, does not shrink everyone else's window.
+// a crowd of ranges, or one huge read, does not shrink everyone else's read-ahead.
 type class int
 
 const (
 	short  class = iota // one stripe
-	medium              // one window
+	medium              // up to readAhead
 	long
 	classes
 )
@@ -129,7 +129,7 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent) (stop func()) {
 	s := t.newStream(context.Background(), blobs, offset, length, intent)
 	if s.class != long || s.skim {
-		_ = s.topUp(min(s.reach(), 2*t.cfg.Shape.StripeSize()), false) // only waiting can fail
+		_ = s.topUp(min(s.readAheadSize(), 2*t.cfg.Shape.StripeSize()), false) // only waiting can fail
 	}
 	return func() { s.shed(0) }
 }
@@ -167,7 +167,7 @@ func (s *Stream) Close() error {
 	return nil
 }
 
-// next tops up the window, and waits for up to limit bytes at its head.
+// next tops up the read-ahead, and waits for up to limit bytes at its head.
 // The caller holds s.mu.
 func (s *Stream) next(limit int) (net.Buffers, error) {
 	if s.given == s.end {
@@ -176,17 +176,17 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 	if time.Since(s.readyAt) < slowAfter {
 		s.setSlow(false)
 	}
-	if err := s.topUp(s.reach(), true); err != nil {
+	if err := s.topUp(s.readAheadSize(), true); err != nil {
 		return nil, err
 	}
 	if s.turnsCold() {
 		s.cold = true
-		// Memory may have run short meanwhile, and then this gives up the window and waits in line.
-		if err := s.topUp(s.reach(), true); err != nil {
+		// Memory may have run short meanwhile, and then this gives up the read-ahead and waits in line.
+		if err := s.topUp(s.readAheadSize(), true); err != nil {
 			return nil, err
 		}
 	}
-	head := s.window[0]
+	head := s.ahead[0]
 	if err := head.piece.await(s.ctx); err != nil {
 		return nil, err
 	}
@@ -196,33 +196,33 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 }
 
 // turnsCold reports whether a long stream has just learnt that memory lacks part of its
-// window. It waits for the directory's answer about the head, which comes before the bytes.
+// read-ahead. It waits for the directory's answer about the head, which comes before the bytes.
 func (s *Stream) turnsCold() bool {
 	if s.cold || s.class != long {
 		return false
 	}
-	if head := s.window[0].piece; !head.arrived() {
+	if head := s.ahead[0].piece; !head.arrived() {
 		select {
 		case <-head.origin.located:
 		case <-s.ctx.Done():
 		}
 	}
-	return slices.ContainsFunc(s.window, func(p part) bool { return p.piece.origin.absent.Load() })
+	return slices.ContainsFunc(s.ahead, func(p part) bool { return p.piece.origin.absent.Load() })
 }
 
 func (s *Stream) advance(n int) {
 	s.given += int64(n)
-	head := &s.window[0]
+	head := &s.ahead[0]
 	head.from += n
 	if head.from == head.to {
 		s.tier.pieces.release(head.piece)
-		s.window = s.window[1:]
+		s.ahead = s.ahead[1:]
 	}
 }
 
-// reach is how far ahead of the reader to fetch: what it will take in the time
+// readAheadSize is how far ahead of the reader to fetch: what it will take in the time
 // that a fetch needs, within its share of the gateway's memory.
-func (s *Stream) reach() int64 {
+func (s *Stream) readAheadSize() int64 {
 	whole, budget := s.tier.cfg.Shape.StripeSize(), s.tier.pieces.budget
 	if s.slow {
 		return min(whole, budget/16, firstSkim+s.given-s.rampStart)
@@ -232,39 +232,39 @@ func (s *Stream) reach() int64 {
 	if s.cold {
 		most = coldReadAhead
 	}
-	appetite := most
+	wanted := most
 	if s.paceSeconds > 0 {
-		appetite = int64(min(s.paceBytes/s.paceSeconds*lead.Seconds(), float64(most)))
+		wanted = int64(min(s.paceBytes/s.paceSeconds*lead.Seconds(), float64(most)))
 	}
-	reach := min(most, share, max(appetite, whole))
+	distance := min(most, share, max(wanted, whole))
 	// Smaller fetches wake instances more often. For a crowd of readers that would
 	// add work just when there is too much, so they take turns at whole stripes,
 	// unless they are slow enough to sit on them.
-	if appetite > whole/8 {
-		reach = max(reach, min(whole, budget/16))
+	if wanted > whole/8 {
+		distance = max(distance, min(whole, budget/16))
 	}
 	if s.skim {
-		reach = min(reach, firstSkim+s.given-s.start)
+		distance = min(distance, firstSkim+s.given-s.start)
 	}
-	return reach
+	return distance
 }
 
-// topUp fetches up to reach ahead, a stripe at a time if it can. With wait, it waits
-// for room rather than leave the window empty.
-func (s *Stream) topUp(reach int64, wait bool) error {
-	if s.tier.pieces.scarce() && s.fetched-s.given > 4*reach {
-		s.shed(reach) // it turned out slow, and others need the room
+// topUp fetches up to distance ahead, a stripe at a time if it can. With wait, it waits
+// for room rather than leave the read-ahead empty.
+func (s *Stream) topUp(distance int64, wait bool) error {
+	if s.tier.pieces.scarce() && s.fetched-s.given > 4*distance {
+		s.shed(distance) // it turned out slow, and others need the room
 	}
 	for s.fetched < s.end {
 		st, at := s.stripes.locate(s.fetched)
 		from := int(s.fetched - at)
-		to, rows := s.bite(st, from, int(min(s.end-at, int64(st.Size))), reach)
-		if len(s.window) > 0 && at+int64(to)-s.given > reach {
+		to, rows := s.fetchEnd(st, from, int(min(s.end-at, int64(st.Size))), distance)
+		if len(s.ahead) > 0 && at+int64(to)-s.given > distance {
 			return nil
 		}
 		span := st.Cover(from, to)
 		d := demand{
-			wait: wait && len(s.window) == 0, due: time.Now().Add(s.slack()),
+			wait: wait && len(s.ahead) == 0, due: time.Now().Add(s.slack()),
 			divisible: true, firstRow: span.From,
 		}
 		if rows == pieceRows && s.takesWholePieces() {
@@ -281,7 +281,7 @@ func (s *Stream) topUp(reach int64, wait bool) error {
 		to = min(to, last.Start()+last.Size())
 		for _, p := range pieces {
 			first := p.span.Start()
-			s.window = append(s.window, part{piece: p, from: max(from-first, 0), to: min(to-first, p.span.Size()), due: d.due})
+			s.ahead = append(s.ahead, part{piece: p, from: max(from-first, 0), to: min(to-first, p.span.Size()), due: d.due})
 		}
 		s.fetched = at + int64(to)
 	}
@@ -295,29 +295,29 @@ func (s *Stream) takesWholePieces() bool {
 	return !s.skim && !s.slow && s.end-s.start >= leastWidened
 }
 
-// bite decides where a fetch of bytes [from, end) of a stripe stops, and how many
+// fetchEnd decides where a fetch of bytes [from, end) of a stripe stops, and how many
 // rows its pieces have. It stops between pieces, so that others can share them.
-func (s *Stream) bite(st stripe.Stripe, from, end int, reach int64) (to, rows int) {
-	if int64(end-from) <= reach {
+func (s *Stream) fetchEnd(st stripe.Stripe, from, end int, distance int64) (to, rows int) {
+	if int64(end-from) <= distance {
 		return end, pieceRows
 	}
 	rows = pieceRows
-	if reach < 2*int64(rows*st.RowSize()) {
+	if distance < 2*int64(rows*st.RowSize()) {
 		rows /= 4
 	}
 	step := rows * st.RowSize()
 	if s.skim && s.fetched == s.start {
 		step, rows = st.RowSize(), pieceRows // a region should come in one fetch, wherever it starts
 	}
-	size := int(min(reach, max(reach/2, s.tier.cfg.Shape.StripeSize())))
+	size := int(min(distance, max(distance/2, s.tier.cfg.Shape.StripeSize())))
 	return min(end, max((from+size)/step, from/step+1)*step), rows
 }
 
-// shed gives up the far end of the window, until at most keep bytes remain.
+// shed gives up the far end of the read-ahead, until at most keep bytes remain.
 func (s *Stream) shed(keep int64) {
-	for last := len(s.window) - 1; last >= 0 && s.fetched-s.given > keep; last-- {
-		s.fetched -= int64(s.window[last].to - s.window[last].from)
-		s.tier.pieces.release(s.window[last].piece)
-		s.window = s.window[:last]
+	for last := len(s.ahead) - 1; last >= 0 && s.fetched-s.given > keep; last-- {
+		s.fetched -= int64(s.ahead[last].to - s.ahead[last].from)
+		s.tier.pieces.release(s.ahead[last].piece)
+		s.ahead = s.ahead[:last]
 	}
 }

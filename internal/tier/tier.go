@@ -51,7 +51,7 @@ type Config struct {
 	Spool *spool.Disk
 	// Background is shared with the rest of the process's bulk work. It may be nil.
 	Background *turns.Background
-	Log        *slog.Logger
+	Logger     *slog.Logger
 }
 
 // Tier is one gateway's data path.

@@ -93,18 +93,18 @@ func (w *write) makeDurable() error {
 	if w.rest != nil {
 		w.rest.Close()
 	}
-	tooSlow := time.AfterFunc(w.gate.Patience(), func() { w.fail(admission.ErrFull) })
+	tooSlow := time.AfterFunc(w.gate.StallLeft(), func() { w.fail(admission.ErrFull) })
 	defer tooSlow.Stop()
 	w.sent.Wait()
 	return context.Cause(w.ctx)
 }
 
 func (w *write) awaitReadable() {
-	patience := time.After(warmWait)
+	waitEnds := time.After(warmWait)
 	for _, readable := range w.readable {
 		select {
 		case <-readable:
-		case <-patience:
+		case <-waitEnds:
 			return
 		}
 	}

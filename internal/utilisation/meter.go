@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// window is what the shares are averaged over. It is the usual time between two scrapes,
+	// period is what the shares are averaged over. It is the usual time between two scrapes,
 	// so that each scrape sees what happened since the last.
-	window       = 15 * time.Second
+	period       = 15 * time.Second
 	samplePeriod = 200 * time.Millisecond
-	samplesKept  = int(window/samplePeriod) + 1
+	samplesKept  = int(period/samplePeriod) + 1
 )
 
 // Meter measures this process. It is safe for concurrent use.

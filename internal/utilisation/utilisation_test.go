@@ -56,7 +56,7 @@ func TestTheMeterForgetsWhatIsOlderThanItsWindow(t *testing.T) {
 			t.Errorf("%+v; want network %v and memory %v", got, network, memory)
 		}
 	}
-	third := int(window / samplePeriod / 3)
+	third := int(period / samplePeriod / 3)
 	expect(m.Shares(), 0, 0)
 	expect(play(5*third, 900, true), 0.9, 1)
 	expect(play(third, 0, false), 0.6, 2.0/3)

@@ -160,11 +160,11 @@ func (c *cluster) withRole(role labapi.Role) (nodes []*node) {
 
 // targets is the table of what can happen to whom.
 func (c *cluster) targets() map[labapi.Role]target {
-	weather := &weather{gateways: c.withRole(labapi.RoleGateway), members: c.withRole(labapi.RoleCatalog), setBacking: c.panel.SetFaults}
+	faults := &activeFaults{gateways: c.withRole(labapi.RoleGateway), members: c.withRole(labapi.RoleCatalog), setBacking: c.panel.SetFaults}
 	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Wipe, labapi.Rollback, labapi.Skew, labapi.WrongBucket}
 	var onGateways, onMembers []labapi.Action
 	if c.network != nil {
-		weather.isolate = c.network.Isolate
+		faults.isolate = c.network.Isolate
 		onStore = append(onStore, labapi.Cut)
 		onGateways = []labapi.Action{labapi.CutPeers, labapi.CutBucket}
 		onMembers = []labapi.Action{labapi.CutPeers, labapi.CutGateways, labapi.CutBucket}
@@ -173,11 +173,11 @@ func (c *cluster) targets() map[labapi.Role]target {
 	fleet := &fleet{scheduler: schedulers[0], control: c.control, ledger: c.ledger, depth: map[instanceFault]int{}}
 	return map[labapi.Role]target{
 		labapi.RoleInstance:  fleet,
-		labapi.RoleGateway:   &nodeTarget{nodes: weather.gateways, weather: weather, actions: slices.Concat(onStore, onGateways)},
+		labapi.RoleGateway:   &nodeTarget{nodes: faults.gateways, faults: faults, actions: slices.Concat(onStore, onGateways)},
 		labapi.RoleAgent:     &nodeTarget{nodes: c.withRole(labapi.RoleAgent), actions: []labapi.Action{labapi.Kill, labapi.Pause}},
-		labapi.RoleCatalog:   &nodeTarget{nodes: weather.members, weather: weather, actions: slices.Concat(onStore, onMembers)},
+		labapi.RoleCatalog:   &nodeTarget{nodes: faults.members, faults: faults, actions: slices.Concat(onStore, onMembers)},
 		labapi.RoleScheduler: &nodeTarget{nodes: schedulers, resumed: fleet.flush, actions: []labapi.Action{labapi.Kill, labapi.Pause}},
-		labapi.RoleBacking: &nodeTarget{nodes: c.withRole(labapi.RoleBacking), weather: weather, actions: []labapi.Action{
+		labapi.RoleBacking: &nodeTarget{nodes: c.withRole(labapi.RoleBacking), faults: faults, actions: []labapi.Action{
 			labapi.Kill, labapi.Pause, labapi.Cut, labapi.Throttle, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies,
 		}},
 	}

@@ -89,7 +89,7 @@ func TestCountDrawsDistinctVictims(t *testing.T) {
 
 func TestOverlappingConditionsLastUntilTheLastIsUndone(t *testing.T) {
 	var got objectserver.Faults
-	w := &weather{
+	w := &activeFaults{
 		isolate:    func(partition.Cut) error { return nil },
 		setBacking: func(faults objectserver.Faults) error { got = faults; return nil },
 	}

@@ -18,7 +18,7 @@ const defaultAccidentRate = 0.1
 type nodeTarget struct {
 	nodes   []*node
 	actions []labapi.Action
-	weather *weather
+	faults  *activeFaults
 	// resumed, if set, is called after a pause is undone.
 	resumed func() error
 }
@@ -81,7 +81,7 @@ func (t *nodeTarget) hit(fault labapi.Fault, victims []string) (undo, error) {
 	case labapi.Skew:
 		return func() error { return setClocks(nodes, 0) }, setClocks(nodes, time.Duration(fault.ByS)*time.Second)
 	default:
-		return t.weather.add(&condition{fault, nodes})
+		return t.faults.add(&condition{fault, nodes})
 	}
 }
 
@@ -143,15 +143,15 @@ type condition struct {
 	nodes []*node
 }
 
-// weather keeps the network and the object server in line with the conditions in force.
-type weather struct {
+// activeFaults keeps the network and the object server in line with the conditions in force.
+type activeFaults struct {
 	gateways, members []*node
 	isolate           func(partition.Cut) error
 	setBacking        func(objectserver.Faults) error
 	conditions        []*condition
 }
 
-func (w *weather) add(c *condition) (undo, error) {
+func (w *activeFaults) add(c *condition) (undo, error) {
 	w.conditions = append(w.conditions, c)
 	return func() error {
 		w.conditions = slices.DeleteFunc(w.conditions, func(other *condition) bool { return other == c })
@@ -159,7 +159,7 @@ func (w *weather) add(c *condition) (undo, error) {
 	}, w.apply(c.fault.Role)
 }
 
-func (w *weather) apply(changed labapi.Role) error {
+func (w *activeFaults) apply(changed labapi.Role) error {
 	faults := combine(w.conditions)
 	if changed == labapi.RoleBacking {
 		return w.setBacking(faults)
@@ -167,7 +167,7 @@ func (w *weather) apply(changed labapi.Role) error {
 	return errors.Join(w.setBacking(faults), w.isolate(w.cut()))
 }
 
-func (w *weather) cut() partition.Cut {
+func (w *activeFaults) cut() partition.Cut {
 	everyone := slices.Concat(w.gateways, w.members)
 	cut := partition.Cut{Isolated: addressesOf(w.victims(labapi.Cut, everyone))}
 	estrange := func(victims, peers []*node) {
@@ -184,7 +184,7 @@ func (w *weather) cut() partition.Cut {
 }
 
 // victims returns those of the nodes that are under a condition with that action.
-func (w *weather) victims(action labapi.Action, nodes []*node) (hit []*node) {
+func (w *activeFaults) victims(action labapi.Action, nodes []*node) (hit []*node) {
 	for _, n := range nodes {
 		if slices.ContainsFunc(w.conditions, func(c *condition) bool { return c.fault.Action == action && slices.Contains(c.nodes, n) }) {
 			hit = append(hit, n)

@@ -180,7 +180,7 @@ func directoryBytes(cfg pool.Config, stripes int) float64 {
 	}
 	before := heap()
 	cfg.Floor = cfg.Slots
-	p := pool.New(cfg, wire.Generation{Epoch: 1}, pool.Legacy{}, 0)
+	p := pool.New(cfg, wire.Generation{Epoch: 1}, pool.Handoff{}, 0)
 	for i := range stripes {
 		for _, a := range p.Actions() {
 			p.Done(0, a, pool.Result{Boot: 1, Capacity: 1 << 40})

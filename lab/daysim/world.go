@@ -46,7 +46,7 @@ func newWorld(c *Command) *world {
 	for shard := range w.fleet.Shards() {
 		cfg := w.fleet.Shard(shard)
 		cfg.TrialShare = c.TrialShare
-		w.pools = append(w.pools, pool.New(cfg, wire.Generation{Epoch: 1, Term: 1}, pool.Legacy{}, c.Seed))
+		w.pools = append(w.pools, pool.New(cfg, wire.Generation{Epoch: 1, Term: 1}, pool.Handoff{}, c.Seed))
 	}
 	w.tick()
 	return w

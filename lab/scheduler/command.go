@@ -74,14 +74,14 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	toRuntime, toLambda, toControl := listeners[0], listeners[1], listeners[2]
 
-	log := slog.Default().With("role", "scheduler")
-	log.Info("serving", "lambda", toLambda.Addr().String(), "control", toControl.Addr().String(), "profile", c.Profile, "seed", c.Seed)
+	logger := slog.Default().With("role", "scheduler")
+	logger.Info("serving", "lambda", toLambda.Addr().String(), "control", toControl.Addr().String(), "profile", c.Profile, "seed", c.Seed)
 
 	group, ctx := errgroup.WithContext(ctx)
 	model := newPlatform(c)
 	account := newAccount(c, defaults)
 	host := newHost(ctx, c.Program, toRuntime.Addr().(*net.TCPAddr), book, model.bandwidth())
-	fleet := newFleet(account, model, host, book, log)
+	fleet := newFleet(account, model, host, book, logger)
 	group.Go(func() error { return serve(ctx, toRuntime, runtimeAPI(host)) })
 	group.Go(func() error { return serve(ctx, toLambda, lambdaAPI(account, fleet)) })
 	group.Go(func() error { return serve(ctx, toControl, controlAPI(fleet, book)) })

@@ -30,16 +30,16 @@ type fleet struct {
 	platform *platform
 	host     *host
 	totals   *ledger.Totals
-	log      *slog.Logger
+	logger   *slog.Logger
 
 	mu      sync.Mutex
 	members map[string]*member   // by instance name
 	copies  map[string][]*member // by function name
 }
 
-func newFleet(account *account, platform *platform, host *host, book *ledger.Ledger, log *slog.Logger) *fleet {
+func newFleet(account *account, platform *platform, host *host, book *ledger.Ledger, logger *slog.Logger) *fleet {
 	return &fleet{
-		account: account, platform: platform, host: host, totals: &book.Totals, log: log,
+		account: account, platform: platform, host: host, totals: &book.Totals, logger: logger,
 		members: map[string]*member{}, copies: map[string][]*member{},
 	}
 }
@@ -118,7 +118,7 @@ func (f *fleet) run(m *member, id string, payload []byte) (outcome result, final
 func (f *fleet) start(function string, config *configuration, busy bool) (*member, error) {
 	in, err := f.host.start(function, config)
 	if err != nil {
-		f.log.Error("cannot start an instance", "error", err)
+		f.logger.Error("cannot start an instance", "error", err)
 		return nil, err
 	}
 	f.mu.Lock()
@@ -169,7 +169,7 @@ func (f *fleet) end(m *member, why cause) {
 	m.withRow(func(row *ledger.Row) { silent = silent || row.Cut.Load() || row.Forgets.Load() > 0 })
 	if silent {
 		if err := f.host.muffle(m.instance); err != nil {
-			f.log.Warn("this death will close its sockets, which is kinder than the platform", "instance", m.name, "error", err)
+			f.logger.Warn("this death will close its sockets, which is kinder than the platform", "instance", m.name, "error", err)
 		}
 	}
 	m.kill(why)

@@ -80,7 +80,7 @@ func (f *fleet) perform(due round) {
 	}
 	for _, m := range due.weigh {
 		if peak := m.process.Load().peakMemory(); peak > m.config.memoryMiB<<20 {
-			f.log.Warn("out of memory", "instance", m.name, "peak_mib", peak>>20, "size_mib", m.config.memoryMiB)
+			f.logger.Warn("out of memory", "instance", m.name, "peak_mib", peak>>20, "size_mib", m.config.memoryMiB)
 			f.end(m, outOfMemory)
 		}
 	}

@@ -21,7 +21,7 @@ const root = "../.."
 type bug struct{ file, right, wrong string }
 
 func resumingEarly() bug {
-	return bug{"internal/agent/block.go", `b.log.Debug("resuming a read",`, `b.next--; b.end--; b.log.Debug("resuming a read",`}
+	return bug{"internal/agent/block.go", `b.logger.Debug("resuming a read",`, `b.next--; b.end--; b.logger.Debug("resuming a read",`}
 }
 
 func TestTheCheckerCatches(t *testing.T) {

@@ -28,8 +28,8 @@ import (
 const DefaultPrefix = "mf/"
 
 const (
-	// patience outlasts an election.
-	patience = 5 * time.Second
+	// callTimeout outlasts an election.
+	callTimeout = 5 * time.Second
 	// A proposal that went to a leader who has just stopped is lost without a
 	// word, and etcd would wait 7 s for it. A try gets this long, and more if it is large.
 	tryLimit     = 700 * time.Millisecond
@@ -60,7 +60,7 @@ func New(client *clientv3.Client, prefix string) *KV {
 // persist repeats a call that is safe to repeat, until etcd answers.
 func persist(ctx context.Context, size int, call func(context.Context) error) error {
 	extra := time.Duration(size) * time.Second / slowestBytes
-	ctx, cancel := context.WithTimeout(ctx, patience+2*extra)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*extra)
 	defer cancel()
 	for {
 		try, cancel := context.WithTimeout(ctx, tryLimit+extra)

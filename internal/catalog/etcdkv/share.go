@@ -79,15 +79,15 @@ func (s *sharer) join(keys []string) *trip {
 	return t
 }
 
-// admits turns reads away from an old trip, because its patience is running out.
+// admits turns reads away from an old trip, because its time is running out.
 func (t *trip) admits(keys []string) bool {
 	fits := len(t.keys)+len(keys) <= catalog.AtomicGet && length(t.keys)+length(keys) <= catalog.AtomicGetBytes
-	return fits && time.Since(t.began) < patience/10
+	return fits && time.Since(t.began) < callTimeout/10
 }
 
 func (s *sharer) work(t *trip) {
 	for ; t != nil; t = s.next() {
-		ctx, cancel := context.WithDeadline(context.Background(), t.began.Add(patience))
+		ctx, cancel := context.WithDeadline(context.Background(), t.began.Add(callTimeout))
 		t.values = make([][]byte, len(t.keys))
 		t.revision, t.err = s.get(ctx, t.keys, t.values)
 		cancel()

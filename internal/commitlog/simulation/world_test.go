@@ -138,7 +138,7 @@ func (w *world) startGateway(i int) {
 	cfg.Members = catalogMembers{p, i}
 	cfg.Leads = func() bool { return i == 0 } // no roster tells the others when it is dead or paused
 	p.log = commitlog.New(cfg)
-	p.store = store.New(store.Config{Catalog: cfg.Catalog, Log: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket}})
+	p.store = store.New(store.Config{Catalog: cfg.Catalog, CommitLog: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket}})
 	w.mu.Lock()
 	w.gateways[i] = p
 	w.mu.Unlock()

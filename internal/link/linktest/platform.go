@@ -71,7 +71,7 @@ func (p *Platform) NewHub() (*link.Hub, string) {
 	defer p.mu.Unlock()
 	p.gateways = append(p.gateways, l.Addr().String())
 	hub := link.New(link.Config{
-		Advertise: l.Addr().String(), Secret: []byte("the test's secret"), Invoker: p, Log: slog.New(slog.DiscardHandler),
+		Advertise: l.Addr().String(), Secret: []byte("the test's secret"), Invoker: p, Logger: slog.New(slog.DiscardHandler),
 		Gateways: func() []string {
 			p.mu.Lock()
 			defer p.mu.Unlock()

@@ -35,7 +35,7 @@ func Start(t testing.TB) *etcdclient.Client {
 		Bucket:        handover.NewWatch(backingtest.New(), quiet),
 		Store:         identity.Store{Bucket: "fake"},
 		Rebuild:       func(context.Context, *clientv3.Client, uint64) error { return nil },
-		Log:           quiet,
+		Logger:        quiet,
 	})
 	must(t, err)
 	// Not t.Context: the test's own cleanups may still need the catalog.

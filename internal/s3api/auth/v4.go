@@ -26,8 +26,8 @@ const (
 	Unsigned = "UNSIGNED-PAYLOAD"
 )
 
-// claim is what a client says of its Version 4 signature.
-type claim struct {
+// v4Fields is what a client says of its Version 4 signature.
+type v4Fields struct {
 	accessKey string
 	day       string
 	at        time.Time
@@ -42,7 +42,7 @@ func (v *Verifier) headerV4(r Request, authorization string, now time.Time) (Ide
 		name, value, _ := strings.Cut(strings.TrimSpace(field), "=")
 		fields[name] = value
 	}
-	c := claim{headers: fields["SignedHeaders"], signature: fields["Signature"], payload: r.Header.Get(payloadHeader)}
+	c := v4Fields{headers: fields["SignedHeaders"], signature: fields["Signature"], payload: r.Header.Get(payloadHeader)}
 	if len(fields) != 3 || c.headers == "" || c.signature == "" {
 		return Identity{}, s3err.MalformedAuth.MissingComponents()
 	}
@@ -88,7 +88,7 @@ func (v *Verifier) presignedV4(r Request, now time.Time) (Identity, error) {
 	return id, nil
 }
 
-func (v *Verifier) parsePresigned(q url.Values) (c claim, lifetime int, err error) {
+func (v *Verifier) parsePresigned(q url.Values) (c v4Fields, lifetime int, err error) {
 	bad := s3err.QueryAuthErrors
 	for _, name := range []string{"Algorithm", "Credential", "Signature", "Date", "SignedHeaders", "Expires"} {
 		if len(q["X-Amz-"+name]) != 1 {
@@ -98,7 +98,7 @@ func (v *Verifier) parsePresigned(q url.Values) (c claim, lifetime int, err erro
 	if q.Get("X-Amz-Algorithm") != algorithmV4 {
 		return c, 0, bad.UnsupportedAlgorithm()
 	}
-	c = claim{headers: q.Get("X-Amz-SignedHeaders"), signature: q.Get("X-Amz-Signature")}
+	c = v4Fields{headers: q.Get("X-Amz-SignedHeaders"), signature: q.Get("X-Amz-Signature")}
 	if c.accessKey, c.day, err = v.parseCredential(q.Get("X-Amz-Credential"), bad); err != nil {
 		return c, 0, err
 	}
@@ -146,7 +146,7 @@ func (v *Verifier) parseCredential(s string, bad credentialErrors) (accessKey, d
 	return f[0], f[1], err
 }
 
-func (v *Verifier) checkV4(r Request, c claim) (Identity, error) {
+func (v *Verifier) checkV4(r Request, c v4Fields) (Identity, error) {
 	secret, err := v.secret(c.accessKey)
 	if err != nil {
 		return Identity{}, err
@@ -242,7 +242,7 @@ type Chain struct {
 	previous string
 }
 
-func newChain(secret, region string, c claim) *Chain {
+func newChain(secret, region string, c v4Fields) *Chain {
 	scope := []string{c.day, region, "s3", "aws4_request"}
 	key := []byte("AWS4" + secret)
 	for _, step := range scope {

@@ -27,10 +27,10 @@ import (
 // Rig is a store and its parts.
 type Rig struct {
 	*store.Store
-	KV      *memkv.KV
-	Backing *backingtest.Fake
-	Catalog *catalog.Catalog
-	Log     *commitlog.Log
+	KV        *memkv.KV
+	Backing   *backingtest.Fake
+	Catalog   *catalog.Catalog
+	CommitLog *commitlog.Log
 }
 
 // New returns an empty store that runs until the test ends.
@@ -41,8 +41,8 @@ func New(t testing.TB) *Rig {
 	if err := commitlog.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
-	r.Log = StartLog(t, r.Catalog, r.Backing)
-	r.Store = store.New(store.Config{Catalog: r.Catalog, Log: r.Log, Tier: Tier{r.Backing}})
+	r.CommitLog = StartLog(t, r.Catalog, r.Backing)
+	r.Store = store.New(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing}})
 	return r
 }
 

@@ -21,11 +21,11 @@ const (
 	fetchLife = 100 * time.Millisecond
 	// cacheLife is how long a gateway's cache is hoped to keep them.
 	cacheLife = time.Minute
-	// claimLife is how soon the rows that a gateway reads ahead are expected to be wanted.
-	claimLife = 1500 * time.Millisecond
-	// claimExcludes is how long a claim keeps other gateways from making the same one. It is
+	// reservationLife is how soon the rows that a gateway reads ahead are expected to be wanted.
+	reservationLife = 1500 * time.Millisecond
+	// reservationExcludes is how long a reservation keeps other gateways from making the same one. It is
 	// short, because the rows may soon be taken and gone, and a second download may want them.
-	claimExcludes = 250 * time.Millisecond
+	reservationExcludes = 250 * time.Millisecond
 	// perStripe bounds the offers that are remembered of one stripe.
 	perStripe = 16
 	// choices is how many of the newest offers a referral is drawn from. With one, the
@@ -62,8 +62,8 @@ type Board struct {
 
 type posted struct {
 	Offer
-	until time.Duration
-	claim bool
+	until       time.Duration
+	reservation bool
 }
 
 // Post records an offer, and refers its gateway to another that has offered as many of
@@ -84,17 +84,17 @@ func (b *Board) Post(now time.Duration, id stripe.ID, offer Offer) Referral {
 	return referral
 }
 
-// Claim records the offer of a gateway that wants to read the rows ahead of a client. It
-// reports false, and records nothing, if another gateway has just claimed all of them.
-func (b *Board) Claim(now time.Duration, id stripe.ID, offer Offer) (granted bool) {
+// Reserve records the offer of a gateway that wants to read the rows ahead of a client. It
+// reports false, and records nothing, if another gateway has just reserved all of them.
+func (b *Board) Reserve(now time.Duration, id stripe.ID, offer Offer) (granted bool) {
 	for _, p := range b.current(now, id) {
 		covers := p.From <= offer.From && offer.To <= p.To
-		recent := p.claim && now < p.until-claimLife+claimExcludes
+		recent := p.reservation && now < p.until-reservationLife+reservationExcludes
 		if recent && covers && p.Gateway != offer.Gateway {
 			return false
 		}
 	}
-	b.add(id, posted{Offer: offer, until: now + claimLife, claim: true})
+	b.add(id, posted{Offer: offer, until: now + reservationLife, reservation: true})
 	return true
 }
 
@@ -137,7 +137,7 @@ func choose(offers []posted, wanted Offer) (gateway string) {
 		case rows > mostRows:
 			mostRows = rows
 			best = []string{p.Gateway}
-		case p.claim: // a newer offer has the same rows, and this one may have been taken
+		case p.reservation: // a newer offer has the same rows, and this one may have been taken
 		case len(best) < choices:
 			best = append(best, p.Gateway)
 		}

@@ -45,22 +45,22 @@ func TestTheBoardIsBounded(t *testing.T) {
 func TestRowsAreClaimedByOneGatewayAtATime(t *testing.T) {
 	var board Board
 	var id stripe.ID
-	claim := func(now time.Duration, gateway string, from, to int) bool {
-		return board.Claim(now, id, Offer{Gateway: gateway, From: from, To: to})
+	reservation := func(now time.Duration, gateway string, from, to int) bool {
+		return board.Reserve(now, id, Offer{Gateway: gateway, From: from, To: to})
 	}
 	board.Post(0, id, Offer{Gateway: "cache", To: 16, Cached: true}) // it may be long gone
 	switch {
-	case !claim(0, "a", 0, 32):
+	case !reservation(0, "a", 0, 32):
 		t.Error("the first gateway was refused")
-	case !claim(0, "a", 16, 32):
+	case !reservation(0, "a", 16, 32):
 		t.Error("its own claim stood in its way")
-	case claim(0, "b", 16, 32):
+	case reservation(0, "b", 16, 32):
 		t.Error("two gateways claimed the same rows")
-	case !claim(0, "b", 16, 48):
+	case !reservation(0, "b", 16, 48):
 		t.Error("other rows were refused")
 	case board.Post(time.Second, id, Offer{Gateway: "c", To: 32}).Gateway != "a":
 		t.Error("a reader was not referred to the claim")
-	case !claim(time.Second, "d", 0, 32):
+	case !reservation(time.Second, "d", 0, 32):
 		t.Error("an old claim stood in the way")
 	}
 }

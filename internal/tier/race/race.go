@@ -50,10 +50,10 @@ type Race struct {
 	awake  Columns
 	broken bool // the bucket has failed
 
-	askedAt  [32]time.Time // by column
-	progress time.Time
-	patience time.Duration
-	late     bool
+	askedAt    [32]time.Time // by column
+	progress   time.Time
+	hedgeDelay time.Duration
+	late       bool
 }
 
 type piece struct {
@@ -70,8 +70,8 @@ type Plan struct {
 	Held   Columns // those that have a holder
 	// Due is when the pieces are wanted. Holders put off a fetch that is not due yet.
 	Due time.Time
-	// Patience is how long instances may deliver nothing before the bucket joins the race.
-	Patience time.Duration
+	// HedgeDelay is how long instances may deliver nothing before the bucket joins the race.
+	HedgeDelay time.Duration
 }
 
 // New starts a race.
@@ -79,16 +79,16 @@ func New(now time.Time, plan Plan) *Race {
 	slack := max(0, plan.Due.Sub(now))
 	return &Race{
 		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held,
-		progress: now, patience: plan.Patience, overdue: overdue + slack/32,
+		progress: now, hedgeDelay: plan.HedgeDelay, overdue: overdue + slack/32,
 	}
 }
 
 // Step returns what to do now.
 func (r *Race) Step(now time.Time) (actions []Action) {
-	if !now.Before(r.progress.Add(r.patience)) {
+	if !now.Before(r.progress.Add(r.hedgeDelay)) {
 		r.late = true
 		r.progress = now
-		r.patience = 2 * r.patience
+		r.hedgeDelay = 2 * r.hedgeDelay
 		actions = append(actions, Action{Kind: Late})
 	}
 	for i := range r.pieces {
@@ -187,7 +187,7 @@ func extend(actions []Action, first, column, piece int) []Action {
 
 // Deadline is when to call Step again if nothing happens.
 func (r *Race) Deadline(now time.Time) time.Time {
-	deadline := r.progress.Add(r.patience)
+	deadline := r.progress.Add(r.hedgeDelay)
 	for column := range r.awake.all() {
 		if t := r.askedAt[column].Add(r.overdue); t.After(now) && t.Before(deadline) {
 			deadline = t

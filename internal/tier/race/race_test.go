@@ -77,7 +77,7 @@ func play(t *testing.T, draw *rand.Rand, need, pieces int, fates []fate, broken 
 			held = held.With(column)
 		}
 	}
-	w.race = New(w.now, Plan{Need: need, Pieces: pieces, Held: held, Patience: 100 * time.Millisecond})
+	w.race = New(w.now, Plan{Need: need, Pieces: pieces, Held: held, HedgeDelay: 100 * time.Millisecond})
 	for limit := w.now.Add(2 * time.Second); ; {
 		for _, a := range w.race.Step(w.now) {
 			w.perform(a)

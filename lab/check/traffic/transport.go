@@ -19,8 +19,8 @@ import (
 	"github.com/aws/smithy-go/middleware"
 )
 
-// patience is how long a client waits without progress before it hangs up.
-const patience = 30 * time.Second
+// hangUpAfter is how long a client waits without progress before it hangs up.
+const hangUpAfter = 30 * time.Second
 
 var (
 	errHung    = errors.New("no progress for 30 s")
@@ -70,7 +70,7 @@ type watchKey struct{}
 
 func startWatch(ctx context.Context) (context.Context, *watch) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	w := &watch{cancel: cancel, since: time.Now(), alarm: time.AfterFunc(patience, func() { cancel(errHung) })}
+	w := &watch{cancel: cancel, since: time.Now(), alarm: time.AfterFunc(hangUpAfter, func() { cancel(errHung) })}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn:      func(httptrace.GotConnInfo) { w.locked(func() { w.connected = true }) },
 		WroteHeaders: func() { w.locked(func() { w.sent = true }) },
@@ -101,7 +101,7 @@ func (w *watch) progress() {
 // restart forgets the wait so far, which was of the client's own making.
 func (w *watch) restart() {
 	w.locked(func() { w.since = time.Now() })
-	w.alarm.Reset(patience)
+	w.alarm.Reset(hangUpAfter)
 }
 
 func (w *watch) stop() {

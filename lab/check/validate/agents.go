@@ -15,7 +15,7 @@ const agentMemory = 256e6
 // Nobody outside can tell which gateway had a write. So it may have been the victim
 // until the agents have had their time to notice the fault, and again while the
 // victim recovers. In between, a write through an agent has no excuse.
-func (w *weather) addForAgents(f history.Fault) {
+func (w *activeFaults) addForAgents(f history.Fault) {
 	recovered := f.Undone + recoveryLimit
 	if len(f.Victims) > 1 {
 		w.gatewayOutage = w.gatewayOutage.with(f.Asked, recovered)
@@ -28,6 +28,6 @@ func (w *weather) addForAgents(f history.Fault) {
 }
 
 // excusesWrite reports whether an agent answered 503 to a write that a faulty gateway may have had.
-func (w *weather) excusesWrite(op *history.Op) bool {
+func (w *activeFaults) excusesWrite(op *history.Op) bool {
 	return op.Agent && !op.Kind.Reads() && op.Status == http.StatusServiceUnavailable && w.writeAtRisk.touch(op)
 }

@@ -11,13 +11,13 @@ import (
 // table holds each request against "What holds, and how soon".
 type table struct {
 	*Verdict
-	weather *weather
+	faults *activeFaults
 	// hotReads has, for each hot key, the whole reads of it in order of their ends.
 	hotReads map[string][]span
 }
 
 func (v *Verdict) checkTable(h *history.History) {
-	t := table{Verdict: v, weather: newWeather(h.Faults), hotReads: map[string][]span{}}
+	t := table{Verdict: v, faults: newActiveFaults(h.Faults), hotReads: map[string][]span{}}
 	for i := range h.Ops {
 		if op := &h.Ops[i]; op.Hot && op.Outcome == history.Done {
 			t.hotReads[op.Key] = append(t.hotReads[op.Key], span{op.Call, op.Return})
@@ -28,7 +28,7 @@ func (v *Verdict) checkTable(h *history.History) {
 	}
 	for i := range h.Ops {
 		op := &h.Ops[i]
-		row := t.weather.row(op)
+		row := t.faults.row(op)
 		v.ByRow[row] = v.ByRow[row].with(op)
 		t.checkAnswer(op, row)
 		t.checkWait(op, row)
@@ -41,7 +41,7 @@ func (v *Verdict) checkTable(h *history.History) {
 
 func (t table) checkAnswer(op *history.Op, row Row) {
 	inMemory := row == NoBucket && op.Hot && t.inMemory(op)
-	if inMemory && t.weather.noBucket.cover(op) {
+	if inMemory && t.faults.noBucket.cover(op) {
 		t.MemoryOnlyReads++
 	}
 	// A client that gave up has had no answer to judge. The others show how long it would have waited.
@@ -56,7 +56,7 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 		if op.Status != http.StatusServiceUnavailable && op.Outcome != history.Broken {
 			t.breach(RuleRefusal, op, string(row))
 		}
-	case t.weather.excusesWrite(op):
+	case t.faults.excusesWrite(op):
 	case row == SlowBucket && !op.Kind.Reads():
 		if op.Code != "SlowDown" {
 			t.breach(RuleSlowDown, op, "")
@@ -71,22 +71,22 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 // inMemory reports whether a hot object had been read, with nothing going
 // wrong since, for long enough before the bucket failed to be in memory.
 func (t table) inMemory(op *history.Op) bool {
-	outage, _ := t.weather.bucketOutage.first(op.Call, op.Return)
+	outage, _ := t.faults.bucketOutage.first(op.Call, op.Return)
 	reads := t.hotReads[op.Key]
 	i := sort.Search(len(reads), func(i int) bool { return reads[i].to > outage.from-rewarmLimit })
 	if i == 0 {
 		return false
 	}
-	_, disturbed := t.weather.disturbed.first(reads[i-1].from, op.Return)
-	_, starved := t.weather.bucketOutage.first(reads[i-1].from+recoveryLimit, outage.from-1)
+	_, disturbed := t.faults.disturbed.first(reads[i-1].from, op.Return)
+	_, starved := t.faults.bucketOutage.first(reads[i-1].from+recoveryLimit, outage.from-1)
 	return !disturbed && !starved
 }
 
 func (t table) checkWait(op *history.Op, row Row) {
-	if op.Stall >= hangLimit && !t.weather.paused[op.Endpoint()].touch(op) {
+	if op.Stall >= hangLimit && !t.faults.paused[op.Endpoint()].touch(op) {
 		t.breach(RuleNoHang, op, string(row))
 	}
-	oneNode := row == OneNode || row == BehindAgent && !t.weather.excusesWrite(op)
+	oneNode := row == OneNode || row == BehindAgent && !t.faults.excusesWrite(op)
 	if oneNode && op.Stall > stallLimit {
 		t.breach(RuleStall, op, fmt.Sprintf("stalled %.2f s", op.Stall.Seconds()))
 	}
@@ -97,16 +97,16 @@ func (t table) checkWait(op *history.Op, row Row) {
 
 // checkRefusal is for what must not succeed.
 func (t table) checkRefusal(op *history.Op, row Row) {
-	if op.Outcome.Succeeded() && t.weather.noMajority.cover(op) {
+	if op.Outcome.Succeeded() && t.faults.noMajority.cover(op) {
 		t.breach(RuleNoMajority, op, "")
 	}
 	if op.Kind.Reads() {
 		return
 	}
-	if op.Outcome == history.Done && t.weather.noBucket.cover(op) {
+	if op.Outcome == history.Done && t.faults.noBucket.cover(op) {
 		t.breach(RuleNoBucket, op, "")
 	}
-	outage, found := t.weather.noBucket.first(op.Call, op.Return)
+	outage, found := t.faults.noBucket.first(op.Call, op.Return)
 	if waited := min(op.Return, outage.to) - max(op.Call, outage.from); found && row == NoBucket && waited > refusalLimit {
 		t.breach(RuleQuickRefusal, op, "")
 	}

@@ -18,9 +18,9 @@ const (
 	hangLimit     = 30 * time.Second
 )
 
-// weather says which rows of the table apply at each moment. What excuses the
+// activeFaults says which rows of the table apply at each moment. What excuses the
 // store is drawn as wide as the fault may have been; what accuses it, as narrow.
-type weather struct {
+type activeFaults struct {
 	memoryFault spans // of instances or the scheduler
 	nodeFault   spans // of a gateway or a member, with the time to recover
 	victim      map[string]spans
@@ -37,8 +37,8 @@ type weather struct {
 	disturbed spans
 }
 
-func newWeather(faults []history.Fault) *weather {
-	w := &weather{victim: map[string]spans{}, paused: map[string]spans{}}
+func newActiveFaults(faults []history.Fault) *activeFaults {
+	w := &activeFaults{victim: map[string]spans{}, paused: map[string]spans{}}
 	// No answer may depend on a clock, so a wrong one excuses nothing.
 	faults = slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return f.Action == labapi.Skew })
 	for i, f := range faults {
@@ -69,7 +69,7 @@ func newWeather(faults []history.Fault) *weather {
 	return w
 }
 
-func (w *weather) addVictims(f history.Fault) {
+func (w *activeFaults) addVictims(f history.Fault) {
 	for _, name := range f.Victims {
 		w.victim[name] = w.victim[name].with(f.Asked, f.Undone+recoveryLimit)
 		if f.Action == labapi.Pause {
@@ -80,7 +80,7 @@ func (w *weather) addVictims(f history.Fault) {
 
 // addMajority notes if two faults, or one given twice, take two of the three
 // members. A member counts as lost until it has had its time to catch up.
-func (w *weather) addMajority(f, other history.Fault) {
+func (w *activeFaults) addMajority(f, other history.Fault) {
 	victims := slices.Concat(f.Victims, other.Victims)
 	slices.Sort(victims)
 	from := max(f.Asked, other.Asked)
@@ -92,7 +92,7 @@ func (w *weather) addMajority(f, other history.Fault) {
 }
 
 // addBacking takes a bucket that fails some requests for one that is now and then unreachable.
-func (w *weather) addBacking(f history.Fault) {
+func (w *activeFaults) addBacking(f history.Fault) {
 	switch f.Action {
 	case history.Lose:
 		return // it excuses nothing while there is a catalog
@@ -127,7 +127,7 @@ func Rows() []Row {
 	return []Row{NoFault, SlowClients, MemoryFault, BehindAgent, OneNode, SlowBucket, NoBucket, NoMajority, NoGateway, Victim}
 }
 
-func (w *weather) row(op *history.Op) Row {
+func (w *activeFaults) row(op *history.Op) Row {
 	switch {
 	case w.victim[op.Endpoint()].touch(op):
 		return Victim

@@ -11,7 +11,7 @@ const (
 
 	// callError is real calls over the model's.
 	callError = 1.1
-	// listsPerSecond are the checks of the log's history and of the charter.
+	// listsPerSecond are the checks of the log's history and of the epoch record.
 	listsPerSecond = 0.8
 	// sweepSecondsPerSegment is how long the collector takes to list the bucket.
 	sweepSecondsPerSegment = 18e-6
