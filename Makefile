@@ -5,20 +5,20 @@ FLAGS ?=
 BIN   ?= bin
 SLOW  ?= 1
 
-STAMP := -X mayfly/internal/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
+STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
 .PHONY: planted dist build up bench peak test tools lint unit simulate e2e clean
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
-	go run ./lab/slowmotion/overlay $(SLOW) $(BIN)/overlay
+	go run ./lab/bench/slowmotion/overlay $(SLOW) $(BIN)/overlay
 endif
 	CGO_ENABLED=0 go build $(if $(filter-out 1,$(SLOW)),-overlay $(BIN)/overlay/overlay.json) -ldflags='$(STAMP)' -o $(BIN)/ ./cmd/... ./lab/cmd/...
 
 up: build ## start a local cluster in the foreground
 	exec $(BIN)/mayfly up --dir $(DIR) $(FLAGS)
 
-# For example: make bench BENCH='storm --duration 30s'. docs/benchmarks.md has the rest.
+# For example: make bench BENCH='storm --duration 30s'. docs/testing/benchmarks.md has the rest.
 bench: build ## start a cluster, measure it against the plain object store, print the ratios
 	$(BIN)/mayfly bench --out results $(BENCH)
 
@@ -47,7 +47,7 @@ lint:
 RACE = go test -race -p $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )) -timeout 15m
 # These run on a fake clock or on none: they take every core, and no delay can fail them.
 # The commit log's simulation is not among them, because under the race detector it takes one core.
-MODELS := ./internal/admission ./internal/commitlog ./internal/pool ./internal/tenure ./lab/bench/load ./lab/daysim
+MODELS := ./internal/datapath/admission ./internal/metadata/commitlog ./internal/fleet/pool ./internal/fleet/ownership ./lab/bench/load ./lab/bench/daysim
 
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build
@@ -55,7 +55,7 @@ unit: build
 	$(RACE) $(MODELS)
 
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
-	go test ./internal/commitlog/simulation
+	go test ./internal/metadata/commitlog/simulation
 
 e2e: build ## real clients against real clusters, one package at a time
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -p 1 -timeout 45m ./test/...

@@ -1,4 +1,4 @@
-# Prometheus rules for Mayfly. docs/operating.md says what to do about each.
+# Prometheus rules for Mayfly. docs/guide/operate.md says what to do about each.
 # Check a change with: promtool test rules deploy/alerts_test.yml
 groups:
   - name: mayfly

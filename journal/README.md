@@ -12,7 +12,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [several-machines](several-machines.md) | Why is one machine not enough? |
 | [baseline](baseline.md) | How fast was the first version that worked? |
 | [first-round-results](first-round-results.md) | How fast was the first round's store on smooth traffic? |
-| [second-round-results](../docs/performance.md) | How fast was the second round's store on pipeline traffic, over loopback? |
+| [second-round-results](second-round-results.md) | How fast was the second round's store on pipeline traffic, over loopback? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
 | [measuring-the-peak](measuring-the-peak.md) | How is the peak measured on one machine, with real links? |
 | [the-peak](the-peak.md) | Why was the tail worse than the bucket's at the peak, and which design cured it? |
@@ -103,5 +103,6 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [review](review.md) | What did reading the code find that the tests had missed? |
 | [third-review](third-review.md) | What was wrong with the fixes for abandoned writes, salvage, the leader and strangers? |
 | [fourth-review](fourth-review.md) | What was wrong with blocks and turns? |
+| [layout](layout.md) | Where did each package and each word of the earlier entries go? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |

@@ -20,7 +20,7 @@ Four things make this hard to mend.
 
 Before each commit the gateway reads the log's position, and then asks the agent whether it is still waiting. The command carries that position.
 A write that is sent after the agent gave up reads a position at least as high. The catalog keeps, for each key, the highest position at which a write
-began, and a command whose position is not above it has been *overtaken*. It does nothing. [`catalog/fence.go`](../internal/catalog/fence.go) has the
+began, and a command whose position is not above it has been *overtaken*. It does nothing. [`catalog/fence.go`](../internal/metadata/catalog/fence.go) has the
 argument and an example. No clock takes part, and no closed socket: without the agent's reply there is no commit.
 
 An overtaken write may only have been concurrent, and must then succeed. It is sent again with a new position, if the agent says again that it is waiting.

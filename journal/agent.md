@@ -9,7 +9,7 @@ the rest. Without it, three things are left to the client, and unmodified client
 - **Ranges that go to different gateways** each wake the same instances. In the simulated day that [doubled the invocations](fewer-invocations.md).
 - **A gateway that dies breaks its downloads**, and one that is paused holds its clients until their own timeouts.
 
-[docs/agent.md](../docs/agent.md) says what was built. This entry says why, and what it measured.
+[docs/guide/agent.md](../docs/guide/agent.md) says what was built. This entry says why, and what it measured.
 
 ## Decisions
 

@@ -65,7 +65,7 @@ But they served only 320 to 342 requests a second, and their longest stalls were
 
 ## What it costs
 
-The longest wait of a commit, simulated (`go test ./internal/commitlog/simulation -v -run 'AFaultOf|Starved|Outside'`). The new figures are the worst of four elections.
+The longest wait of a commit, simulated (`go test ./internal/metadata/commitlog/simulation -v -run 'AFaultOf|Starved|Outside'`). The new figures are the worst of four elections.
 
 | | old | new |
 | --- | --- | --- |

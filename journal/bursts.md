@@ -8,7 +8,7 @@ on one. The fleet starts empty, has at most 200 instances, and loses four of the
 ## The problem
 
 On pipeline traffic in ten ranges, the first round's store had a tail no better than the bare bucket's. Four causes were suspected and none
-proven. So the first change was [a trace](../internal/trace/trace.go), which charges each moment that a read stands still to one phase. In one short run
+proven. So the first change was [a trace](../internal/datapath/trace/trace.go), which charges each moment that a read stands still to one phase. In one short run
 on a shared machine, with two gateways, the slowest reads of 10 to 64 MB were these:
 
 | read | took | where it went | cause |
@@ -25,8 +25,8 @@ Waking, which the first round had worked hardest on, took 10 to 25 ms in nearly 
 - **A shard that starts from nothing waits for its width.** A placement used to go ahead as soon as one stripe's worth of instances was up.
   It now waits for those that are starting, if they would widen the choice by a third. The first writes pay up to one cold start.
 - **An object's chunks go to distinct instances** for as long as there are any, also when several objects are written at once
-  ([`pool/deal.go`](../internal/pool/deal.go)). It was timed by itself only [later](what-earns-its-place.md). A unit test shows the spread.
-- **Every fetch is due at some time** ([`tier/due.go`](../internal/tier/due.go)), and both queues serve the earliest first: the gateway's lane, and
+  ([`pool/deal.go`](../internal/fleet/pool/deal.go)). It was timed by itself only [later](what-earns-its-place.md). A unit test shows the spread.
+- **Every fetch is due at some time** ([`datapath/due.go`](../internal/datapath/due.go)), and both queues serve the earliest first: the gateway's lane, and
   the instance's link. The lane now also takes the ranges of a large download, which used to pass it because each is short.
 - **Gateways share fetches**, and ranges are widened to whole pieces so that they can. That has [its own entry](sharing-between-gateways.md). It
   replaced the special case by which ranges of a cold stripe borrowed from one fetch.
@@ -79,7 +79,7 @@ share would be elsewhere, but that has not been measured at this rate.
 ## Wrong guesses
 
 - That gains on this entry's own generator would carry over to the benchmark's scatter, whose bursts are two to three times as large. They did for the
-  shared file, and [did not for the scatter's tail](../docs/performance.md#the-final-commit-on-a-calm-host). That row should have been the judge from the start.
+  shared file, and [did not for the scatter's tail](second-round-results.md#the-final-commit-on-a-calm-host). That row should have been the judge from the start.
 - That the fleet was too narrow. It was narrow only for the first quarter of a second, but what was placed then stayed there.
 - That the cure was one estimate of each source's arrival time. The queues were at the holders, where no gateway can see them, and ordering
   them there was simpler than predicting them. The bucket needs 45 to 100 ms, so asking it seldom shortens a wait of 100.

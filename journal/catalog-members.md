@@ -22,7 +22,7 @@ Only the last was built. The others fell on paper.
 
 One restart means: remove the dead identity, join as a learner, catch up, be promoted. This needs no bucket. Two
 restarts mean a new *epoch*: an empty etcd, filled from the bucket's checkpoint and log. The argument that an old
-epoch can never answer after a new one opens `internal/member/member.go`. It counts on there being three members,
+epoch can never answer after a new one opens `internal/metadata/etcdnode/member.go`. It counts on there being three members,
 so five are refused.
 
 It has two side benefits. Kill, wipe and rollback are one case. And since nobody reads the disk again, etcd runs
@@ -50,19 +50,19 @@ fault held for 8 s. One run.
 | two or three killed, wiped or rolled back | 6 | | 6.0 s | 3.6 to 5.7 s |
 
 A member rejoins a small catalog in 0.2 to 1.2 s. With 2 million keys (550 MB) it took 6.4, 7.1 and 8.0 s, and
-stalled writes for 31 ms at most (`go test ./internal/member -run LargeCatalog -keys 2000000 -rounds 3 -v`).
+stalled writes for 31 ms at most (`go test ./internal/metadata/etcdnode -run LargeCatalog -keys 2000000 -rounds 3 -v`).
 Rejoining with 10 million was not measured.
 
 Random kills, pauses, cuts and bucket outages, overlapping and about 0.4 s apart, in 60 bursts
-(`go test ./internal/member -run Random -rounds 10 -seed N -v`, N from 2 to 7): no stale or lost value, and service
+(`go test ./internal/metadata/etcdnode -run Random -rounds 10 -seed N -v`, N from 2 to 7): no stale or lost value, and service
 1.3 s at most after the last undoing. These members have no log to replay.
 
 **The client.** The longest gap between two writes of one writer, with a fault held for about a second
-(`go test ./internal/member -run OneFault -rounds 10 -v`):
+(`go test ./internal/metadata/etcdnode -run OneFault -rounds 10 -v`):
 
 | | leader | follower |
 | --- | --- | --- |
-| `internal/etcdclient`, no deadline; 30 trials of each | 0.59 to 1.15 s | 127 ms at most |
+| `internal/cluster/etcdclient`, no deadline; 30 trials of each | 0.59 to 1.15 s | 127 ms at most |
 | etcd's client with a deadline of 700 ms, put in its place in `load_test.go`; 9 trials of each | 0.69 to 1.44 s | 0.7 to 1.5 s if paused or cut |
 
 etcd's client also goes on sending a third of its calls to the silent member for as long as the fault lasts. Ours

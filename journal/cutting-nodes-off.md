@@ -25,7 +25,7 @@ privilege there are no filters, and their tests are skipped.
 Each internal listener gets a TCP relay inside `mayfly up`, and nodes advertise the relay's address. During a cut the
 relay holds bytes and ends of stream. The object server needs none: it holds a source's connections by itself.
 
-Cost while nothing is cut, on one connection (`go test ./lab/partition -run '^$' -bench . -count 3`, as root, on a
+Cost while nothing is cut, on one connection (`go test ./lab/cluster/partition -run '^$' -bench . -count 3`, as root, on a
 32-core machine that was busy with other work, so only the ratios mean much):
 
 | | round trip | 1 MiB messages |

@@ -1,6 +1,6 @@
 # What encryption costs a read, and who pays
 
-**Problem.** [docs/deploy.md](../docs/deploy.md) turns TLS on, and the benchmarks did not. With `--tls --https`, one stream of
+**Problem.** [docs/guide/deploy.md](../docs/guide/deploy.md) turns TLS on, and the benchmarks did not. With `--tls --https`, one stream of
 100 MB took twice as long, and the bill rose by a sixth. The goal was 1.25 times the plain figures: directly in ten ranges, and in
 one stream through an agent.
 
@@ -29,10 +29,10 @@ These are single short runs on a shared machine, of 100 MB reads from 200 warm i
 | **records in batches of 256 KiB (kept)** | 88 | 47 | 1.87 | 2.41 | 0.69 |
 | batches, and one wake-up for each reply | 91 | 50 | 1.84 | 2.42 | 0.66 |
 
-- **Batches** are [`bulktls`](../internal/network/bulktls/bulktls.go). It lies under `crypto/tls`, so the cryptography is still the
+- **Batches** are [`bulktls`](../internal/cluster/network/bulktls/bulktls.go). It lies under `crypto/tls`, so the cryptography is still the
   standard library's. It costs one more copy, and up to 256 KiB for each write under way. Batches of 64, 128, 256 and 512 KiB gave 1.7, 1.5,
   1.5 and 1.2 to 1.6 GB/s on one flow, against 1.4 without, in a noisy benchmark that its reader limits
-  (`go test -bench . ./internal/network/bulktls`). That does not choose between them, so we took the size of an agent's frame.
+  (`go test -bench . ./internal/cluster/network/bulktls`). That does not choose between them, so we took the size of an agent's frame.
 - **One wake-up for each reply.** On plain links a gateway sets `SO_RCVLOWAT`, and sleeps until a whole reply has come. We expected the
   same to pay under TLS, and built it. It changed nothing, probably because the lab's card already delivers 128 KiB at a time. It was
   dropped, but may be worth trying again on a real network.

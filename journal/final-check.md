@@ -90,7 +90,7 @@ With this seed, a cache and `--settings`, the slow bucket's 70 % has no slack. T
 The soak [above](#after-the-lookahead) is the first after that removal (c12c401). A short run had passed, without `backlog`: seed 906177580, `--duration 200s --settings`, a cache,
 148,445 operations. A reviewer's (`--seed 875279586 --duration 90s`) was ended by a time limit before its audit, and so **failed**; it reported no wrong answer. Run to its end by the author, it passed.
 
-None of this shows the 3 s on gateways that are short of CPU. There [it is missed](../docs/scaling.md#faults-between-machines), even with no fault.
+None of this shows the 3 s on gateways that are short of CPU. There [it is missed](../docs/guide/scaling.md#faults-between-machines), even with no fault.
 
 ## The second round
 
@@ -174,8 +174,8 @@ reading, and too few operations and faults.
 
 ## The promises
 
-The fresh list had all that [docs/promises.md](../docs/promises.md) had, and more from the documents on S3, security,
-the catalog and operating. Those are added there, with their tests, and so is [what has no test](../docs/promises.md#not-tested).
+The fresh list had all that [docs/design/promises.md](../docs/design/promises.md) had, and more from the documents on S3, security,
+the catalog and operating. Those are added there, with their tests, and so is [what has no test](../docs/design/promises.md#not-tested).
 One document was wrong: presigned URLs given to instances last 20 minutes, not five.
 
 ## The checker

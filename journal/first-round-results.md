@@ -1,9 +1,9 @@
-*These are the first round's results, as they stood at `e720583` on 2027-01-05. [docs/performance.md](../docs/performance.md) has the present ones.*
+*These are the first round's results, as they stood at `e720583` on 2027-01-05. [journal/second-round-results.md](second-round-results.md) has the present ones.*
 
 # Performance
 
 Every figure is from the stand-ins on one 32-core virtual machine, with every byte checked. None is from AWS. Waits are in
-ms. [benchmarks.md](../docs/benchmarks.md) describes the scenarios, [failures.md](../docs/failures.md) has the three named failures, and
+ms. [benchmarks.md](../docs/testing/benchmarks.md) describes the scenarios, [failures.md](../docs/testing/failures.md) has the three named failures, and
 the journal has the way here: [the read path](read-path.md), and [what comes before it](before-the-first-byte.md).
 
 ## The main job

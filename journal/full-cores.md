@@ -43,7 +43,7 @@ These runs are too few to show that the two together beat the line alone. I kept
 a crowd of readers. Holding back long reads gained nothing, and they are the main job.
 
 With the busy loops, a gateway has about half its cores, and **the 3 s are still missed**. So they were
-[under faults on a third set of machines](../docs/scaling.md#faults-between-machines), which could serve only two thirds of the requests: up to 5.0 s.
+[under faults on a third set of machines](../docs/guide/scaling.md#faults-between-machines), which could serve only two thirds of the requests: up to 5.0 s.
 
 | not built | because |
 | --- | --- |
@@ -72,7 +72,7 @@ The fault check then failed, on a host that took 60 % of the processors: `mayfly
 gateways for 3.5 s, once. An appender whose pings had been slow was allowed 2 s of silence, and the commits before and after took 0.7 s each.
 Those 2 s date from when a rival undid the appender's work. Since [the relay](rival-appenders.md) it does not, so silence now gets 1.2 s at most.
 
-| simulated (`go test ./internal/commitlog/simulation -v -run 'Starved\|SlowAppender'`) | 2 s | **1.2 s** | and every waiting commit told of the verdict at once |
+| simulated (`go test ./internal/metadata/commitlog/simulation -v -run 'Starved\|SlowAppender'`) | 2 s | **1.2 s** | and every waiting commit told of the verdict at once |
 | --- | --- | --- | --- |
 | longest stall when a starved appender stops, s | 3.4 to 3.6 | 2.4 to 2.8 | 2.6 to 2.9 |
 | commits failed behind one that is only slow | 0 | 0 | 0 |

@@ -58,7 +58,7 @@ A sweep or lifecycle pass that runs for more than 10 s rests twenty times the ex
 and `fsck` itself. The collector holds itself to 2,000 segments a second, to fit beside the writes in one prefix's
 limit; the sustained rate was not measured apart from this. Nor was a sweep of a large bucket.
 
-Each of these was planted, and turned `go test ./internal/garbage` red: no second look at the catalog; no
+Each of these was planted, and turned `go test ./internal/metadata/gc` red: no second look at the catalog; no
 condemnation; ignoring what gateways have in use; an unconditional expiry.
 
 ## Known limits

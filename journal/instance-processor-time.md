@@ -44,7 +44,7 @@ The changes of a tenth are in the medians. The waits and the calls cannot be tol
 ## What gained: sockets that leave the runtime alone
 
 The standard library announces each read and write as a call that might block, which wakes the monitor thread.
-[Package `nonblock`](../internal/network/nonblock/nonblock.go) makes the same calls unannounced. Gateways use it for clients, peers, instances,
+[Package `nonblock`](../internal/cluster/network/nonblock/nonblock.go) makes the same calls unannounced. Gateways use it for clients, peers, instances,
 the bucket and Lambda, catalog members for their own sockets, and instances for gateways and the Runtime API. By itself, on `cli` and 8 cores:
 
 | | gateways | instances |

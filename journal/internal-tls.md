@@ -37,6 +37,6 @@ and 0.6 to instances (19 %). Its effect on the wait is within this machine's noi
 rounds, by 12 to 63 ms at the median: one core at each end encrypts a whole stream, and here had to wait for its turn.
 [encryption-cost.md](encryption-cost.md) has the waits on a quiet machine, and what was done about them.
 
-A call between gateways took 370 µs plain and 362 µs with TLS (`go test -bench . ./internal/peer`, one run, same machine).
+A call between gateways took 370 µs plain and 362 µs with TLS (`go test -bench . ./internal/cluster/rpc`, one run, same machine).
 
 It stays off in `mayfly up`, where every link is on loopback.

@@ -50,7 +50,7 @@ e720583 is kept in `catalog/testdata`, and must give the same records, byte for 
 The store may not know that it is in the lab, so it has no flag for a wrong clock. Linux has no wall clock for one process, and
 Go programs do not use the C library's, so `faketime` cannot help. A second build with a changed `time` package would
 compile every dependency again, and could not step a clock while it runs. So the lab changes one constant in the running process's `time.Now`,
-as a debugger would (`lab/process/clock.go`). That works on linux/amd64 only, and says so elsewhere.
+as a debugger would (`lab/cluster/process/clock.go`). That works on linux/amd64 only, and says so elsewhere.
 
 `mayfly check --clocks` records a 304 as a read that found the client's cached version, so the ordinary search for a linearization judges it.
 

@@ -10,7 +10,7 @@ At the peak the log makes 100 PUTs a second, for $1.80 an hour.
 
 ## The options
 
-Simulated, by `go test ./internal/commitlog/simulation -v -run SlowRequest`. Each rival is an edit of one or two lines in `commitlog/hedge.go`, and none was committed.
+Simulated, by `go test ./internal/metadata/commitlog/simulation -v -run SlowRequest`. Each rival is an edit of one or two lines in `commitlog/hedge.go`, and none was committed.
 Times are in ms, and each cell is for 5, 50, 150 and 1,000 commits a second.
 
 | the second try is sent | p50 | p99 | p99, 1 % slow | PUTs a second |

@@ -1,7 +1,7 @@
 # Measuring the peak
 
 Every earlier figure was taken over loopback or from the simulated day, and neither limits a gateway's link. With links, the p99 of small
-reads turned out to be several times the bare bucket's. `mayfly-lab peak` makes that repeatable. [The guide](../docs/benchmarks.md#the-peak) has the method and the figures.
+reads turned out to be several times the bare bucket's. `mayfly-lab peak` makes that repeatable. [The guide](../docs/testing/benchmarks.md#the-peak) has the method and the figures.
 
 | question | choice | why not the other |
 | --- | --- | --- |

@@ -19,7 +19,7 @@ These were weighed by arithmetic. Only the last was built.
 | **one log, indexed by etcd** | one order for everything; at most 100 writes a second, $1.80 an hour | one appender at a time; the log needs checkpoints |
 
 The log carries only metadata, so at 1,000 commits a second an entry holds about ten commands of a
-possible thousand. [docs/format.md](../docs/format.md) has the rules.
+possible thousand. [docs/design/format.md](../docs/design/format.md) has the rules.
 
 ## One entry at a time, or a pipeline
 
@@ -28,7 +28,7 @@ request and the whole of another. The pipelined one sends an entry every 10 ms, 
 the one before; if that one is lost, those after it are void. Both are the same code, at
 `Config.Depth` 1 and 12. On the simulation's clock (bucket 30 to 80 ms, catalog write 2 to 8 ms):
 
-    go test ./internal/commitlog/simulation -v -run OneTrip
+    go test ./internal/metadata/commitlog/simulation -v -run OneTrip
 
 | commits a second | one at a time, p50 / p99 | pipelined, p50 / p99 |
 | --- | --- | --- |

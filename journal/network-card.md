@@ -7,7 +7,7 @@ cost next to nothing, or the profile measures the lab.
 **Options.** A relay in the scheduler, through which every instance socket passes; or a card inside the instance's
 process, handed to the function as its dialer.
 
-`go test -run xxx -bench Chunk -count 5 ./lab/sandbox` fetches 1 MiB at a time over loopback, with no cap. Its relay
+`go test -run xxx -bench Chunk -count 5 ./lab/fakelambda/sandbox` fetches 1 MiB at a time over loopback, with no cap. Its relay
 only splices, which is the least that a relay could do. Medians and ranges, on a shared 32-core machine, 2027-01-04:
 
 | path | µs per MiB | range | CPU µs per MiB |
@@ -25,11 +25,11 @@ differ only in the dialer), and the cap binds only a function that uses the dial
 absorb a timer up to 2.6 ms late. `rate.Limiter` was not used because it reserves ahead: reservations that fell due
 during a freeze would leave together at the thaw, beyond the burst. `TCP_NOTSENT_LOWAT` keeps the kernel from queueing
 megabytes that it would send during a freeze. Measured from outside, over 10 s
-(`go test -run xxx -bench Send -benchtime 10s ./lab/scheduler`): 74.96 MB/s in `aws`, 2,581 MB/s in `brief`.
+(`go test -run xxx -bench Send -benchtime 10s ./lab/fakelambda`): 74.96 MB/s in `aws`, 2,581 MB/s in `brief`.
 
 ## The scheduler itself
 
-`go test -run xxx -bench 'Invoke' ./lab/scheduler`, one function that does nothing, through the AWS SDK:
+`go test -run xxx -bench 'Invoke' ./lab/fakelambda`, one function that does nothing, through the AWS SDK:
 
 | | mean | p50 | p99 | billed |
 | --- | --- | --- | --- | --- |
@@ -42,7 +42,7 @@ So the stand-in is about 2 ms harsher than its model. **A wrong guess:** that Go
 timer (commit f36c60d) gained under 0.3 ms and was removed. The rest is unexplained; waking three idle processes on a
 virtual machine is the suspect. It is not subtracted from the delay, since on a faster machine that would be kind.
 
-`go test -run xxx -bench Fleet -benchtime 5x ./lab/scheduler` holds 5,000 instances and calls them 3,000 times a second
+`go test -run xxx -bench Fleet -benchtime 5x ./lab/fakelambda` holds 5,000 instances and calls them 3,000 times a second
 in `brief`. One run each, with other work on the machine:
 
 | scheduler's `GOMAXPROCS` | cores used | p50 | p99 | billed a call | descriptors | instances' threads |

@@ -22,7 +22,7 @@ the guess at an older etcd's quota, and heads without a store's tag. `mayfly fsc
 
 ## Moving a store
 
-The operator stops the gateways and the etcd, and [starts members on the same bucket](../docs/catalog.md#moving-from-an-outside-etcd). Such an etcd cannot show that it is stopped,
+The operator stops the gateways and the etcd, and [starts members on the same bucket](../docs/guide/catalog.md#moving-from-an-outside-etcd). Such an etcd cannot show that it is stopped,
 so the members ask for `--old-catalog-stopped`.
 
 I tried it with the programs of 662a557 and a plain etcd 3.7. They wrote five objects, a checkpoint and a delete. Without the flag a new member exited, and named the outside etcd.

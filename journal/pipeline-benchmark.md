@@ -5,7 +5,7 @@ gained little in ten ranges, and was sometimes slower than with no instances at 
 because its reads arrived one by one. It wrote in single PUTs, and it wrote 10 GB before it began to measure, so the fleet was
 always wide. And the lab did not hold a function to its 10 calls a second.
 
-`mayfly bench` now plays pipelines by default. [docs/benchmarks.md](../docs/benchmarks.md#pipelines) describes the traffic, and has
+`mayfly bench` now plays pipelines by default. [docs/testing/benchmarks.md](../docs/testing/benchmarks.md#pipelines) describes the traffic, and has
 the first round's figures in full. This entry is about the choices.
 
 ## Choices

@@ -4,7 +4,7 @@
 
 The first stand-in for Lambda was kinder than AWS's own documents in four ways. It let a function be called without
 limit, discarded a copy that exited, never lost a flow silently, and never let a function go inactive. `d6147a2` corrects
-all four, and adds the profile `rough` ([docs/lab.md](../docs/lab.md#the-stand-ins)). Three tests on a real cluster under
+all four, and adds the profile `rough` ([docs/testing/lab.md](../docs/testing/lab.md#the-stand-ins)). Three tests on a real cluster under
 `rough` then failed. One run each, with the store of `d6147a2` and with the fixes below:
 
     go test ./test -run 'ReadMoreOften|FlowsVanishing|NoFalseDeaths' -v
@@ -55,7 +55,7 @@ gateway cache (`--mix 10MB=1 --hot 10MB --write-rate 0 --streams 1`), where the 
 A threshold of 40 ms seldom starts, because a sleeping instance's gaps include the wait for the other holders. One of 80 ms
 starts, but has no bound: at Larkspur's peak an instance is wanted about nine times a second, which is close to it. The
 credit is that bound. It gives up the gain at 20 random reads a second, which had cost five times the bill.
-[`function/demand.go`](../internal/function/demand.go) states the rule.
+[`function/demand.go`](../internal/fleet/function/demand.go) states the rule.
 
 **What it costs.** Under `rough` the rule adds a fifth to the bill of `peak`, for no gain that those runs can show. With the
 same load on 48 instances it added a quarter (23.9 to 30.3), and took 9 to 25 ms off the medians. The retries are free, but
@@ -67,7 +67,7 @@ would save them, but a frozen instance can tell nobody, and telling all gateways
 
 A copy that exits is reset, so exiting only made the next call that landed on it as slow as a cold start, and two such
 calls in a row passed for a death. Now the other copy says who it is, and the gateway invokes again. Death takes one miss
-after a closed socket, or twelve in a row. [`link/copies.go`](../internal/link/copies.go) explains it.
+after a closed socket, or twelve in a row. [`link/copies.go`](../internal/fleet/link/copies.go) explains it.
 
 - A flat twelve was the first version. The pool's test of random histories then found a slot with five copies, which was given
   up for dead in about one probe of fifteen. It is now twelve for each other copy seen.
@@ -76,7 +76,7 @@ after a closed socket, or twelve in a row. [`link/copies.go`](../internal/link/c
 - Trusting a copy that says "I was started by this very call" would be quicker. It was not built, because Lambda also starts
   copies beside a live one: that is where duplicates come from.
 - Every call that lands on a duplicate keeps it warm, so they would pile up. The owner therefore rests the slot
-  ([`pool/duplicates.go`](../internal/pool/duplicates.go)), one slot in sixteen at a time. A pool whose floor is its cap
+  ([`pool/duplicates.go`](../internal/fleet/pool/duplicates.go)), one slot in sixteen at a time. A pool whose floor is its cap
   rests none. Updating the function would also remove both copies, but gateways have no right to the control plane.
 
 ## Flows that vanish

@@ -31,7 +31,7 @@ Only the last was built. Every appender can reach the catalog, or it could not a
 running posts its commands there, and looks for their receipts. It races again only when the log stands still. Nothing
 new decides an answer: a posted command is a forwarded one by another road, and its id makes repeats harmless.
 
-Simulated, with one gateway of three cut from the others (`go test ./internal/commitlog/simulation -v -run Rival`):
+Simulated, with one gateway of three cut from the others (`go test ./internal/metadata/commitlog/simulation -v -run Rival`):
 
 | commits a second | 30 | 60 | 150 | 500 | 60, the winner's catalog slow |
 | --- | --- | --- | --- | --- | --- |
@@ -43,7 +43,7 @@ With all three cut from each other, the longest is 0.95 s. Two tests whose limit
 have their first limits back, 2 and 3 s.
 
 On separate machines, the one-way cut that took 3.1 s now stalls healthy gateways for 1.8, unless
-[the appender is overloaded](../docs/scaling.md#faults-between-machines).
+[the appender is overloaded](../docs/guide/scaling.md#faults-between-machines).
 
 ## What had to be thought about
 

@@ -17,7 +17,7 @@ versitygw and other imitations record of it.
 
 Of versitygw's 159 other tests, 16 need its admin program and 14 a bucket with Object Lock. The rest mostly want its own
 ways (keys as file names, access keys as owners, exact messages, one error before another), a feature that we refuse,
-or a difference that docs/s3-compatibility.md lists. Some are small misses of ours: `?uploads` on a key is 501 and not
+or a difference that docs/guide/s3-compatibility.md lists. Some are small misses of ours: `?uploads` on a key is 501 and not
 400, and a few malformed ACLs and chunks are refused with another code than Amazon's.
 
 ## The choice

@@ -25,7 +25,7 @@ The cause is the same in all three. The log holds requests and not outcomes, and
 
 ## The rules
 
-[`catalog/salvage_judge.go`](../internal/catalog/salvage_judge.go) has them. After a loss:
+[`catalog/salvage_judge.go`](../internal/metadata/catalog/salvage_judge.go) has them. After a loss:
 
 - A PUT's condition held if its writer checked it after the loss and nothing has touched the key since.
 - A copy or a change of ACL that names a stamp means the version that its sender had just read.

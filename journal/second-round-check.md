@@ -11,7 +11,7 @@ The first pass also found a bug in the agent, which is fixed. [The failures](#th
 ## The promises, and the runs that cover them
 
 The list comes from the customer's requirements, the README and `docs/`. The numbers name runs of [the final pass](#the-final-pass).
-[docs/promises.md](../docs/promises.md) gives each promise's rule, and the tests of what no client can see.
+[docs/design/promises.md](../docs/design/promises.md) gives each promise's rule, and the tests of what no client can see.
 
 | promise | runs | result |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Why this needs several machines
 
-This entry is arithmetic. The measurements are in [docs/scaling.md](../docs/scaling.md).
+This entry is arithmetic. The measurements are in [docs/guide/scaling.md](../docs/guide/scaling.md).
 
 ## The problem
 

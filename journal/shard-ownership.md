@@ -61,13 +61,13 @@ The two seconds are the roster's lease. Until then reads of that shard come from
 
 ## Simulated
 
-`go test ./internal/tenure -v` runs the real `tenure.Table` and `pool.Pool` on two to four gateways, for
+`go test ./internal/fleet/ownership -v` runs the real `ownership.Table` and `pool.Pool` on two to four gateways, for
 10,000 seeds in 10 CPU-seconds: crashes, restarts, pauses, cuts, drains, a catalog that is down or
 rebuilt, lost and late messages, dead and duplicated instances. It checks that no generation has two
 issuers, that a deposed owner is never confirmed, that ownership comes to rest, even and agreed, and that
 no stripe leaves memory unless an instance or the catalog's record died. One run saw 26,000 takeovers,
 40,000 handovers, 3,300 swaps whose reply was lost and 20,000 calls by a stale owner. Three planted flaws
-are each caught. The etcd, peer and hub calls of package `keeper` are modelled there, not run; they have
+are each caught. The etcd, peer and hub calls of package `directory` are modelled there, not run; they have
 their own tests against a real member.
 
 ## Bugs that the simulations found

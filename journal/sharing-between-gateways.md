@@ -18,7 +18,7 @@ gateways, files of 10 to 64 MB took 136 at the median and 190 at p99, and the tr
 | Give each stripe a home gateway, by hashing | Not built. Every read would take the extra hop, also when nobody shares it. |
 | **Let the shard's owner refer a gateway to one that asked just before** | Built. A read that nobody shares pays nothing, because the question to the owner was asked anyway. |
 
-[`tier/share.go`](../internal/tier/share.go) has the protocol. A gateway passes on only what it has or is already fetching, so with
+[`datapath/share.go`](../internal/datapath/share.go) has the protocol. A gateway passes on only what it has or is already fetching, so with
 `--gateway-cache 0` it keeps nothing between requests. With a cache, what it writes goes there too and is offered for a minute, which makes the
 writer's gateway one more holder.
 

@@ -1,6 +1,6 @@
 # Larkspur's day, simulated
 
-No machine here holds 3 TB. `lab/daysim` runs the product's own `pool.Pool`, 40 shards of it, against models of
+No machine here holds 3 TB. `lab/bench/daysim` runs the product's own `pool.Pool`, 40 shards of it, against models of
 the platform, the bucket and the gateways. Every figure is **simulated** unless it says otherwise.
 
 **The waits below are withdrawn.** The model's gateways have no limit on their links, and [real ones do](measuring-the-peak.md). The day no longer prints waits.

@@ -22,10 +22,10 @@ Only the last was built. The others fell to arithmetic, so their figures are est
 
 ## What is there now
 
-`internal/spool` is a buffer on a file that has no name. It has a checksum for each block, since an upload is hashed before it
+`internal/datapath/spool` is a buffer on a file that has no name. It has a checksum for each block, since an upload is hashed before it
 gets there and a download is verified before it gets there.
 
-**Readers** (`tier/deliver.go`). A client that takes more than 250 ms (`slowAfter`) over a piece is slow. If over half the memory is in use,
+**Readers** (`datapath/deliver.go`). A client that takes more than 250 ms (`slowAfter`) over a piece is slow. If over half the memory is in use,
 one stripe of its window goes to the disk and the rest is dropped. Three details matter:
 
 - A write that has begun cannot be taken back, and a deadline would break a TLS connection. So pieces are written straight from
@@ -36,7 +36,7 @@ one stripe of its window goes to the disk and the rest is dropped. Three details
 
 A reader is now dropped after 5 minutes without progress, not 30 s, because TCP shows none until the client has taken about 64 kB.
 
-**Writers** (`admission/slow.go`, `tier/receive.go`). A stripe that takes more than 500 ms (`receiveLimit`) to arrive moves to the disk as soon
+**Writers** (`admission/slow.go`, `datapath/receive.go`). A stripe that takes more than 500 ms (`receiveLimit`) to arrive moves to the disk as soon
 as anyone waits for memory. While there is a crowd of such stripes, one that would have to wait starts on the disk. Stripes that were
 late, and the first stripes of longer writes, then go to the back of the line. This replaced the rule that a pause gives back unfilled memory.
 
@@ -78,7 +78,7 @@ soft limit lies. Two old results flatter the old store. It refused a third of th
 | | the same with `--memory-limit=1GB` | 0.27 s | 4.88 s |
 | the limit on sockets | GET at 50 kB/s; longest request | 0.58 s | 1.40 s |
 | | the same with `--memory-limit=1GB` | 0.37 s | 1.28 s |
-| starting on the disk | a write behind 1,000 stalled stripes, in `go test ./internal/admission -run SendersThatStop` | under 1.5 s | 19.2 s |
+| starting on the disk | a write behind 1,000 stalled stripes, in `go test ./internal/datapath/admission -run SendersThatStop` | under 1.5 s | 19.2 s |
 | | PUT at 50 kB/s; longest stall | 0.35 s | 0.62 s |
 
 **Fast clients.** 719d54e and 52bb3b9 alternately, three short runs each on a shared machine that was not wholly idle, with

@@ -2,7 +2,7 @@
 
     bin/mayfly check --seed 3 --duration 30m --idle --min-ops 1000000 --min-faults 1000
 
-[docs/promises.md](../docs/promises.md) says what that does. All runs here were on one 32-core machine that was busy
+[docs/design/promises.md](../docs/design/promises.md) says what that does. All runs here were on one 32-core machine that was busy
 with builds and benchmarks throughout, at load averages of 50 to 500.
 
 ## Results
@@ -45,13 +45,13 @@ No run has shown a wrong byte, a stale read, a lost write, a revived delete, or 
    stalled for 3.3 to 5.6 s (load 78). Interrupting the rival with a void entry (96dd40c) was enough on the simulation's
    clock, but not on a busy machine: stalls of 6.2 s, and four writes refused (load 139). Fixed in 4be353a, which pings
    a slow appender before replacing it; the longest stall in the same episodes fell to 1.4 s (load up to 137).
-   Held by the two `TestAnElection…` tests of `internal/commitlog/simulation`.
+   Held by the two `TestAnElection…` tests of `internal/metadata/commitlog/simulation`.
 2. **Only 67 % of a slow bucket's bandwidth became acknowledged writes.**
    `mayfly check --seed 5 --duration 1s --only backlog` (load 181 to 220). Of 40 MB/s, 26.7 were acknowledged, 4.1 went
    to reads, 3.8 to writes whose condition had turned false while they queued, and 4.6 to writes unfinished at the end.
    With admission rewritten (9131e6a) it is 89 % (load up to 268). That run read next to nothing from the bucket, so
    not all of the gain is the rewrite's.
-3. **Nothing tested the generation on a reply.** With that check removed every test of `internal/link` still passed,
+3. **Nothing tested the generation on a reply.** With that check removed every test of `internal/fleet/link` still passed,
    since a retired copy's socket is closed anyway. The code was right;
    `TestAChunkIsRefusedIfItsGenerationIsSupersededOnTheWay` now holds it.
 4. **One hung upload had a gateway refuse half its writes for 25 s after the bucket was well again.** The second soak,

@@ -47,7 +47,7 @@ upgraded, old and new ones refuse each other's tickets.
 
 **Tiny headers** took a gateway to 3.5 GB and an agent to 600 MB, because `net/http` limits a head's bytes but not its lines, and each line becomes an
 entry of a map. **Idle connections** shut an agent, because a full listener refused every newcomer. Both servers had their own copy of that listener.
-They now share [`connlimit`](../internal/network/connlimit/connlimit.go), which counts a head's lines and closes the longest idle connection to make room.
+They now share [`connlimit`](../internal/cluster/network/connlimit/connlimit.go), which counts a head's lines and closes the longest idle connection to make room.
 A lower limit on bytes alone would not do, since S3's own 8 KiB hold 2,000 tiny headers. A shorter timeout would only make the attacker dial faster.
 
 With the lines limited, other shapes of head were tried. These are peaks of resident memory in MB, over plain HTTP, from one run each:

@@ -52,4 +52,4 @@ rebuild parity without ever making a checksum, and whatever is decoded from it i
 against the writer's. The drawback is that parity cannot be checked by itself, so when several parity
 columns went into a bad piece, the reader cannot say which was wrong. It drops them all.
 
-A CRC catches faults, not forgery. See [docs/security.md](../docs/security.md).
+A CRC catches faults, not forgery. See [docs/guide/security.md](../docs/guide/security.md).

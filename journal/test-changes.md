@@ -31,7 +31,7 @@ greedy one does. Those two are back, and so is 0.4 for the modest client; 40 run
 
 The greedy client's bound is back at 0.4 too. The test was right: with a horizon of 1 s (just before ac57db4) that
 client got 0.35 to 0.37, in 48 runs of 48. The horizon of 2 s, which came in for another reason, mended it: in 200 runs
-of 200 it gets 0.42 to 0.47, and the modest one 0.49 to 0.53 (`go test ./internal/admission -run Greedy -v -count 200`).
+of 200 it gets 0.42 to 0.47, and the modest one 0.49 to 0.53 (`go test ./internal/datapath/admission -run Greedy -v -count 200`).
 Shares still lean a little towards the modest client.
 
 ## Others
@@ -119,7 +119,7 @@ By a reviewer who wrote none of these changes. Most follow [a search for tests t
 | --- | --- | --- |
 | c12c401 | the test that small writes pass large ones went with the fast line | Right: it tested only that, which is no longer claimed. The tests of shares and bandwidth are unchanged. |
 | 59f17de | a fix for `JoiningAndDrainingKeepEveryStripeInMemory`, which had failed | The store was changed, not that test, and a new one holds the fix on the fake clock. |
-| f80daea, 3744b79 | `keeper`'s tests, and the members' test of leases, no longer run beside others | Accepted. Limits, faults and assertions are the same, and the tests assume that no lease lapses, which nothing promises on a starved machine. But **they do lose that accidental crowding**, and had failed under it. No test now holds a lease through an election on such a machine. |
+| f80daea, 3744b79 | `directory`'s tests, and the members' test of leases, no longer run beside others | Accepted. Limits, faults and assertions are the same, and the tests assume that no lease lapses, which nothing promises on a starved machine. But **they do lose that accidental crowding**, and had failed under it. No test now holds a lease through an election on such a machine. |
 | af85360 | `make unit` runs the models after the other packages | The same packages under the same flags. It too spares tests some crowding. |
 | 88e8cb9 | the bucket client's tests use the fake clock and a connection in memory | As strict: the same cases and limits. The kernel's sockets are left to the stand-in's conformance run and the checker. |
 | 578911f | `TestPrefixLimits` uses the fake clock; `TestAccidents` waits for its hanging write to arrive | As strict, and stricter: the 400 ms could pass before the write had even come. |
@@ -150,7 +150,7 @@ These are judged in [the sixth review](#a-sixth-review-after-e720583). No fault 
 | test | change |
 | --- | --- |
 | `store`: `ACondemnedWriteCannotCommit` | Its Horizon now names the tombstones, as the new kind needs. It failed until it did. The assertions are the same. |
-| `garbage`: `AWriterThatWakesTooLateIsRefused` | It calls `dropTombstones`, which replaced the list of ops. "The horizon moved at once" is now read from the catalog's head. |
+| `gc`: `AWriterThatWakesTooLateIsRefused` | It calls `dropTombstones`, which replaced the list of ops. "The horizon moved at once" is now read from the catalog's head. |
 | `catalog`: `TheStoredFormatIsUnchanged` | The first 14 kinds are compared with the same bytes as before, and the later ones with a second file. |
 | `catalog`: `TheStateDependsOnlyOnTheLog` and others that draw a random log | The same draws now give the new kinds, and a Horizon names a tombstone. The old kinds are held by `AnOldLogReplaysToTheStateThatItsWriterSaw`. |
 | `mayfly check`, every run | Stricter: `RuleDatesRise` judges all reads. Without `--clocks` or `--days`, every client has the draws that it had. |
@@ -216,7 +216,7 @@ These are judged in [the sixth review](#a-sixth-review-after-e720583). Three dra
 | test | change | why |
 | --- | --- | --- |
 | `admission`: `SendersThatStopKeepNobodyWaiting` | Replaced. It had 70 senders stall, and asked only that the next write succeed, which allowed 22 s. It now has up to 1,000, allows 1.5 s, and lets them finish. The sender that has begun now ends its first upload before it stalls; before, that upload never ended. | It called `Pass.Fill`, which is gone. |
-| `tier`: the rig | It has a scratch disk, and settling now also waits for that to be empty. | The tier needs one. |
+| `datapath`: the rig | It has a scratch disk, and settling now also waits for that to be empty. | The tier needs one. |
 | `s3api`: `AClientThatStallsIsDropped` | None, but it takes 10 s in place of 1 s, of the 20 that it allows. | A reader may now take nothing for ten times the stall limit. |
 
 ## The appender in the catalog's leader (c8512c3)
@@ -235,7 +235,7 @@ These are judged in [the sixth review](#a-sixth-review-after-e720583). [The desi
 | `TestARelayEndsWithTheFault` | Replaced by `TestAnOldLeaderStopsAppending`. |
 | `TestAnOldLetterIsThrownAway`; `etcdkv`'s test of the inbox | Removed with the inbox. `s3api`'s count of catalog reads no longer excuses scans of it. |
 | the simulation's planted bugs | One moved with its line. Two are new: a failed try taken for a win, and a commit sent again under a new id. "Apply a repeated command again" first crashed the test's set-up, so gateways no longer meet an election at the very start. |
-| the drafts of `TestBesideAnOutsideEtcd…` and `TestASlowRequest…` | The first failed twice, and the second once. Each time the product was fixed, and the limits stayed. The first one's network now reports a lost call as `peer.ErrUnreachable`, as the real one does. |
+| the drafts of `TestBesideAnOutsideEtcd…` and `TestASlowRequest…` | The first failed twice, and the second once. Each time the product was fixed, and the limits stayed. The first one's network now reports a lost call as `rpc.ErrUnreachable`, as the real one does. |
 | `mayfly check --rivals` | Stricter. During each cut of a gateway, the leader is also cut from the members, the gateways or the bucket. Three more complications follow the old ones. |
 | planted bug "an appender that never serves its rivals" | Replaced by two: a new leader that is slow to append, and a leader that knows only its own way to the bucket. `--rivals` caught both. |
 | `TestCuttingPeersLeavesTheRestInReach` | It showed that the cut bites by a commit's delay, and commits are no longer delayed. Now each gateway's survey must call the other unreachable. |
@@ -291,7 +291,7 @@ difference in tests, in `lab/check` and in `test` from e720583 to fab8562.
 | --- | --- |
 | `bench`: `TestMeasuresAnyS3Endpoint` names `peak` | The same workload, which is no longer the default. |
 | `TestASlowRequest…` and three elections of four are left out under the race detector | As strict in limits and cases: `make test` runs them all without it. The detector still sees every kind of fault once, and the hedge in the other tests. |
-| the checker's rules for requests through agents | Accepted. They are new, and a request that goes straight to a gateway is judged as before. But they are **looser than what [the agent's guide](../docs/agent.md) says**. Any write's 503 is excused in a gateway fault's first 3 s and for 20 s after it, whichever gateway had the write. And such a write is held only to the 30 s of a hang, not to "about 3 s". |
+| the checker's rules for requests through agents | Accepted. They are new, and a request that goes straight to a gateway is judged as before. But they are **looser than what [the agent's guide](../docs/guide/agent.md) says**. Any write's 503 is excused in a gateway fault's first 3 s and for 20 s after it, whichever gateway had the write. And such a write is held only to the 30 s of a hang, not to "about 3 s". |
 | `offers`: `RowsAreClaimedByOneGatewayAtATime` | It follows a change of design, by which a claim excludes others for 250 ms. It injects no fault. |
 
 All the other changes are accepted as strict or stricter. That includes the two to the draft of `TestUploadSeeds` and to `history.do`,
@@ -308,7 +308,7 @@ could panic if it turned cold just as memory ran short (`AStreamThatTurnsColdInA
 | the simulation's members | They run the product's `handover.Watch`, and no longer lend each other their way to the bucket. No limit, load or seed changed. |
 | the planted bug "a leader that knows only its own way to the bucket" | Its line is gone. "A leader that keeps the leadership without the bucket" replaces it, for the same run and rule. |
 | `TestAMemberWritesNothingForAnotherStore` | It lost the case of a leader that writes through another member, since that call no longer exists. |
-| the new tests of `member/handover` | Their draft crashed the race detector, as [the simulation did](#the-simulation-under-the-race-detector). They now run on one thread too, with the same cases and limits. |
+| the new tests of `etcdnode/handover` | Their draft crashed the race detector, as [the simulation did](#the-simulation-under-the-race-detector). They now run on one thread too, with the same cases and limits. |
 | `etcdkv`'s tests on a plain etcd | Their client sets `AnyStore`, since that etcd names no store. |
 
 ## Without the outside etcd
@@ -351,13 +351,13 @@ No existing test changed. The draft of `TestSalvageOfRandomHistoriesWithoutEachE
 | --- | --- |
 | `storetest.StartLog` takes the test's context before it starts its goroutines, and not in them. | The race detector failed `s3api`'s `FuzzRequest` five times in five, with and without the change under way: asking a fuzz test for its context races with the start of fuzzing. Nothing that it checks has changed. |
 | `wire`'s `FuzzParsers` no longer tries the meta of a release, and `link`'s waker test calls `putOff` without a time. | Lingering is gone, and with it that parser and that argument. |
-| `linktest` wraps its listener as a gateway does. | Otherwise the tests of `link` and `tier` would not run the code that reads a real instance's replies. |
+| `linktest` wraps its listener as a gateway does. | Otherwise the tests of `link` and `datapath` would not run the code that reads a real instance's replies. |
 
 ## The write path's cost
 
 | test | change, and why |
 | --- | --- |
-| `tier`'s `StripesWaitForTheCoresButNotForEver` and `TheRuntimeTellsOfACrowd` | Removed with the headroom rule. The tests of `turns.Background` hold [its replacement](write-cost.md#small-calls-on-full-cores) to the same two things: work waits while the cores are full, and still moves. |
+| `datapath`'s `StripesWaitForTheCoresButNotForEver` and `TheRuntimeTellsOfACrowd` | Removed with the headroom rule. The tests of `turns.Background` hold [its replacement](write-cost.md#small-calls-on-full-cores) to the same two things: work waits while the cores are full, and still moves. |
 | draft of `turns`' `AReadyConnectionIsServedBeforeBulkWorkGoesOn` | It failed, because the code took one busy goroutine for the one that waits for signals. The code was mended, and the test is unchanged. |
 | draft of `admission`'s `ARushOfLargeObjectsKeepsNoneWaitingForTheOthers` | It failed at 7.8 s on the first attempt at the fix. The code was mended, and the test is unchanged. |
 | draft of `md5lanes`' tests | They failed on a wrong order of words in the vector code, which was mended. |
@@ -382,7 +382,7 @@ every difference in tests and in `lab/check` from 662a557 to a62e085. No existin
 | the drafts of the test of salvage | As strict or stricter, judged from their description, since the drafts were not kept. |
 | the drafts of `AnAbandonedWriteUndoesNoLaterOne` and the tests beside it | **Not accepted.** They were changed to demand that a tie be settled in one commit, which was [a defect](third-review.md). See below. |
 | not listed: the draft of `pool`'s `RecoveryLeavesABackloggedBucketToWriters` failed twice. It saw 10 reads of the bucket, for which recovery was mended. It also counted the lost stripes before the pool knew of the losses, and got 0. It now takes all the stripes for lost. | As strict as it was meant to be. All 100 stripes are degraded 0.1 s after the kills, so the count is exact. It fails if recovery never yields, never resumes, rebuilds nothing meanwhile, or counts suspect instances. |
-| not listed: `member`'s tests wrap their bucket in a `Watch`; the simulation's first planted bug follows its line; its gateway 0 is told that it leads; `AStoreFromBeforeStoreIdsOpens` shares two helpers | As strict. |
+| not listed: `etcdnode`'s tests wrap their bucket in a `Watch`; the simulation's first planted bug follows its line; its gateway 0 is told that it leads; `AStoreFromBeforeStoreIdsOpens` shares two helpers | As strict. |
 
 The reviewer changed these, and **nobody else has checked them yet**:
 
@@ -437,7 +437,7 @@ The reviewer wrote none of these changes. [The review](fourth-review.md) has the
 | `AStalledClientGivesUpItsBlocks…` | As strict. It fails if the blocks are kept, and if the one piece starts in the wrong place. Like the old test, it does not time the 2 s. |
 | `RangesMeetAndObjectsSpreadAndACrowdSpills` keeps its ranges and its crowd within one block | **Weaker**, since no test made a planned block spill. `ACrowdOnABlockSpillsAndGetsItsBytes` now does. |
 | `route`: `TestPace` went with `Pace`; a test of consecutive homes came; statuses lost their store | **Weaker** in one case: nothing held that a slow gateway is not taken for a slow client. `ASlowGatewayIsNotTakenForASlowClient` now does. The rest is as strict. |
-| `tier`: the lane's test went with the lane | Rightly removed. The tests of `pace` hold the order of turns. |
+| `datapath`: the lane's test went with the lane | Rightly removed. The tests of `pace` hold the order of turns. |
 | `UtilisationRisesAndFallsWithAGatewaysOwnLoad` failed, and now wants 0.85 to 1.05 in place of over 1 | The old test was wrong once gateways kept to their links. The new one is stricter: a reader on loopback passed the old floor many times over, so a meter that was far out passed too. |
 
 The reviewer changed these. Somebody who wrote neither change read them, and found that they only add to what is tested:

@@ -29,18 +29,18 @@ One test failed by chance in CI, so the others were searched. Race binaries ran 
 | test | failed | cause | cure |
 | --- | --- | --- | --- |
 | `TestJoiningAndDrainingKeepEveryStripeInMemory`, the one in CI | 12 times, with 30 to 60 copies on 8 cores | **A flaw in the keeper.** When the former owner was slow to answer, the new one did not look at its inventories again, and reported the stripe as absent. | It looks again, and fails the lookup if it still cannot tell. That test is unchanged, and passed 240 of 240; a new one on the fake clock fails without the fix. |
-| `keeper`, five different ones | 3 runs of the package in 7 | Eight clusters in one process stopped each other for longer than a lease, so a shard moved during the first write. Side by side each took 12 to 27 s, with 48 s in the kernel; alone, 2 to 10 s. | One at a time, which takes about as long in all. |
+| `directory`, five different ones | 3 runs of the package in 7 | Eight clusters in one process stopped each other for longer than a lease, so a shard moved during the first write. Side by side each took 12 to 27 s, with 48 s in the kernel; alone, 2 to 10 s. | One at a time, which takes about as long in all. |
 | `TestMeasuresAnyS3Endpoint` | 4 of 34 | **A bug in the stand-in bucket.** It read the clock before its lock, so a request that was overtaken by 100 ms got SlowDown on an idle prefix. | Its clock never goes back. The test is unchanged; 0 of 48 since. |
 | `TestCreateIsSentOnceAndItsFateIsTold` | once | After 250 ms the client rightly sends a probe, which the test counted as a second request. | It runs on the fake clock, as do its three neighbours. |
 | `TestLeasesAndWatchesOutliveAPausedMember` | 1 of 10 | Beside ten other clusters a change of leader took up to 8 s, and its lease lasts 6. | It runs alone: 0 of 100, with the second renewal always within 2.8 s. |
 | `TestPrefixLimits`, `TestAccidents` | never; found by reading | One needed most of a real second to be awake, the other a request to arrive in 400 ms. | The fake clock, and waiting for the request. |
-| `member`'s pauses | never; found by reading | SIGSTOP returns before the threads stop, so a write could still find a majority. | The rig waits until they have. |
+| `etcdnode`'s pauses | never; found by reading | SIGSTOP returns before the threads stop, so a write could still find a majority. | The rig waits until they have. |
 | `TestEveryStepOfAWrite`, since 9d547ca | 5 of 12, with no pauses | It numbered calls as they arrived, and the read-ahead starts in the same instant as the bucket's create. So it could hit one twice and miss the other. | It names each call, and demands that it is reached. The same 20 to 23 steps; 0 of 48. |
 
 No limit or seed changed, and no assertion was dropped. Ten bugs planted in the bucket's client and in the stand-in fail the tests that were
 rewritten. An eleventh, a watchdog left running between two reads of a body, does not: no test pauses there.
 
-A wrong lead: `member` at first reported writes without a majority. My pauses ended with SIGCONT to the whole process
+A wrong lead: `etcdnode` at first reported writes without a majority. My pauses ended with SIGCONT to the whole process
 group, which also woke the members that the test had stopped.
 
 `make unit` now runs the models, which want every core and need no real time, after the packages that do need it. The
@@ -51,7 +51,7 @@ the modest user's share of a slow bucket, 0.29 to 0.35 in 15 runs, against a lim
 
 ## Left
 
-`keeper`'s tests can still fail if their process stops for about two seconds. Gateways then lose their leases and shards
+`directory`'s tests can still fail if their process stops for about two seconds. Gateways then lose their leases and shards
 move, so that a stripe on its way into memory is forgotten, or an evicted one comes back with an inventory. Those tests
 assume that neither happens; the store promises only that it costs time.
 

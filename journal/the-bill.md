@@ -4,11 +4,11 @@
 
 The simulated day cost $256, but that counted only functions and some of the bucket's requests. It left out the log, the gateways, the
 catalog, storage and the way in, and took the model's time at face value. The targets, with everything counted, were $110 an hour at
-the peak and $400 for the day. [docs/cost.md](../docs/cost.md) has the result, which misses both. This entry says how it was reached.
+the peak and $400 for the day. [docs/guide/cost.md](../docs/guide/cost.md) has the result, which misses both. This entry says how it was reached.
 
 ## What real processes use
 
-`lab/daysim/bill` prices the simulation's counts minute by minute. What the simulation does not have, it takes from these runs. Each
+`lab/bench/daysim/bill` prices the simulation's counts minute by minute. What the simulation does not have, it takes from these runs. Each
 is one short run on a shared machine, and the last was the most crowded.
 
     bin/mayfly bench aws-cli --against none --mix 10MB=15,100MB=85 --hot 5GB --zipf 0 --duration 30s --warmup 3s --seed N \

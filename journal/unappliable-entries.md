@@ -21,7 +21,7 @@ Working out the room found one more case. A Complete releases twice, the parts l
 400 KiB that had been set aside did not cover both at their largest. S3's limits keep a client from building that command, but nothing in the
 catalog did. `TestTheLargestCompleteFitsItsBatch` fails without the extra room.
 
-`go test ./internal/catalog/etcdkv -fuzz Largest` pads a field of each command until it is as large as a command may be, and applies
+`go test ./internal/metadata/catalog/etcdkv -fuzz Largest` pads a field of each command until it is as large as a command may be, and applies
 whatever is let in both to an etcd with default limits and to the fake. 180 logs of 144 commands, in 60 s, found nothing. Without the limit on keys, the
 first log fails.
 

@@ -78,9 +78,9 @@ median and a p99, in ms. The three runs of Mayfly are of `403b404`'s code before
 | htslib, 10 to 64 MB | 36 | 585/1,160 | 644/1,082, 623/1,155, 642/1,244 | 1.06 to 1.10, and 0.93 to 1.07 |
 | the whole pipeline | 11 | 2,001/4,062 | 1,881/3,816, 1,806/3,823, 1,906/3,872 | 0.90 to 0.95 at the median; the goal is 0.8 |
 
-`e720583` took 1.5 times the bucket's median for the CLI, and 1.7 times for htslib ([benchmarks.md](../docs/benchmarks.md)). The runs made about 365 bucket PUTs for each
+`e720583` took 1.5 times the bucket's median for the CLI, and 1.7 times for htslib ([benchmarks.md](../docs/testing/benchmarks.md)). The runs made about 365 bucket PUTs for each
 GB written, the log's included. In a burst, receiving a part takes 30 ms at the 90th percentile and 70 to 90 at the 99th, probably for want of processors. The slowest uploads
-also wait about 100 ms for instances. [The performance](../docs/performance.md) has later runs, which were worse.
+also wait about 100 ms for instances. [The performance](second-round-results.md) has later runs, which were worse.
 
 ## The one-second stalls
 

@@ -33,7 +33,7 @@ Each cell is how much longer reads of 10 to 64 MB took with the mechanism off, i
 | heads that age slowly | not run | not run | not run | Simulated misses of 10 MB rose from 0.4 % to 1.4 %, which makes the p99 a miss. | stays |
 | spare parity | +1 / +8 | -2 / -14 | 0 / +2 | The median of 10 MB rose from 27.7 and 27.6 ms to 30.8 and 30.5. | stays, narrowly |
 | reading ahead across ranges | -2 / -20 | +3 / -8 | 0 / +3 | The CLI's cold read of 2 GB rose from 780 ms to 2,260. | stays |
-| patience that follows the pings (`keeper/lag.go`) | +5 / +12 | +14 / +3 | +2 / 0 | Nothing on a full link. Full cores were not tried. | stays, unproven |
+| patience that follows the pings (`directory/lag.go`) | +5 / +12 | +14 / +3 | +2 / 0 | Nothing on a full link. Full cores were not tried. | stays, unproven |
 | the log's hedge | +3 / +34 | -6 / +7 | 0 / +4 | With 1 % of requests slow, a simulated commit's p99 rose from about 140 ms to about 300. | stays |
 
 **At the peak no mechanism stands out from the noise**, and the noise is large: an effect of under a tenth at the median, or a half at p99, would not show.

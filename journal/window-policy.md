@@ -47,7 +47,7 @@ Chosen: 60 minutes, with trial. The main job gains nothing beyond it, and 75 min
 
 **Where LRU wins:** rarely read references, by 4 points, because it never lets go. Over all bytes the two
 are level (94.3 and 94.4 %). LRU never shrinks, though, and a scan hurts it. In
-`internal/pool/testdata/window.txt` a scan of ten times the pool leaves 65 of 65 hot stripes in memory
+`internal/fleet/pool/testdata/window.txt` a scan of ten times the pool leaves 65 of 65 hot stripes in memory
 with trial, and 0 of 65 without. The price is that a new hot set displaces an old one only from its second
 reading, when the pool is full.
 

@@ -15,7 +15,7 @@ Its three loads were *one* (PUTs of 100 MiB, one at a time), *ten* and *forty* (
 | --- | --- | --- | --- | --- |
 | `crypto/md5` | 1.28, 786 | 1.32, 756 | 1.33, 605 | 1.32, 364 |
 | `github.com/minio/md5-simd` 1.1.2 | 2.05, 587 | 1.46, 258 | 0.75, 206 | 0.66, 146 |
-| **`internal/md5lanes`** | 1.30, 778 | 0.92, 370 | 0.36, 359 | 0.18, 362 |
+| **`internal/s3api/md5lanes`** | 1.30, 778 | 0.92, 370 | 0.36, 359 | 0.18, 362 |
 
 The library was the first choice, and lost. It copies every byte, and passes it to one goroutine 32 KiB at a time. A lone stream is slower
 for that, and cannot be handed to `crypto/md5` instead, because the library does not give out a stream's state. Its vector code is not exported.

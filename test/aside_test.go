@@ -13,9 +13,9 @@ import (
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 // hitEachMember gives every member a fault in turn, so that one of them is

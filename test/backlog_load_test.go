@@ -20,7 +20,7 @@ import (
 	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
 
-	"mayfly/lab/harness"
+	"mayfly/lab/cluster/harness"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 func throttle(mbPerS float64) labapi.Fault {

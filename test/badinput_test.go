@@ -18,7 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/labtest"
 )
 
 func TestABadUploadGetsS3sErrorAndLeavesThePreviousVersion(t *testing.T) {

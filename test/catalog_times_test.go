@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 var catalogObjects = flag.Int("catalog-objects", 0, "run the measurements of catalog faults and of garbage, on this many objects")

@@ -8,7 +8,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/labtest"
 )
 
 func TestDashboardShowsReadsOutlivingAStorm(t *testing.T) {

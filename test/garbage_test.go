@@ -18,11 +18,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"mayfly/internal/garbage"
+	"mayfly/internal/metadata/gc"
 	"mayfly/internal/stripe"
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 // direct runs a mayfly command that goes to etcd and the bucket, and decodes what it prints.
@@ -44,10 +44,10 @@ func direct(t *testing.T, c *harness.Cluster, etcd []string, result any, argumen
 }
 
 // awaitAudit waits until fsck finds no data missing, and is as wanted.
-func awaitAudit(t *testing.T, c *harness.Cluster, wanted func(garbage.Report) bool) {
+func awaitAudit(t *testing.T, c *harness.Cluster, wanted func(gc.Report) bool) {
 	t.Helper()
 	labtest.Eventually(t, 2*patience, func() error {
-		var r garbage.Report
+		var r gc.Report
 		must(t, direct(t, c, c.Etcd, &r, "fsck", "--min-age=0"))
 		if !wanted(r) {
 			return fmt.Errorf("fsck says %+v", r)
@@ -56,7 +56,7 @@ func awaitAudit(t *testing.T, c *harness.Cluster, wanted func(garbage.Report) bo
 	})
 }
 
-func tidy(r garbage.Report) bool { return r.Released.Segments+r.Recent.Segments+r.Leaked.Segments == 0 }
+func tidy(r gc.Report) bool { return r.Released.Segments+r.Recent.Segments+r.Leaked.Segments == 0 }
 
 // stalledPut sends most of data, and returns a function that sends the rest.
 func stalledPut(t *testing.T, e endpoint, key string, data []byte) (finish func() error) {
@@ -110,7 +110,7 @@ func TestGarbageLeavesButNeverFromUnderAReaderOrWriter(t *testing.T) {
 	awaitAudit(t, c, tidy)
 
 	stalledPut(t, first, "crashed", large[:30*mb])
-	awaitAudit(t, c, func(r garbage.Report) bool { return !tidy(r) })
+	awaitAudit(t, c, func(r gc.Report) bool { return !tidy(r) })
 	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Names: []string{"gateway-0"}})
 	_, err = second.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: new(bucket),
@@ -120,14 +120,14 @@ func TestGarbageLeavesButNeverFromUnderAReaderOrWriter(t *testing.T) {
 		}}},
 	})
 	must(t, err)
-	awaitAudit(t, c, func(r garbage.Report) bool { return tidy(r) && r.Objects == 1 })
+	awaitAudit(t, c, func(r gc.Report) bool { return tidy(r) && r.Objects == 1 })
 	must(t, second.holds(t.Context(), "overwritten", large[:mb]))
 }
 
 func TestFsckReportsALostSegment(t *testing.T) {
 	t.Parallel()
 	c, _ := loaded(t)
-	var report garbage.Report
+	var report gc.Report
 	must(t, direct(t, c, c.Etcd, &report, "fsck"))
 	stored, err := backing(c).ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &c.Backing.Bucket})
 	must(t, err)

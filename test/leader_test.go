@@ -9,11 +9,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"mayfly/internal/etcdclient"
-	"mayfly/internal/status"
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/internal/admin/status"
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 // leader returns the name of the member that leads the catalog.

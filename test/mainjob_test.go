@@ -13,9 +13,9 @@ import (
 	"strconv"
 	"testing"
 
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 // TestMainJob is a pipeline's day with the real AWS CLI: write through one

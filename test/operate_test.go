@@ -23,8 +23,8 @@ import (
 
 	bucketclient "mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/lab/harness"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labtest"
 )
 
 // mayfly runs an operator's command with --json, and decodes what it prints.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
 )
 
 // These tests hold the store to what AWS documents about Lambda, under the lab's unkindest profile.

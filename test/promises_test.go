@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"testing"
 
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/labtest"
 )
 
 // The short form of `mayfly check`: one tour of every fault, under a load that

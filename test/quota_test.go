@@ -11,10 +11,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 
-	"mayfly/internal/etcdclient"
+	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/object"
-	"mayfly/lab/harness"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labtest"
 )
 
 func TestANearlyFullEtcdRefusesWritesUntilDeletesMakeRoom(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/lab/bench/payload"
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 // BenchmarkRecovery kills a full instance of 1.5 GB, one of 128, and times the

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 func TestEverythingOverTLS(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
-	"mayfly/lab/process"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
+	"mayfly/lab/cluster/process"
 )
 
 func TestClusterFileDescribesAServingCluster(t *testing.T) {

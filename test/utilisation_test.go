@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"mayfly/internal/status"
-	"mayfly/lab/labtest"
+	"mayfly/internal/admin/status"
+	"mayfly/lab/cluster/labtest"
 )
 
 // The gateways are told that their links are so slow that one reader fills them. They pace

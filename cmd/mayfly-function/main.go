@@ -5,8 +5,8 @@ package main
 import (
 	"net"
 
-	"mayfly/internal/function"
-	"mayfly/internal/network/nonblock"
+	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/internal/fleet/function"
 )
 
 func main() {

@@ -10,15 +10,15 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/bytesize"
-	"mayfly/internal/catalog"
-	"mayfly/internal/catalog/etcdkv"
-	"mayfly/internal/commitlog"
-	"mayfly/internal/identity"
-	"mayfly/internal/member"
-	"mayfly/internal/member/handover"
-	"mayfly/internal/network"
-	"mayfly/internal/peer"
+	"mayfly/internal/base/bytesize"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/etcdkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/etcdnode"
+	"mayfly/internal/metadata/etcdnode/handover"
+	"mayfly/internal/metadata/identity"
 )
 
 type catalogCommand struct {
@@ -60,13 +60,13 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	bucket := handover.NewWatch(opened, logger)
 	vetted := backing.WithVetting(backing.WithRetry(bucket))
-	calls := peer.NewClient(nw, c.Network.ClusterSecret)
+	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
-	var m *member.Member
+	var m *etcdnode.Member
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Logger: logger, Others: commitlog.RemoteOthers{
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
-	m, err = member.New(member.Config{
+	m, err = etcdnode.New(etcdnode.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
@@ -95,10 +95,10 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 // appender connects the commit log's part of this process to the member.
-func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, logger *slog.Logger) *member.Appender {
-	server := peer.NewServer(c.Network.ClusterSecret)
+func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, logger *slog.Logger) *etcdnode.Appender {
+	server := rpc.NewServer(c.Network.ClusterSecret)
 	host.Register(server)
-	return &member.Appender{
+	return &etcdnode.Appender{
 		Admit: func(ctx context.Context, store identity.Store) (err error) {
 			if !bucket.Passed() {
 				err = bucket.Vet(ctx, logger)

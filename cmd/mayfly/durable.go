@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/catalog"
-	"mayfly/internal/etcdclient"
-	"mayfly/internal/identity"
-	"mayfly/internal/network"
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/identity"
 )
 
 // reachTimeout bounds the first answers of the catalog and the bucket.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"mayfly/internal/bytesize"
-	"mayfly/internal/commitlog"
-	"mayfly/internal/garbage"
+	"mayfly/internal/base/bytesize"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/gc"
 )
 
 type fsckCommand struct {
@@ -22,7 +22,7 @@ type fsckCommand struct {
 
 // findings is what fsck prints.
 type findings struct {
-	garbage.Report
+	gc.Report
 	// History is nil with --skip-rebuild.
 	History  *commitlog.Proof `json:"history"`
 	Repaired bool             `json:"repaired"`
@@ -57,7 +57,7 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 		}
 	}
 	var err error
-	found.Report, err = garbage.Audit(ctx, s.catalog, s.bucket, time.Now().Add(-c.MinAge))
+	found.Report, err = gc.Audit(ctx, s.catalog, s.bucket, time.Now().Add(-c.MinAge))
 	if err != nil {
 		return err
 	}
@@ -107,8 +107,8 @@ func printHistory(w io.Writer, found findings) {
 	}
 }
 
-func printAudit(w io.Writer, r garbage.Report) {
-	amount := func(label string, a garbage.Amount) {
+func printAudit(w io.Writer, r gc.Report) {
+	amount := func(label string, a gc.Amount) {
 		fmt.Fprintf(w, "%s\t%d segments, %v\n", label, a.Segments, bytesize.Size(a.Bytes))
 	}
 	fmt.Fprintf(w, "Checked\t%d objects, %d open uploads\n", r.Objects, r.Uploads)

@@ -10,7 +10,7 @@ import (
 type gatewayCommand struct{ gateway.Config }
 
 func (*gatewayCommand) Help() string {
-	return `Any gateway serves any key, and keeps nothing durable. On SIGTERM it hands its work to the others and finishes its requests. docs/deploy.md has a whole deployment.
+	return `Any gateway serves any key, and keeps nothing durable. On SIGTERM it hands its work to the others and finishes its requests. docs/guide/deploy.md has a whole deployment.
 
 Example, with MAYFLY_CLUSTER_SECRET in the environment:
 

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/identity"
-	"mayfly/internal/member/membertest"
+	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/metadata/identity"
 )
 
 func writeFile(t *testing.T, content string) string {
@@ -78,7 +78,7 @@ func TestAGatewaySaysWhyItWillNotStart(t *testing.T) {
 
 // A gateway tests its bucket only once it knows that the bucket is its catalog's, so this one needs both.
 func TestAGatewayRefusesABucketThatIgnoresConditions(t *testing.T) {
-	etcd := membertest.Start(t)
+	etcd := etcdtest.Start(t)
 	var store identity.Store
 	for store.ID == "" {
 		var err error

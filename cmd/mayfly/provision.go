@@ -8,9 +8,9 @@ import (
 	"os"
 	"sync"
 
+	"mayfly/internal/fleet/pool"
+	"mayfly/internal/fleet/provision"
 	"mayfly/internal/gateway"
-	"mayfly/internal/pool"
-	"mayfly/internal/provision"
 )
 
 type provisionCommand struct {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"mayfly/internal/admin"
-	"mayfly/internal/residency"
+	"mayfly/internal/admin/residency"
 )
 
 // selection is what warm, evict and stat have in common.

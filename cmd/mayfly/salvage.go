@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"mayfly/internal/bytesize"
-	"mayfly/internal/commitlog"
+	"mayfly/internal/base/bytesize"
+	"mayfly/internal/metadata/commitlog"
 )
 
 type salvageCommand struct {

@@ -6,8 +6,8 @@ import (
 	"io"
 
 	"mayfly/internal/admin"
-	"mayfly/internal/bytesize"
-	"mayfly/internal/status"
+	"mayfly/internal/admin/status"
+	"mayfly/internal/base/bytesize"
 )
 
 type statusCommand struct {

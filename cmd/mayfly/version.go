@@ -5,7 +5,7 @@ import (
 	"io"
 	"runtime"
 
-	"mayfly/internal/version"
+	"mayfly/internal/base/version"
 )
 
 type versionCommand struct {

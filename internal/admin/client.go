@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"mayfly/internal/residency"
+	"mayfly/internal/admin/residency"
 )
 
 const statusTimeout = 10 * time.Second

@@ -27,9 +27,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"mayfly/internal/network"
-	"mayfly/internal/residency"
-	"mayfly/internal/status"
+	"mayfly/internal/admin/residency"
+	"mayfly/internal/admin/status"
+	"mayfly/internal/cluster/network"
 )
 
 const (

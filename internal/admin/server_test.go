@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"mayfly/internal/admin"
-	"mayfly/internal/status"
+	"mayfly/internal/admin/status"
 )
 
 func serve(t *testing.T, password string, cluster status.Cluster) string {

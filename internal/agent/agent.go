@@ -15,7 +15,7 @@
 //   - its memory is bounded, and no client ever waits for memory that another holds.
 //
 // Package route makes the decisions, package protocol is what it says to gateways,
-// and docs/agent.md is the user's guide.
+// and docs/guide/agent.md is the user's guide.
 package agent
 
 import (
@@ -31,10 +31,10 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"mayfly/internal/network"
-	"mayfly/internal/network/connlimit"
-	"mayfly/internal/tier/pace"
-	"mayfly/internal/version"
+	"mayfly/internal/base/version"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/datapath/pace"
 )
 
 // ReadyPath answers 200 to anyone while some gateway is ready, and otherwise 503.

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"time"
 
-	"mayfly/internal/network"
-	"mayfly/internal/network/nonblock"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/nonblock"
 )
 
 // stallLimit is how long a client may send or take nothing at all. A stalled client

@@ -9,8 +9,8 @@ import (
 	"net/url"
 	"os"
 
-	"mayfly/internal/bytesize"
-	"mayfly/internal/network"
+	"mayfly/internal/base/bytesize"
+	"mayfly/internal/cluster/network"
 )
 
 const leastMemory = 128 << 20

@@ -11,7 +11,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
-	"mayfly/internal/sleep"
+	"mayfly/internal/base/sleep"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mayfly/internal/sleep"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"

@@ -16,10 +16,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"mayfly/internal/buffer"
-	"mayfly/internal/network"
-	"mayfly/internal/network/bulktls"
-	"mayfly/internal/network/nonblock"
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/bulktls"
+	"mayfly/internal/cluster/network/nonblock"
 )
 
 const (

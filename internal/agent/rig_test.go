@@ -22,8 +22,8 @@ import (
 
 	"mayfly/internal/agent"
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/bytesize"
-	"mayfly/internal/network"
+	"mayfly/internal/base/bytesize"
+	"mayfly/internal/cluster/network"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"

@@ -14,7 +14,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/network"
+	"mayfly/internal/cluster/network"
 )
 
 const (

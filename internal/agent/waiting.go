@@ -14,7 +14,7 @@ import (
 	"net/http"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/network"
+	"mayfly/internal/cluster/network"
 )
 
 var errClientLeft = errors.New("the client has closed its connection")

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/network/connlimit"
+	"mayfly/internal/cluster/network/connlimit"
 )
 
 const (

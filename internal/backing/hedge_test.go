@@ -16,7 +16,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/sleep"
+	"mayfly/internal/base/sleep"
 )
 
 const ms = time.Millisecond

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	"mayfly/internal/turns"
+	"mayfly/internal/base/turns"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"mayfly/internal/sleep"
+	"mayfly/internal/base/sleep"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"time"
 
-	"mayfly/internal/sleep"
+	"mayfly/internal/base/sleep"
 )
 
 // ErrUnconditional means that a bucket lets Create overwrite a key. The commit

@@ -11,10 +11,10 @@ import (
 
 	"mayfly/internal/admin"
 	"mayfly/internal/backing"
-	"mayfly/internal/bytesize"
-	"mayfly/internal/etcdclient"
-	"mayfly/internal/network"
-	"mayfly/internal/pool"
+	"mayfly/internal/base/bytesize"
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/fleet/pool"
 	"mayfly/internal/stripe"
 )
 

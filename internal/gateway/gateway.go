@@ -17,24 +17,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"mayfly/internal/admin/status"
+	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/backing"
-	"mayfly/internal/catalog"
-	"mayfly/internal/catalog/etcdkv"
-	"mayfly/internal/commitlog"
-	"mayfly/internal/etcdclient"
-	"mayfly/internal/garbage"
-	"mayfly/internal/keeper"
-	"mayfly/internal/link"
-	"mayfly/internal/network"
-	"mayfly/internal/peer"
-	"mayfly/internal/roster"
+	"mayfly/internal/base/turns"
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/cluster/membership"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/fleet/directory"
+	"mayfly/internal/fleet/link"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/etcdkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/gc"
 	"mayfly/internal/s3api"
-	"mayfly/internal/spool"
-	"mayfly/internal/status"
 	"mayfly/internal/store"
-	"mayfly/internal/tier"
-	"mayfly/internal/turns"
-	"mayfly/internal/utilisation"
 )
 
 type gateway struct {
@@ -61,21 +61,21 @@ type gateway struct {
 	bucket      *backing.Vetted
 	bucketWatch *bucketWatch
 	etcd        *etcdclient.Client
-	roster      *roster.Roster
-	peerServer  *peer.Server
-	peerClient  *peer.Client
+	roster      *membership.Roster
+	peerServer  *rpc.Server
+	peerClient  *rpc.Client
 
 	// buildMemory
 	hub    *link.Hub
-	keeper *keeper.Keeper
-	tier   *tier.Tier
+	keeper *directory.Keeper
+	tier   *datapath.Tier
 
 	// buildStore
 	catalog   *catalog.Catalog
 	commits   *commitlog.Log
 	watchdog  *commitlog.Watchdog
 	store     *store.Store
-	collector *garbage.Collector
+	collector *gc.Collector
 
 	// buildFront
 	publicTLS *tls.Config
@@ -135,9 +135,9 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if g.etcd, err = links.Connect(g.network); err != nil {
 		return err
 	}
-	self := roster.Gateway{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address()}
-	g.roster = roster.New(g.etcd.Client, self, g.logger)
-	g.peerServer, g.peerClient = peer.NewServer(links.ClusterSecret), peer.NewClient(g.network, links.ClusterSecret)
+	self := membership.Gateway{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address()}
+	g.roster = membership.New(g.etcd.Client, self, g.logger)
+	g.peerServer, g.peerClient = rpc.NewServer(links.ClusterSecret), rpc.NewClient(g.network, links.ClusterSecret)
 	askProbe.Handle(g.peerServer, g.probeForPeer)
 	return nil
 }
@@ -165,13 +165,13 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
 		Invoker: invoker, Gateways: g.linkAddresses, Logger: g.logger,
 	})
-	g.keeper = keeper.New(keeper.Config{
+	g.keeper = directory.New(directory.Config{
 		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Logger: g.logger,
 	})
-	g.tier = tier.New(tier.Config{
+	g.tier = datapath.New(datapath.Config{
 		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: wideParts,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
-		Peers: tier.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
+		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Background: &g.background, Logger: g.logger,
 	})
 	return nil
@@ -194,7 +194,7 @@ func (g *gateway) buildStore() {
 	})
 	g.watchdog = commitlog.NewWatchdog(g.commits)
 	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier}})
-	g.collector = garbage.New(garbage.Config{
+	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
 		InUse: g.store.InUse, TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.logger,
 	})

@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"time"
 
-	"mayfly/internal/catalog"
+	"mayfly/internal/admin/status"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/s3api"
-	"mayfly/internal/status"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/identity"
-	"mayfly/internal/sleep"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/identity"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/admin"
-	"mayfly/internal/network"
-	"mayfly/internal/network/nonblock"
-	"mayfly/internal/residency"
-	"mayfly/internal/version"
+	"mayfly/internal/admin/residency"
+	"mayfly/internal/base/version"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/nonblock"
 )
 
 const handoverLimit = 10 * time.Second

@@ -14,12 +14,12 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/datapath/trace"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
-	"mayfly/internal/spool"
 	"mayfly/internal/store"
-	"mayfly/internal/trace"
 )
 
 const (

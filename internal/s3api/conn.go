@@ -11,9 +11,9 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/admission"
-	"mayfly/internal/buffer"
-	"mayfly/internal/network"
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/datapath/admission"
 )
 
 const (

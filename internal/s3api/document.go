@@ -11,8 +11,8 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/datapath/spool"
 	"mayfly/internal/object"
-	"mayfly/internal/spool"
 )
 
 const (

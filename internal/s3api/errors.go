@@ -8,8 +8,8 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/datapath/spool"
 	"mayfly/internal/object"
-	"mayfly/internal/spool"
 )
 
 // statusClientLeft is never seen by a client. It keeps hang-ups out of the 5xx count.

@@ -13,7 +13,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/buffer"
+	"mayfly/internal/base/buffer"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/payload"

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"mayfly/internal/catalog"
+	"mayfly/internal/metadata/catalog"
 
 	"golang.org/x/sync/errgroup"
 

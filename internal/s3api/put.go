@@ -7,7 +7,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/admission"
+	"mayfly/internal/datapath/admission"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"

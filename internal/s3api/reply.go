@@ -10,7 +10,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/network/connlimit"
+	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/object"
 )
 

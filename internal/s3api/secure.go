@@ -8,7 +8,7 @@ import (
 	"net"
 	"sync"
 
-	"mayfly/internal/network/bulktls"
+	"mayfly/internal/cluster/network/bulktls"
 )
 
 // secureListener hands out TLS connections that send a body's records in batches. net/http does

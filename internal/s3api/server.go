@@ -12,7 +12,7 @@
 //     in the end, and one that is refused gets to read why;
 //   - what is not supported, or not understood, answers NotImplemented (understood.go).
 //
-// docs/s3-compatibility.md lists the operations.
+// docs/guide/s3-compatibility.md lists the operations.
 package s3api
 
 import (
@@ -28,13 +28,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"mayfly/internal/md5lanes"
-	"mayfly/internal/network/connlimit"
+	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/datapath/trace"
 	"mayfly/internal/s3api/auth"
+	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
-	"mayfly/internal/spool"
 	"mayfly/internal/store"
-	"mayfly/internal/trace"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
-	"mayfly/internal/catalog"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"

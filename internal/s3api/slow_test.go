@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/datapath/spool"
 	"mayfly/internal/s3api"
-	"mayfly/internal/spool"
 )
 
 func withDisk(t *testing.T) (*spool.Disk, client) {

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/network"
+	"mayfly/internal/cluster/network"
 )
 
 var (

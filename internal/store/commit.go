@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"mayfly/internal/catalog"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"mayfly/internal/catalog"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )

@@ -45,7 +45,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mayfly/internal/catalog"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )

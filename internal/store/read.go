@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"mayfly/internal/datapath/trace"
 	"mayfly/internal/object"
-	"mayfly/internal/trace"
 )
 
 // Reading is one version of a key, kept readable until Close.

@@ -17,8 +17,8 @@ import (
 	"io"
 	"time"
 
-	"mayfly/internal/catalog"
-	"mayfly/internal/commitlog"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )

@@ -6,22 +6,22 @@ import (
 	"fmt"
 	"io"
 
+	"mayfly/internal/datapath"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
-	"mayfly/internal/tier"
 )
 
 // Intent is what is known of the client of a read. The zero value is an ordinary client.
-type Intent = tier.Intent
+type Intent = datapath.Intent
 
 // IntentOf describes a client that asks for length bytes of an object. skim says that it
 // will probably hang up early.
 func IntentOf(objectSize, length int64, skim bool) Intent {
-	return Intent{Skim: skim, Slack: tier.SlackOf(objectSize, length)}
+	return Intent{Skim: skim, Slack: datapath.SlackOf(objectSize, length)}
 }
 
 // MemoryTier is the real Tier. It gives the tier's errors the store's meanings.
-type MemoryTier struct{ *tier.Tier }
+type MemoryTier struct{ *datapath.Tier }
 
 // Write implements Tier.
 func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
@@ -45,9 +45,9 @@ func (m MemoryTier) Open(ctx context.Context, blobs []stripe.Blob, offset, lengt
 
 func translate(err error) error {
 	switch {
-	case errors.Is(err, tier.ErrBusy):
+	case errors.Is(err, datapath.ErrBusy):
 		return fmt.Errorf("%w: %w", object.ErrBusy, err)
-	case errors.Is(err, tier.ErrUnavailable):
+	case errors.Is(err, datapath.ErrUnavailable):
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
 	return err

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"mayfly/internal/catalog"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )

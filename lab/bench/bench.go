@@ -16,7 +16,7 @@ import (
 	"strconv"
 	"time"
 
-	"mayfly/internal/bytesize"
+	"mayfly/internal/base/bytesize"
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/report"
 )

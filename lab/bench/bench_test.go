@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"mayfly/lab/objectserver"
+	"mayfly/lab/fakes3"
 )
 
 func parse(t *testing.T, args string) *Command {
@@ -26,10 +26,10 @@ func parse(t *testing.T, args string) *Command {
 }
 
 // plainS3 returns the flags that point the benchmark, and its direct rival, at an object server.
-func plainS3(t *testing.T) (string, *objectserver.Panel) {
+func plainS3(t *testing.T) (string, *fakes3.Panel) {
 	dir := t.TempDir()
-	config := objectserver.Command{Dir: dir, Panel: filepath.Join(dir, "panel"), Region: "us-east-1", AccessKey: "a", SecretKey: "s"}
-	server, err := objectserver.Open(config)
+	config := fakes3.Command{Dir: dir, Panel: filepath.Join(dir, "panel"), Region: "us-east-1", AccessKey: "a", SecretKey: "s"}
+	server, err := fakes3.Open(config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +38,7 @@ func plainS3(t *testing.T) (string, *objectserver.Panel) {
 		front.Close()
 		server.Close()
 	})
-	panel, err := objectserver.OpenPanel(config.Panel)
+	panel, err := fakes3.OpenPanel(config.Panel)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"mayfly/internal/bytesize"
+	"mayfly/internal/base/bytesize"
 	"mayfly/lab/bench/load"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"mayfly/lab/bench/report"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 const scrapeTimeout = 500 * time.Millisecond

@@ -16,7 +16,7 @@ import (
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/pipeline"
 	"mayfly/lab/bench/report"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/report"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 const (

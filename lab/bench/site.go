@@ -18,11 +18,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/bytesize"
+	"mayfly/internal/base/bytesize"
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/target"
-	"mayfly/lab/harness"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
 )
 
 const labTimeout = 10 * time.Second

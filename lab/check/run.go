@@ -16,7 +16,7 @@ import (
 	"mayfly/lab/check/faults"
 	"mayfly/lab/check/history"
 	"mayfly/lab/check/traffic"
-	"mayfly/lab/harness"
+	"mayfly/lab/cluster/harness"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // sample records the counters, the nodes' memory and the machine's load

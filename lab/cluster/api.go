@@ -5,8 +5,8 @@ import (
 	"errors"
 	"net/http"
 
-	"mayfly/internal/network"
-	"mayfly/lab/labapi"
+	"mayfly/internal/cluster/network"
+	"mayfly/lab/cluster/labapi"
 )
 
 // api is the lab API. Its two GETs only read memory, so no fault can delay them.

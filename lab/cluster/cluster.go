@@ -15,13 +15,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mayfly/lab/flowcap"
-	"mayfly/lab/labapi"
-	"mayfly/lab/objectserver"
-	"mayfly/lab/partition"
-	"mayfly/lab/process"
-	"mayfly/lab/scheduler"
-	"mayfly/lab/scheduler/ledger"
+	"mayfly/lab/cluster/flowcap"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/partition"
+	"mayfly/lab/cluster/process"
+	"mayfly/lab/fakelambda"
+	"mayfly/lab/fakelambda/ledger"
+	"mayfly/lab/fakes3"
 )
 
 const (
@@ -40,8 +40,8 @@ type cluster struct {
 	family  *process.Family
 	network partition.Network // nil with --cut-by=none
 	ledger  *ledger.Ledger
-	panel   *objectserver.Panel
-	control scheduler.Client
+	panel   *fakes3.Panel
+	control fakelambda.Client
 
 	nodes       []*node
 	description labapi.Cluster
@@ -93,7 +93,7 @@ func (c *cluster) prepare() (api net.Listener, err error) {
 	if c.ledger, err = ledger.New(); err != nil {
 		return nil, err
 	}
-	if c.panel, err = objectserver.OpenPanel(c.home.path(panelFile)); err != nil {
+	if c.panel, err = fakes3.OpenPanel(c.home.path(panelFile)); err != nil {
 		return nil, err
 	}
 	if err := c.chooseNetwork(); err != nil {

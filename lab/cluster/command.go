@@ -18,7 +18,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
-	"mayfly/lab/scheduler"
+	"mayfly/lab/fakelambda"
 )
 
 const (
@@ -75,7 +75,7 @@ func (c *Command) settle() error {
 		c.MaxInstances = new(max(c.MinInstances, instancesThatFit(instanceMemory)))
 	}
 	if c.Churn == nil {
-		c.Churn = new(scheduler.UsualKillRate(c.Profile))
+		c.Churn = new(fakelambda.UsualKillRate(c.Profile))
 	}
 	if c.Seed == nil {
 		c.Seed = new(rand.Int64N(1_000_000_000))

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"mayfly/lab/labapi"
-	"mayfly/lab/scheduler"
-	"mayfly/lab/scheduler/ledger"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/fakelambda"
+	"mayfly/lab/fakelambda/ledger"
 )
 
 // controlTimeout allows for duplicating thousands of instances on a busy machine.
@@ -18,7 +18,7 @@ const controlTimeout = time.Minute
 // fleet injects faults into instances, through their scheduler.
 type fleet struct {
 	scheduler *node
-	control   scheduler.Client
+	control   fakelambda.Client
 	ledger    *ledger.Ledger
 
 	// depth counts overlapping hits, since the scheduler's own do not nest.

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // longestFault bounds over_s and for_s well below what a Duration can hold.

@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/lab/labapi"
-	"mayfly/lab/objectserver"
-	"mayfly/lab/partition"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/partition"
+	"mayfly/lab/fakes3"
 )
 
 // diary is a target of four processes that writes down what is done to them.
@@ -88,10 +88,10 @@ func TestCountDrawsDistinctVictims(t *testing.T) {
 }
 
 func TestOverlappingConditionsLastUntilTheLastIsUndone(t *testing.T) {
-	var got objectserver.Faults
+	var got fakes3.Faults
 	w := &activeFaults{
 		isolate:    func(partition.Cut) error { return nil },
-		setBacking: func(faults objectserver.Faults) error { got = faults; return nil },
+		setBacking: func(faults fakes3.Faults) error { got = faults; return nil },
 	}
 	gateway := &node{role: labapi.RoleGateway, ip: netip.MustParseAddr("127.1.1.1")}
 	cut := labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Cut}
@@ -101,12 +101,12 @@ func TestOverlappingConditionsLastUntilTheLastIsUndone(t *testing.T) {
 	w.add(&condition{fault: labapi.Fault{Action: labapi.Throttle, Factor: 0.5, TotalMBPerS: 200}})
 
 	undoFirstCut()
-	if want := (objectserver.Faults{CutSources: []netip.Addr{gateway.ip}, Factor: 0.1, TotalMBps: 200}); !reflect.DeepEqual(got, want) {
+	if want := (fakes3.Faults{CutSources: []netip.Addr{gateway.ip}, Factor: 0.1, TotalMBps: 200}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 	undoSecondCut()
 	undoHarsh()
-	if want := (objectserver.Faults{Factor: 0.5, TotalMBps: 200}); !reflect.DeepEqual(got, want) {
+	if want := (fakes3.Faults{Factor: 0.5, TotalMBps: 200}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"mayfly/internal/agent"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mayfly/lab/labapi"
-	"mayfly/lab/process"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/process"
 )
 
 // restartDelay keeps a node that crashes as it starts from spinning.

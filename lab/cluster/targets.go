@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"mayfly/lab/labapi"
-	"mayfly/lab/objectserver"
-	"mayfly/lab/partition"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/partition"
+	"mayfly/lab/fakes3"
 )
 
 // defaultAccidentRate is the share of requests hit when a fault gives no rate.
@@ -147,7 +147,7 @@ type condition struct {
 type activeFaults struct {
 	gateways, members []*node
 	isolate           func(partition.Cut) error
-	setBacking        func(objectserver.Faults) error
+	setBacking        func(fakes3.Faults) error
 	conditions        []*condition
 }
 
@@ -201,7 +201,7 @@ func addressesOf(nodes []*node) (addresses []netip.Addr) {
 }
 
 // combine takes the harshest of overlapping conditions.
-func combine(conditions []*condition) (faults objectserver.Faults) {
+func combine(conditions []*condition) (faults fakes3.Faults) {
 	for _, c := range conditions {
 		rate := c.fault.Rate
 		if rate == 0 {

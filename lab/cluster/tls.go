@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"net/netip"
 
-	"mayfly/internal/network"
+	"mayfly/internal/cluster/network"
 )
 
 // secure prepares for --tls and --https. The lab knows the cluster's secret, so

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/lab/labapi"
-	"mayfly/lab/labtest"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
 )
 
 func TestThePipelineCallsTheSameVariantsWhileInstancesDie(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"mayfly/lab/check/validate"
-	"mayfly/lab/harness"
+	"mayfly/lab/cluster/harness"
 )
 
 const root = "../.."
@@ -43,7 +43,7 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"skipping the checksum", bug{"internal/stripe/cells.go",
 			"!= sums.sum(column, row, b[:cell]) {", "!= sums.sum(column, row, b[:cell]) && false {"},
 			"--only=instances-corrupt", validate.RuleRightBytes},
-		{"a stale catalog read, from a cache of 50 ms", bug{"internal/catalog/etcdkv/etcdkv.go",
+		{"a stale catalog read, from a cache of 50 ms", bug{"internal/metadata/catalog/etcdkv/etcdkv.go",
 			"func (kv *KV) Get(", `type pastRead struct { values [][]byte; revision int64; at time.Time }
 			var pastReads, pastLock = map[string]pastRead{}, make(chan bool, 1)
 			func (kv *KV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
@@ -58,7 +58,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			}
 			func (kv *KV) getAfresh(`},
 			"--only=instances-kill", validate.RuleLinearizable},
-		{"a stale catalog read, from one member's own copy", bug{"internal/catalog/etcdkv/etcdkv.go",
+		{"a stale catalog read, from one member's own copy", bug{"internal/metadata/catalog/etcdkv/etcdkv.go",
 			"clientv3.OpGet(kv.prefix + key)", "clientv3.OpGet(kv.prefix+key, clientv3.WithSerializable())"},
 			"--only=alone", validate.RuleNoMajority},
 		{"reading the blobs of a guess", bug{"internal/store/read.go",
@@ -66,19 +66,19 @@ func TestTheCheckerCatches(t *testing.T) {
 			s.guesses.learn(name{b.Name, key}, found.Version)
 			if guessed && found.Version != nil && g.Size >= found.Version.Size { found.Version.Blobs = g.blobs }`},
 			"--only=instances-kill", validate.RuleRightBytes},
-		{"collecting a segment under a running read", bug{"internal/garbage/collect.go",
+		{"collecting a segment under a running read", bug{"internal/metadata/gc/collect.go",
 			"return used[b.Content]", "return false"},
 			"--only=instances-kill --duration=50s", validate.RuleReadsSucceed},
-		{"collecting a segment that a copy shares", bug{"internal/catalog/ops_object.go",
+		{"collecting a segment that a copy shares", bug{"internal/metadata/catalog/ops_object.go",
 			"s.share(v.Content, +1)", "s.share(v.Content, 0)"},
 			"--only=instances-kill --duration=15s", validate.RuleDurable},
-		{"a new leader that is slow to append", bug{"internal/member/appender.go",
+		{"a new leader that is slow to append", bug{"internal/metadata/etcdnode/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},
 			"--rivals", validate.RuleStall},
-		{"a leader that keeps the leadership without the bucket", bug{"internal/member/handover/handover.go",
+		{"a leader that keeps the leadership without the bucket", bug{"internal/metadata/etcdnode/handover/handover.go",
 			"if onlySlow {", "if onlySlow || true {"},
 			"--rivals", validate.RuleStall},
-		{"a bucket's tags that are acknowledged and not set", bug{"internal/catalog/ops_bucket.go",
+		{"a bucket's tags that are acknowledged and not set", bug{"internal/metadata/catalog/ops_bucket.go",
 			"change(&b.Tags, o.Settings.Tags)", ""},
 			"--only=instances-kill --settings", validate.RuleLinearizable},
 		{"a batch of deletes that ignores its conditions", bug{"internal/store/write.go",
@@ -87,7 +87,7 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a part copied from the start of its source", bug{"internal/s3api/copy.go",
 			"reading.Open(c.ctx, wanted.offset,", "reading.Open(c.ctx, 0,"},
 			"--only=instances-kill --chores --duration=20s", validate.RuleRightBytes},
-		{"a completed upload that stays open", bug{"internal/catalog/ops_upload.go",
+		{"a completed upload that stays open", bug{"internal/metadata/catalog/ops_upload.go",
 			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content)", ""},
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
 		{"a part whose lost confirmation nobody makes up for", bug{"internal/store/part.go",
@@ -102,19 +102,19 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a 304 for another version of the same second", bug{"internal/object/date.go",
 			"return v.SharesSecond()", "return false"},
 			"--clocks", validate.RuleLinearizable},
-		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/commitlog/marks.go",
+		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/metadata/commitlog/marks.go",
 			"if err != nil || applied < missing {", "if err != nil || applied < missing || true {"},
 			"--slips", validate.RuleLinearizable},
 		// Without the hang-up to cancel it, the write always wins the race that it used to win now and then.
 		{"committing a write that its client has given up", bug{"internal/s3api/call.go",
 			"store.WithWaiting(c.ctx, c.checkWaiting)", "store.WithWaiting(context.WithoutCancel(c.ctx), func() error { return nil })"},
 			"--only=gateway-pause --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
-		{"dropping a write for one that was given up before it", bug{"internal/catalog/fence.go",
+		{"dropping a write for one that was given up before it", bug{"internal/metadata/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
 			"--only=backing-(pause|cut) --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"a block that resumes a byte early", resumingEarly(),
 			"--only=^gateway-kill$ --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
-		{"an expiry that deletes a later version", bug{"internal/garbage/lifecycle.go",
+		{"an expiry that deletes a later version", bug{"internal/metadata/gc/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
 			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
 	} {
@@ -134,13 +134,13 @@ func TestTheCheckerCatches(t *testing.T) {
 // A superseded copy's bytes are right, so no client can tell: these take a test from inside.
 func TestTheLinkTestsCatch(t *testing.T) {
 	for name, b := range map[string]bug{
-		"taking a chunk from a superseded generation": {"internal/link/socket.go",
+		"taking a chunk from a superseded generation": {"internal/fleet/link/socket.go",
 			"if h.Generation.Compare(r.generation) < 0 {", "if false {"},
-		"going back to a superseded copy": {"internal/link/hub.go",
+		"going back to a superseded copy": {"internal/fleet/link/hub.go",
 			"case r.instance().Generation.Compare(inst.Generation) > 0:", "case false:"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "Superseded", "./internal/link")
+			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "Superseded", "./internal/fleet/link")
 			expect(t, `--- FAIL: .*\n.*`, output, err)
 		})
 	}
@@ -149,9 +149,9 @@ func TestTheLinkTestsCatch(t *testing.T) {
 // These need a pause within the millisecond after a client was seen waiting, which no fault can aim at.
 func TestTheStoreTestsCatch(t *testing.T) {
 	for name, b := range map[string]bug{
-		"applying a write that was overtaken": {"internal/catalog/fence.go",
+		"applying a write that was overtaken": {"internal/metadata/catalog/fence.go",
 			"others.began >= c.Fence.Wanted &&", "others.began > c.Fence.Wanted &&"},
-		"dropping a write for one that was given up before it": {"internal/catalog/fence.go",
+		"dropping a write for one that was given up before it": {"internal/metadata/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
 		"renewing a fence without asking the client": {"internal/store/commit.go",
 			"checkWaiting(ctx); err != nil {", "checkWaiting(ctx); err != nil && try == 0 {"},

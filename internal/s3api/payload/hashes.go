@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"mayfly/internal/md5lanes"
+	"mayfly/internal/s3api/md5lanes"
 )
 
 const (

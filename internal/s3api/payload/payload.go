@@ -18,7 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/md5lanes"
+	"mayfly/internal/s3api/md5lanes"
 )
 
 // Body is a request's body without its framing. Close it when done.

@@ -19,7 +19,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/md5lanes"
+	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
 )
 

@@ -15,13 +15,13 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/catalog"
-	"mayfly/internal/catalog/memkv"
-	"mayfly/internal/commitlog"
+	"mayfly/internal/datapath"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
-	"mayfly/internal/tier"
 )
 
 // Rig is a store and its parts.
@@ -77,7 +77,7 @@ func (t Tier) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
 
 // PartShape implements store.Tier.
 func (Tier) PartShape(number int, size int64) stripe.Shape {
-	return tier.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}.Of(number, size)
+	return datapath.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}.Of(number, size)
 }
 
 // Write implements store.Tier.

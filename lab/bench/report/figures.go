@@ -1,6 +1,6 @@
 package report
 
-import "mayfly/lab/labapi"
+import "mayfly/lab/cluster/labapi"
 
 // Lambda's list prices, and the size at which instances' time is quoted.
 const (

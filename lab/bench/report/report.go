@@ -16,7 +16,7 @@ import (
 
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/payload"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // Snapshot is the state of the counters at one moment.

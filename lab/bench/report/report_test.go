@@ -9,7 +9,7 @@ import (
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/payload"
 	"mayfly/lab/bench/report"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // recording has a warm-up with one slow, wrong read, then reads that take 1 to n units.

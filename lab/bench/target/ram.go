@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"sync"
 
-	"mayfly/internal/network"
+	"mayfly/internal/cluster/network"
 )
 
 // RAM is an S3 client with a server of its own, inside this process, that keeps objects in memory

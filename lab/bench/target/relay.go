@@ -9,7 +9,7 @@ import (
 	"net"
 	"sync"
 
-	"mayfly/internal/network"
+	"mayfly/internal/cluster/network"
 )
 
 const relayBuffer = 256 << 10

@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/lab/bench/load"
-	"mayfly/lab/flowcap"
+	"mayfly/lab/cluster/flowcap"
 )
 
 const parallelParts = 10 // as in the AWS CLI

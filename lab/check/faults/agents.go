@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // agentEpisodes pause and kill the last of a cluster's agents, if it has any. The

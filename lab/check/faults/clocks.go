@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // Clocks sets the clocks of gateways and members apart, and back again. No answer may depend

@@ -8,7 +8,7 @@ import (
 
 	"mayfly/lab/check/history"
 	"mayfly/lab/check/traffic"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // crowdStay is how long slow clients stay. It is less than the 30 s after which a stalled

@@ -12,7 +12,7 @@ import (
 	"mayfly/lab/check/history"
 )
 
-// tombstonePrefix starts the catalog's keys for condemned blobs (docs/format.md).
+// tombstonePrefix starts the catalog's keys for condemned blobs (docs/design/format.md).
 const tombstonePrefix = "mf/x"
 
 // Days lets platform days pass, each as long as day, to reach what the store does only after

@@ -14,7 +14,7 @@ import (
 	"go.uber.org/zap"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // never is when a fault ends that nothing has undone yet.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // Rivals cuts each gateway in turn from the other gateways, and from nothing else. Meanwhile

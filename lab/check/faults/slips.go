@@ -14,7 +14,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 const (

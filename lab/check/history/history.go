@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // Time counts from the start of the run.

@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // agentMemory is the default limit, in bytes.

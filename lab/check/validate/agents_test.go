@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 func TestTheTableAsSeenThroughAnAgent(t *testing.T) {

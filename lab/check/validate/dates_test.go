@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 func breaks(h *history.History, rule Rule) bool {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 // checkEvidence rejects a pass that nothing could have failed.

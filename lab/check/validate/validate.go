@@ -11,7 +11,7 @@ import (
 	"mayfly/lab/check/model"
 )
 
-// Rule is one thing that must hold. docs/promises.md says where each comes from.
+// Rule is one thing that must hold. docs/design/promises.md says where each comes from.
 type Rule string
 
 // Safety: these hold whatever the faults.

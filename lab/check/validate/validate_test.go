@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"mayfly/lab/check/history"
-	"mayfly/lab/labapi"
+	"mayfly/lab/cluster/labapi"
 )
 
 func at(seconds float64) history.Time { return history.Time(seconds * float64(time.Second)) }

@@ -13,28 +13,28 @@ import (
 	"github.com/alecthomas/kong"
 
 	"mayfly/lab/bench"
+	"mayfly/lab/bench/daysim"
+	"mayfly/lab/bench/fullcatalog"
+	"mayfly/lab/bench/peak"
 	"mayfly/lab/check"
 	"mayfly/lab/cluster"
-	"mayfly/lab/daysim"
-	"mayfly/lab/fullcatalog"
-	"mayfly/lab/objectserver"
-	"mayfly/lab/peak"
-	"mayfly/lab/scheduler"
+	"mayfly/lab/fakelambda"
+	"mayfly/lab/fakes3"
 )
 
 // commands lists the subcommands. Each has Run(ctx context.Context) error, and
 // ctx ends on SIGINT or SIGTERM.
 type commands struct {
-	Up           cluster.Command      `cmd:"" help:"Run a whole cluster on this machine, in the foreground."`
-	FullCatalog  fullcatalog.Command  `cmd:"" help:"Measure a catalog of millions of objects against an empty one."`
-	Objectserver objectserver.Command `cmd:"" help:"Run the stand-in for S3."`
-	Bench        bench.Command        `cmd:"" help:"Measure Mayfly against the plain object store, and other yardsticks."`
-	Peak         peak.Command         `cmd:"" help:"Play a share of Larkspur's peak, with every node behind a link of its own."`
-	PeakLoad     peak.LoadCommand     `cmd:"" help:"Play one machine's part of that traffic against any endpoints."`
-	PeakReport   peak.ReportCommand   `cmd:"" help:"Merge the records of peak or peak-load, and print them beside the bucket's."`
-	Check        check.Command        `cmd:"" help:"Check the store's promises under load and faults."`
-	Simulate     daysim.Command       `cmd:"" help:"Play a full-size day against the pool's code, with bytes and time modelled."`
-	Scheduler    scheduler.Command    `cmd:"" help:"Run the stand-in for Lambda."`
+	Up           cluster.Command     `cmd:"" help:"Run a whole cluster on this machine, in the foreground."`
+	FullCatalog  fullcatalog.Command `cmd:"" help:"Measure a catalog of millions of objects against an empty one."`
+	Objectserver fakes3.Command      `cmd:"" help:"Run the stand-in for S3."`
+	Bench        bench.Command       `cmd:"" help:"Measure Mayfly against the plain object store, and other yardsticks."`
+	Peak         peak.Command        `cmd:"" help:"Play a share of Larkspur's peak, with every node behind a link of its own."`
+	PeakLoad     peak.LoadCommand    `cmd:"" help:"Play one machine's part of that traffic against any endpoints."`
+	PeakReport   peak.ReportCommand  `cmd:"" help:"Merge the records of peak or peak-load, and print them beside the bucket's."`
+	Check        check.Command       `cmd:"" help:"Check the store's promises under load and faults."`
+	Simulate     daysim.Command      `cmd:"" help:"Play a full-size day against the pool's code, with bytes and time modelled."`
+	Scheduler    fakelambda.Command  `cmd:"" help:"Run the stand-in for Lambda."`
 }
 
 func main() {

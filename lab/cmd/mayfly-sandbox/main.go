@@ -5,8 +5,8 @@ package main
 import (
 	"log"
 
-	"mayfly/internal/function"
-	"mayfly/lab/sandbox"
+	"mayfly/internal/fleet/function"
+	"mayfly/lab/fakelambda/sandbox"
 )
 
 func main() {

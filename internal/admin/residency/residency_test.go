@@ -1,0 +1,90 @@
+package residency_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/admin/residency"
+	"mayfly/internal/fleet/pool"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+const objectSize = 15 << 20 // two stripes
+
+// catalog gives one object to a page.
+type catalog []object.Version
+
+func newCatalog(objects int) (c catalog) {
+	for i := range objects {
+		blob := stripe.NewBlob(stripe.NewContentID(), objectSize, stripe.Shape{Data: 10, Rows: 64})
+		c = append(c, object.Version{Key: fmt.Sprint(i), Size: objectSize, Blobs: []stripe.Blob{blob}})
+	}
+	return c
+}
+
+func (catalog) Bucket(context.Context, string) (object.Bucket, error) { return object.Bucket{}, nil }
+
+func (c catalog) List(_ context.Context, _ object.BucketRef, q object.Query) (object.Page[object.Version], error) {
+	i := slices.IndexFunc(c, func(v object.Version) bool { return v.Key > q.After })
+	return object.Page[object.Version]{Items: c[i : i+1], Truncated: i+1 < len(c)}, nil
+}
+
+// memory loads as many columns of a stripe as load says.
+type memory struct {
+	states sync.Map
+	load   func(stripe.Stripe) (columns int, err error)
+}
+
+func (m *memory) Stat(_ context.Context, s stripe.Stripe) (pool.StripeState, error) {
+	if state, found := m.states.Load(s.ID); found {
+		return state.(pool.StripeState), nil
+	}
+	return pool.StripeState{Full: 14}, nil
+}
+
+func (m *memory) Pin(_ context.Context, s stripe.Stripe, d time.Duration) error {
+	columns, err := m.load(s)
+	if err == nil {
+		m.states.Store(s.ID, pool.StripeState{Columns: columns, Full: 14, PinnedFor: d})
+	}
+	return err
+}
+
+func (m *memory) Evict(_ context.Context, s stripe.Stripe) error {
+	m.states.Delete(s.ID)
+	return nil
+}
+
+func TestWarmReportsWhatFailedAndEvictUndoesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := newCatalog(4)
+		service := residency.Service{Catalog: objects, Memory: &memory{load: func(s stripe.Stripe) (int, error) {
+			switch s.ID.Content {
+			case objects[1].Blobs[0].Content:
+				return 11, nil // readable, but never fully redundant
+			case objects[2].Blobs[0].Content:
+				return 9, nil
+			case objects[3].Blobs[0].Content:
+				return 0, errors.New("over quota")
+			}
+			return 14, nil
+		}}}
+		var progress int64
+		r, err := service.Do(t.Context(), residency.Request{Action: residency.Warm}, func(n int64) { progress = n })
+		if err != nil || r.Objects != 4 || r.BytesInMemory != 2*objectSize || progress != r.Bytes ||
+			r.StripesBySpare[4] != 2 || r.StripesBySpare[1] != 2 || r.FailedStripes != 4 || r.Failures["2"] == "" || r.Failures["3"] != "over quota" {
+			t.Errorf("warm: %+v, %v, progress %d", r, err, progress)
+		}
+		r, err = service.Do(t.Context(), residency.Request{Action: residency.Evict}, func(int64) {})
+		if err != nil || r.BytesInMemory != 0 || r.FailedStripes != 0 {
+			t.Errorf("evict: %+v, %v", r, err)
+		}
+	})
+}

@@ -1,0 +1,241 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"mayfly/internal/admin/utilisation"
+	"mayfly/internal/base/version"
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/cluster/membership"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/fleet/pool"
+)
+
+// Lambda's list prices on x86 in the US.
+const (
+	dollarsPerGBSecond   = 0.0000166667
+	dollarsPerInvocation = 0.20 / 1e6
+)
+
+const (
+	askReport     rpc.Method[struct{}, Report] = "Status"
+	reportTimeout                              = time.Second
+)
+
+// Cluster is the whole store over the last few seconds.
+type Cluster struct {
+	Gateways []Gateway `json:"gateways"`
+	// GatewaysWanted is how many the load calls for, with slack.
+	GatewaysWanted int     `json:"gateways_wanted"`
+	Traffic        Traffic `json:"traffic"`
+	Fleet          Fleet   `json:"fleet"`
+	// MembersWithoutBucket names the catalog members that cannot use the bucket.
+	MembersWithoutBucket []string `json:"members_without_bucket,omitempty"`
+	// DollarsPerHour is the functions' bill at list prices: not the gateways' or the bucket's.
+	DollarsPerHour float64 `json:"dollars_per_hour"`
+}
+
+// Gateway is one gateway's row.
+type Gateway struct {
+	Name      string  `json:"name"`
+	State     string  `json:"state"` // ready, not ready, no bucket, draining or unreachable
+	Version   string  `json:"version"`
+	Shards    int     `json:"shards"`
+	Memory    int64   `json:"memory_bytes"`
+	ReadRate  float64 `json:"read_bytes_per_second"`
+	WriteRate float64 `json:"write_bytes_per_second"`
+	// Utilisation is the greatest of the shares InUse.
+	Utilisation float64            `json:"utilisation"`
+	InUse       utilisation.Shares `json:"in_use"`
+}
+
+// Traffic is what clients see. A request counts when it ends.
+type Traffic struct {
+	ReadRate    float64 `json:"read_bytes_per_second"`
+	WriteRate   float64 `json:"write_bytes_per_second"`
+	RequestRate float64 `json:"requests_per_second"`
+	FailureRate float64 `json:"failures_per_second"`
+	// Reads is the number of samples behind ReadP99, the wait for the last byte.
+	Reads   int64 `json:"reads"`
+	ReadP99 int64 `json:"read_p99_ms"`
+	// MemoryShare is nil when nothing was read.
+	MemoryShare       *float64 `json:"memory_share"`
+	WriteBacklog      int64    `json:"write_backlog_bytes"`
+	WriteBacklogLimit int64    `json:"write_backlog_limit_bytes"`
+}
+
+// Fleet is the memory tier, summed over the shards whose owners answered.
+type Fleet struct {
+	Shards          int        `json:"shards"`
+	Slots           int        `json:"slots"`
+	Starting        int        `json:"starting"`
+	Capacity        int64      `json:"capacity_bytes"`
+	ChunkBytes      int64      `json:"chunk_bytes"`
+	ObjectBytes     int64      `json:"object_bytes"`
+	PinnedBytes     int64      `json:"pinned_bytes"`
+	Stripes         int        `json:"stripes"`
+	Degraded        int        `json:"degraded_stripes"`
+	RecoveryBacklog int        `json:"recovery_backlog"`
+	Lost            int64      `json:"instances_lost"`
+	Fenced          int64      `json:"copies_fenced"`
+	PlatformDown    bool       `json:"platform_down"`
+	Instances       []Instance `json:"instances"`
+}
+
+// Instance is one cell of the fleet's map.
+type Instance struct {
+	Slot    int    `json:"slot"`
+	Boot    uint32 `json:"boot"` // enough of it to notice a replacement
+	State   string `json:"state"`
+	Age     int    `json:"age_group"`
+	Percent int64  `json:"percent_full"`
+}
+
+// Survey asks every gateway for its report.
+type Survey struct {
+	monitor *Monitor
+	etcd    *etcdclient.Client
+	roster  *membership.Roster
+	client  *rpc.Client
+}
+
+// NewSurvey also makes server answer the surveys of other gateways.
+func NewSurvey(m *Monitor, etcd *etcdclient.Client, r *membership.Roster, server *rpc.Server, client *rpc.Client) *Survey {
+	s := &Survey{m, etcd, r, client}
+	askReport.Handle(server, s.local)
+	return s
+}
+
+func (s *Survey) local(context.Context, *struct{}) (*Report, error) {
+	report := s.monitor.report()
+	report.Version = version.String()
+	return &report, nil
+}
+
+// Take never fails: a gateway that does not answer is shown as unreachable.
+func (s *Survey) Take(ctx context.Context) Cluster {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	self, members := s.roster.Self(), s.roster.Members()
+	if !slices.ContainsFunc(members, func(m membership.Gateway) bool { return m.Name == self.Name }) {
+		members = append([]membership.Gateway{self}, members...)
+	}
+	reports := make([]*Report, len(members))
+	var asking sync.WaitGroup
+	for i, member := range members {
+		if member.Name == self.Name {
+			reports[i], _ = s.local(ctx, nil)
+		} else {
+			asking.Go(func() { reports[i], _ = askReport.Call(ctx, s.client, member.Peer, &struct{}{}) })
+		}
+	}
+	withoutBucket, _ := s.etcd.MembersWithoutBucket(ctx) // a silent catalog shows in the gateways' states
+	asking.Wait()
+	cluster := merge(members, reports)
+	cluster.MembersWithoutBucket = withoutBucket
+	return cluster
+}
+
+// merge takes a nil report for a gateway that did not answer.
+func merge(members []membership.Gateway, reports []*Report) Cluster {
+	c := Cluster{Fleet: Fleet{Instances: []Instance{}}}
+	var rates Activity
+	var waits *hdrhistogram.Histogram
+	shards := map[int]pool.Snapshot{} // in a handover, two gateways may report one
+	for i, r := range reports {
+		c.Gateways = append(c.Gateways, gatewayRow(members[i], r))
+		if r == nil {
+			continue
+		}
+		rates.add(r.Recent, r.perSecond())
+		if waits == nil {
+			waits = hdrhistogram.Import(r.ReadWaits)
+		} else {
+			waits.Merge(hdrhistogram.Import(r.ReadWaits))
+		}
+		c.Traffic.WriteBacklog += r.Vitals.Tier.Backlog.HeldBytes
+		c.Traffic.WriteBacklogLimit += r.Vitals.Tier.Backlog.WindowBytes
+		c.Fleet.Fenced += r.Vitals.Links.Fenced
+		for _, shard := range r.Vitals.Shards {
+			shards[shard.Shard] = shard
+		}
+	}
+	for _, shard := range shards {
+		c.Fleet.add(shard)
+	}
+	slices.SortFunc(c.Fleet.Instances, func(a, b Instance) int { return cmp.Compare(a.Slot, b.Slot) })
+	c.Traffic.set(rates, waits)
+	c.GatewaysWanted = gatewaysWanted(c.Gateways)
+	c.DollarsPerHour = time.Hour.Seconds() * (rates.GBSeconds*dollarsPerGBSecond + rates.Invocations*dollarsPerInvocation)
+	return c
+}
+
+func gatewaysWanted(rows []Gateway) int {
+	var total float64
+	for _, row := range rows {
+		total += row.Utilisation
+	}
+	return utilisation.Wanted(total)
+}
+
+func (r *Report) perSecond() float64 { return 1 / max(r.Recent.Seconds, samplePeriod.Seconds()) }
+
+func gatewayRow(member membership.Gateway, r *Report) Gateway {
+	if r == nil {
+		return Gateway{Name: member.Name, State: "unreachable"}
+	}
+	row := Gateway{
+		Name: member.Name, State: "ready", Version: r.Version, Shards: len(r.Vitals.Shards), Memory: r.Memory,
+		ReadRate: r.Recent.BytesOut * r.perSecond(), WriteRate: r.Recent.BytesIn * r.perSecond(),
+		Utilisation: r.Vitals.InUse.Utilisation(), InUse: r.Vitals.InUse,
+	}
+	switch {
+	case member.Draining:
+		row.State = "draining"
+	case r.Vitals.NoBucket:
+		row.State = "no bucket"
+	case !r.Vitals.Ready:
+		row.State = "not ready"
+	}
+	return row
+}
+
+func (t *Traffic) set(rates Activity, waits *hdrhistogram.Histogram) {
+	t.ReadRate = rates.BytesOut
+	t.WriteRate = rates.BytesIn
+	t.RequestRate = rates.Requests
+	t.FailureRate = rates.Failures
+	if waits != nil {
+		t.Reads, t.ReadP99 = waits.TotalCount(), waits.ValueAtQuantile(99)
+	}
+	if served := rates.FromMemory + rates.FromBucket; served > 0 {
+		t.MemoryShare = new(rates.FromMemory / served)
+	}
+}
+
+func (f *Fleet) add(s pool.Snapshot) {
+	f.Shards++
+	f.Slots += s.Slots
+	f.Starting += s.Starting
+	f.Capacity += s.Capacity
+	f.ChunkBytes += s.Bytes
+	f.ObjectBytes += s.ObjectBytes
+	f.PinnedBytes += s.PinnedBytes
+	f.Stripes += s.Stripes
+	f.Degraded += s.Degraded
+	f.RecoveryBacklog += s.Backlog
+	f.Lost += s.Counters.Lost
+	f.PlatformDown = f.PlatformDown || s.PlatformDown
+	for _, in := range s.Instances {
+		f.Instances = append(f.Instances, Instance{
+			Slot: int(in.Instance.Slot), Boot: uint32(in.Instance.Boot), State: in.State, Age: in.Group,
+			Percent: 100 * in.Bytes / max(1, in.Capacity),
+		})
+	}
+}

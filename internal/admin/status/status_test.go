@@ -1,0 +1,79 @@
+package status
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mayfly/internal/admin/utilisation"
+	"mayfly/internal/cluster/membership"
+	"mayfly/internal/datapath"
+	"mayfly/internal/fleet/link"
+	"mayfly/internal/fleet/pool"
+	"mayfly/internal/s3api"
+)
+
+func newMonitor() *Monitor { return NewMonitor(nil, prometheus.NewRegistry()) }
+
+func read(wait time.Duration) s3api.Served {
+	return s3api.Served{Operation: "GetObject", Status: 200, BytesOut: 1e6, Duration: wait}
+}
+
+func TestReportsMergeIntoOneCluster(t *testing.T) {
+	shard := pool.Snapshot{Shard: 3, Instances: []pool.InstanceState{{Bytes: 1, Capacity: 4}}}
+	fast, slow := newMonitor(), newMonitor()
+	for range 98 {
+		fast.Observe(read(10 * time.Millisecond))
+	}
+	fast.sample(Vitals{
+		Ready: true, Shards: []pool.Snapshot{shard}, Tier: datapath.Stats{MemoryBytes: 300},
+		Links: link.Stats{Awake: 10 * time.Second}, InstanceMemory: 1 << 30,
+	}, time.Second)
+	slow.Observe(read(200 * time.Millisecond))
+	slow.Observe(read(200 * time.Millisecond))
+	slow.Observe(s3api.Served{Operation: "GetObject", Status: 404})
+	slow.Observe(s3api.Served{Operation: "GetObject", Status: 200, Broken: true})
+	slow.sample(Vitals{Shards: []pool.Snapshot{shard}, Tier: datapath.Stats{BucketBytes: 100}}, time.Second)
+
+	c := merge([]membership.Gateway{{Name: "a"}, {Name: "b"}, {Name: "c"}}, []*Report{new(fast.report()), new(slow.report()), nil})
+	if got := c.Traffic; got.ReadRate != 100e6 || got.Reads != 100 || got.ReadP99 != 200 || got.FailureRate != 1 || *got.MemoryShare != 0.75 {
+		t.Errorf("traffic: %+v", got)
+	}
+	if len(c.Fleet.Instances) != 1 || c.Fleet.Instances[0].Percent != 25 {
+		t.Errorf("a shard in handover must count once: %+v", c.Fleet)
+	}
+	if math.Abs(c.DollarsPerHour-0.60) > 0.001 {
+		t.Errorf("ten 1 GB instances awake cost $%f an hour", c.DollarsPerHour)
+	}
+	for i, want := range []string{"ready", "not ready", "unreachable"} {
+		if c.Gateways[i].State != want {
+			t.Errorf("gateway %d is %s; want %s", i, c.Gateways[i].State, want)
+		}
+	}
+}
+
+func TestTheGatewaysWantedFollowTheSumOfTheirUtilisations(t *testing.T) {
+	reports := []*Report{nil} // one is unreachable
+	for _, inUse := range []utilisation.Shares{{Processor: 0.9, Network: 0.4}, {Processor: 0.1, Network: 0.8}, {Memory: 0.5}} {
+		m := newMonitor()
+		m.sample(Vitals{InUse: inUse}, time.Second)
+		reports = append(reports, new(m.report()))
+	}
+	c := merge(make([]membership.Gateway, len(reports)), reports)
+	if c.Gateways[2].Utilisation != 0.8 || c.GatewaysWanted != 5 {
+		t.Errorf("%d wanted for %+v", c.GatewaysWanted, c.Gateways)
+	}
+}
+
+func TestThePastFallsOutOfTheWindow(t *testing.T) {
+	m := newMonitor()
+	m.Observe(read(time.Second))
+	for range samplesKept + 1 {
+		m.sample(Vitals{Tier: datapath.Stats{MemoryBytes: 1e6}}, time.Second)
+	}
+	if got := merge([]membership.Gateway{{}}, []*Report{new(m.report())}).Traffic; got != (Traffic{}) {
+		t.Errorf("idle, yet %+v", got)
+	}
+}

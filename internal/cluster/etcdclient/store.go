@@ -1,0 +1,59 @@
+package etcdclient
+
+import (
+	"maps"
+	"sync"
+
+	"mayfly/internal/metadata/identity"
+)
+
+// One of a client's addresses may lead to another store's catalog, by a slip or because the
+// address has been reused. No call may go there: a scan or a watch does not say whose keys it brings.
+// Three facts rule that out, at no cost to any call:
+//
+//  1. An etcd is bound to one store for good (identity.Bind).
+//  2. A connection is dialled only once, so it leads to one etcd for as long as it lasts.
+//  3. No call uses a connection until a probe on it has found the client's own store.
+//
+// The client's own store is the first that any member names. Whether that is the store in
+// the bucket is for the caller to check, once, with identity.InCatalog.
+
+// storeCheck keeps a client to one store.
+type storeCheck struct {
+	off bool
+
+	mu        sync.Mutex
+	own       identity.Store
+	strangers map[string]identity.Store // by address
+}
+
+// admit reports whether calls may go to the member at address, which has named that store.
+func (c *storeCheck) admit(address string, named identity.Store) bool {
+	if c.off || named.ID == "" {
+		return c.off
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.own.ID == "" {
+		c.own = named
+	}
+	if !c.own.Is(named) {
+		c.strangers[address] = named
+		return false
+	}
+	return true
+}
+
+// forget is called when the connection to address has ended.
+func (c *storeCheck) forget(address string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.strangers, address)
+}
+
+// Strangers returns the addresses at which another store's catalog answers now, and those stores.
+func (c *Client) Strangers() map[string]identity.Store {
+	c.stores.mu.Lock()
+	defer c.stores.mu.Unlock()
+	return maps.Clone(c.stores.strangers)
+}

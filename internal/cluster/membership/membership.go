@@ -1,0 +1,224 @@
+// Package membership keeps the list of live gateways.
+//
+// Each gateway holds an entry in etcd under a short lease, and puts it back by
+// itself after a pause, a partition or a rebuild of the catalog. The list is a
+// hint for sharing out work: it may be stale, and two gateways may disagree,
+// so no answer to a client may depend on it.
+package membership
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	prefix   = "roster/"
+	leaseTTL = 2 * time.Second
+	beat     = 300 * time.Millisecond
+	// Short enough for a second try, at another member, within one lease.
+	callTimeout = 700 * time.Millisecond
+)
+
+// Gateway is one live gateway.
+type Gateway struct {
+	Name     string `json:"name"`
+	Peer     string `json:"peer"` // host:port for calls from other gateways
+	Link     string `json:"link"` // host:port that instances dial
+	S3       string `json:"s3"`   // host:port that agents dial
+	Boot     string `json:"boot"` // set by New; differs after every restart
+	Draining bool   `json:"draining,omitempty"`
+}
+
+// Roster registers one gateway and follows the others.
+type Roster struct {
+	etcd   *clientv3.Client
+	logger *slog.Logger
+	nudge  chan struct{}
+	lease  clientv3.LeaseID // belongs to Run
+
+	mu        sync.Mutex
+	self      Gateway
+	members   []Gateway
+	changed   chan struct{}
+	confirmed time.Time
+}
+
+// New returns a roster that is empty until Run has reached etcd.
+func New(etcd *clientv3.Client, self Gateway, logger *slog.Logger) *Roster {
+	self.Boot = rand.Text()
+	return &Roster{etcd: etcd, logger: logger, self: self, nudge: make(chan struct{}, 1), changed: make(chan struct{})}
+}
+
+// Self returns this gateway's own entry.
+func (r *Roster) Self() Gateway {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.self
+}
+
+// Members returns the last known list, by name. It is shared: do not change it.
+func (r *Roster) Members() []Gateway {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.members
+}
+
+// First reports whether no other gateway ranks above this one. They rank by name, the draining ones last.
+func (r *Roster) First() bool {
+	self := r.Self()
+	return !slices.ContainsFunc(r.Members(), func(m Gateway) bool {
+		return m.Name != self.Name && !m.Draining && (self.Draining || m.Name < self.Name)
+	})
+}
+
+// Changed returns a channel that closes at the next change of Members.
+// Take it before reading Members, or a change may slip between the two.
+func (r *Roster) Changed() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.changed
+}
+
+// Registered reports whether this gateway renewed its entry within the last
+// lease. If not, the others may be taking over its work.
+func (r *Roster) Registered() bool { return r.Age() < leaseTTL }
+
+// Age is the time since this gateway last renewed its entry and read the list.
+func (r *Roster) Age() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.confirmed)
+}
+
+// Drain tells the others that this gateway is about to leave.
+func (r *Roster) Drain() {
+	r.mu.Lock()
+	r.self.Draining = true
+	r.mu.Unlock()
+	r.refreshSoon()
+}
+
+// Run keeps the entry and the list fresh until ctx ends, then withdraws the entry.
+func (r *Roster) Run(ctx context.Context) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() { r.watch(ctx) })
+	ticker := time.NewTicker(beat)
+	defer ticker.Stop()
+	for {
+		if err := r.refresh(ctx); err != nil {
+			r.logger.Debug("roster not refreshed", "error", err)
+		}
+		select {
+		case <-ticker.C:
+		case <-r.nudge:
+		case <-ctx.Done():
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+			defer cancel()
+			_, _ = r.etcd.Revoke(ctx, r.lease) // failing that, it expires
+			return nil
+		}
+	}
+}
+
+// refresh reads the whole list each time. With a few dozen gateways that is
+// cheap, and it carries no revision over from a catalog that has been rebuilt.
+func (r *Roster) refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	start, self := time.Now(), r.Self()
+	if err := r.renewLease(ctx); err != nil {
+		return err
+	}
+	members, leased, err := r.list(ctx)
+	if err == nil && !(leased && slices.Contains(members, self)) {
+		if err = r.register(ctx, self); err == nil {
+			members, _, err = r.list(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.publish(members, start)
+	return nil
+}
+
+func (r *Roster) renewLease(ctx context.Context) error {
+	if r.lease != clientv3.NoLease {
+		if _, err := r.etcd.KeepAliveOnce(ctx, r.lease); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return err
+		}
+	}
+	grant, err := r.etcd.Grant(ctx, int64(leaseTTL/time.Second))
+	if err != nil {
+		return err
+	}
+	r.lease = grant.ID
+	return nil
+}
+
+func (r *Roster) register(ctx context.Context, self Gateway) error {
+	entry, err := json.Marshal(self)
+	if err == nil {
+		_, err = r.etcd.Put(ctx, prefix+self.Name, string(entry), clientv3.WithLease(r.lease))
+	}
+	return err
+}
+
+// list also reports whether an entry hangs on this gateway's current lease.
+func (r *Roster) list(ctx context.Context) (members []Gateway, leased bool, err error) {
+	response, err := r.etcd.Get(ctx, prefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, false, err
+	}
+	members = make([]Gateway, len(response.Kvs))
+	for i, entry := range response.Kvs {
+		if err := json.Unmarshal(entry.Value, &members[i]); err != nil {
+			return nil, false, err
+		}
+		leased = leased || clientv3.LeaseID(entry.Lease) == r.lease
+	}
+	return members, leased, nil
+}
+
+func (r *Roster) publish(members []Gateway, asOf time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.confirmed = asOf
+	if slices.Equal(members, r.members) {
+		return
+	}
+	r.members = members
+	close(r.changed)
+	r.changed = make(chan struct{})
+	r.logger.Info("roster changed", "gateways", len(members))
+}
+
+// watch only makes a refresh come sooner. A watch can go quiet for good, on a
+// paused member or a rebuilt catalog, so each is replaced after a while.
+func (r *Roster) watch(ctx context.Context) {
+	for ctx.Err() == nil {
+		term, cancel := context.WithTimeout(ctx, 5*leaseTTL)
+		for range r.etcd.Watch(term, prefix, clientv3.WithPrefix()) {
+			r.refreshSoon()
+		}
+		<-term.Done()
+		cancel()
+	}
+}
+
+func (r *Roster) refreshSoon() {
+	select {
+	case r.nudge <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,74 @@
+package datapath
+
+import (
+	"io"
+	"time"
+
+	"mayfly/internal/stripe"
+)
+
+// bucketTries is how often a column is read again after breaking in mid-body.
+const bucketTries = 6
+
+// Miss is why bytes were read from the bucket.
+type Miss int
+
+const (
+	// Absent means that memory lacks the stripe, or too much of it.
+	Absent Miss = iota
+	// Unlocated means that the shard's owner did not say in time who holds it.
+	Unlocated
+	// Lost means that more holders failed than parity makes up for.
+	Lost
+	// Late means that the holders were slow.
+	Late
+	misses
+)
+
+func (m Miss) String() string { return [misses]string{"absent", "unlocated", "lost", "late"}[m] }
+
+// readBucket reads one data column of the pieces [from, end).
+func (f *fetcher) readBucket(column, from, end int, why Miss) {
+	next, err := from, error(nil)
+	for try, again := 0, true; again && try < bucketTries; try++ {
+		next, again, err = f.streamColumn(column, next, end, why)
+	}
+	if err != nil {
+		f.update(func() {
+			f.err = err
+			f.race.BucketFailed(column, next, end)
+		})
+	}
+}
+
+// streamColumn makes one request. It returns the first piece that it did not
+// deliver, and whether another request is worth making.
+func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bool, err error) {
+	segment, chunk := f.stripe.FindColumn(column)
+	offset, length := stripe.Span{Stripe: f.stripe, From: f.wanted[next].span.From, To: f.wanted[end-1].span.To}.InChunk()
+	body, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, int64(chunk+offset), int64(length))
+	if err != nil {
+		return next, false, err // the bucket's own wrapper has retried already
+	}
+	defer body.Close()
+	for ; next < end; next++ {
+		i, span := next, f.wanted[next].span
+		at, size := span.InChunk()
+		_, err := io.CopyN(io.Discard, body, int64(at-offset)) // rows that another job has
+		b := f.buffers.Get(size)
+		if err == nil {
+			_, err = io.ReadFull(body, b)
+		}
+		if err == nil && !span.Verify(column, b) {
+			err = errCorrupt
+		}
+		if err != nil {
+			f.buffers.Put(b)
+			return next, f.ctx.Err() == nil, err
+		}
+		offset = at + size
+		f.fromBucket[why].Add(int64(size))
+		f.update(func() { f.keep(i, column, b, f.race.Delivered(time.Now(), i, column)) })
+	}
+	return end, false, nil
+}

@@ -1,0 +1,88 @@
+package datapath
+
+import (
+	"math"
+	"time"
+
+	"mayfly/internal/stripe"
+)
+
+// All bytes have a time at which they are due, and every queue on their way serves the
+// earliest due first: the line for memory, both directions of the gateway's link (package
+// pace), and each instance's own link.
+//
+// Up to about 64 MB a download takes the same time whatever its size, because all its stripes
+// are fetched at once. Its bytes are due as soon as they are asked for, so such downloads are
+// served in their order of arrival. A larger download takes longer anyway, and loses little
+// by letting those pass. So it gets some slack, and more for each doubling of its size. So do
+// the stripes that a stream will not need for a while.
+//
+// For example, a file of 256 MB is read in ten ranges, and 50 ms later one of 20 MB. The first
+// has a slack of 800 ms, so wherever they meet, the second goes first.
+// A file that arrives more than 800 ms later does not, so nothing starves.
+//
+// Slack is no delay: bytes go at once if nothing is due sooner. It has to outlast a burst,
+// because bytes that have become overdue hold up every small download behind them.
+//
+// journal/the-peak.md has the reasons for these constants.
+const (
+	// promptSize is the largest download that has no slack.
+	promptSize       = 64e6
+	slackPerDoubling = 400 * time.Millisecond
+	maxSlack         = 2 * time.Second
+	// oneStreamFactor puts a file's readers in one stream behind those in ranges. A crowd takes as
+	// long in any order, but if some go first, they wait much less and the others little longer.
+	oneStreamFactor = 1.25
+	// streamRate is how fast a client is assumed to take the bytes ahead of a fetch.
+	streamRate = 2e9 // bytes a second
+	// rangesPerDownload is how many ranges a request is assumed to be one of, unless
+	// its object is too small for that.
+	rangesPerDownload = 32
+	// partSlack is that of a stripe of usualPart bytes or more that is being written.
+	partSlack = 800 * time.Millisecond
+	usualPart = 8 << 20
+	// upkeepSlack is that of bytes which no client is waiting for yet.
+	upkeepSlack = 800 * time.Millisecond
+
+	// usableShare of a link's speed is left for object bytes, after packet headers and small calls.
+	usableShare = 0.95
+	// sendBurst is how far ahead of the link bytes may be sent. It covers a timer that is late.
+	sendBurst = 1500 * time.Microsecond
+	// fetchBurst is the same for bytes that are asked for. It is about as long as a stripe takes to arrive.
+	fetchBurst = 15 * time.Millisecond
+)
+
+// Intent is what is known of the client of a read. The zero value is an ordinary client.
+type Intent struct {
+	// Skim says that it will probably hang up early.
+	Skim bool
+	// Slack is what SlackOf gives for its request. It is needed only if the read is a part of that.
+	Slack time.Duration
+}
+
+// SlackOf is how long the bytes of a request can be put off, if it asks for length bytes of an object.
+func SlackOf(objectSize, length int64) time.Duration {
+	download := min(objectSize, rangesPerDownload*length)
+	slack := math.Log2(max(1, float64(download)/promptSize)) * float64(slackPerDoubling)
+	if length == objectSize {
+		slack *= oneStreamFactor
+	}
+	return min(time.Duration(slack), maxSlack)
+}
+
+// writeSlack is how long a stripe that is being written can be put off. A part has to wait for
+// the bucket anyway. A small file hardly takes up the link, so it need not let others pass.
+func writeSlack(s stripe.Stripe) time.Duration {
+	return partSlack * time.Duration(min(s.Size, usualPart)) / usualPart
+}
+
+// slack is how long the stream's next fetch can be put off without harm.
+func (s *Stream) slack() time.Duration {
+	forSize := s.requestSlack
+	if s.skim {
+		taken := s.given - s.start // it may hang up at any moment
+		forSize = SlackOf(taken, taken)
+	}
+	forDistance := time.Duration(float64(s.fetched-s.given) / streamRate * float64(time.Second))
+	return forSize + forDistance
+}

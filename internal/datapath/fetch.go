@@ -1,0 +1,328 @@
+package datapath
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"mayfly/internal/datapath/hedge"
+	"mayfly/internal/datapath/trace"
+	"mayfly/internal/fleet"
+	"mayfly/internal/fleet/link"
+	"mayfly/internal/fleet/wire"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// locateTimeout is a last resort. The directory gives up on a silent owner sooner.
+	locateTimeout = time.Second
+	minHedgeDelay = 100 * time.Millisecond
+	maxHedgeDelay = time.Second
+)
+
+var errCorrupt = errors.New("chunk failed its checksum")
+
+// fetch gets a job's pieces, and finishes every one of them, with bytes or with an error.
+func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
+	t.inbound.Wait(ctx, d.due, sizeOf(j.pieces))
+
+	j.origin.timeline.Enter(trace.Locate, time.Now())
+	first, last := j.pieces[0].span, j.pieces[len(j.pieces)-1].span
+	location, miss := t.locate(ctx, first.Stripe, fleet.Use{Peek: d.peek, Offer: t.offer(first, last)})
+	j.origin.ticket = location.Referral.Ticket
+	j.origin.absent.Store(miss == Absent)
+	close(j.origin.located)
+
+	fromHolders := func(pieces []*piece) { t.fetchFromHolders(ctx, pieces, location.Holders, miss, d) }
+	if other := location.Referral.Gateway; other == "" || t.silentPeers.has(other) {
+		fromHolders(j.pieces)
+	} else {
+		t.fetchFromPeer(ctx, location.Referral, j.pieces, d.due, fromHolders)
+	}
+}
+
+// fetchFromHolders gets pieces from whichever columns come first, out of instances or the
+// bucket. If that fails it tries once more, with what the directory has learnt meanwhile.
+func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, d demand) {
+	if len(pieces) == 0 {
+		return
+	}
+	pieces[0].origin.timeline.Enter(trace.Wake, time.Now())
+	left, err := t.newFetcher(ctx, pieces, holders, miss, d.due).run()
+	if len(left) > 0 && ctx.Err() == nil {
+		location, miss := t.locate(ctx, left[0].span.Stripe, fleet.Use{Peek: d.peek})
+		left, err = t.newFetcher(ctx, left, location.Holders, miss, d.due).run()
+	}
+	for _, p := range left {
+		t.pieces.finish(p, nil, fmt.Errorf("%w: %v", ErrUnavailable, cmp.Or(err, ctx.Err())))
+	}
+}
+
+// hedgeDelay is how long to wait for instances before racing the bucket. When all of
+// them are slow it is the gateway that is overloaded, and hedging would add to that.
+func (t *Tier) hedgeDelay() time.Duration {
+	return min(max(minHedgeDelay, 5*time.Duration(t.usualWake.Load())), maxHedgeDelay)
+}
+
+// locate returns a stripe's holders, and what to blame if the bucket is needed. No
+// answer is the same as no holders.
+func (t *Tier) locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, Miss) {
+	if ctx.Err() != nil {
+		return fleet.Location{}, Unlocated
+	}
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	location, err := t.cfg.Directory.Locate(ctx, s, use)
+	if location.Refill {
+		t.refill(s)
+	}
+	switch {
+	case err != nil:
+		return fleet.Location{}, Unlocated
+	case len(location.Holders) < int(s.Data):
+		return location, Absent
+	}
+	return location, Lost
+}
+
+// fetcher does the I/O of one try. Its race makes the decisions.
+type fetcher struct {
+	*Tier
+	ctx        context.Context // ends with the try
+	end        context.CancelFunc
+	stripe     stripe.Stripe
+	wanted     []*piece
+	due        time.Time
+	assembling sync.WaitGroup
+
+	mu       sync.Mutex
+	race     *hedge.Race
+	timer    *time.Timer
+	holders  []fleet.Holder  // by column
+	sessions []*link.Session // by column
+	columns  grid
+	done     []bool
+	miss     Miss
+	err      error
+}
+
+func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, due time.Time) *fetcher {
+	s := pieces[0].span.Stripe
+	width := int(s.Data) + stripe.MaxParity
+	f := &fetcher{
+		Tier: t, due: due, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
+		holders: make([]fleet.Holder, width), sessions: make([]*link.Session, width),
+	}
+	f.ctx, f.end = context.WithCancel(ctx)
+	for range pieces {
+		f.columns = append(f.columns, make([][]byte, width))
+	}
+	var held hedge.Columns
+	for _, h := range holders {
+		if int(h.Column) < width {
+			f.holders[h.Column], held = h, held.With(int(h.Column))
+		}
+	}
+	f.race = hedge.New(time.Now(), hedge.Plan{
+		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: due, HedgeDelay: t.hedgeDelay(),
+	})
+	return f
+}
+
+// run returns the pieces that it could not get, and why.
+func (f *fetcher) run() (left []*piece, err error) {
+	f.update(func() { f.timer = time.AfterFunc(time.Hour, func() { f.update(func() {}) }) })
+	<-f.ctx.Done()
+	f.update(func() { // once this has the lock, nothing more is started
+		f.timer.Stop()
+		for column := range f.sessions {
+			f.sleep(column)
+		}
+	})
+	f.assembling.Wait()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.free(f.columns)
+	for i, p := range f.wanted {
+		if !f.done[i] {
+			left = append(left, p)
+		}
+	}
+	return left, f.err
+}
+
+// update reports something to the race, and starts whatever comes of it.
+func (f *fetcher) update(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+	if f.ctx.Err() != nil {
+		return
+	}
+	now := time.Now()
+	for _, action := range f.race.Step(now) {
+		f.perform(action)
+	}
+	if f.race.Over() {
+		f.end()
+	} else {
+		f.timer.Reset(f.race.Deadline(now).Sub(now))
+	}
+}
+
+func (f *fetcher) perform(a hedge.Action) {
+	switch a.Kind {
+	case hedge.Wake:
+		go f.wake(a.Column)
+	case hedge.Sleep:
+		f.sleep(a.Column)
+	case hedge.Ask:
+		f.ask(a.Piece, a.Column)
+	case hedge.ReadBucket:
+		f.wanted[0].origin.timeline.Enter(trace.Bucket, time.Now())
+		go f.readBucket(a.Column, a.Piece, a.End, f.miss)
+	case hedge.Assemble:
+		columns := slices.Clone(f.columns[a.Piece])
+		clear(f.columns[a.Piece])
+		f.assembling.Go(func() { f.assemble(a.Piece, columns) })
+	case hedge.Late:
+		f.late.Add(1)
+		if f.miss == Lost {
+			f.miss = Late
+		}
+	}
+}
+
+func (f *fetcher) wake(column int) {
+	began, wake := time.Now(), f.cfg.Hub.WakeUnhurried
+	if f.stripe.ID.First() { // a read's first byte waits for it
+		wake = f.cfg.Hub.Wake
+	}
+	session, err := wake(f.ctx, f.holders[column].Instance)
+	if err == nil {
+		f.usualWake.Add((int64(time.Since(began)) - f.usualWake.Load()) / 64)
+	}
+	f.update(func() {
+		if err != nil {
+			f.lose(column, err)
+			return
+		}
+		f.sessions[column] = session
+		if f.ctx.Err() != nil {
+			f.sleep(column)
+			return
+		}
+		f.race.Awake(column)
+		if f.race.EnoughAwake() {
+			f.wanted[0].origin.timeline.Enter(trace.Transfer, time.Now())
+		}
+	})
+}
+
+func (f *fetcher) sleep(column int) {
+	if s := f.sessions[column]; s != nil {
+		s.Close()
+		f.sessions[column] = nil
+	}
+}
+
+func (f *fetcher) lose(column int, err error) {
+	if f.race.Lost(column) {
+		f.report(f.stripe, f.holders[column], err)
+	}
+	f.sleep(column)
+}
+
+func (f *fetcher) ask(i, column int) {
+	span := f.wanted[i].span
+	want := wire.Range{Chunk: stripe.ChunkID{Stripe: f.stripe.ID, Column: uint8(column)}, Slack: time.Until(f.due)}
+	want.Offset, want.Length = span.InChunk()
+	f.sessions[column].Get(want, func(b []byte, err error) {
+		if err == nil && column < int(f.stripe.Data) && !span.Verify(column, b) {
+			err = errCorrupt
+		}
+		f.fromMemory.Add(int64(len(b)))
+		f.update(func() {
+			if err != nil {
+				f.lose(column, err)
+			}
+			f.keep(i, column, b, err == nil && f.race.Answered(time.Now(), i, column))
+		})
+	})
+}
+
+func (f *fetcher) keep(i, column int, b []byte, useful bool) {
+	if useful && f.ctx.Err() == nil {
+		f.columns[i][column] = b
+	} else {
+		f.buffers.Put(b)
+	}
+}
+
+// assemble completes a piece's data columns. Parity cannot be checked by
+// itself, so what is rebuilt from it is.
+func (f *fetcher) assemble(i int, columns [][]byte) {
+	p, data := f.wanted[i], int(f.stripe.Data)
+	if !f.rebuild(p.span, columns) {
+		f.update(func() { f.columns[i] = columns; f.distrustParity(i) })
+		return
+	}
+	f.buffers.Put(columns[data:]...)
+	f.pieces.finish(p, columns[:data:data], nil)
+	f.update(func() { f.done[i] = true; f.race.Assembled(i) })
+}
+
+// rebuild fills in the missing data columns, and reports whether they are right.
+// If not, it leaves columns as they were.
+func (f *fetcher) rebuild(span stripe.Span, columns [][]byte) bool {
+	var missing []int
+	_, length := span.InChunk()
+	for column, b := range columns[:f.stripe.Data] {
+		if b == nil {
+			missing, columns[column] = append(missing, column), f.buffers.Get(length)[:0]
+		}
+	}
+	if missing == nil {
+		return true
+	}
+	f.decoded.Add(1)
+	f.coder.Rebuild(int(f.stripe.Data), columns)
+	right := true
+	for _, column := range missing {
+		right = right && span.Verify(column, columns[column])
+	}
+	if !right {
+		for _, column := range missing {
+			f.buffers.Put(columns[column])
+			columns[column] = nil
+		}
+	}
+	return right
+}
+
+// distrustParity gives up on the parity that went into a wrong piece. If there
+// was more than one column of it, none is reported: a corrupt instance is caught
+// as soon as it is asked for a data column.
+func (f *fetcher) distrustParity(i int) {
+	var used []int
+	for column := int(f.stripe.Data); column < len(f.holders); column++ {
+		if b := f.columns[i][column]; b != nil {
+			f.buffers.Put(b)
+			f.columns[i][column], used = nil, append(used, column)
+		}
+	}
+	f.err = errCorrupt
+	for _, column := range used {
+		if len(used) == 1 {
+			f.lose(column, errCorrupt)
+		} else {
+			f.lose(column, nil)
+		}
+	}
+	f.race.Spoilt(i)
+}

@@ -1,0 +1,389 @@
+package datapath
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/datapath/trace"
+	"mayfly/internal/stripe"
+)
+
+// pieceRows is the size of a piece. Readers cut stripes at the same rows, so they
+// can share what they fetch.
+const pieceRows = 16
+
+const (
+	// roomWait is how long a read waits for memory before it fails. So that those
+	// under way never do, new ones are refused once the line is crowdedWait long.
+	roomWait    = 25 * time.Second
+	crowdedWait = 8 * time.Second
+)
+
+// piece is a span's bytes, on their way or verified. All readers that want the
+// same span at the same time share one. Spans name immutable bytes, so sharing
+// and caching can never be stale.
+type piece struct {
+	span    stripe.Span
+	ready   chan struct{} // closed once columns or err is set
+	columns [][]byte      // data only
+	err     error
+	origin  *origin
+
+	// Guarded by the table's lock.
+	readers int
+	holds   int           // those of its readers that only keep it for a later range; see ahead.go
+	job     *job          // nil once ready
+	charge  int64         // against the readers' budget
+	cached  bool          // counted against the cache instead
+	idle    *list.Element // in the cache, with no reader
+}
+
+func (p *piece) await(ctx context.Context) error {
+	began := time.Now()
+	defer func() { trace.FromContext(ctx).Waited(&p.origin.timeline, began, time.Now()) }()
+	select {
+	case <-p.ready:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// arrived reports whether the piece's bytes are in hand.
+func (p *piece) arrived() bool {
+	select {
+	case <-p.ready:
+		return p.err == nil
+	default:
+		return false
+	}
+}
+
+func sizeOf(pieces []*piece) (size int64) {
+	for _, p := range pieces {
+		size += int64(p.span.Size())
+	}
+	return size
+}
+
+// job is the pieces of one stripe that are fetched together.
+type job struct {
+	pieces []*piece
+	wanted int // unfinished pieces that have a reader
+	cancel context.CancelFunc
+	origin *origin
+}
+
+// demand is how much a reader needs some pieces.
+type demand struct {
+	wait bool      // it cannot go on without them; otherwise they are read-ahead
+	due  time.Time // see due.go
+	peek bool      // it is not a client, so this is not a use of the stripe
+	// divisible means that a few rows from firstRow on will do, if it has to wait for the spans.
+	divisible bool
+	firstRow  int
+}
+
+// pieceTable holds all pieces, within a budget for readers and another for the cache.
+type pieceTable struct {
+	buffers           *buffer.Pool
+	budget, cacheSize int64
+
+	mu           sync.Mutex
+	pieces       map[stripe.Span]*piece
+	used, cached int64
+	idle         list.List // of *piece, most recently used first
+	waiting      list.List // of *pieceRequest, in order of due time
+}
+
+func newPieceTable(buffers *buffer.Pool, budget, cacheSize int64) *pieceTable {
+	return &pieceTable{buffers: buffers, budget: budget, cacheSize: cacheSize, pieces: map[stripe.Span]*piece{}}
+}
+
+// cut splits a span at multiples of rows.
+func cut(span stripe.Span, rows int) (spans []stripe.Span) {
+	for from := span.From; from < span.To; {
+		to := min((from/rows+1)*rows, span.To)
+		spans = append(spans, stripe.Span{Stripe: span.Stripe, From: from, To: to})
+		from = to
+	}
+	return spans
+}
+
+// widen returns the smallest run of whole pieces that covers a span.
+func widen(span stripe.Span) stripe.Span {
+	span.From -= span.From % pieceRows
+	span.To = min((span.To+pieceRows-1)/pieceRows*pieceRows, span.Stripe.Rows())
+	return span
+}
+
+// isWhole reports whether a span is cut only where every reader may cut it.
+func isWhole(span stripe.Span) bool { return span == widen(span) }
+
+// pieceRequest is a reader's request for the pieces of some spans of one stripe.
+type pieceRequest struct {
+	spans   []stripe.Span
+	start   func(context.Context, *job)
+	shorten func([]stripe.Span) []stripe.Span // if set, is applied when its turn in line comes
+	pieces  []*piece                          // once granted
+	granted chan struct{}
+	since   time.Time // when it joined the line
+	due     time.Time
+}
+
+// acquire returns pieces for spans of one stripe, and starts fetching those that
+// nobody else is. If there is no room for read-ahead it returns none.
+func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*piece, error) {
+	pt := t.pieces
+	c := &pieceRequest{spans: spans, due: d.due, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	limit := pt.budget
+	if pt.waiting.Len() > 0 {
+		limit = 0 // no overtaking, except to share what is already there
+	} else if !d.wait {
+		limit = pt.aheadLimit()
+	}
+	if pt.grant(c, limit) || !d.wait {
+		return c.pieces, nil
+	}
+
+	c.granted = make(chan struct{})
+	c.since = time.Now()
+	if d.divisible {
+		c.shorten = func(spans []stripe.Span) []stripe.Span { return t.fairTurn(spans, d.firstRow) }
+	}
+	place := pt.joinLine(c)
+	pt.serveWaiting()
+	pt.mu.Unlock()
+	select {
+	case <-c.granted:
+	case <-time.After(roomWait):
+	case <-ctx.Done():
+	}
+	trace.FromContext(ctx).Since(c.since, trace.Queue)
+	pt.mu.Lock()
+	if c.pieces == nil {
+		pt.waiting.Remove(place)
+		pt.serveWaiting()
+		return nil, cmp.Or(ctx.Err(), ErrBusy)
+	}
+	return c.pieces, nil
+}
+
+func (pt *pieceTable) joinLine(c *pieceRequest) *list.Element {
+	for before := pt.waiting.Back(); before != nil; before = before.Prev() {
+		if !before.Value.(*pieceRequest).due.After(c.due) {
+			return pt.waiting.InsertAfter(c, before)
+		}
+	}
+	return pt.waiting.PushFront(c)
+}
+
+func (pt *pieceTable) serveWaiting() {
+	for pt.waiting.Len() > 0 {
+		first := pt.waiting.Front()
+		c := first.Value.(*pieceRequest)
+		if c.shorten != nil {
+			c.spans = c.shorten(c.spans)
+		}
+		granted := pt.grant(c, pt.budget)
+		if !granted {
+			return
+		}
+		pt.waiting.Remove(first)
+		close(c.granted)
+	}
+}
+
+// scarce reports whether streams should give back the memory that they can spare.
+func (pt *pieceTable) scarce() bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return pt.used > pt.budget/2 || pt.waiting.Len() > 0
+}
+
+func (pt *pieceTable) hasWaiters() bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return pt.waiting.Len() > 0
+}
+
+// crowded reports whether the line for memory is full.
+func (pt *pieceTable) crowded() bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	first := pt.waiting.Front()
+	return first != nil && time.Since(first.Value.(*pieceRequest).since) >= crowdedWait
+}
+
+// grant gives a request its pieces, unless that would take the readers past limit.
+func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
+	spans := c.spans
+	pieces, need := make([]*piece, len(spans)), int64(0)
+	for i, span := range spans {
+		pieces[i] = pt.pieces[span]
+		if pieces[i] == nil {
+			need += int64(span.Size())
+		}
+	}
+	if need > 0 && pt.used > 0 && pt.used+need > limit {
+		return false
+	}
+
+	pt.used += need
+	j := &job{origin: &origin{located: make(chan struct{})}}
+	for i, p := range pieces {
+		if p == nil {
+			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, charge: int64(spans[i].Size())}
+			pieces[i], pt.pieces[p.span], j.pieces = p, p, append(j.pieces, p)
+		}
+		pt.addReader(p)
+	}
+	j.wanted = len(j.pieces)
+	if j.wanted > 0 {
+		var ctx context.Context
+		ctx, j.cancel = context.WithCancel(context.Background())
+		c.start(ctx, j)
+	}
+	c.pieces = pieces
+	return true
+}
+
+func (pt *pieceTable) addReader(p *piece) {
+	if p.idle != nil {
+		pt.idle.Remove(p.idle)
+		p.idle = nil
+	}
+	p.readers++
+}
+
+// join returns, for each span, its piece if that is in hand or on its way, and otherwise
+// nil. The caller must release the pieces.
+func (pt *pieceTable) join(spans []stripe.Span) []*piece {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	pieces := make([]*piece, len(spans))
+	for i, span := range spans {
+		if p := pt.pieces[span]; p != nil {
+			pt.addReader(p)
+			pieces[i] = p
+		}
+	}
+	return pieces
+}
+
+// keep takes over the buffers of a stripe that was written here, and puts them in the
+// cache as far as there is room. It reports whether all of them fitted.
+func (pt *pieceTable) keep(s stripe.Stripe, data grid) bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	kept := true
+	for i, span := range cut(s.Whole(), pieceRows) {
+		if pt.pieces[span] != nil || !pt.makeRoom(int64(span.Size())) {
+			pt.buffers.Put(data[i]...)
+			kept = false
+			continue
+		}
+		p := &piece{span: span, ready: make(chan struct{}), columns: data[i], origin: &origin{}, cached: true}
+		close(p.ready)
+		p.idle = pt.idle.PushFront(p)
+		pt.pieces[span] = p
+	}
+	return kept
+}
+
+// aheadLimit keeps read-ahead from starving a reader that has nothing.
+func (pt *pieceTable) aheadLimit() int64 { return pt.budget * 3 / 4 }
+
+// finish ends a piece's fetch, with its columns or an error.
+func (pt *pieceTable) finish(p *piece, columns [][]byte, err error) {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	defer pt.serveWaiting()
+	j := p.job
+	p.columns = columns
+	p.err = err
+	p.job = nil
+	close(p.ready)
+	if err != nil {
+		pt.unlist(p)
+	}
+	if p.readers == 0 {
+		pt.discard(p)
+	} else {
+		j.drop()
+	}
+}
+
+// release ends a reader's use of pieces. A fetch that nobody wants stops at once.
+func (pt *pieceTable) release(pieces ...*piece) {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	defer pt.serveWaiting()
+	for _, p := range pieces {
+		p.readers--
+		if p.readers > 0 {
+			continue
+		}
+		switch {
+		case p.job != nil:
+			pt.unlist(p)
+			p.job.drop()
+		case p.err == nil && (p.cached || pt.makeRoom(int64(p.span.Size()))):
+			p.cached, p.idle = true, pt.idle.PushFront(p)
+			pt.refund(p)
+		default:
+			pt.discard(p)
+		}
+	}
+}
+
+func (j *job) drop() {
+	j.wanted--
+	if j.wanted == 0 {
+		j.cancel()
+	}
+}
+
+// makeRoom takes size bytes of the cache, evicting idle pieces.
+func (pt *pieceTable) makeRoom(size int64) bool {
+	for pt.cached+size > pt.cacheSize {
+		if pt.idle.Len() == 0 {
+			return false
+		}
+		oldest := pt.idle.Remove(pt.idle.Back()).(*piece)
+		pt.cached -= int64(oldest.span.Size())
+		pt.discard(oldest)
+	}
+	pt.cached += size
+	return true
+}
+
+func (pt *pieceTable) discard(p *piece) {
+	pt.unlist(p)
+	pt.refund(p)
+	pt.buffers.Put(p.columns...)
+	p.columns = nil
+}
+
+func (pt *pieceTable) unlist(p *piece) {
+	if pt.pieces[p.span] == p {
+		delete(pt.pieces, p.span)
+	}
+}
+
+func (pt *pieceTable) refund(p *piece) {
+	pt.used -= p.charge
+	p.charge = 0
+}
+
+func (pt *pieceTable) usage() (used, cached int64) {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return pt.used, pt.cached
+}

@@ -1,0 +1,215 @@
+package datapath
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/datapath/admission"
+	"mayfly/internal/datapath/pace"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/stripe"
+)
+
+// maxSpooledWhole is the largest write that stays on the scratch disk to its end, once one of
+// its stripes has gone there. Its sender may well stop in the next stripe and never come back.
+// Uploading the earlier ones at once would then cost several times what receiving them did, and
+// a crowd of such senders would take the cores and the bucket from everybody else.
+const maxSpooledWhole = admission.SocketBuffers
+
+// intake is one stripe on its way in from a client.
+//
+// It is dealt into columns as it arrives, unless the gate evicts it because its sender
+// is slow. What has arrived then moves to the scratch disk, the rest follows it there,
+// and the whole stripe is dealt when its turn at the bucket has come. An eviction
+// usually finds the receiver blocked on its client, so it runs on a goroutine of its own.
+type intake struct {
+	tier    *Tier
+	stripe  stripe.Stripe
+	jobSize int64 // of the whole write
+	pass    *admission.Pass
+
+	mu      sync.Mutex
+	rows    int           // received so far
+	data    grid          // those rows, or
+	spooled *spool.Buffer // their bytes, once evicted
+	err     error         // of the scratch disk
+	ended   bool          // it is too late to evict
+}
+
+// receive reads one stripe from the client, and waits for its turn at the bucket. If it
+// returns no error, the caller must free the columns and end the turn.
+func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (grid, error) {
+	in := &intake{tier: w.Tier, stripe: s, jobSize: w.blob.Size, pass: pass}
+	defer in.close()
+	if pass.Evicted().Err() != nil {
+		in.evict()
+	} else {
+		defer context.AfterFunc(pass.Evicted(), in.evict)()
+	}
+	err := in.readFrom(w.ctx, w.body)
+	if err == nil {
+		err = in.end()
+	}
+	w.unread = max(0, w.unread-int64(s.Size))
+	if err == nil && in.spooled != nil && w.unread > 0 && w.blob.Size <= maxSpooledWhole {
+		err = w.spoolRest(in.stripe.RowSize())
+	}
+	if err == nil {
+		err = pass.AwaitTurn(w.ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	data, err := in.columns(w.ctx)
+	if err != nil {
+		pass.Uploaded(false)
+	}
+	return data, err
+}
+
+// countedBody tells the link of a body's bytes as they arrive. Counted in advance, the bytes that a
+// crowd of slow senders have only promised would hold up every fetch for seconds.
+type countedBody struct {
+	io.Reader
+	link *pace.Link
+}
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	b.link.Count(int64(n))
+	return n, err
+}
+
+// spoolRest receives all that is left of the body on the scratch disk, so many bytes at a time.
+func (w *write) spoolRest(step int) error {
+	w.rest = w.cfg.Spool.NewBuffer()
+	w.rest.JobSize = w.blob.Size
+	scratch := w.buffers.Get(step)
+	defer w.buffers.Put(scratch)
+	for w.unread > 0 && w.ctx.Err() == nil {
+		bytes := scratch[:min(int64(step), w.unread)]
+		if err := fill(bytes, w.body); err != nil {
+			return err
+		}
+		if _, err := w.rest.Write(bytes); err != nil {
+			return err
+		}
+		w.unread -= int64(len(bytes))
+	}
+	w.body = w.rest
+	return context.Cause(w.ctx)
+}
+
+// fill reads bytes that the body owes.
+func fill(bytes []byte, body io.Reader) error {
+	_, err := io.ReadFull(body, bytes)
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return fmt.Errorf("reading the body: %w", err)
+	}
+	return nil
+}
+
+// readFrom reads the stripe a row at a time. A row stays in the processor's cache, and is
+// all the memory that a stalled sender holds.
+func (in *intake) readFrom(ctx context.Context, body io.Reader) error {
+	scratch := in.tier.buffers.Get(in.stripe.RowSize())
+	defer in.tier.buffers.Put(scratch)
+	for _, row := range cut(in.stripe.Whole(), 1) {
+		if ctx.Err() != nil {
+			break
+		}
+		if row.From%stepRows == 0 {
+			in.tier.giveWay(in.stripe)
+		}
+		if err := fill(scratch[:row.Size()], body); err != nil {
+			return err
+		}
+		if err := in.add(row, scratch[:row.Size()]); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// add takes the bytes of the next row.
+func (in *intake) add(row stripe.Span, bytes []byte) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.err != nil {
+		return in.err
+	}
+	in.rows++
+	if in.spooled != nil {
+		_, in.err = in.spooled.Write(bytes)
+		return in.err
+	}
+	if row.From%pieceRows == 0 {
+		piece := stripe.Span{Stripe: in.stripe, From: row.From, To: min(row.From+pieceRows, in.stripe.Rows())}
+		in.data = append(in.data, in.tier.newColumns(piece, int(in.stripe.Data)))
+	}
+	offset := row.From % pieceRows * in.stripe.CellSize()
+	cells := make([][]byte, 0, stripe.MaxData)
+	for _, column := range in.data[len(in.data)-1] {
+		cells = append(cells, column[offset:])
+	}
+	row.Deal(bytes, cells)
+	return nil
+}
+
+// evict moves what has arrived to the scratch disk, and gives the memory back. If the
+// disk fails, it still does the latter: the slow write is lost, so that others are not.
+func (in *intake) evict() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.ended {
+		return
+	}
+	in.spooled = in.tier.cfg.Spool.NewBuffer()
+	for i, span := range cut(stripe.Span{Stripe: in.stripe, To: in.rows}, pieceRows) {
+		if in.err == nil {
+			_, in.err = buffer.Write(in.spooled, span.Cells(nil, in.data[i], 0, span.Size()))
+		}
+	}
+	in.spooled.JobSize = in.jobSize
+	in.tier.free(in.data)
+	in.data = nil
+	in.pass.Vacate()
+}
+
+// end says that nothing more will arrive, so the stripe stays where it is.
+func (in *intake) end() error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.ended = true
+	return in.err
+}
+
+// columns hands over the stripe, which it first reads back if it was evicted.
+func (in *intake) columns(ctx context.Context) (grid, error) {
+	if in.spooled != nil {
+		again := &intake{tier: in.tier, stripe: in.stripe}
+		defer again.close()
+		if err := again.readFrom(ctx, in.spooled); err != nil {
+			return nil, err
+		}
+		return again.columns(ctx)
+	}
+	data := in.data
+	in.data = nil
+	return data, nil
+}
+
+// close frees whatever has not been handed over.
+func (in *intake) close() {
+	_ = in.end() // whoever needed the error has had it
+	in.tier.free(in.data)
+	if in.spooled != nil {
+		in.spooled.Close()
+	}
+}

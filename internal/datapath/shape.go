@@ -1,0 +1,44 @@
+package datapath
+
+import (
+	"mayfly/internal/stripe"
+)
+
+const (
+	// enoughStripes keep a blob wide enough, however large their chunks.
+	enoughStripes = 16
+	// fewestHalved data columns are worth halving. Fewer would be mostly parity.
+	fewestHalved = 8
+)
+
+// Shapes chooses the shape of each blob. Every column is an instance to wake, so
+// where an object is spread widely anyway, its columns are fewer or larger.
+type Shapes struct {
+	Full stripe.Shape
+	// WideParts of an upload have all the columns, and later ones half as many.
+	WideParts int
+	// Largest bounds the stripes of a large blob, in bytes.
+	Largest int64
+}
+
+// Of returns the shape of a part. A PUT is part 1.
+func (s Shapes) Of(part int, size int64) stripe.Shape {
+	shape := s.Full
+	for 2*shape.Rows <= stripe.MaxRows && size >= 2*enoughStripes*shape.StripeSize() && 2*shape.StripeSize() <= s.Largest {
+		shape.Rows *= 2
+	}
+	if part > max(1, s.WideParts) && shape == s.Full && shape.Data >= fewestHalved && 2*shape.Rows <= stripe.MaxRows {
+		shape = stripe.Shape{Data: (shape.Data + 1) / 2, Rows: 2 * shape.Rows}
+	}
+	return shape
+}
+
+// NewBlob starts a fresh attempt at a PUT of size bytes.
+func (t *Tier) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
+	return stripe.NewBlob(content, size, t.PartShape(1, size))
+}
+
+// PartShape returns the shape for a part of an upload.
+func (t *Tier) PartShape(number int, size int64) stripe.Shape {
+	return Shapes{Full: t.cfg.Shape, WideParts: t.cfg.WideParts, Largest: t.pieces.budget / 12}.Of(number, size)
+}

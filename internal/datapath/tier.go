@@ -1,0 +1,180 @@
+// Package datapath moves object bytes between clients, instances and the bucket.
+//
+// It guarantees that Write returns nil only when every byte is durable in the
+// bucket; that a Stream yields only bytes that passed their writer's checksum;
+// that no failure of instances or of the directory fails a read while the bucket
+// answers; and that all of it fits a fixed amount of memory, of which a
+// slow client holds next to none.
+package datapath
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/turns"
+	"mayfly/internal/datapath/admission"
+	"mayfly/internal/datapath/pace"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/fleet"
+	"mayfly/internal/fleet/link"
+	"mayfly/internal/stripe"
+)
+
+var (
+	// ErrBusy means that the gateway is full. The client should slow down.
+	ErrBusy = errors.New("gateway is at capacity")
+	// ErrUnavailable means that the bucket was needed and did not answer.
+	ErrUnavailable = errors.New("backing bucket is unavailable")
+)
+
+// Config is what a Tier needs.
+type Config struct {
+	Bucket    backing.Bucket // with retries
+	Hub       *link.Hub
+	Directory fleet.Directory
+	Peers     Peers
+	Shape     stripe.Shape
+	WideParts int // see Shapes
+	// MemoryLimit is for the whole process. CacheSize of it, half at most, may
+	// keep bytes between requests.
+	MemoryLimit int64
+	CacheSize   int64
+	// LinkRate is the bytes a second that the gateway's link carries each way; 0 is no limit.
+	LinkRate float64
+	// Spool takes the bytes of slow clients. If it is nil or full, slow readers fetch theirs
+	// again, and slow writers are refused when others need their memory.
+	Spool *spool.Disk
+	// Background is shared with the rest of the process's bulk work. It may be nil.
+	Background *turns.Background
+	Logger     *slog.Logger
+}
+
+// Tier is one gateway's data path.
+type Tier struct {
+	cfg     Config
+	coder   stripe.Coder
+	buffers *buffer.Pool
+	pieces  *pieceTable
+	// inbound and outbound are the two directions of the gateway's link.
+	inbound, outbound *pace.Link
+	downloads         downloadTracker
+	uploads           *admission.Gate
+	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
+	restoring *semaphore.Weighted
+	refills   *semaphore.Weighted
+
+	silentPeers silentPeers
+	usualWake   atomic.Int64 // a moving average, in nanoseconds
+
+	streams     [classes]atomic.Int64 // those that are keeping up
+	slowStreams atomic.Int64
+	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
+	directWrites *semaphore.Weighted
+
+	fromBucket         [misses]atomic.Int64
+	early, earlyUnused atomic.Int64
+
+	served, fromMemory, fromPeers, written    atomic.Int64
+	decoded, corrupt, late, restored, refused atomic.Int64
+}
+
+// Stats are a tier's counters.
+type Stats struct {
+	Streams          int64 // reads under way
+	SlowStreams      int64 // those of them whose clients are not keeping up
+	ServedBytes      int64 // given to readers
+	MemoryBytes      int64 // fetched from instances
+	PeerBytes        int64 // taken from other gateways
+	BucketBytes      int64 // fetched from the bucket
+	WrittenBytes     int64 // made durable
+	Decoded          int64 // pieces that needed parity
+	Corrupt          int64 // replies that failed their checksum
+	Late             int64 // fetches that raced the bucket against slow instances
+	Restored         int64 // stripes put back into memory
+	RefusedWrites    int64 // answered SlowDown
+	ReadBuffers      int64 // bytes held for readers now
+	CachedBytes      int64 // bytes kept between requests now
+	EarlyBytes       int64 // read ahead for later ranges
+	UnusedEarlyBytes int64 // those of them that nobody came for
+	Backlog          admission.Stats
+	Spool            spool.Stats
+	// MissedBytes is BucketBytes by Miss.
+	MissedBytes [misses]int64
+}
+
+// New returns a tier.
+func New(cfg Config) *Tier {
+	// The rest is for parity, sockets, idle buffers and the collector's slack.
+	cfg.CacheSize = min(cfg.CacheSize, cfg.MemoryLimit/2)
+	memory := cfg.MemoryLimit - cfg.CacheSize
+	buffers := cfg.Hub.Buffers()
+	buffers.Limit = memory * 35 / 100
+	readMemory := memory * 35 / 100
+	cfg.Background = cmp.Or(cfg.Background, &turns.Background{})
+	cfg.Spool = cmp.Or(cfg.Spool, &spool.Disk{})
+	uploads := admission.NewGate(memory * 20 / 100)
+	uploads.DiskHasRoom = cfg.Spool.HasRoom
+	t := &Tier{
+		cfg: cfg, buffers: buffers,
+		inbound:   pace.New(usableShare*cfg.LinkRate, fetchBurst),
+		outbound:  pace.New(usableShare*cfg.LinkRate, sendBurst),
+		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),
+		uploads:   uploads,
+		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
+		refills:   semaphore.NewWeighted(maxRefills),
+
+		directWrites: semaphore.NewWeighted(readMemory / 4),
+	}
+	shareMethod.Handle(cfg.Peers.Server, t.share)
+	return t
+}
+
+// Stats returns the counters.
+func (t *Tier) Stats() Stats {
+	used, cached := t.pieces.usage()
+	stats := Stats{
+		Streams: t.openStreams(), SlowStreams: t.slowStreams.Load(), ServedBytes: t.served.Load(), MemoryBytes: t.fromMemory.Load(),
+		PeerBytes: t.fromPeers.Load(), WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
+		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
+		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
+		Spool: t.cfg.Spool.Stats(), EarlyBytes: t.early.Load(), UnusedEarlyBytes: t.earlyUnused.Load(),
+	}
+	for miss := range misses {
+		stats.MissedBytes[miss] = t.fromBucket[miss].Load()
+		stats.BucketBytes += stats.MissedBytes[miss]
+	}
+	return stats
+}
+
+// ShortOfMemory reports whether a request is waiting for memory. Writers that wait
+// because the bucket is slow do not count, since more memory would not help them.
+func (t *Tier) ShortOfMemory() bool { return t.pieces.hasWaiters() || t.uploads.Starved() }
+
+// Backlogged reports whether this gateway's uploads are queueing at the bucket.
+func (t *Tier) Backlogged() bool { return t.uploads.Backlogged() }
+
+func (t *Tier) openStreams() int64 {
+	return t.streams[short].Load() + t.streams[medium].Load() + t.streams[long].Load() + t.slowStreams.Load()
+}
+
+// Forget says that these blobs have left the catalog.
+func (t *Tier) Forget(blobs []stripe.Blob) { t.cfg.Directory.Forget(blobs) }
+
+// report tells the directory of an error that says something about a holder.
+func (t *Tier) report(s stripe.Stripe, h fleet.Holder, err error) {
+	switch {
+	case errors.Is(err, errCorrupt):
+		t.corrupt.Add(1)
+		t.cfg.Directory.Report(s, h, fleet.Corrupt)
+	case errors.Is(err, link.ErrMissing):
+		t.cfg.Directory.Report(s, h, fleet.Missing)
+	case errors.Is(err, link.ErrGone), errors.Is(err, link.ErrSilent):
+		t.cfg.Directory.Report(s, h, fleet.Unreachable)
+	}
+}

@@ -1,0 +1,197 @@
+package datapath
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/datapath/admission"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/fleet"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// putTimeout bounds the copy of a stripe into memory, cold starts included.
+	putTimeout = 4 * time.Second
+	// copyGrace is how long that copy may outlast the upload when memory is short.
+	copyGrace = 750 * time.Millisecond
+	// warmWait is how long a durable write waits to be readable from memory too,
+	// since its reader is usually next in line.
+	warmWait = 2 * time.Second
+	// smallStripe is the largest stripe that is too little work to give way to other work.
+	smallStripe = 1 << 20
+	// stepRows is how many rows are received between one giving way and the next.
+	stepRows = 4
+)
+
+// Write reads exactly blob.Size bytes. When it returns nil they are durable in
+// the bucket, and most likely in memory as well. Writes share a slow bucket
+// fairly by client.
+func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+	w := &write{Tier: t, blob: blob, body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
+	w.ctx, w.fail = context.WithCancelCause(ctx)
+	defer w.fail(nil)
+	if blob.Size > smallStripe {
+		defer t.cfg.Background.Begin()()
+	}
+
+	err := w.makeDurable()
+	if err == nil {
+		t.written.Add(blob.Size)
+		w.awaitReadable()
+		return nil
+	}
+	if len(w.readable) > 0 {
+		go func() { // only once the copies have landed is there something to forget
+			w.copies.Wait()
+			t.Forget([]stripe.Blob{blob})
+		}()
+	}
+	if errors.Is(err, admission.ErrFull) || errors.Is(err, backing.ErrThrottled) || errors.Is(err, spool.ErrFailed) {
+		t.refused.Add(1)
+		return fmt.Errorf("%w: %v", ErrBusy, err)
+	}
+	return err
+}
+
+// write is one call of Write.
+type write struct {
+	*Tier
+	blob stripe.Blob
+	gate *admission.Writer
+	ctx  context.Context
+	fail context.CancelCauseFunc // the first cause is the write's error
+
+	body   io.Reader
+	unread int64         // bytes that are still with the client
+	rest   *spool.Buffer // if set, it is the body, having taken all that the client had left
+
+	sent     sync.WaitGroup  // stripes on their way to the bucket
+	copies   sync.WaitGroup  // and to memory
+	readable []chan struct{} // by stripe; closed when memory has enough of it, or never will
+}
+
+func (w *write) makeDurable() error {
+	for i := 0; i < w.blob.Stripes() && w.ctx.Err() == nil; i++ {
+		s := w.blob.Stripe(i)
+		if i > 0 {
+			// Stripes that wait for the link hold turns at the bucket, which small writes need too.
+			// So a long write takes in more only once its earlier stripes are on their way.
+			w.outbound.Wait(w.ctx, time.Now().Add(writeSlack(s)), 0)
+		}
+		if err := w.admit(s); err != nil {
+			w.fail(err)
+		}
+	}
+	w.gate.Close()
+	if w.rest != nil {
+		w.rest.Close()
+	}
+	tooSlow := time.AfterFunc(w.gate.StallLeft(), func() { w.fail(admission.ErrFull) })
+	defer tooSlow.Stop()
+	w.sent.Wait()
+	return context.Cause(w.ctx)
+}
+
+func (w *write) awaitReadable() {
+	waitEnds := time.After(warmWait)
+	for _, readable := range w.readable {
+		select {
+		case <-readable:
+		case <-waitEnds:
+			return
+		}
+	}
+}
+
+// admit waits for memory, receives a stripe, waits for its turn, and sends it off.
+func (w *write) admit(s stripe.Stripe) error {
+	pass, err := w.gate.Enter(w.ctx, int64(s.Size))
+	if err != nil {
+		return err
+	}
+	data, err := w.receive(s, pass)
+	if err != nil {
+		pass.Leave()
+		return err
+	}
+	w.send(s, data, pass)
+	return nil
+}
+
+// send puts a stripe into the bucket and into memory at once, in the background.
+func (w *write) send(s stripe.Stripe, data grid, pass *admission.Pass) {
+	uploaded, readable := make(chan struct{}), make(chan struct{})
+	w.readable = append(w.readable, readable)
+	copying, endCopy := context.WithCancel(context.WithoutCancel(w.ctx))
+	w.sent.Go(func() {
+		defer close(uploaded)
+		err := w.upload(s, data)
+		if err != nil {
+			w.fail(err)
+		}
+		pass.Uploaded(err == nil)
+		go w.endIfInTheWay(copying, endCopy)
+	})
+	w.copies.Go(func() {
+		enough := sync.OnceFunc(func() { close(readable) })
+		// Best effort: a stripe that misses memory is read from the bucket.
+		_ = w.distribute(copying, s, data, fleet.Written, enough)
+		endCopy()
+		enough()
+		<-uploaded
+		w.keep(s, data)
+		pass.Leave()
+	})
+}
+
+// endIfInTheWay ends a late copy whose memory others wait for. Slow instances must
+// not get a write refused.
+func (t *Tier) endIfInTheWay(copying context.Context, end func()) {
+	for {
+		select {
+		case <-copying.Done():
+			return
+		case <-time.After(copyGrace):
+			if t.uploads.Starved() {
+				end()
+			}
+		}
+	}
+}
+
+// giveWay lets small calls go before the next step of the work on a stripe, if the cores are full.
+func (t *Tier) giveWay(s stripe.Stripe) {
+	if s.Size > smallStripe {
+		t.cfg.Background.Yield()
+	}
+}
+
+func (w *write) upload(s stripe.Stripe, data grid) error {
+	due := time.Now().Add(writeSlack(s))
+	g, together := errgroup.WithContext(w.ctx)
+	for _, segment := range s.Segments() {
+		g.Go(func() error {
+			w.outbound.Wait(together, due, int64((segment.To-segment.From)*s.ChunkSize()))
+			return w.cfg.Bucket.Put(together, segment.Key, data.columns(segment.From, segment.To)...)
+		})
+	}
+	err := g.Wait()
+	if err == nil || errors.Is(err, backing.ErrThrottled) || w.ctx.Err() != nil {
+		return err
+	}
+	// A request that hung by itself says nothing about the writes that are waiting.
+	gone := errors.Is(err, backing.ErrUnreachable) || !errors.Is(err, backing.ErrStalled)
+	err = fmt.Errorf("%w: %v", ErrUnavailable, err)
+	if gone {
+		w.uploads.TurnAway(err)
+	}
+	return err
+}

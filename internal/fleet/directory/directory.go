@@ -1,0 +1,236 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/fleet"
+	"mayfly/internal/fleet/offers"
+	"mayfly/internal/fleet/ownership"
+	"mayfly/internal/fleet/pool"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// readSilenceLimit is about what the bucket would take instead.
+	readSilenceLimit = 75 * time.Millisecond
+	// writeSilenceLimit is longer: a write that skips memory slows its first reader too.
+	writeSilenceLimit = 500 * time.Millisecond
+	// operatorSilenceLimit outlasts a takeover.
+	operatorSilenceLimit = 5 * time.Second
+	// coldStartWait is how long a placement waits for instances that are starting.
+	coldStartWait = 1500 * time.Millisecond
+	// inventoryWait is how long a lookup waits for a new owner's inventories. It is less than the
+	// bucket would take, since the read may have to go there afterwards. See journal/the-full-peak.md.
+	inventoryWait = 50 * time.Millisecond
+
+	recallMethod rpc.Method[question[stripe.Stripe], fleet.Location] = "Recall"
+)
+
+var (
+	// ErrPinQuota means that pinning a stripe would leave too little for other data.
+	ErrPinQuota = errors.New("the quota for pinned data is used up")
+
+	errBadStripe  = errors.New("malformed stripe")
+	errInheriting = errors.New("the shard's new owner does not know yet what its instances hold")
+)
+
+// calls are the routes to a shard.
+type calls struct {
+	locate  route[locateRequest, fleet.Location]
+	reserve route[reserveRequest, bool]
+	place   route[placeRequest, []fleet.Target]
+	notes   route[[]note, struct{}]
+	stat    route[stripe.Stripe, pool.StripeState]
+	pin     route[pinRequest, bool]
+	evict   route[stripe.ID, struct{}]
+}
+
+type (
+	locateRequest struct {
+		Stripe stripe.Stripe
+		fleet.Use
+	}
+	reserveRequest struct {
+		Stripe stripe.Stripe
+		Offer  offers.Offer
+	}
+	placeRequest struct {
+		Stripe stripe.Stripe
+		Why    fleet.Reason
+	}
+	pinRequest struct {
+		Stripe stripe.Stripe
+		For    time.Duration
+	}
+)
+
+func newCalls(k *Keeper) calls {
+	offerMethod.Handle(k.cfg.Server, k.acceptOffer)
+	recallMethod.Handle(k.cfg.Server, k.recall)
+	return calls{
+		locate:  newRoute(k, "Locate", readSilenceLimit, (*shard).locate),
+		reserve: newRoute(k, "ClaimRows", readSilenceLimit, (*shard).reserveRows),
+		place:   newRoute(k, "Place", writeSilenceLimit, (*shard).place),
+		notes:   newRoute(k, "Notes", writeSilenceLimit, (*shard).note),
+		stat:    newRoute(k, "StatStripe", operatorSilenceLimit, (*shard).stat),
+		pin:     newRoute(k, "PinStripe", operatorSilenceLimit, (*shard).pin),
+		evict:   newRoute(k, "EvictStripe", operatorSilenceLimit, (*shard).evict),
+	}
+}
+
+// Locate implements fleet.Directory.
+func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, error) {
+	return k.calls.locate.call(ctx, k.cfg.Fleet.ShardOf(s.ID), locateRequest{s, use})
+}
+
+// Reserve implements fleet.Directory.
+func (k *Keeper) Reserve(ctx context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
+	return k.calls.reserve.call(ctx, k.cfg.Fleet.ShardOf(s.ID), reserveRequest{s, offer})
+}
+
+// Place implements fleet.Directory.
+func (k *Keeper) Place(ctx context.Context, s stripe.Stripe, why fleet.Reason) ([]fleet.Target, error) {
+	shard := k.cfg.Fleet.ShardOf(s.ID)
+	targets, err := k.calls.place.call(ctx, shard, placeRequest{s, why})
+	if why == fleet.Written && len(targets) == 0 && (err != nil || ctx.Err() != nil) {
+		k.post(shard, note{Kind: unplaced, Stripe: s})
+	}
+	return targets, err
+}
+
+// Stat describes a stripe without counting as a use of it.
+func (k *Keeper) Stat(ctx context.Context, s stripe.Stripe) (pool.StripeState, error) {
+	return k.calls.stat.call(ctx, k.cfg.Fleet.ShardOf(s.ID), s)
+}
+
+// Pin has a stripe brought into memory, in the background, and kept there for d.
+// With d zero it is only brought in, or unpinned. A pin ends early, and the stripe
+// then ages like any other, if its shard changes owner.
+func (k *Keeper) Pin(ctx context.Context, s stripe.Stripe, d time.Duration) error {
+	ok, err := k.calls.pin.call(ctx, k.cfg.Fleet.ShardOf(s.ID), pinRequest{s, d})
+	if err == nil && !ok {
+		return ErrPinQuota
+	}
+	return err
+}
+
+// Evict takes a stripe out of memory, pinned or not.
+func (k *Keeper) Evict(ctx context.Context, s stripe.Stripe) error {
+	_, err := k.calls.evict.call(ctx, k.cfg.Fleet.ShardOf(s.ID), s.ID)
+	return err
+}
+
+func (s *shard) locate(ctx context.Context, r locateRequest) (fleet.Location, error) {
+	if !r.Stripe.Valid() {
+		return fleet.Location{}, errBadStripe
+	}
+	loc, err := s.findHolders(ctx, r)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	loc.Referral = s.offers.Post(time.Since(s.start), r.Stripe.ID, r.Offer)
+	return loc, err
+}
+
+func (s *shard) reserveRows(_ context.Context, r reserveRequest) (granted bool, err error) {
+	s.with(func(p *pool.Pool, now time.Duration) {
+		if !p.Holds(r.Stripe) && !p.Inheriting() {
+			granted = s.offers.Reserve(now, r.Stripe.ID, r.Offer)
+		}
+	})
+	return granted, nil
+}
+
+// findHolders fails rather than call a stripe absent while inventories are still awaited.
+func (s *shard) findHolders(ctx context.Context, r locateRequest) (loc fleet.Location, err error) {
+	var unsure bool
+	look := func(peek bool) {
+		s.with(func(p *pool.Pool, now time.Duration) {
+			loc = p.Locate(now, r.Stripe, peek)
+			unsure = len(loc.Holders) < int(r.Stripe.Data) && p.Inheriting()
+		})
+	}
+	look(r.Peek)
+	if !unsure {
+		return loc, nil
+	}
+	// The directory is still being rebuilt. If the last owner lives, it knows.
+	deadline := time.Now().Add(inventoryWait)
+	if old, err := s.k.askFormer(ctx, s.previous, &question[stripe.Stripe]{s.index, r.Stripe}); err == nil {
+		return *old, nil
+	}
+	for look(true); unsure; look(true) {
+		if time.Now().After(deadline) || !sleep.For(ctx, retryEvery) {
+			return fleet.Location{}, errInheriting
+		}
+	}
+	return loc, nil
+}
+
+func (k *Keeper) askFormer(ctx context.Context, former ownership.Claim, q *question[stripe.Stripe]) (loc *fleet.Location, err error) {
+	if former.Owner == k.name || former.Owner == "" {
+		return k.recall(ctx, q)
+	}
+	err = k.detector.guard(ctx, former.Address, readSilenceLimit, func(ctx context.Context) (err error) {
+		loc, err = recallMethod.Call(ctx, k.cfg.Client, former.Address, q)
+		return err
+	})
+	return loc, err
+}
+
+// recall answers from the directory that this gateway had before the shard moved.
+func (k *Keeper) recall(_ context.Context, q *question[stripe.Stripe]) (*fleet.Location, error) {
+	if q.Shard < 0 || q.Shard >= len(k.shards) {
+		return nil, errNoSuchShard
+	}
+	k.mu.RLock()
+	s := k.former[q.Shard]
+	if s == nil {
+		s = k.shards[q.Shard] // it has not heard yet
+	}
+	k.mu.RUnlock()
+	var loc fleet.Location
+	if s != nil {
+		s.with(func(p *pool.Pool, now time.Duration) { loc = p.Locate(now, q.Request, true) })
+	}
+	if len(loc.Holders) < int(q.Request.Data) {
+		return nil, errors.New("the former owner does not know the stripe")
+	}
+	return &loc, nil
+}
+
+func (s *shard) place(ctx context.Context, r placeRequest) (targets []fleet.Target, err error) {
+	if !r.Stripe.Valid() {
+		return nil, errBadStripe
+	}
+	for deadline := time.Now().Add(coldStartWait); ; {
+		var wait bool
+		s.with(func(p *pool.Pool, now time.Duration) {
+			targets, wait = p.Place(now, r.Stripe, r.Why, s.ctx.Err() == nil && time.Now().Before(deadline))
+		})
+		if !wait || !sleep.For(ctx, retryEvery) {
+			return targets, nil
+		}
+	}
+}
+
+func (s *shard) stat(_ context.Context, st stripe.Stripe) (state pool.StripeState, err error) {
+	s.with(func(p *pool.Pool, now time.Duration) { state = p.Stat(now, st) })
+	return state, nil
+}
+
+func (s *shard) pin(_ context.Context, r pinRequest) (ok bool, err error) {
+	if !r.Stripe.Valid() {
+		return false, errBadStripe
+	}
+	s.with(func(p *pool.Pool, now time.Duration) { ok = p.Pin(now, r.Stripe, r.For) })
+	return ok, nil
+}
+
+func (s *shard) evict(_ context.Context, id stripe.ID) (struct{}, error) {
+	s.with(func(p *pool.Pool, now time.Duration) { p.Evict(now, id) })
+	return struct{}{}, nil
+}

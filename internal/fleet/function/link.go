@@ -1,0 +1,231 @@
+package function
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"io"
+	"net"
+	"time"
+
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/cluster/network/bulktls"
+	"mayfly/internal/fleet/wire"
+)
+
+// link is the socket to one gateway. It outlives invocations.
+type link struct {
+	in      *Instance
+	address string
+	dialled time.Time
+	ctx     context.Context
+	close   context.CancelFunc
+	// sendable prompts the sender to ask the outbox for a reply.
+	sendable chan struct{}
+
+	// Guarded by in.mu.
+	greeted bool      // the gateway has answered the hello
+	hold    uint32    // the newest hold seen
+	held    bool      // and whether it is still open
+	active  time.Time // the last frame in or out
+}
+
+func newLink(in *Instance, address string) *link {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &link{in: in, address: address, dialled: time.Now(), ctx: ctx, close: cancel, sendable: make(chan struct{}, 1)}
+}
+
+// owesHold reports whether this is the caller's socket, and its hold has yet to arrive.
+func (l *link) owesHold(w wire.Wake) bool {
+	return l.address == w.Caller && int32(l.hold-w.Hold) < 0
+}
+
+func (l *link) run(hello wire.Hello, ca string) {
+	defer l.update(func() { l.in.forget(l) })
+	conn, err := l.in.dial(l.ctx, "tcp", l.address)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(l.ctx, func() { conn.Close() })
+	secured := l.secure(conn, ca)
+	if _, err := secured.Write(wire.Header{Kind: wire.KindHello}.Encode(hello.Encode())); err != nil {
+		return
+	}
+	go l.send(secured)
+	r := bufio.NewReaderSize(secured, 2<<10)
+	for {
+		h, meta, err := wire.ReadFrame(r, wire.MaxMeta)
+		if err != nil || l.handle(h, meta, r) != nil {
+			return
+		}
+	}
+}
+
+func (l *link) secure(conn net.Conn, ca string) net.Conn {
+	if ca == "" {
+		return conn
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(ca))
+	host, _, _ := net.SplitHostPort(l.address)
+	return bulktls.Client(conn, &tls.Config{RootCAs: roots, ServerName: host, MinVersion: tls.VersionTLS13}, &l.in.batches)
+}
+
+// update changes the instance's state under its lock.
+func (l *link) update(change func()) {
+	l.in.mu.Lock()
+	defer l.in.mu.Unlock()
+	change()
+}
+
+// admit waits until the instance is awake, applies the part of a frame that
+// bears on sleeping, and reports whether the sender's generation is current.
+func (l *link) admit(h wire.Header) (current bool) {
+	in := l.in
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for !in.awake {
+		in.woken.Wait()
+	}
+	in.raise(h.Generation)
+	l.greeted = true
+	l.active = time.Now()
+	switch h.Kind {
+	case wire.KindHold:
+		l.hold = h.Call
+		l.held = true
+	case wire.KindRelease:
+		l.hold = h.Call
+		l.held = false
+		if !in.held() {
+			in.demand.Rest(l.active)
+		}
+		in.poke()
+	case wire.KindGet, wire.KindPut:
+		in.demand.Work(l.active)
+	}
+	return h.Generation == in.generation
+}
+
+func (l *link) handle(h wire.Header, meta []byte, body io.Reader) error {
+	current := l.admit(h)
+	if h.Body > 0 && h.Kind != wire.KindPut {
+		return wire.ErrMalformed
+	}
+	switch h.Kind {
+	case wire.KindHold:
+		l.in.out.push(reply{to: l, kind: wire.KindAwake, call: h.Call})
+	case wire.KindRelease:
+	case wire.KindGet:
+		want, err := wire.DecodeRange(meta)
+		if err != nil {
+			return err
+		}
+		l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, want: &want, due: time.Now().Add(want.Slack)})
+	case wire.KindPut:
+		return l.put(h, meta, body)
+	case wire.KindInventory:
+		l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, body: l.in.memory.inventory()})
+	case wire.KindDrop, wire.KindFill:
+		if !current { // these are the owner's orders, and this is not the owner
+			l.answer(h, wire.Stale)
+			return nil
+		}
+		return l.obey(h, meta)
+	default:
+		return wire.ErrMalformed
+	}
+	return nil
+}
+
+func (l *link) answer(h wire.Header, status wire.Status) {
+	l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, status: status})
+}
+
+func (l *link) put(h wire.Header, meta []byte, body io.Reader) error {
+	chunk, drop, err := wire.DecodePut(meta)
+	if err != nil || h.Body != chunk.Stripe.ChunkSize() {
+		return wire.ErrMalformed
+	}
+	m := l.in.memory
+	m.drop(drop)
+	e := m.reserve(chunk)
+	if e == nil {
+		l.answer(h, wire.Failed)
+		_, err := io.CopyN(io.Discard, body, int64(h.Body))
+		return err
+	}
+	defer m.release(e)
+	for _, run := range m.slices(e, 0, h.Body) {
+		if _, err := io.ReadFull(body, run); err != nil {
+			return err
+		}
+	}
+	m.keep(e)
+	l.answer(h, wire.OK)
+	return nil
+}
+
+func (l *link) obey(h wire.Header, meta []byte) error {
+	if h.Kind == wire.KindDrop {
+		ids, err := wire.DecodeChunkIDs(meta)
+		if err == nil {
+			l.in.memory.drop(ids)
+			l.answer(h, wire.OK)
+		}
+		return err
+	}
+	var fill wire.Fill
+	if json.Unmarshal(meta, &fill) != nil || !fill.Chunk.Valid() || len(fill.URLs) != fill.Chunk.Stripe.SegmentCount() {
+		return wire.ErrMalformed
+	}
+	l.update(func() { l.in.fills++ })
+	go func() {
+		l.answer(h, l.in.filler.fill(l.ctx, fill, l.in.memory))
+		l.update(func() { l.in.fills--; l.in.poke() })
+	}()
+	return nil
+}
+
+func (l *link) prompt() {
+	select {
+	case l.sendable <- struct{}{}:
+	default:
+	}
+}
+
+// send writes replies until the link closes.
+func (l *link) send(conn net.Conn) {
+	defer l.in.out.forget(l)
+	defer l.close()
+	for {
+		r, ok := l.in.out.pop(l)
+		if !ok || l.write(conn, r) != nil {
+			return
+		}
+	}
+}
+
+func (l *link) write(conn net.Conn, r reply) error {
+	h := wire.Header{Kind: r.kind, Call: r.call, Status: r.status, Body: len(r.body)}
+	frame := net.Buffers{nil, r.body}
+	if r.want != nil {
+		m := l.in.memory
+		e := m.find(r.want.Chunk)
+		if e != nil {
+			defer m.release(e)
+		}
+		if e == nil || r.want.Offset+r.want.Length > e.chunk.Stripe.ChunkSize() {
+			h.Status = wire.Missing
+		} else {
+			h.Body = r.want.Length
+			frame = append(frame[:1], m.slices(e, r.want.Offset, r.want.Length)...)
+		}
+	}
+	l.update(func() { h.Generation, l.active = l.in.generation, time.Now() })
+	frame[0] = h.Encode(nil)
+	_, err := buffer.Write(conn, frame)
+	return err
+}

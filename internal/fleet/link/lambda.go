@@ -1,0 +1,134 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/lambda"
+	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
+
+	"mayfly/internal/fleet/wire"
+)
+
+var (
+	// ErrBusy means that the function is already running.
+	ErrBusy = errors.New("function is busy")
+	// ErrTooSoon means that the function has had all the calls that it may have for
+	// now. It takes another within wire.CallInterval.
+	ErrTooSoon = errors.New("function was called too recently")
+	// ErrExited means that the copy which took the invocation ended during it.
+	ErrExited = errors.New("function exited")
+)
+
+// Invoker invokes the function of w.Instance.Slot, once, and waits for it to
+// return. Its errors are ErrBusy, ErrTooSoon, ErrExited, ErrRateLimited, ErrInactive
+// and ErrPlatform.
+type Invoker interface {
+	Invoke(ctx context.Context, w wire.Wake) (wire.Woke, error)
+}
+
+// Lambda invokes over HTTP, with the credentials, endpoint, transport and signer of
+// an SDK client. It leaves out the client's own Invoke, which builds a stack of
+// middleware for each call, and a GB of reads takes a thousand calls.
+type Lambda struct {
+	endpoints []endpoint
+	prefix    string
+	signer    *v4.Signer
+}
+
+type endpoint struct {
+	lambda.Options
+	functions string // the URL under which they are
+}
+
+// maxAnswer is far more than the function or the platform ever says.
+const maxAnswer = 64 << 10
+
+// NewLambda returns an invoker that spreads slots over the clients, which every
+// gateway must list in the same order.
+func NewLambda(ctx context.Context, clients []*lambda.Client, prefix string) (*Lambda, error) {
+	l := &Lambda{prefix: prefix, signer: v4.NewSigner()}
+	for _, client := range clients {
+		o := client.Options()
+		found, err := o.EndpointResolverV2.ResolveEndpoint(ctx, lambda.EndpointParameters{
+			Region: &o.Region, Endpoint: o.BaseEndpoint,
+			UseFIPS:      new(o.EndpointOptions.UseFIPSEndpoint == aws.FIPSEndpointStateEnabled),
+			UseDualStack: new(o.EndpointOptions.UseDualStackEndpoint == aws.DualStackEndpointStateEnabled),
+		})
+		if err != nil {
+			return nil, fmt.Errorf("finding Lambda's endpoint: %w", err)
+		}
+		l.endpoints = append(l.endpoints, endpoint{o, found.URI.JoinPath("2015-03-31/functions").String() + "/"})
+	}
+	return l, nil
+}
+
+// Invoke implements Invoker.
+func (l *Lambda) Invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err error) {
+	response, err := l.post(ctx, w)
+	if err != nil {
+		return woke, fmt.Errorf("%w: %v", ErrPlatform, err)
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	switch {
+	case err != nil:
+		return woke, fmt.Errorf("%w: %v", ErrPlatform, err)
+	case response.StatusCode != http.StatusOK:
+		return woke, refusal(response, answer)
+	case response.Header.Get("X-Amz-Function-Error") != "" || json.Unmarshal(answer, &woke) != nil:
+		return woke, fmt.Errorf("%w: %.200s", ErrExited, answer)
+	}
+	return woke, nil
+}
+
+// refusal says why the platform did not deliver a call.
+func refusal(response *http.Response, answer []byte) error {
+	var body struct{ Reason types.ThrottleReason }
+	_ = json.Unmarshal(answer, &body) // an answer that is not JSON has no reason
+	switch body.Reason {
+	case types.ThrottleReasonReservedFunctionConcurrentInvocationLimitExceeded:
+		return ErrBusy
+	case types.ThrottleReasonReservedFunctionInvocationRateLimitExceeded:
+		return ErrTooSoon
+	case types.ThrottleReasonFunctionInvocationRateLimitExceeded, types.ThrottleReasonConcurrentInvocationLimitExceeded:
+		return ErrRateLimited
+	}
+	if strings.HasPrefix(response.Header.Get("X-Amzn-Errortype"), "ResourceNotReadyException") {
+		return ErrInactive
+	}
+	return fmt.Errorf("%w: %s: %.200s", ErrPlatform, response.Status, answer)
+}
+
+func (l *Lambda) post(ctx context.Context, w wire.Wake) (*http.Response, error) {
+	slot := w.Instance.Slot
+	e := &l.endpoints[int(slot)%len(l.endpoints)]
+	payload, err := json.Marshal(w)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.functions+slot.Function(l.prefix)+"/invocations", bytes.NewReader(payload))
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := e.Credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hash := sha256.Sum256(payload)
+	if err := l.signer.SignHTTP(ctx, credentials, request, hex.EncodeToString(hash[:]), "lambda", e.Region, time.Now()); err != nil {
+		return nil, err
+	}
+	return e.HTTPClient.Do(request)
+}

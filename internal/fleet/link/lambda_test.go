@@ -1,0 +1,70 @@
+package link_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/lambda"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"mayfly/internal/fleet/link"
+	"mayfly/internal/fleet/wire"
+)
+
+func invoker(t *testing.T, do smithyhttp.ClientDoFunc) (*link.Lambda, *lambda.Client) {
+	client := lambda.New(lambda.Options{
+		Region: "eu-west-1", Credentials: credentials.NewStaticCredentialsProvider("id", "secret", "token"), HTTPClient: do,
+	})
+	l, err := link.NewLambda(t.Context(), []*lambda.Client{client}, "mayfly")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l, client
+}
+
+func answer(status int, functionError, body string) *http.Response {
+	return &http.Response{StatusCode: status, Header: http.Header{"X-Amz-Function-Error": {functionError}}, Body: io.NopCloser(strings.NewReader(body))}
+}
+
+// No test reaches AWS, and the stand-in checks no signature, so the SDK is the witness.
+func TestAnInvocationGoesWhereTheSDKWouldSendIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // the clock stands still
+		var sent []string
+		l, sdk := invoker(t, func(r *http.Request) (*http.Response, error) {
+			scope, _, _ := strings.Cut(r.Header.Get("Authorization"), ",")
+			sent = append(sent, strings.Join([]string{r.Method, r.URL.String(), scope, r.Header.Get("X-Amz-Date"), r.Header.Get("X-Amz-Security-Token")}, " "))
+			return answer(http.StatusOK, "", "{}"), nil
+		})
+		slot := wire.NewSlot(3, 7)
+		_, ours := l.Invoke(t.Context(), wire.Wake{Instance: wire.Instance{Slot: slot}})
+		_, theirs := sdk.Invoke(t.Context(), &lambda.InvokeInput{FunctionName: new(slot.Function("mayfly"))})
+		if ours != nil || theirs != nil || sent[0] != sent[1] {
+			t.Fatalf("%v, %v:\n%s", ours, theirs, strings.Join(sent, "\n"))
+		}
+	})
+}
+
+func TestWhatThePlatformsAnswersMean(t *testing.T) {
+	notReady := answer(502, "", `{}`)
+	notReady.Header.Set("X-Amzn-Errortype", "ResourceNotReadyException")
+	for response, want := range map[*http.Response]error{
+		answer(200, "", `{"Boot":1}`):                                                     nil,
+		answer(200, "Unhandled", `{"errorType":"Runtime.ExitError"}`):                     link.ErrExited,
+		answer(429, "", `{"Reason":"ReservedFunctionConcurrentInvocationLimitExceeded"}`): link.ErrBusy,
+		answer(429, "", `{"Reason":"CallerRateLimitExceeded"}`):                           link.ErrPlatform,
+		answer(429, "", `{"Reason":"ReservedFunctionInvocationRateLimitExceeded"}`):       link.ErrTooSoon,
+		answer(429, "", `{"Reason":"FunctionInvocationRateLimitExceeded"}`):               link.ErrRateLimited,
+		notReady:              link.ErrInactive,
+		answer(500, "", `{}`): link.ErrPlatform,
+	} {
+		l, _ := invoker(t, func(*http.Request) (*http.Response, error) { return response, nil })
+		if _, err := l.Invoke(t.Context(), wire.Wake{}); !errors.Is(err, want) {
+			t.Errorf("status %d: got %v, want %v", response.StatusCode, err, want)
+		}
+	}
+}

@@ -1,0 +1,276 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"mayfly/internal/fleet/wire"
+)
+
+const (
+	// invokeTimeout is longer than any invocation of a healthy instance.
+	invokeTimeout = 15 * time.Second
+	// failureTTL is how long a failure is remembered, so that the reads that follow
+	// do not each wait to find it again.
+	failureTTL = 500 * time.Millisecond
+)
+
+// remote is one copy of one function, as this gateway knows it.
+//
+// The problem: an instance runs only during an invocation, and a function takes one
+// invocation at a time. Many reads on this gateway may want it at once, and another gateway
+// may have it awake already. So the gateway sends a hold on the instance's socket, which asks it
+// to stay awake, and invokes it as well. Whoever's invocation wakes it, it confirms the hold.
+//
+// A remote is in one of these states:
+//
+//  1. Unwanted. There is no shift.
+//  2. Waking. A shift has begun, and its hold is unconfirmed. The waker says when to invoke.
+//  3. Awake. The hold is confirmed. When the last user leaves, a release lets the instance sleep.
+//  4. Failed. For failureTTL, new users get the same error at once. Only a probe tries again.
+//  5. Retired. Another copy has the slot, and this one is never used again.
+//
+// For example, read A wants a sleeping instance, so a shift begins with a hold and an invocation.
+// Read B comes 2 ms later, and joins the same shift. The instance wakes and confirms, and both reads
+// make their calls. A leaves, and then B, which sends the release. One invocation has served both.
+type remote struct {
+	hub  *Hub
+	slot wire.Slot
+	boot wire.Boot
+
+	mu         sync.Mutex
+	generation wire.Generation // the newest known for the slot
+	socket     *socket         // nil while there is none
+	retired    bool            // another copy has the slot
+	hungUp     bool            // the instance closed the last one
+	shift      *shift          // nil while nobody wants the instance
+	hold       uint32          // the number of the latest hold
+	invoking   bool
+	landings   landings
+	introduce  bool // the next invocation lists all gateways
+	failure    error
+	failedAt   time.Time
+	timer      *time.Timer
+}
+
+// shift is one unbroken stretch of wanting an instance awake.
+type shift struct {
+	waker
+	users   int
+	started time.Time     // when it was first confirmed
+	ready   chan struct{} // closed then, or on failure
+	err     error
+}
+
+func newRemote(h *Hub, inst wire.Instance) *remote {
+	r := &remote{hub: h, slot: inst.Slot, boot: inst.Boot, generation: inst.Generation}
+	r.timer = time.AfterFunc(time.Hour, func() { r.update(func() {}) })
+	r.timer.Stop()
+	return r
+}
+
+func (r *remote) instance() wire.Instance {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return wire.Instance{Slot: r.slot, Boot: r.boot, Generation: r.generation}
+}
+
+func (r *remote) raise(g wire.Generation) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if g.Compare(r.generation) > 0 {
+		r.generation = g
+		r.failure = nil
+	}
+}
+
+// retire fences the copy: another has its slot.
+func (r *remote) retire() {
+	r.update(func() {
+		r.retired = true
+		r.fail(ErrSuperseded)
+	})
+}
+
+// update makes a change under the lock, then does whatever that calls for.
+func (r *remote) update(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+	for r.shift != nil {
+		now := time.Now()
+		switch action, at := r.shift.next(now, r.invoking, r.socket != nil && len(r.socket.calls) > 0); action {
+		case wait:
+			r.timer.Reset(at.Sub(now))
+			return
+		case ping:
+			r.sendHold()
+		case invoke:
+			r.invoking = true
+			go r.invoke(r.payload())
+		case giveUp:
+			r.fail(ErrSilent)
+		}
+	}
+	r.timer.Stop()
+}
+
+// purpose is why an instance is wanted.
+type purpose int
+
+const (
+	urgent purpose = iota
+	unhurried
+	// probing is unhurried, ignores past failures, and tells the instance of all gateways.
+	probing
+)
+
+// join adds a user to the shift, and starts one if need be.
+func (r *remote) join(why purpose) (s *shift, err error) {
+	r.update(func() {
+		now := time.Now()
+		if r.retired {
+			err = ErrSuperseded
+			return
+		}
+		if why != probing && r.failure != nil && now.Sub(r.failedAt) < failureTTL {
+			err = r.failure
+			return
+		}
+		r.introduce = r.introduce || why == probing
+		if r.shift == nil {
+			r.shift = &shift{waker: newWaker(now, r.putOff(why)), ready: make(chan struct{})}
+			r.sendHold()
+		}
+		s = r.shift
+		s.users++
+	})
+	return s, err
+}
+
+// putOff is how long to wait for a hold to be confirmed before invoking.
+func (r *remote) putOff(why purpose) time.Duration {
+	if why != urgent && r.socket != nil {
+		return listening
+	}
+	return 0
+}
+
+func (r *remote) leave(s *shift) {
+	r.update(func() {
+		s.users--
+		if s.users == 0 && r.shift == s {
+			r.endShift(nil)
+		}
+	})
+}
+
+func (r *remote) endShift(err error) {
+	s := r.shift
+	r.shift = nil
+	s.err = err
+	if s.started.IsZero() {
+		close(s.ready)
+	}
+	r.sendRelease()
+}
+
+func (r *remote) fail(err error) {
+	r.failure = err
+	r.failedAt = time.Now()
+	if r.shift != nil {
+		r.endShift(err)
+	}
+	// After a partition a fresh socket works at once, where the old one would
+	// sit out its retransmission backoff.
+	if r.socket != nil && (len(r.socket.calls) > 0 || !undelivered(err)) {
+		r.socket.close(err)
+		r.socket = nil
+	}
+}
+
+func (r *remote) sendHold() {
+	r.hold++
+	r.signal(wire.KindHold)
+}
+
+func (r *remote) sendRelease() { r.signal(wire.KindRelease) }
+
+// signal sends a frame about the latest hold, if there is a socket.
+func (r *remote) signal(kind wire.Kind) {
+	if r.socket != nil {
+		r.socket.sendSmall(wire.Header{Kind: kind, Call: r.hold, Generation: r.generation}.Encode(nil))
+	}
+}
+
+// confirmed handles the instance's answer to a hold.
+func (r *remote) confirmed(hold uint32) {
+	s := r.shift
+	if s == nil || hold != r.hold {
+		return
+	}
+	s.confirm()
+	r.landings.onOurs()
+	r.failure = nil
+	if s.started.IsZero() {
+		s.started = time.Now()
+		close(s.ready)
+	}
+}
+
+func (r *remote) payload() wire.Wake {
+	w := wire.Wake{
+		Instance: wire.Instance{Slot: r.slot, Boot: r.boot, Generation: r.generation},
+		Caller:   r.hub.cfg.Advertise, Hold: r.hold, Redial: r.socket == nil,
+		Limited: r.shift.limited, Waited: time.Since(r.shift.heard),
+	}
+	if w.Redial || r.introduce {
+		w.Secret, w.CA, w.Gateways = r.hub.secret(w.Instance), r.hub.cfg.CA, r.hub.cfg.Gateways()
+		r.introduce = false
+	}
+	return w
+}
+
+// judge works out what an invocation's answer says about this copy.
+func (r *remote) judge(w wire.Wake, woke wire.Woke, err error) error {
+	switch {
+	case errors.Is(err, ErrExited):
+		return r.landings.onOther(0, r.hungUp) // there is no telling which copy it was
+	case err != nil:
+		return err
+	case woke.Boot == r.boot:
+		r.landings.onOurs()
+		return nil
+	case woke.Generation.Compare(w.Instance.Generation) > 0:
+		return ErrSuperseded
+	}
+	if woke.FirstMiss {
+		r.hub.fenced.Add(1)
+	}
+	return r.landings.onOther(woke.Boot, r.hungUp)
+}
+
+// invoke runs one invocation, which may outlast the shift that asked for it.
+func (r *remote) invoke(w wire.Wake) {
+	ctx, cancel := context.WithTimeout(context.Background(), invokeTimeout)
+	defer cancel()
+	woke, failure := r.hub.invoke(ctx, w)
+	r.update(func() {
+		r.invoking = false
+		outcome := r.judge(w, woke, failure)
+		if r.shift == nil {
+			if errors.Is(outcome, ErrGone) {
+				r.fail(outcome) // the next reader learns of it at once, and reports it
+			}
+			return
+		}
+		again, err := r.shift.returned(time.Now(), outcome)
+		if err != nil {
+			r.fail(err)
+		} else if again {
+			r.sendHold()
+		}
+	})
+}

@@ -1,0 +1,203 @@
+// Package ownership decides which gateway should own which shard of the pool.
+//
+// A shard changes hands only by a compare-and-swap on its claim in the catalog, and
+// the revision of that swap is the new owner's term. So terms only rise, whatever
+// is decided here. What this package adds is that, once gateways agree on who is
+// alive, every shard gets one owner, the shards are evenly spread, and nothing
+// moves any more.
+//
+// A shard is taken only from an owner that seems dead. A live owner gives it away,
+// and only to a gateway that answers, so one that is half cut off cannot make a
+// shard go back and forth.
+//
+// The package does no I/O and reads no clock. A Table is not safe for concurrent use.
+package ownership
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"mayfly/internal/fleet/wire"
+)
+
+const (
+	// newcomerGrace covers an owner whose claim is seen before its roster entry.
+	newcomerGrace = time.Second
+	// rebuildGrace lets owners renew their claims in a catalog that was rebuilt.
+	// They alone still know which instances hold data.
+	rebuildGrace = 2 * time.Second
+)
+
+// Claim is a shard's record in the catalog. The zero value is no claim.
+type Claim struct {
+	Owner   string // a gateway's name
+	Address string // where it takes calls
+	// Epoch and Term are the catalog's epoch and the revision of the claim.
+	Epoch, Term uint64
+}
+
+// Generation is below every generation that the claim's owner issues, and above
+// every one that earlier owners did.
+func (c Claim) Generation() wire.Generation { return wire.Generation{Epoch: c.Epoch, Term: c.Term} }
+
+// After reports whether c was made later than d.
+func (c Claim) After(d Claim) bool { return c.Generation().Compare(d.Generation()) > 0 }
+
+// Reading is all claims, as of one revision of the catalog.
+type Reading struct {
+	Epoch, Revision uint64
+	Claims          map[int]Claim
+}
+
+// Gateway is one that the roster lists and that is not known to be dead.
+type Gateway struct {
+	Name, Address string
+	Draining      bool
+}
+
+// Verb is what a move does.
+type Verb uint8
+
+const (
+	// Take swaps the shard's claim, if it is still Move.Expect, for this
+	// gateway's.
+	Take Verb = iota
+	// Offer asks Move.To to take the shard.
+	Offer
+	// Yield stops running the shard, which another gateway has taken.
+	Yield
+)
+
+// Move is something that this gateway should do about a shard.
+type Move struct {
+	Verb   Verb
+	Shard  int
+	Expect Claim // zero for no claim
+	To     Gateway
+}
+
+// Table is what one gateway knows of all claims.
+type Table struct {
+	self   string
+	shards []record
+}
+
+type record struct {
+	claim   Claim
+	lapsed  bool          // the catalog no longer has it
+	since   time.Duration // when either was learned
+	running Claim         // under which this gateway runs the shard
+}
+
+// NewTable returns the table of the gateway named self.
+func NewTable(self string, shards int) *Table {
+	return &Table{self: self, shards: make([]record, shards)}
+}
+
+// Claim returns the latest claim known. It outlives the catalog, so that the last
+// owners carry on while there is none.
+func (t *Table) Claim(shard int) Claim { return t.shards[shard].claim }
+
+// Learn notes a claim, unless a later one is known, and reports whether it was news.
+func (t *Table) Learn(now time.Duration, shard int, c Claim) bool {
+	r := &t.shards[shard]
+	if !c.After(r.claim) {
+		return false
+	}
+	r.claim = c
+	r.lapsed = false
+	r.since = now
+	return true
+}
+
+// Observe notes a reading of the catalog. Readings may arrive in any order.
+func (t *Table) Observe(now time.Duration, reading Reading) {
+	asOf := Claim{Epoch: reading.Epoch, Term: reading.Revision}
+	for shard := range t.shards {
+		r := &t.shards[shard]
+		if c, ok := reading.Claims[shard]; ok {
+			t.Learn(now, shard, c)
+		} else if r.claim != (Claim{}) && !r.lapsed && asOf.After(r.claim) {
+			r.lapsed = true
+			r.since = now
+		}
+	}
+}
+
+// Took notes that a Take succeeded, and that the shard now runs here.
+func (t *Table) Took(now time.Duration, shard int, c Claim) {
+	t.Learn(now, shard, c)
+	t.shards[shard].running = c
+}
+
+// Yielded notes that the shard no longer runs here.
+func (t *Table) Yielded(shard int) { t.shards[shard].running = Claim{} }
+
+// Plan returns the moves that are due, given the gateways that seem alive.
+func (t *Table) Plan(now time.Duration, alive []Gateway) []Move {
+	var moves []Move
+	heirs := assign(len(t.shards), alive)
+	for shard, r := range t.shards {
+		heir, running := heirs[shard], r.running != Claim{}
+		take := Move{Verb: Take, Shard: shard, Expect: r.claim}
+		if r.lapsed {
+			take.Expect = Claim{}
+		}
+		switch {
+		case running && r.claim.Owner != t.self:
+			moves = append(moves, Move{Verb: Yield, Shard: shard})
+		case r.claim.Owner == t.self && (r.lapsed || r.running != r.claim):
+			// The catalog was rebuilt, or this gateway restarted, or the answer to its
+			// own swap was lost. What it may have issued is unknown, so: a new term.
+			moves = append(moves, take)
+		case running && heir.Name != t.self && heir.Name != "":
+			moves = append(moves, Move{Verb: Offer, Shard: shard, To: heir})
+		case !running && heir.Name == t.self && r.vacant(now, alive):
+			moves = append(moves, take)
+		}
+	}
+	return moves
+}
+
+func (r record) vacant(now time.Duration, alive []Gateway) bool {
+	switch {
+	case r.claim == Claim{}:
+		return true
+	case r.lapsed:
+		return now >= r.since+rebuildGrace
+	}
+	listed := slices.ContainsFunc(alive, func(g Gateway) bool { return g.Name == r.claim.Owner })
+	return !listed && now >= r.since+newcomerGrace
+}
+
+// assign gives each shard to the gateway that ranks it highest and is not full yet
+// (rendezvous hashing with bounded load), so a change of gateways moves few shards.
+func assign(shards int, alive []Gateway) []Gateway {
+	heirs := make([]Gateway, shards)
+	willing := slices.DeleteFunc(slices.Clone(alive), func(g Gateway) bool { return g.Draining })
+	if len(willing) == 0 {
+		return heirs
+	}
+	most := (shards + len(willing) - 1) / len(willing)
+	load := map[string]int{}
+	for shard := range heirs {
+		heir := slices.MaxFunc(willing, func(a, b Gateway) int { return cmp.Compare(rank(a, shard), rank(b, shard)) })
+		heirs[shard] = heir
+		load[heir.Name]++
+		if load[heir.Name] == most {
+			willing = slices.DeleteFunc(willing, func(g Gateway) bool { return g == heir })
+		}
+	}
+	return heirs
+}
+
+func rank(g Gateway, shard int) uint64 {
+	name := fnv.New64a()
+	name.Write([]byte(g.Name))
+	h := name.Sum64() + uint64(shard+1)*0x9e3779b97f4a7c15
+	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
+	h = (h ^ h>>27) * 0x94d049bb133111eb
+	return h ^ h>>31
+}

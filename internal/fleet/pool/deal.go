@@ -1,0 +1,91 @@
+package pool
+
+import (
+	"mayfly/internal/base/recent"
+	"mayfly/internal/fleet/wire"
+	"mayfly/internal/stripe"
+)
+
+// A read of an object asks for all its stripes at once, and is as slow as its busiest
+// holder: two chunks on one instance take twice as long as one. Objects that are written
+// together tend to be read together too. So chunks are dealt like cards, by two rules:
+//
+//  1. An instance gets no second chunk of an object until all the others have one.
+//  2. Within that, it gets no second chunk of anything until all the others have had a turn.
+//
+// Ties are broken at random, so that no two stripes share their fate.
+// See journal/bursts.md.
+
+// objectsRemembered is how many objects the first rule is kept for. It is more than
+// are being written to one shard at once.
+const objectsRemembered = 512
+
+// slotSet is a set of a shard's instances.
+type slotSet [wire.SlotsPerShard / 64]uint64
+
+func (s *slotSet) add(in *instance) {
+	i := in.id.Slot.Index()
+	s[i/64] |= 1 << (i % 64)
+}
+
+func (s *slotSet) has(in *instance) bool {
+	i := in.id.Slot.Index()
+	return s[i/64]&(1<<(i%64)) != 0
+}
+
+// dealer remembers who has had a turn.
+type dealer struct {
+	round slotSet // the instances that have had their turn in this round
+	// The same for each recent object.
+	rounds recent.Map[stripe.ContentID, *slotSet]
+}
+
+// roundOf returns the instances that have had their turn at an object.
+func (d *dealer) roundOf(content stripe.ContentID) *slotSet {
+	round := d.rounds.Get(content)
+	if round == nil {
+		round = &slotSet{}
+	}
+	d.rounds.Put(content, round, objectsRemembered)
+	return round
+}
+
+// deal picks up to n of the open instances for chunks of one stripe. It reorders open.
+func (p *Pool) deal(content stripe.ContentID, open []*instance, n int) []*instance {
+	n = min(n, len(open))
+	ofObject, ofShard := p.dealer.roundOf(content), &p.dealer.round
+	for picked := 0; picked < n; {
+		waiting := moveToFront(open[picked:], func(in *instance) bool { return !ofObject.has(in) })
+		if len(waiting) == 0 {
+			*ofObject = slotSet{}
+			continue
+		}
+		waiting = moveToFront(waiting, func(in *instance) bool { return !ofShard.has(in) })
+		if len(waiting) == 0 {
+			*ofShard = slotSet{}
+			continue
+		}
+		for ; picked < n && len(waiting) > 0; picked++ {
+			i := p.rng.IntN(len(waiting))
+			in := waiting[i]
+			waiting[0], waiting[i] = in, waiting[0]
+			waiting = waiting[1:]
+			ofObject.add(in)
+			ofShard.add(in)
+			in.young = true
+		}
+	}
+	return open[:n]
+}
+
+// moveToFront puts the instances that match before the others, and returns them.
+func moveToFront(list []*instance, match func(*instance) bool) []*instance {
+	n := 0
+	for i, in := range list {
+		if match(in) {
+			list[n], list[i] = in, list[n]
+			n++
+		}
+	}
+	return list[:n]
+}

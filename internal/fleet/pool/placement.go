@@ -1,0 +1,199 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"mayfly/internal/fleet"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// maxStripes bounds the directory, which small objects would otherwise swell.
+	maxStripes = 100_000
+	// maxEvictions bounds the work of one placement.
+	maxEvictions = 256
+	// maxDrops bounds the chunk names that travel with one call.
+	maxDrops = 1024
+	// reserve is the part of a full pool that may be kept free, so that new data and
+	// recovery still have many instances to spread over.
+	reserve = 0.04
+)
+
+// Place chooses distinct instances for the columns that a stripe lacks. If the
+// caller is patient and it is worth waiting for more instances, it decides nothing and
+// returns wait. It never gives targets that leave the stripe unreadable; what it
+// leaves out, recovery adds later.
+func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patient bool) (targets []fleet.Target, wait bool) {
+	p.now = now
+	if p.deposed || p.cfg.Slots < int(s.Data) {
+		return nil, false
+	}
+	if why == fleet.Written && p.leavesToBucket(s) {
+		return nil, false
+	}
+	e := p.admit(s, why)
+	columns := e.lacking(p.cfg.columns(s))
+	if e.queue == forgotten || len(columns) == 0 {
+		return nil, false
+	}
+	p.resize()
+	open := p.candidates(e)
+	if patient && p.worthWaiting(len(open), len(columns)) {
+		return nil, true
+	}
+	open = p.makeRoom(e, open, len(columns))
+	if e.held()+len(open) < int(s.Data) {
+		p.counters.Unplaced++
+		p.repairAfter(e, topUpDelay)
+		return nil, false
+	}
+	if why == fleet.Written && len(e.copies) == 0 {
+		columns = append(columns, p.spareColumns(s, len(open)-len(columns))...)
+	}
+	chosen := p.deal(s.ID.Content, open, len(columns))
+	p.noteCalls(len(chosen))
+	e.copies = slices.Grow(e.copies, len(chosen))
+	targets = make([]fleet.Target, len(chosen))
+	for i, in := range chosen {
+		p.addCopy(e, columns[i], in, false)
+		targets[i] = fleet.Target{Holder: fleet.Holder{Column: columns[i], Instance: in.id}, Drop: in.takeDrops()}
+	}
+	p.puts = append(p.puts, awaited{e, now + putTimeout})
+	return targets, false
+}
+
+// worthWaiting reports whether a placement that needs some of the open instances should
+// wait for those that are starting. It should if it cannot do without them. It also should
+// while a shard is starting from nothing: otherwise the first files would all land on the
+// first few instances to start, and every read of them would queue at those.
+func (p *Pool) worthWaiting(open, need int) bool {
+	if open < need {
+		return p.growing()
+	}
+	return open < p.cfg.BaseWidth && p.starting() > open/3
+}
+
+// Unplaced has recovery load a stripe whose writer got no answer from Place.
+func (p *Pool) Unplaced(now time.Duration, s stripe.Stripe) {
+	p.now = now
+	if p.deposed || !s.Valid() || p.cfg.Slots < int(s.Data) || p.leavesToBucket(s) {
+		return
+	}
+	p.repairAfter(p.admit(s, fleet.Written), topUpDelay)
+	p.resize()
+}
+
+// admit returns the entry of a stripe that is about to be placed.
+func (p *Pool) admit(s stripe.Stripe, why fleet.Reason) *entry {
+	e := p.stripes[s.ID]
+	if e != nil && e.queue != ghosts {
+		return e
+	}
+	if e == nil {
+		e = p.newEntry(s)
+	}
+	p.want(int64(s.Size))
+	if why == fleet.Written || p.cfg.TrialShare == 0 {
+		p.use(e, e.protectedQueue())
+	} else {
+		p.use(e, probation)
+	}
+	for len(p.stripes)-p.queues[ghosts].len > maxStripes && p.evictFor(e) {
+	}
+	return e
+}
+
+// candidates lists the young instances that can take a chunk of e. The slice is
+// good until the next call.
+func (p *Pool) candidates(e *entry) []*instance { return p.withRoom(e, true) }
+
+func (p *Pool) withRoom(e *entry, onlyYoung bool) []*instance {
+	var taken slotSet
+	for _, c := range e.copies {
+		taken.add(c.on)
+	}
+	open := p.scratch[:0]
+	for i := range p.slots {
+		in := p.slots[i].instance
+		if in != nil && in.usable() && (in.young || !onlyYoung) && in.room() >= e.size && !taken.has(in) {
+			open = append(open, in)
+		}
+	}
+	p.scratch = open
+	return open
+}
+
+// makeRoom widens the choice when the young instances are too few and no more can
+// be had: first to old instances with room, then by evicting colder stripes.
+func (p *Pool) makeRoom(e *entry, open []*instance, need int) []*instance {
+	comfortable := max(need, min(p.width(), p.cfg.Slots/2))
+	if len(open) >= comfortable || len(open) >= need && p.canGrow() {
+		return open
+	}
+	usable, capacity := 0, int64(0)
+	for in := range p.instances {
+		if in.usable() {
+			usable++
+			capacity += in.capacity
+		}
+	}
+	possible := usable - len(e.copies)
+	if e.held()+possible < int(e.stripe.Data) || e.size > p.cfg.Capacity/2 {
+		return open
+	}
+	for range maxEvictions {
+		open = p.withRoom(e, false)
+		var free int64
+		for _, in := range open {
+			free += in.room()
+		}
+		enough := len(open) >= min(need, possible) &&
+			(len(open) >= min(comfortable, possible) || float64(free) >= reserve*float64(capacity))
+		if enough || !p.evictFor(e) {
+			break
+		}
+	}
+	return open
+}
+
+// evictFor evicts the stripe that is worth least, unless that is e itself.
+func (p *Pool) evictFor(e *entry) bool {
+	victim := p.victim(e)
+	if victim == nil {
+		return false
+	}
+	if victim.queue != forgotten {
+		p.counters.Evicted++
+		p.notePressure(victim)
+	}
+	if victim.queue != probation {
+		p.remove(victim)
+		return true
+	}
+	// If it is read again soon, it will be known for more than part of a scan.
+	p.dropCopies(victim, func(chunkCopy) bool { return true })
+	p.addGhost(victim)
+	return true
+}
+
+// victim prefers stripes on probation once they have their share, so a scan of cold
+// data displaces at most that share of the rest.
+func (p *Pool) victim(e *entry) *entry {
+	if gone := p.queues[forgotten].oldest; gone != nil {
+		return gone
+	}
+	trial := &p.queues[probation]
+	victim := p.stalestProtected()
+	if trial.oldest != nil && trial.oldest != e {
+		all := trial.bytes + p.queues[heads].bytes + p.queues[bodies].bytes
+		overShare := float64(trial.bytes) > p.cfg.TrialShare*float64(all)
+		if overShare || victim == nil || p.staleness(trial.oldest) > p.staleness(victim) {
+			victim = trial.oldest
+		}
+	}
+	if victim == e {
+		return nil
+	}
+	return victim
+}

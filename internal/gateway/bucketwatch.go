@@ -1,0 +1,125 @@
+package gateway
+
+// This file finds out whether the gateway can use the bucket, and if not, whether it is alone in that.
+//
+// The two cases call for opposite answers. A gateway that alone has lost the bucket fails
+// requests that others would serve, so it must turn agents and DNS away. When all have lost
+// it, they must all stay ready, because what is in memory can still be read. So a gateway
+// whose probe fails asks the others to probe too, and is unready only if one of them succeeds.
+//
+// A wrong verdict costs time, never an answer: an unready gateway still serves whoever comes.
+// See journal/gateway-without-bucket.md.
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/rpc"
+)
+
+const (
+	reachPeriod = time.Second
+	// reachTimeout leaves room for a probe's requests to be retried and hedged.
+	reachTimeout = 1500 * time.Millisecond
+
+	askProbe rpc.Method[struct{}, struct{}] = "ProbeBucket"
+)
+
+// bucketWatch watches one gateway's way to the bucket.
+type bucketWatch struct {
+	bucket   backing.Bucket
+	evidence func() backing.Evidence
+	// othersCan reports whether another gateway can use the bucket now.
+	othersCan func(context.Context) bool
+	logger    *slog.Logger
+
+	seen backing.Evidence // at the start of the last check
+	loss atomic.Pointer[bucketLoss]
+}
+
+// bucketLoss is why a gateway cannot use the bucket.
+type bucketLoss struct {
+	cause error
+	alone bool // another gateway can
+}
+
+func (r *bucketWatch) check(ctx context.Context) {
+	var loss *bucketLoss
+	if err := r.probe(ctx); err != nil {
+		loss = &bucketLoss{cause: err, alone: r.othersCan(ctx)}
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	before := r.loss.Swap(loss)
+	switch {
+	case loss == nil && before != nil:
+		r.logger.Info("this gateway can use the bucket again")
+	case loss != nil && (before == nil || before.alone != loss.alone):
+		r.logger.Warn("this gateway cannot use the bucket", "others_can", loss.alone, "error", loss.cause)
+	}
+}
+
+// probe sends nothing while requests are being answered, and writes only after a sign of trouble.
+func (r *bucketWatch) probe(ctx context.Context) error {
+	earlier, now := r.seen, r.evidence()
+	r.seen = now
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	var err error
+	switch {
+	case now.Rejections > earlier.Rejections || r.loss.Load() != nil:
+		err = backing.ProbeBoth(ctx, r.bucket)
+	case now.Answers == earlier.Answers:
+		err = backing.ProbeRead(ctx, r.bucket)
+		r.seen.Answers = r.evidence().Answers // or the next check would take this probe for traffic
+	}
+	merelySlow := !errors.Is(err, backing.ErrRejected) && r.evidence().Answers > now.Answers
+	if merelySlow {
+		return nil
+	}
+	return err
+}
+
+// watchBucket checks until ctx ends. Before the bucket has been vetted, the gateway is unready anyway.
+func (g *gateway) watchBucket(ctx context.Context) error {
+	for sleep.For(ctx, reachPeriod) {
+		if g.bucket.Passed() {
+			g.bucketWatch.check(ctx)
+		}
+	}
+	return nil
+}
+
+func (g *gateway) probeForPeer(ctx context.Context, _ *struct{}) (*struct{}, error) {
+	return &struct{}{}, backing.ProbeBoth(ctx, g.bucket)
+}
+
+func (g *gateway) othersReachBucket(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	members := g.roster.Members()
+	outcomes := make(chan error, len(members))
+	asked := 0
+	for _, member := range members {
+		if member.Name == g.config.Name || member.Draining {
+			continue
+		}
+		asked++
+		go func() {
+			_, err := askProbe.Call(ctx, g.peerClient, member.Peer, &struct{}{})
+			outcomes <- err
+		}()
+	}
+	for range asked {
+		if <-outcomes == nil {
+			return true
+		}
+	}
+	return false
+}

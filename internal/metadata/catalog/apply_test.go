@@ -1,0 +1,229 @@
+package catalog_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// chain builds a log.
+type chain struct {
+	entries []catalog.Entry
+	hash    catalog.Hash
+	nonce   int
+}
+
+func (c *chain) command(op catalog.Op) catalog.Command {
+	c.nonce++
+	id := catalog.CommandID{Seen: uint64(len(c.entries))}
+	copy(id.Nonce[:], fmt.Sprint(c.nonce))
+	return catalog.Command{ID: id, Op: op}
+}
+
+func (c *chain) add(commands ...catalog.Command) {
+	e := catalog.Entry{Number: uint64(len(c.entries) + 1), Previous: c.hash, Commands: commands}
+	e.Seal()
+	c.entries, c.hash = append(c.entries, e), e.Hash
+}
+
+var bucket = object.BucketRef{Name: "b", Incarnation: 1}
+
+func newChain() *chain {
+	c := new(chain)
+	c.add(c.command(catalog.CreateBucket{Bucket: object.Bucket{BucketRef: bucket}}))
+	return c
+}
+
+func readyCatalog(t *testing.T, kv catalog.KV) (*catalog.Catalog, catalog.Head) {
+	c, head := catalog.New(kv), catalog.Head{Epoch: 1, Ready: true}
+	if err := c.Move(t.Context(), catalog.Head{}, head); err != nil {
+		t.Fatal(err)
+	}
+	return c, head
+}
+
+func everything(kv catalog.KV) []catalog.Pair {
+	pairs, _, _ := kv.Scan(context.Background(), catalog.Query{Range: catalog.Range{To: "\xff"}, Limit: 1 << 30})
+	return pairs
+}
+
+func randomOp(r *rand.Rand, uploads int) catalog.Op {
+	key, other := fmt.Sprint(r.IntN(4)), fmt.Sprint(r.IntN(4))
+	upload := stripe.ContentID{byte(uploads), byte(uploads >> 8)}
+	id := "000000000000" + upload.String()
+	blob := stripe.Blob{Content: upload, Attempt: r.Uint64N(3), Size: 1}
+	switch r.IntN(10) {
+	case 0:
+		blob.Content[15] = byte(r.Uint32())
+		return catalog.Put{Bucket: bucket, Version: object.Version{Key: key, Content: blob.Content, Blobs: []stripe.Blob{blob}}, Began: 1 << 20}
+	case 1:
+		return catalog.Put{Bucket: bucket, Version: object.Version{Key: key + other, Inline: make([]byte, object.MaxInline)}}
+	case 2:
+		return catalog.Copy{Bucket: bucket, Key: key, Source: object.Copy{From: bucket, FromKey: other}}
+	case 3:
+		return catalog.Delete{Bucket: bucket, Key: key}
+	case 4, 5:
+		return catalog.PutPart{Bucket: bucket, Key: "0", ID: id, Part: object.Part{Number: 1 + r.IntN(3), Blob: blob}, Began: 1 << 20}
+	case 6:
+		return catalog.Complete{Bucket: bucket, ID: id, Version: object.Version{Key: "0", Content: upload, Blobs: []stripe.Blob{blob}, Parts: []object.Part{{Number: 2}}}}
+	case 7:
+		return catalog.Condemn{Attempts: []catalog.Attempt{{Content: upload, Attempt: blob.Attempt}}}
+	case 8:
+		return catalog.Horizon{Number: r.Uint64N(50), Tombstones: []catalog.Attempt{{Content: upload, Attempt: blob.Attempt}}}
+	}
+	return catalog.Abort{Bucket: bucket, Key: "0", ID: id}
+}
+
+// flakyKV fails some writes, before or after making them.
+type flakyKV struct {
+	catalog.KV
+	r *rand.Rand
+}
+
+func (kv flakyKV) Write(ctx context.Context, b catalog.Batch) error {
+	switch kv.r.IntN(4) {
+	case 0:
+		return object.ErrUnavailable
+	case 1:
+		return errors.Join(kv.KV.Write(ctx, b), object.ErrUnavailable)
+	}
+	return kv.KV.Write(ctx, b)
+}
+
+// randomLog returns 50 entries that keep to a few keys. The last has extra commands.
+func randomLog(r *rand.Rand, extra int) *chain {
+	log, uploads := newChain(), 0
+	for i := range 50 {
+		var commands []catalog.Command
+		for range 1 + r.IntN(5) + extra*(i/49) {
+			if r.IntN(12) == 0 {
+				uploads++
+				id := "000000000000" + stripe.ContentID{byte(uploads), byte(uploads >> 8)}.String()
+				commands = append(commands, log.command(catalog.CreateUpload{Bucket: bucket, Upload: object.Upload{Key: "0", ID: id}}))
+			}
+			commands = append(commands, log.command(randomOp(r, uploads)))
+		}
+		log.add(commands...)
+	}
+	return log
+}
+
+func TestTheStateDependsOnlyOnTheLog(t *testing.T) {
+	for seed := range uint64(10) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		log := randomLog(r, 2500) // enough for several batches
+		steady, broken := memkv.New(), memkv.New()
+		c, head := readyCatalog(t, steady)
+		if _, err := c.Apply(t.Context(), head, log.entries); err != nil {
+			t.Fatal(err)
+		}
+		_, head = readyCatalog(t, broken)
+		for c := catalog.New(flakyKV{broken, r}); int(head.Number) < len(log.entries); head, _ = c.Head(t.Context()) {
+			rest := log.entries[head.Number:]
+			if _, err := c.Apply(t.Context(), head, rest[:min(len(rest), 1+r.IntN(3))]); err != nil && !errors.Is(err, object.ErrUnavailable) {
+				t.Fatal(err)
+			}
+		}
+		if !reflect.DeepEqual(everything(steady), everything(broken)) {
+			t.Fatalf("seed %d: the same log gave two catalogs", seed)
+		}
+	}
+}
+
+func TestARepeatedCommandNeverRevivesAKey(t *testing.T) {
+	log, kv := newChain(), memkv.New()
+	put := log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}})
+	log.add(put)
+	log.add(log.command(catalog.Delete{Bucket: bucket, Key: "k"}))
+	for range catalog.CommandLife + 200 {
+		log.add(put)
+	}
+	c, head := readyCatalog(t, kv)
+	applied, err := c.Apply(t.Context(), head, log.entries)
+	if err != nil || applied.Head.Objects != 0 || !applied.Results[put.ID].Expired {
+		t.Fatalf("%d objects, and the last repeat gave %+v: %v", applied.Head.Objects, applied.Results[put.ID], err)
+	}
+	if left := everything(kv); len(left) != 2 {
+		t.Fatalf("more than the head and the bucket are left: %q", left)
+	}
+}
+
+func TestEntriesSentAfterALostOneAreVoid(t *testing.T) {
+	loser, winner := newChain(), newChain()
+	for range 3 {
+		loser.add(loser.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}}))
+	}
+	winner.add()
+	c, head := readyCatalog(t, memkv.New())
+	applied, err := c.Apply(t.Context(), head, append(winner.entries, loser.entries[2:]...))
+	if h := applied.Head; err != nil || h.Number != 4 || h.Objects != 0 || h.Hash != winner.hash {
+		t.Fatalf("got %+v: %v", h, err)
+	}
+}
+
+type countingKV struct {
+	catalog.KV
+	gets int
+}
+
+func (kv *countingKV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	kv.gets++
+	return kv.KV.Get(ctx, keys...)
+}
+
+// A read for each command would make a slow catalog slower: the longer one batch
+// takes, the larger is the next.
+func TestABatchOfOverwritesIsReadForInTwoRounds(t *testing.T) {
+	kv, log := &countingKV{KV: memkv.New()}, newChain()
+	c, head := readyCatalog(t, kv)
+	for i := range 100 {
+		blob := stripe.Blob{Content: stripe.ContentID{1, byte(i)}, Size: 1}
+		log.add(log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: fmt.Sprint(i % 8), Content: blob.Content, Blobs: []stripe.Blob{blob}}}))
+	}
+	kv.gets = 0
+	applied, err := c.Apply(t.Context(), head, log.entries)
+	if err != nil || len(applied.Released) != 92 || kv.gets > 2 {
+		t.Errorf("%d blobs released, in %d reads: %v", len(applied.Released), kv.gets, err)
+	}
+}
+
+// distantKV takes a second over each scan.
+type distantKV struct{ catalog.KV }
+
+func (kv distantKV) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
+	time.Sleep(time.Second)
+	return kv.KV.Scan(ctx, q)
+}
+
+func TestUploadsThatEndInOneBatchAreReadSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := newChain()
+		c, head := readyCatalog(t, distantKV{memkv.New()})
+		var endings []catalog.Command
+		for i := range 20 {
+			content := stripe.ContentID{1, byte(i)}
+			id, blob := "000000000000"+content.String(), stripe.Blob{Content: content, Size: 1}
+			log.add(log.command(catalog.CreateUpload{Bucket: bucket, Upload: object.Upload{Key: id, ID: id}}),
+				log.command(catalog.PutPart{Bucket: bucket, Key: id, ID: id, Part: object.Part{Number: 1, Blob: blob}}))
+			v := object.Version{Key: id, Content: content, Blobs: []stripe.Blob{blob}, Parts: []object.Part{{Number: 1}}}
+			endings = append(endings, log.command([]catalog.Op{catalog.Complete{Bucket: bucket, ID: id, Version: v}, catalog.Abort{Bucket: bucket, Key: id, ID: id}}[i%2]))
+		}
+		applied, _ := c.Apply(t.Context(), head, log.entries)
+		log.add(endings...)
+		start := time.Now()
+		applied, err := c.Apply(t.Context(), applied.Head, log.entries[applied.Head.Number:])
+		if took := time.Since(start); err != nil || applied.Head.Objects != 10 || len(applied.Released) != 10 || took > time.Second {
+			t.Errorf("%d objects and %d blobs released, in %v: %v", applied.Head.Objects, len(applied.Released), took, err)
+		}
+	})
+}

@@ -1,0 +1,177 @@
+// Package catalog is the index of the commit log: what each key holds now.
+//
+// Its contents are a deterministic function of the log, so it can be thrown
+// away and rebuilt. It guarantees that
+//
+//   - entries are applied once and in order, by anyone, under a
+//     compare-and-swap on the head;
+//   - a command takes effect at most once, however often the log repeats it;
+//   - conditions are judged on the state just before their command;
+//   - a write that its client gave up does nothing once a later one has been judged (fence.go);
+//   - every read is linearizable, and fails with object.ErrUnavailable unless
+//     the head, read in the same transaction, says that the catalog is whole.
+//
+// docs/design/format.md describes the records.
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// Head says how far the catalog has got. The zero Head is that of an empty KV.
+type Head struct {
+	Epoch   uint64 // tells this catalog from those that it replaces
+	Ready   bool   // it has been rebuilt up to the log's end, and may answer
+	Loading string // the checkpoint that is being loaded, if one is
+	Store   uint64 // tells this store's catalogs from those of other stores
+	Position
+}
+
+// Position is the part of the head that follows from the log.
+type Position struct {
+	Number  uint64 // of the last entry applied in full
+	Hash    Hash   // of the last entry that was not void
+	Stamp   uint64 // commands judged so far
+	Horizon uint64 // writes that began before this entry are refused
+	Objects int64
+	Bytes   int64 // of all objects, copies included
+}
+
+func (h Head) record() []byte { return encode(h, codeHead) }
+
+func (h Head) guard() Pair {
+	if h == (Head{}) {
+		return Pair{Key: headKey}
+	}
+	return Pair{headKey, h.record()}
+}
+
+func parseHead(record []byte) (Head, error) {
+	if record == nil {
+		return Head{}, nil
+	}
+	return decode(record, codeHead)
+}
+
+// ErrNotReady is the answer of a catalog that is empty or half built.
+var ErrNotReady = fmt.Errorf("%w: the catalog is being rebuilt from the bucket", object.ErrUnavailable)
+
+// Catalog reads and changes the catalog in one KV. It caches nothing that decides an answer.
+type Catalog struct {
+	kv    KV
+	store atomic.Uint64
+
+	mu       sync.Mutex
+	full     bool
+	measured time.Time
+	seen     uint64    // an entry that had been applied
+	seenAt   time.Time // when that was asked
+}
+
+// New returns the catalog that kv holds.
+func New(kv KV) *Catalog { return &Catalog{kv: kv} }
+
+// UnknownStore is for Expect, while the caller has yet to learn its store. No catalog has this tag.
+const UnknownStore = 1
+
+// ErrOtherStore is the answer of a catalog that is not the expected store's.
+var ErrOtherStore = fmt.Errorf("%w: the catalog is not known to belong to this bucket", object.ErrUnavailable)
+
+// Expect makes every later read fail unless the head has this store's tag. The head is read
+// with every key and guards every write, so this holds even if the KV is swapped for another.
+func (c *Catalog) Expect(store uint64) { c.store.Store(store) }
+
+// Store returns the tag given to Expect, or 0.
+func (c *Catalog) Store() uint64 { return c.store.Load() }
+
+// Head returns the head, ready or not.
+func (c *Catalog) Head(ctx context.Context) (Head, error) {
+	values, _, err := c.kv.Get(ctx, headKey)
+	if err != nil {
+		return Head{}, err
+	}
+	return parseHead(values[0])
+}
+
+const (
+	// fullShare leaves room for deletes: until it is compacted, etcd grows with
+	// those too, and at its quota it refuses every write.
+	fullShare    = 0.8
+	measureEvery = time.Second
+	measureLimit = 100 * time.Millisecond
+)
+
+// Full reports whether the catalog was nearly full when last measured. Now and
+// then a caller waits, briefly, for a new measurement.
+func (c *Catalog) Full(ctx context.Context) bool {
+	c.mu.Lock()
+	full, due := c.full, time.Since(c.measured) >= measureEvery
+	if due {
+		c.measured = time.Now()
+	}
+	c.mu.Unlock()
+	if !due {
+		return full
+	}
+	ctx, cancel := context.WithTimeout(ctx, measureLimit)
+	defer cancel()
+	used, quota, err := c.kv.Usage(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil {
+		c.full = float64(used) >= fullShare*float64(quota)
+	}
+	return c.full
+}
+
+// Reset empties a catalog whose head is from, and gives it the head to.
+func (c *Catalog) Reset(ctx context.Context, from, to Head) error {
+	return c.kv.Write(ctx, Batch{If: from.guard(), Clears: []Range{allRecords()}, Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
+}
+
+// Move replaces the head from with to, and leaves the records alone.
+func (c *Catalog) Move(ctx context.Context, from, to Head) error {
+	return c.kv.Write(ctx, Batch{If: from.guard(), Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
+}
+
+// SetObstacle says why a rebuild cannot get beyond the head at. The next Move or Reset forgets it.
+func (c *Catalog) SetObstacle(ctx context.Context, at Head, reason string) error {
+	return c.kv.Write(ctx, Batch{If: at.guard(), Writes: []Pair{{obstacleKey, []byte(reason)}}})
+}
+
+// Obstacle returns what SetObstacle said, or "".
+func (c *Catalog) Obstacle(ctx context.Context) (string, error) {
+	values, _, err := c.kv.Get(ctx, obstacleKey)
+	if err != nil {
+		return "", err
+	}
+	return string(values[0]), nil
+}
+
+// Load stores some records of a checkpoint, for as long as the head stays at.
+// They go in order, so if the last is there, an earlier try has stored them all.
+func (c *Catalog) Load(ctx context.Context, at Head, records []Pair) error {
+	if len(records) == 0 {
+		return nil
+	}
+	if last, _, err := c.kv.Get(ctx, records[len(records)-1].Key); err != nil || last[0] != nil {
+		return err
+	}
+	for len(records) > 0 {
+		n, size := 0, 0
+		for ; n < len(records) && n < flushWrites && size < flushBytes; n++ {
+			size += len(records[n].Key) + len(records[n].Value)
+		}
+		if err := c.kv.Write(ctx, Batch{If: at.guard(), Writes: records[:n]}); err != nil {
+			return err
+		}
+		records = records[n:]
+	}
+	return nil
+}

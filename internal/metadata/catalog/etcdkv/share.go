@@ -1,0 +1,113 @@
+package etcdkv
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+const (
+	// sharedInFlight is how many reads go to etcd at once before later ones start to share.
+	sharedInFlight = 2
+	// When those are slow, waiting for one would double a read's time. So a further
+	// trip may leave every extraEvery, up to mostInFlight.
+	extraEvery   = 10 * time.Millisecond
+	mostInFlight = 32
+)
+
+// trip is one transaction that answers several reads. Most of their keys, the
+// head and the bucket, are the same.
+type trip struct {
+	keys  []string
+	index map[string]int
+	began time.Time
+
+	done     chan struct{}
+	values   [][]byte
+	revision int64
+	err      error
+}
+
+// sharer packs reads into trips. A read only ever joins a trip that has not been
+// sent, so it stays linearizable; and when etcd keeps up, none waits.
+type sharer struct {
+	get func(ctx context.Context, keys []string, values [][]byte) (revision int64, err error)
+
+	mu       sync.Mutex
+	waiting  []*trip
+	inFlight int
+	lastLeft time.Time
+}
+
+func (s *sharer) read(ctx context.Context, keys []string) ([][]byte, int64, error) {
+	t := s.join(keys)
+	select {
+	case <-t.done:
+	case <-ctx.Done():
+		return nil, 0, fmt.Errorf("%w: etcd: %w", object.ErrUnavailable, ctx.Err())
+	}
+	if t.err != nil {
+		return nil, 0, t.err
+	}
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		values[i] = t.values[t.index[key]]
+	}
+	return values, t.revision, nil
+}
+
+func (s *sharer) join(keys []string) *trip {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := len(s.waiting); n == 0 || !s.waiting[n-1].admits(keys) {
+		s.waiting = append(s.waiting, &trip{index: map[string]int{}, began: time.Now(), done: make(chan struct{})})
+	}
+	t := s.waiting[len(s.waiting)-1]
+	for _, key := range keys {
+		if _, known := t.index[key]; !known {
+			t.index[key], t.keys = len(t.keys), append(t.keys, key)
+		}
+	}
+	if s.inFlight < sharedInFlight || s.inFlight < mostInFlight && time.Since(s.lastLeft) >= extraEvery {
+		s.inFlight++
+		go s.work(s.depart())
+	}
+	return t
+}
+
+// admits turns reads away from an old trip, because its time is running out.
+func (t *trip) admits(keys []string) bool {
+	fits := len(t.keys)+len(keys) <= catalog.AtomicGet && length(t.keys)+length(keys) <= catalog.AtomicGetBytes
+	return fits && time.Since(t.began) < callTimeout/10
+}
+
+func (s *sharer) work(t *trip) {
+	for ; t != nil; t = s.next() {
+		ctx, cancel := context.WithDeadline(context.Background(), t.began.Add(callTimeout))
+		t.values = make([][]byte, len(t.keys))
+		t.revision, t.err = s.get(ctx, t.keys, t.values)
+		cancel()
+		close(t.done)
+	}
+}
+
+func (s *sharer) next() *trip {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.waiting) == 0 || s.inFlight > sharedInFlight && time.Since(s.lastLeft) < extraEvery {
+		s.inFlight--
+		return nil
+	}
+	return s.depart()
+}
+
+func (s *sharer) depart() *trip {
+	t := s.waiting[0]
+	s.waiting = s.waiting[1:]
+	s.lastLeft = time.Now()
+	return t
+}

@@ -1,0 +1,317 @@
+package commitlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// gap is the least time between two entries that are on their way together.
+	// It bounds the bill at 100 requests a second.
+	gap = 10 * time.Millisecond
+
+	firstBackoff = 10 * time.Millisecond
+	maxBackoff   = 400 * time.Millisecond
+
+	// maxReleased bounds the released blobs that wait for a reply to carry them. Any
+	// beyond it stay in the instances' memory until they have gone unused for long enough.
+	maxReleased = 100_000
+)
+
+// appender turns queued requests into entries.
+//
+// It works in streaks. A streak starts from the catalog's head and assumes that
+// it will win every number, so it sends an entry without waiting for the one
+// before, and a commit costs one trip to the bucket. Any surprise ends the
+// streak; the next one first applies whatever the log holds, its own entries or
+// not, and asks the catalog what became of the requests.
+type appender struct {
+	catalog *catalog.Catalog
+	bucket  backing.Bucket
+	depth   int
+	logger  *slog.Logger
+	hedge   hedgeDelay
+	marker  *marker
+	queue
+
+	releasedMu sync.Mutex
+	released   []stripe.Blob // since the last reply
+}
+
+func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *slog.Logger) *appender {
+	return &appender{
+		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, defaultDepth),
+		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		hedge:  hedgeDelay{delay: firstHedgeDelay}, queue: queue{wake: make(chan struct{}, 1)},
+	}
+}
+
+// append queues commands and waits for their results. Only gateways can free the
+// memory of released blobs, so each reply also carries those that no earlier reply has.
+func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	if offer.Store != a.catalog.Store() {
+		return catalog.Outcome{}, catalog.ErrOtherStore
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitLimit)
+	defer cancel()
+	results, err := a.submit(ctx, offer.Commands)
+	if errors.Is(err, object.ErrBusy) {
+		return catalog.Outcome{Busy: true}, nil
+	}
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	applied := a.marker.newest()
+	a.releasedMu.Lock()
+	defer a.releasedMu.Unlock()
+	outcome := catalog.Outcome{Results: results, Number: applied.number, Hash: applied.hash, Released: a.released}
+	a.released = nil
+	return outcome, nil
+}
+
+// run appends until ctx ends.
+func (a *appender) run(ctx context.Context) {
+	var marking sync.WaitGroup
+	defer marking.Wait()
+	marking.Go(func() { a.marker.run(ctx) })
+	// The last leader may have left entries that it never applied. They are
+	// applied now, while the gateways are still learning of the election.
+	a.drain(ctx, true)
+	for {
+		select {
+		case <-a.wake:
+		case <-ctx.Done():
+			return
+		}
+		a.drain(ctx, false)
+	}
+}
+
+// drain returns once the log is applied to its end, even if nobody waits any more.
+// If surprised is set, it first looks for entries that the catalog lacks.
+func (a *appender) drain(ctx context.Context, surprised bool) {
+	backoff := firstBackoff
+	for ; ctx.Err() == nil; surprised = true {
+		p := pipeline{depth: a.depth}
+		err := a.streak(ctx, &p, surprised)
+		a.abandon(&p)
+		if p.won {
+			backoff = firstBackoff
+		}
+		switch {
+		case err == nil:
+			return
+		case contended(err):
+			// The next streak begins at once, by applying what the rival has written.
+		default:
+			rebuilding := errors.Is(err, catalog.ErrNotReady)
+			if backoff == firstBackoff && ctx.Err() == nil && !rebuilding {
+				a.logger.Warn("commit log append failed, and will be tried again", "error", err)
+			}
+			sleep.For(ctx, jitter(backoff))
+			backoff = min(2*backoff, maxBackoff)
+		}
+	}
+}
+
+func contended(err error) bool {
+	return errors.Is(err, errTaken) || errors.Is(err, catalog.ErrConflict)
+}
+
+// jitter keeps rival appenders out of step. It draws on the clock, so a simulation replays.
+func jitter(limit time.Duration) time.Duration {
+	return time.Duration(uint64(time.Now().UnixNano()) * 0x9e3779b97f4a7c15 >> 1 % uint64(limit))
+}
+
+// flight is an entry on its way to the bucket.
+type flight struct {
+	entry    catalog.Entry
+	requests []request
+	landed   chan struct{}
+	err      error // valid once landed is closed
+}
+
+// pipeline is the state of one streak.
+type pipeline struct {
+	head    catalog.Head
+	flights []*flight // consecutive, from head.Number+1
+	depth   int
+	won     bool // some entry of the streak has been applied
+}
+
+// streak returns nil once nothing in the queue is due and all its entries are applied.
+func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) error {
+	snapshot, err := a.catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	p.head = snapshot.Head
+	a.marker.note(p.head.Position) // an earlier appender may have died before it wrote its mark
+	if surprised {
+		p.depth = 1 // until it wins a number: entries sent after a lost one are void
+		if p.head, err = a.catchUp(ctx, p.head); err != nil {
+			return err
+		}
+	}
+	var launched time.Time
+	var gapEnds <-chan time.Time
+	var applying <-chan landing // nil unless the leading flights are being applied
+	for {
+		mayLaunch := len(p.flights) == 0 || len(p.flights) < p.depth && time.Since(launched) >= gap
+		if mayLaunch && a.anyDue() {
+			if requests := a.take(maxBatch, maxBatchBytes); len(requests) > 0 {
+				a.launch(ctx, p, requests)
+				launched, gapEnds = time.Now(), time.After(gap)
+			}
+		}
+		if len(p.flights) == 0 {
+			return nil
+		}
+		landed := p.flights[0].landed
+		if applying != nil {
+			landed = nil
+		}
+		select {
+		case <-a.wake:
+		case <-gapEnds:
+		case <-landed:
+			if err := p.flights[0].err; err != nil {
+				return err
+			}
+			applying = a.land(ctx, p.head, p.arrived())
+		case done := <-applying:
+			applying = nil
+			if done.err != nil {
+				return done.err
+			}
+			p.flights = p.flights[done.head.Number-p.head.Number:]
+			p.head = done.head
+			p.depth = a.depth
+			p.won = true
+		}
+	}
+}
+
+func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) {
+	f := &flight{requests: requests, landed: make(chan struct{})}
+	f.entry.Number = p.head.Number + 1
+	f.entry.Previous = p.head.Hash
+	if n := len(p.flights); n > 0 {
+		last := p.flights[n-1].entry
+		f.entry.Number = last.Number + 1
+		f.entry.Previous = last.Hash
+	}
+	for _, r := range requests {
+		f.entry.Commands = append(f.entry.Commands, r.Command)
+	}
+	data := f.entry.Seal()
+	p.flights = append(p.flights, f)
+	go func() {
+		defer close(f.landed)
+		f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.hedge)
+	}()
+}
+
+// arrived returns the leading flights that the bucket holds.
+func (p *pipeline) arrived() []*flight {
+	n := 0
+	for n < len(p.flights) && closed(p.flights[n].landed) && p.flights[n].err == nil {
+		n++
+	}
+	return p.flights[:n]
+}
+
+type landing struct {
+	head catalog.Head
+	err  error
+}
+
+// land applies flights and answers their callers, while the streak goes on launching.
+func (a *appender) land(ctx context.Context, from catalog.Head, flights []*flight) <-chan landing {
+	entries, done := make([]catalog.Entry, len(flights)), make(chan landing, 1)
+	for i, f := range flights {
+		entries[i] = f.entry
+	}
+	go func() {
+		// Winning a number is not committing: it may be one that truncation has
+		// freed. Then the head has moved on, and Apply says so.
+		applied, err := a.apply(ctx, from, entries)
+		for _, f := range flights {
+			f.requests = settle(f.requests, applied.Results)
+		}
+		done <- landing{applied.Head, err}
+	}()
+	return done
+}
+
+func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
+	applied, err := a.catalog.Apply(ctx, from, entries)
+	a.marker.note(applied.Head.Position)
+	a.releasedMu.Lock()
+	defer a.releasedMu.Unlock()
+	room := maxReleased - len(a.released)
+	a.released = append(a.released, applied.Released[:min(room, len(applied.Released))]...)
+	return applied, err
+}
+
+// abandon lets a streak's entries land, so that the next does not race them, and requeues their requests.
+func (a *appender) abandon(p *pipeline) {
+	var requests []request
+	for _, f := range p.flights {
+		<-f.landed
+		requests = append(requests, f.requests...)
+	}
+	a.putBack(requests)
+}
+
+// catchUp applies the entries beyond head, and answers the queued requests that are done.
+func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head, error) {
+	for more := true; more; {
+		entries, err := fetch(ctx, a.bucket, head.Number+1, a.depth+1)
+		if err != nil {
+			return head, err
+		}
+		more = len(entries) > a.depth
+		if len(entries) > 0 {
+			applied, err := a.apply(ctx, head, entries)
+			head = applied.Head
+			if err != nil {
+				return head, errors.Join(err, a.collectReceipts(ctx))
+			}
+		}
+	}
+	return head, a.collectReceipts(ctx)
+}
+
+func (a *appender) collectReceipts(ctx context.Context) error {
+	requests := a.take(maxQueued, maxQueuedBytes)
+	if len(requests) == 0 {
+		return nil
+	}
+	ids := make([]catalog.CommandID, len(requests))
+	for i, r := range requests {
+		ids[i] = r.ID
+	}
+	results, err := a.catalog.Receipts(ctx, ids)
+	a.putBack(settle(requests, results))
+	return err
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,54 @@
+package commitlog
+
+import (
+	"context"
+	"time"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+// This file is a gateway's half of a commit: getting the commands to an appender.
+//
+// The gateway sends them to the catalog member that it uses for lookups, and that member
+// passes them to its leader (see Host). The gateway makes no judgement of its own about
+// who is alive. Its catalog client breaks off a call when the member falls behind or a new
+// leader is elected, and the gateway then sends the same commands again. Their ids make
+// that safe, even if the old leader had logged them.
+
+// maxResendPause bounds both the time lost after an election and the calls that waiting
+// commits make during one.
+const maxResendPause = 200 * time.Millisecond
+
+// Offer is some commands on their way to an appender.
+type Offer struct {
+	// Store is the tag of the sender's store. An appender of another store refuses them.
+	Store    uint64
+	Commands []catalog.Command
+}
+
+// Members is how a gateway reaches the catalog's members.
+type Members interface {
+	// Submit calls Host.Submit on a member that works.
+	// It must fail soon after that member stops working or the leader changes.
+	Submit(ctx context.Context, offer Offer) (catalog.Outcome, error)
+}
+
+// deliver sends commands until an appender answers or ctx ends.
+func (l *Log) deliver(ctx context.Context, offer Offer) ([]catalog.Result, error) {
+	for pause := firstBackoff; ; pause = min(2*pause, maxResendPause) {
+		outcome, err := l.cfg.Members.Submit(ctx, offer)
+		if err == nil && outcome.Busy {
+			return nil, object.ErrBusy
+		}
+		if err == nil {
+			l.spareMarker.note(catalog.Position{Number: outcome.Number, Hash: outcome.Hash})
+			l.cfg.OnRelease(outcome.Released)
+			return outcome.Results, nil
+		}
+		if !sleep.For(ctx, pause) {
+			return nil, unconfirmed(err)
+		}
+	}
+}

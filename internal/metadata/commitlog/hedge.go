@@ -1,0 +1,94 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
+)
+
+// Entries are applied in order, so one slow request to the bucket delays every commit
+// behind it. A request that is late is therefore hedged: it is sent again beside the first
+// try, and the first answer counts.
+//
+// The constants are weighed in journal/log-hedge.md.
+const (
+	// hedgedShare is the share of entries that are sent twice, which is the hedge's price.
+	hedgedShare = 0.05
+	// hedgeStep is how much longer the delay grows after an entry that was late.
+	hedgeStep = 0.05
+	// The delay starts at firstHedgeDelay, and stays between the other two.
+	firstHedgeDelay = 100 * time.Millisecond
+	minHedgeDelay   = 10 * time.Millisecond
+	maxHedgeDelay   = 250 * time.Millisecond
+
+	// promptTries are sent at even intervals. Later ones wait twice as long each time.
+	promptTries = 3
+
+	requestLimit = 5 * time.Second
+	retryPause   = 5 * time.Millisecond
+)
+
+// hedgeDelay is how long an entry's first try has to itself. It follows the bucket's speed.
+//
+// A late entry lengthens it by 5 %, and one on time shortens it by a nineteenth of that. The
+// two balance when one entry in twenty is late, so it settles at the 95th percentile.
+type hedgeDelay struct {
+	mu    sync.Mutex
+	delay time.Duration
+}
+
+func (h *hedgeDelay) get() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.delay
+}
+
+func (h *hedgeDelay) learn(late bool) {
+	factor := 1 - hedgeStep*hedgedShare/(1-hedgedShare)
+	if late {
+		factor = 1 + hedgeStep
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.delay = min(max(time.Duration(factor*float64(h.delay)), minHedgeDelay), maxHedgeDelay)
+}
+
+// insist returns the first success of a request that is safe to repeat. It tries again
+// after a failure, and beside a try that has had delay to itself.
+func insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	outcomes := make(chan outcome)
+	var last outcome
+	for try, pause := 1, retryPause; ctx.Err() == nil; try++ {
+		go func() {
+			value, err := request(ctx)
+			select {
+			case outcomes <- outcome{value, err}:
+			case <-ctx.Done():
+			}
+		}()
+		select {
+		case last = <-outcomes:
+			if last.err == nil || errors.Is(last.err, backing.ErrRejected) {
+				return last.value, last.err
+			}
+			sleep.For(ctx, pause)
+			pause = min(2*pause, maxHedgeDelay)
+		case <-time.After(delay):
+			if try+1 >= promptTries {
+				delay *= 2
+			}
+		case <-ctx.Done():
+		}
+	}
+	return last.value, errors.Join(ctx.Err(), last.err)
+}

@@ -1,0 +1,149 @@
+// Package commitlog puts every change in one order, in the backing bucket.
+//
+// An entry is stored by creating the object that bears its number, and takes
+// effect when it is applied to the catalog. The package guarantees that
+//
+//   - a commit is answered only once the catalog shows it applied, and only an
+//     entry that the bucket holds is ever applied;
+//   - a commit takes effect at most once, however it is retried or forwarded;
+//   - a commit that ends in an error may still take effect, whole, later;
+//   - the newest checkpoint and the entries after it rebuild the catalog;
+//   - a rebuild refuses to serve if the bucket shows that something is lost (see marks.go),
+//     and the leading gateway repairs such a loss while it still has the catalog.
+//
+// Gateways pass their commits to one appender so as not to race for numbers. It runs
+// in the catalog's leader, which serves no clients. That choice is for speed only: any
+// number of appenders may be at work at once, and no answer is wrong for it.
+//
+// deliver.go is a gateway's half of a commit, and host.go is a catalog member's.
+// docs/design/format.md gives the formats and the ordering rules.
+package commitlog
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// commitLimit keeps a refusal within 10 s, and outlasts an election in the catalog.
+	commitLimit = 6 * time.Second
+	// seenFor is how long one reading of the catalog's position serves for new
+	// command ids. An older one is safe too, but leaves less of catalog.CommandLife.
+	seenFor = time.Second
+
+	defaultDepth           = 12
+	defaultCheckpointEvery = 20_000
+)
+
+// Config is what a Log needs.
+type Config struct {
+	Catalog *catalog.Catalog
+	Bucket  backing.Bucket
+	// Members run the appender.
+	Members Members
+	// Leads reports whether this gateway believes itself the first, which does the upkeep.
+	// Gateways may disagree. Nil means that this one is alone.
+	Leads func() bool
+	// OnRelease, if set, hears of some of the blobs that the log has released. Each is
+	// told to one gateway at most. It must not block.
+	OnRelease func([]stripe.Blob)
+	Logger    *slog.Logger
+
+	// CheckpointEvery is the least replay work, in commands, that is worth a
+	// checkpoint. Zero is the default.
+	CheckpointEvery uint64
+}
+
+// Log is one gateway's access to the commit log.
+type Log struct {
+	cfg         Config
+	spareMarker *marker
+
+	atRisk  atomic.Bool
+	repairs atomic.Int64
+
+	// background holds the ops of CommitInBackground.
+	background chan catalog.Op
+}
+
+// New returns a Log. Commits need no call of Run, but their spare marks do.
+func New(cfg Config) *Log {
+	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, defaultCheckpointEvery)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.OnRelease == nil {
+		cfg.OnRelease = func([]stripe.Blob) {}
+	}
+	if cfg.Leads == nil {
+		cfg.Leads = func() bool { return true }
+	}
+	return &Log{
+		cfg:         cfg,
+		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
+		background:  make(chan catalog.Op, maxBackground),
+	}
+}
+
+// Leads reports whether this gateway does the upkeep. See Config.Leads.
+func (l *Log) Leads() bool { return l.cfg.Leads() }
+
+// Run sends background commits and writes spare marks until ctx ends. While this gateway leads, it also writes checkpoints.
+func (l *Log) Run(ctx context.Context) error {
+	var upkeep sync.WaitGroup
+	upkeep.Go(func() { l.keepCheckpoints(ctx) })
+	upkeep.Go(func() { l.serveBackground(ctx) })
+	upkeep.Go(func() { l.spareMarker.run(ctx) })
+	upkeep.Wait()
+	return nil
+}
+
+// Commit returns nil once op has taken effect, an object.Refusal if it never
+// will, and any other error if its fate is unknown.
+func (l *Log) Commit(ctx context.Context, op catalog.Op) (catalog.Result, error) {
+	results, err := l.CommitAll(ctx, []catalog.Op{op})
+	if err != nil {
+		return catalog.Result{}, err
+	}
+	return results[0], results[0].Err()
+}
+
+// CommitAll commits ops that do not depend on each other, each by itself and in no set order.
+func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
+	return l.CommitFenced(ctx, nil, ops)
+}
+
+// CommitFenced is CommitAll for the ops of a client, which the fence may refuse.
+func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, ops []catalog.Op) ([]catalog.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitLimit)
+	defer cancel()
+	seen, err := l.cfg.Catalog.RecentEntry(ctx, seenFor)
+	if err != nil {
+		return nil, err
+	}
+	commands := make([]catalog.Command, len(ops))
+	for i, op := range ops {
+		commands[i] = catalog.Command{ID: catalog.CommandID{Seen: seen}, Op: op, Fence: fence}
+		rand.Read(commands[i].ID.Nonce[:])
+		if commands[i], err = commands[i].AsLogged(); err != nil {
+			return nil, err
+		}
+		if catalog.Grows(op) && l.cfg.Catalog.Full(ctx) {
+			return nil, object.ErrCatalogFull
+		}
+	}
+	return l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Commands: commands})
+}
+
+func unconfirmed(cause error) error {
+	return fmt.Errorf("%w: the commit was not confirmed: %w", object.ErrUnavailable, cause)
+}

@@ -1,0 +1,221 @@
+package commitlog
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
+)
+
+// A missing entry is usually just the end of the log. Even later entries do not prove a
+// loss: an appender sends several at once, and may die when only the later ones have landed.
+// A rebuild must refuse only if the missing entry was applied, since then a client may have
+// been told so. Three things in the bucket can show that:
+//
+//   - a mark, which an appender writes just after it has applied entries;
+//   - a later entry with a command whose sender had seen the missing one applied;
+//   - the parts of a checkpoint that was taken at or after it.
+//
+// For example, the log holds entries 1 to 7 and 9. With a mark at 7, entry 8 never landed,
+// and the rebuild ends at 7. With a mark at 8 or 9, entry 8 is lost.
+//
+// No commit waits for its mark. The appender dies with the catalog, so the gateway that sent a
+// commit writes a spare mark if the catalog falls silent just afterwards. One loss cannot be known:
+// that of an entry from the last moments before that gateway and the whole catalog died together.
+// See journal/lost-history.md.
+
+const (
+	markPrefix = "marks/"
+	// markEvery bounds the bill at four requests a second.
+	markEvery = 250 * time.Millisecond
+	// lastMarkLimit is how long a process puts off its exit for a mark.
+	lastMarkLimit = 500 * time.Millisecond
+	// A gateway gives the appender spareMarkAfter to write a mark, and then gives the
+	// catalog spareProbeLimit to show that it has lived that long.
+	spareMarkAfter  = markEvery + 150*time.Millisecond
+	spareProbeLimit = 200 * time.Millisecond
+	// witnesses is how many of the log's last entries are asked what they had seen applied.
+	witnesses = 16
+)
+
+// mark says that the log has been applied up to a number, and which hash the catalog then had.
+type mark struct {
+	number uint64
+	hash   catalog.Hash
+}
+
+// key holds all that the mark says. It counts down, so that a listing opens with the newest.
+func (m mark) key() string {
+	return fmt.Sprintf("%s-%x", numbered(markPrefix, math.MaxUint64-m.number), m.hash)
+}
+
+// newestMark returns the zero mark if the bucket has none.
+func newestMark(ctx context.Context, bucket backing.Bucket) (m mark, err error) {
+	page, err := bucket.List(ctx, markPrefix, "")
+	for _, e := range page.Entries {
+		countdown, ok := numberIn(e.Key, markPrefix)
+		_, text, _ := strings.Cut(e.Key, "-")
+		hash, _ := hex.DecodeString(text)
+		if ok && len(hash) == len(m.hash) {
+			return mark{math.MaxUint64 - countdown, catalog.Hash(hash)}, nil
+		}
+	}
+	return m, err
+}
+
+// numberIn is the inverse of numbered, for a key that may go on after the number.
+func numberIn(key, prefix string) (uint64, bool) {
+	digits := strings.TrimPrefix(key, prefix)
+	number, err := strconv.ParseUint(digits[:min(len(digits), 20)], 10, 64)
+	return number, err == nil
+}
+
+// contradicts returns ErrIncomplete if entries, applied from a position, would reach the mark with
+// another hash. Then an entry was lost, and a paused appender has since won its number.
+func (m mark) contradicts(from catalog.Position, entries []catalog.Entry) error {
+	hash := from.Hash
+	for _, e := range entries {
+		if e.Previous == hash {
+			hash = e.Hash
+		}
+		if e.Number == m.number && hash != m.hash {
+			return fmt.Errorf("%w: an entry up to %s is not the one that was applied", ErrIncomplete, numbered(logPrefix, m.number))
+		}
+	}
+	return nil
+}
+
+// checkEnd returns ErrIncomplete if the bucket shows that a missing entry had been applied.
+func checkEnd(ctx context.Context, bucket backing.Bucket, missing uint64) error {
+	applied, err := lastKnownApplied(ctx, bucket, missing)
+	if err != nil || applied < missing {
+		return err
+	}
+	cause := ""
+	if missing == 1 {
+		cause = ", and so is the manifest of any checkpoint that replaced it"
+	}
+	return fmt.Errorf("%w: %s is missing%s, but the log was applied up to entry %d", ErrIncomplete, numbered(logPrefix, missing), cause, applied)
+}
+
+// lastKnownApplied returns the highest number that the bucket shows to have been applied.
+// It reads no entry before the number from.
+func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (uint64, error) {
+	newest, err := newestMark(ctx, bucket)
+	if err != nil {
+		return 0, err
+	}
+	checkpoints, err := listNumbers(ctx, bucket, partPrefix, from)
+	if err != nil {
+		return 0, err
+	}
+	applied := slices.Max(append(checkpoints, newest.number))
+	later, err := listNumbers(ctx, bucket, logPrefix, from)
+	if err != nil || len(later) == 0 {
+		return applied, err
+	}
+	for _, number := range later[max(0, len(later)-witnesses):] {
+		e, err := fetchOne(ctx, bucket, number)
+		if err != nil && !errors.Is(err, ErrIncomplete) {
+			return 0, err
+		}
+		if e == nil {
+			continue
+		}
+		for _, command := range e.Commands {
+			applied = max(applied, command.ID.Seen)
+		}
+	}
+	return applied, nil
+}
+
+// listNumbers returns, in order, the numbers of the keys under prefix, starting at from > 0.
+func listNumbers(ctx context.Context, bucket backing.Bucket, prefix string, from uint64) (numbers []uint64, err error) {
+	err = backing.Walk(ctx, bucket, prefix, numbered(prefix, from-1), func(e backing.Entry) error {
+		if number, ok := numberIn(e.Key, prefix); ok && number >= from {
+			numbers = append(numbers, number)
+		}
+		return nil
+	})
+	return numbers, err
+}
+
+// marker writes a mark as soon as it hears of an applied entry, but at most one in markEvery.
+// It needs nothing but the bucket, so a gateway's is written even if the catalog is lost first.
+type marker struct {
+	bucket backing.Bucket
+	news   chan struct{}
+	// needless, if set, is asked first whether another marker has had time to write this mark.
+	needless func(context.Context, mark) bool
+
+	mu     sync.Mutex
+	latest mark
+}
+
+func newMarker(bucket backing.Bucket) *marker {
+	return &marker{bucket: bucket, news: make(chan struct{}, 1)}
+}
+
+// newSpareMarker returns a marker that writes only what may have died with the appender.
+func newSpareMarker(bucket backing.Bucket, c *catalog.Catalog) *marker {
+	m := newMarker(bucket)
+	m.needless = func(ctx context.Context, due mark) bool {
+		sleep.For(ctx, spareMarkAfter)
+		ctx, cancel := context.WithTimeout(ctx, spareProbeLimit)
+		defer cancel()
+		head, err := c.Head(ctx)
+		return err == nil && head.Ready && head.Number >= due.number
+	}
+	return m
+}
+
+func (m *marker) newest() mark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.latest
+}
+
+func (m *marker) note(applied catalog.Position) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if applied.Number > m.latest.number {
+		m.latest = mark{applied.Number, applied.Hash}
+		signal(m.news)
+	}
+}
+
+func (m *marker) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-m.news:
+			next := time.Now().Add(markEvery)
+			if m.needless == nil || !m.needless(ctx, m.newest()) {
+				m.write(ctx)
+			}
+			sleep.For(ctx, time.Until(next))
+		case <-ctx.Done():
+		}
+	}
+	// A process that is told to stop leaves no entry without a mark.
+	if len(m.news) > 0 {
+		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastMarkLimit)
+		defer cancel()
+		m.write(last)
+	}
+}
+
+func (m *marker) write(ctx context.Context) {
+	if err := m.bucket.Put(ctx, m.newest().key()); err != nil {
+		signal(m.news)
+	}
+}

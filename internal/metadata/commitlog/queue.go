@@ -1,0 +1,147 @@
+package commitlog
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+const (
+	maxQueued      = 20_000
+	maxQueuedBytes = 64 << 20
+	maxBatch       = 1000
+	maxBatchBytes  = 256 << 10 // passed by one command at most
+
+	// maxLinger is how long the confirmation of a part waits for a command to share an entry
+	// with. Its writer does not wait for it, and an entry of its own would cost a request and delay the
+	// Complete that often follows it. See journal/what-a-write-waits-for.md.
+	maxLinger = 100 * time.Millisecond
+)
+
+// request is a command and the caller who waits for it.
+type request struct {
+	catalog.Command
+	size   int
+	due    time.Time // from then on it is worth an entry
+	caller context.Context
+	result chan catalog.Result
+}
+
+// queue holds the requests that are in no entry on its way.
+type queue struct {
+	wake chan struct{}
+
+	mu       sync.Mutex
+	requests []request
+	size     int
+}
+
+// submit queues commands and waits for all their results.
+func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catalog.Result, error) {
+	linger := lingerOf(commands)
+	requests, due := make([]request, len(commands)), time.Now().Add(linger)
+	for i, c := range commands {
+		requests[i] = request{Command: c, size: c.Size(), due: due, caller: ctx, result: make(chan catalog.Result, 1)}
+	}
+	if len(requests) > 0 && !q.add(requests) {
+		return nil, object.ErrBusy
+	}
+	if linger == 0 {
+		signal(q.wake)
+	} else {
+		alarm := time.AfterFunc(linger, func() { signal(q.wake) })
+		defer alarm.Stop()
+	}
+	results := make([]catalog.Result, len(requests))
+	for i, r := range requests {
+		select {
+		case results[i] = <-r.result:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return results, nil
+}
+
+// lingerOf returns how long commands may wait for others.
+func lingerOf(commands []catalog.Command) time.Duration {
+	for _, c := range commands {
+		if _, confirms := c.Op.(catalog.ConfirmPart); !confirms {
+			return 0
+		}
+	}
+	return maxLinger
+}
+
+// anyDue reports whether some request is worth an entry now.
+func (q *queue) anyDue() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	return slices.ContainsFunc(q.requests, func(r request) bool { return !now.Before(r.due) })
+}
+
+func (q *queue) add(requests []request) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.requests) >= maxQueued || q.size >= maxQueuedBytes {
+		return false
+	}
+	q.requests, q.size = append(q.requests, requests...), q.size+sizeOf(requests)
+	return true
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// putBack returns requests to the front. It also drops those that nobody waits for.
+func (q *queue) putBack(requests []request) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.requests = slices.DeleteFunc(slices.Concat(requests, q.requests), func(r request) bool { return r.caller.Err() != nil })
+	q.size = sizeOf(q.requests)
+}
+
+// take removes the oldest requests that are still wanted, up to the limits.
+func (q *queue) take(count, size int) []request {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	var taken []request
+	for len(q.requests) > 0 && len(taken) < count && size > 0 {
+		r := q.requests[0]
+		q.requests[0] = request{}
+		q.requests = q.requests[1:]
+		q.size -= r.size
+		if r.caller.Err() == nil {
+			taken = append(taken, r)
+			size -= r.size
+		}
+	}
+	return taken
+}
+
+func sizeOf(requests []request) (size int) {
+	for _, r := range requests {
+		size += r.size
+	}
+	return size
+}
+
+// settle gives requests their results, and returns those that have none.
+func settle(requests []request, results map[catalog.CommandID]catalog.Result) []request {
+	return slices.DeleteFunc(requests, func(r request) bool {
+		result, known := results[r.ID]
+		if known {
+			r.result <- result
+		}
+		return known
+	})
+}

@@ -1,0 +1,162 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+)
+
+// Replay fetches this many entries at once, starting small for the usual short tail.
+const (
+	firstReplayBatch = 16
+	maxReplayBatch   = 256
+)
+
+// ErrIncomplete means that the bucket has lost something that a rebuild needs. The error says what.
+var ErrIncomplete = errors.New("the bucket does not hold the store's whole history")
+
+// Recover brings a catalog to the end of the log, and makes it ready under
+// epoch, which counts from 1. The catalog may be empty, half built or out of date.
+//
+// The caller vouches that no catalog of an earlier epoch can still apply an
+// entry. Every step is a compare-and-swap on the head, so several callers may
+// work at once, and any may crash. After an error, call it again.
+//
+// After ErrIncomplete the catalog stays unready, until the missing objects are
+// put back or the operator accepts the loss (see Salvage).
+func Recover(ctx context.Context, c *catalog.Catalog, bucket backing.Bucket, epoch uint64) error {
+	if epoch == 0 {
+		return errors.New("catalog epochs count from 1")
+	}
+	r := recovery{catalog: c, bucket: bucket, epoch: epoch, last: math.MaxUint64}
+	return r.run(ctx)
+}
+
+func (r recovery) run(ctx context.Context) error {
+	for {
+		head, err := r.catalog.Head(ctx)
+		switch {
+		case err != nil:
+			return err
+		case head.Store != 0 && head.Store != r.catalog.Store():
+			return catalog.ErrOtherStore
+		case head.Epoch > r.epoch:
+			return fmt.Errorf("the catalog is at epoch %d, beyond %d", head.Epoch, r.epoch)
+		case head.Epoch == r.epoch && head.Ready:
+			return nil
+		}
+		err = r.step(ctx, head)
+		if errors.Is(err, ErrIncomplete) {
+			err = r.refuse(ctx, err)
+		}
+		if err != nil && !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// refuse leaves the reason in the catalog, for gateways to show. If another caller has
+// finished the rebuild meanwhile, the log has moved on and nothing is missing: it returns nil.
+func (r recovery) refuse(ctx context.Context, reason error) error {
+	head, err := r.catalog.Head(ctx)
+	if err != nil || head.Epoch == r.epoch && head.Ready {
+		return err
+	}
+	if err := r.catalog.SetObstacle(ctx, head, reason.Error()); err != nil {
+		return err
+	}
+	return reason
+}
+
+type recovery struct {
+	catalog *catalog.Catalog
+	bucket  backing.Bucket
+	epoch   uint64
+	last    uint64 // the entry after which to stop, if the log goes further
+}
+
+// headAt is the head of this recovery's catalog, while it is not ready.
+func (r recovery) headAt(p catalog.Position) catalog.Head {
+	return catalog.Head{Epoch: r.epoch, Store: r.catalog.Store(), Position: p}
+}
+
+// step moves the head on by one stage: emptied, loaded, replayed. The checkpoint
+// is looked up after the head was read, so nobody goes back to an older one.
+func (r recovery) step(ctx context.Context, head catalog.Head) error {
+	newest, err := newestCheckpoint(ctx, r.bucket)
+	if err != nil {
+		return err
+	}
+	loading := r.headAt(catalog.Position{})
+	loading.Loading = newest.Folder
+	switch {
+	case head.Loading != "" && head == loading:
+		return r.load(ctx, head, newest)
+	case head.Loading != "", head.Epoch == 0, head.Number < newest.Position.Number:
+		return r.catalog.Reset(ctx, head, loading)
+	case head.Epoch < r.epoch:
+		// An earlier round of Prove has left these records, which are those of some prefix of the log.
+		return r.catalog.Move(ctx, head, r.headAt(head.Position))
+	}
+	return r.replay(ctx, head)
+}
+
+func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error {
+	err := m.load(ctx, r.bucket, r.catalog, head)
+	if errors.Is(err, ErrIncomplete) {
+		if replaced, err := r.covered(ctx, m.Position.Number+1); replaced || err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.catalog.Move(ctx, head, r.headAt(m.Position))
+}
+
+func (r recovery) replay(ctx context.Context, head catalog.Head) error {
+	known, err := newestMark(ctx, r.bucket)
+	if err != nil {
+		return err
+	}
+	for window := firstReplayBatch; ; window = min(4*window, maxReplayBatch) {
+		count := int(min(uint64(window), r.last-min(r.last, head.Number)))
+		entries, err := fetch(ctx, r.bucket, head.Number+1, count)
+		if err != nil {
+			return err
+		}
+		ended := len(entries) < count
+		loss := known.contradicts(head.Position, entries)
+		if loss == nil && ended {
+			loss = checkEnd(ctx, r.bucket, head.Number+uint64(len(entries))+1)
+		}
+		// If a checkpoint has covered these numbers by now, a missing entry may have
+		// been truncated, and one that is there may be a paused gateway's forgery.
+		if covered, err := r.covered(ctx, head.Number+1); covered || err != nil {
+			return err
+		}
+		if loss != nil {
+			return loss
+		}
+		applied, err := r.catalog.Apply(ctx, head, entries)
+		if err != nil {
+			return err
+		}
+		head = applied.Head
+		if ended || head.Number >= r.last {
+			ready := head
+			ready.Ready = true
+			return r.catalog.Move(ctx, head, ready)
+		}
+	}
+}
+
+// covered reports whether a checkpoint includes the entry of that number.
+func (r recovery) covered(ctx context.Context, number uint64) (bool, error) {
+	key, err := newestKey(ctx, r.bucket)
+	return key >= numbered(manifestPrefix, number), err
+}

@@ -1,0 +1,93 @@
+package commitlog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/metadata/catalog"
+)
+
+// This file puts the calls between processes on real connections. An Offer travels as its store's
+// tag and an entry without a number. The reply is an encoded catalog.Outcome.
+
+const appendCall rpc.Method[[]byte, []byte] = "AppendCommands"
+
+type appendFunc func(context.Context, Offer) (catalog.Outcome, error)
+
+// callAppend encodes an offer for send, and decodes its reply.
+func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog.Outcome, error) {
+	entry := catalog.Entry{Commands: offer.Commands}
+	reply, err := send(append(binary.BigEndian.AppendUint64(nil, offer.Store), entry.Seal()...))
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	outcome, err := catalog.DecodeOutcome(reply)
+	if err == nil && !outcome.Busy && len(outcome.Results) != len(offer.Commands) {
+		err = fmt.Errorf("the appender gave %d results for %d commands", len(outcome.Results), len(offer.Commands))
+	}
+	return outcome, err
+}
+
+// serveAppend is the other end of callAppend.
+func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byte, error) {
+	const tagSize = 8
+	entry, err := catalog.DecodeEntry(request[min(tagSize, len(request)):])
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := perform(ctx, Offer{Store: binary.BigEndian.Uint64(request), Commands: entry.Commands})
+	return outcome.Encode(), err
+}
+
+// RemoteMembers implements Members over the connections that lookups use.
+type RemoteMembers struct {
+	Client *etcdclient.Client
+	// Vetted reports whether this gateway's own bucket has passed its checks. Until then it changes nothing.
+	Vetted func() bool
+}
+
+// Submit implements Members.
+func (m RemoteMembers) Submit(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	if !m.Vetted() {
+		return catalog.Outcome{}, errors.New("waiting for the backing bucket's first answer")
+	}
+	return callAppend(offer, func(request []byte) ([]byte, error) { return m.Client.Commit(ctx, request) })
+}
+
+// Serve answers what RemoteMembers sends.
+func (h *Host) Serve(ctx context.Context, request []byte) ([]byte, error) {
+	return serveAppend(ctx, request, h.Submit)
+}
+
+// RemoteOthers implements OtherMembers over the members' peer ports.
+type RemoteOthers struct {
+	// LeaderAddress returns the peer address of another member, if that one is known to lead.
+	LeaderAddress func() (address string, known bool)
+	Client        *rpc.Client
+}
+
+// Leader implements OtherMembers.
+func (o RemoteOthers) Leader() (string, bool) { return o.LeaderAddress() }
+
+// Append implements OtherMembers.
+func (o RemoteOthers) Append(ctx context.Context, address string, offer Offer) (catalog.Outcome, error) {
+	return callAppend(offer, func(request []byte) ([]byte, error) {
+		reply, err := appendCall.Call(ctx, o.Client, address, &request)
+		if err != nil {
+			return nil, err
+		}
+		return *reply, nil
+	})
+}
+
+// Register makes server answer what RemoteOthers sends.
+func (h *Host) Register(server *rpc.Server) {
+	appendCall.Handle(server, func(ctx context.Context, request *[]byte) (*[]byte, error) {
+		reply, err := serveAppend(ctx, *request, h.Append)
+		return &reply, err
+	})
+}

@@ -1,0 +1,179 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+)
+
+const (
+	// The leading gateway looks for lost objects this often. The log that it lists grows with
+	// the catalog, so the period grows by as much again for every objectsPerCheckPeriod.
+	// See journal/lost-history.md.
+	checkEvery            = 10 * time.Second
+	objectsPerCheckPeriod = 500_000
+
+	// maxFaults bounds the list of what is lost.
+	maxFaults = 20
+)
+
+// Health is what a gateway's own checks of the log and the checkpoint have found.
+type Health struct {
+	// AtRisk says that something is lost from the bucket, and not repaired yet.
+	AtRisk bool
+	// Repairs counts the checkpoints that were written because of a loss.
+	Repairs int64
+}
+
+// Health returns what this gateway has found while it led.
+func (l *Log) Health() Health { return Health{l.atRisk.Load(), l.repairs.Load()} }
+
+// checkAndRepair sees to it that the bucket holds all that a rebuild up to at needs.
+func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
+	known, err := newestMark(ctx, l.cfg.Bucket)
+	if err != nil {
+		return err
+	}
+	if known.number < at.Number { // the mark is lost, or its appender died before writing it
+		if err := l.cfg.Bucket.Put(ctx, mark{at.Number, at.Hash}.key()); err != nil {
+			return err
+		}
+	}
+	m, faults, err := survey(ctx, l.cfg.Bucket, at.Number)
+	if err != nil {
+		return err
+	}
+	if len(faults) > 0 {
+		return l.repairLoss(ctx, faults)
+	}
+	l.atRisk.Store(false)
+	return m.finish(ctx, l.cfg.Bucket)
+}
+
+// unfinished reports whether the log still holds the last entry that a checkpoint covers. Truncation
+// deletes that entry after everything else is written, so the writer is still at work, or has died.
+func (m manifest) unfinished(ctx context.Context, bucket backing.Bucket) (bool, error) {
+	if m == (manifest{}) {
+		return false, nil
+	}
+	return exists(ctx, bucket, numbered(logPrefix, m.Position.Number))
+}
+
+// finish does what a gateway left undone if it died just after it wrote a manifest.
+func (m manifest) finish(ctx context.Context, bucket backing.Bucket) error {
+	unfinished, err := m.unfinished(ctx, bucket)
+	if err != nil || !unfinished {
+		return err
+	}
+	if err := m.write(ctx, bucket); err != nil {
+		return err
+	}
+	return truncate(ctx, bucket, m.Position)
+}
+
+// exists looks for a key without fetching its object.
+func exists(ctx context.Context, bucket backing.Bucket, key string) (bool, error) {
+	page, err := bucket.List(ctx, key, "")
+	return len(page.Entries) > 0 && page.Entries[0].Key == key, err
+}
+
+func (l *Log) repairLoss(ctx context.Context, faults []string) error {
+	l.atRisk.Store(true)
+	l.cfg.Logger.Error("the bucket lacks part of the store's history, so a new checkpoint will replace it", "faults", faults)
+	if err := l.Repair(ctx); err != nil {
+		return err
+	}
+	l.repairs.Add(1)
+	return nil
+}
+
+// Repair writes a checkpoint, after which no rebuild needs anything that the bucket held before.
+func (l *Log) Repair(ctx context.Context) error {
+	// A command that does nothing gives the new checkpoint a higher number than the damaged one.
+	if _, err := l.Commit(ctx, catalog.Collected{}); err != nil {
+		return err
+	}
+	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return l.checkpoint(ctx, snapshot)
+}
+
+// survey returns the newest checkpoint, and says what is missing of it and of the entries
+// from there to last. It goes by listings, and reads nothing but the manifest.
+func survey(ctx context.Context, bucket backing.Bucket, last uint64) (m manifest, faults []string, err error) {
+	for {
+		m, err = newestCheckpoint(ctx, bucket)
+		if errors.Is(err, ErrIncomplete) {
+			return m, []string{err.Error()}, nil
+		}
+		if err == nil {
+			faults, err = missingSince(ctx, bucket, m, last)
+		}
+		if err != nil || len(faults) == 0 {
+			return m, nil, err
+		}
+		// Truncation behind a newer checkpoint is no loss.
+		newest, err := newestKey(ctx, bucket)
+		if err != nil || newest < numbered(manifestPrefix, m.Position.Number+1) {
+			return m, faults, err
+		}
+	}
+}
+
+func missingSince(ctx context.Context, bucket backing.Bucket, m manifest, last uint64) (faults []string, err error) {
+	var entries, parts, manifests []string
+	for number := m.Position.Number + 1; number <= last && len(entries) < maxSurveyed; number++ {
+		entries = append(entries, numbered(logPrefix, number))
+	}
+	for i := range m.Parts {
+		parts = append(parts, bothCopies(m.partKey(i))...)
+	}
+	// A manifest's copy is not lost if it was never written. This is asked before the
+	// manifests are listed, because the writer may finish in between.
+	unfinished, err := m.unfinished(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	if m != (manifest{}) && !unfinished {
+		manifests = bothCopies(numbered(manifestPrefix, m.Position.Number))
+	}
+	for _, group := range []struct {
+		prefix string
+		keys   []string
+	}{{manifestPrefix, manifests}, {m.Folder + "/", parts}, {logPrefix, entries}} {
+		missing, err := absent(ctx, bucket, group.prefix, group.keys)
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range missing[:min(len(missing), maxFaults)] {
+			faults = append(faults, key+" is missing")
+		}
+		if len(missing) > maxFaults {
+			faults = append(faults, fmt.Sprintf("more objects under %s are missing", group.prefix))
+		}
+	}
+	return faults, nil
+}
+
+// maxSurveyed bounds a survey's memory. A checkpoint is due long before the log is that long.
+const maxSurveyed = 1 << 20
+
+// absent returns those of keys, which all start with prefix, that the bucket does not list.
+func absent(ctx context.Context, bucket backing.Bucket, prefix string, keys []string) ([]string, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	listed := map[string]bool{}
+	err := backing.Walk(ctx, bucket, prefix, "", func(e backing.Entry) error {
+		listed[e.Key] = true
+		return nil
+	})
+	return slices.DeleteFunc(keys, func(key string) bool { return listed[key] }), err
+}

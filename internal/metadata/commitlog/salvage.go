@@ -1,0 +1,321 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+)
+
+// Salvaged is a catalog, in memory, made of what is left of the store's history.
+// catalog.Salvager says how the commands after a loss are judged.
+type Salvaged struct {
+	// Lost says what had to be left out. If it is empty, a rebuild needs no help.
+	Lost    []string `json:"lost"`
+	Objects int64    `json:"objects"`
+	Bytes   int64    `json:"bytes"`
+	// Doubts lists the commands that may have had another outcome the first time.
+	Doubts []catalog.Doubt `json:"doubts"`
+	// Discarded lists the bytes that the bucket holds and that surviving entries name,
+	// but that no key or upload has now. The sweep will delete them.
+	Discarded []Discard `json:"discarded"`
+	// Ownerless lists the buckets whose own records are lost.
+	Ownerless []string `json:"ownerless_buckets"`
+
+	bucket   backing.Bucket
+	catalog  *catalog.Catalog
+	salvager *catalog.Salvager
+	number   uint64 // of the last entry that has been replayed, or is known to be lost
+}
+
+// Discard is one blob that a key or its upload once had.
+type Discard struct {
+	Bucket  string `json:"bucket"`
+	Key     string `json:"key"`
+	Bytes   int64  `json:"bytes"`
+	Segment string `json:"first_segment"`
+}
+
+// Salvage reads all that is left of the checkpoints and the log, and changes nothing.
+// What a lost entry did is undone: a write is gone, and a deleted key is back.
+func Salvage(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
+	m, err := newestCheckpoint(ctx, bucket)
+	lost := []string{}
+	if errors.Is(err, ErrIncomplete) {
+		lost = append(lost, "the newest checkpoint's manifest, which is unreadable")
+	} else if err != nil {
+		return nil, err
+	}
+	s, err := salvageFrom(ctx, bucket, m, lost)
+	if err != nil || len(s.Lost) == 0 {
+		return s, err
+	}
+	// The history may only seem broken because a later checkpoint has lost its manifest.
+	guessed, err := guessManifest(ctx, bucket, m)
+	if err != nil || guessed == (manifest{}) {
+		return s, err
+	}
+	note := fmt.Sprintf("the checkpoint's manifest: the %d parts under %s are taken to be all", guessed.Parts, guessed.Folder)
+	return salvageFrom(ctx, bucket, guessed, []string{note})
+}
+
+func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []string) (*Salvaged, error) {
+	s := &Salvaged{Lost: lost, bucket: bucket, catalog: catalog.New(memkv.NewWithoutHistory()), number: m.Position.Number}
+	if err := s.load(ctx, m); err != nil {
+		return nil, err
+	}
+	if err := s.replay(ctx); err != nil {
+		return nil, err
+	}
+	findings, err := s.salvager.Finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	head := s.salvager.Head()
+	s.Objects = head.Objects
+	s.Bytes = head.Bytes
+	s.Doubts = findings.Doubts
+	s.Ownerless = findings.Ownerless
+	s.Discarded, err = stillStored(ctx, bucket, findings.Dropped)
+	return s, err
+}
+
+// Accept stores the salvaged catalog as the newest checkpoint, from which every rebuild then
+// starts. No catalog of the store may be serving: stillStuck is asked at the last moment.
+// The old log stays until the next checkpoint.
+func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
+	if len(s.Ownerless) > 0 {
+		return fmt.Errorf("nothing was changed: these buckets need an owner: %s", strings.Join(s.Ownerless, ", "))
+	}
+	snapshot, err := s.catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	// The number lies beyond every trace of the old history, and beyond any entry still on its
+	// way. Writes that began before it are refused, since their tombstones may be among the lost.
+	at := snapshot.Head.Position
+	at.Number = s.number + catalog.CommandLife
+	at.Horizon = at.Number
+	// Stamps must not repeat, so this is the most commands that so many entries can hold.
+	at.Stamp = at.Number * maxBatch
+	return WriteCheckpoint(ctx, s.bucket, at, func(ctx context.Context, visit func(catalog.Pair) error) error {
+		if err := snapshot.Records(ctx, visit); err != nil {
+			return err
+		}
+		return stillStuck()
+	})
+}
+
+// GiveBucketsTo makes an account the owner of the Ownerless buckets, which are private.
+func (s *Salvaged) GiveBucketsTo(ctx context.Context, account string) error {
+	if err := s.salvager.SetOwner(ctx, s.Ownerless, account, time.Now()); err != nil {
+		return err
+	}
+	s.Ownerless = nil
+	return nil
+}
+
+func (s *Salvaged) load(ctx context.Context, m manifest) (err error) {
+	head := catalog.Head{Epoch: 1, Ready: true, Position: m.Position}
+	if err := s.catalog.Move(ctx, catalog.Head{}, head); err != nil {
+		return err
+	}
+	whole := true
+	for i := range m.Parts {
+		records, err := readEither(ctx, s.bucket, m.partKey(i), parsePart)
+		if errors.Is(err, ErrIncomplete) {
+			s.Lost = append(s.Lost, m.partKey(i)+", with the keys that it held")
+			whole = false
+			continue
+		}
+		if err == nil {
+			err = s.catalog.Load(ctx, head, records)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.salvager, err = catalog.NewSalvager(ctx, s.catalog, whole)
+	return err
+}
+
+// replay applies the entries that are left, up to the last that is known to have been applied,
+// and from there to the log's end.
+func (s *Salvaged) replay(ctx context.Context) error {
+	applied, err := lastKnownApplied(ctx, s.bucket, s.number+1)
+	if err != nil {
+		return err
+	}
+	known, err := newestMark(ctx, s.bucket)
+	if err != nil {
+		return err
+	}
+	entries, err := s.survivors(ctx)
+	if err != nil {
+		return err
+	}
+	s.salvager.Foresee(entries)
+	for _, run := range unbrokenRuns(entries) {
+		if run[0].Number > max(s.number, applied)+1 {
+			break // a gap that was never applied is the end of the log
+		}
+		s.noteLostUpTo(run[0].Number - 1)
+		if err := s.replayRun(ctx, run, known); err != nil {
+			return err
+		}
+	}
+	s.noteLostUpTo(applied)
+	return nil
+}
+
+// unbrokenRuns cuts entries wherever a number is missing.
+func unbrokenRuns(entries []catalog.Entry) (runs [][]catalog.Entry) {
+	start := 0
+	for i, e := range entries {
+		if i+1 == len(entries) || entries[i+1].Number != e.Number+1 {
+			runs = append(runs, entries[start:i+1])
+			start = i + 1
+		}
+	}
+	return runs
+}
+
+// replayRun applies those of some consecutive entries that were not void.
+//
+// A gap breaks the chain of hashes, but the chain can be followed back from any later point at which
+// its hash is known. A mark is such a point. Without one, the run's longest chain is taken. That is
+// sure to be right if it is longer than the most entries that an appender sends after losing a number.
+func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mark) error {
+	head, last := s.salvager.Head(), run[len(run)-1]
+	if len(s.Lost) == 0 && known.contradicts(head.Position, run) != nil {
+		s.Lost = append(s.Lost, fmt.Sprintf("an entry up to %s, in whose place there is another", numbered(logPrefix, known.number)))
+	}
+	anchor, guessed := mark{}, false
+	switch {
+	case s.number <= known.number && known.number <= last.Number:
+		anchor = known
+	case s.number == head.Number && (head.Number == 0 || head.Hash != catalog.Hash{}):
+		anchor = mark{head.Number, head.Hash} // there is no gap, and no manifest was guessed
+	default:
+		anchor = endOfLongestChain(run)
+		guessed = true
+	}
+	counted := anchor.chainThrough(run)
+	mayBeVoid := guessed && len(counted) <= defaultDepth
+	for _, e := range run {
+		if !counted[e.Number] {
+			s.salvager.Skip(e)
+		} else if err := s.salvager.Apply(ctx, e, mayBeVoid); err != nil {
+			return err
+		}
+	}
+	s.number = last.Number
+	return nil
+}
+
+func endOfLongestChain(run []catalog.Entry) (end mark) {
+	lengths := map[catalog.Hash]int{}
+	for _, e := range run {
+		lengths[e.Hash] = lengths[e.Previous] + 1
+		if lengths[e.Hash] >= lengths[end.hash] {
+			end = mark{e.Number, e.Hash}
+		}
+	}
+	return end
+}
+
+// chainThrough returns the numbers of those consecutive entries that lead to the mark or follow from it.
+func (m mark) chainThrough(run []catalog.Entry) map[uint64]bool {
+	counted := map[uint64]bool{}
+	hash := m.hash
+	for _, e := range slices.Backward(run) {
+		if e.Number <= m.number && e.Hash == hash {
+			counted[e.Number] = true
+			hash = e.Previous
+		}
+	}
+	hash = m.hash
+	for _, e := range run {
+		if e.Number > m.number && e.Previous == hash {
+			counted[e.Number] = true
+			hash = e.Hash
+		}
+	}
+	return counted
+}
+
+// survivors returns the readable entries after the checkpoint, in order.
+func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
+	numbers, err := listNumbers(ctx, s.bucket, logPrefix, s.number+1)
+	if err != nil {
+		return nil, err
+	}
+	found, damaged := make([]*catalog.Entry, len(numbers)), make([]bool, len(numbers))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxReplayBatch)
+	for i, number := range numbers {
+		reads.Go(func() (err error) {
+			found[i], err = fetchOne(ctx, s.bucket, number)
+			damaged[i] = errors.Is(err, ErrIncomplete)
+			if damaged[i] {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	var entries []catalog.Entry
+	for i, e := range found {
+		if damaged[i] {
+			s.Lost = append(s.Lost, numbered(logPrefix, numbers[i])+", which is unreadable")
+		}
+		if e != nil {
+			entries = append(entries, *e)
+		}
+	}
+	return entries, nil
+}
+
+func (s *Salvaged) noteLostUpTo(number uint64) {
+	switch first := s.number + 1; {
+	case number == first:
+		s.Lost = append(s.Lost, numbered(logPrefix, first))
+	case number > first:
+		s.Lost = append(s.Lost, numbered(logPrefix, first)+" to "+numbered(logPrefix, number))
+	}
+	s.number = max(s.number, number)
+}
+
+// stillStored leaves out the blobs that were collected before the catalog was lost, as most were.
+func stillStored(ctx context.Context, bucket backing.Bucket, dropped []catalog.Dropped) ([]Discard, error) {
+	all, stored := make([]Discard, len(dropped)), make([]bool, len(dropped))
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(maxReplayBatch)
+	for i, d := range dropped {
+		all[i] = Discard{Bucket: d.Bucket, Key: d.Key, Bytes: d.Blob.Size, Segment: d.Blob.SegmentKeys()[0]}
+		looks.Go(func() (err error) {
+			stored[i], err = exists(ctx, bucket, all[i].Segment)
+			return err
+		})
+	}
+	if err := looks.Wait(); err != nil {
+		return nil, err
+	}
+	discards := []Discard{}
+	for i, d := range all {
+		if stored[i] {
+			discards = append(discards, d)
+		}
+	}
+	return discards, nil
+}

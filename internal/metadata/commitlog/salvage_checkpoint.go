@@ -1,0 +1,86 @@
+package commitlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+)
+
+// guessManifest stands in for a lost manifest, of a checkpoint that is no older than the one that
+// is known. It returns the zero manifest if no folder of parts can be trusted.
+//
+// A folder proves little by being there. Its writer may have died half-way, or truncation may have
+// begun to delete it. So the newest folder is taken whose parts show that they are all there. Failing
+// that, the newest is taken behind which the log was truncated, since that checkpoint was once whole.
+func guessManifest(ctx context.Context, bucket backing.Bucket, known manifest) (manifest, error) {
+	folders, err := partFolders(ctx, bucket)
+	if err != nil {
+		return manifest{}, err
+	}
+	folders = slices.DeleteFunc(folders, func(m manifest) bool {
+		return m.Position.Number < known.Position.Number || m.Folder == known.Folder
+	})
+	for _, m := range folders {
+		whole, err := m.isWhole(ctx, bucket)
+		if err != nil || whole {
+			return m, err
+		}
+	}
+	entries, err := listNumbers(ctx, bucket, logPrefix, 1)
+	if err != nil {
+		return manifest{}, err
+	}
+	for _, m := range folders {
+		truncated := len(entries) == 0 || entries[0] > m.Position.Number
+		if truncated && m.Position.Number > known.Position.Number {
+			return m, nil
+		}
+	}
+	return manifest{}, nil
+}
+
+// partFolders returns a manifest for each folder of parts, the newest first, and of those the
+// largest. Of the position it knows only the number.
+func partFolders(ctx context.Context, bucket backing.Bucket) ([]manifest, error) {
+	folders := map[string]manifest{}
+	err := backing.Walk(ctx, bucket, partPrefix, "", func(e backing.Entry) error {
+		number, ok := numberIn(e.Key, partPrefix)
+		part, err := strconv.Atoi(strings.TrimSuffix(path.Base(e.Key), copySuffix))
+		if ok && err == nil {
+			folders[path.Dir(e.Key)] = manifest{Position: catalog.Position{Number: number}, Folder: path.Dir(e.Key), Parts: part + 1}
+		}
+		return nil
+	})
+	return slices.SortedFunc(maps.Values(folders), func(a, b manifest) int {
+		return cmp.Or(cmp.Compare(b.Position.Number, a.Position.Number), cmp.Compare(b.Parts, a.Parts))
+	}), err
+}
+
+// isWhole reports whether every part can be read, and the last is really the last.
+// Only the last part of a checkpoint holds less than partSize.
+func (m manifest) isWhole(ctx context.Context, bucket backing.Bucket) (bool, error) {
+	var last []catalog.Pair
+	for i := range m.Parts {
+		records, err := readEither(ctx, bucket, m.partKey(i), parsePart)
+		if errors.Is(err, ErrIncomplete) {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		last = records
+	}
+	var plain []byte
+	for _, p := range last {
+		plain = appendField(appendField(plain, []byte(p.Key)), p.Value)
+	}
+	return len(plain) < partSize, nil
+}

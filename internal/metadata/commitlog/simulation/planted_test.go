@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// Each bug is an edit to a copy of one source file, which only the compiler's overlay ever sees.
+type plantedBug struct{ name, file, right, wrong string }
+
+var plantedBugs = []plantedBug{
+	{"apply before the bucket has the entry", "../appender.go",
+		"f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.hedge)", "go createEntry(ctx, a.bucket, f.entry.Number, data, &a.hedge)"},
+	{"acknowledge on winning a number", "../appender.go",
+		"settle(f.requests, applied.Results)",
+		"settle(f.requests, func() map[catalog.CommandID]catalog.Result { for _, r := range f.requests { if _, ok := applied.Results[r.ID]; !ok { applied.Results[r.ID] = catalog.Result{Copied: &catalog.Copied{}} } }; return applied.Results }())"},
+	{"take another's entry for one's own", "../entries.go",
+		"bytes.Equal(found, data), err", "bytes.Equal(found, found), err"},
+	{"take a try that failed for one that won", "../entries.go",
+		"return err == nil, err\n	}\n	found", "return true, nil\n	}\n	found"},
+	{"send a commit again under a new id", "../deliver.go",
+		"if !sleep.For(ctx, pause) {", "offer.Commands = append([]catalog.Command(nil), offer.Commands...); offer.Commands[0].ID.Nonce[0]++; if !sleep.For(ctx, pause) {"},
+	{"refuse a write of unknown fate", "../log.go",
+		`confirmed: %w", object.ErrUnavailable`, `confirmed: %w", object.ErrPreconditionFailed`},
+	// The check for lost entries would stop this bug too, so that is left out as well.
+	{"replay without looking at the checkpoint again", "../recover.go",
+		"covered || err != nil {", "func() bool { loss = nil; return covered && false }() || err != nil {"},
+	{"truncate one entry too many", "../truncate.go",
+		"numbered(logPrefix, at.Number+1)", "numbered(logPrefix, at.Number+2)"},
+	{"apply a repeated command again", "../../catalog/apply.go",
+		"earlier != nil {", "earlier != nil && false {"},
+	{"apply without compare-and-swap", "../../catalog/apply.go",
+		"If: a.done.Head.guard()", `If: Pair{Key: "absent"}`},
+	{"read a half-built catalog", "../../catalog/read.go",
+		"err == nil && !head.Ready", "err == nil && head.Epoch == 0"},
+	{"release bytes that a copy shares", "../../catalog/ops_object.go",
+		"s.share(v.Content, +1)", "s.share(v.Content, 0)"},
+}
+
+var plantedUploadBugs = []plantedBug{
+	{"acknowledge a part before it is announced", "../../../store/part.go",
+		"return s.commit(ctx, op)\n\t}\n\tbody.Reader", "s.log.CommitInBackground(op); return nil\n\t}\n\tbody.Reader"},
+	{"announce a part with a bad checksum", "../../../store/part.go",
+		"a.part.Digest, err = body.Finish()", "a.part.Digest, _ = body.Finish()"},
+	{"commit a part again after an announcement of unknown fate", "../../../store/part.go",
+		"a.cancel == nil || refused {", "a.cancel == nil || refused || a.err != nil {"},
+	{"list a part that is not in the bucket", "../../../store/part.go",
+		"if !durable {", "if !durable && false {"},
+	{"rely on the writer's confirmation", "../../../store/multipart.go",
+		"slices.ContainsFunc(parts, unconfirmed) {", "false {"},
+	{"announce a part over an earlier one", "../../catalog/ops_announce.go",
+		"s.get(key) != nil {", "false {"},
+	{"announce a part that was swept", "../../catalog/ops_announce.go",
+		"s.admit(BlobsOf(o.Part), o.Began)", "s.admit(nil, o.Began)"},
+	{"sweep an unconfirmed part", "../../catalog/read.go",
+		"return all(BlobsOf(p))", "if p.Unconfirmed { return nil }; return all(BlobsOf(p))"},
+}
+
+// These show only after a sequence of events that random runs seldom produce.
+var plantedRareUploadBugs = []plantedBug{
+	{"leave out of a listing a part that was replaced", "../../../store/part.go",
+		"if replaced == 0 {", "if replaced >= 0 {"},
+	{"confirm a part that is not in the bucket", "../../../store/part.go",
+		"p.Unconfirmed && !missing[p.Blob] {", "p.Unconfirmed || missing[p.Blob] {"},
+	{"complete an upload with an unconfirmed part", "../../catalog/ops_upload.go",
+		"return p.Unconfirmed })", "return false })"},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedBugs, "^(TestSeeds|TestACheckpointOvertakesARebuild)$")
+}
+
+func TestPlantedUploadBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedUploadBugs, "^TestUploadSeeds$")
+	expectCaught(t, plantedRareUploadBugs, "^(TestAPartIsReplacedUnderAListing|TestAnAnnouncedPartNeverArrives)$")
+}
+
+// expectCaught builds the simulation with each bug in turn, and expects one of tests to report a violation.
+func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
+	if !thorough {
+		t.Skip("builds the simulation anew for each bug, so it runs without the race detector only")
+	}
+	violation := regexp.MustCompile(`violation .*`)
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			overlay := plant(t, bug.file, bug.right, bug.wrong)
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet", "off", "-ldflags", "-s -w", "-run", tests, "-failfast", ".").CombinedOutput()
+			if !violation.Match(out) {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			t.Logf("%s", violation.Find(out))
+		})
+	}
+}
+
+// plant returns an overlay file in which one text of a source file is replaced.
+func plant(t *testing.T, file, right, wrong string) string {
+	file, _ = filepath.Abs(file)
+	source, err := os.ReadFile(file)
+	if err != nil || strings.Count(string(source), right) != 1 {
+		t.Fatalf("%s does not hold %q exactly once: %v", file, right, err)
+	}
+	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{file: edited}})
+	for path, data := range map[string][]byte{edited: []byte(strings.Replace(string(source), right, wrong, 1)), overlay: replace} {
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}

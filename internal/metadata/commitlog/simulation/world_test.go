@@ -1,0 +1,287 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/etcdnode/handover"
+	"mayfly/internal/object"
+	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
+)
+
+const gateways = 3
+
+// fault is what happens to one call between processes.
+type fault int
+
+const (
+	none        fault = iota
+	loseRequest       // the caller gets an error, and nothing happens
+	loseReply         // it happens, and the caller gets an error
+	landLate          // the caller gets an error, and it happens seconds later
+	stall             // it happens, and is answered, seconds later
+	pauseBefore       // the calling process stops for seconds
+	pauseAfter
+	crashBefore // the calling process dies, and is started again
+	crashAfter
+	loseCatalog // every catalog disk is lost just after the call
+	newLeader   // another member is elected just after the call, and the old one appends for seconds more
+	faultKinds
+)
+
+var errLost = errors.New("lost in the network")
+
+// settings are those of commitlog.Config and commitlog.HostConfig that tests vary.
+type settings struct {
+	Depth           int
+	CheckpointEvery uint64
+	OnRelease       func([]stripe.Blob)
+}
+
+// world is a bucket, a catalog and the processes that use them.
+type world struct {
+	seed    uint64
+	tuning  settings
+	bucket  *backingtest.Fake
+	council council
+	// judge picks the fault of a call. dice is for it to draw from.
+	judge atomic.Pointer[func(p *process, call string, dice *rand.Rand) fault]
+
+	ctx     context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	kv       *memkv.KV
+	epoch    uint64
+	gateways [gateways]*process
+	bitten   [faultKinds]int
+}
+
+func newWorld(seed uint64, tuning settings) *world {
+	w := &world{seed: seed, tuning: tuning, bucket: backingtest.New(), kv: memkv.New(), epoch: 1}
+	w.ctx, w.end = context.WithCancel(context.Background())
+	w.heal()
+	if err := commitlog.Recover(w.ctx, catalog.New(w.kv), w.bucket, w.epoch); err != nil {
+		panic(err)
+	}
+	w.startCouncil()
+	for i := range gateways {
+		w.startGateway(i)
+	}
+	return w
+}
+
+func (w *world) close() {
+	w.end()
+	w.running.Wait()
+	time.Sleep(time.Minute) // for calls that nobody waits for any more
+}
+
+func (w *world) inject(judge func(p *process, call string, dice *rand.Rand) fault) {
+	w.judge.Store(&judge)
+}
+
+func (w *world) heal() { w.inject(func(*process, string, *rand.Rand) fault { return none }) }
+
+// dice depends only on the seed, the time and who asks, never on the order in
+// which goroutines happen to run within one instant.
+func (w *world) dice(who, what string) *rand.Rand {
+	h := fnv.New64a()
+	h.Write([]byte(who + what))
+	return rand.New(rand.NewPCG(w.seed^h.Sum64(), uint64(time.Now().UnixNano())))
+}
+
+func between(dice *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(dice.Int64N(int64(most-least)))
+}
+
+func (w *world) later(d time.Duration, do func()) {
+	w.running.Go(func() {
+		select {
+		case <-time.After(d):
+			do()
+		case <-w.ctx.Done():
+		}
+	})
+}
+
+func (w *world) catalogNow() (*memkv.KV, uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.kv, w.epoch
+}
+
+func (w *world) gateway(i int) *process {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.gateways[i]
+}
+
+func (w *world) startGateway(i int) {
+	p := w.newProcess(fmt.Sprint("gateway-", i), func() { w.startGateway(i) })
+	cfg := commitlog.Config{CheckpointEvery: w.tuning.CheckpointEvery, OnRelease: w.tuning.OnRelease}
+	cfg.Catalog, cfg.Bucket = catalog.New(remoteKV{p, nil}), remoteBucket{w.bucket, p}
+	cfg.Members = catalogMembers{p, i}
+	cfg.Leads = func() bool { return i == 0 } // no roster tells the others when it is dead or paused
+	p.log = commitlog.New(cfg)
+	p.store = store.New(store.Config{Catalog: cfg.Catalog, CommitLog: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket}})
+	w.mu.Lock()
+	w.gateways[i] = p
+	w.mu.Unlock()
+	w.running.Go(func() { p.log.Run(p.ctx) })
+}
+
+// emptyCatalog starts a new epoch, as the members do: with the old one out of everyone's reach.
+func (w *world) emptyCatalog() (*memkv.KV, uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.kv, w.epoch = memkv.New(), w.epoch+1
+	return w.kv, w.epoch
+}
+
+// replaceCatalog has two processes race to rebuild an empty one.
+func (w *world) replaceCatalog() {
+	kv, epoch := w.emptyCatalog()
+	for i := range 2 {
+		w.startRebuilder(fmt.Sprint("rebuilder-", epoch, "-", i), kv, epoch)
+	}
+}
+
+func (w *world) startRebuilder(name string, kv *memkv.KV, epoch uint64) {
+	p := w.newProcess(name, func() { w.startRebuilder(name, kv, epoch) })
+	w.running.Go(func() {
+		for p.ctx.Err() == nil && commitlog.Recover(p.ctx, catalog.New(remoteKV{p, kv}), remoteBucket{w.bucket, p}, epoch) != nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+// process is one life of a gateway, a catalog member or a rebuilder.
+type process struct {
+	world   *world
+	name    string
+	ctx     context.Context
+	crash   func()
+	resumes moment // the end of its pause
+
+	// Of a member.
+	host         *commitlog.Host
+	watch        *handover.Watch
+	rejoins      moment // the end of its cut from the other members
+	deludedUntil moment // it believes that it leads, though another does
+
+	// Of a gateway.
+	log   *commitlog.Log
+	store *store.Store
+}
+
+func (w *world) newProcess(name string, restart func()) *process {
+	ctx, kill := context.WithCancel(w.ctx)
+	p := &process{world: w, name: name, ctx: ctx}
+	p.crash = sync.OnceFunc(func() {
+		kill()
+		w.miss(p, time.Hour) // a member that starts again is a new one to raft
+		w.later(between(w.dice(name, "restart"), 0, 2*time.Second), restart)
+	})
+	return p
+}
+
+func (p *process) pause(d time.Duration) {
+	p.resumes.set(d)
+	p.world.miss(p, d)
+}
+
+// awake waits out a pause, and reports whether the process is alive.
+func (p *process) awake() bool {
+	if left := p.resumes.left(); left > 0 {
+		time.Sleep(left + left/1000) // so that goroutines wake in an order that the seed decides
+	}
+	return p.ctx.Err() == nil
+}
+
+// call carries one request and its reply. A caller that gives up does not stop the request.
+func call[T any](ctx context.Context, p *process, name string, least, most time.Duration, perform func() (T, error)) (zero T, _ error) {
+	if ctx.Err() != nil || p.ctx.Err() != nil {
+		return zero, errLost
+	}
+	var value T
+	reply := make(chan error, 1)
+	go func() {
+		reply <- p.carry(name, least, most, func() (err error) {
+			value, err = perform()
+			return err
+		})
+	}()
+	select {
+	case err := <-reply:
+		if errors.Is(err, errLost) {
+			return zero, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+		}
+		return value, err
+	case <-ctx.Done():
+		return zero, fmt.Errorf("%w: %w", object.ErrUnavailable, ctx.Err())
+	}
+}
+
+func (p *process) carry(name string, least, most time.Duration, perform func() error) error {
+	w, dice := p.world, p.world.dice(p.name, name)
+	trip, long := between(dice, least, most), between(dice, time.Second, 8*time.Second)
+	there := between(dice, 0, trip)
+	f := (*w.judge.Load())(p, name, dice)
+	w.mu.Lock()
+	w.bitten[f]++
+	w.mu.Unlock()
+
+	switch f {
+	case pauseBefore:
+		p.pause(long)
+	case crashBefore:
+		p.crash()
+	case stall:
+		there += long
+	}
+	if !p.awake() {
+		return errLost
+	}
+	time.Sleep(there)
+	if strings.HasPrefix(name, "catalog") {
+		time.Sleep(max(w.council.resumes.left(), p.rejoins.left()))
+	}
+	switch f {
+	case loseRequest:
+		return errLost
+	case landLate:
+		w.later(long, func() { perform() })
+		return errLost
+	}
+	err := perform()
+	switch f {
+	case pauseAfter:
+		p.pause(long)
+	case crashAfter:
+		p.crash()
+	case loseCatalog:
+		w.replaceCatalog()
+	case newLeader:
+		w.depose(long)
+	}
+	time.Sleep(trip - there)
+	if !p.awake() || f == loseReply {
+		return errLost
+	}
+	return err
+}

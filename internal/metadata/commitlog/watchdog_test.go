@@ -1,0 +1,72 @@
+package commitlog_test
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/store/storetest"
+)
+
+// watched runs a test with two gateways' watchdogs on one log, on a fake clock.
+func watched(t *testing.T, test func(t *testing.T, r *storetest.Rig, busy, idle *commitlog.Watchdog)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		busy, idle := commitlog.NewWatchdog(r.CommitLog), commitlog.NewWatchdog(r.CommitLog)
+		var running sync.WaitGroup
+		running.Go(func() { _ = busy.Run(t.Context()) })
+		running.Go(func() { _ = idle.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		test(t, r, busy, idle)
+	})
+}
+
+func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
+	const next = "log/00000000000000000001"
+	watched(t, func(t *testing.T, r *storetest.Rig, busy, idle *commitlog.Watchdog) {
+		if err := r.Backing.Put(t.Context(), next, []byte("no entry")); err != nil {
+			t.Fatal(err)
+		}
+		busy.Suspect()
+		time.Sleep(20 * time.Second)
+		for _, w := range []*commitlog.Watchdog{busy, idle} {
+			if err := w.Err(); err == nil || !strings.Contains(err.Error(), next) {
+				t.Fatalf("with an entry that cannot be applied: %v", err)
+			}
+		}
+		if err := r.Backing.Delete(t.Context(), next); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Second)
+		if busy.Err() != nil || idle.Err() != nil {
+			t.Fatalf("after the repair: %v, and %v", busy.Err(), idle.Err())
+		}
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op != "list" { // a watchdog never lists, and the leader's check for lost objects only does
+				t.Errorf("a request to the bucket while all was well: %+v", c)
+			}
+			return backingtest.None
+		})
+		time.Sleep(time.Minute)
+	})
+}
+
+// Reads go on from memory, so the gateway must stay in its load balancer.
+func TestAnOutageOfTheBucketIsNotTakenForStuckCommits(t *testing.T) {
+	for _, fault := range []backingtest.Fault{backingtest.Fail, backingtest.Hang} {
+		watched(t, func(t *testing.T, r *storetest.Rig, busy, _ *commitlog.Watchdog) {
+			r.Backing.SetHook(func(backingtest.Call) backingtest.Fault { return fault })
+			for range 60 {
+				busy.Suspect()
+				time.Sleep(time.Second)
+				if err := busy.Err(); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,95 @@
+package etcdnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/identity"
+)
+
+// learnStore reads the store's id from the bucket, as soon as there is one. It ends the
+// process if the bucket refuses this member, or belongs to another catalog.
+func (m *Member) learnStore(ctx context.Context) {
+	for {
+		epochs, err := m.readEpochs(ctx)
+		if errors.Is(err, backing.ErrRejected) || errors.Is(err, errSecondCatalog) {
+			m.fail(err)
+		}
+		if epochs.Last.Store != "" || !sleep.For(ctx, refusalPause) {
+			return
+		}
+	}
+}
+
+// readEpochs returns errSecondCatalog if this member may not follow the last epoch record.
+func (m *Member) readEpochs(ctx context.Context) (identity.Epochs, error) {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	epochs, err := identity.ReadEpochs(ctx, m.cfg.Bucket)
+	if err != nil {
+		return epochs, fmt.Errorf("find the last epoch in bucket %q: %w", m.cfg.Store.Bucket, err)
+	}
+	store := m.cfg.Store
+	store.ID = epochs.Last.Store
+	if err := mayFollow(epochs.Last, m.cfg.draft(), m.cfg.TakeOver); err != nil {
+		return epochs, fmt.Errorf("%w (this member was given %v)", err, store)
+	}
+	if store.ID != "" {
+		m.store.Store(&store)
+	}
+	return epochs, nil
+}
+
+// fellows returns the status of the other members that serve the same store. It ends
+// the process if this member is the one that was given the wrong bucket.
+func (m *Member) fellows(ctx context.Context) []Status {
+	others := m.poll(ctx)
+	fellows, rightful := sortOut(m.Status(), others, len(m.cfg.Members))
+	if rightful == nil {
+		return fellows
+	}
+	// The store may have been founded since we last looked, so only a fresh reading counts.
+	_, err := m.readEpochs(ctx)
+	if err != nil && !errors.Is(err, errSecondCatalog) {
+		return nil
+	}
+	fellows, rightful = sortOut(m.Status(), others, len(m.cfg.Members))
+	if rightful == nil {
+		return fellows
+	}
+	if err == nil {
+		err = identity.Match(rightful.Store, m.Status().Store)
+	}
+	m.fail(err)
+	return nil
+}
+
+// sortOut returns the others that serve the same store as self. It also returns one that serves
+// another store, if self must yield to it. A process that has never been in an epoch yields to
+// one that has. Otherwise the minority yields.
+func sortOut(self Status, others []Status, size int) (fellows []Status, rightful *Status) {
+	for i, s := range others {
+		if sameStore(self.Store, s.Store) {
+			fellows = append(fellows, s)
+			continue
+		}
+		allies := slices.DeleteFunc(slices.Clone(others), func(o Status) bool { return !sameStore(s.Store, o.Store) })
+		served, selfServed := s.Highest > 0, self.Highest > 0
+		if served && !selfServed || served == selfServed && len(allies) >= quorum(size) {
+			rightful = &others[i]
+		}
+	}
+	return fellows, rightful
+}
+
+// sameStore goes by the buckets' addresses until both ids are known, so that a member can rejoin without the bucket.
+func sameStore(a, b identity.Store) bool {
+	if a.ID != "" && b.ID != "" {
+		return a.Is(b)
+	}
+	return a.SameAddress(b)
+}

@@ -1,0 +1,152 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/membership"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/stripe"
+)
+
+// These follow from leases and clients' patience, so the time scale leaves them alone.
+const (
+	// absenceLimit is how long a gateway that is out of the roster, and silent,
+	// holds up collection. No client waits that long for its next byte.
+	absenceLimit = 30 * time.Second
+	// settleTime lets the other gateways register after the catalog has been away.
+	settleTime = 2 * time.Second
+	// rosterLag covers a gateway that has only just begun to serve.
+	rosterLag    = time.Second
+	observeEvery = 200 * time.Millisecond
+	askTimeout   = 8 * time.Second
+)
+
+const inUse rpc.Method[struct{}, inUseReply] = "InUse"
+
+type inUseReply struct{ Contents []stripe.ContentID }
+
+var errUnsettled = errors.New("the list of gateways has not settled")
+
+// Roster is the list of live gateways.
+type Roster interface {
+	Members() []membership.Gateway
+	Registered() bool
+}
+
+// census asks every gateway that may be serving what it has in use.
+//
+// The roster alone is too quick to forget: a gateway drops out of it after a
+// pause of two seconds, and all do when the catalog is rebuilt. So one that has
+// left must still answer, until it has been silent for absenceLimit. If it wakes
+// after that, a read that it was serving may fail, and its unfinished writes be
+// refused. Neither can give a wrong answer.
+type census struct {
+	roster Roster
+	peers  *rpc.Client
+
+	mu   sync.Mutex
+	roll roll
+}
+
+func newCensus(r Roster, peers *rpc.Client) *census {
+	return &census{roster: r, peers: peers, roll: roll{known: map[string]entry{}}}
+}
+
+// follow runs on every gateway, so that whichever collects next knows who left.
+func (c *census) follow(ctx context.Context) {
+	for sleep.For(ctx, observeEvery) {
+		c.observe()
+	}
+}
+
+func (c *census) observe() ([]entry, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roll.observe(time.Now(), c.roster.Members(), c.roster.Registered())
+}
+
+// take returns the contents in use anywhere, or fails if that cannot be known.
+func (c *census) take(ctx context.Context) (map[stripe.ContentID]bool, error) {
+	if !sleep.For(ctx, rosterLag) {
+		return nil, ctx.Err()
+	}
+	gateways, settled := c.observe()
+	if !settled {
+		return nil, errUnsettled
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var (
+		asking   sync.WaitGroup
+		used     = map[stripe.ContentID]bool{}
+		failures []error
+	)
+	for _, g := range gateways {
+		asking.Go(func() {
+			reply, err := inUse.Call(ctx, c.peers, g.Peer, &struct{}{})
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			switch {
+			case err == nil:
+				c.roll.answered(time.Now(), g.Name)
+				for _, content := range reply.Contents {
+					used[content] = true
+				}
+			case g.listed || !errors.Is(err, syscall.ECONNREFUSED): // or else it is plainly dead
+				failures = append(failures, fmt.Errorf("ask %s what it has in use: %w", g.Name, err))
+			}
+		})
+	}
+	asking.Wait()
+	return used, errors.Join(failures...)
+}
+
+// roll decides whom to ask. It does no I/O and reads no clock.
+type roll struct {
+	known    map[string]entry
+	observed time.Time
+	blindAt  time.Time // when this gateway last could not see the roster
+}
+
+type entry struct {
+	membership.Gateway
+	listed bool
+	heard  time.Time
+}
+
+// observe takes in the roster. It returns who may be serving, and whether that
+// list can be trusted.
+func (r *roll) observe(now time.Time, members []membership.Gateway, registered bool) (gateways []entry, settled bool) {
+	if !registered || now.Sub(r.observed) > settleTime { // cut off, paused, or new
+		r.blindAt = now
+	}
+	r.observed = now
+	for name, e := range r.known {
+		e.listed = false
+		r.known[name] = e
+		// Time that this gateway spent blind is no evidence against another.
+		if now.Sub(e.heard) > absenceLimit && now.Sub(r.blindAt) > absenceLimit {
+			delete(r.known, name)
+		}
+	}
+	for _, m := range members {
+		r.known[m.Name] = entry{Gateway: m, listed: true, heard: now}
+	}
+	for _, e := range r.known {
+		gateways = append(gateways, e)
+	}
+	return gateways, now.Sub(r.blindAt) >= settleTime
+}
+
+func (r *roll) answered(now time.Time, name string) {
+	if e, ok := r.known[name]; ok {
+		e.heard = now
+		r.known[name] = e
+	}
+}

@@ -1,0 +1,86 @@
+package gc
+
+import (
+	"context"
+	"slices"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// releasePage releases share one census.
+	releasePage = 10_000
+	// A round deletes about this many segments before it records its progress.
+	roundSegments = 10_000
+)
+
+// collect works through the catalog's queue of released blobs. Nothing names
+// them or can again, so only reads that began before the release stand in the way.
+func (c *Collector) collect(ctx context.Context) error {
+	for after := uint64(0); c.cfg.CommitLog.Leads(); {
+		releases, err := c.cfg.Catalog.Released(ctx, after, releasePage)
+		if err != nil || len(releases) == 0 {
+			return err
+		}
+		used, err := c.census.take(ctx)
+		if err != nil {
+			return err
+		}
+		for r := range rounds(releases, used) {
+			if err := c.finish(ctx, r); err != nil {
+				return err
+			}
+		}
+		if len(releases) < releasePage {
+			break
+		}
+		after = releases[len(releases)-1].ID
+	}
+	return nil
+}
+
+// finish takes releases off the queue only after their segments are gone, so a
+// crash in between leaks nothing.
+func (c *Collector) finish(ctx context.Context, r round) error {
+	if err := c.remove(ctx, r.segments, &c.released); err != nil {
+		return err
+	}
+	var ops []catalog.Op
+	for ids := range slices.Chunk(r.releases, object.MaxPage) {
+		ops = append(ops, catalog.Collected{IDs: ids})
+	}
+	return c.commit(ctx, ops...)
+}
+
+// round is some whole releases, and their segments.
+type round struct {
+	releases []uint64
+	segments []string
+}
+
+// rounds groups the releases that are not in use.
+func rounds(releases []catalog.Release, used map[stripe.ContentID]bool) func(yield func(round) bool) {
+	return func(yield func(round) bool) {
+		var r round
+		for _, release := range releases {
+			if slices.ContainsFunc(release.Blobs, func(b stripe.Blob) bool { return used[b.Content] }) {
+				continue
+			}
+			r.releases = append(r.releases, release.ID)
+			for _, b := range release.Blobs {
+				r.segments = append(r.segments, b.SegmentKeys()...)
+			}
+			if len(r.segments) >= roundSegments {
+				if !yield(r) {
+					return
+				}
+				r = round{}
+			}
+		}
+		if len(r.releases) > 0 {
+			yield(r)
+		}
+	}
+}

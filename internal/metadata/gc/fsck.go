@@ -1,0 +1,181 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// maxListed bounds each list in a Report. Its counts are complete.
+const maxListed = 1000
+
+// Report compares the catalog with the bucket.
+type Report struct {
+	Objects int64 `json:"objects"`
+	Uploads int64 `json:"open_uploads"`
+
+	// Live is what objects and open uploads need, and the bucket has.
+	Live Amount `json:"live"`
+	// Released waits in the collector's queue, or was released during the audit.
+	Released Amount `json:"released"`
+	// Recent is unknown to the catalog, but may be a write in flight.
+	Recent Amount `json:"recent"`
+	// Leaked is unknown to the catalog, and old. A sweep will delete it.
+	Leaked Amount `json:"leaked"`
+	Leaks  []Leak `json:"leaks"`
+
+	// MissingSegments are needed, and not in the bucket. That is lost data.
+	MissingSegments int64    `json:"missing_segments"`
+	DamagedCount    int64    `json:"damaged_count"`
+	Damaged         []Damage `json:"damaged"`
+}
+
+// Amount measures segments in the bucket.
+type Amount struct {
+	Segments int64 `json:"segments"`
+	Bytes    int64 `json:"bytes"`
+}
+
+func (a *Amount) add(b Amount) { a.Segments, a.Bytes = a.Segments+b.Segments, a.Bytes+b.Bytes }
+
+// Leak is a blob that is in the bucket only.
+type Leak struct {
+	Amount
+	Example string `json:"example"` // one of its segments
+}
+
+// Damage is an object, or an open upload, with segments missing.
+type Damage struct {
+	Bucket  string `json:"bucket"`
+	Key     string `json:"key"`
+	Upload  string `json:"upload,omitempty"`
+	Missing int64  `json:"missing_segments"`
+}
+
+// Audit changes nothing, and may run beside live traffic: it lists the bucket
+// between two snapshots. A blob is missing only if both need it, and leaked only
+// if neither names it and it was last written before cutoff. It checks that
+// segments exist, and does not read them. It holds about 150 bytes for each blob.
+func Audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cutoff time.Time) (Report, error) {
+	books := ledger{}
+	before, err := cat.Snapshot(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	if err := before.Blobs(ctx, func(b stripe.Blob) error { books.of(attemptOf(b)).namedBefore = true; return nil }); err != nil {
+		return Report{}, err
+	}
+	// The segments of an unconfirmed part may arrive after the listing, or never.
+	if err := before.UnconfirmedBlobs(ctx, func(b stripe.Blob) { books.of(attemptOf(b)).namedBefore = false }); err != nil {
+		return Report{}, err
+	}
+	err = walkSegments(ctx, bucket, segmentRanges, func(a catalog.Attempt, e backing.Entry) error {
+		books.of(a).found(e, cutoff)
+		return nil
+	})
+	if err != nil {
+		return Report{}, err
+	}
+	after, err := cat.Snapshot(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	if err := after.Blobs(ctx, func(b stripe.Blob) error { books.of(attemptOf(b)).namedAfter = true; return nil }); err != nil {
+		return Report{}, err
+	}
+	report := Report{Leaks: []Leak{}, Damaged: []Damage{}}
+	if err := after.Buckets(ctx, func(b object.Bucket) error { return report.checkBucket(ctx, after, b.Name, books) }); err != nil {
+		return Report{}, err
+	}
+	report.sum(books)
+	return report, nil
+}
+
+type ledger map[catalog.Attempt]*account
+
+// account is what the audit knows of one blob.
+type account struct {
+	stored                  Amount
+	example                 string // unless namedBefore
+	namedBefore, namedAfter bool
+	needed, recent          bool
+}
+
+func (l ledger) of(a catalog.Attempt) *account {
+	if l[a] == nil {
+		l[a] = &account{}
+	}
+	return l[a]
+}
+
+func (a *account) found(e backing.Entry, cutoff time.Time) {
+	a.stored.add(Amount{1, e.Size})
+	a.recent = a.recent || e.Modified.After(cutoff)
+	if !a.namedBefore {
+		a.example = e.Key
+	}
+}
+
+func (r *Report) checkBucket(ctx context.Context, snapshot *catalog.Snapshot, bucket string, books ledger) error {
+	err := snapshot.Versions(ctx, bucket, "", func(v object.Version) error {
+		r.Objects++
+		r.check(Damage{Bucket: bucket, Key: v.Key}, v.Blobs, books)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return snapshot.Uploads(ctx, bucket, func(u object.Upload) error {
+		r.Uploads++
+		parts, err := snapshot.Parts(ctx, u, 0, object.MaxParts)
+		r.check(Damage{Bucket: bucket, Key: u.Key, Upload: u.ID}, catalog.BlobsOf(parts...), books)
+		return err
+	})
+}
+
+// check looks at the blobs of one object or upload.
+func (r *Report) check(owner Damage, blobs []stripe.Blob, books ledger) {
+	for _, b := range blobs {
+		a := books.of(attemptOf(b))
+		if a.namedBefore { // or else the listing may have passed before it was written
+			missing := max(0, int64(len(b.SegmentKeys()))-a.stored.Segments)
+			owner.Missing += missing
+			if !a.needed { // copies share their blobs
+				r.MissingSegments += missing
+			}
+		}
+		a.needed = true
+	}
+	if owner.Missing == 0 {
+		return
+	}
+	r.DamagedCount++
+	if len(r.Damaged) < maxListed {
+		r.Damaged = append(r.Damaged, owner)
+	}
+}
+
+func (r *Report) sum(books ledger) {
+	for a := range maps.Values(books) {
+		switch {
+		case a.needed:
+			r.Live.add(a.stored)
+		case a.namedBefore, a.namedAfter:
+			r.Released.add(a.stored)
+		case a.recent:
+			r.Recent.add(a.stored)
+		default:
+			r.Leaked.add(a.stored)
+			r.Leaks = append(r.Leaks, Leak{a.stored, a.example})
+		}
+	}
+	slices.SortFunc(r.Leaks, func(a, b Leak) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	r.Leaks = r.Leaks[:min(len(r.Leaks), maxListed)]
+}

@@ -1,0 +1,196 @@
+// Package gc takes out of the bucket what nothing needs any more, expires
+// what lifecycle rules select, and audits the bucket against the catalog.
+//
+// A segment is deleted only when all of these hold, established in this order:
+//
+//  1. No commit can name its blob any more. The log says so: the blob was
+//     released, or it was condemned.
+//  2. No version or open upload names it, at a moment after that.
+//  3. No gateway has a read of it running, or leased to an agent, asked after that.
+//
+// Every step is safe to repeat, to abandon, and to run on two gateways at once,
+// so choosing one collector only saves work. Clocks say when to look, never
+// what is garbage. The one exception concerns a gateway that has fallen silent:
+// see census.
+//
+// All this trusts the catalog. In case that is wrong, a sweep stops when an
+// implausible share of the bucket looks unreferenced: see brake.
+package gc
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// deleteRate, in segments a second, is above what 6 GB/s of writes leave
+	// behind, and fits beside those writes in a single prefix's limit.
+	deleteRate      = 2000
+	deleteBatch     = 500
+	parallelDeletes = 4
+
+	// A scan rests this many times as long as it ran, so that on a large store
+	// scans stay a small share of the load.
+	restFactor = 20
+)
+
+// Log is the commit log, as the collector uses it.
+type Log interface {
+	// CommitAll returns each op's result, or an error if their fate is unknown.
+	CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error)
+	// Leads says whether this gateway should do the collecting.
+	Leads() bool
+}
+
+// Config connects a collector to its gateway.
+type Config struct {
+	Catalog   *catalog.Catalog
+	CommitLog Log
+	Bucket    backing.Bucket
+	Roster    Roster
+	Peers     *rpc.Client
+	Server    *rpc.Server
+	// InUse lists the contents that this gateway is reading or writing. It must
+	// cover every read whose catalog lookup began before the call.
+	InUse func(context.Context) ([]stripe.ContentID, error)
+	// TimeScale shortens the pauses between passes, and lifecycle rules' days.
+	TimeScale float64
+	// SweepLimit is the share of the bucket that a sweep may take for orphans. Zero is DefaultSweepLimit.
+	SweepLimit float64
+	Logger     *slog.Logger
+}
+
+// Stats counts what this gateway has done since it started.
+type Stats struct {
+	ReleasedSegments int64 // deleted after an overwrite, delete or abort
+	OrphanSegments   int64 // deleted because their write never committed
+	ExpiredObjects   int64
+	AbortedUploads   int64
+	FailedPasses     int64
+	// HeldSegments is what the last sweep refused to delete, as implausibly much.
+	HeldSegments int64
+}
+
+// Collector runs on every gateway, and works on the one that leads the log.
+type Collector struct {
+	cfg     Config
+	census  *census
+	deletes *rate.Limiter
+	horizon horizon
+
+	released, orphans, expired, aborted, failed, held atomic.Int64
+}
+
+// New returns a collector, and has cfg.Server answer the other gateways' collectors.
+func New(cfg Config) *Collector {
+	inUse.Handle(cfg.Server, func(ctx context.Context, _ *struct{}) (*inUseReply, error) {
+		contents, err := cfg.InUse(ctx)
+		return &inUseReply{contents}, err
+	})
+	return &Collector{
+		cfg:     cfg,
+		census:  newCensus(cfg.Roster, cfg.Peers),
+		deletes: rate.NewLimiter(deleteRate, deleteBatch),
+	}
+}
+
+// Stats returns the counters.
+func (c *Collector) Stats() Stats {
+	return Stats{c.released.Load(), c.orphans.Load(), c.expired.Load(), c.aborted.Load(), c.failed.Load(), c.held.Load()}
+}
+
+// Run collects until ctx ends.
+func (c *Collector) Run(ctx context.Context) error {
+	var passes sync.WaitGroup
+	for _, p := range []pass{
+		{name: "collect", run: c.collect, pause: c.scaled(5*time.Second, 500*time.Millisecond)},
+		{name: "sweep", run: c.sweep, pause: c.scaled(5*time.Minute, 5*time.Second), scans: true},
+		{name: "expire", run: c.expire, pause: c.scaled(20*time.Second, time.Second), scans: true},
+	} {
+		passes.Go(func() { c.repeat(ctx, p) })
+	}
+	c.census.follow(ctx)
+	passes.Wait()
+	return nil
+}
+
+type pass struct {
+	name  string
+	run   func(context.Context) error
+	pause time.Duration
+	scans bool
+}
+
+func (c *Collector) repeat(ctx context.Context, p pass) {
+	for pause := p.pause; sleep.For(ctx, pause); {
+		pause = p.pause
+		if !c.cfg.CommitLog.Leads() {
+			c.held.Store(0) // the alert is the leader's to raise
+			continue
+		}
+		began := time.Now()
+		err := p.run(ctx)
+		switch {
+		case err != nil && ctx.Err() == nil:
+			c.failed.Add(1)
+			c.cfg.Logger.Info("garbage pass put off", "pass", p.name, "error", err)
+		case p.scans:
+			pause = max(pause, rest(time.Since(began)))
+		}
+	}
+}
+
+// rest is how long to leave the store alone after a scan. A few seconds are
+// free: they are round trips, or a fault waited out, and say nothing of size.
+func rest(took time.Duration) time.Duration { return restFactor * (took - 10*time.Second) }
+
+// scaled shortens a duration by the time scale, but not below least.
+func (c *Collector) scaled(d, least time.Duration) time.Duration {
+	return max(time.Duration(float64(d)/c.cfg.TimeScale), least)
+}
+
+// remove deletes segments, within the budget.
+func (c *Collector) remove(ctx context.Context, keys []string, count *atomic.Int64) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelDeletes)
+	for batch := range slices.Chunk(keys, deleteBatch) {
+		group.Go(func() error {
+			if err := c.deletes.WaitN(ctx, len(batch)); err != nil {
+				return err
+			}
+			if err := c.cfg.Bucket.Delete(ctx, batch...); err != nil {
+				return err
+			}
+			count.Add(int64(len(batch)))
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// commit fails unless every op took effect.
+func (c *Collector) commit(ctx context.Context, ops ...catalog.Op) error {
+	if len(ops) == 0 {
+		return nil
+	}
+	results, err := c.cfg.CommitLog.CommitAll(ctx, ops)
+	for _, r := range results {
+		if err == nil {
+			err = r.Err()
+		}
+	}
+	return err
+}

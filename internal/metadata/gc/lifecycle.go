@@ -1,0 +1,152 @@
+package gc
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+// calendar judges lifecycle rules at one moment. It does no I/O.
+type calendar struct {
+	now time.Time
+	day time.Duration // 24 hours, divided by the time scale
+}
+
+// passed reports whether days have gone by since t. As on S3, the count is
+// rounded up to the next midnight, UTC.
+func (c calendar) passed(t time.Time, days int) bool {
+	return days > 0 && int64(c.now.Truncate(c.day).Sub(t)/c.day) >= int64(days)
+}
+
+func (c calendar) expires(rules []object.Rule, v object.Version) bool {
+	return slices.ContainsFunc(rules, func(r object.Rule) bool {
+		dated := !r.ExpireOn.IsZero() && !c.now.Before(r.ExpireOn)
+		return r.Selects(v) && (dated || c.passed(v.Modified, r.ExpireAfterDays))
+	})
+}
+
+func (c calendar) aborts(rules []object.Rule, u object.Upload) bool {
+	return slices.ContainsFunc(rules, func(r object.Rule) bool {
+		return !r.Disabled && strings.HasPrefix(u.Key, r.Prefix) && c.passed(u.Initiated, r.AbortAfterDays)
+	})
+}
+
+// expiringPrefixes returns disjoint prefixes that cover all that rules can expire.
+func expiringPrefixes(rules []object.Rule) []string {
+	var all, disjoint []string
+	for _, r := range rules {
+		if !r.Disabled && (r.ExpireAfterDays > 0 || !r.ExpireOn.IsZero()) {
+			all = append(all, r.Prefix)
+		}
+	}
+	slices.Sort(all)
+	for _, prefix := range all {
+		if len(disjoint) == 0 || !strings.HasPrefix(prefix, disjoint[len(disjoint)-1]) {
+			disjoint = append(disjoint, prefix)
+		}
+	}
+	return disjoint
+}
+
+// expire applies every bucket's lifecycle rules, and drops the uploads of deleted buckets.
+func (c *Collector) expire(ctx context.Context) error {
+	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.dropAbandoned(ctx, snapshot); err != nil {
+		return err
+	}
+	today := calendar{now: time.Now(), day: c.scaled(24*time.Hour, time.Second)}
+	return snapshot.Buckets(ctx, func(b object.Bucket) error {
+		if err := c.expireObjects(ctx, snapshot, b, today); err != nil {
+			return err
+		}
+		return c.abortUploads(ctx, snapshot, b, today)
+	})
+}
+
+// expireObjects makes each delete conditional on all that it was judged by: it
+// does nothing if the key, its tags or the bucket's rules have changed since.
+func (c *Collector) expireObjects(ctx context.Context, snapshot *catalog.Snapshot, b object.Bucket, today calendar) error {
+	deletes := batch{log: c.cfg.CommitLog, done: &c.expired}
+	for _, prefix := range expiringPrefixes(b.Lifecycle) {
+		err := snapshot.Versions(ctx, b.Name, prefix, func(v object.Version) error {
+			if !today.expires(b.Lifecycle, v) {
+				return nil
+			}
+			return deletes.add(ctx, catalog.Delete{Bucket: b.BucketRef, Key: v.Key, If: object.Condition{Stamp: v.Stamp}, BucketStamp: b.Stamp})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return deletes.flush(ctx)
+}
+
+func (c *Collector) abortUploads(ctx context.Context, snapshot *catalog.Snapshot, b object.Bucket, today calendar) error {
+	if !slices.ContainsFunc(b.Lifecycle, func(r object.Rule) bool { return r.AbortAfterDays > 0 }) {
+		return nil
+	}
+	aborts := batch{log: c.cfg.CommitLog, done: &c.aborted}
+	err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
+		if !today.aborts(b.Lifecycle, u) {
+			return nil
+		}
+		return aborts.add(ctx, catalog.Abort{Bucket: b.BucketRef, Key: u.Key, ID: u.ID})
+	})
+	if err != nil {
+		return err
+	}
+	return aborts.flush(ctx)
+}
+
+// dropAbandoned finishes the work of a gateway that failed just after it deleted a bucket.
+func (c *Collector) dropAbandoned(ctx context.Context, snapshot *catalog.Snapshot) error {
+	drops := batch{log: c.cfg.CommitLog, done: &c.aborted}
+	err := snapshot.Abandoned(ctx, func(drop catalog.DropUpload) error { return drops.add(ctx, drop) })
+	if err != nil {
+		return err
+	}
+	return drops.flush(ctx)
+}
+
+// batchOps keeps an entry of expiries small enough not to hold up users' commits.
+const batchOps = 250
+
+// batch commits ops whose refusal is no error: a user got there first.
+type batch struct {
+	log  Log
+	done *atomic.Int64
+	ops  []catalog.Op
+}
+
+func (b *batch) add(ctx context.Context, op catalog.Op) error {
+	b.ops = append(b.ops, op)
+	if len(b.ops) < batchOps {
+		return nil
+	}
+	return b.flush(ctx)
+}
+
+func (b *batch) flush(ctx context.Context) error {
+	if len(b.ops) == 0 {
+		return nil
+	}
+	results, err := b.log.CommitAll(ctx, b.ops)
+	b.ops = nil
+	if err != nil {
+		return err
+	}
+	for _, r := range results {
+		if r.Err() == nil {
+			b.done.Add(1)
+		}
+	}
+	return nil
+}

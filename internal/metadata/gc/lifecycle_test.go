@@ -1,0 +1,102 @@
+package gc
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+func (r *rig) setRules(rules ...object.Rule) {
+	r.t.Helper()
+	r.must(r.SetBucket(r.t.Context(), r.bucket, object.Settings{Lifecycle: &rules}))
+}
+
+func (r *rig) expire() { r.t.Helper(); r.must(r.collector.expire(r.t.Context())) }
+
+func TestDaysAreRoundedUpToMidnight(t *testing.T) {
+	written := time.Date(2014, 1, 15, 10, 30, 0, 0, time.UTC) // Amazon's own example
+	due := time.Date(2014, 1, 19, 0, 0, 0, 0, time.UTC)
+	on := func(now time.Time) calendar { return calendar{now, 24 * time.Hour} }
+	if on(due.Add(-time.Second)).passed(written, 3) || !on(due).passed(written, 3) {
+		t.Error("three days did not end at", due)
+	}
+	if on(due).passed(written, 0) || on(due).passed(written, 1<<31-1) {
+		t.Error("no limit, or a huge one, has passed")
+	}
+}
+
+func TestPrefixesAreScannedOnce(t *testing.T) {
+	got := expiringPrefixes([]object.Rule{
+		{Prefix: "tmp/a", ExpireAfterDays: 1}, {Prefix: "tmp/", ExpireAfterDays: 9}, {Prefix: "log/", ExpireOn: time.Now()},
+		{Prefix: "", ExpireAfterDays: 1, Disabled: true}, {Prefix: "", AbortAfterDays: 1},
+	})
+	if !slices.Equal(got, []string{"log/", "tmp/"}) {
+		t.Error(got)
+	}
+}
+
+func TestRulesExpireOnlyWhatTheySelect(t *testing.T) {
+	r := newRig(t) // a day lasts a second
+	scratch := map[string]string{"kind": "scratch"}
+	for _, key := range []string{"dated/a", "disabled/a", "future/a", "tmp/a", "untagged", "young/a"} {
+		r.put(key, nil)
+	}
+	r.put("tagged", scratch)
+	old, kept := r.upload("tmp/upload"), r.upload("young/upload")
+	r.setRules(
+		object.Rule{Prefix: "tmp/", ExpireAfterDays: 1, AbortAfterDays: 1},
+		object.Rule{Tags: scratch, ExpireAfterDays: 1},
+		object.Rule{Prefix: "dated/", ExpireOn: time.Now()},
+		object.Rule{Prefix: "future/", ExpireOn: time.Now().Add(time.Hour)},
+		object.Rule{Prefix: "disabled/", ExpireAfterDays: 1, Disabled: true},
+		object.Rule{Prefix: "young/", ExpireAfterDays: 1000, AbortAfterDays: 1000},
+	)
+	time.Sleep(2 * time.Second)
+	r.expire()
+	r.expectKeys("disabled/a", "future/a", "untagged", "young/a")
+	if _, err := r.Upload(t.Context(), r.bucket, "tmp/upload", old); err == nil {
+		t.Error("the old upload is still open")
+	}
+	_, err := r.Upload(t.Context(), r.bucket, "young/upload", kept)
+	r.must(err)
+	r.collect()
+	r.expectSegments(5)
+}
+
+func TestExpiryYieldsToAChangeMadeSinceItJudged(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"rewritten":    func(r *rig) { r.put("key", nil) },
+		"rule removed": func(r *rig) { r.setRules() },
+		"untagged": func(r *rig) {
+			r.must(r.SetObject(r.t.Context(), r.bucket, "key", object.Condition{}, object.Settings{Tags: &map[string]string{}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			scratch := map[string]string{"kind": "scratch"}
+			r.put("key", scratch)
+			r.setRules(object.Rule{Tags: scratch, ExpireOn: time.Now()})
+			r.log.before = func() { change(r) }
+			if r.expire(); r.log.before != nil {
+				t.Fatal("nothing was judged to have expired")
+			}
+			r.expectKeys("key")
+		})
+	}
+}
+
+func TestTheUploadsOfADeletedBucketAreCollected(t *testing.T) {
+	r := newRig(t)
+	r.upload("key")
+	r.expire()
+	r.collect()
+	r.expectSegments(1)
+	_, err := r.CommitLog.Commit(t.Context(), catalog.DeleteBucket{Bucket: r.bucket}) // and then its gateway dies
+	r.must(err)
+	r.expire()
+	r.collect()
+	r.expectSegments(0)
+}

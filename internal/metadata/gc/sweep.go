@@ -1,0 +1,210 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// maxSuspects bounds the segments that one sweep holds, and deletes.
+	maxSuspects = 200_000
+	// segmentRanges is the hex digits that a segment's key can start with. A sweep lists
+	// few at once: all of them take cores, on the gateway that every commit passes.
+	segmentRanges = 16
+	sweepListings = 4
+	// Younger segments mostly belong to writes that are about to commit.
+	orphanAge      = time.Minute
+	leastOrphanAge = 2 * time.Second // at any time scale
+	// longestWrite is how long a single PUT or part may take.
+	longestWrite      = 24 * time.Hour
+	leastLongestWrite = 30 * time.Second // at any time scale
+
+	// DefaultSweepLimit is the share of the bucket's segments that a sweep may take for orphans.
+	// One crash on a nearly empty store can exceed any share, so fewer blobs than
+	// alwaysPlausible are always swept. See journal/lost-history.md.
+	DefaultSweepLimit = 0.1
+	alwaysPlausible   = 200
+)
+
+// suspects are blobs that the catalog did not name, with their segments' keys.
+type suspects map[catalog.Attempt][]string
+
+func attemptOf(b stripe.Blob) catalog.Attempt {
+	return catalog.Attempt{Content: b.Content, Attempt: b.Attempt}
+}
+
+// sweep deletes the segments of writes that never committed.
+//
+// Finding suspects is guesswork, and asking the gateways only spares slow
+// writers a failure. What makes deleting safe is the rest: once the suspects are
+// condemned no commit can name them, so any that a later snapshot does not name
+// were never committed, or have been collected already.
+func (c *Collector) sweep(ctx context.Context) error {
+	if err := c.dropTombstones(ctx, time.Now()); err != nil {
+		return err
+	}
+	found, listed, err := c.findSuspects(ctx)
+	if err == nil && len(found) > 0 {
+		err = c.spareInUse(ctx, found)
+	}
+	if err != nil {
+		return err
+	}
+	if c.brake(found, listed) || len(found) == 0 {
+		return nil
+	}
+	if err := c.condemn(ctx, found); err != nil {
+		return err
+	}
+	if err := c.acquit(ctx, found); err != nil {
+		return err
+	}
+	return c.remove(ctx, slices.Concat(slices.Collect(maps.Values(found))...), &c.orphans)
+}
+
+func (c *Collector) spareInUse(ctx context.Context, found suspects) error {
+	used, err := c.census.take(ctx)
+	maps.DeleteFunc(found, func(a catalog.Attempt, _ []string) bool { return used[a.Content] })
+	return err
+}
+
+// brake reports whether the suspects are too many to believe, and raises or clears the alert.
+// Crashes leave few orphans. So many more likely mean that the catalog has lost references.
+func (c *Collector) brake(found suspects, listed int) bool {
+	segments := 0
+	for _, keys := range found {
+		segments += len(keys)
+	}
+	limit := cmp.Or(c.cfg.SweepLimit, DefaultSweepLimit)
+	if len(found) < alwaysPlausible || float64(segments) <= limit*float64(listed) {
+		c.held.Store(0)
+		return false
+	}
+	c.held.Store(int64(segments))
+	c.cfg.Logger.Error("the sweep has stopped, because too much of the bucket looks unreferenced: run mayfly fsck, and raise --sweep-limit if it is all garbage",
+		"unreferenced_segments", segments, "listed_segments", listed)
+	return true
+}
+
+// findSuspects also returns how many segments it has looked at.
+func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
+	began := time.Now()
+	cutoff := began.Add(-c.scaled(orphanAge, leastOrphanAge))
+	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	named := newBlobFilter(snapshot.Head.Objects + snapshot.Head.Bytes/object.MinPartSize)
+	err = snapshot.Blobs(ctx, func(b stripe.Blob) error { named.add(attemptOf(b)); return nil })
+	if err != nil {
+		return nil, 0, err
+	}
+
+	scanned, listed := time.Now(), 0
+	found, segments, enough := suspects{}, 0, errors.New("enough for one sweep")
+	err = walkSegments(ctx, c.cfg.Bucket, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
+		listed++
+		if e.Modified.After(cutoff) || named.mayHave(a) {
+			return nil
+		}
+		found[a] = append(found[a], e.Key)
+		segments++
+		if segments >= maxSuspects {
+			return enough
+		}
+		return nil
+	})
+	if errors.Is(err, enough) {
+		err = nil
+	}
+	if err == nil && rest(time.Since(began)) > 0 {
+		c.cfg.Logger.Info("looked for orphans", "objects", snapshot.Head.Objects, "scanning", scanned.Sub(began),
+			"segments", listed, "listing", time.Since(scanned), "suspects", len(found))
+	}
+	return found, listed, err
+}
+
+func (c *Collector) condemn(ctx context.Context, found suspects) error {
+	for attempts := range slices.Chunk(slices.Collect(maps.Keys(found)), object.MaxPage) {
+		if err := c.commit(ctx, catalog.Condemn{Attempts: attempts}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// acquit drops the suspects that were committed before they were condemned.
+func (c *Collector) acquit(ctx context.Context, found suspects) error {
+	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	c.horizon.note(time.Now(), snapshot.Head.Number)
+	return snapshot.Blobs(ctx, func(b stripe.Blob) error { delete(found, attemptOf(b)); return nil })
+}
+
+// walkSegments visits every segment in the bucket, in no order, one at a time.
+func walkSegments(ctx context.Context, bucket backing.Bucket, listings int, visit func(catalog.Attempt, backing.Entry) error) error {
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(listings)
+	for digit := range segmentRanges {
+		group.Go(func() error {
+			return backing.Walk(ctx, bucket, fmt.Sprintf("%x", digit), "", func(e backing.Entry) error {
+				id, ok := stripe.ParseSegmentKey(e.Key)
+				if !ok {
+					return nil
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				return visit(catalog.Attempt{Content: id.Content, Attempt: id.Attempt}, e)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// blobFilter is a Bloom filter, since a full catalog names too many blobs to
+// hold. A false "yes" hides an orphan from one sweep; the next has another seed.
+type blobFilter struct {
+	seed  maphash.Seed
+	words []uint64
+}
+
+func newBlobFilter(blobs int64) *blobFilter {
+	const blobsPerWord, leastWords, mostWords = 4, 1 << 16, 1 << 24 // 128 MiB at most
+	return &blobFilter{maphash.MakeSeed(), make([]uint64, min(max(blobs/blobsPerWord, leastWords), mostWords))}
+}
+
+// bits picks a word, and three bits in it. Neighbouring parts of an object get
+// neighbouring words, because cache misses were half of a scan's time.
+func (f *blobFilter) bits(a catalog.Attempt) (word *uint64, mask uint64) {
+	h := maphash.Comparable(f.seed, a)
+	const near = 16 // words, for 32 parts
+	group := maphash.Comparable(f.seed, catalog.Attempt{Content: a.Content, Attempt: uint64(uint16(a.Attempt) / 32)})
+	return &f.words[group%uint64(len(f.words)-near)+(h>>18)%near], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63)
+}
+
+func (f *blobFilter) add(a catalog.Attempt) {
+	word, mask := f.bits(a)
+	*word |= mask
+}
+
+func (f *blobFilter) mayHave(a catalog.Attempt) bool {
+	word, mask := f.bits(a)
+	return *word&mask == mask
+}

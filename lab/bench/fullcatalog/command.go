@@ -1,0 +1,229 @@
+// Package fullcatalog measures a real cluster whose catalog holds millions of
+// objects against one that is nearly empty.
+//
+// The objects come from a generated checkpoint. Their records are real, but
+// their segments are absent or empty, so they can be looked up and listed, not read.
+package fullcatalog
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/etcdkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/stripe"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+)
+
+const (
+	few = 2000 // enough objects to fill a page of a listing
+	// Beyond this many objects, loading the checkpoint dwarfs replaying the log.
+	replayUpTo = 1_000_000
+)
+
+// Command is `mayfly-lab full-catalog`.
+type Command struct {
+	Objects  int           `default:"10000000" help:"Objects in the full catalog. Ten million take about 15 GB of --scratch and 25 GB of memory besides."`
+	Parts    int           `default:"24" help:"Parts of each object. The AWS CLI cuts 200 MB into 24."`
+	Lookups  int           `default:"5000" help:"HEAD requests a second."`
+	Commits  int           `default:"1000" help:"Tiny PUTs a second, at the same time."`
+	Duration time.Duration `default:"5s" help:"How long one turn of load lasts."`
+	Rounds   int           `default:"6" help:"Turns of load for each cluster."`
+	Up       []string      `help:"A flag for the cluster, such as --up=--gateways=4. Repeatable." sep:"none"`
+	Segments int           `default:"0" help:"About this many of the objects' segments are put in the bucket, empty, for garbage passes to list."`
+	Cluster  string        `placeholder:"DIR" help:"Fill and load the running cluster that DIR/cluster.json describes, and compare nothing. All its objects are lost."`
+	Scratch  string        `default:"/dev/shm" help:"Where to make the clusters' directories, which are removed at the end."`
+}
+
+// Run prints each figure as it is measured.
+func (c Command) Run(ctx context.Context) error {
+	if c.Objects < few || c.Parts < 1 || c.Lookups < 1 || c.Commits < 1 || c.Rounds < 1 {
+		return fmt.Errorf("--objects must be at least %d, and every other number at least 1", few)
+	}
+	if c.Cluster != "" {
+		return c.loadRunning(ctx)
+	}
+	dir, err := os.MkdirTemp(c.Scratch, "mayfly-full-catalog-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	empty, full := &site{Command: c}, &site{Command: c}
+	empty.Objects = few
+	for i, s := range []*site{empty, full} {
+		defer s.close()
+		if err := s.open(ctx, filepath.Join(dir, strconv.Itoa(i))); err != nil {
+			return err
+		}
+		if err := s.fill(ctx); err != nil {
+			return err
+		}
+	}
+	compare(ctx, empty, full)
+	return full.timeUpkeep(ctx)
+}
+
+// compare loads the two in turns, so that whatever else the machine does hits both.
+func compare(ctx context.Context, empty, full *site) {
+	few, many := empty.streams(ctx), full.streams(ctx)
+	for range full.Rounds {
+		runTogether(ctx, few, len(empty.clients), empty.Duration)
+		runTogether(ctx, many, len(full.clients), full.Duration)
+	}
+	for i := range many {
+		ratio := float64(many[i].quantile(.99)) / float64(few[i].quantile(.99))
+		fmt.Printf("%s, %d a second: the ratio of p99s is %.2f\n  nearly empty  %v\n  full          %v\n", many[i].name, many[i].rate, ratio, few[i], many[i])
+	}
+}
+
+// loadRunning takes two runs: the first writes the checkpoint, and the second, once
+// the members have been restarted and have loaded it, measures.
+func (c Command) loadRunning(ctx context.Context) error {
+	description, err := labapi.ReadCluster(c.Cluster)
+	if err != nil {
+		return err
+	}
+	s := &site{Command: c}
+	defer s.close()
+	if err := s.connect(ctx, description); err != nil {
+		return err
+	}
+	head, err := s.catalog.Head(ctx)
+	if err != nil {
+		return err
+	}
+	if head.Objects < int64(c.Objects) {
+		defer fmt.Println("Now restart all the catalog's members at once, and run this again.")
+		return timed("checkpoint", func() error { return s.seed(ctx, c.Objects) })
+	}
+	whole := s.streams(ctx)
+	for round := range c.Rounds {
+		streams := s.streams(ctx)
+		runTogether(ctx, streams, len(s.clients), c.Duration)
+		fmt.Printf("round %d, p99:", round)
+		for i, st := range streams {
+			whole[i].add(st)
+			fmt.Printf("  %s %v", st.name, st.quantile(.99))
+		}
+		fmt.Println()
+	}
+	for _, st := range whole {
+		fmt.Printf("%s, %d a second: %v\n", st.name, st.rate, st)
+	}
+	return s.printUsage(ctx)
+}
+
+// site is a running cluster, as an operator and as a client see it.
+type site struct {
+	Command
+	lab     *harness.Cluster // nil if someone else runs the cluster
+	etcd    *etcdclient.Client
+	kv      catalog.KV
+	catalog *catalog.Catalog
+	bucket  backing.Bucket
+	clients clients
+}
+
+func (s *site) open(ctx context.Context, dir string) (err error) {
+	if s.lab, err = harness.Start(ctx, dir, s.Up...); err != nil {
+		return err
+	}
+	return s.connect(ctx, s.lab.Cluster)
+}
+
+func (s *site) connect(ctx context.Context, c labapi.Cluster) (err error) {
+	if s.etcd, err = etcdclient.New(etcdclient.Config{Endpoints: c.Etcd}); err != nil {
+		return err
+	}
+	s.kv = etcdkv.New(s.etcd.Client, etcdkv.DefaultPrefix)
+	s.catalog, s.clients = catalog.New(s.kv), newClients(c)
+	s.bucket = backing.WithRetry(backing.NewS3(backing.Config{
+		Endpoint: c.Backing.Endpoint, Region: c.Region, Bucket: c.Backing.Bucket,
+		Credentials: credentials.NewStaticCredentialsProvider(c.Backing.AccessKey, c.Backing.SecretKey, ""),
+	}))
+	return s.clients.createBucket(ctx)
+}
+
+func (s *site) close() {
+	if s.etcd != nil {
+		s.etcd.Close()
+	}
+	if s.lab != nil {
+		s.lab.Stop()
+	}
+}
+
+// fill gives the catalog its objects, by losing it once their checkpoint is written.
+func (s *site) fill(ctx context.Context) error {
+	fmt.Printf("%d objects\n", s.Objects)
+	if err := s.seed(ctx, s.Objects); err != nil {
+		return err
+	}
+	if err := timed("rebuild from the bucket", func() error { return s.wipe(ctx) }); err != nil {
+		return err
+	}
+	return s.printUsage(ctx)
+}
+
+func (s *site) printUsage(ctx context.Context) error {
+	used, _, err := s.kv.Usage(ctx)
+	fmt.Printf("  %-30s %.2f GB\n", "a member's database", float64(used)/1e9)
+	return err
+}
+
+// wipe empties every member's disk, and waits until every gateway serves again.
+func (s *site) wipe(ctx context.Context) error {
+	if _, err := s.lab.API.Inject(ctx, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All}); err != nil {
+		return err
+	}
+	if err := s.lab.API.Heal(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Minute)
+	defer cancel()
+	for gateway := range s.clients {
+		for s.clients.head(ctx, gateway, keyOf(0)) != nil && ctx.Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *site) timeUpkeep(ctx context.Context) error {
+	fmt.Printf("%d objects\n", s.Objects)
+	snapshot, err := s.catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	err = timed("garbage pass, catalog side", func() error {
+		return snapshot.Blobs(ctx, func(stripe.Blob) error { return nil })
+	})
+	if err != nil {
+		return err
+	}
+	if s.Objects <= replayUpTo {
+		return timed("rebuild, with a log tail", func() error { return s.wipe(ctx) })
+	}
+	return timed("checkpoint", func() error {
+		return commitlog.WriteCheckpoint(ctx, s.bucket, snapshot.Head.Position, snapshot.Records)
+	})
+}
+
+func timed(name string, do func() error) error {
+	start := time.Now()
+	if err := do(); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	fmt.Printf("  %-30s %.1f s\n", name, time.Since(start).Seconds())
+	return nil
+}

@@ -1,0 +1,257 @@
+package peak
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/procfs"
+
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+)
+
+// usage is what a cluster used between the warm-up and the end.
+type usage struct {
+	// Before and After are the stand-ins' counters at those two times.
+	Before, After labapi.Stats
+	// Counters are the growth of the gateways' own, summed. Each is under its name, and also under
+	// NAME/VALUE for the value of each of its labels.
+	Counters map[string]float64
+	// CoreSeconds are real ones, by role.
+	CoreSeconds map[labapi.Role]float64
+	Gateways    []gatewayUsage
+	// MachineDrops counts the packets lost on the links of the pipelines' machines.
+	MachineDrops float64
+	Host         hostUsage
+}
+
+type gatewayUsage struct {
+	Link link
+	// Cores is how many it had. Busy is the share of them that any process used, and CoreSeconds what it used itself.
+	Cores             int
+	Busy, CoreSeconds float64
+}
+
+// hostUsage describes the cores that the gateways leave, whoever used them.
+type hostUsage struct {
+	Cores                       int
+	Busy, BusiestSecond, Stolen float64
+	LeastFreeGB                 float64
+}
+
+// growth follows counters whose owners may die. One that is first seen after the beginning began at zero.
+type growth[K comparable] struct{ first, last map[K]float64 }
+
+func newGrowth[K comparable]() growth[K] { return growth[K]{map[K]float64{}, map[K]float64{}} }
+
+func (g growth[K]) see(key K, value float64, beginning bool) {
+	if beginning {
+		g.first[key] = value
+	}
+	g.last[key] = value
+}
+
+func (g growth[K]) of(key K) float64 { return g.last[key] - g.first[key] }
+
+type gatewayCounter struct {
+	gateway int
+	name    string
+}
+
+// watcher looks at a cluster once a second.
+type watcher struct {
+	stage
+	setup Setup
+	up    *harness.Cluster
+	web   *http.Client
+
+	processors growth[labapi.Process]
+	counters   growth[gatewayCounter]
+	looks      []look
+}
+
+// look is the cluster and the host at one time.
+type look struct {
+	stats  labapi.Stats
+	cores  map[int64]procfs.CPUStat
+	freeGB float64
+}
+
+func (s stage) watch(ctx context.Context, setup Setup, up *harness.Cluster, start time.Time) (usage, error) {
+	trust, err := trusting(up.CA)
+	if err != nil {
+		return usage{}, err
+	}
+	w := &watcher{
+		stage: s, setup: setup, up: up, processors: newGrowth[labapi.Process](), counters: newGrowth[gatewayCounter](),
+		web: &http.Client{Transport: &http.Transport{TLSClientConfig: trust}, Timeout: time.Second},
+	}
+	var links []map[string]link
+	steps := max(1, s.Duration/time.Second)
+	for step := range steps + 1 {
+		if err := sleepUntil(ctx, start.Add(s.Warmup+s.Duration*step/steps)); err != nil {
+			return usage{}, err
+		}
+		if step == 0 || step == steps {
+			now, err := w.readLinks()
+			if err != nil {
+				return usage{}, err
+			}
+			links = append(links, now)
+		}
+		if err := w.look(ctx); err != nil {
+			return usage{}, err
+		}
+		if now := w.looks[step]; step%5 == 0 {
+			fmt.Fprintf(os.Stderr, "%s: %d of %d s, %d instances, %.0f GB in the bucket, %.0f GB of memory free\n",
+				setup.WayIn, int(step), int(steps), now.stats.Instances.Alive, float64(now.stats.Backing.StoredBytes)/1e9, now.freeGB)
+		}
+	}
+	return w.sum(links[0], links[1]), nil
+}
+
+func (w *watcher) readLinks() (links map[string]link, err error) {
+	links = map[string]link{}
+	for name, machine := range w.machines {
+		if machine.Enter == nil {
+			continue // it is in the hub
+		}
+		if links[name], err = readLink(name); err != nil {
+			return nil, err
+		}
+	}
+	return links, nil
+}
+
+func (w *watcher) look(ctx context.Context) error {
+	beginning := len(w.looks) == 0
+	stats, err := w.up.API.Stats(ctx)
+	if err != nil {
+		return err
+	}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return err
+	}
+	host, err := proc.Stat()
+	if err != nil {
+		return err
+	}
+	memory, err := proc.Meminfo()
+	if err != nil {
+		return err
+	}
+	w.looks = append(w.looks, look{stats, host.CPU, float64(*memory.MemAvailableBytes) / 1e9})
+
+	processes, err := w.up.API.Processes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, p := range processes {
+		if seconds, alive := coreSeconds(p.PID); alive {
+			w.processors.see(p, seconds, beginning)
+		}
+	}
+	for i := range w.setup.Gateways {
+		// Later on, a gateway that does not answer keeps its last figures.
+		if err := w.scrape(i, beginning); err != nil && beginning {
+			return err
+		}
+	}
+	return nil
+}
+
+func coreSeconds(pid int) (seconds float64, alive bool) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, false
+	}
+	stat, err := process.Stat()
+	return stat.CPUTime(), err == nil
+}
+
+// scrape notes a gateway's counters, and leaves all its metrics beside its log.
+func (w *watcher) scrape(gateway int, beginning bool) error {
+	response, err := w.web.Get(w.up.Metrics[gateway])
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+	if err != nil {
+		return err
+	}
+	sums := map[string]float64{}
+	for name, family := range families {
+		for _, metric := range family.GetMetric() {
+			if metric.Counter == nil {
+				continue
+			}
+			sums[name] += metric.Counter.GetValue()
+			for _, label := range metric.GetLabel() {
+				sums[name+"/"+label.GetValue()] += metric.Counter.GetValue()
+			}
+		}
+	}
+	for name, value := range sums {
+		w.counters.see(gatewayCounter{gateway, name}, value, beginning)
+	}
+	return os.WriteFile(filepath.Join(w.up.Dir, "logs", gatewayName(gateway)+".metrics"), text, 0o600)
+}
+
+func (w *watcher) sum(linksBefore, linksAfter map[string]link) usage {
+	first, last := w.looks[0], w.looks[len(w.looks)-1]
+	u := usage{Before: first.stats, After: last.stats, Counters: map[string]float64{}, CoreSeconds: map[labapi.Role]float64{}}
+	for counter := range w.counters.last {
+		u.Counters[counter.name] += w.counters.of(counter)
+	}
+	byName := map[string]float64{}
+	for p := range w.processors.last {
+		u.CoreSeconds[p.Role] += w.processors.of(p)
+		byName[p.Name] += w.processors.of(p)
+	}
+	for i := range w.setup.Gateways {
+		name, cores := gatewayName(i), w.cores.gateways[i]
+		busy, _ := coreUse(first, last, cores)
+		u.Gateways = append(u.Gateways, gatewayUsage{linksAfter[name].minus(linksBefore[name]), len(cores), busy, byName[name]})
+	}
+	for i := range w.Machines {
+		passed := linksAfter[machineName(i)].minus(linksBefore[machineName(i)])
+		u.MachineDrops += passed.In.Drops + passed.Out.Drops
+	}
+	u.Host = hostUsage{Cores: len(w.cores.others), LeastFreeGB: first.freeGB}
+	u.Host.Busy, _ = coreUse(first, last, w.cores.others)
+	_, u.Host.Stolen = coreUse(first, last, w.cores.all)
+	for i, now := range w.looks[1:] {
+		busy, _ := coreUse(w.looks[i], now, w.cores.others)
+		u.Host.BusiestSecond = max(u.Host.BusiestSecond, busy)
+		u.Host.LeastFreeGB = min(u.Host.LeastFreeGB, now.freeGB)
+	}
+	return u
+}
+
+// coreUse returns the shares of some cores' time in which they worked, and in which a hypervisor withheld them.
+func coreUse(from, to look, cores []int) (busy, stolen float64) {
+	var idle float64
+	for _, core := range cores {
+		a, b := from.cores[int64(core)], to.cores[int64(core)]
+		busy += b.User + b.Nice + b.System + b.IRQ + b.SoftIRQ - (a.User + a.Nice + a.System + a.IRQ + a.SoftIRQ)
+		idle += b.Idle + b.Iowait - (a.Idle + a.Iowait)
+		stolen += b.Steal - a.Steal
+	}
+	all := busy + idle + stolen
+	return busy / all, stolen / all
+}

@@ -1,0 +1,85 @@
+// Command overlay writes DIR/overlay.json, with which `go build -overlay` makes programs whose
+// clocks run FACTOR times slower. Run it in the project's root:
+//
+//	go run ./lab/bench/slowmotion/overlay FACTOR DIR
+//
+// All programs built with the same factor agree on the wall clock, whenever they were built.
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// epoch is the instant at which a slowed wall clock showed the real time: 2026-01-01, in nanoseconds.
+const epoch = "1767225600000000000"
+
+// edit replaces the only occurrence of old in a file. FACTOR in new stands for the factor.
+type edit struct{ path, old, new string }
+
+func edits(runtime string) []edit {
+	return []edit{
+		// The clocks.
+		{runtime + "/time_nofake.go", "return nanotime1()", "return nanotime1() / FACTOR"},
+		{runtime + "/time.go", "\treturn time_now()\n", "\tsec, nsec, mono = time_now()\n" +
+			"\twall := " + epoch + " + (sec*1e9+int64(nsec)-" + epoch + ")/FACTOR\n" +
+			"\treturn wall / 1e9, int32(wall % 1e9), mono / FACTOR\n"},
+		// The two ways in which the runtime sleeps until a timer is due.
+		{runtime + "/netpoll_epoll.go", "\tvar waitms int32\n", "\tvar waitms int32\n\tif delay > 0 && delay < 1e15 {\n\t\tdelay *= FACTOR\n\t}\n"},
+		{runtime + "/os_linux.go", "\tts.setNsec(ns)\n\tfutex(", "\tts.setNsec(min(ns, 1e17) * FACTOR)\n\tfutex("},
+		// The product compares this with a round trip that the kernel has timed on the real clock.
+		{"internal/cluster/network/limits_linux.go", "nearby = ", "nearby = FACTOR * "},
+		{"lab/bench/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"},
+	}
+}
+
+func main() {
+	log.SetFlags(0)
+	if len(os.Args) != 3 {
+		log.Fatal("usage: overlay FACTOR DIR")
+	}
+	factor, err := strconv.Atoi(os.Args[1])
+	if err != nil || factor < 1 || factor > 64 {
+		log.Fatalf("the factor must be a whole number from 1 to 64, not %q", os.Args[1])
+	}
+	if err := write(factor, os.Args[2]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func write(factor int, dir string) error {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return fmt.Errorf("go env GOROOT: %w", err)
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	replace := map[string]string{}
+	for _, e := range edits(filepath.Join(strings.TrimSpace(string(root)), "src", "runtime")) {
+		text, err := os.ReadFile(e.path)
+		if err != nil {
+			return err
+		}
+		if strings.Count(string(text), e.old) != 1 {
+			return fmt.Errorf("%s has changed: expected one %q", e.path, e.old)
+		}
+		edited := strings.Replace(string(text), e.old, strings.ReplaceAll(e.new, "FACTOR", strconv.Itoa(factor)), 1)
+		// With another ending, the copy is not taken for a package of the project.
+		replace[e.path] = filepath.Join(dir, filepath.Base(e.path)+".txt")
+		if err := os.WriteFile(replace[e.path], []byte(edited), 0o644); err != nil {
+			return err
+		}
+	}
+	overlay, err := json.Marshal(struct{ Replace map[string]string }{replace})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644)
+}

@@ -1,0 +1,152 @@
+package validate
+
+import (
+	"slices"
+	"time"
+
+	"mayfly/lab/check/history"
+	"mayfly/lab/cluster/labapi"
+)
+
+// The times of the table "What holds, and how soon".
+const (
+	stallLimit    = 3 * time.Second
+	refusalLimit  = 10 * time.Second
+	divertLimit   = 10 * time.Second // for agents' writes to avoid a gateway that has lost only the bucket
+	recoveryLimit = 20 * time.Second
+	rewarmLimit   = 20 * time.Second
+	hangLimit     = 30 * time.Second
+)
+
+// activeFaults says which rows of the table apply at each moment. What excuses the
+// store is drawn as wide as the fault may have been; what accuses it, as narrow.
+type activeFaults struct {
+	memoryFault spans // of instances or the scheduler
+	nodeFault   spans // of a gateway or a member, with the time to recover
+	victim      map[string]spans
+	paused      map[string]spans
+	throttled   spans
+	slowClients spans
+	// With the time to recover: the catalog may lack a majority, or the bucket may fail.
+	catalogOutage, bucketOutage spans
+	// For certain.
+	noMajority, noBucket spans
+	// As agents see it: several gateways fail at once, or one may have been given a write in vain.
+	gatewayOutage, writeAtRisk spans
+	// disturbed is when memory may have been lost, or kept from being refilled.
+	disturbed spans
+}
+
+func newActiveFaults(faults []history.Fault) *activeFaults {
+	w := &activeFaults{victim: map[string]spans{}, paused: map[string]spans{}}
+	// No answer may depend on a clock, so a wrong one excuses nothing.
+	faults = slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return f.Action == labapi.Skew })
+	for i, f := range faults {
+		recovered := f.Undone + recoveryLimit
+		switch f.Role {
+		case labapi.RoleInstance, labapi.RoleScheduler:
+			w.memoryFault = w.memoryFault.with(f.Asked, f.Undone)
+		case labapi.RoleGateway:
+			w.nodeFault = w.nodeFault.with(f.Asked, recovered)
+			w.addVictims(f)
+			w.addForAgents(f)
+		case labapi.RoleAgent:
+			w.addVictims(f)
+		case labapi.RoleCatalog:
+			w.nodeFault = w.nodeFault.with(f.Asked, recovered)
+			for _, other := range faults[:i+1] {
+				w.addMajority(f, other)
+			}
+		case labapi.RoleBacking:
+			w.addBacking(f)
+		case history.RoleClient:
+			w.slowClients = w.slowClients.with(f.Asked, f.Undone)
+		}
+		if f.Role != labapi.RoleBacking && f.Role != labapi.RoleAgent {
+			w.disturbed = w.disturbed.with(f.Asked, f.Undone)
+		}
+	}
+	return w
+}
+
+func (w *activeFaults) addVictims(f history.Fault) {
+	for _, name := range f.Victims {
+		w.victim[name] = w.victim[name].with(f.Asked, f.Undone+recoveryLimit)
+		if f.Action == labapi.Pause {
+			w.paused[name] = w.paused[name].with(f.Asked, f.Undone)
+		}
+	}
+}
+
+// addMajority notes if two faults, or one given twice, take two of the three
+// members. A member counts as lost until it has had its time to catch up.
+func (w *activeFaults) addMajority(f, other history.Fault) {
+	victims := slices.Concat(f.Victims, other.Victims)
+	slices.Sort(victims)
+	from := max(f.Asked, other.Asked)
+	if other.Role != labapi.RoleCatalog || len(slices.Compact(victims)) < 2 || from > min(f.Undone, other.Undone)+recoveryLimit {
+		return
+	}
+	w.catalogOutage = w.catalogOutage.with(from, max(f.Undone, other.Undone)+recoveryLimit)
+	w.noMajority = w.noMajority.with(max(f.Began, other.Began), min(f.Undoing, other.Undoing))
+}
+
+// addBacking takes a bucket that fails some requests for one that is now and then unreachable.
+func (w *activeFaults) addBacking(f history.Fault) {
+	switch f.Action {
+	case history.Lose:
+		return // it excuses nothing while there is a catalog
+	case labapi.Throttle:
+		w.throttled = w.throttled.with(f.Asked, f.Undone)
+		return
+	case labapi.Kill, labapi.Pause, labapi.Cut:
+		w.noBucket = w.noBucket.with(f.Began, f.Undoing)
+	}
+	w.bucketOutage = w.bucketOutage.with(f.Asked, f.Undone+recoveryLimit)
+}
+
+// Row is a row of the table: the weakest that applied while a request ran.
+type Row string
+
+// The rows, weakest first.
+const (
+	Victim      Row = "on the faulty gateway or agent"
+	NoGateway   Row = "no gateway, through an agent"
+	NoMajority  Row = "no catalog majority"
+	NoBucket    Row = "bucket unreachable or failing"
+	SlowBucket  Row = "bucket slow"
+	OneNode     Row = "another gateway, or one member"
+	BehindAgent Row = "one node, through an agent"
+	MemoryFault Row = "instances or scheduler"
+	SlowClients Row = "slow clients"
+	NoFault     Row = "no fault"
+)
+
+// Rows lists them, strongest first.
+func Rows() []Row {
+	return []Row{NoFault, SlowClients, MemoryFault, BehindAgent, OneNode, SlowBucket, NoBucket, NoMajority, NoGateway, Victim}
+}
+
+func (w *activeFaults) row(op *history.Op) Row {
+	switch {
+	case w.victim[op.Endpoint()].touch(op):
+		return Victim
+	case op.Agent && w.gatewayOutage.touch(op):
+		return NoGateway
+	case w.catalogOutage.touch(op):
+		return NoMajority
+	case w.bucketOutage.touch(op):
+		return NoBucket
+	case w.throttled.touch(op):
+		return SlowBucket
+	case op.Agent && w.nodeFault.touch(op):
+		return BehindAgent
+	case w.nodeFault.touch(op):
+		return OneNode
+	case w.memoryFault.touch(op):
+		return MemoryFault
+	case w.slowClients.touch(op):
+		return SlowClients
+	}
+	return NoFault
+}

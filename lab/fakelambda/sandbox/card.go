@@ -1,0 +1,119 @@
+// Package sandbox is the network card of a stand-in instance. It lives inside the instance's
+// process, so it freezes with it and adds no hop.
+//
+// All sockets dialled through one Card share its bandwidth, each way. The card counts their
+// bytes, dials only during an invocation, and obeys the scheduler's cut, corrupt and forget switches.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/lab/cluster/counters"
+	"mayfly/lab/fakelambda/ledger"
+)
+
+// cutPoll is how often a socket that is cut off looks whether it still is.
+const cutPoll = 5 * time.Millisecond
+
+const (
+	settingsVariable = "MAYFLY_LAB_CARD"
+	settingsFormat   = "%d %d %q"
+)
+
+// ErrNotInvoked is the error of a dial outside an invocation.
+var ErrNotInvoked = errors.New("no network outside an invocation")
+
+// Settings are what the scheduler tells an instance about its card.
+type Settings struct {
+	LedgerPath string
+	Row        int
+	Bandwidth  int64 // bytes a second, each way; 0 is no cap
+}
+
+// Variable encodes the settings as an entry of the instance's environment.
+func (s Settings) Variable() string {
+	return settingsVariable + "=" + fmt.Sprintf(settingsFormat, s.Row, s.Bandwidth, s.LedgerPath)
+}
+
+// Card is one instance's network card.
+type Card struct {
+	row     *ledger.Row
+	totals  *ledger.Totals
+	in, out *bucket // nil without a cap
+}
+
+// Open returns the card that the scheduler described in this process's environment.
+func Open() (*Card, error) {
+	var s Settings
+	if _, err := fmt.Sscanf(os.Getenv(settingsVariable), settingsFormat, &s.Row, &s.Bandwidth, &s.LedgerPath); err != nil {
+		return nil, fmt.Errorf("not started by the stand-in scheduler: %s: %w", settingsVariable, err)
+	}
+	page, err := counters.Open[ledger.Page](s.LedgerPath)
+	if err != nil {
+		return nil, err
+	}
+	card := newCard(&page.Rows[s.Row], &page.Totals, s.Bandwidth)
+	if card.out != nil {
+		card.in.sleep, card.out.sleep = newSleep(), newSleep()
+	}
+	return card, nil
+}
+
+func newCard(row *ledger.Row, totals *ledger.Totals, bandwidth int64) *Card {
+	card := &Card{row: row, totals: totals}
+	if bandwidth > 0 {
+		card.in, card.out = newBucket(bandwidth), newBucket(bandwidth)
+	}
+	return card
+}
+
+// Dial opens a connection through the card.
+func (c *Card) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if !c.row.Running.Load() {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: ErrNotInvoked}
+	}
+	if err := await(c.row.Cut.Load, ctx.Err); err != nil {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+	}
+	// No keep-alive: this kernel would go on probing for an instance that is frozen.
+	dialer := net.Dialer{KeepAlive: -1}
+	if c.out != nil {
+		dialer.Control = limitUnsent
+	}
+	forgets := c.row.Forgets.Load()
+	socket, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &conn{Conn: nonblock.Wrap(socket), card: c, forgets: forgets}, nil
+}
+
+// limitUnsent stops the kernel from queueing megabytes for a slow reader, which it would later
+// send unpaced, and even while the instance is frozen.
+func limitUnsent(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(fd uintptr) {
+		optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 64<<10)
+	})
+	return errors.Join(err, optionErr)
+}
+
+// await returns once blocked is false, or giveUp returns an error.
+func await(blocked func() bool, giveUp func() error) error {
+	for blocked() {
+		if err := giveUp(); err != nil {
+			return err
+		}
+		time.Sleep(cutPoll)
+	}
+	return nil
+}

@@ -1,0 +1,267 @@
+package fakes3
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"mayfly/lab/fakes3/disk"
+)
+
+const (
+	maxPartNumber = 10000
+	// overrun is how long after its drawn wait a write must end for the machine to be at fault.
+	// S3 has no disk that fills up with work, so a benchmark with overruns has measured the lab.
+	overrun = 100 * time.Millisecond
+)
+
+func quote(etag string) string   { return `"` + etag + `"` }
+func unquote(etag string) string { return strings.Trim(etag, `"`) }
+
+// setETag spells the header as S3 does: some clients do not recognise Go's "Etag".
+func (x *exchange) setETag(etag string) { x.w.Header()["ETag"] = []string{quote(etag)} }
+
+// keptHeaders returns the request's headers that are stored with an object.
+func (x *exchange) keptHeaders() map[string]string {
+	kept := map[string]string{}
+	for name, values := range x.r.Header {
+		if name == "Content-Type" || strings.HasPrefix(name, "X-Amz-Meta-") {
+			kept[name] = strings.Join(values, ",")
+		}
+	}
+	return kept
+}
+
+func (x *exchange) condition() (disk.Condition, error) {
+	noneMatch := x.r.Header.Get("If-None-Match")
+	if noneMatch != "" && noneMatch != "*" {
+		return disk.Condition{}, errNotImplemented
+	}
+	return disk.Condition{Absent: noneMatch == "*", ETag: unquote(x.r.Header.Get("If-Match"))}, nil
+}
+
+// store makes the body durable, then has commit name it in the index.
+func (x *exchange) store(commit func(disk.Object) error) error {
+	size, err := x.bodySize(maxBody)
+	if err != nil {
+		return err
+	}
+	draft, err := x.disk.NewDraft(size)
+	if err != nil {
+		return err
+	}
+	etag, err := x.receive(draft, size)
+	if err != nil {
+		draft.Discard()
+		return err
+	}
+	piece, err := draft.Finish()
+	if err != nil {
+		return err
+	}
+	x.halfway()
+	record := disk.Object{Size: size, ETag: etag, Modified: time.Now(), Headers: x.keptHeaders(), Pieces: []disk.Piece{piece}}
+	if err := commit(record); err != nil {
+		return err
+	}
+	if time.Since(x.received) > x.wait+overrun {
+		x.panel.overruns.Add(1)
+	}
+	x.setETag(etag)
+	return x.answer(http.StatusOK)
+}
+
+func (x *exchange) putObject() error {
+	cond, err := x.condition()
+	if err != nil {
+		return err
+	}
+	return x.store(func(o disk.Object) error { return x.disk.Put(x.bucket, x.key, o, cond) })
+}
+
+func (x *exchange) getObject() error {
+	x.halfway()
+	object, err := x.disk.Read(x.bucket, x.key)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	if match := x.r.Header.Get("If-Match"); match != "" && match != "*" && unquote(match) != object.ETag {
+		return disk.ErrPrecondition
+	}
+	x.setETag(object.ETag)
+	if noneMatch := x.r.Header.Get("If-None-Match"); noneMatch == "*" || unquote(noneMatch) == object.ETag {
+		return x.answer(http.StatusNotModified)
+	}
+	status, offset, length := http.StatusOK, int64(0), object.Size
+	if first, last, ok := parseRange(x.r.Header.Get("Range"), object.Size); ok {
+		if first > last {
+			return newError(416, "InvalidRange", "The requested range is not satisfiable.")
+		}
+		status = http.StatusPartialContent
+		offset = first
+		length = last - first + 1
+		x.w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, object.Size))
+	}
+	x.describe(object.Object, length)
+	if err := x.answer(status); err != nil || x.r.Method == http.MethodHead {
+		return err
+	}
+	if err := http.NewResponseController(x.w).Flush(); err != nil {
+		return err
+	}
+	return object.Each(offset, length, func(source io.Reader, n int64) error { return x.send(source, n, length) })
+}
+
+func (x *exchange) describe(o disk.Object, length int64) {
+	header := x.w.Header()
+	header.Set("Content-Type", "binary/octet-stream")
+	header.Set("Content-Length", strconv.FormatInt(length, 10))
+	header.Set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
+	header.Set("Accept-Ranges", "bytes")
+	for name, value := range o.Headers {
+		header.Set(name, value)
+	}
+}
+
+// parseRange reads a single byte range. S3 ignores any other Range header, which is !ok here.
+// A range that is well formed but outside the object has first > last.
+func parseRange(header string, size int64) (first, last int64, ok bool) {
+	spec, isBytes := strings.CutPrefix(header, "bytes=")
+	from, to, hasDash := strings.Cut(spec, "-")
+	if !isBytes || !hasDash {
+		return 0, 0, false
+	}
+	start, startErr := strconv.ParseUint(from, 10, 63)
+	end, endErr := strconv.ParseUint(to, 10, 63)
+	switch {
+	case from == "":
+		return max(0, size-int64(end)), size - 1, endErr == nil
+	case to == "":
+		return int64(start), size - 1, startErr == nil
+	}
+	return int64(start), min(int64(end), size-1), startErr == nil && endErr == nil && start <= end
+}
+
+func (x *exchange) deleteObject() error {
+	cond, err := x.condition()
+	if err != nil {
+		return err
+	}
+	x.halfway()
+	if err := x.disk.Delete(x.bucket, []string{x.key}, cond); err != nil {
+		return err
+	}
+	return x.answer(http.StatusNoContent)
+}
+
+func (x *exchange) deleteObjects() error {
+	type named struct{ Key string }
+	var request struct {
+		Quiet  bool
+		Object []named
+	}
+	if len(x.digests()) == 0 {
+		return newError(400, "InvalidRequest", "Missing required header: Content-MD5 or x-amz-checksum-*")
+	}
+	if err := x.receiveXML(&request); err != nil {
+		return err
+	}
+	if len(request.Object) == 0 || len(request.Object) > maxPage {
+		return errMalformedXML
+	}
+	var keys []string
+	for _, object := range request.Object {
+		keys = append(keys, object.Key)
+	}
+	if err := x.admit(keys); err != nil {
+		return err
+	}
+	x.halfway()
+	if err := x.disk.Delete(x.bucket, keys, disk.Condition{}); err != nil {
+		return err
+	}
+	var result struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ DeleteResult"`
+		Deleted []named
+	}
+	if !request.Quiet {
+		result.Deleted = request.Object
+	}
+	return x.answerXML(http.StatusOK, result)
+}
+
+func (x *exchange) upload() disk.Upload {
+	return disk.Upload{Bucket: x.bucket, Key: x.key, ID: x.query.Get("uploadId")}
+}
+
+func (x *exchange) beginUpload() error {
+	x.halfway()
+	upload, err := x.disk.Begin(x.bucket, x.key, x.keptHeaders())
+	if err != nil {
+		return err
+	}
+	return x.answerXML(http.StatusOK, struct {
+		XMLName     xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ InitiateMultipartUploadResult"`
+		Bucket, Key string
+		ID          string `xml:"UploadId"`
+	}{Bucket: x.bucket, Key: x.key, ID: upload.ID})
+}
+
+func (x *exchange) putPart() error {
+	number, err := strconv.Atoi(x.query.Get("partNumber"))
+	if err != nil || number < 1 || number > maxPartNumber {
+		return invalidArgument("A part's number is from 1 to 10000.")
+	}
+	return x.store(func(part disk.Object) error { return x.disk.PutPart(x.upload(), number, part) })
+}
+
+func (x *exchange) completeUpload() error {
+	cond, err := x.condition()
+	if err != nil {
+		return err
+	}
+	// Here a checksum header is about the object, not about this request's body.
+	for name := range x.r.Header {
+		if strings.HasPrefix(name, "X-Amz-Checksum-") {
+			x.r.Header.Del(name)
+		}
+	}
+	var request struct {
+		Part []struct {
+			PartNumber int
+			ETag       string
+		}
+	}
+	if err := x.receiveXML(&request); err != nil {
+		return err
+	}
+	if len(request.Part) == 0 {
+		return errMalformedXML
+	}
+	var chosen []disk.PartChoice
+	for _, part := range request.Part {
+		chosen = append(chosen, disk.PartChoice{Number: part.PartNumber, ETag: unquote(part.ETag)})
+	}
+	x.halfway()
+	etag, err := x.disk.Complete(x.upload(), chosen, cond)
+	if err != nil {
+		return err
+	}
+	return x.answerXML(http.StatusOK, struct {
+		XMLName           xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
+		Bucket, Key, ETag string
+	}{Bucket: x.bucket, Key: x.key, ETag: quote(etag)})
+}
+
+func (x *exchange) abortUpload() error {
+	x.halfway()
+	if err := x.disk.Abort(x.upload()); err != nil {
+		return err
+	}
+	return x.answer(http.StatusNoContent)
+}

@@ -1,0 +1,115 @@
+package fakes3
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net/netip"
+	"sync/atomic"
+
+	"mayfly/lab/cluster/counters"
+	"mayfly/lab/cluster/labapi"
+)
+
+// Faults is all that is wrong with the server at one moment. The zero value is health.
+type Faults struct {
+	// Cut stops every connection, silently, until it is lifted.
+	Cut bool
+	// CutSources does the same to the connections from these IPv4 addresses only.
+	CutSources []netip.Addr
+	// Factor multiplies the rate limits and a connection's bandwidth; 0 leaves them alone.
+	Factor float64
+	// TotalMBps caps the bytes of all bodies, in and out together; 0 is no cap.
+	TotalMBps float64
+
+	// The share of requests, from 0 to 1, that meet each accident.
+	Errors      float64 // a 500, with no effect
+	Resets      float64 // the connection is reset halfway through a body
+	Hangs       float64 // no answer until the client gives up
+	LostReplies float64 // a write takes effect, then its connection is reset
+}
+
+const maxCutSources = 64
+
+// Panel reads a server's counters and sets its faults, from any process on its machine. It is
+// a shared file, so it works while the server is paused or dead, and both outlive a restart.
+type Panel struct{ shared *panelFile }
+
+type panelFile struct {
+	gets, puts, deletes, lists                 atomic.Int64
+	getBytes, putBytes, throttled, storedBytes atomic.Int64
+
+	cut                                atomic.Bool
+	cutSourceCount                     atomic.Int32
+	cutSources                         [maxCutSources]atomic.Uint32
+	factor, totalMBps                  atomicFloat
+	errors, resets, hangs, lostReplies atomicFloat
+
+	overruns atomic.Int64
+}
+
+type atomicFloat struct{ bits atomic.Uint64 }
+
+func (f *atomicFloat) load() float64   { return math.Float64frombits(f.bits.Load()) }
+func (f *atomicFloat) store(v float64) { f.bits.Store(math.Float64bits(v)) }
+
+// OpenPanel opens the file that a server is given as --panel, creating it if need be.
+func OpenPanel(path string) (*Panel, error) {
+	shared, err := counters.Open[panelFile](path)
+	if err != nil {
+		return nil, err
+	}
+	return &Panel{shared}, nil
+}
+
+// Stats returns the counters since the file was created.
+func (p *Panel) Stats() labapi.BackingStats {
+	s := p.shared
+	return labapi.BackingStats{
+		GetRequests: s.gets.Load(), PutRequests: s.puts.Load(),
+		DeleteRequests: s.deletes.Load(), ListRequests: s.lists.Load(),
+		GetBytes: s.getBytes.Load(), PutBytes: s.putBytes.Load(),
+		Throttled: s.throttled.Load(), StoredBytes: s.storedBytes.Load(), Overruns: s.overruns.Load(),
+	}
+}
+
+// SetFaults replaces the faults. They are in effect when it returns. Calls must not overlap.
+func (p *Panel) SetFaults(f Faults) error {
+	if len(f.CutSources) > maxCutSources {
+		return fmt.Errorf("at most %d sources can be cut off", maxCutSources)
+	}
+	s := p.shared
+	for i, source := range f.CutSources {
+		s.cutSources[i].Store(sourceNumber(source))
+	}
+	s.cutSourceCount.Store(int32(len(f.CutSources)))
+	s.cut.Store(f.Cut)
+	s.factor.store(f.Factor)
+	s.totalMBps.store(f.TotalMBps)
+	s.errors.store(f.Errors)
+	s.resets.store(f.Resets)
+	s.hangs.store(f.Hangs)
+	s.lostReplies.store(f.LostReplies)
+	return nil
+}
+
+func sourceNumber(source netip.Addr) uint32 {
+	address := source.As16()
+	return binary.BigEndian.Uint32(address[12:])
+}
+
+func (s *panelFile) isCut(source uint32) bool {
+	for i := range s.cutSourceCount.Load() {
+		if s.cutSources[i].Load() == source {
+			return true
+		}
+	}
+	return s.cut.Load()
+}
+
+func (s *panelFile) throttleFactor() float64 {
+	if factor := s.factor.load(); factor > 0 {
+		return factor
+	}
+	return 1
+}

@@ -1,0 +1,88 @@
+package fakes3
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"unicode/utf8"
+)
+
+const maxKeyLength = 1024
+
+// operation is what a request asks for.
+type operation struct {
+	run       func() error
+	counter   *atomic.Int64
+	limitedBy []string // the key whose prefix pays for it; nil if run charges for itself
+}
+
+func (x *exchange) route() operation {
+	op := operation{counter: &x.panel.puts, limitedBy: []string{x.key}}
+	switch {
+	case !x.isWrite():
+		op.counter = &x.panel.gets
+	case x.r.Method == http.MethodDelete:
+		op.counter = &x.panel.deletes
+	}
+	switch x.shape() {
+	case "GET service":
+		op.run = x.listBuckets
+		op.counter = &x.panel.lists
+	case "PUT bucket":
+		op.run = x.createBucket
+	case "HEAD bucket":
+		op.run = x.headBucket
+	case "GET bucket?location":
+		op.run = x.bucketLocation
+	case "DELETE bucket":
+		op.run = x.deleteBucket
+	case "GET bucket":
+		op = operation{x.listObjects, &x.panel.lists, []string{x.query.Get("prefix")}}
+	case "POST bucket?delete":
+		op = operation{x.deleteObjects, &x.panel.deletes, nil}
+	case "PUT object":
+		op.run = x.putObject
+	case "GET object", "HEAD object":
+		op.run = x.getObject
+	case "DELETE object":
+		op.run = x.deleteObject
+	case "POST object?uploads":
+		op.run = x.beginUpload
+	case "PUT object?uploadId?partNumber":
+		op.run = x.putPart
+	case "POST object?uploadId":
+		op.run = x.completeUpload
+	case "DELETE object?uploadId":
+		op.run = x.abortUpload
+	default:
+		op.run = func() error { return errNotImplemented }
+	}
+	if len(x.key) > maxKeyLength || !utf8.ValidString(x.key) {
+		op.run = func() error { return newError(400, "KeyTooLongError", "A key is at most 1024 bytes of UTF-8.") }
+	}
+	return op
+}
+
+// shape describes a request by its method, its target, and all that selects another operation,
+// so that one that is not implemented is never mistaken for a plain GET or PUT.
+func (x *exchange) shape() string {
+	shape := x.r.Method + " object"
+	if x.bucket == "" {
+		shape = x.r.Method + " service"
+	} else if x.key == "" {
+		shape = x.r.Method + " bucket"
+	}
+	for selector := range strings.FieldsSeq(subresources) {
+		if x.query.Has(selector) {
+			shape += "?" + selector
+		}
+	}
+	if x.r.Header.Get("X-Amz-Copy-Source") != "" {
+		shape += " copy"
+	}
+	return shape
+}
+
+const subresources = `uploads uploadId partNumber delete location acl attributes cors encryption
+	legal-hold lifecycle logging notification object-lock ownershipControls policy publicAccessBlock
+	replication requestPayment restore retention tagging versionId versioning versions website`
