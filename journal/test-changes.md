@@ -384,7 +384,7 @@ every difference in tests and in `lab/check` from 662a557 to a62e085. No existin
 | not listed: the draft of `pool`'s `RecoveryLeavesABackloggedBucketToWriters` failed twice. It saw 10 reads of the bucket, for which recovery was mended. It also counted the lost stripes before the pool knew of the losses, and got 0. It now takes all the stripes for lost. | As strict as it was meant to be. All 100 stripes are degraded 0.1 s after the kills, so the count is exact. It fails if recovery never yields, never resumes, rebuilds nothing meanwhile, or counts suspect instances. |
 | not listed: `etcdnode`'s tests wrap their bucket in a `Watch`; the simulation's first planted bug follows its line; its gateway 0 is told that it leads; `AStoreFromBeforeStoreIdsOpens` shares two helpers | As strict. |
 
-The reviewer changed these, and **nobody else has checked them yet**:
+The reviewer changed these, and [the eighth review](#an-eighth-review-after-a62e085) checked them:
 
 | test | change |
 | --- | --- |

@@ -74,7 +74,7 @@ One stripe is now served by its fourteen to eighteen holders alone. We have not 
 One transcript needed 93 instances for what 84 had held, and eight stripes reached 65 of 100 instances and not all. At a tenth of full size the loss was smaller, 58.6 % to 57.4 %, with the same bill.
 
 **Spare parity** buys 3 ms of a small read's median on a calm system, and nothing that shows under load. It costs $4 an hour in the simulated day at a tenth of the size ($126.76 against $122.79).
-`--spare-parity 0` switches it off, and it is the next to go if the bill matters more.
+It is the next to go if the bill matters more.
 
 **Patience that follows the pings** was built for [pings that queue on a full link](busy-links.md), which pacing now prevents. With two gateways whose links were 77 to 94 % full
 (`mayfly-lab peak --share 0.12 --gateways 2 --gbit 12.5`, 5 s, a shared machine), 100.0 and 99.9 % came from memory with it, and 99.9 and 99.7 % without. Pings also wait for full cores, and that case was not run.
