@@ -460,3 +460,8 @@ The reviewer changed these. Somebody who wrote neither change read them, and fou
 | the planted bug "reading the blobs of a guess" | It used a name of its own to escape the watch, and now uses the key's. |
 
 `TheDayIsServedFromAPoolThatFollowsTheLoad` and five transcripts failed when chunks were placed at random. Dealing was put back, and they are as they were.
+
+## The end of a simulated world
+
+The race detector failed the commit log's simulation once, at `e530993`. A call that nobody waited for drew a fault after its world had ended, and so added to the
+world's `WaitGroup` while `close` waited for it. The race is between two lines of the test's own code. A world that has ended now starts nothing. No limit, seed or assertion changed.

@@ -130,8 +130,8 @@ func (w *world) install(i int) {
 	c, p := &w.council, w.council.members[i]
 	term, resign := context.WithCancel(p.ctx)
 	c.leader, c.resign = i, resign
-	w.running.Go(func() { p.host.Lead(term, catalog.New(remoteKV{p, nil})) })
-	w.running.Go(func() { p.watch.Lead(term, otherMembers{p, i}) })
+	w.start(func() { p.host.Lead(term, catalog.New(remoteKV{p, nil})) })
+	w.start(func() { p.watch.Lead(term, otherMembers{p, i}) })
 }
 
 // announce has each gateway learn of a new leader at its next probe.

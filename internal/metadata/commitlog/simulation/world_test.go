@@ -62,6 +62,7 @@ type world struct {
 
 	ctx     context.Context
 	end     context.CancelFunc
+	ending  sync.Mutex // keeps start from adding to running while close waits for it
 	running sync.WaitGroup
 
 	mu       sync.Mutex
@@ -85,8 +86,19 @@ func newWorld(seed uint64, tuning settings) *world {
 	return w
 }
 
+// start runs do until the world ends. Afterwards it does nothing, though a call that nobody waits for may still ask.
+func (w *world) start(do func()) {
+	w.ending.Lock()
+	defer w.ending.Unlock()
+	if w.ctx.Err() == nil {
+		w.running.Go(do)
+	}
+}
+
 func (w *world) close() {
+	w.ending.Lock()
 	w.end()
+	w.ending.Unlock()
 	w.running.Wait()
 	time.Sleep(time.Minute) // for calls that nobody waits for any more
 }
@@ -110,7 +122,7 @@ func between(dice *rand.Rand, least, most time.Duration) time.Duration {
 }
 
 func (w *world) later(d time.Duration, do func()) {
-	w.running.Go(func() {
+	w.start(func() {
 		select {
 		case <-time.After(d):
 			do()
@@ -142,7 +154,7 @@ func (w *world) startGateway(i int) {
 	w.mu.Lock()
 	w.gateways[i] = p
 	w.mu.Unlock()
-	w.running.Go(func() { p.log.Run(p.ctx) })
+	w.start(func() { p.log.Run(p.ctx) })
 }
 
 // emptyCatalog starts a new epoch, as the members do: with the old one out of everyone's reach.
@@ -163,7 +175,7 @@ func (w *world) replaceCatalog() {
 
 func (w *world) startRebuilder(name string, kv *memkv.KV, epoch uint64) {
 	p := w.newProcess(name, func() { w.startRebuilder(name, kv, epoch) })
-	w.running.Go(func() {
+	w.start(func() {
 		for p.ctx.Err() == nil && commitlog.Recover(p.ctx, catalog.New(remoteKV{p, kv}), remoteBucket{w.bucket, p}, epoch) != nil {
 			time.Sleep(100 * time.Millisecond)
 		}
