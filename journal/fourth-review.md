@@ -42,3 +42,23 @@ These come from reading alone:
 - The agent's 1.4 s count only the waits for its client. While a gateway stalls a download, the blocks behind are kept that much longer, which can pass 2 s. No other request can read them.
 - A ticket of over 64 KiB, which takes an object of about a thousand parts, passes through the gateway's scratch disk for every block.
 - A gateway waits 200 ms for a piece that another has promised, which is less than the piece's slack may be. On a full link it then fetches the piece again.
+
+## A second reading, of the round's last changes
+
+Another reviewer, who also wrote none of the code, read these and found nothing that loses data, gives a wrong answer, hangs or leaks. No code was changed.
+
+| what was read | what was checked |
+| --- | --- |
+| Assignments and conditions given their own lines (`8599bef`), every hunk | No later line reads what an earlier line of the same split has just set. No statement has left a branch that guarded it. |
+| The shared map (`76c1411`), and the opening of `fsck` and `salvage` (`803eeea`) | The map forgets at the same moments. The bucket is still matched with the catalog first, and the new constants equal the old defaults. |
+| The removals (`d1b8b71..2279c95`) | The appender applies one run of entries at a time, from the head that the last run reached, and every batch is still guarded by that head. The watch fed only guesses, on which no answer rests. |
+| A long write's wait at the link (`d1b8b71`), and small writes' slack (`e2178c5`) | The wait takes no memory and no turn for the next stripe, and ends if the write is cancelled. Newcomers can pass it for 1.3 s at most. Earlier stripes finish without it. |
+| The agent's pacing (`ab03585`, `73a619d`) | The wait comes before the read's deadline is set, so it is not mistaken for a quiet gateway. It ends when the block is dropped. |
+| The shorter wait for inventories (`02db01d`) | A lookup that runs out of time still fails, and does not call the stripe absent. |
+
+These come from reading alone, and were left:
+
+- **No test reaches the agent's pacing**, because connections on loopback skip it. With pacing forced on at 4 Gbit/s and at least 400 ms of slack, the agent's tests passed once under the race detector.
+- The agent charges its link for a whole buffer before each read, so short reads count for more than they take.
+- A long write's wait at the link is not counted in the 27 s for which admission lets a client see no progress. With a slow bucket and a full link at once, a refusal could come after the 30 s that the package promises.
+- While it waits there, a write keeps the turns that it has reserved. If the bucket is strained too, the same client's newer writes may wait behind them.

@@ -465,3 +465,7 @@ The reviewer changed these. Somebody who wrote neither change read them, and fou
 
 The race detector failed the commit log's simulation once, at `e530993`. A call that nobody waited for drew a fault after its world had ended, and so added to the
 world's `WaitGroup` while `close` waited for it. The race is between two lines of the test's own code. A world that has ended now starts nothing. No limit, seed or assertion changed.
+
+**Verdict, by a reviewer who did not write it: as strict.** Until `close` is called, `start` does just what `running.Go` did. Every test defers `close`, so its checks
+have been made by then, and whatever is no longer started would have begun with a cancelled context. With the change, `TestSeeds` and `TestEveryStepOfAWrite` passed
+under the race detector, and `TestPlantedBugsAreCaught` passed without it. Each was run once.
