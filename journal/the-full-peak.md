@@ -111,6 +111,9 @@ In B the shards had new owners within 0.16 s. The death itself cost four reads a
 The second evidently still counted the dead one, worked out other heirs, and offered the shard straight back. Each new owner calls the shard's 125 instances, so invocations rose to 60,000 in one second. Around
 that time 53 small reads took 130 to 210 ms, against 7 in the rest of the run. It is a race: in B the same shard moved once.
 
+A gateway that is not draining now makes no offers while the roster lists one that it knows to be dead. A test of the decisions alone confirms the cause: under the old rule, it names the same shard and the same two gateways,
+and finds such a pair for 18 of the 24 possible victims. **The whole peak has not been run since.**
+
 ## DNS alone
 
 **DNS is worse than the bucket** at p99 in ten ranges and with the CLI, up to 512 MB, and for uploads. A whole download or upload lands on one gateway, and 92 GB more passed between gateways, beside 344 GB sent to clients.

@@ -128,8 +128,8 @@ func (k *Keeper) Drain(ctx context.Context) error {
 }
 
 func (k *Keeper) hasHeirs() bool {
-	for _, g := range k.alive() {
-		if g.Name != k.name && !g.Draining {
+	for _, g := range k.roster() {
+		if g.Name != k.name && !g.Draining && !g.Dead {
 			return true
 		}
 	}

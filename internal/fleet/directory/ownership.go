@@ -47,7 +47,7 @@ func (k *Keeper) own() {
 		changed := k.cfg.Roster.Changed()
 		fresh := k.poll()
 		k.mu.Lock()
-		moves := k.table.Plan(k.now(), k.alive())
+		moves := k.table.Plan(k.now(), k.roster())
 		k.mu.Unlock()
 		for _, m := range moves {
 			switch {
@@ -100,15 +100,12 @@ func (k *Keeper) poll() bool {
 	return err == nil
 }
 
-// alive is the roster without the gateways whose ports refuse: there is no need to
-// wait for their leases.
-func (k *Keeper) alive() (alive []ownership.Gateway) {
+// roster lists the gateways, and marks those whose ports refuse.
+func (k *Keeper) roster() (roster []ownership.Gateway) {
 	for _, m := range k.cfg.Roster.Members() {
-		if !k.detector.refuses(m.Peer) {
-			alive = append(alive, ownership.Gateway{Name: m.Name, Address: m.Peer, Draining: m.Draining})
-		}
+		roster = append(roster, ownership.Gateway{Name: m.Name, Address: m.Peer, Draining: m.Draining, Dead: k.detector.refuses(m.Peer)})
 	}
-	return alive
+	return roster
 }
 
 // take claims a shard and starts its pool on the instances of the last owner.

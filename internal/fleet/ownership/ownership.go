@@ -51,10 +51,13 @@ type Reading struct {
 	Claims          map[int]Claim
 }
 
-// Gateway is one that the roster lists and that is not known to be dead.
+// Gateway is one that the roster lists.
 type Gateway struct {
 	Name, Address string
 	Draining      bool
+	// Dead means that its port has refused this gateway, so there is no need to wait for
+	// its lease. Those that have not called it still count it as alive.
+	Dead bool
 }
 
 // Verb is what a move does.
@@ -135,9 +138,15 @@ func (t *Table) Took(now time.Duration, shard int, c Claim) {
 // Yielded notes that the shard no longer runs here.
 func (t *Table) Yielded(shard int) { t.shards[shard].running = Claim{} }
 
-// Plan returns the moves that are due, given the gateways that seem alive.
-func (t *Table) Plan(now time.Duration, alive []Gateway) []Move {
+// Plan returns the moves that are due, given the roster.
+//
+// While the roster lists a dead gateway, the others may work out different heirs, and two could
+// pass a shard back and forth. So only a gateway that is draining makes offers meanwhile.
+func (t *Table) Plan(now time.Duration, roster []Gateway) []Move {
 	var moves []Move
+	alive := slices.DeleteFunc(slices.Clone(roster), func(g Gateway) bool { return g.Dead })
+	draining := slices.ContainsFunc(roster, func(g Gateway) bool { return g.Name == t.self && g.Draining })
+	mayOffer := draining || len(alive) == len(roster)
 	heirs := assign(len(t.shards), alive)
 	for shard, r := range t.shards {
 		heir, running := heirs[shard], r.running != Claim{}
@@ -152,7 +161,7 @@ func (t *Table) Plan(now time.Duration, alive []Gateway) []Move {
 			// The catalog was rebuilt, or this gateway restarted, or the answer to its
 			// own swap was lost. What it may have issued is unknown, so: a new term.
 			moves = append(moves, take)
-		case running && heir.Name != t.self && heir.Name != "":
+		case running && mayOffer && heir.Name != t.self && heir.Name != "":
 			moves = append(moves, Move{Verb: Offer, Shard: shard, To: heir})
 		case !running && heir.Name == t.self && r.vacant(now, alive):
 			moves = append(moves, take)
