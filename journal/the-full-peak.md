@@ -1,7 +1,7 @@
 # The whole peak, on separate machines
 
 [The design](the-peak.md) was chosen at a fifth of the peak, on one machine. Nobody had seen the calls, lookups and commits of the whole
-peak together. This entry has all five runs of it. **Every figure is in slow motion, 16 times, and each column is one run with seed 1.**
+peak together. This entry has all six runs of it: five in the tables, and [the last](#the-last-run) at the end. **Every figure is in slow motion, 16 times, and each column is one run with seed 1.**
 
 The calls, lookups and commits were no bottleneck, and no read failed. Through agents, the best run met eight of the nine goals for reads. Two things broke
 that four gateways had not shown: lost packets at the reader's link, and a shard that went back and forth after a gateway's death.
@@ -112,13 +112,21 @@ The second evidently still counted the dead one, worked out other heirs, and off
 that time 53 small reads took 130 to 210 ms, against 7 in the rest of the run. It is a race: in B the same shard moved once.
 
 A gateway that is not draining now makes no offers while the roster lists one that it knows to be dead. A test of the decisions alone confirms the cause: under the old rule, it names the same shard and the same two gateways,
-and finds such a pair for 18 of the 24 possible victims. **The whole peak has not been run since.**
+and finds such a pair for 18 of the 24 possible victims.
 
 ## DNS alone
 
 **DNS is worse than the bucket** at p99 in ten ranges and with the CLI, up to 512 MB, and for uploads. A whole download or upload lands on one gateway, and 92 GB more passed between gateways, beside 344 GB sent to clients.
 A gateway's outward link was over 90 % full in 29 % of all spans of 62 ms, against 4 % in A. Its inward link was so in 6.5 %, against none. Full links drop packets, and the instances' machines met 3,291 timeouts, against none in A.
 Instances stay awake meanwhile, which doubles their bill.
+
+## The last run
+
+Run F was B again, on `7d0b951`, which has every fix above, and on fresh machines. [The results](../docs/results.md#the-whole-peak) have its table. It met eight of the nine goals for reads, and the ninth gained 1.49 times in place of 1.5.
+No read failed, and three uploads got 503.
+
+After the death four shards moved, once each: the dead gateway's two within 0.6 s, and two more when its lease ran out. The small reads of that second took at most 123 ms, but for one of 275.
+Ten small reads in 3,155 took over 200 ms, five before the death and five after it. So **the goal for a lost gateway is still missed**: 275 ms against a calm p99 of 76, and 248 against 63 for files under 16 MB.
 
 ## Not run
 
