@@ -469,3 +469,8 @@ world's `WaitGroup` while `close` waited for it. The race is between two lines o
 **Verdict, by a reviewer who did not write it: as strict.** Until `close` is called, `start` does just what `running.Go` did. Every test defers `close`, so its checks
 have been made by then, and whatever is no longer started would have begun with a cancelled context. With the change, `TestSeeds` and `TestEveryStepOfAWrite` passed
 under the race detector, and `TestPlantedBugsAreCaught` passed without it. Each was run once.
+
+## A planted bug whose fault came too early
+
+**Nobody else has checked this yet.** The run for "a block that resumes a byte early" now has `--duration=60s`, and so a second kill. Its only kill had come while the long
+object was still being written, so [the bug was missed](third-round-check.md#what-the-checker-could-have-missed). The bug, the rule, the seed and the load are the same.

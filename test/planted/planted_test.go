@@ -113,7 +113,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
 			"--only=backing-(pause|cut) --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"a block that resumes a byte early", resumingEarly(),
-			"--only=^gateway-kill$ --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
+			"--only=^gateway-kill$ --duration=60s --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
 		{"an expiry that deletes a later version", bug{"internal/metadata/gc/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
 			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
