@@ -472,5 +472,7 @@ under the race detector, and `TestPlantedBugsAreCaught` passed without it. Each 
 
 ## A planted bug whose fault came too early
 
-**Nobody else has checked this yet.** The run for "a block that resumes a byte early" now has `--duration=60s`, and so a second kill. Its only kill had come while the long
+The run for "a block that resumes a byte early" now has `--duration=60s`, and so a second kill. Its only kill had come while the long
 object was still being written, so [the bug was missed](third-round-check.md#what-the-checker-could-have-missed). The bug, the rule, the seed and the load are the same.
+
+**Verdict, by somebody who did not write it: as strict.** The test must still see the checker fail by `RuleRightBytes`. The old run could miss a real bug, because its fault met no block.
