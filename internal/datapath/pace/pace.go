@@ -1,4 +1,5 @@
-// Package pace decides the order in which bytes use one direction of a gateway's link.
+// Package pace decides the order in which bytes use one direction of a machine's link.
+// A gateway has a Link for each direction, and an agent has one for what it receives.
 //
 // The problem: TCP shares a full link equally among connections, so a read of 10 MB that
 // meets a hundred connections of large reads and writes gets a hundredth of it. The queue
