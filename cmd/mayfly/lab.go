@@ -20,7 +20,8 @@ func (c *labCommand) Run(parsed *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	lab, name := filepath.Join(filepath.Dir(self), "mayfly-lab"), parsed.Selected().Name
+	lab := filepath.Join(filepath.Dir(self), "mayfly-lab")
+	name := parsed.Selected().Name
 	err = syscall.Exec(lab, append([]string{lab, name}, c.Args...), os.Environ())
 	return fmt.Errorf("%s needs %s, which `make build` builds: %w", name, lab, err)
 }

@@ -65,10 +65,12 @@ func (c *provisionCommand) Run(ctx context.Context, out io.Writer) error {
 
 func (c *provisionCommand) spec() (spec provision.Spec, err error) {
 	spec = provision.Spec{Role: c.Role, MemoryMiB: int32(c.InstanceMemory >> 20), Subnets: c.Subnets, SecurityGroups: c.SecurityGroups}
-	if spec.Zip, err = os.ReadFile(c.Zip); err != nil {
+	spec.Zip, err = os.ReadFile(c.Zip)
+	if err != nil {
 		return spec, err
 	}
-	if spec.Architecture, err = provision.ArchitectureOf(spec.Zip); err != nil {
+	spec.Architecture, err = provision.ArchitectureOf(spec.Zip)
+	if err != nil {
 		return spec, fmt.Errorf("%s: %w", c.Zip, err)
 	}
 	return spec, nil

@@ -88,7 +88,8 @@ func (s *selection) do(ctx context.Context, out io.Writer, request residency.Req
 	if r.Objects == 0 {
 		return r, fmt.Errorf("no object under %s", s.Target)
 	}
-	if err = s.print(out, r, func(w io.Writer) { printResidency(w, r) }); err == nil && r.FailedStripes > 0 {
+	err = s.print(out, r, func(w io.Writer) { printResidency(w, r) })
+	if err == nil && r.FailedStripes > 0 {
 		err = fmt.Errorf("%s failed for %d stripes", request.Action, r.FailedStripes)
 	}
 	return r, err

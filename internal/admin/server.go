@@ -173,7 +173,8 @@ func (c Config) residency(w http.ResponseWriter, r *http.Request) {
 	}
 	c.Logger.Info("operator request", "action", request.Action, "bucket", request.Bucket, "prefix", request.Prefix, "pin", request.Pin, "from", r.RemoteAddr)
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	lines, last := json.NewEncoder(w), time.Now()
+	lines := json.NewEncoder(w)
+	last := time.Now()
 	result, err := c.Residency.Do(r.Context(), request, func(bytes int64) {
 		if time.Since(last) > progressInterval {
 			last = time.Now()

@@ -69,7 +69,8 @@ func (b *buffers) get(slow bool) (buffer []byte, release func()) {
 
 // tryGet returns a large buffer if the budget has room.
 func (b *buffers) tryGet() (buffer []byte, release func(), ok bool) {
-	if !b.budget.TryAcquire(largeBuffer) {
+	granted := b.budget.TryAcquire(largeBuffer)
+	if !granted {
 		return nil, nil, false
 	}
 	array := b.large.Get().(*[largeBuffer]byte)

@@ -114,7 +114,11 @@ func (d *download) topUp() {
 	allowed := d.budget.share(d.path)
 	for len(d.plan.Lengths) > 0 {
 		full := len(d.ahead) > 0 && d.asked+d.plan.Lengths[0]-d.sent > allowed
-		if full || !d.budget.blocks.TryAcquire(1) {
+		if full {
+			return
+		}
+		granted := d.budget.blocks.TryAcquire(1)
+		if !granted {
 			return
 		}
 		d.ahead = append(d.ahead, d.budget.start(d.nextBlock(), d.waited))

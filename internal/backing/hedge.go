@@ -85,7 +85,8 @@ type attempt[T any] struct {
 func hedge[T any](ctx context.Context, policy *hedgePolicy, size int64, send func(context.Context) (T, error), discard func(T)) (decider *attempt[T], hedged bool) {
 	var attempts []*attempt[T]
 	var running sync.WaitGroup
-	ended, decided := make(chan *attempt[T]), make(chan struct{})
+	ended := make(chan *attempt[T])
+	decided := make(chan struct{})
 	start := func() {
 		ctx, cancel := context.WithCancel(ctx)
 		a := &attempt[T]{cancel: cancel}

@@ -80,7 +80,8 @@ func (m *measured) Get(ctx context.Context, key string) (data []byte, err error)
 
 func (m *measured) GetRange(ctx context.Context, key string, offset, length int64) (body io.ReadCloser, err error) {
 	defer m.observe(ctx, "get", time.Now(), &err)
-	if body, err = m.Bucket.GetRange(ctx, key, offset, length); err != nil {
+	body, err = m.Bucket.GetRange(ctx, key, offset, length)
+	if err != nil {
 		return nil, err
 	}
 	return countedBody{body, m.read}, nil

@@ -71,7 +71,8 @@ func (p *stallDetector) end(now time.Time, f *flight, answered bool) {
 	p.uploads--
 	p.lastQuick = answered && now.Sub(f.began) < p.stall/4
 	if p.lastQuick {
-		p.quick, p.quickTook = *f, now.Sub(f.began)
+		p.quick = *f
+		p.quickTook = now.Sub(f.began)
 	}
 }
 
@@ -79,7 +80,8 @@ func (p *stallDetector) end(now time.Time, f *flight, answered bool) {
 func (p *stallDetector) judge(now time.Time, f *flight) (probe bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	age, idle := now.Sub(f.began), now.Sub(f.progress)
+	age := now.Sub(f.began)
+	idle := now.Sub(f.progress)
 	silent := !p.silentSince.IsZero() && now.Sub(p.silentSince) >= p.stall*5/4
 	switch {
 	case f.size > 0 && silent && idle > p.stall/2: // the silence may be old news: allow for a probe

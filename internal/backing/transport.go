@@ -71,7 +71,8 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 
 // watch has a request judged at intervals, until it is abandoned or stop is called.
 func (t *transport) watch(f *flight, abandon func(error)) (stop func()) {
-	interval, stopped := t.stall/8, make(chan struct{})
+	interval := t.stall / 8
+	stopped := make(chan struct{})
 	first := time.AfterFunc(interval, func() { // most requests are over before this
 		for {
 			probe, err := t.stalls.judge(time.Now(), f)

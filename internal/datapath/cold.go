@@ -29,8 +29,10 @@ func (m Miss) String() string { return [misses]string{"absent", "unlocated", "lo
 
 // readBucket reads one data column of the pieces [from, end).
 func (f *fetcher) readBucket(column, from, end int, why Miss) {
-	next, err := from, error(nil)
-	for try, again := 0, true; again && try < bucketTries; try++ {
+	next := from
+	again := true
+	var err error
+	for try := 0; again && try < bucketTries; try++ {
 		next, again, err = f.streamColumn(column, next, end, why)
 	}
 	if err != nil {
@@ -52,7 +54,8 @@ func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bo
 	}
 	defer body.Close()
 	for ; next < end; next++ {
-		i, span := next, f.wanted[next].span
+		i := next
+		span := f.wanted[next].span
 		at, size := span.InChunk()
 		_, err := io.CopyN(io.Discard, body, int64(at-offset)) // rows that another job has
 		b := f.buffers.Get(size)

@@ -118,7 +118,8 @@ func (s *Stream) writePiece(w io.Writer) (n int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	began, head := time.Now(), s.ahead[0]
+	began := time.Now()
+	head := s.ahead[0]
 	s.tier.outbound.Wait(s.ctx, head.due, int64(head.to-head.from))
 	trace.FromContext(s.ctx).Since(began, trace.Link)
 	s.awaitClient() // the wait for the link was not the client's doing

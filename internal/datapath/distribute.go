@@ -29,7 +29,8 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why f
 	if err != nil || len(targets) == 0 {
 		return err
 	}
-	k, width := int(s.Data), int(s.Data)
+	k := int(s.Data)
+	width := int(s.Data)
 	for _, target := range targets {
 		width = max(width, min(int(target.Column)+1, k+stripe.MaxParity))
 	}
@@ -112,7 +113,8 @@ func (t *Tier) Restore(ctx context.Context, s stripe.Stripe) error {
 // refill restores a stripe that a reader missed. If it starts at once it shares
 // that reader's fetch, and the bucket is read only once.
 func (t *Tier) refill(s stripe.Stripe) {
-	if !t.refills.TryAcquire(1) {
+	granted := t.refills.TryAcquire(1)
+	if !granted {
 		return // the directory will ask again
 	}
 	go func() {

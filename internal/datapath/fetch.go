@@ -124,7 +124,8 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.
 	var held hedge.Columns
 	for _, h := range holders {
 		if int(h.Column) < width {
-			f.holders[h.Column], held = h, held.With(int(h.Column))
+			f.holders[h.Column] = h
+			held = held.With(int(h.Column))
 		}
 	}
 	f.race = hedge.New(time.Now(), hedge.Plan{
@@ -199,7 +200,8 @@ func (f *fetcher) perform(a hedge.Action) {
 }
 
 func (f *fetcher) wake(column int) {
-	began, wake := time.Now(), f.cfg.Hub.WakeUnhurried
+	began := time.Now()
+	wake := f.cfg.Hub.WakeUnhurried
 	if f.stripe.ID.First() { // a read's first byte waits for it
 		wake = f.cfg.Hub.Wake
 	}
@@ -267,7 +269,8 @@ func (f *fetcher) keep(i, column int, b []byte, useful bool) {
 // assemble completes a piece's data columns. Parity cannot be checked by
 // itself, so what is rebuilt from it is.
 func (f *fetcher) assemble(i int, columns [][]byte) {
-	p, data := f.wanted[i], int(f.stripe.Data)
+	p := f.wanted[i]
+	data := int(f.stripe.Data)
 	if !f.rebuild(p.span, columns) {
 		f.update(func() { f.columns[i] = columns; f.distrustParity(i) })
 		return
@@ -284,7 +287,8 @@ func (f *fetcher) rebuild(span stripe.Span, columns [][]byte) bool {
 	_, length := span.InChunk()
 	for column, b := range columns[:f.stripe.Data] {
 		if b == nil {
-			missing, columns[column] = append(missing, column), f.buffers.Get(length)[:0]
+			missing = append(missing, column)
+			columns[column] = f.buffers.Get(length)[:0]
 		}
 	}
 	if missing == nil {
@@ -313,7 +317,8 @@ func (f *fetcher) distrustParity(i int) {
 	for column := int(f.stripe.Data); column < len(f.holders); column++ {
 		if b := f.columns[i][column]; b != nil {
 			f.buffers.Put(b)
-			f.columns[i][column], used = nil, append(used, column)
+			f.columns[i][column] = nil
+			used = append(used, column)
 		}
 	}
 	f.err = errCorrupt

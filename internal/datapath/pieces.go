@@ -224,7 +224,8 @@ func (pt *pieceTable) crowded() bool {
 // grant gives a request its pieces, unless that would take the readers past limit.
 func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	spans := c.spans
-	pieces, need := make([]*piece, len(spans)), int64(0)
+	pieces := make([]*piece, len(spans))
+	need := int64(0)
 	for i, span := range spans {
 		pieces[i] = pt.pieces[span]
 		if pieces[i] == nil {
@@ -240,7 +241,9 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	for i, p := range pieces {
 		if p == nil {
 			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, charge: int64(spans[i].Size())}
-			pieces[i], pt.pieces[p.span], j.pieces = p, p, append(j.pieces, p)
+			pieces[i] = p
+			pt.pieces[p.span] = p
+			j.pieces = append(j.pieces, p)
 		}
 		pt.addReader(p)
 	}
@@ -335,7 +338,8 @@ func (pt *pieceTable) release(pieces ...*piece) {
 			pt.unlist(p)
 			p.job.drop()
 		case p.err == nil && (p.cached || pt.makeRoom(int64(p.span.Size()))):
-			p.cached, p.idle = true, pt.idle.PushFront(p)
+			p.cached = true
+			p.idle = pt.idle.PushFront(p)
 			pt.refund(p)
 		default:
 			pt.discard(p)

@@ -223,7 +223,8 @@ func (s *Stream) advance(n int) {
 // readAheadSize is how far ahead of the reader to fetch: what it will take in the time
 // that a fetch needs, within its share of the gateway's memory.
 func (s *Stream) readAheadSize() int64 {
-	whole, budget := s.tier.cfg.Shape.StripeSize(), s.tier.pieces.budget
+	whole := s.tier.cfg.Shape.StripeSize()
+	budget := s.tier.pieces.budget
 	if s.slow {
 		return min(whole, budget/16, firstSkim+s.given-s.rampStart)
 	}
@@ -307,7 +308,8 @@ func (s *Stream) fetchEnd(st stripe.Stripe, from, end int, distance int64) (to, 
 	}
 	step := rows * st.RowSize()
 	if s.skim && s.fetched == s.start {
-		step, rows = st.RowSize(), pieceRows // a region should come in one fetch, wherever it starts
+		step = st.RowSize()
+		rows = pieceRows // a region should come in one fetch, wherever it starts
 	}
 	size := int(min(distance, max(distance/2, s.tier.cfg.Shape.StripeSize())))
 	return min(end, max((from+size)/step, from/step+1)*step), rows

@@ -128,7 +128,8 @@ func (w *write) admit(s stripe.Stripe) error {
 
 // send puts a stripe into the bucket and into memory at once, in the background.
 func (w *write) send(s stripe.Stripe, data grid, pass *admission.Pass) {
-	uploaded, readable := make(chan struct{}), make(chan struct{})
+	uploaded := make(chan struct{})
+	readable := make(chan struct{})
 	w.readable = append(w.readable, readable)
 	copying, endCopy := context.WithCancel(context.WithoutCancel(w.ctx))
 	w.sent.Go(func() {

@@ -67,7 +67,8 @@ func (r *bucketWatch) check(ctx context.Context) {
 
 // probe sends nothing while requests are being answered, and writes only after a sign of trouble.
 func (r *bucketWatch) probe(ctx context.Context) error {
-	earlier, now := r.seen, r.evidence()
+	earlier := r.seen
+	now := r.evidence()
 	r.seen = now
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()

@@ -115,7 +115,8 @@ func (c *Code) UnmarshalText(text []byte) error {
 
 // check finds what is wrong with the flags before anything is opened.
 func (c Config) check() error {
-	t, f := c.Tuning, c.Functions
+	t := c.Tuning
+	f := c.Functions
 	switch {
 	case f.MaxInstances < 0 || t.MinInstances < 0 || t.MinInstances > f.MaxInstances:
 		return errors.New("--min-instances must be from 0 to --max-instances")
@@ -160,7 +161,9 @@ func (c Config) fleet() pool.Fleet {
 		Data: t.Stripe.Data, Parity: t.Stripe.Parity, Spare: spareParity, TimeScale: t.TimeScale,
 		Window: t.Window, Span: pool.DefaultSpan, RecoveryReads: t.RecoveryReads, RecoverySource: t.RecoverySource,
 	}
-	if slots, columns := f.MaxInstances/f.Shards(), f.Data+f.Parity; 0 < slots && slots < columns {
+	slots := f.MaxInstances / f.Shards()
+	columns := f.Data + f.Parity
+	if 0 < slots && slots < columns {
 		f.Data = max(1, slots*f.Data/columns)
 		f.Parity = slots - f.Data
 	}

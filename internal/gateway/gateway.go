@@ -116,7 +116,8 @@ func (g *gateway) close() {
 // connect makes the clients for the bucket, the catalog and other gateways.
 func (g *gateway) connect(ctx context.Context) (err error) {
 	links := g.config.Links
-	if g.network, err = network.New(links.Config, links.peerAddress(), links.linkAddress()); err != nil {
+	g.network, err = network.New(links.Config, links.peerAddress(), links.linkAddress())
+	if err != nil {
 		return err
 	}
 	for _, address := range []string{links.peerAddress(), links.linkAddress()} {
@@ -132,12 +133,14 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))))
 	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, logger: g.logger}
 
-	if g.etcd, err = links.Connect(g.network); err != nil {
+	g.etcd, err = links.Connect(g.network)
+	if err != nil {
 		return err
 	}
 	self := membership.Gateway{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address()}
 	g.roster = membership.New(g.etcd.Client, self, g.logger)
-	g.peerServer, g.peerClient = rpc.NewServer(links.ClusterSecret), rpc.NewClient(g.network, links.ClusterSecret)
+	g.peerServer = rpc.NewServer(links.ClusterSecret)
+	g.peerClient = rpc.NewClient(g.network, links.ClusterSecret)
 	askProbe.Handle(g.peerServer, g.probeForPeer)
 	return nil
 }
@@ -207,7 +210,8 @@ func (g *gateway) buildFront() error {
 	if err != nil {
 		return err
 	}
-	if g.publicTLS, err = c.serverTLS(); err != nil {
+	g.publicTLS, err = c.serverTLS()
+	if err != nil {
 		return err
 	}
 	g.meter = utilisation.NewMeter(g.config.linkRate(), g.tier.ShortOfMemory)

@@ -41,7 +41,9 @@ func shedIdleBuffers(ctx context.Context, buffers *buffer.Pool) {
 	heap := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
 	for seen := uint64(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		metrics.Read(heap)
-		cycle, live, limit := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		cycle := heap[0].Value.Uint64()
+		live := heap[1].Value.Uint64()
+		limit := heap[2].Value.Uint64()
 		most := limit / (100 + slackPercent) * 100
 		if cycle != seen && live > most {
 			buffers.Shed(int(live - most))

@@ -21,7 +21,8 @@ const (
 // ready says why requests should go to another gateway. An outage of the instances, or of
 // the bucket for everybody, is no reason: all gateways share them, and reads can outlive either.
 func (g *gateway) ready() error {
-	obstacle, loss := g.obstacle.Load(), g.bucketWatch.loss.Load()
+	obstacle := g.obstacle.Load()
+	loss := g.bucketWatch.loss.Load()
 	switch {
 	case g.draining.Load():
 		return errors.New("draining")
@@ -45,7 +46,8 @@ func (g *gateway) probeCatalog(ctx context.Context) error {
 		_, err := g.catalog.Snapshot(probe)
 		g.noteObstacle(probe, err)
 		cancel()
-		switch served := g.catalogServes.Swap(err == nil); {
+		served := g.catalogServes.Swap(err == nil)
+		switch {
 		case err == nil && !served:
 			g.logger.Info("the catalog is serving")
 		case err != nil && served && ctx.Err() == nil:
@@ -69,7 +71,8 @@ func (g *gateway) noteObstacle(ctx context.Context, probed error) {
 		g.obstacle.Store(nil)
 		return
 	}
-	if before := g.obstacle.Swap(&reason); before == nil {
+	before := g.obstacle.Swap(&reason)
+	if before == nil {
 		g.logger.Error("the catalog cannot be rebuilt: see mayfly salvage --help", "error", reason)
 	}
 }

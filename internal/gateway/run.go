@@ -109,13 +109,16 @@ type listeners struct{ s3, admin, peer, link net.Listener }
 // reported before the gateway has joined the cluster.
 func (g *gateway) listen() (l listeners, err error) {
 	c := g.config
-	if l.s3, err = network.Listen(c.Clients.S3Listen); err != nil {
+	l.s3, err = network.Listen(c.Clients.S3Listen)
+	if err != nil {
 		return l, err
 	}
-	if l.admin, err = network.Listen(c.Operators.AdminListen); err != nil {
+	l.admin, err = network.Listen(c.Operators.AdminListen)
+	if err != nil {
 		return l, err
 	}
-	if l.peer, err = g.network.ListenForNodes(c.Links.PeerListen); err != nil {
+	l.peer, err = g.network.ListenForNodes(c.Links.PeerListen)
+	if err != nil {
 		return l, err
 	}
 	l.link, err = g.network.ListenForInstances(c.Links.LinkListen)

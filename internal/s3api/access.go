@@ -44,7 +44,8 @@ func (c *call) authorizeAndServe(r route) error {
 		}
 	}
 	var err error
-	if c.bucket, err = c.freshBucket(c.bucketName); err != nil {
+	c.bucket, err = c.freshBucket(c.bucketName)
+	if err != nil {
 		return err
 	}
 	if !c.expected(c.bucket, expectedOwner) || !r.needs.ofObject && !c.may(c.bucket, c.bucket.ACL, r.needs.permission) {

@@ -37,10 +37,12 @@ func (c *call) createBucket() (err error) {
 		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, c.bucketName)
 	}
 	b := object.Bucket{BucketRef: object.BucketRef{Name: c.bucketName}, Owner: c.user.Name}
-	if b.ACL, err = c.initialACL(b); err != nil {
+	b.ACL, err = c.initialACL(b)
+	if err != nil {
 		return err
 	}
-	if b.Tags, err = c.readBucketConfiguration(); err != nil {
+	b.Tags, err = c.readBucketConfiguration()
+	if err != nil {
 		return err
 	}
 	err = c.store.CreateBucket(c.ctx, b)
@@ -159,7 +161,8 @@ func (c *call) listBuckets() error {
 	})
 	slices.SortFunc(buckets, func(a, b object.Bucket) int { return strings.Compare(a.Name, b.Name) })
 	if len(buckets) > limit {
-		buckets, out.ContinuationToken = buckets[:limit], continuationToken(buckets[limit-1].Name)
+		buckets = buckets[:limit]
+		out.ContinuationToken = continuationToken(buckets[limit-1].Name)
 	}
 	for _, b := range buckets {
 		out.Buckets.Bucket = append(out.Buckets.Bucket, listedBucket{b.Name, timestamp(b.Created), c.config.Region})

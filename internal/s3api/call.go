@@ -177,7 +177,8 @@ func (c *call) promise() (payload.Promise, error) {
 
 func (c *call) report() {
 	c.releaseDocuments()
-	c.served.BytesIn, c.served.Duration = c.body.total, time.Since(c.start)
+	c.served.BytesIn = c.body.total
+	c.served.Duration = time.Since(c.start)
 	if c.config.Observe != nil && !c.unobserved {
 		c.config.Observe(c.served)
 	}

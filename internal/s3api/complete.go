@@ -97,7 +97,8 @@ func parseChosenParts(text []byte) ([]object.ChosenPart, error) {
 
 // digest computes the object's ETag and checksum, and holds them to what was asked.
 func (asked completion) digest(u object.Upload, parts []object.Part) (object.Digest, error) {
-	etags, size := md5.New(), int64(0)
+	etags := md5.New()
+	size := int64(0)
 	for _, p := range parts {
 		raw, err := hex.DecodeString(p.ETag)
 		if err != nil {
@@ -120,7 +121,8 @@ func (asked completion) wholeChecksum(sum object.Checksum, parts []object.Part) 
 		if payload.Algorithm(asked.checksum.Algorithm).IsCRC() && !strings.Contains(asked.checksum.Value, "-") {
 			kind = cmp.Or(kind, fullObject)
 		}
-		if sum, err = uploadChecksum(asked.checksum.Algorithm, kind); err != nil {
+		sum, err = uploadChecksum(asked.checksum.Algorithm, kind)
+		if err != nil {
 			return sum, err
 		}
 	}
@@ -133,7 +135,8 @@ func (asked completion) wholeChecksum(sum object.Checksum, parts []object.Part) 
 	case cmp.Or(asked.checksum.Algorithm, sum.Algorithm) != sum.Algorithm:
 		return sum, s3err.GetChecksumTypeMismatchErr(algorithm, types.ChecksumAlgorithm(asked.checksum.Algorithm))
 	}
-	if sum.Value, err = joinChecksums(sum, parts); err != nil {
+	sum.Value, err = joinChecksums(sum, parts)
+	if err != nil {
 		return sum, err
 	}
 	bare, _, _ := strings.Cut(sum.Value, "-")

@@ -74,7 +74,8 @@ func (c *watchedConn) Write(p []byte) (int, error) {
 func (c *watchedConn) WriteBuffers(buffers *net.Buffers) (written int64, err error) {
 	c.adaptToCrowd()
 	for idle := 0; idle < stallChecks; idle++ {
-		if err = c.SetWriteDeadline(time.Now().Add(c.stall / stallChecks)); err != nil {
+		err = c.SetWriteDeadline(time.Now().Add(c.stall / stallChecks))
+		if err != nil {
 			break
 		}
 		var n int64

@@ -33,7 +33,8 @@ type copyResult struct {
 
 func parseCopySource(header string) (bucket, key string, err error) {
 	path, version, hasVersion := strings.Cut(header, "?versionId=")
-	if path, err = url.PathUnescape(path); err != nil || !utf8.ValidString(path) {
+	path, err = url.PathUnescape(path)
+	if err != nil || !utf8.ValidString(path) {
 		return "", "", s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
 	}
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
@@ -59,7 +60,8 @@ func (c *call) copySource() (source, error) {
 	}
 	from := source{bucket: c.bucket, key: key, condition: readCondition(c.r.Header, copySourceHeader+"-")}
 	if name != c.bucketName {
-		if from.bucket, err = c.freshBucket(name); errors.Is(err, object.ErrNoSuchBucket) {
+		from.bucket, err = c.freshBucket(name)
+		if errors.Is(err, object.ErrNoSuchBucket) {
 			err = s3err.GetBucketErr(s3err.ErrNoSuchBucket, name)
 		}
 	}
@@ -114,10 +116,12 @@ func (c *call) copyObject() error {
 
 func (c *call) copyOrder(from source) (order object.Copy, err error) {
 	order = object.Copy{From: from.bucket.BucketRef, FromKey: from.key, FromIf: from.condition}
-	if order.ReplaceMetadata, err = c.replaces("X-Amz-Metadata-Directive", s3err.InvalidArgMetadataDirective); err != nil {
+	order.ReplaceMetadata, err = c.replaces("X-Amz-Metadata-Directive", s3err.InvalidArgMetadataDirective)
+	if err != nil {
 		return order, err
 	}
-	if order.ReplaceTags, err = c.replaces("X-Amz-Tagging-Directive", s3err.InvalidArgTaggingDirective); err != nil {
+	order.ReplaceTags, err = c.replaces("X-Amz-Tagging-Directive", s3err.InvalidArgTaggingDirective)
+	if err != nil {
 		return order, err
 	}
 	order.Attributes, err = c.attributes()
@@ -156,7 +160,8 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 
 // rewrite copies by reading and writing the bytes.
 func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
-	old, attributes := reading.Version, order.Attributes
+	old := reading.Version
+	attributes := order.Attributes
 	if old.Size > maxUpload {
 		return object.Version{}, s3err.GetCopySourceObjectTooLargeErr(maxUpload)
 	}

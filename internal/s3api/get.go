@@ -176,7 +176,8 @@ func (c *call) selectBytes(v object.Version) (part span, done bool, err error) {
 	if since := c.header("If-Range"); since != "" && !identifies(since, v) {
 		asked = ""
 	}
-	if part, err = parseRange(asked, v.Size); errors.As(err, new(invalidRange)) {
+	part, err = parseRange(asked, v.Size)
+	if errors.As(err, new(invalidRange)) {
 		c.set("Content-Range", fmt.Sprintf("bytes */%d", v.Size))
 	}
 	if part.length == v.Size {

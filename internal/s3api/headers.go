@@ -31,10 +31,12 @@ func (c *call) attributes() (a object.Attributes, err error) {
 	if to := a.Headers[redirectHeader]; to != "" && !validRedirect(to) {
 		return a, s3err.GetAPIError(s3err.ErrInvalidRedirectLocation)
 	}
-	if a.Metadata, err = userMetadata(c.r.Header); err != nil {
+	a.Metadata, err = userMetadata(c.r.Header)
+	if err != nil {
 		return a, err
 	}
-	if a.Tags, err = parseTagHeader(c.header("X-Amz-Tagging")); err != nil {
+	a.Tags, err = parseTagHeader(c.header("X-Amz-Tagging"))
+	if err != nil {
 		return a, err
 	}
 	a.ACL, err = c.initialACL(c.bucket)
@@ -67,11 +69,13 @@ func withoutFraming(encodings string) string {
 }
 
 func userMetadata(h http.Header) (map[string]string, error) {
-	metadata, size := map[string]string{}, 0
+	metadata := map[string]string{}
+	size := 0
 	for header, values := range h {
 		if name, ok := strings.CutPrefix(strings.ToLower(header), metadataPrefix); ok {
 			value := strings.Join(values, ",")
-			metadata[name], size = storable(value), size+len(name)+len(value)
+			metadata[name] = storable(value)
+			size = size + len(name) + len(value)
 		}
 	}
 	if size > maxMetadataBytes {

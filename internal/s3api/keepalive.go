@@ -43,7 +43,8 @@ func (c *call) showLife() {
 	if !c.keptAlive {
 		c.set("Content-Type", "application/xml")
 		c.begin(http.StatusOK)
-		c.keptAlive, filler = true, xml.Header // no space may come before the declaration
+		c.keptAlive = true
+		filler = xml.Header // no space may come before the declaration
 	}
 	n, _ := io.WriteString(c.w, filler)
 	c.served.BytesOut += int64(n)

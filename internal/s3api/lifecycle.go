@@ -90,7 +90,8 @@ func parseLifecycle(text []byte) ([]object.Rule, error) {
 	if decodeXML(text, &document) != nil || len(document.Rule) == 0 || len(document.Rule) > maxRules {
 		return nil, errMalformedXML()
 	}
-	rules, taken := make([]object.Rule, len(document.Rule)), map[string]bool{}
+	rules := make([]object.Rule, len(document.Rule))
+	taken := map[string]bool{}
 	for i, written := range document.Rule {
 		if written.ID == "" {
 			written.ID = rand.Text()
@@ -100,7 +101,8 @@ func parseLifecycle(text []byte) ([]object.Rule, error) {
 		}
 		taken[written.ID] = true
 		var err error
-		if rules[i], err = written.rule(); err != nil {
+		rules[i], err = written.rule()
+		if err != nil {
 			return nil, err
 		}
 	}

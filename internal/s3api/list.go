@@ -25,7 +25,8 @@ type listing struct {
 }
 
 func (c *call) parseListing(limitName, after string) (l listing, err error) {
-	if l.asked, err = c.count(limitName, object.MaxPage); err != nil {
+	l.asked, err = c.count(limitName, object.MaxPage)
+	if err != nil {
 		return l, err
 	}
 	l.encoding = c.query.Get("encoding-type")
@@ -214,7 +215,8 @@ type versionListing struct {
 }
 
 func (c *call) listVersions() error {
-	after, afterVersion := c.query.Get("key-marker"), c.query.Get("version-id-marker")
+	after := c.query.Get("key-marker")
+	afterVersion := c.query.Get("version-id-marker")
 	if afterVersion != "" && after == "" {
 		return errInvalidArgument("version-id-marker", afterVersion, "A version-id marker cannot be specified without a key marker.")
 	}
@@ -283,13 +285,15 @@ func (c *call) listUploads() error {
 		KeyMarker: l.spell(l.After), UploadIDMarker: l.AfterUpload, CommonPrefixes: l.prefixes(page.Prefixes)}
 	for _, u := range page.Items {
 		listed := c.describeUpload(u)
-		listed.Key, listed.Initiated = l.spell(u.Key), timestamp(u.Initiated)
+		listed.Key = l.spell(u.Key)
+		listed.Initiated = timestamp(u.Initiated)
 		out.Upload = append(out.Upload, listed)
 		out.NextKeyMarker = listed.Key
 		out.NextUploadIDMarker = u.ID
 	}
 	if page.Truncated {
-		out.NextKeyMarker, out.NextUploadIDMarker = l.spell(page.Next), page.NextUpload
+		out.NextKeyMarker = l.spell(page.Next)
+		out.NextUploadIDMarker = page.NextUpload
 	}
 	return c.replyXML("ListMultipartUploadsResult", out)
 }

@@ -17,10 +17,12 @@ func (c *call) createUpload() (err error) {
 	if u.Initiator == "" {
 		return s3err.GetAPIError(s3err.ErrAnonymousCreateMp)
 	}
-	if u.Attributes, err = c.attributes(); err != nil {
+	u.Attributes, err = c.attributes()
+	if err != nil {
 		return err
 	}
-	if u.Checksum, err = uploadChecksum(c.header("X-Amz-Checksum-Algorithm"), c.header("X-Amz-Checksum-Type")); err != nil {
+	u.Checksum, err = uploadChecksum(c.header("X-Amz-Checksum-Algorithm"), c.header("X-Amz-Checksum-Type"))
+	if err != nil {
 		return err
 	}
 	id, err := c.store.CreateUpload(c.ctx, c.bucket.BucketRef, u)
@@ -125,7 +127,8 @@ type listedPart struct {
 }
 
 func newPartPage(marker, limit string) (page partPage, err error) {
-	if page.PartNumberMarker, err = parseCount("part-number-marker", marker, 0); err != nil {
+	page.PartNumberMarker, err = parseCount("part-number-marker", marker, 0)
+	if err != nil {
 		return page, err
 	}
 	page.MaxParts, err = parseCount("max-parts", limit, object.MaxPage)

@@ -16,7 +16,8 @@ import (
 
 // begin sends the status line. From here on an error cannot be reported.
 func (c *call) begin(status int) {
-	c.served.Status, c.served.FirstByte = status, time.Since(c.start)
+	c.served.Status = status
+	c.served.FirstByte = time.Since(c.start)
 	if c.r.ContentLength == 0 && status < 300 && strings.EqualFold(c.header("Expect"), "100-continue") {
 		// net/http skips this for an empty body, and botocore then misreads the
 		// next answer on the connection.

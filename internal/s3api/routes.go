@@ -120,7 +120,8 @@ func isSubresource(parameter string) bool {
 }
 
 func (c *call) findRoute() (route, error) {
-	on, subresource := onObject, ""
+	on := onObject
+	subresource := ""
 	if c.bucketName == "" {
 		on = onService
 	} else if c.key == "" {

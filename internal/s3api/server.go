@@ -138,7 +138,8 @@ func New(config Config) (*Server, error) {
 		md5s:       md5lanes.Pool{Yield: config.Yield},
 	}
 	for _, u := range config.Users {
-		s.users[u.AccessKey], s.verifier.Secrets[u.AccessKey] = u, u.SecretKey
+		s.users[u.AccessKey] = u
+		s.verifier.Secrets[u.AccessKey] = u.SecretKey
 		s.grantors[u.fingerprint()] = true
 	}
 	return s, nil

@@ -39,7 +39,8 @@ func LoadUsers(path string) ([]User, error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	var users []User
-	if err = decoder.Decode(&users); err == nil {
+	err = decoder.Decode(&users)
+	if err == nil {
 		err = checkUsers(users)
 	}
 	if err != nil {

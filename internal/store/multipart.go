@@ -52,7 +52,8 @@ func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string
 	for _, p := range parts {
 		v.Size += p.Size
 	}
-	if v.Digest, err = finish(u, parts); err != nil {
+	v.Digest, err = finish(u, parts)
+	if err != nil {
 		return object.Version{}, err
 	}
 	// The confirmations of the last parts are usually ahead of us in the log. See part.go.

@@ -9,7 +9,9 @@ import (
 // Here and below, a column holds the span's rows only.
 func (p Span) Deal(data []byte, columns [][]byte) {
 	s := p.Stripe
-	cell, size, sums := s.cell(), s.CellSize(), newSummer(s)
+	cell := s.cell()
+	size := s.CellSize()
+	sums := newSummer(s)
 	for row := p.From; row < p.To; row++ {
 		for column := range int(s.Data) {
 			dst := columns[column][(row-p.From)*size:][:size]
@@ -27,7 +29,8 @@ func (p Span) Verify(column int, b []byte) bool {
 	if _, length := p.InChunk(); len(b) != length {
 		return false
 	}
-	cell, sums := p.Stripe.cell(), newSummer(p.Stripe)
+	cell := p.Stripe.cell()
+	sums := newSummer(p.Stripe)
 	for row := p.From; row < p.To; row++ {
 		if binary.LittleEndian.Uint32(b[cell:]) != sums.sum(column, row, b[:cell]) {
 			return false
@@ -40,7 +43,9 @@ func (p Span) Verify(column int, b []byte) bool {
 // Cells is the inverse of Deal, without the copy: it appends to dst the slices of
 // the columns that are bytes [from, to) of the span, in order.
 func (p Span) Cells(dst, columns [][]byte, from, to int) [][]byte {
-	cell, size, k := p.Stripe.cell(), p.Stripe.CellSize(), int(p.Stripe.Data)
+	cell := p.Stripe.cell()
+	size := p.Stripe.CellSize()
+	k := int(p.Stripe.Data)
 	for from < to {
 		index, skip := from/cell, from%cell
 		n := min(cell-skip, to-from)

@@ -122,7 +122,8 @@ func (s *Survey) local(context.Context, *struct{}) (*Report, error) {
 func (s *Survey) Take(ctx context.Context) Cluster {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	self, members := s.roster.Self(), s.roster.Members()
+	self := s.roster.Self()
+	members := s.roster.Members()
 	if !slices.ContainsFunc(members, func(m membership.Gateway) bool { return m.Name == self.Name }) {
 		members = append([]membership.Gateway{self}, members...)
 	}
@@ -212,7 +213,8 @@ func (t *Traffic) set(rates Activity, waits *hdrhistogram.Histogram) {
 	t.RequestRate = rates.Requests
 	t.FailureRate = rates.Failures
 	if waits != nil {
-		t.Reads, t.ReadP99 = waits.TotalCount(), waits.ValueAtQuantile(99)
+		t.Reads = waits.TotalCount()
+		t.ReadP99 = waits.ValueAtQuantile(99)
 	}
 	if served := rates.FromMemory + rates.FromBucket; served > 0 {
 		t.MemoryShare = new(rates.FromMemory / served)

@@ -77,7 +77,8 @@ type vitalsCollector func() Vitals
 func (vitalsCollector) Describe(chan<- *prometheus.Desc) {} // its series come and go with shards
 
 func (vitals vitalsCollector) Collect(out chan<- prometheus.Metric) {
-	v, e := vitals(), emitter{out: out}
+	v := vitals()
+	e := emitter{out: out}
 	e.gauge("ready", "1 while this gateway should get requests.", truth(v.Ready))
 	e.utilisation(v.InUse)
 	e.tier(v.Tier)

@@ -120,7 +120,8 @@ func (t *Table) Tick() (probe []string) {
 func (t *Table) View() (view View) {
 	for _, address := range slices.Sorted(maps.Keys(t.gateways)) {
 		if r := t.gateways[address]; r.known {
-			failing, lost := r.silent >= silentTicks || r.troubled >= troubledTicks, r.silent >= lostTicks
+			failing := r.silent >= silentTicks || r.troubled >= troubledTicks
+			lost := r.silent >= lostTicks
 			view = append(view, Gateway{Address: address, Health: r.health(), failing: failing && !r.closed, lost: lost && !r.closed})
 		}
 	}

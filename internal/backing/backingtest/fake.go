@@ -95,7 +95,8 @@ func (f *Fake) Keys() []string {
 func (f *Fake) call(ctx context.Context, op, key string, perform func() error) error {
 	f.mu.Lock()
 	f.calls++
-	hook, call := f.hook, Call{f.calls, op, key}
+	hook := f.hook
+	call := Call{f.calls, op, key}
 	f.mu.Unlock()
 	if err := ctx.Err(); err != nil {
 		return err

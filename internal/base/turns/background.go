@@ -100,7 +100,8 @@ func awaitPoll(reader, writer *os.File) error {
 		return err
 	}
 	// A plain read would find the byte without waiting. This one sends it, and claims to have found none.
-	event, sent := make([]byte, 1), false
+	event := make([]byte, 1)
+	sent := false
 	var writeErr error
 	err = raw.Read(func(uintptr) (done bool) {
 		if sent {

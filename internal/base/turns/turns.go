@@ -52,7 +52,8 @@ func (l *Line) EnterUnless(stop <-chan struct{}, jobSize int64) bool {
 		l.mu.Unlock()
 		return true
 	}
-	class, granted := int(classesPerDoubling*math.Log2(float64(1+jobSize))), make(chan struct{})
+	class := int(classesPerDoubling * math.Log2(float64(1+jobSize)))
+	granted := make(chan struct{})
 	if len(l.waiting[class]) == 0 {
 		l.rotation = append(l.rotation, class)
 	}

@@ -126,7 +126,8 @@ func (r *router) drop(conn *grpc.ClientConn) {
 func (r *router) await(ctx context.Context) (*route, error) {
 	for {
 		r.mu.Lock()
-		current, found := r.current, r.found
+		current := r.current
+		found := r.found
 		r.mu.Unlock()
 		if current != nil && r.closed.Err() == nil {
 			return current, nil

@@ -135,13 +135,15 @@ func (r *Roster) Run(ctx context.Context) error {
 func (r *Roster) refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	start, self := time.Now(), r.Self()
+	start := time.Now()
+	self := r.Self()
 	if err := r.renewLease(ctx); err != nil {
 		return err
 	}
 	members, leased, err := r.list(ctx)
 	if err == nil && !(leased && slices.Contains(members, self)) {
-		if err = r.register(ctx, self); err == nil {
+		err = r.register(ctx, self)
+		if err == nil {
 			members, _, err = r.list(ctx)
 		}
 	}

@@ -215,7 +215,8 @@ func (p *Pass) Vacate() {
 // the upload has ended.
 func (p *Pass) AwaitTurn(ctx context.Context) error {
 	p.overdue.Stop()
-	w, filling := p.writer, max(time.Since(p.entered), time.Microsecond)
+	w := p.writer
+	filling := max(time.Since(p.entered), time.Microsecond)
 	var onDisk bool
 	w.gate.update(func(q *queue) {
 		q.markReceived(p)
@@ -253,7 +254,8 @@ func (p *Pass) Leave() {
 
 // wait stands in a line until the pass is granted or refused.
 func (p *Pass) wait(ctx context.Context, l *line) error {
-	w, start := p.writer, time.Now()
+	w := p.writer
+	start := time.Now()
 	defer func() { w.stalled += time.Since(start) }()
 	w.gate.update(func(*queue) {
 		if w.dismissed() || !w.job.begun && len(l.waiting) >= maxWaiting {
@@ -279,7 +281,8 @@ func (p *Pass) wait(ctx context.Context, l *line) error {
 
 // review refuses a pass that has stood in a line so long, if that is hopeless.
 func (p *Pass) review(q *queue, waited time.Duration) {
-	w, now := p.writer, time.Now()
+	w := p.writer
+	now := time.Now()
 	if now.Sub(p.since) >= longWait {
 		p.waitedLong = true
 	}

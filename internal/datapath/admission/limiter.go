@@ -74,7 +74,8 @@ func (w *uploadLimiter) keepingUp(now time.Time) bool {
 
 func (w *uploadLimiter) size(now time.Time) int64 {
 	for len(w.recent) > 0 && now.Sub(w.recent[0].at) > w.round {
-		w.recent, w.delivered = w.recent[1:], w.delivered-w.recent[0].size
+		w.delivered -= w.recent[0].size
+		w.recent = w.recent[1:]
 	}
 	if w.slow(now) {
 		return w.delivered + slowHeadroom

@@ -143,7 +143,9 @@ func (q *queue) grant(now time.Time) []*Pass {
 }
 
 func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
-	limit, strained, deadlocked := q.limit(now), q.limiter.strained(now), q.deadlocked()
+	limit := q.limit(now)
+	strained := q.limiter.strained(now)
+	deadlocked := q.deadlocked()
 	eligible := func(p *Pass) bool {
 		if p.waitedLong && q.limiter.keepingUp(now) {
 			return true
@@ -151,7 +153,8 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 		reserved := q.reservedAhead(p, strained)
 		// Other clients would take what it left free, so near its own share it may go on. It may
 		// plan for more than that share, since reservations lie idle for part of the time.
-		own, share := q.turns.clients[p.writer.job.client], limit/int64(max(1, len(q.turns.clients)))
+		own := q.turns.clients[p.writer.job.client]
+		share := limit / int64(max(1, len(q.turns.clients)))
 		fits := q.turns.used+reserved+p.size <= limit || own+reserved+p.size <= (share+limit)/2
 		return reserved == 0 || fits || deadlocked && q.turns.used == 0
 	}
@@ -221,7 +224,8 @@ func (q *queue) grantRoom(now time.Time) (granted []*Pass) {
 // farBack reports whether the client has so much older work waiting for memory
 // that a pass cannot hope to be served soon.
 func (q *queue) farBack(now time.Time, p *Pass) bool {
-	j, ahead := p.writer.job, int64(0)
+	j := p.writer.job
+	ahead := int64(0)
 	for _, other := range q.room.waiting {
 		if o := other.writer.job; o.client == j.client && o.compare(j) < 0 {
 			ahead += other.writer.left

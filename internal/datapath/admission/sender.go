@@ -58,7 +58,8 @@ func senderClock(ctx context.Context) *SenderClock {
 
 // watchSender marks the pass as overdue once its sender has used up receiveLimit.
 func (p *Pass) watchSender(clock *SenderClock) {
-	limit, gate := clock.elapsed()+receiveLimit, p.writer.gate
+	limit := clock.elapsed() + receiveLimit
+	gate := p.writer.gate
 	gate.mu.Lock()
 	defer gate.mu.Unlock()
 	p.overdue = time.AfterFunc(receiveLimit, func() {

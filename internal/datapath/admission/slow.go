@@ -87,7 +87,9 @@ func (p *Pass) demerits(slowBucket, crowded bool) (count int) {
 // after all others, and among them the newest is first: it is the least likely to belong
 // to the crowd.
 func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass {
-	keepingUp, slowBucket, crowded := q.limiter.keepingUp(now), q.limiter.slow(now), q.crowded(now)
+	keepingUp := q.limiter.keepingUp(now)
+	slowBucket := q.limiter.slow(now)
+	crowded := q.crowded(now)
 	order := func(a, b *Pass) int {
 		aDemerits, bDemerits := a.demerits(slowBucket, crowded), b.demerits(slowBucket, crowded)
 		switch {

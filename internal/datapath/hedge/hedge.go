@@ -105,7 +105,8 @@ func (r *Race) Step(now time.Time) (actions []Action) {
 // least busy, send the most, and no column is sent for nothing.
 func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 	for column := range r.live.all() {
-		useful, idle := false, r.awake.has(column)
+		useful := false
+		idle := r.awake.has(column)
 		for _, p := range r.pieces {
 			useful = useful || p.open() && !p.have.has(column)
 			idle = idle && !p.asked.has(column)
@@ -115,7 +116,8 @@ func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 			r.woken = r.woken.With(column)
 			actions = append(actions, Action{Kind: Wake, Column: column})
 		case !useful && r.awake.has(column):
-			r.woken, r.awake = r.woken.without(column), r.awake.without(column)
+			r.woken = r.woken.without(column)
+			r.awake = r.awake.without(column)
 			for i := range r.pieces { // what it still owes may never come
 				r.pieces[i].asked = r.pieces[i].asked.without(column)
 			}
@@ -154,7 +156,8 @@ func (r *Race) useBucket(actions []Action) []Action {
 	if r.broken {
 		return actions
 	}
-	data, first := Columns(1)<<r.need-1, len(actions)
+	data := Columns(1)<<r.need - 1
+	first := len(actions)
 	for i := range r.pieces {
 		p := &r.pieces[i]
 		expected := p.have | p.bucket
@@ -167,7 +170,8 @@ func (r *Race) useBucket(actions []Action) []Action {
 				if !p.open() || expected.count() >= r.need {
 					break
 				}
-				expected, p.bucket = expected.With(column), p.bucket.With(column)
+				expected = expected.With(column)
+				p.bucket = p.bucket.With(column)
 				actions = extend(actions, first, column, i)
 			}
 		}
@@ -215,7 +219,8 @@ func (r *Race) EnoughAwake() bool { return r.awake.count() >= r.need }
 // Lost reports that a holder has failed, and returns whether that is news.
 func (r *Race) Lost(column int) bool {
 	was := r.live.has(column)
-	r.live, r.awake = r.live.without(column), r.awake.without(column)
+	r.live = r.live.without(column)
+	r.awake = r.awake.without(column)
 	return was
 }
 
@@ -246,7 +251,10 @@ func (r *Race) BucketFailed(column, from, end int) {
 }
 
 // Assembled reports that a piece is finished.
-func (r *Race) Assembled(piece int) { r.pieces[piece].assembling, r.pieces[piece].done = false, true }
+func (r *Race) Assembled(piece int) {
+	r.pieces[piece].assembling = false
+	r.pieces[piece].done = true
+}
 
 // Spoilt reports that a piece's parity was wrong, and has been thrown away.
 func (r *Race) Spoilt(piece int) {

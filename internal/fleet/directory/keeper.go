@@ -91,7 +91,8 @@ type Keeper struct {
 // New returns a keeper that owns nothing until it is Run, and registers its calls
 // with cfg.Server.
 func New(cfg Config) *Keeper {
-	n, name := cfg.Fleet.Shards(), cfg.Roster.Self().Name
+	n := cfg.Fleet.Shards()
+	name := cfg.Roster.Self().Name
 	k := &Keeper{
 		cfg: cfg, name: name, start: time.Now(), ledger: ledger{cfg.Etcd},
 		outboxes: make([]outbox, n),

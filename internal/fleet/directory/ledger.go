@@ -47,13 +47,15 @@ func (l ledger) read(ctx context.Context) (r ownership.Reading, recovering int, 
 		return r, 0, err
 	}
 	r = ownership.Reading{Revision: uint64(reply.Header.Revision), Claims: map[int]ownership.Claim{}}
-	if r.Epoch, err = epochOf(reply); err != nil {
+	r.Epoch, err = epochOf(reply)
+	if err != nil {
 		return r, 0, err
 	}
 	for _, kv := range reply.Responses[1].GetResponseRange().Kvs {
 		var record claimRecord
 		shard, err := strconv.Atoi(strings.TrimPrefix(string(kv.Key), claimPrefix))
-		if err = errors.Join(err, json.Unmarshal(kv.Value, &record)); err != nil {
+		err = errors.Join(err, json.Unmarshal(kv.Value, &record))
+		if err != nil {
 			return r, 0, fmt.Errorf("claim %s: %w", kv.Key, err)
 		}
 		r.Claims[shard] = ownership.Claim{Owner: record.Owner, Address: record.Address, Epoch: r.Epoch, Term: uint64(kv.ModRevision)}

@@ -57,7 +57,8 @@ func (k *Keeper) own() {
 				err := k.take(m.Shard, m.Expect, nil)
 				fresh = err == nil || errors.Is(err, errClaimLost)
 			case fresh && m.Verb == ownership.Offer:
-				if _, busy := offering.LoadOrStore(m.Shard, true); !busy {
+				_, busy := offering.LoadOrStore(m.Shard, true)
+				if !busy {
 					k.tasks.start(func() { k.offer(m); offering.Delete(m.Shard) })
 				}
 			}
@@ -115,7 +116,8 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 		return err
 	}
 	k.mu.RLock()
-	previous, running := k.table.Claim(index), k.shards[index]
+	previous := k.table.Claim(index)
+	running := k.shards[index]
 	k.mu.RUnlock()
 	if handed != nil {
 		handoff = *handed
@@ -196,7 +198,8 @@ func (k *Keeper) acceptOffer(ctx context.Context, r *offerRequest) (*ownership.C
 func (k *Keeper) find(index int) (*shard, ownership.Claim) {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	s, claim := k.shards[index], k.table.Claim(index)
+	s := k.shards[index]
+	claim := k.table.Claim(index)
 	if s == nil || claim.Owner != k.name {
 		return nil, claim
 	}

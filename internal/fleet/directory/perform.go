@@ -27,11 +27,13 @@ func (k *Keeper) perform(ctx context.Context, a pool.Action) (r pool.Result) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	hub, in := k.cfg.Hub, a.Instance
+	hub := k.cfg.Hub
+	in := a.Instance
 	var err error
 	switch a.Kind {
 	case pool.Adopt:
-		if in, r.Capacity, err = hub.Adopt(ctx, in.Slot, in.Generation); err == nil {
+		in, r.Capacity, err = hub.Adopt(ctx, in.Slot, in.Generation)
+		if err == nil {
 			r.Boot = in.Boot
 			r.Inventory, err = hub.Inventory(ctx, in)
 		}

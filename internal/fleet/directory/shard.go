@@ -112,8 +112,10 @@ func (s *shard) record() {
 			return
 		}
 		s.mu.Lock()
-		handoff, deposed := s.pool.Handoff(), s.pool.Deposed()
-		recovering, flagged := time.Since(s.recovering) < recoveringFor, !s.flagged.IsZero()
+		handoff := s.pool.Handoff()
+		deposed := s.pool.Deposed()
+		recovering := time.Since(s.recovering) < recoveringFor
+		flagged := !s.flagged.IsZero()
 		s.mu.Unlock()
 		if !deposed && recovering == flagged && reflect.DeepEqual(saved, &handoff) {
 			continue

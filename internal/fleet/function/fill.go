@@ -88,7 +88,8 @@ func (f *filler) fill(ctx context.Context, order wire.Fill, m *memory) wire.Stat
 
 // data reads a data chunk, which is one range of one segment.
 func (f *filler) data(ctx context.Context, order wire.Fill, dst []byte) error {
-	s, column := order.Chunk.Stripe, int(order.Chunk.Column)
+	s := order.Chunk.Stripe
+	column := int(order.Chunk.Column)
 	segment, offset := s.FindColumn(column)
 	body, err := f.get(ctx, order.URLs[segment.Number], offset, len(dst))
 	if err != nil {
@@ -104,7 +105,8 @@ func (f *filler) parity(ctx context.Context, order wire.Fill, dst []byte) error 
 	step := fillRows * s.CellSize()
 	// The coder works on all parity columns up to ours; the others go to waste.
 	var mu sync.Mutex
-	waste, parity := make([]byte, step), make([][]byte, order.Chunk.Column-s.Data+1)
+	waste := make([]byte, step)
+	parity := make([][]byte, order.Chunk.Column-s.Data+1)
 	add := func(column, offset int, b []byte) {
 		mu.Lock()
 		defer mu.Unlock()

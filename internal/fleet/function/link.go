@@ -224,7 +224,10 @@ func (l *link) write(conn net.Conn, r reply) error {
 			frame = append(frame[:1], m.slices(e, r.want.Offset, r.want.Length)...)
 		}
 	}
-	l.update(func() { h.Generation, l.active = l.in.generation, time.Now() })
+	l.update(func() {
+		h.Generation = l.in.generation
+		l.active = time.Now()
+	})
 	frame[0] = h.Encode(nil)
 	_, err := buffer.Write(conn, frame)
 	return err

@@ -120,7 +120,8 @@ func (m *memory) inventory() (b []byte) {
 func (m *memory) slices(e *entry, offset, length int) (runs [][]byte) {
 	for length > 0 {
 		i := offset / wire.BlockSize
-		start, n := int(e.blocks[i])*wire.BlockSize+offset%wire.BlockSize, wire.BlockSize-offset%wire.BlockSize
+		start := int(e.blocks[i])*wire.BlockSize + offset%wire.BlockSize
+		n := wire.BlockSize - offset%wire.BlockSize
 		for ; n < length && e.blocks[i+1] == e.blocks[i]+1; i++ {
 			n += wire.BlockSize
 		}

@@ -88,7 +88,8 @@ func (o *outbox) take(l *link, now time.Time) (_ reply, ok bool, retry time.Time
 		o.promptNext()
 		return reply{}, false, time.Time{}
 	}
-	r, turnEnds := o.waiting[mine], now
+	r := o.waiting[mine]
+	turnEnds := now
 	if r.want != nil {
 		for _, otherEnds := range o.writing {
 			if otherEnds.After(now) {

@@ -227,7 +227,9 @@ func (r *remote) payload() wire.Wake {
 		Limited: r.shift.limited, Waited: time.Since(r.shift.heard),
 	}
 	if w.Redial || r.introduce {
-		w.Secret, w.CA, w.Gateways = r.hub.secret(w.Instance), r.hub.cfg.CA, r.hub.cfg.Gateways()
+		w.Secret = r.hub.secret(w.Instance)
+		w.CA = r.hub.cfg.CA
+		w.Gateways = r.hub.cfg.Gateways()
 		r.introduce = false
 	}
 	return w

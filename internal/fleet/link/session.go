@@ -109,8 +109,11 @@ func (s *Session) send(h wire.Header, meta []byte, c *call) {
 		s.shift.heard = time.Now() // quiet counts from the first call
 	}
 	sock.lastCall++
-	h.Call, sock.calls[sock.lastCall], c.socket = sock.lastCall, c, sock
-	c.id, c.head = h.Call, h.Encode(meta)
+	h.Call = sock.lastCall
+	sock.calls[sock.lastCall] = c
+	c.socket = sock
+	c.id = h.Call
+	c.head = h.Encode(meta)
 	if c.body == nil {
 		sock.sendSmall(c.head)
 	} else {

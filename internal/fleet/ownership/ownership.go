@@ -149,7 +149,8 @@ func (t *Table) Plan(now time.Duration, roster []Gateway) []Move {
 	mayOffer := draining || len(alive) == len(roster)
 	heirs := assign(len(t.shards), alive)
 	for shard, r := range t.shards {
-		heir, running := heirs[shard], r.running != Claim{}
+		heir := heirs[shard]
+		running := r.running != Claim{}
 		take := Move{Verb: Take, Shard: shard, Expect: r.claim}
 		if r.lapsed {
 			take.Expect = Claim{}

@@ -43,7 +43,8 @@ func (l *lastSecond) advance(now time.Duration) {
 	for l.at = max(l.at, to-len(l.steps)); l.at < to; {
 		l.at++
 		oldest := &l.steps[l.at%len(l.steps)]
-		l.total, *oldest = l.total-*oldest, 0
+		l.total -= *oldest
+		*oldest = 0
 	}
 }
 

@@ -135,7 +135,8 @@ const (
 
 // columns is the width of a stripe at full redundancy.
 func (c *Config) columns(s stripe.Stripe) int {
-	k, parity := int(s.Data), c.Parity
+	k := int(s.Data)
+	parity := c.Parity
 	if k < narrow {
 		parity = min(parity, 2)
 	} else if k <= (c.Data+1)/2 && int(s.Size) >= k*thick {

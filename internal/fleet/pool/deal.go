@@ -53,7 +53,8 @@ func (d *dealer) roundOf(content stripe.ContentID) *slotSet {
 // deal picks up to n of the open instances for chunks of one stripe. It reorders open.
 func (p *Pool) deal(content stripe.ContentID, open []*instance, n int) []*instance {
 	n = min(n, len(open))
-	ofObject, ofShard := p.dealer.roundOf(content), &p.dealer.round
+	ofObject := p.dealer.roundOf(content)
+	ofShard := &p.dealer.round
 	for picked := 0; picked < n; {
 		waiting := moveToFront(open[picked:], func(in *instance) bool { return !ofObject.has(in) })
 		if len(waiting) == 0 {

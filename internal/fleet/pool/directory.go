@@ -149,7 +149,8 @@ type awaited struct {
 func (p *Pool) abandonPuts() {
 	for len(p.puts) > 0 && p.puts[0].deadline <= p.now {
 		e := p.puts[0].entry
-		p.puts[0], p.puts = awaited{}, p.puts[1:]
+		p.puts[0] = awaited{}
+		p.puts = p.puts[1:]
 		if p.dropCopies(e, func(c chunkCopy) bool { return !c.stored && c.since+putTimeout <= p.now }) {
 			p.repairAfter(e, 0)
 		}
@@ -228,7 +229,9 @@ func (p *Pool) adoptStripe(e *entry) {
 		p.use(e, e.protectedQueue())
 		return
 	}
-	e.fromInventory, e.queue, e.lastUse = true, e.protectedQueue(), p.inheritedUse
+	e.fromInventory = true
+	e.queue = e.protectedQueue()
+	e.lastUse = p.inheritedUse
 	q := &p.queues[e.queue]
 	q.insert(e, q.oldest, nil)
 }

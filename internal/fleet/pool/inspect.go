@@ -128,7 +128,8 @@ func (p *Pool) Stat(now time.Duration, s stripe.Stripe) StripeState {
 	if e == nil || e.queue == ghosts {
 		return state
 	}
-	state.Columns, state.Idle = min(e.stored(), state.Full), now-e.lastUse
+	state.Columns = min(e.stored(), state.Full)
+	state.Idle = now - e.lastUse
 	if e.queue == pins {
 		state.PinnedFor = max(0, e.pinnedUntil-now)
 	}

@@ -131,7 +131,8 @@ func (p *Pool) makeRoom(e *entry, open []*instance, need int) []*instance {
 	if len(open) >= comfortable || len(open) >= need && p.canGrow() {
 		return open
 	}
-	usable, capacity := 0, int64(0)
+	usable := 0
+	capacity := int64(0)
 	for in := range p.instances {
 		if in.usable() {
 			usable++

@@ -76,7 +76,8 @@ func (p *Pool) urgency(e *entry) uint8 {
 
 // repairAfter puts a stripe in line if it lacks anything.
 func (p *Pool) repairAfter(e *entry, delay time.Duration) {
-	r, b := &e.repair, &p.backlog
+	r := &e.repair
+	b := &p.backlog
 	if len(e.copies) > p.cfg.columns(e.stripe) {
 		p.trim(e)
 	}
@@ -99,7 +100,8 @@ func (p *Pool) repairAfter(e *entry, delay time.Duration) {
 	}
 	if p.now < r.retry.until && !r.queued {
 		if !r.deferred {
-			r.deferred, b.deferred = true, append(b.deferred, e)
+			r.deferred = true
+			b.deferred = append(b.deferred, e)
 		}
 		return
 	}
@@ -142,7 +144,8 @@ func (p *Pool) recover() {
 			if current && !p.rebuild(e) {
 				return
 			}
-			b.lines[u][0], b.lines[u] = nil, b.lines[u][1:]
+			b.lines[u][0] = nil
+			b.lines[u] = b.lines[u][1:]
 			if current {
 				// Whatever it still lacks cannot be had now.
 				e.repair.queued = false
@@ -170,7 +173,8 @@ func (p *Pool) rebuild(e *entry) bool {
 		return true
 	}
 	columns = columns[:min(len(columns), len(open))]
-	readable, requests := e.stored() >= int(e.stripe.Data), fillRequests(e, columns)
+	readable := e.stored() >= int(e.stripe.Data)
+	requests := fillRequests(e, columns)
 	yielding := p.now < p.backlog.yieldUntil
 	switch {
 	case yielding && e.onHealthyInstances() < int(e.stripe.Data):
@@ -252,7 +256,8 @@ func (p *Pool) fill(e *entry, columns []uint8, open []*instance) bool {
 
 func (p *Pool) filled(a Action, r Result) {
 	p.backlog.fills--
-	in, e := p.lookup(a.Instance), p.stripes[a.Chunk.Stripe.ID]
+	in := p.lookup(a.Instance)
+	e := p.stripes[a.Chunk.Stripe.ID]
 	if r.Outcome == Throttled {
 		p.counters.Throttled++
 		p.budget.slowDown(p.now)

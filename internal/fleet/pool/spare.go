@@ -44,7 +44,8 @@ func (p *Pool) shedSpares() {
 	s := &p.spares
 	for float64(s.bytes) > spareShare*float64(p.cfg.Capacity)*float64(p.cfg.Slots) {
 		e := s.entries[0]
-		s.entries[0], s.entries = nil, s.entries[1:]
+		s.entries[0] = nil
+		s.entries = s.entries[1:]
 		s.bytes -= int64(e.spare) * e.size
 		e.spare = 0
 		p.dropCopies(e, func(c chunkCopy) bool { return p.isSpare(e, c.column) })

@@ -126,7 +126,10 @@ func (p *Pool) slide() {
 	}
 }
 
-func (p *Pool) seal(in *instance) { in.young, in.reviewAt = false, p.now+p.cfg.Window }
+func (p *Pool) seal(in *instance) {
+	in.young = false
+	in.reviewAt = p.now + p.cfg.Window
+}
 
 // review decides about an instance that has been old for a whole window.
 func (p *Pool) review(in *instance, canGo bool) {

@@ -88,7 +88,8 @@ func ReadFrame(r io.Reader, maxMeta int) (Header, []byte, error) {
 	}
 	d := decoder{b: b}
 	h := Header{Kind: Kind(d.u8()), Status: Status(d.u8()), Call: d.u32(), Generation: d.generation()}
-	h.Meta, h.Body = int(d.u32()), int(d.u32())
+	h.Meta = int(d.u32())
+	h.Body = int(d.u32())
 	if h.Kind < KindHello || h.Kind > KindReply || h.Meta > maxMeta || h.Body > MaxBody {
 		return Header{}, nil, ErrMalformed
 	}

@@ -147,7 +147,8 @@ func (c *Catalog) Receipts(ctx context.Context, ids []CommandID) (map[CommandID]
 		if value == nil {
 			continue
 		}
-		if results[ids[i]], err = decode(value, codeResult); err != nil {
+		results[ids[i]], err = decode(value, codeResult)
+		if err != nil {
 			return nil, err
 		}
 	}

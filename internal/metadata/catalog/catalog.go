@@ -111,7 +111,8 @@ const (
 // then a caller waits, briefly, for a new measurement.
 func (c *Catalog) Full(ctx context.Context) bool {
 	c.mu.Lock()
-	full, due := c.full, time.Since(c.measured) >= measureEvery
+	full := c.full
+	due := time.Since(c.measured) >= measureEvery
 	if due {
 		c.measured = time.Now()
 	}
@@ -164,7 +165,8 @@ func (c *Catalog) Load(ctx context.Context, at Head, records []Pair) error {
 		return err
 	}
 	for len(records) > 0 {
-		n, size := 0, 0
+		n := 0
+		size := 0
 		for ; n < len(records) && n < flushWrites && size < flushBytes; n++ {
 			size += len(records[n].Key) + len(records[n].Value)
 		}

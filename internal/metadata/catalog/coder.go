@@ -67,7 +67,10 @@ func (c *coder) otherFormat(other byte, flag *bool) {
 	}
 }
 
-func (c *coder) fail() { c.buf, c.failed = nil, true }
+func (c *coder) fail() {
+	c.buf = nil
+	c.failed = true
+}
 
 func (c *coder) take(n uint64) []byte {
 	if n > uint64(len(c.buf)) {
@@ -266,7 +269,8 @@ func optional[T any](c *coder, p **T, code func(*coder, *T)) {
 // upload are mostly alike.
 func column[T any](c *coder, items []T, get func(i int, item *T) uint64, put func(i int, item *T, v uint64)) {
 	for i := 0; i < len(items) && !c.failed; {
-		v, repeats := get(i, &items[i]), 0
+		v := get(i, &items[i])
+		repeats := 0
 		for !c.reading && i+repeats+1 < len(items) && get(i+repeats+1, &items[i+repeats+1]) == v {
 			repeats++
 		}

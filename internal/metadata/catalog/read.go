@@ -63,7 +63,8 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 // the call. Every read tells one, so a busy gateway need not ask.
 func (c *Catalog) RecentEntry(ctx context.Context, age time.Duration) (uint64, error) {
 	c.mu.Lock()
-	seen, fresh := c.seen, time.Since(c.seenAt) < age
+	seen := c.seen
+	fresh := time.Since(c.seenAt) < age
 	c.mu.Unlock()
 	if fresh {
 		return seen, nil
@@ -81,7 +82,8 @@ func (c *Catalog) readIn(ctx context.Context, ref object.BucketRef, keys ...stri
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.bucket, err = parseBucket(values[len(keys)]); err == nil {
+	s.bucket, err = parseBucket(values[len(keys)])
+	if err == nil {
 		err = checkBucket(&s.bucket, ref)
 	}
 	return s, values, err

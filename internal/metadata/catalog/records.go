@@ -157,7 +157,8 @@ func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]ob
 	case c.reading:
 		*p = make([]object.Part, len(blobs))
 		for i, b := range blobs {
-			(*p)[i].Number, (*p)[i].Size = i+1, b.Size
+			(*p)[i].Number = i + 1
+			(*p)[i].Size = b.Size
 		}
 	}
 	summed := slices.ContainsFunc(*p, func(part object.Part) bool { return part.Checksum.Value != "" })

@@ -251,7 +251,8 @@ func (r *Salvager) recount(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	head, versions := s.Head, map[stripe.ContentID]int{}
+	head := s.Head
+	versions := map[stripe.ContentID]int{}
 	head.Objects = 0
 	head.Bytes = 0
 	err = visitAll(ctx, s, versionKeys, skimVersion, func(v object.Version) error {

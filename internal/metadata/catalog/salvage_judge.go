@@ -23,7 +23,8 @@ type rejudged struct {
 }
 
 func (o rejudged) apply(s *state) error {
-	r, op := o.salvager, current(o.Op)
+	r := o.salvager
+	op := current(o.Op)
 	var err error
 	if r.lost == 0 {
 		err = s.perform(o.command)
@@ -36,7 +37,9 @@ func (o rejudged) apply(s *state) error {
 }
 
 func (o rejudged) applyAfterLoss(s *state) error {
-	r, op, entry := o.salvager, current(o.Op), s.head.Number+1
+	r := o.salvager
+	op := current(o.Op)
+	entry := s.head.Number + 1
 	_, s.undated = o.Op.(interface{ dated() Op })
 	defer func() { s.undated = false }()
 	bucket, _ := target(op)
@@ -176,7 +179,8 @@ func (r *Salvager) dropLeftovers(s *state, bucket string) {
 			continue
 		}
 		u := parse(s, p, codeUpload)
-		drop, earlier := DropUpload{Bucket: bucket, Key: u.Key, ID: u.ID}, len(s.released)
+		drop := DropUpload{Bucket: bucket, Key: u.Key, ID: u.ID}
+		earlier := len(s.released)
 		s.check(drop.apply(s))
 		r.noteDropped(drop, s.released[earlier:])
 	}

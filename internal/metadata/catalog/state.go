@@ -114,7 +114,8 @@ func (s *state) prescan(ranges []Range) error {
 		_, known := s.ranges[r]
 		return known
 	})
-	pairs, more := make([][]Pair, len(ranges)), make([]bool, len(ranges))
+	pairs := make([][]Pair, len(ranges))
+	more := make([]bool, len(ranges))
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(parallelScans)
 	for i, r := range ranges {
@@ -295,7 +296,8 @@ func (s *state) replace(bucket, key string, old, next *object.Version) {
 // share changes the count of a content's versions beyond the first, and returns it.
 func (s *state) share(content stripe.ContentID, change int) int {
 	key := shareKey(content)
-	n, counted := change, load(s, key, number[int])
+	n := change
+	counted := load(s, key, number[int])
 	if counted != nil {
 		n += *counted
 	}

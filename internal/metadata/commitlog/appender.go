@@ -159,7 +159,8 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 	a.marker.note(p.head.Position) // an earlier appender may have died before it wrote its mark
 	if surprised {
 		p.depth = 1 // until it wins a number: entries sent after a lost one are void
-		if p.head, err = a.catchUp(ctx, p.head); err != nil {
+		p.head, err = a.catchUp(ctx, p.head)
+		if err != nil {
 			return err
 		}
 	}
@@ -169,9 +170,11 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 	for {
 		mayLaunch := len(p.flights) == 0 || len(p.flights) < p.depth && time.Since(launched) >= gap
 		if mayLaunch && a.anyDue() {
-			if requests := a.take(maxBatch, maxBatchBytes); len(requests) > 0 {
+			requests := a.take(maxBatch, maxBatchBytes)
+			if len(requests) > 0 {
 				a.launch(ctx, p, requests)
-				launched, gapEnds = time.Now(), time.After(gap)
+				launched = time.Now()
+				gapEnds = time.After(gap)
 			}
 		}
 		if len(p.flights) == 0 {
@@ -238,7 +241,8 @@ type landing struct {
 
 // land applies flights and answers their callers, while the streak goes on launching.
 func (a *appender) land(ctx context.Context, from catalog.Head, flights []*flight) <-chan landing {
-	entries, done := make([]catalog.Entry, len(flights)), make(chan landing, 1)
+	entries := make([]catalog.Entry, len(flights))
+	done := make(chan landing, 1)
 	for i, f := range flights {
 		entries[i] = f.entry
 	}

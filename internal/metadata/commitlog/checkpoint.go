@@ -51,7 +51,8 @@ func (m manifest) checksum() uint32 {
 }
 
 func parseManifest(data []byte) (m manifest, err error) {
-	switch err = json.Unmarshal(data, &m); {
+	err = json.Unmarshal(data, &m)
+	switch {
 	case err != nil:
 	case m.Format != checkpointFormat:
 		err = fmt.Errorf("checkpoint has format %d, and this version of Mayfly reads format %d", m.Format, checkpointFormat)
@@ -116,7 +117,8 @@ func (m *manifest) writeParts(ctx context.Context, bucket backing.Bucket, record
 	uploads.SetLimit(parallelParts)
 	var part []byte
 	upload := func() {
-		key, plain := m.partKey(m.Parts), part
+		key := m.partKey(m.Parts)
+		plain := part
 		m.Parts++
 		part = nil
 		uploads.Go(func() error {

@@ -21,7 +21,8 @@ func numbered(prefix string, number uint64) string { return fmt.Sprintf("%s%020d
 // createEntry returns nil if the bucket holds data as the entry of that number. Every
 // try sends the same bytes, so it does not matter which of them lands, or when.
 func createEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, hedge *hedgeDelay) error {
-	began, delay := time.Now(), hedge.get()
+	began := time.Now()
+	delay := hedge.get()
 	won, err := insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryCreateEntry(ctx, bucket, number, data) })
 	hedge.learn(time.Since(began) > delay)
 	if err == nil && !won {
@@ -42,7 +43,8 @@ func tryCreateEntry(ctx context.Context, bucket backing.Bucket, number uint64, d
 
 // fetch returns up to count consecutive entries, stopping at the first that is missing.
 func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) ([]catalog.Entry, error) {
-	entries, errs := make([]*catalog.Entry, count), make([]error, count)
+	entries := make([]*catalog.Entry, count)
+	errs := make([]error, count)
 	var requests sync.WaitGroup
 	for i := range count {
 		requests.Go(func() { entries[i], errs[i] = fetchOne(ctx, bucket, first+uint64(i)) })

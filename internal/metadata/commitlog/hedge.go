@@ -68,7 +68,8 @@ func insist[T any](ctx context.Context, delay time.Duration, request func(contex
 	defer cancel()
 	outcomes := make(chan outcome)
 	var last outcome
-	for try, pause := 1, retryPause; ctx.Err() == nil; try++ {
+	pause := retryPause
+	for try := 1; ctx.Err() == nil; try++ {
 		go func() {
 			value, err := request(ctx)
 			select {

@@ -134,7 +134,8 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, ops []cata
 	for i, op := range ops {
 		commands[i] = catalog.Command{ID: catalog.CommandID{Seen: seen}, Op: op, Fence: fence}
 		rand.Read(commands[i].ID.Nonce[:])
-		if commands[i], err = commands[i].AsLogged(); err != nil {
+		commands[i], err = commands[i].AsLogged()
+		if err != nil {
 			return nil, err
 		}
 		if catalog.Grows(op) && l.cfg.Catalog.Full(ctx) {

@@ -43,7 +43,8 @@ type queue struct {
 // submit queues commands and waits for all their results.
 func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catalog.Result, error) {
 	linger := lingerOf(commands)
-	requests, due := make([]request, len(commands)), time.Now().Add(linger)
+	requests := make([]request, len(commands))
+	due := time.Now().Add(linger)
 	for i, c := range commands {
 		requests[i] = request{Command: c, size: c.Size(), due: due, caller: ctx, result: make(chan catalog.Result, 1)}
 	}
@@ -91,7 +92,8 @@ func (q *queue) add(requests []request) bool {
 	if len(q.requests) >= maxQueued || q.size >= maxQueuedBytes {
 		return false
 	}
-	q.requests, q.size = append(q.requests, requests...), q.size+sizeOf(requests)
+	q.requests = append(q.requests, requests...)
+	q.size += sizeOf(requests)
 	return true
 }
 

@@ -194,11 +194,13 @@ func unbrokenRuns(entries []catalog.Entry) (runs [][]catalog.Entry) {
 // its hash is known. A mark is such a point. Without one, the run's longest chain is taken. That is
 // sure to be right if it is longer than the most entries that an appender sends after losing a number.
 func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mark) error {
-	head, last := s.salvager.Head(), run[len(run)-1]
+	head := s.salvager.Head()
+	last := run[len(run)-1]
 	if len(s.Lost) == 0 && known.contradicts(head.Position, run) != nil {
 		s.Lost = append(s.Lost, fmt.Sprintf("an entry up to %s, in whose place there is another", numbered(logPrefix, known.number)))
 	}
-	anchor, guessed := mark{}, false
+	anchor := mark{}
+	guessed := false
 	switch {
 	case s.number <= known.number && known.number <= last.Number:
 		anchor = known
@@ -258,7 +260,8 @@ func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, damaged := make([]*catalog.Entry, len(numbers)), make([]bool, len(numbers))
+	found := make([]*catalog.Entry, len(numbers))
+	damaged := make([]bool, len(numbers))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxReplayBatch)
 	for i, number := range numbers {
@@ -298,7 +301,8 @@ func (s *Salvaged) noteLostUpTo(number uint64) {
 
 // stillStored leaves out the blobs that were collected before the catalog was lost, as most were.
 func stillStored(ctx context.Context, bucket backing.Bucket, dropped []catalog.Dropped) ([]Discard, error) {
-	all, stored := make([]Discard, len(dropped)), make([]bool, len(dropped))
+	all := make([]Discard, len(dropped))
+	stored := make([]bool, len(dropped))
 	looks, ctx := errgroup.WithContext(ctx)
 	looks.SetLimit(maxReplayBatch)
 	for i, d := range dropped {

@@ -72,7 +72,8 @@ func (l *Log) checkpointIfDue(ctx context.Context) (catalog.Position, error) {
 }
 
 func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot) error {
-	at, start := snapshot.Head.Position, time.Now()
+	at := snapshot.Head.Position
+	start := time.Now()
 	if err := WriteCheckpoint(ctx, l.cfg.Bucket, at, snapshot.Records); err != nil {
 		return err
 	}

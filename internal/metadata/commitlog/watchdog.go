@@ -44,7 +44,8 @@ func (w *Watchdog) Err() error {
 // Run watches until ctx ends.
 func (w *Watchdog) Run(ctx context.Context) error {
 	for sleep.For(ctx, watchEvery) {
-		suspected, wasStuck := w.suspected.Swap(false), w.Err() != nil
+		suspected := w.suspected.Swap(false)
+		wasStuck := w.Err() != nil
 		noted, _ := w.log.cfg.Catalog.StallNoted(ctx) // a catalog that does not answer has nothing to tell
 		if !suspected && !wasStuck && !noted {
 			continue

@@ -152,6 +152,9 @@ func (d *decider) endured(t trouble, elapsed time.Duration) bool {
 	return d.lasted >= t.timeout
 }
 
-func (d *decider) relax() { d.trouble, d.lasted = trouble{}, 0 }
+func (d *decider) relax() {
+	d.trouble = trouble{}
+	d.lasted = 0
+}
 
 func quorum(size int) int { return size/2 + 1 }

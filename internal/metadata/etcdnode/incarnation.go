@@ -46,7 +46,9 @@ type incarnation struct {
 }
 
 func (l *incarnation) start(ctx context.Context, m *Member) {
-	l.member, l.logger, l.tag = m, m.cfg.Logger.With("epoch", l.epoch), rand.Text()
+	l.member = m
+	l.logger = m.cfg.Logger.With("epoch", l.epoch)
+	l.tag = rand.Text()
 	ctx, l.cancel = context.WithCancel(ctx)
 	l.done = make(chan struct{})
 	go func() {
@@ -152,7 +154,8 @@ func (l *incarnation) credentials(ctx context.Context) (id credentials, err erro
 		return id, err
 	}
 	l.logger.Info("founding a new epoch", "founders", len(l.record.Founders))
-	id.founder, id.token = true, "mayfly-"+strconv.FormatUint(l.epoch, 10)
+	id.founder = true
+	id.token = "mayfly-" + strconv.FormatUint(l.epoch, 10)
 	for name, boot := range l.record.Founders {
 		id.peers[name] = types.URLs{m.peerURL(name, boot)}
 	}
@@ -201,7 +204,8 @@ func (l *incarnation) enrol(ctx context.Context) (types.URLsMap, error) {
 		if other.ID == added.Member.ID {
 			name = cfg.Name
 		}
-		if peers[name], err = types.NewURLs(other.PeerURLs); err != nil {
+		peers[name], err = types.NewURLs(other.PeerURLs)
+		if err != nil {
 			return nil, err
 		}
 	}

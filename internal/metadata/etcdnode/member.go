@@ -249,7 +249,8 @@ func (m *Member) begin(ctx context.Context, l *incarnation) {
 }
 
 func (m *Member) retire() {
-	if l := m.incarnation.Swap(nil); l != nil {
+	l := m.incarnation.Swap(nil)
+	if l != nil {
 		l.stop()
 	}
 }

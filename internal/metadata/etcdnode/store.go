@@ -78,7 +78,8 @@ func sortOut(self Status, others []Status, size int) (fellows []Status, rightful
 			continue
 		}
 		allies := slices.DeleteFunc(slices.Clone(others), func(o Status) bool { return !sameStore(s.Store, o.Store) })
-		served, selfServed := s.Highest > 0, self.Highest > 0
+		served := s.Highest > 0
+		selfServed := self.Highest > 0
 		if served && !selfServed || served == selfServed && len(allies) >= quorum(size) {
 			rightful = &others[i]
 		}

@@ -43,7 +43,10 @@ type Amount struct {
 	Bytes    int64 `json:"bytes"`
 }
 
-func (a *Amount) add(b Amount) { a.Segments, a.Bytes = a.Segments+b.Segments, a.Bytes+b.Bytes }
+func (a *Amount) add(b Amount) {
+	a.Segments += b.Segments
+	a.Bytes += b.Bytes
+}
 
 // Leak is a blob that is in the bucket only.
 type Leak struct {

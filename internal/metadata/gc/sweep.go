@@ -114,8 +114,11 @@ func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
 		return nil, 0, err
 	}
 
-	scanned, listed := time.Now(), 0
-	found, segments, enough := suspects{}, 0, errors.New("enough for one sweep")
+	scanned := time.Now()
+	listed := 0
+	found := suspects{}
+	segments := 0
+	enough := errors.New("enough for one sweep")
 	err = walkSegments(ctx, c.cfg.Bucket, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
 		listed++
 		if e.Modified.After(cutoff) || named.mayHave(a) {

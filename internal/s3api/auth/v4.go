@@ -47,10 +47,12 @@ func (v *Verifier) headerV4(r Request, authorization string, now time.Time) (Ide
 		return Identity{}, s3err.MalformedAuth.MissingComponents()
 	}
 	var err error
-	if c.accessKey, c.day, err = v.parseCredential(fields["Credential"], s3err.MalformedAuth); err != nil {
+	c.accessKey, c.day, err = v.parseCredential(fields["Credential"], s3err.MalformedAuth)
+	if err != nil {
 		return Identity{}, err
 	}
-	if c.at, err = signedAt(r.Header, now); err != nil {
+	c.at, err = signedAt(r.Header, now)
+	if err != nil {
 		return Identity{}, err
 	}
 	if c.at.Format(dayLayout) != c.day {
@@ -99,10 +101,12 @@ func (v *Verifier) parsePresigned(q url.Values) (c v4Fields, lifetime int, err e
 		return c, 0, bad.UnsupportedAlgorithm()
 	}
 	c = v4Fields{headers: q.Get("X-Amz-SignedHeaders"), signature: q.Get("X-Amz-Signature")}
-	if c.accessKey, c.day, err = v.parseCredential(q.Get("X-Amz-Credential"), bad); err != nil {
+	c.accessKey, c.day, err = v.parseCredential(q.Get("X-Amz-Credential"), bad)
+	if err != nil {
 		return c, 0, err
 	}
-	if c.at, err = time.Parse(stampLayout, q.Get("X-Amz-Date")); err != nil {
+	c.at, err = time.Parse(stampLayout, q.Get("X-Amz-Date"))
+	if err != nil {
 		return c, 0, bad.InvalidXAmzDateFormat()
 	}
 	lifetime, err = strconv.Atoi(q.Get("X-Amz-Expires"))

@@ -95,7 +95,8 @@ func ChecksumHeader(h http.Header) (algorithm Algorithm, value string, err error
 		if algorithm != "" {
 			return "", "", s3err.GetAPIError(s3err.ErrMultipleChecksumHeaders)
 		}
-		if algorithm, err = ParseAlgorithm(suffix); err != nil || algorithm == "" {
+		algorithm, err = ParseAlgorithm(suffix)
+		if err != nil || algorithm == "" {
 			return "", "", s3err.GetAPIError(s3err.ErrInvalidChecksumHeader)
 		}
 		value = h.Get(name)

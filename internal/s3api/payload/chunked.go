@@ -80,7 +80,9 @@ func (c *chunkReader) nextChunk() error {
 		return s3err.GetInvalidChunkSizeErr(c.chunks, c.size)
 	}
 	c.chunks++
-	c.size, c.left, c.signature = int64(size), int64(size), strings.TrimPrefix(extension, "chunk-signature=")
+	c.size = int64(size)
+	c.left = int64(size)
+	c.signature = strings.TrimPrefix(extension, "chunk-signature=")
 	if size > 0 {
 		return nil
 	}

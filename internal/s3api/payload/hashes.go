@@ -32,7 +32,8 @@ type block struct {
 
 // release ends one hash's use of the block.
 func (b *block) release() {
-	if b.users.Add(-1) == 0 {
+	left := b.users.Add(-1)
+	if left == 0 {
 		<-b.room
 		blockPool.Put(b)
 	}
@@ -65,7 +66,8 @@ func (h *hashes) add(one hash.Hash) hash.Hash {
 func (h *hashes) write(p []byte) {
 	for len(p) > 0 {
 		if h.current == nil {
-			h.current, h.filled = blockPool.Get().(*block), 0
+			h.current = blockPool.Get().(*block)
+			h.filled = 0
 		}
 		n := copy(h.current.bytes[h.filled:], p)
 		h.filled += n

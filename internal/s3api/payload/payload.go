@@ -91,7 +91,8 @@ func (b *Body) Verify() (Digest, error) {
 		return Digest{}, err
 	}
 	b.hashes.finish()
-	p, md5Sum := b.promise, b.md5.Sum(nil)
+	p := b.promise
+	md5Sum := b.md5.Sum(nil)
 	if b.sha256 != nil {
 		if sum := b.sha256.Sum(nil); !bytes.Equal(sum, p.sha256) {
 			return Digest{}, s3err.GetContentSHA256MismatchErr(hex.EncodeToString(p.sha256), hex.EncodeToString(sum))

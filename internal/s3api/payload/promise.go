@@ -41,7 +41,8 @@ func Parse(r *http.Request, contentSHA256 string, signatures Signatures) (p Prom
 		return p, s3err.GetInvalidArgumentErr(s3err.InvalidArgSHA256Payload, contentSHA256)
 	}
 	if values, ok := r.Header["Content-Md5"]; ok {
-		if p.md5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(p.md5) != md5.Size {
+		p.md5, err = base64.StdEncoding.DecodeString(values[0])
+		if err != nil || len(p.md5) != md5.Size {
 			return p, s3err.GetInvalidDigestErr(values[0])
 		}
 	}
@@ -59,7 +60,8 @@ func (p *Promise) parseFraming(h http.Header, contentSHA256 string, signatures S
 			return s3err.GetAPIError(s3err.ErrUnsupportedAnonymousSignedStreaming)
 		}
 	default:
-		if p.sha256, err = hex.DecodeString(contentSHA256); err != nil || len(p.sha256) != sha256.Size {
+		p.sha256, err = hex.DecodeString(contentSHA256)
+		if err != nil || len(p.sha256) != sha256.Size {
 			return s3err.GetInvalidArgumentErr(s3err.InvalidArgSHA256Payload, contentSHA256)
 		}
 		return nil
@@ -74,7 +76,8 @@ func (p *Promise) parseFraming(h http.Header, contentSHA256 string, signatures S
 }
 
 func (p *Promise) parseChecksum(h http.Header) (err error) {
-	if p.Algorithm, p.checksum, err = ChecksumHeader(h); err != nil {
+	p.Algorithm, p.checksum, err = ChecksumHeader(h)
+	if err != nil {
 		return err
 	}
 	if p.Algorithm != "" && !p.Algorithm.wellFormed(p.checksum) {

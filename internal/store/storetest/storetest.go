@@ -106,7 +106,8 @@ func (t Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int6
 	parts := make([][]byte, len(blobs))
 	for i, blob := range blobs {
 		var err error
-		if parts[i], err = t.Bucket.Get(ctx, blob.SegmentKeys()[0]); err != nil {
+		parts[i], err = t.Bucket.Get(ctx, blob.SegmentKeys()[0])
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 		}
 	}

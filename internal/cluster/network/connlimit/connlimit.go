@@ -50,7 +50,8 @@ func Dismiss(r *http.Request) { r.Context().Value(connKey{}).(*conn).offerRoom()
 // Serve is server.Serve with at most limit connections. It sets the server's ConnState, and wraps
 // its Handler and any ConnContext, which is still given inner's connections.
 func Serve(server *http.Server, inner net.Listener, limit int) error {
-	handler, connContext := server.Handler, server.ConnContext
+	handler := server.Handler
+	connContext := server.ConnContext
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		if connContext != nil {
 			ctx = connContext(ctx, c.(*conn).Conn)

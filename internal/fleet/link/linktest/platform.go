@@ -156,7 +156,8 @@ func (p *Platform) start(slot wire.Slot) {
 	c := &Copy{}
 	c.ctx, c.kill = context.WithCancel(p.t.Context())
 	var err error
-	if c.instance, err = function.New(p.capacity, c.dial); err != nil {
+	c.instance, err = function.New(p.capacity, c.dial)
+	if err != nil {
 		panic(err)
 	}
 	p.copies[slot] = append(p.copies[slot], c)

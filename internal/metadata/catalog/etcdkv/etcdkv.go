@@ -93,7 +93,8 @@ func (kv *KV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelGets)
 	for done := 0; done < len(keys); {
-		some, into := keys[done:done+fitting(keys[done:])], values[done:]
+		some := keys[done : done+fitting(keys[done:])]
+		into := values[done:]
 		group.Go(func() error {
 			_, err := kv.get(ctx, some, into)
 			return err

@@ -69,7 +69,8 @@ func (s *sharer) join(keys []string) *trip {
 	t := s.waiting[len(s.waiting)-1]
 	for _, key := range keys {
 		if _, known := t.index[key]; !known {
-			t.index[key], t.keys = len(t.keys), append(t.keys, key)
+			t.index[key] = len(t.keys)
+			t.keys = append(t.keys, key)
 		}
 	}
 	if s.inFlight < sharedInFlight || s.inFlight < mostInFlight && time.Since(s.lastLeft) >= extraEvery {

@@ -85,7 +85,8 @@ func (w *Watch) Lead(ctx context.Context, council Council) {
 func (w *Watch) InDoubt() bool { return w.inDoubt.Load() }
 
 func (w *Watch) settle(ctx context.Context, council Council) {
-	began, writes := time.Now(), w.writes.Load()
+	began := time.Now()
+	writes := w.writes.Load()
 	voters := council.Voters()
 	if len(voters) == 0 {
 		return
