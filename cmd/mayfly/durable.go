@@ -12,7 +12,7 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
-// reachTimeout bounds the first answers of the catalog and the bucket.
+// reachTimeout bounds the first answers of the catalog and the bucket. It is a round number that was not measured.
 const reachTimeout = 15 * time.Second
 
 // durableFlags reach the catalog and the bucket without a gateway.

@@ -6,6 +6,7 @@ import (
 	"time"
 )
 
+// progressLogInterval is a round number that was not measured.
 const progressLogInterval = 5 * time.Second
 
 // progressLine reports on long work, on standard error: in place on a

@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/admin/residency"
 )
 
+// statusTimeout is a round number that was not measured.
 const statusTimeout = 10 * time.Second
 
 // Client is embedded in the flags of the operator's commands.

@@ -32,6 +32,7 @@ import (
 	"mayfly/internal/cluster/network"
 )
 
+// These are round numbers that were not measured.
 const (
 	user             = "admin"
 	maxRequest       = 16 << 10

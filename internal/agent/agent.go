@@ -40,6 +40,8 @@ import (
 // ReadyPath answers 200 to anyone while some gateway is ready, and otherwise 503.
 const ReadyPath = "/_mayfly/ready"
 
+// See journal/strangers.md for maxHeaderBytes. See journal/agent.md for mostRenewals. headerLimit, idleLimit, drainLimit
+// and readBurst are round numbers that were not measured.
 const (
 	headerLimit = 30 * time.Second
 	idleLimit   = 2 * time.Minute // longer than SDKs keep an idle connection, so that they close first

@@ -13,6 +13,7 @@ import (
 )
 
 // quietLimit is how long a gateway may send nothing before its health is looked at.
+// It is a round number that was not measured.
 const quietLimit = 100 * time.Millisecond
 
 // block is a run of a download's bytes that comes from one gateway.

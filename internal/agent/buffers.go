@@ -8,6 +8,7 @@ import (
 	"mayfly/internal/agent/protocol"
 )
 
+// These are round numbers that were not measured.
 const (
 	smallBuffer = 16 << 10
 	largeBuffer = 256 << 10

@@ -12,12 +12,12 @@ import (
 )
 
 // stallLimit is how long a client may send or take nothing at all. A stalled client
-// costs others nothing, so this is generous.
+// costs others nothing, so this is generous. It is a round number that was not measured.
 const stallLimit = 5 * time.Minute
 
 // mostUnsent is what a client's socket takes beyond what the client has room for. The
 // default of 4 MB would be fetched in vain for each client that hangs up early, and
-// held in the kernel for each that is slow.
+// held in the kernel for each that is slow. It is a round number that was not measured.
 const mostUnsent = 512 << 10
 
 // clientListener hands out connections that drop a client who stops reading.

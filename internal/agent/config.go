@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/cluster/network"
 )
 
+// leastMemory is a round number that was not measured.
 const leastMemory = 128 << 20
 
 // Config is the flags of `mayfly agent`.

@@ -15,7 +15,7 @@ import (
 )
 
 // probeLimit ends a probe, so that the next one tries a new connection. The gateway
-// has counted as silent since the first tick that the probe outlasted.
+// has counted as silent since the first tick that the probe outlasted. It is a round number that was not measured.
 const probeLimit = 2 * time.Second
 
 // monitor does the I/O for a route.Table: it probes the gateways, and publishes the view.
@@ -67,6 +67,7 @@ func (m *monitor) run(ctx context.Context) {
 }
 
 func (m *monitor) askSeed(ctx context.Context, seed string, ticks int) {
+	// ticksPerComplaint is a round number that was not measured.
 	const ticksPerComplaint = 20
 	address := resolve(ctx, seed)
 	limited, cancel := context.WithTimeout(ctx, probeLimit)

@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/cluster/network/connlimit"
 )
 
+// discardLimit is a round number that was not measured.
 const (
 	// discardLimit is how long the rest of a refused body is read.
 	discardLimit = 30 * time.Second

@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/base/turns"
 )
 
+// See journal/slow-clients.md for openingPerCore. maxRangeWait is a round number that was not measured.
 const (
 	// openingPerCore ranged GETs, of 40 ms each, are about as many as a core can serve.
 	openingPerCore = 32

@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
+// See journal/bucket-client.md for retryPeriod. firstBackoff and maxBackoff are round numbers that were not measured.
 const (
 	// With the default stall limit this allows two stalled attempts, so that
 	// an unreachable bucket is reported within 10 s.

@@ -5,10 +5,12 @@ import (
 	"time"
 )
 
+// See journal/bucket-client.md for slowUploadLimit. See journal/soak.md for unluckiest. largeUpload is a round number
+// that was not measured.
 const (
 	// largeUpload is a body that a slow bucket may need longer than the stall limit for.
 	largeUpload = 256 << 10
-	// maxExcuse, in stall limits, ends even an upload that seems only slow.
+	// slowUploadLimit, in stall limits, ends even an upload that seems only slow.
 	slowUploadLimit = 7
 	// unluckiest is how many times slower than another an upload may be, byte for byte.
 	unluckiest = 4

@@ -12,6 +12,8 @@ import (
 	"time"
 )
 
+// See journal/bucket-client.md for defaultStall. idleConnections and idleLifetime are round numbers that were not
+// measured.
 const (
 	defaultStall    = 4 * time.Second
 	idleConnections = 4096

@@ -35,7 +35,7 @@ import (
 )
 
 // EarlyLife is how long pieces are held for a range that has not been asked for. It keeps
-// the promise that a gateway with no cache holds them for 2 s at most.
+// the promise that a gateway with no cache holds them for 2 s at most. See journal/misses.md.
 const EarlyLife = 1800 * time.Millisecond
 
 // downloadTracker is a downloads.Tracker for concurrent use.

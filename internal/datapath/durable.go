@@ -13,6 +13,7 @@ import (
 )
 
 // parallelProbes is how many of one blob's segments are looked for at once.
+// It is a round number that was not measured.
 const parallelProbes = 4
 
 // Durable reports whether the bucket holds every segment of a blob. It need not read them,

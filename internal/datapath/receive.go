@@ -16,7 +16,7 @@ import (
 // maxSpooledWhole is the largest write that stays on the scratch disk to its end, once one of
 // its stripes has gone there. Its sender may well stop in the next stripe and never come back.
 // Uploading the earlier ones at once would then cost several times what receiving them did, and
-// a crowd of such senders would take the cores and the bucket from everybody else.
+// a crowd of such senders would take the cores and the bucket from everybody else. See journal/slow-clients.md.
 const maxSpooledWhole = admission.SocketBuffers
 
 // intake is one stripe on its way in from a client.

@@ -30,6 +30,8 @@ import (
 // A gateway with a cache offers what it has written or fetched for a while longer.
 // See journal/sharing-between-gateways.md.
 
+// See journal/sharing-between-gateways.md for promiseTimeout and silentPeerRest. promisedPieceTimeout is a round number
+// that was not measured.
 const (
 	// promiseTimeout is how long another gateway may take to say which pieces it has. It is
 	// long, because a gateway is mostly slow when it is busy, and fetching the pieces a second

@@ -14,6 +14,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/sharing-between-gateways.md for leastWidened. readAhead, firstSkim and lead are round numbers that were
+// not measured.
 const (
 	// readAhead is the most bytes that one stream fetches ahead of its client from memory.
 	readAhead = 128 << 20

@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// These are round numbers that were not measured.
 const (
 	// putTimeout bounds the copy of a stripe into memory, cold starts included.
 	putTimeout = 4 * time.Second

@@ -13,7 +13,7 @@ import (
 // touchLimit is how long a gateway may go without word from the catalog before it
 // warns agents. It is two of the roster's beats and a little more. /readyz waits
 // far longer, because a load balancer would drop every gateway during an election,
-// whereas agents only prefer those that are in touch.
+// whereas agents only prefer those that are in touch. See journal/agent.md.
 const touchLimit = 700 * time.Millisecond
 
 // agentNotice is two of an agent's ticks: time for every agent to hear of a drain. An

@@ -22,6 +22,7 @@ import (
 	"mayfly/internal/cluster/rpc"
 )
 
+// See journal/gateway-without-bucket.md for reachPeriod. reachTimeout is a round number that was not measured.
 const (
 	reachPeriod = time.Second
 	// reachTimeout leaves room for a probe's requests to be retried and hedged.

@@ -13,10 +13,11 @@ import (
 )
 
 // Each running invocation holds a connection, so a busy gateway has thousands.
+// It is a round number that was not measured.
 const idleInvokeConnections = 4096
 
 // idleInvokeLifetime is the SDK's own. It outlasts a lull, after which a crowd of
-// reads would otherwise dial a connection for each instance that it wakes.
+// reads would otherwise dial a connection for each instance that it wakes. See journal/scaling-out.md.
 const idleInvokeLifetime = 90 * time.Second
 
 // LambdaClients returns a client for each endpoint, or one for AWS itself. They

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
+// These are round numbers that were not measured.
 const (
 	askAgainAfter = 100 * time.Millisecond
 	// recheckEvery only decides how soon the gateway exits if its catalog is swapped

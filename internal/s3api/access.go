@@ -120,7 +120,7 @@ func (c *call) expected(b object.Bucket, header string) bool {
 	return want == "" || want == b.Owner
 }
 
-// maxCachedBuckets bounds the cache. When it is full it starts again.
+// maxCachedBuckets bounds the cache. When it is full it starts again. It is a round number that was not measured.
 const maxCachedBuckets = 10_000
 
 // bucketCache holds the record of each bucket as it was last seen.

@@ -20,6 +20,7 @@ import (
 const resumeOperation = "ResumeRead"
 
 // leastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes.
+// It is a round number that was not measured.
 const leastPlanned = 1 << 20
 
 // AgentConfig is what a server needs in order to serve agents.

@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/object"
 )
 
+// maxRulesBytes is a round number that was not measured.
 const (
 	maxRules      = 1000
 	maxRuleID     = 255

@@ -142,6 +142,7 @@ func (c *call) fail(err error) {
 }
 
 // maxErrorDocument bounds what a stranger can make a gateway hold for a client that does not read.
+// See journal/understood-requests.md.
 const maxErrorDocument = 16 << 10
 
 // errorDocument is an error's XML. Many errors quote the request, and escaping can make

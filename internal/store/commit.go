@@ -11,6 +11,7 @@ import (
 
 // maxOvertaken is how often a write may be overtaken before its client is told to try again.
 // A second time already takes a write of the same key that began after the first refusal.
+// It is a round number that was not measured.
 const maxOvertaken = 16
 
 type waitingKey struct{}

@@ -8,9 +8,10 @@ import (
 )
 
 // leaseTime is the least time for which Lease keeps a content. Agents renew far more often.
+// It is a round number that was not measured.
 const leaseTime = 30 * time.Second
 
-// leastBlock is the fewest bytes that are worth a request of their own.
+// leastBlock is the fewest bytes that are worth a request of their own. It is a round number that was not measured.
 const leastBlock = 4 << 20
 
 // Excerpt is a range of one version's bytes, named in a way that does not depend

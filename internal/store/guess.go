@@ -10,7 +10,7 @@ import (
 )
 
 // guessMemory is roughly the bytes that guesses take: enough for 20,000 objects of
-// 24 parts at the least.
+// 24 parts at the least. It is a round number that was not measured.
 const guessMemory = 48 << 20
 
 // Guess is what a key held when this gateway last looked it up, as for a HEAD.

@@ -50,6 +50,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// These are round numbers that were not measured.
 const (
 	// maxAnnounced is the largest part that is announced. It bounds the segments that
 	// someone may have to look for, and a commit adds little to the time of a larger part.

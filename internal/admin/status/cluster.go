@@ -23,6 +23,7 @@ const (
 	dollarsPerInvocation = 0.20 / 1e6
 )
 
+// reportTimeout is a round number that was not measured.
 const (
 	askReport     rpc.Method[struct{}, Report] = "Status"
 	reportTimeout                              = time.Second

@@ -22,6 +22,7 @@ import (
 	"mayfly/internal/s3api"
 )
 
+// These are round numbers that were not measured.
 const (
 	samplePeriod = time.Second
 	samplesKept  = 5

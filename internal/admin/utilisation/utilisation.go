@@ -8,6 +8,7 @@ package utilisation
 
 import "math"
 
+// See journal/the-bill.md for Spare.
 const (
 	// Target is the utilisation to keep gateways under. The rest is for bursts, which set the
 	// slowest reads, and for the load's growth while a new machine starts. See journal/the-peak.md.

@@ -71,6 +71,7 @@ const (
 	PlanHeader = HeaderPrefix + "Plan"
 )
 
+// SmallBody is a round number that was not measured.
 const (
 	// SmallBody is the longest body that comes without a ticket. An agent takes it
 	// whole before it answers its client, and so can simply ask again.

@@ -23,7 +23,7 @@ import (
 )
 
 // stepEvery keeps other work from starving the background. However busy the cores are, one step
-// goes on for every so much of their time.
+// goes on for every so much of their time. It is a round number that was not measured.
 const stepEvery = 2 * time.Millisecond
 
 // Background lets work go on when a core has nothing else to do. The zero value is ready, and it

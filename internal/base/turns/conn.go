@@ -6,6 +6,7 @@ import (
 )
 
 // stepBytes is how much a connection sends between one giving way and the next.
+// It is a round number that was not measured.
 const stepBytes = 512 << 10
 
 // Conn returns a connection on which long requests are background work. Short ones are not delayed.

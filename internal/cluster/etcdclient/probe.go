@@ -22,6 +22,7 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
+// These are round numbers that were not measured.
 const (
 	probeEvery = 150 * time.Millisecond
 	// probeTimeout is generous, so that a catalog that is slow as a whole is

@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+// See journal/admission-control.md for horizon, calmHeadroom and slowHeadroom. slowFor is a round number that was not
+// measured.
 const (
 	// horizon is the queue that the limit allows at the bucket. A longer one adds
 	// no throughput. A shorter one would take slow connections for a full bucket.

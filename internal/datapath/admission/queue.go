@@ -15,6 +15,7 @@ import (
 	"time"
 )
 
+// See journal/admission-control.md for widest. minBegunMemory is a round number that was not measured.
 const (
 	// widest bounds the limit unless memory is ample. What is in flight when the
 	// bucket slows down cannot be taken back, and must drain before clients give up.

@@ -27,6 +27,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/misses.md for perRound, mostRounds and mostAhead. The rest are round numbers that were not measured.
 const (
 	// horizon is how soon a range must be wanted to be worth fetching early.
 	horizon = time.Second

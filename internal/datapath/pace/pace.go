@@ -31,11 +31,11 @@ import (
 
 // countedShare is the most of a link's time that is set aside for bytes which take no turns.
 // Those are uploads, which leave a gateway more than twice over, so only a flood of uploads
-// that are never stored can sustain more. Counted in full, it would stop all turns.
+// that are never stored can sustain more. Counted in full, it would stop all turns. See journal/fourth-review.md.
 const countedShare = 0.5
 
 // mostOverdue is the most lateness that counts for a turn. Readers who are seconds behind would
-// otherwise hold up everybody else until all of them had finished.
+// otherwise hold up everybody else until all of them had finished. See journal/fourth-review.md.
 const mostOverdue = 500 * time.Millisecond
 
 // Link is one direction of a link. It is safe for concurrent use. A nil Link has no limit.

@@ -22,9 +22,10 @@ import (
 )
 
 // BlockSize is the most memory that a Buffer uses, and the unit of its checksums.
+// It is a round number that was not measured.
 const BlockSize = 64 << 10
 
-// failureTTL is how long HasRoom remembers a failure.
+// failureTTL is how long HasRoom remembers a failure. It is a round number that was not measured.
 const failureTTL = 10 * time.Second
 
 // ErrFailed means that the scratch disk is full or broken. It is never the client's fault.

@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/cluster/rpc"
 )
 
+// See journal/shard-ownership.md for suspectAfter. The rest are round numbers that were not measured.
 const (
 	// suspectAfter is how long a call may take before its gateway is pinged. A call
 	// can be slow for good reason; a ping cannot.

@@ -14,6 +14,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/busy-links.md for readSilenceLimit and writeSilenceLimit. operatorSilenceLimit and coldStartWait are round
+// numbers that were not measured.
 const (
 	// readSilenceLimit is about what the bucket would take instead.
 	readSilenceLimit = 75 * time.Millisecond

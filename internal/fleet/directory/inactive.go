@@ -19,6 +19,7 @@ import (
 // 14 idle days, reads come from the bucket until the functions are back.
 
 // keepActiveEvery gives each of 128 slots a turn every 32 hours, or ten turns in 14 days.
+// See journal/platform-as-documented.md.
 const keepActiveEvery = 15 * time.Minute
 
 func (s *shard) keepActive() {

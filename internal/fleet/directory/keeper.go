@@ -61,6 +61,7 @@ type Config struct {
 }
 
 // maxRestores bounds the stripes that recovery holds in this gateway's memory.
+// It is a round number that was not measured.
 const maxRestores = 12
 
 // Keeper is one gateway's part in running the pool. It is a fleet.Directory.

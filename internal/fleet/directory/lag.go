@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// lagHalfLife outlasts the gaps between one burst of reads and the next.
+// lagHalfLife outlasts the gaps between one burst of reads and the next. See journal/busy-links.md.
 const lagHalfLife = 10 * time.Second
 
 // lag is how long gateways that are alive have lately taken to answer a ping. On a

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// These are round numbers that were not measured.
 const (
 	// maxNotes bounds what waits for one shard, and maxBatch one call.
 	maxNotes = 16384

@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/fleet/wire"
 )
 
+// See journal/scaling-out.md for presignFor. callTimeout and rebuildTimeout are round numbers that were not measured.
 const (
 	// callTimeout and rebuildTimeout are backstops: the hub gives up sooner.
 	callTimeout    = 10 * time.Second

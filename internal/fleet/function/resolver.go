@@ -12,6 +12,7 @@ import (
 )
 
 // answerLifetime is how long a DNS answer is reused. AWS advises at most a minute for S3.
+// See journal/platform-as-documented.md.
 const answerLifetime = 30 * time.Second
 
 // resolver remembers DNS answers, which Go does not. All the instances of a subnet share

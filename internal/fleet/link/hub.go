@@ -49,6 +49,7 @@ var (
 	ErrFailed = errors.New("instance could not do it")
 )
 
+// These are round numbers that were not measured.
 const (
 	helloTimeout = 5 * time.Second
 	// maxUnproven bounds the sockets that have yet to prove themselves.

@@ -17,7 +17,7 @@ import (
 // See journal/bursts.md.
 
 // objectsRemembered is how many objects the first rule is kept for. It is more than
-// are being written to one shard at once.
+// are being written to one shard at once. It is a round number that was not measured.
 const objectsRemembered = 512
 
 // slotSet is a set of a shard's instances.

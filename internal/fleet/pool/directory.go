@@ -7,6 +7,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// These are round numbers that were not measured.
 const (
 	// refillTurn is how long one reader has to bring a stripe back before another
 	// is asked.
@@ -173,7 +174,7 @@ func (p *Pool) Report(now time.Duration, id stripe.ID, h fleet.Holder, t fleet.T
 		p.dismiss(in.id.Slot) // first, so that the slot is not adopted meanwhile
 		p.lose(in)
 	case fleet.Missing:
-		// A reader can overtake a put, and its report can arrive after the put's.
+		// A reader can overtake a put, and its report can arrive after the put's. It is a round number that was not measured.
 		const overtaking = time.Second
 		e := p.stripes[id]
 		if e == nil {

@@ -11,7 +11,7 @@ package pool
 // few slots are given up at a time, and the others serve on until it is their turn.
 
 // One slot in restingShare may be out of use in this way. At the platform's rate of 2 %
-// an hour, one in 200 is.
+// an hour, one in 200 is. See journal/platform-as-documented.md.
 const restingShare = 16
 
 // evacuate starts to empty an instance that has a duplicate, if the shard can spare its slot.

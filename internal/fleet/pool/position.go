@@ -23,6 +23,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/misses.md for headSize, headAdvantage, tailStart and tailReuse. pressureLasts is a round number that was
+// not measured.
 const (
 	headSize      = 30 << 20 // the first four parts of the AWS CLI
 	headAdvantage = 3

@@ -8,6 +8,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/recovery-source.md for fillsPerInstance and fillBytes. maxRestores is a round number that was not
+// measured.
 const (
 	// fillsPerInstance hides the bucket's latency. An instance that has fillBytes on
 	// their way gets no more, so that the work goes to those whose links are free.

@@ -7,7 +7,7 @@ import "mayfly/internal/stripe"
 // first stripes get spare parity. It is a luxury: nothing waits or is evicted for
 // it, and it is not rebuilt.
 
-// spareShare is the part of a shard's largest size that spare parity may take.
+// spareShare is the part of a shard's largest size that spare parity may take. See journal/before-the-first-byte.md.
 const spareShare = 0.05
 
 // spares are the entries that were given spare parity, oldest first.

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// parallelFunctions, settleLimit and settlePause are round numbers that were not measured.
 const (
 	longestInvocation = 900 // seconds; the platform's own limit
 	parallelFunctions = 16

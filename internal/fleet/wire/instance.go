@@ -8,7 +8,7 @@ import (
 	"fmt"
 )
 
-// SlotsPerShard is the most slots that one shard has.
+// SlotsPerShard is the most slots that one shard has. See journal/shard-ownership.md.
 const SlotsPerShard = 128
 
 // Slot is one function name: shard*SlotsPerShard + index.
@@ -62,7 +62,7 @@ func (i Instance) String() string {
 // is for the program, its sockets and chunks in transit.
 func Capacity(memory int64) int64 { return max(0, memory-30<<20-memory/32) }
 
-// BlockSize is the unit in which an instance hands out its memory.
+// BlockSize is the unit in which an instance hands out its memory. It is a round number that was not measured.
 const BlockSize = 16 << 10
 
 // Footprint is how much of an instance's capacity a chunk of a size takes.

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// receiptSweep is a round number that was not measured.
 const receiptSweep = 64 // entries between sweeps of old receipts
 
 // Applied is what Apply got done. It is valid even beside an error.

@@ -99,6 +99,7 @@ func (c *Catalog) Head(ctx context.Context) (Head, error) {
 	return parseHead(values[0])
 }
 
+// See journal/full-catalog.md for fullShare and measureEvery. measureLimit is a round number that was not measured.
 const (
 	// fullShare leaves room for deletes: until it is compacted, etcd grows with
 	// those too, and at its quota it refuses every write.

@@ -26,7 +26,7 @@ import (
 //
 // See journal/last-modified.md.
 
-// deletedSlots is part of the format.
+// deletedSlots is part of the format. See journal/last-modified.md.
 const deletedSlots = 4096
 
 // deletedKey names the slot that remembers the date of a key's last deleted version.

@@ -50,6 +50,7 @@ import (
 // fenceSpan is for how many entries a Wanted stays good, and so for how long a Began must be
 // kept. A command that comes later is refused like one that was overtaken. The busiest log takes
 // 10 s for so many, which is longer than a gateway waits for a commit. It is part of the format.
+// See journal/abandoned-writes.md.
 const fenceSpan = 1024
 
 // Fence places a client's write among the others. Began and Wanted are numbers of entries.

@@ -12,7 +12,7 @@ import (
 )
 
 // A scan costs etcd some thousands of keys beyond its limit, so those that read
-// everything take large pages.
+// everything take large pages. These are round numbers that were not measured.
 const (
 	scanPage = 2000
 	bulkPage = 40_000

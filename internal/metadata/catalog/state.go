@@ -15,6 +15,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/unappliable-entries.md for prefetchSplit. prescanPage and parallelScans are round numbers that were not
+// measured.
 const (
 	// Ranges of up to prescanPage pairs are read ahead, parallelScans at a time.
 	prescanPage   = 256

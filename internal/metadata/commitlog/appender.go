@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/log-hedge.md for gap. The rest are round numbers that were not measured.
 const (
 	// gap is the least time between two entries that are on their way together.
 	// It bounds the bill at 100 requests a second.

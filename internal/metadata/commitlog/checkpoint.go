@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
+// partSize and parallelParts are round numbers that were not measured.
 const (
 	manifestPrefix = "checkpoints/"
 	partPrefix     = "checkpoint-parts/"

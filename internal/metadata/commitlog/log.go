@@ -35,6 +35,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/metadata-and-commits.md for defaultDepth. See journal/checkpoints.md for defaultCheckpointEvery.
+// commitLimit and seenFor are round numbers that were not measured.
 const (
 	// commitLimit keeps a refusal within 10 s, and outlasts an election in the catalog.
 	commitLimit = 6 * time.Second

@@ -34,6 +34,7 @@ import (
 // that of an entry from the last moments before that gateway and the whole catalog died together.
 // See journal/lost-history.md.
 
+// These are round numbers that were not measured. See journal/lost-history.md.
 const (
 	markPrefix = "marks/"
 	// markEvery bounds the bill at four requests a second.

@@ -16,6 +16,7 @@ import (
 )
 
 // proofRounds is how often Prove tries to bring its trial catalog level with a busy one.
+// It is a round number that was not measured.
 const proofRounds = 10
 
 // Proof is the outcome of a trial rebuild.

@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/object"
 )
 
+// maxQueued, maxQueuedBytes, maxBatch and maxBatchBytes are round numbers that were not measured.
 const (
 	maxQueued      = 20_000
 	maxQueuedBytes = 64 << 20

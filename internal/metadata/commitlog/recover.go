@@ -11,6 +11,7 @@ import (
 )
 
 // Replay fetches this many entries at once, starting small for the usual short tail.
+// These are round numbers that were not measured.
 const (
 	firstReplayBatch = 16
 	maxReplayBatch   = 256

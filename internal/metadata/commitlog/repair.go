@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
+// objectsPerCheckPeriod and maxFaults are round numbers that were not measured.
 const (
 	// The leading gateway looks for lost objects this often. The log that it lists grows with
 	// the catalog, so the period grows by as much again for every objectsPerCheckPeriod.
@@ -163,6 +164,7 @@ func missingSince(ctx context.Context, bucket backing.Bucket, m manifest, last u
 }
 
 // maxSurveyed bounds a survey's memory. A checkpoint is due long before the log is that long.
+// It is a round number that was not measured.
 const maxSurveyed = 1 << 20
 
 // absent returns those of keys, which all start with prefix, that the bucket does not list.

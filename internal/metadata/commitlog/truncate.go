@@ -11,6 +11,8 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
+// See journal/checkpoints.md for deleteBatch and deletePause. checkpointPoll and entryWeight are round numbers that were
+// not measured.
 const (
 	checkpointPoll = 2 * time.Second
 	// entryWeight is what fetching an entry costs a replay, in commands.

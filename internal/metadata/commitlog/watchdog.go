@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
+// watchEvery is a round number that was not measured.
 const watchEvery = time.Second
 
 // Watchdog finds out when commits are stuck: they fail, and no entry is applied, although

@@ -20,6 +20,7 @@ import (
 	"mayfly/internal/cluster/etcdclient"
 )
 
+// These are round numbers that were not measured.
 const (
 	// changeTimeout bounds one attempt to change the membership.
 	changeTimeout = 2 * time.Second

@@ -44,6 +44,7 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
+// These are round numbers that were not measured.
 const (
 	pollEvery     = 100 * time.Millisecond
 	pollTimeout   = 700 * time.Millisecond

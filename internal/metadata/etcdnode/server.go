@@ -32,6 +32,8 @@ import (
 	"mayfly/internal/cluster/network"
 )
 
+// See journal/checkpoints.md for history. tickMillis, electionTicks, maxTxnOps, maxRequestBytes, maxCallBytes and
+// maxLearners are round numbers that were not measured.
 const (
 	// A leader is missed after 600 to 1,200 ms.
 	tickMillis    = 50

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
+// alarmCheckEvery is a round number that was not measured.
 const alarmCheckEvery = time.Second
 
 // reclaimSpace ends etcd's out-of-space alarm, which otherwise refuses every

@@ -14,7 +14,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These follow from leases and clients' patience, so the time scale leaves them alone.
+// These follow from leases and clients' timeouts, so the time scale leaves them alone.
+// See journal/garbage.md for absenceLimit. The rest are round numbers that were not measured.
 const (
 	// absenceLimit is how long a gateway that is out of the roster, and silent,
 	// holds up collection. No client waits that long for its next byte.

@@ -13,7 +13,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// maxListed bounds each list in a Report. Its counts are complete.
+// maxListed bounds each list in a Report. Its counts are complete. It is a round number that was not measured.
 const maxListed = 1000
 
 // Report compares the catalog with the bucket.

@@ -117,6 +117,7 @@ func (c *Collector) dropAbandoned(ctx context.Context, snapshot *catalog.Snapsho
 }
 
 // batchOps keeps an entry of expiries small enough not to hold up users' commits.
+// It is a round number that was not measured.
 const batchOps = 250
 
 // batch commits ops whose refusal is no error: a user got there first.

@@ -19,6 +19,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// See journal/full-catalog.md for sweepListings. See journal/garbage.md for orphanAge, leastOrphanAge, longestWrite and
+// leastLongestWrite. maxSuspects and alwaysPlausible are round numbers that were not measured.
 const (
 	// maxSuspects bounds the segments that one sweep holds, and deletes.
 	maxSuspects = 200_000

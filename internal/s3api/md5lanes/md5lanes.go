@@ -16,6 +16,7 @@ import (
 	"sync"
 )
 
+// See journal/slow-clients.md for BlockSize. See journal/write-cost.md for width and leastTogether.
 const (
 	// BlockSize is the unit in which streams are hashed.
 	BlockSize = 256 << 10

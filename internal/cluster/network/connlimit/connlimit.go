@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 )
 
+// See journal/strangers.md for maxHeadLines. readAheadLimit is a round number that was not measured.
 const (
 	maxHeadLines = 256
 	// net/http reads ahead into a buffer of readAheadBuffer bytes. What it has there when a

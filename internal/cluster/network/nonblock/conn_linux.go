@@ -10,6 +10,7 @@ import (
 )
 
 // maxVectors is how many buffers go into one system call. Their list then fits on the stack.
+// It is a round number that was not measured.
 const maxVectors = 128
 
 // Conn is a TCP connection whose reads and writes are not announced to the runtime.

@@ -27,6 +27,8 @@ import (
 // millions of keys pays for it.
 const DefaultPrefix = "mf/"
 
+// callTimeout, tryLimit, slowestBytes, retryPause, parallelGets and maxScanBytes are round numbers that were not
+// measured.
 const (
 	// callTimeout outlasts an election.
 	callTimeout = 5 * time.Second

@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/object"
 )
 
+// See journal/full-cores.md for sharedInFlight and extraEvery. mostInFlight is a round number that was not measured.
 const (
 	// sharedInFlight is how many reads go to etcd at once before later ones start to share.
 	sharedInFlight = 2

@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
+// keptRevisions is a round number that was not measured.
 const keptRevisions = 4096
 
 type tree = btree.BTreeG[catalog.Pair]

@@ -27,6 +27,7 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
+// These are round numbers that were not measured.
 const (
 	// A request is late after lateAfter, unless some write has been answered since it began.
 	lateAfter = 300 * time.Millisecond
