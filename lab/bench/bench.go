@@ -66,6 +66,11 @@ func (c *Command) runLoad(ctx context.Context, out, progress io.Writer) (err err
 	if err := site.suits(s); err != nil {
 		return err
 	}
+	if s.gatewayCores > 0 && site.own != nil {
+		if err := site.shareOutCores(ctx, s.gatewayCores); err != nil {
+			return err
+		}
+	}
 
 	if site.throughAgents {
 		s.plan.Failover = false // no endpoint is doomed, and hiding the gateway's death is the agents' job

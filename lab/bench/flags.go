@@ -39,7 +39,7 @@ type workloadFlags struct {
 }
 
 type pipelineFlags struct {
-	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli."`
+	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli; or regions, cli.stage and cli.stage.nofleet, which are not played otherwise."`
 	Deaths  float64  `default:"2" help:"Percentage of the instances to kill every two to four seconds."`
 	Slowest int      `placeholder:"N" help:"List so many of Mayfly's slowest operations of each kind, with their request ids."`
 }

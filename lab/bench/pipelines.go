@@ -25,6 +25,8 @@ const (
 
 	pipelinesDuration = 30 * time.Second
 	pipelinesReadRate = 1 * gb
+	// regionsReadRate is about 50 queries a second, on a new BAM every two seconds.
+	regionsReadRate = 100 * mb
 )
 
 // row is one kind of traffic in the pipeline benchmark.
@@ -32,39 +34,55 @@ type row struct {
 	name    string
 	pattern pipeline.Pattern
 	shape   load.Shape
+	// readRate, if set, takes the place of pipelinesReadRate.
+	readRate float64
+	// noFleet has Mayfly itself run without instances.
+	noFleet bool
 }
 
 func pipelineRows() []row {
 	oneStream, tenRanges := load.Shape{Streams: 1}, load.Shape{Streams: 10}
 	return []row{
-		{"scatter.x1", pipeline.ScatterGather, oneStream},
-		{"scatter.x10", pipeline.ScatterGather, tenRanges},
-		{"shared.x1", pipeline.SharedFile, oneStream},
-		{"shared.x10", pipeline.SharedFile, tenRanges},
-		{"cli", pipeline.Handover, asTheCLI()},
+		{name: "scatter.x1", pattern: pipeline.ScatterGather, shape: oneStream},
+		{name: "scatter.x10", pattern: pipeline.ScatterGather, shape: tenRanges},
+		{name: "shared.x1", pattern: pipeline.SharedFile, shape: oneStream},
+		{name: "shared.x10", pattern: pipeline.SharedFile, shape: tenRanges},
+		{name: "cli", pattern: pipeline.Handover, shape: asTheCLI()},
 	}
 }
 
-// pipelinesCluster returns the flags of `mayfly up` for a run against the named target.
-func (c *Command) pipelinesCluster(target string) siteFlags {
+// furtherRows are played only when --rows names them.
+func furtherRows() []row {
+	return []row{
+		{name: "regions", pattern: pipeline.Regions, readRate: regionsReadRate},
+		{name: "cli.stage", pattern: pipeline.Staging, shape: asTheCLI()},
+		{name: "cli.stage.nofleet", pattern: pipeline.Staging, shape: asTheCLI(), noFleet: true},
+	}
+}
+
+// pipelinesCluster returns the flags of `mayfly up` for a run of the row against the named target.
+func (c *Command) pipelinesCluster(row row, target string) siteFlags {
 	where := c.Site
 	where.Up = slices.Concat([]string{"--profile=aws --gateways=4 --gateway-cache=0 --max-instances=200 --instance-memory=256MiB"}, where.Up)
-	if target != subjectName {
+	if target != subjectName || row.noFleet {
 		where.Up = append(where.Up, "--min-instances=0 --max-instances=0")
 	}
 	return where
 }
 
 func (c *Command) chosenRows() ([]row, error) {
-	all := pipelineRows()
 	if len(c.Pipelines.Rows) == 0 {
-		return all, nil
+		return pipelineRows(), nil
 	}
+	all := append(pipelineRows(), furtherRows()...)
 	var chosen []row
 	for _, name := range c.Pipelines.Rows {
 		i := slices.IndexFunc(all, func(r row) bool { return r.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no row %q: see --help", name)
+		}
+		if all[i].noFleet && !c.Site.startsCluster() {
+			return nil, fmt.Errorf("the row %s needs a cluster of its own", name)
 		}
 		chosen = append(chosen, all[i])
 	}
@@ -98,7 +116,7 @@ func (c *Command) runPipelines(ctx context.Context, out, progress io.Writer) err
 }
 
 func (c *Command) playRow(ctx context.Context, row row, target string, progress io.Writer) (_ report.PipelineRun, err error) {
-	site, err := c.pipelinesCluster(target).open(ctx, nil, progress)
+	site, err := c.pipelinesCluster(row, target).open(ctx, nil, progress)
 	if err != nil {
 		return report.PipelineRun{}, err
 	}
@@ -113,7 +131,7 @@ func (c *Command) playRow(ctx context.Context, row row, target string, progress 
 		return report.PipelineRun{}, errors.New("it takes no uploads in parts")
 	}
 
-	plan := pipeline.Plan{Seed: c.Workload.Seed, Pattern: row.pattern, Duration: cmp.Or(c.Workload.Duration, pipelinesDuration), ReadRate: pipelinesReadRate}
+	plan := pipeline.Plan{Seed: c.Workload.Seed, Pattern: row.pattern, Duration: cmp.Or(c.Workload.Duration, pipelinesDuration), ReadRate: cmp.Or(row.readRate, pipelinesReadRate)}
 	if c.Workload.ReadRate != nil {
 		plan.ReadRate = float64(*c.Workload.ReadRate)
 	}

@@ -26,7 +26,7 @@ type roundTrips struct{ writes, reads, totals []time.Duration }
 
 // runSamtools uses the cluster of the pipeline benchmark. Mayfly's first round finds its fleet empty.
 func (c *Command) runSamtools(ctx context.Context, out, progress io.Writer) (err error) {
-	site, err := c.pipelinesCluster(subjectName).open(ctx, nil, progress)
+	site, err := c.pipelinesCluster(row{}, subjectName).open(ctx, nil, progress)
 	if err != nil {
 		return err
 	}

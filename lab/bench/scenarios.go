@@ -27,6 +27,8 @@ type scenario struct {
 	duration    time.Duration // the default of --duration
 	rivals      []string
 	headline    []string // the figures to print last
+	// gatewayCores, if set, holds the gateways to so many cores, and everything else to the others.
+	gatewayCores int
 }
 
 // stage is a phase whose length may depend on --duration, and the faults that begin with it.
@@ -259,6 +261,15 @@ func softwareScenarios() []scenario {
 			s.cluster = append(s.cluster, "--gateway-cache=0")
 			s.plan.Zipf = 0
 			s.stages = []stage{steady("many", 1).by(32), steady("", 0.1).by(1), steady("one", 1).by(1)}
+		}),
+		peak("lookups", "200 HEADs a second on a gateway of two cores: idle, and then while 32 clients download flat out", func(s *scenario) {
+			flatOut(s, 100*mb)
+			s.cluster = append(s.cluster, "--profile=aws", "--gateways=1", "--gateway-cache=0")
+			s.gatewayCores = 2
+			s.plan.Zipf = 0
+			s.plan.Hot = 2 * gb
+			s.plan.Lookups = 200
+			s.stages = []stage{steady(report.Calm, 1).at(0, 0), steady("full", 1).by(32)}
 		}),
 		peak("nginx", "skewed reads flat out, with the default gateway cache, against nginx", func(s *scenario) {
 			flatOut(s, 10*mb, "nginx")

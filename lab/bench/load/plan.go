@@ -23,6 +23,8 @@ type Plan struct {
 	ReadRate, WriteRate float64
 	// Burst, above 1, makes reads arrive so many at once, at even intervals.
 	Burst int
+	// Lookups is how many HEADs a second are made beside the load. Their loop is open in every phase.
+	Lookups float64
 	// PartSize, if set, makes writes multipart.
 	PartSize int64
 
@@ -74,6 +76,8 @@ type Shape struct {
 	Spread bool
 	// Head asks for the object's size first.
 	Head bool
+	// NoBody asks for nothing after that.
+	NoBody bool
 	// Region asks for everything from a random offset on, and hangs up after so many bytes.
 	Region int64
 	// Pace limits each stream, in bytes a second.
@@ -173,6 +177,16 @@ func (p Plan) schedule(phase int) (arrivals []arrival) {
 		}
 	}
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	return arrivals
+}
+
+// lookups draws the HEADs of a phase. They come at even intervals, for objects of the first class.
+func (p Plan) lookups(phase int) (arrivals []arrival) {
+	dice := rand.New(rand.NewPCG(p.Seed, ^uint64(phase)))
+	head := kind{shape: Shape{Name: "head", Head: true, NoBody: true}}
+	for i := range int(p.Lookups * p.Phases[phase].Length.Seconds()) {
+		arrivals = append(arrivals, arrival{head, time.Duration(float64(i) / p.Lookups * float64(time.Second)), dice.Float64()})
+	}
 	return arrivals
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,12 +89,15 @@ func (r *reading) run(ctx context.Context) error {
 			return fmt.Errorf("%w: HEAD says %d of them, not %d", payload.ErrWrongBytes, got, size)
 		}
 	}
+	if r.shape.NoBody {
+		r.trace.FirstByte = time.Now()
+		return nil
+	}
 	if r.shape.Region > 0 {
 		wanted := r.shape.bytesOf(size)
-		offset := rand.Int64N(size - wanted + 1)
-		return r.fetch(ctx, fmt.Sprintf("bytes=%d-", offset), offset, wanted)
+		return r.fetchFrom(ctx, rand.Int64N(size-wanted+1), wanted)
 	}
-	if r.shape.Streams <= 1 {
+	if r.shape.Streams <= 1 || size < r.shape.RangeSize {
 		return r.fetch(ctx, "", 0, size)
 	}
 	streams, ctx := errgroup.WithContext(ctx)
@@ -124,7 +128,7 @@ func (r *reading) fetch(ctx context.Context, byteRange string, offset, length in
 		request.ID = identified.RequestID()
 	}
 	want := length
-	if r.shape.Region > 0 {
+	if byteRange == "" || strings.HasSuffix(byteRange, "-") {
 		want = r.object.Size - offset
 	}
 	if announced != want {

@@ -40,6 +40,9 @@ type Store interface {
 // ErrSlowDown is how a Store says that it was asked to slow down.
 var ErrSlowDown = errors.New("slow down")
 
+// ErrNoSuchKey is how a Store's Get says that the key holds nothing.
+var ErrNoSuchKey = errors.New("no such key")
+
 var errOverrun = fmt.Errorf("not sent: %d operations were in flight", maxInFlight)
 
 // Sample is one operation.
@@ -123,16 +126,17 @@ func (r *Runner) Play(ctx context.Context, phase int) {
 	}
 	start := r.next
 	r.next = start.Add(r.plan.Phases[phase].Length)
+	r.running.Go(func() { r.openLoop(ctx, phase, start, r.plan.lookups(phase)) })
 	if r.plan.Phases[phase].Clients > 0 {
 		r.closedLoop(ctx, phase, r.next)
 	} else {
-		r.openLoop(ctx, phase, start)
+		r.openLoop(ctx, phase, start, r.plan.schedule(phase))
 	}
 	sleepUntil(ctx, r.next)
 }
 
-func (r *Runner) openLoop(ctx context.Context, phase int, start time.Time) {
-	for _, op := range r.plan.schedule(phase) {
+func (r *Runner) openLoop(ctx context.Context, phase int, start time.Time, arrivals []arrival) {
+	for _, op := range arrivals {
 		due := start.Add(op.at)
 		if !sleepUntil(ctx, due) {
 			return

@@ -135,3 +135,28 @@ func TestOneWrongByteEndsAPipeline(t *testing.T) {
 		}
 	})
 }
+
+func TestStagedFilesHaveTheSizesOfRealWorkflows(t *testing.T) {
+	var files, tinyFiles, written, inDataFiles, read float64
+	for _, p := range (Plan{Seed: 1, Pattern: Staging, Duration: 10 * time.Minute, ReadRate: 1000 * mb}).Draw() {
+		read += float64(p.BytesRead())
+		for _, task := range p.Stages[0] {
+			size := float64(task.Output.Size)
+			files++
+			written += size
+			if size < Tiny {
+				tinyFiles++
+			} else if size >= Smallest {
+				inDataFiles += size
+			}
+		}
+	}
+	near := func(what string, got, want, margin float64) {
+		if got < want-margin || got > want+margin {
+			t.Errorf("%s is %.3f, want %v", what, got, want)
+		}
+	}
+	near("the share of files under 1 MB", tinyFiles/files, 0.88, 0.01)
+	near("the share of bytes in files of 10 MB or more", inDataFiles/written, 0.78, 0.02)
+	near("the bytes read for each that is written", read/written, 2.5, 0.2)
+}

@@ -10,11 +10,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"mayfly/lab/bench/load"
 )
 
 const (
 	mb = 1_000_000
-	// Files are from Smallest to Largest bytes long, and count as large from Large on.
+	// Data files are from Smallest to Largest bytes long, and count as large from Large on.
+	// Only indexes and the lesser files of Staging are shorter, and most of those are under Tiny.
+	Tiny     = 1 * mb
 	Smallest = 10 * mb
 	Large    = 64 * mb
 	Largest  = 512 * mb
@@ -45,6 +49,8 @@ const (
 	ScatterGather Pattern = iota
 	SharedFile
 	Handover
+	Regions
+	Staging
 )
 
 // File is an object that one task writes, and tasks of a later stage read.
@@ -62,6 +68,14 @@ type Task struct {
 	Machine int
 	Inputs  []File
 	Output  *File
+	// Query, if set, has the task read only some regions of its one input.
+	Query *Query
+}
+
+// Query names the regions of a BAM by their offsets, and the index that is read to find them.
+type Query struct {
+	Index   File
+	Offsets []int64
 }
 
 // Stage is tasks that run side by side.
@@ -73,9 +87,13 @@ type Pipeline struct {
 	Stages []Stage
 }
 
-// BytesRead returns what all the pipeline's tasks read together.
+// BytesRead returns what all the pipeline's tasks read together, apart from the headers of BAMs.
 func (p Pipeline) BytesRead() (total int64) {
 	for _, task := range slices.Concat(p.Stages...) {
+		if task.Query != nil {
+			total += task.Query.Index.Size + int64(len(task.Query.Offsets))*load.RegionSize
+			continue
+		}
 		for _, input := range task.Inputs {
 			total += input.Size
 		}
@@ -99,7 +117,9 @@ func (p Plan) Draw() (pipelines []Pipeline) {
 	dice := rand.New(rand.NewPCG(p.Seed, uint64(p.Pattern)))
 	anywhere := func() evenDraws { return evenDraws(dice.Float64()) }
 	d := drafter{dice: dice, small: anywhere(), large: anywhere(), class: anywhere(), tool: anywhere()}
-	patterns := map[Pattern]func() []Stage{ScatterGather: d.scatterGather, SharedFile: d.sharedFile, Handover: d.handover}
+	patterns := map[Pattern]func() []Stage{
+		ScatterGather: d.scatterGather, SharedFile: d.sharedFile, Handover: d.handover, Regions: d.regions, Staging: d.staging,
+	}
 	for wanted := p.ReadRate * p.Duration.Seconds() * (1 - rampShare/2); wanted > 0; {
 		start := time.Duration(rising(dice.Float64()) * float64(p.Duration))
 		d.timeLeft = p.Duration - start
@@ -190,6 +210,62 @@ func (d *drafter) handover() []Stage {
 		readers = append(readers, Task{Lag: lag, Inputs: []File{staged}})
 	}
 	return d.place(Stage{{Output: &staged}}, readers)
+}
+
+// regions is a variant caller's scatter. One task writes a large BAM, and the next its index. Then
+// many tasks start within two seconds, and each reads a few regions of the BAM, in the file's order.
+func (d *drafter) regions() []Stage {
+	bam := d.file(d.size(1), CLI)
+	index := d.file(bam.Size/200, SinglePut)
+	callers := d.readers(bam, d.between(50, 150))
+	for i := range callers {
+		offsets := make([]int64, d.between(2, 6))
+		for j := range offsets {
+			offsets[j] = d.dice.Int64N(bam.Size - load.RegionSize)
+		}
+		slices.Sort(offsets)
+		callers[i].Query = &Query{Index: index, Offsets: offsets}
+		callers[i].Lag += time.Duration(d.dice.Int64N(int64(2 * time.Second)))
+	}
+	return d.place(Stage{{Output: &bam}}, Stage{{Output: &index}}, callers)
+}
+
+// staging is two stages of nf-core under Nextflow, which moves every file with the AWS CLI. The first
+// writes files of all sizes. The tasks of the second start at the same instant, and each reads 4 to 8
+// of those files at once. There are so many tasks that a file is read 2.5 times on average.
+func (d *drafter) staging() []Stage {
+	writers := make(Stage, d.between(16, 48))
+	for i := range writers {
+		staged := d.file(d.stagedSize(), CLI)
+		if staged.Size < cliPart {
+			staged.Upload = SinglePut
+		}
+		writers[i].Output = &staged
+	}
+	lag := d.lag()
+	var readers Stage
+	for reads := 0; reads < len(writers)*5/2; {
+		task := Task{Lag: lag}
+		for _, i := range d.dice.Perm(len(writers))[:d.between(4, 8)] {
+			task.Inputs = append(task.Inputs, *writers[i].Output)
+		}
+		readers = append(readers, task)
+		reads += len(task.Inputs)
+	}
+	return d.place(writers, readers)
+}
+
+// stagedSize follows published runs of nf-core: 88 % of the files are under 1 MB, and 78 % of the
+// bytes are in files of 10 MB or more. With the usual sizes of those, they must be 3 % of the files.
+func (d *drafter) stagedSize() int64 {
+	switch luck := d.dice.Float64(); {
+	case luck < 0.88:
+		return logUniform[int64](1000, Tiny, d.dice.Float64())
+	case luck < 0.97:
+		return logUniform[int64](Tiny, Smallest, d.dice.Float64())
+	default:
+		return d.size(0.15)
+	}
 }
 
 func (d *drafter) readers(file File, count int) Stage {

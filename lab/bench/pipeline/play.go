@@ -32,10 +32,11 @@ type Store interface {
 	PutParts(ctx context.Context, endpoint int, key string, body *io.SectionReader, partSize int64, atOnce int) error
 }
 
-// Operation is one read or write of a whole file.
+// Operation is one read or write of a whole file, or one query of it in all its requests.
 type Operation struct {
 	Write    bool
 	File     File
+	Query    *Query
 	Key      string
 	Endpoint int
 	// Due is when its task was ready for it. Wait counts from then, however late it began.
@@ -128,7 +129,9 @@ func (p *Player) runTask(ctx context.Context, task Task, due time.Time) error {
 	endpoint := task.Machine % p.store.Endpoints()
 	var reads errgroup.Group
 	for _, input := range task.Inputs {
-		reads.Go(func() error { return p.perform(ctx, Operation{File: input, Endpoint: endpoint, Due: due}) })
+		reads.Go(func() error {
+			return p.perform(ctx, Operation{File: input, Query: task.Query, Endpoint: endpoint, Due: due})
+		})
 	}
 	if err := reads.Wait(); err != nil || task.Output == nil {
 		return err
@@ -144,9 +147,12 @@ func (p *Player) perform(ctx context.Context, op Operation) error {
 	defer cancel()
 	object := p.objectOf(op.File)
 	op.Key = object.Key
-	if op.Write {
+	switch {
+	case op.Write:
 		op.Err = p.write(ctx, op.Endpoint, object, op.File.Upload)
-	} else {
+	case op.Query != nil:
+		op.Trace, op.Err = p.reader.Query(ctx, op.Endpoint, object, p.objectOf(op.Query.Index), op.Query.Offsets)
+	default:
 		op.Trace, op.Err = p.reader.Read(ctx, op.Endpoint, object, p.shape)
 	}
 	op.Wait = time.Since(op.Due)

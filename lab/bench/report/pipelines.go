@@ -12,9 +12,13 @@ import (
 )
 
 // The classes of size in which pipelines' reads and writes are reported, named by their megabytes.
+// Queries are a class of their own, whatever their files' sizes.
 const (
-	smallFiles = "10-64"
-	largeFiles = "64-512"
+	tinyFiles   = "0-1"
+	lesserFiles = "1-10"
+	smallFiles  = "10-64"
+	largeFiles  = "64-512"
+	queries     = "chain"
 )
 
 // Waits sums up some times.
@@ -97,9 +101,16 @@ func groupWaits(operations []pipeline.Operation, writes bool) map[string]Waits {
 
 // GroupOf names an operation's class of size, and for a write also its way of writing.
 func GroupOf(op pipeline.Operation) string {
-	class := smallFiles
-	if op.File.Size >= pipeline.Large {
-		class = largeFiles
+	class := largeFiles
+	switch size := op.File.Size; {
+	case op.Query != nil:
+		class = queries
+	case size < pipeline.Tiny:
+		class = tinyFiles
+	case size < pipeline.Smallest:
+		class = lesserFiles
+	case size < pipeline.Large:
+		class = smallFiles
 	}
 	if op.Write {
 		return string(op.File.Upload) + " " + class

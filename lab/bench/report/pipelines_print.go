@@ -94,7 +94,7 @@ func (c Comparison) Print(w io.Writer) {
 	}
 	fmt.Fprintln(table, strings.Join(append(header, c.Rivals...), "\t"))
 	for _, row := range c.Rows {
-		for _, class := range []string{smallFiles, largeFiles} {
+		for _, class := range []string{tinyFiles, lesserFiles, smallFiles, largeFiles, queries} {
 			c.printLine(table, row+" "+class, func(target string) Waits { return c.run(row, target).Reads[class] })
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -144,6 +145,9 @@ func (s *S3) Get(ctx context.Context, endpoint int, key, byteRange string) (io.R
 		request.Range = &byteRange
 	}
 	object, err := s.clients[endpoint].GetObject(ctx, request)
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusNotFound {
+		return nil, 0, fmt.Errorf("%w: %w", load.ErrNoSuchKey, err)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
