@@ -30,7 +30,7 @@ type commands struct {
 	Stat      statCommand      `cmd:"" group:"Operate a cluster" help:"Show how much of a prefix is in memory, and how redundant."`
 	Warm      warmCommand      `cmd:"" group:"Operate a cluster" help:"Load a prefix into memory ahead of a run."`
 	Evict     evictCommand     `cmd:"" group:"Operate a cluster" help:"Drop a prefix from memory."`
-	Provision provisionCommand `cmd:"" group:"Operate a cluster" help:"Create or update the functions on Lambda."`
+	Provision provisionCommand `cmd:"" group:"Operate a cluster" help:"Create, update or delete the functions on Lambda."`
 	Fsck      fsckCommand      `cmd:"" group:"Operate a cluster" help:"Compare the catalog with the bucket, for missing and leaked data, and prove that it can be rebuilt."`
 	Salvage   salvageCommand   `cmd:"" group:"Operate a cluster" help:"Go on with what is left, after the bucket has lost part of the log or a checkpoint."`
 	Version   versionCommand   `cmd:"" group:"Operate a cluster" help:"Print the version."`

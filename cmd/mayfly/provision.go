@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 
+	"github.com/aws/aws-sdk-go-v2/service/lambda"
+
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/provision"
 	"mayfly/internal/gateway"
@@ -15,17 +17,21 @@ import (
 
 type provisionCommand struct {
 	gateway.FunctionFlags
-	Zip            string   `required:"" help:"The function's zip, from make dist." placeholder:"FILE"`
-	Role           string   `required:"" help:"Execution role of the functions. It needs no access to the bucket." placeholder:"ARN"`
-	Subnets        []string `and:"vpc" help:"Subnets from which instances can reach the gateways and the bucket." placeholder:"ID"`
-	SecurityGroups []string `and:"vpc" help:"Security groups of the instances." placeholder:"ID"`
-	Region         string   `default:"us-east-1" help:"AWS region."`
-	Rate           float64  `default:"12" help:"Calls a second. Lambda allows 15 for the whole account."`
+	Zip            string            `help:"The function's zip, from make dist." placeholder:"FILE"`
+	Role           string            `help:"Execution role of the functions. It needs no access to the bucket." placeholder:"ARN"`
+	Subnets        []string          `and:"vpc" help:"Subnets from which instances can reach the gateways and the bucket." placeholder:"ID"`
+	SecurityGroups []string          `and:"vpc" help:"Security groups of the instances." placeholder:"ID"`
+	Tags           map[string]string `mapsep:"," help:"Further tags for every function, such as a cost centre." placeholder:"KEY=VALUE,..."`
+	Delete         bool              `env:"-" help:"Create nothing, and delete this fleet's functions beyond --max-instances. With 0, that is all of them."`
+	Region         string            `default:"us-east-1" help:"AWS region."`
+	Rate           float64           `default:"12" help:"Calls a second. Lambda allows 15 for the whole account."`
 	outputFlags
 }
 
 func (*provisionCommand) Help() string {
-	return `Makes one function for each instance, with a reserved concurrency of 1. It changes only what differs, so it is safe to interrupt and repeat. It never deletes.
+	return `Makes one function for each instance, with a reserved concurrency of 1. It changes only what differs, so it is safe to interrupt and repeat.
+
+It tags each function mayfly:fleet=PREFIX. With --delete it deletes only functions that have that tag, and needs neither --zip nor --role.
 
 Example:
 
@@ -34,37 +40,76 @@ Example:
 }
 
 func (c *provisionCommand) Run(ctx context.Context, out io.Writer) error {
-	if c.MaxInstances < 1 || c.Rate <= 0 {
-		return errors.New("--max-instances and --rate must be above zero")
-	}
-	spec, err := c.spec()
-	if err != nil {
-		return err
+	if c.Rate <= 0 {
+		return errors.New("--rate must be above zero")
 	}
 	clients, err := c.LambdaClients(ctx, c.Region, nil)
 	if err != nil {
 		return err
 	}
-	names := make([][]string, len(clients)) // dealt as link.Lambda deals its invocations
-	for _, slot := range (pool.Fleet{MaxInstances: c.MaxInstances}).Slots() {
-		i := int(slot) % len(clients)
-		names[i] = append(names[i], slot.Function(c.FunctionPrefix))
+	if c.Delete {
+		return c.delete(ctx, clients, out)
+	}
+	return c.apply(ctx, clients, out)
+}
+
+func (c *provisionCommand) apply(ctx context.Context, clients []*lambda.Client, out io.Writer) error {
+	if c.MaxInstances < 1 || c.Zip == "" || c.Role == "" {
+		return errors.New("give --zip, --role, and a --max-instances above zero")
+	}
+	spec, err := c.spec()
+	if err != nil {
+		return err
 	}
 	t := provisionTally{total: c.MaxInstances, outcomes: map[provision.Outcome]int{}, line: newProgressLine()}
-	for i := 0; i < len(clients) && err == nil; i++ {
-		err = provision.New(clients[i], spec, c.Rate).Apply(ctx, names[i], t.count)
+	for i, names := range c.names(len(clients)) {
+		if err := provision.New(clients[i], spec, c.Rate).Apply(ctx, names, t.count); err != nil {
+			return t.stopped(err)
+		}
 	}
 	t.line.end()
-	if err != nil {
-		return fmt.Errorf("stopped after %d of %d functions: %w", t.done, t.total, err)
-	}
 	return c.print(out, t.outcomes, func(w io.Writer) {
 		fmt.Fprintf(w, "%d functions created, %d updated, %d unchanged\n", t.outcomes[provision.Created], t.outcomes[provision.Updated], t.outcomes[provision.Unchanged])
 	})
 }
 
+func (c *provisionCommand) delete(ctx context.Context, clients []*lambda.Client, out io.Writer) error {
+	if c.MaxInstances < 0 {
+		return errors.New("--max-instances must not be negative")
+	}
+	t := provisionTally{outcomes: map[provision.Outcome]int{}, line: newProgressLine()}
+	for i, keep := range c.names(len(clients)) {
+		p := provision.New(clients[i], provision.Spec{Prefix: c.FunctionPrefix}, c.Rate)
+		surplus, err := p.Surplus(ctx, keep)
+		if err != nil {
+			return t.stopped(err)
+		}
+		t.total += len(surplus)
+		if err := p.Delete(ctx, surplus, t.count); err != nil {
+			return t.stopped(err)
+		}
+	}
+	t.line.end()
+	return c.print(out, t.outcomes, func(w io.Writer) {
+		fmt.Fprintf(w, "%d functions deleted; %d more have the prefix but not this fleet's tag, and were left\n", t.outcomes[provision.Deleted], t.outcomes[provision.Foreign])
+	})
+}
+
+// names deals the fleet's functions over the endpoints, as link.Lambda deals its invocations.
+func (c *provisionCommand) names(endpoints int) [][]string {
+	names := make([][]string, endpoints)
+	for _, slot := range (pool.Fleet{MaxInstances: c.MaxInstances}).Slots() {
+		i := int(slot) % endpoints
+		names[i] = append(names[i], slot.Function(c.FunctionPrefix))
+	}
+	return names
+}
+
 func (c *provisionCommand) spec() (spec provision.Spec, err error) {
-	spec = provision.Spec{Role: c.Role, MemoryMiB: int32(c.InstanceMemory >> 20), Subnets: c.Subnets, SecurityGroups: c.SecurityGroups}
+	spec = provision.Spec{
+		Prefix: c.FunctionPrefix, Tags: c.Tags,
+		Role: c.Role, MemoryMiB: int32(c.InstanceMemory >> 20), Subnets: c.Subnets, SecurityGroups: c.SecurityGroups,
+	}
 	spec.Zip, err = os.ReadFile(c.Zip)
 	if err != nil {
 		return spec, err
@@ -89,4 +134,10 @@ func (t *provisionTally) count(outcome provision.Outcome) {
 	t.done++
 	t.outcomes[outcome]++
 	t.line.show("%d of %d functions", t.done, t.total)
+}
+
+// stopped ends the line of progress, and adds to err how far the work got.
+func (t *provisionTally) stopped(err error) error {
+	t.line.end()
+	return fmt.Errorf("stopped after %d of %d functions: %w", t.done, t.total, err)
 }

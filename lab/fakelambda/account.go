@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ type function struct {
 	invokes  *rate.Limiter // nil unless this function's own rate is limited
 	lastCall time.Time     // or when it was created
 	activeAt time.Time     // it refuses calls until then, having been inactive
+	tags     map[string]string
+	deleted  bool // its record stays, for the calls that are still running
 }
 
 // account holds the functions and their quotas, and decides which calls are admitted.
@@ -66,6 +69,9 @@ func perSecond(calls int) *rate.Limiter { return rate.NewLimiter(rate.Limit(call
 // find returns the function, or nil. The caller holds the lock.
 func (a *account) find(name string) *function {
 	fn := a.functions[name]
+	if fn != nil && fn.deleted {
+		return nil
+	}
 	if fn == nil && a.prefix != "" && strings.HasPrefix(name, a.prefix) && validName.MatchString(name) {
 		fn = &function{config: a.defaults, lastCall: a.opened}
 		a.setReserved(fn, a.defaultReserved)
@@ -141,7 +147,7 @@ func (a *account) current(name string) *configuration {
 	return a.functions[name].config
 }
 
-func (a *account) create(name string, config *configuration) *apiError {
+func (a *account) create(name string, config *configuration, tags map[string]string) *apiError {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !validName.MatchString(name) {
@@ -150,8 +156,34 @@ func (a *account) create(name string, config *configuration) *apiError {
 	if a.find(name) != nil {
 		return &apiError{http.StatusConflict, "ResourceConflictException", "Function already exist: " + name, ""}
 	}
-	a.functions[name] = &function{config: config, reserved: unreserved, lastCall: time.Now()}
+	fn := &function{config: config, reserved: unreserved, lastCall: time.Now(), tags: tags}
+	if deleted := a.functions[name]; deleted != nil {
+		fn.inFlight = deleted.inFlight
+	}
+	a.functions[name] = fn
 	return nil
+}
+
+// delete frees the name and its concurrency. Idle instances are reclaimed in their own time.
+func (a *account) delete(name string) *apiError {
+	return a.with(name, func(fn *function) *apiError {
+		fn.deleted = true
+		fn.reserved = unreserved
+		return nil
+	})
+}
+
+// namesAfter lists in order the functions whose names follow marker.
+func (a *account) namesAfter(marker string) (names []string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for name, fn := range a.functions {
+		if name > marker && !fn.deleted {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 func (a *account) reserve(name string, units int) *apiError {

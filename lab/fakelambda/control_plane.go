@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 )
@@ -14,10 +15,11 @@ const (
 	uploadLimit    = 70 << 20 // a 50 MB archive, in base64
 	leastMemoryMiB = 128
 	mostMemoryMiB  = 10240
+	listingPage    = 50
 	defaultTimeout = 3 * time.Second
 )
 
-// controlPlane serves the calls that create and configure functions. Uploaded code is only
+// controlPlane serves the calls that create, configure and delete functions. Uploaded code is only
 // hashed: every function runs the program that the scheduler was started with.
 type controlPlane struct{ account *account }
 
@@ -29,6 +31,8 @@ type settings struct {
 	Code                         struct{ ZipFile []byte }
 	ZipFile                      []byte
 	ReservedConcurrentExecutions int
+	Tags                         map[string]string
+	Marker                       string // from the query
 }
 
 type environment struct{ Variables map[string]string }
@@ -39,7 +43,7 @@ func (p controlPlane) register(mux *http.ServeMux) {
 	limit := perSecond(controlPlaneRate)
 	route := func(pattern string, status int, call func(name string, s settings) (any, *apiError)) {
 		mux.Handle(pattern, lambdaHandler(func(w http.ResponseWriter, r *http.Request) *apiError {
-			var s settings
+			s := settings{Marker: r.URL.Query().Get("Marker")}
 			if err := json.NewDecoder(io.LimitReader(r.Body, uploadLimit)).Decode(&s); err != nil && err != io.EOF {
 				return invalid(err.Error())
 			}
@@ -58,6 +62,9 @@ func (p controlPlane) register(mux *http.ServeMux) {
 	route("PUT /2015-03-31/functions/{name}/code", http.StatusOK, p.update)
 	route("PUT /2015-03-31/functions/{name}/configuration", http.StatusOK, p.update)
 	route("PUT /2017-10-31/functions/{name}/concurrency", http.StatusOK, p.reserve)
+	route("POST /2017-03-31/tags/{name}", http.StatusNoContent, p.tag)
+	route("GET /2015-03-31/functions", http.StatusOK, p.list)
+	route("DELETE /2015-03-31/functions/{name}", http.StatusNoContent, p.delete)
 }
 
 func (p controlPlane) create(_ string, s settings) (any, *apiError) {
@@ -66,13 +73,14 @@ func (p controlPlane) create(_ string, s settings) (any, *apiError) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	return describe(s.FunctionName, config), p.account.create(s.FunctionName, config)
+	return describe(s.FunctionName, config), p.account.create(s.FunctionName, config, s.Tags)
 }
 
 func (p controlPlane) get(name string, _ settings) (any, *apiError) {
 	reply := map[string]any{}
 	return reply, p.account.with(name, func(fn *function) *apiError {
 		reply["Configuration"] = describe(name, fn.config)
+		reply["Tags"] = maps.Clone(fn.tags)
 		if fn.reserved != unreserved {
 			reply["Concurrency"] = concurrency{fn.reserved}
 		}
@@ -94,6 +102,36 @@ func (p controlPlane) update(name string, s settings) (reply any, refusal *apiEr
 
 func (p controlPlane) reserve(name string, s settings) (any, *apiError) {
 	return concurrency{s.ReservedConcurrentExecutions}, p.account.reserve(name, s.ReservedConcurrentExecutions)
+}
+
+func (p controlPlane) tag(name string, s settings) (any, *apiError) {
+	return nil, p.account.with(name, func(fn *function) *apiError {
+		if fn.tags == nil {
+			fn.tags = map[string]string{}
+		}
+		maps.Copy(fn.tags, s.Tags)
+		return nil
+	})
+}
+
+// list gives only names. Lambda's own listing has no tags either.
+func (p controlPlane) list(_ string, s settings) (any, *apiError) {
+	reply := map[string]any{}
+	names := p.account.namesAfter(s.Marker)
+	if len(names) > listingPage {
+		names = names[:listingPage]
+		reply["NextMarker"] = names[listingPage-1]
+	}
+	var functions []map[string]string
+	for _, name := range names {
+		functions = append(functions, map[string]string{"FunctionName": name})
+	}
+	reply["Functions"] = functions
+	return reply, nil
+}
+
+func (p controlPlane) delete(name string, _ settings) (any, *apiError) {
+	return nil, p.account.delete(name)
 }
 
 func (s settings) revise(config configuration) (*configuration, *apiError) {

@@ -1,8 +1,10 @@
-// Package provision creates and updates the store's functions through Lambda's
-// control plane.
+// Package provision creates, updates and deletes the store's functions through
+// Lambda's control plane.
 //
 // It reads before it writes and changes only what differs, so it may be
 // interrupted and repeated. It paces itself below the API's rate limit.
+//
+// It marks each function with FleetTag, and deletes none that lacks the mark.
 package provision
 
 import (
@@ -11,6 +13,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,8 +34,14 @@ const (
 	settlePause = time.Second
 )
 
+// FleetTag is the key of the tag that marks a fleet's functions. Its value is the fleet's prefix.
+const FleetTag = "mayfly:fleet"
+
 // Spec is what every function should look like.
 type Spec struct {
+	Prefix string
+	// Tags are added to those that a function has.
+	Tags           map[string]string
 	Zip            []byte
 	Architecture   types.Architecture
 	Role           string
@@ -44,11 +53,14 @@ type Spec struct {
 // Outcome is what happened to one function.
 type Outcome string
 
-// The outcomes of Apply.
+// The outcomes of Apply and Delete.
 const (
 	Created   Outcome = "created"
 	Updated   Outcome = "updated"
 	Unchanged Outcome = "unchanged"
+	Deleted   Outcome = "deleted"
+	// Foreign is a function that Delete left, because it has the fleet's prefix but not its tag.
+	Foreign Outcome = "foreign"
 )
 
 // Provisioner brings functions in line with a Spec.
@@ -68,11 +80,15 @@ func New(api *lambda.Client, spec Spec, callsPerSecond float64) *Provisioner {
 // Apply provisions the named functions, and stops at the first failure. It
 // calls done, concurrently, as each one is finished.
 func (p *Provisioner) Apply(ctx context.Context, names []string, done func(Outcome)) error {
+	return forEach(ctx, names, p.function, done)
+}
+
+func forEach(ctx context.Context, names []string, do func(context.Context, *string) (Outcome, error), done func(Outcome)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFunctions)
 	for _, name := range names {
 		group.Go(func() error {
-			outcome, err := p.function(ctx, &name)
+			outcome, err := do(ctx, &name)
 			if err != nil {
 				return fmt.Errorf("function %s: %w", name, err)
 			}
@@ -85,7 +101,7 @@ func (p *Provisioner) Apply(ctx context.Context, names []string, done func(Outco
 
 func (p *Provisioner) function(ctx context.Context, name *string) (Outcome, error) {
 	outcome := Unchanged
-	found, err := call(ctx, p, p.api.GetFunction, &lambda.GetFunctionInput{FunctionName: name})
+	found, err := p.get(ctx, name)
 	if is[*types.ResourceNotFoundException](err) {
 		outcome = Created
 		found = &lambda.GetFunctionOutput{}
@@ -93,6 +109,9 @@ func (p *Provisioner) function(ctx context.Context, name *string) (Outcome, erro
 	}
 	if err != nil {
 		return "", err
+	}
+	if outcome != Created && !p.mayChange(found) {
+		return "", fmt.Errorf("it has neither the tag %s=%s nor this role, so it may be someone else's: choose another --function-prefix", FleetTag, p.spec.Prefix)
 	}
 	for _, change := range p.changes(found) {
 		if err := change(ctx, name); err != nil {
@@ -105,6 +124,32 @@ func (p *Provisioner) function(ctx context.Context, name *string) (Outcome, erro
 	return outcome, nil
 }
 
+func (p *Provisioner) get(ctx context.Context, name *string) (*lambda.GetFunctionOutput, error) {
+	found, err := call(ctx, p, p.api.GetFunction, &lambda.GetFunctionInput{FunctionName: name})
+	if err == nil && found.TagsError != nil {
+		return nil, fmt.Errorf("read its tags, which takes lambda:ListTags: %s", aws.ToString(found.TagsError.Message))
+	}
+	return found, err
+}
+
+func (p *Provisioner) owns(found *lambda.GetFunctionOutput) bool {
+	fleet, tagged := found.Tags[FleetTag]
+	return tagged && fleet == p.spec.Prefix
+}
+
+// mayChange also admits the functions of earlier versions, which set no tags. Their role shows whose they are.
+func (p *Provisioner) mayChange(found *lambda.GetFunctionOutput) bool {
+	_, tagged := found.Tags[FleetTag]
+	return p.owns(found) || !tagged && aws.ToString(found.Configuration.Role) == p.spec.Role
+}
+
+func (p *Provisioner) tags() map[string]string {
+	tags := map[string]string{}
+	maps.Copy(tags, p.spec.Tags)
+	tags[FleetTag] = p.spec.Prefix
+	return tags
+}
+
 // changes lists what a function needs. One without a configuration is new.
 func (p *Provisioner) changes(found *lambda.GetFunctionOutput) (changes []func(context.Context, *string) error) {
 	if found.Concurrency == nil || aws.ToInt32(found.Concurrency.ReservedConcurrentExecutions) != 1 {
@@ -113,6 +158,11 @@ func (p *Provisioner) changes(found *lambda.GetFunctionOutput) (changes []func(c
 	c := found.Configuration
 	if c == nil {
 		return changes
+	}
+	if !includes(found.Tags, p.tags()) {
+		changes = append(changes, func(ctx context.Context, _ *string) error {
+			return change(ctx, p, p.api.TagResource, &lambda.TagResourceInput{Resource: c.FunctionArn, Tags: p.tags()})
+		})
 	}
 	if aws.ToString(c.CodeSha256) != p.checksum {
 		changes = append(changes, p.updateCode)
@@ -130,7 +180,7 @@ func (p *Provisioner) changes(found *lambda.GetFunctionOutput) (changes []func(c
 
 func (p *Provisioner) create(ctx context.Context, name *string) error {
 	_, err := call(ctx, p, p.api.CreateFunction, &lambda.CreateFunctionInput{
-		FunctionName: name, Runtime: types.RuntimeProvidedal2023, Handler: aws.String("bootstrap"),
+		FunctionName: name, Runtime: types.RuntimeProvidedal2023, Handler: aws.String("bootstrap"), Tags: p.tags(),
 		Code: &types.FunctionCode{ZipFile: p.spec.Zip}, Architectures: []types.Architecture{p.spec.Architecture},
 		Role: &p.spec.Role, MemorySize: &p.spec.MemoryMiB, Timeout: aws.Int32(longestInvocation), VpcConfig: p.vpc(),
 	})
@@ -197,6 +247,15 @@ func change[In, Out any](ctx context.Context, p *Provisioner, op operation[In, O
 func is[E error](err error) bool {
 	_, ok := errors.AsType[E](err)
 	return ok
+}
+
+func includes(all, some map[string]string) bool {
+	for key, want := range some {
+		if got, ok := all[key]; !ok || got != want {
+			return false
+		}
+	}
+	return true
 }
 
 func sameSet(a, b []string) bool {
