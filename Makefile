@@ -4,10 +4,12 @@ FLAGS ?=
 # Where `make build` puts the programs, and how many times slower their clocks run.
 BIN   ?= bin
 SLOW  ?= 1
+# What `make image` builds for: amd64 or arm64.
+ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: planted dist build up bench peak test tools lint unit simulate e2e clean
+.PHONY: planted dist image build up bench peak test tools lint unit simulate e2e clean
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -67,12 +69,16 @@ dist: dist/linux-amd64 dist/linux-arm64 ## static programs and the function's zi
 	cd dist && sha256sum */* > SHA256SUMS
 
 # The zip depends only on the program's code, so `mayfly provision` leaves the
-# functions, and what they hold, alone unless that has changed.
+# functions, and what they hold, alone unless that has changed. The lab's programs
+# come too, because `mayfly up`, `bench` and `check` run them from the same folder.
 dist/linux-%: FORCE
 	rm -rf $@
-	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -trimpath -ldflags='-s $(STAMP)' -o $@/mayfly ./cmd/mayfly
+	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -trimpath -ldflags='-s $(STAMP)' -o $@/ ./cmd/mayfly ./lab/cmd/...
 	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -trimpath -ldflags=-s -buildvcs=false -tags lambda.norpc -o $@/bootstrap ./cmd/mayfly-function
 	cd $@ && chmod 755 bootstrap && touch -t 200001010000 bootstrap && zip -qXm mayfly-function.zip bootstrap
+
+image: dist/linux-$(ARCH) ## a container image, as a file for `docker load`; it needs no engine
+	go run ./deploy/image dist/linux-$(ARCH)/mayfly dist/mayfly-image-$(ARCH).tar
 
 FORCE:
 
