@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/wire"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -58,8 +59,11 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 		location, miss := t.locate(ctx, left[0].span.Stripe, fleet.Use{Peek: d.peek})
 		left, err = t.newFetcher(ctx, left, location.Holders, miss, d.due).run()
 	}
+	if !errors.Is(err, object.ErrChanged) {
+		err = fmt.Errorf("%w: %v", ErrUnavailable, cmp.Or(err, ctx.Err()))
+	}
 	for _, p := range left {
-		t.pieces.finish(p, nil, fmt.Errorf("%w: %v", ErrUnavailable, cmp.Or(err, ctx.Err())))
+		t.pieces.finish(p, nil, err)
 	}
 }
 
@@ -109,6 +113,8 @@ type fetcher struct {
 	done     []bool
 	miss     Miss
 	err      error
+	// readingLinked is by piece. See linked.go.
+	readingLinked []bool
 }
 
 func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, due time.Time) *fetcher {
@@ -116,7 +122,7 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.
 	width := int(s.Data) + stripe.MaxParity
 	f := &fetcher{
 		Tier: t, due: due, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
-		holders: make([]fleet.Holder, width), sessions: make([]*link.Session, width),
+		holders: make([]fleet.Holder, width), sessions: make([]*link.Session, width), readingLinked: make([]bool, len(pieces)),
 	}
 	f.ctx, f.end = context.WithCancel(ctx)
 	for range pieces {
@@ -187,7 +193,11 @@ func (f *fetcher) perform(a hedge.Action) {
 		f.ask(a.Piece, a.Column)
 	case hedge.ReadBucket:
 		f.wanted[0].origin.timeline.Enter(trace.Bucket, time.Now())
-		go f.readBucket(a.Column, a.Piece, a.End, f.miss)
+		if f.stripe.ID.Linked() {
+			f.startLinked(a.Piece, a.End)
+		} else {
+			go f.readBucket(a.Column, a.Piece, a.End, f.miss)
+		}
 	case hedge.Assemble:
 		columns := slices.Clone(f.columns[a.Piece])
 		clear(f.columns[a.Piece])

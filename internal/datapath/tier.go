@@ -36,6 +36,7 @@ var (
 // Config is what a Tier needs.
 type Config struct {
 	Bucket    backing.Bucket // with retries
+	Linked    Linked
 	Hub       *link.Hub
 	Directory fleet.Directory
 	Peers     Peers

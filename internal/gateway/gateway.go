@@ -29,6 +29,7 @@ import (
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link"
+	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/etcdkv"
 	"mayfly/internal/metadata/commitlog"
@@ -65,6 +66,9 @@ type gateway struct {
 	peerServer  *rpc.Server
 	peerClient  *rpc.Client
 
+	// buildLinks
+	linked *linked.Set
+
 	// buildMemory
 	hub    *link.Hub
 	keeper *directory.Keeper
@@ -96,7 +100,10 @@ func assemble(ctx context.Context, c Config, logger *slog.Logger) (*gateway, err
 	if err := g.connect(ctx); err != nil {
 		return nil, err
 	}
-	err := g.buildMemory(ctx)
+	err := g.buildLinks(ctx)
+	if err == nil {
+		err = g.buildMemory(ctx)
+	}
 	if err == nil {
 		g.buildStore()
 		err = g.buildFront()
@@ -172,7 +179,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Logger: g.logger,
 	})
 	g.tier = datapath.New(datapath.Config{
-		Bucket: g.bucket, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: wideParts,
+		Bucket: g.bucket, Linked: g.linked, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: wideParts,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
 		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Background: &g.background, Logger: g.logger,
@@ -218,7 +225,7 @@ func (g *gateway) buildFront() error {
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
 	g.survey = status.NewSurvey(g.monitor, g.etcd, g.roster, g.peerServer, g.peerClient)
 	g.s3, err = s3api.New(s3api.Config{
-		Store: g.store, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
+		Store: g.store, Linked: g.linked, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Logger: g.logger, Observe: g.observe,
 		Agents: g.agentConfig(),
 	})

@@ -61,6 +61,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.keeper.Run(ctx, g.tier) }))
 	parts.Go(g.onceAdmitted(ctx, g.commits.Run))
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
+	parts.Go(g.onceAdmitted(ctx, g.vetLinks))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
@@ -100,7 +101,7 @@ func (g *gateway) adminConfig() admin.Config {
 	return admin.Config{
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
 		Ready: g.ready, Metrics: g.registry, Status: g.survey.Take,
-		Residency: residency.Service{Catalog: g.catalog, Memory: g.keeper}, Logger: g.logger,
+		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: g.keeper}, Logger: g.logger,
 	}
 }
 

@@ -81,6 +81,10 @@ const ErrUnavailable = transient("temporarily unavailable")
 // ErrBusy is wrapped by errors that mean "slow down".
 const ErrBusy = transient("too busy")
 
+// ErrChanged is wrapped by errors that mean that a linked object was replaced or deleted
+// while it was being read.
+const ErrChanged = transient("the object changed while it was being read")
+
 type transient string
 
 func (t transient) Error() string { return string(t) }

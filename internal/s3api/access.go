@@ -33,6 +33,9 @@ func (c *call) authorizeAndServe(r route) error {
 	if c.user.Name == "" && (r.needs.noBucket || !c.config.AllowPublicACLs) {
 		return errAccessDenied() // so a stranger costs the catalog nothing
 	}
+	if c.link != nil {
+		return c.serveLinked(r)
+	}
 	if r.needs.noBucket {
 		return r.serve(c)
 	}
@@ -58,6 +61,9 @@ func (c *call) freshBucket(name string) (object.Bucket, error) {
 	if !validBucketName(name) {
 		return object.Bucket{}, object.ErrNoSuchBucket
 	}
+	if link := c.config.Linked.Find(name); link != nil {
+		return bucketOf(link), nil
+	}
 	b, err := c.store.Bucket(c.ctx, name)
 	if err == nil {
 		c.buckets.put(b)
@@ -72,8 +78,11 @@ func (c *call) mayReach(bucket string) bool {
 	return c.user.Buckets == nil || slices.Contains(c.user.Buckets, bucket)
 }
 
-// controls tells whether the caller has all rights to b and its objects.
+// controls tells whether the caller has all rights to b and its objects. Nobody has for a linked bucket.
 func (c *call) controls(b object.Bucket) bool {
+	if c.config.Linked.Find(b.Name) != nil {
+		return false
+	}
 	if c.user.Buckets != nil {
 		return c.mayReach(b.Name)
 	}
@@ -89,6 +98,9 @@ func (c *call) may(b object.Bucket, stored string, p acl.Permission) bool {
 // resolve returns a key's version if the caller has permission p on it. As on
 // S3, only someone who may list the bucket learns that a key is absent.
 func (c *call) resolve(b object.Bucket, key string, p acl.Permission) (*store.Reading, error) {
+	if link := c.config.Linked.Find(b.Name); link != nil {
+		return c.resolveLinked(link, key)
+	}
 	reading, err := c.store.Get(c.ctx, b.BucketRef, key)
 	if errors.Is(err, object.ErrNoSuchKey) && !c.may(b, b.ACL, acl.Read) {
 		return nil, errAccessDenied()

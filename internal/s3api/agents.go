@@ -159,6 +159,9 @@ func (c *call) resumeRead() error {
 		return errInvalidRequest("The length is outside the ticket's bytes.")
 	}
 	c.store.Lease(t.Excerpt)
+	if t.Linked != "" {
+		defer c.config.Linked.Hold(t.Linked)()
+	}
 	reading := c.store.Resume(t.Excerpt)
 	defer reading.Close()
 	if err := c.turnAwayCrowd(reading.Excerpt(t.Offset+offset, length)); err != nil {

@@ -156,8 +156,9 @@ func (c *call) listBuckets() error {
 	}
 	out := bucketListing{Owner: accountOf(c.user.Name), Prefix: c.query.Get("prefix")}
 	elsewhere := c.query.Has("bucket-region") && c.query.Get("bucket-region") != c.config.Region
-	buckets = slices.DeleteFunc(buckets, func(b object.Bucket) bool {
-		return elsewhere || !c.controls(b) || b.Name <= after || !strings.HasPrefix(b.Name, out.Prefix)
+	buckets = slices.DeleteFunc(buckets, func(b object.Bucket) bool { return !c.controls(b) })
+	buckets = slices.DeleteFunc(append(buckets, c.linkedBuckets()...), func(b object.Bucket) bool {
+		return elsewhere || b.Name <= after || !strings.HasPrefix(b.Name, out.Prefix)
 	})
 	slices.SortFunc(buckets, func(a, b object.Bucket) int { return strings.Compare(a.Name, b.Name) })
 	if len(buckets) > limit {

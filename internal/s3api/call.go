@@ -16,6 +16,7 @@ import (
 
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
+	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
@@ -42,11 +43,13 @@ type call struct {
 	bucketName string
 	key        string
 
-	identity auth.Identity
-	user     User          // zero if anonymous
-	bucket   object.Bucket // set once access is settled
-	held     int64         // of the budget for XML bodies
-	received *spool.Buffer // the body, if it is needed whole
+	identity  auth.Identity
+	user      User           // zero if anonymous
+	bucket    object.Bucket  // set once access is settled
+	link      *linked.Bucket // nil unless the bucket is a linked one
+	held      int64          // of the budget for XML bodies
+	received  *spool.Buffer  // the body, if it is needed whole
+	isPassing bool           // it has one of the places in Server.passing
 
 	// interim is held to send anything ahead of the outcome, which two goroutines may do.
 	interim    sync.Mutex
@@ -119,6 +122,7 @@ func (c *call) parseTarget() (err error) {
 		c.bucketName, c.key, _ = strings.Cut(path, "/")
 	}
 	c.served.Bucket = c.bucketName
+	c.link = c.config.Linked.Find(c.bucketName)
 	if c.bucketName == "" && path != "" {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
@@ -177,6 +181,9 @@ func (c *call) promise() (payload.Promise, error) {
 
 func (c *call) report() {
 	c.releaseDocuments()
+	if c.isPassing {
+		c.passing.Release(1)
+	}
 	c.served.BytesIn = c.body.total
 	c.served.Duration = time.Since(c.start)
 	if c.config.Observe != nil && !c.unobserved {

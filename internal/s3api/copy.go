@@ -58,6 +58,9 @@ func (c *call) copySource() (source, error) {
 	if c.user.Name == "" || !c.mayReach(name) {
 		return source{}, errAccessDenied()
 	}
+	if c.config.Linked.Find(name) != nil && strings.Contains(c.header(copySourceHeader), "?versionId=") {
+		return source{}, errLinkedVersions()
+	}
 	from := source{bucket: c.bucket, key: key, condition: readCondition(c.r.Header, copySourceHeader+"-")}
 	if name != c.bucketName {
 		from.bucket, err = c.freshBucket(name)
@@ -145,6 +148,9 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	}
 	defer reading.Close()
 	seen := reading.Version
+	if c.config.Linked.Find(from.bucket.Name) != nil { // the store's bucket does not hold its bytes
+		return c.rewrite(reading, order, algorithm)
+	}
 	if algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject) {
 		return c.rewrite(reading, order, algorithm)
 	}

@@ -104,6 +104,9 @@ func (c *call) deleteEach(objects []doomedObject) ([]error, error) {
 		}
 		var d object.Deletion
 		d, failures[i] = o.deletion()
+		if c.link != nil && o.VersionID != "" {
+			failures[i] = errLinkedVersions()
+		}
 		if failures[i] == nil {
 			deletions = append(deletions, d)
 			places = append(places, i)
@@ -112,7 +115,7 @@ func (c *call) deleteEach(objects []doomedObject) ([]error, error) {
 	if len(deletions) == 0 {
 		return failures, nil
 	}
-	outcomes, err := c.store.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
+	outcomes, err := c.deleteMany(deletions)
 	for i, outcome := range outcomes {
 		failures[places[i]] = outcome
 	}

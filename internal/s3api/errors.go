@@ -9,6 +9,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/datapath/spool"
+	"mayfly/internal/linked"
 	"mayfly/internal/object"
 )
 
@@ -24,6 +25,9 @@ func (c *call) translate(err error) s3err.S3Error {
 	if refusal, ok := errors.AsType[object.Refusal](err); ok {
 		return c.translateRefusal(refusal)
 	}
+	if refusal, ok := errors.AsType[linked.Refusal](err); ok {
+		return apiError(refusal.Status, refusal.Code, refusal.Message)
+	}
 	switch {
 	case c.body.err != nil && c.body.err != io.EOF: // it cancelled the request, and nothing was committed
 		return c.translate(c.body.err)
@@ -31,7 +35,7 @@ func (c *call) translate(err error) s3err.S3Error {
 		return s3err.GetAPIError(s3err.ErrSlowDown)
 	case errors.Is(err, context.Canceled) && c.ctx.Err() != nil && c.r.Method == http.MethodGet:
 		return apiError(statusClientLeft, "ClientDisconnected", "The client closed the connection.")
-	case errors.Is(err, object.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+	case errors.Is(err, object.ErrUnavailable), errors.Is(err, object.ErrChanged), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return errUnavailable()
 	}
 	return s3err.GetAPIError(s3err.ErrInternalError)

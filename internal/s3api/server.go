@@ -31,6 +31,7 @@ import (
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
+	"mayfly/internal/linked"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
@@ -53,6 +54,7 @@ const (
 // Config says what to serve, and to whom.
 type Config struct {
 	Store  *store.Store
+	Linked *linked.Set // nil for none
 	Users  []User
 	Region string
 	// Domains are the names under which BUCKET.DOMAIN addresses a bucket.
@@ -113,6 +115,9 @@ type Server struct {
 	md5s       md5lanes.Pool
 	downloads  atomic.Int64 // GETs under way
 	demand     demand
+
+	linkedWords linkedWords
+	passing     *semaphore.Weighted // requests being passed on to linked buckets
 }
 
 // New checks the configuration and returns a server that is not yet serving.
@@ -137,6 +142,9 @@ func New(config Config) (*Server, error) {
 		replies:    semaphore.NewWeighted(replyBudget),
 		hashing:    payload.NewHeadroom(hashingBudget),
 		md5s:       md5lanes.Pool{Yield: config.Yield},
+
+		linkedWords: newLinkedWords(),
+		passing:     semaphore.NewWeighted(maxPassing),
 	}
 	for _, u := range config.Users {
 		s.users[u.AccessKey] = u

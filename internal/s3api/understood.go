@@ -118,6 +118,9 @@ func (c *call) refuseUnknown(r route) error {
 }
 
 func (c *call) checkHeader(r route, name string, values []string) error {
+	if c.link != nil && r.changes() && len(values) == 1 && c.linkedWords.judged.has(name) {
+		return nil
+	}
 	if err := refuseFeature(name, values[0]); err != nil {
 		return err
 	}

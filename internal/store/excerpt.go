@@ -19,6 +19,7 @@ const leastBlock = 4 << 20
 type Excerpt struct {
 	Blobs          []stripe.Blob // only those that the range touches
 	Offset, Length int64         // within them
+	Linked         string        // the origin of a linked object, without which its blob cannot be read
 }
 
 // Excerpt names a range of the version, which must not be empty or inline.
@@ -32,7 +33,7 @@ func (r *Reading) Excerpt(offset, length int64) Excerpt {
 	for covered := int64(0); covered < offset+length; count++ {
 		covered += blobs[count].Size
 	}
-	return Excerpt{Blobs: blobs[:count], Offset: offset, Length: length}
+	return Excerpt{Blobs: blobs[:count], Offset: offset, Length: length, Linked: r.linked}
 }
 
 // Blocks cuts a range of the version, which must not be empty or inline, between its stripes.

@@ -14,6 +14,7 @@ import (
 type Reading struct {
 	Bucket  object.Bucket // as it was at the same moment
 	Version object.Version
+	linked  string // the origin of a linked object
 	tier    Tier
 	release func()
 }
@@ -32,6 +33,12 @@ func (s *Store) Get(ctx context.Context, b object.BucketRef, key string) (*Readi
 		return nil, object.ErrNoSuchKey
 	}
 	return &Reading{Bucket: found.Bucket, Version: *found.Version, tier: s.tier, release: s.inUse.hold(found.Version.Content)}, nil
+}
+
+// ReadLinked is Get for a version that was found in a linked bucket, at an origin that package
+// linked understands. Closing the Reading calls release, perhaps more than once.
+func (s *Store) ReadLinked(b object.Bucket, v object.Version, origin string, release func()) *Reading {
+	return &Reading{Bucket: b, Version: v, linked: origin, tier: s.tier, release: release}
 }
 
 // Open returns a range of the version's bytes; closing it closes the Reading too.

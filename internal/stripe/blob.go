@@ -76,6 +76,15 @@ func NewPart(content ContentID, number int, size int64, shape Shape) Blob {
 	return Blob{Content: content, Attempt: binary.BigEndian.Uint64(random[:]) | uint64(uint16(number)), Size: size, Shape: shape}
 }
 
+// linkedAttempt marks the blob of a linked object. It spells "linked", and ends in part 1.
+const linkedAttempt = 0x6c696e6b6564_0001
+
+// LinkedBlob is the bytes of an object in a linked bucket. It has no segments, and is never
+// recorded: whoever derives the same content id has the same blob.
+func LinkedBlob(content ContentID, size int64, shape Shape) Blob {
+	return Blob{Content: content, Attempt: linkedAttempt, Size: size, Shape: shape}
+}
+
 // Stripes is the number of stripes in the blob.
 func (b Blob) Stripes() int {
 	if b.Size == 0 {
@@ -120,6 +129,9 @@ func (id ID) String() string { return fmt.Sprintf("%s/%016x/%d", id.Content, id.
 
 // Part is the number of the part that the stripe was uploaded in. A PUT is part 1.
 func (id ID) Part() int { return int(uint16(id.Attempt)) }
+
+// Linked reports whether the stripe is of a LinkedBlob.
+func (id ID) Linked() bool { return id.Attempt == linkedAttempt }
 
 // First reports whether the stripe is likely to be the start of an object.
 func (id ID) First() bool { return id.Index == 0 && id.Part() == 1 }

@@ -18,6 +18,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
+	"mayfly/internal/linked"
 	"mayfly/lab/fakelambda"
 )
 
@@ -43,8 +44,10 @@ type Command struct {
 	Profile        string  `default:"aws" enum:"aws,brief,rough" help:"How slow the stand-ins are: brief, aws or rough."`
 	TimeScale      float64 `default:"1" help:"Minute-scale clocks run this many times faster. Latencies, bandwidths and rate limits never scale."`
 	GatewayCache   string  `default:"256MiB" help:"Object bytes that a gateway may keep between requests; 0 means none."`
+	LinkedBucket   string  `placeholder:"NAME" help:"Make a plain bucket on the object server, and link it under the same name for the first user."`
 	Seed           *int64  `placeholder:"N" help:"Seeds the stand-ins' random draws (default: random, and logged)."`
 
+	ImmutablePrefix   []string `sep:"none" placeholder:"PREFIX" help:"A prefix of the linked bucket under which objects never change, so that reads need not check. Repeatable."`
 	Churn             *float64 `placeholder:"PERCENT" help:"Percentage of instances that the platform kills in one of its hours (default: 3.5, or 50 in the rough profile)."`
 	SharedPrefixLimit bool     `help:"All prefixes of the object server share one rate limit, as in a new S3 bucket."`
 	TLS               bool     `name:"tls" help:"Encrypt and authenticate the links between gateways, catalog members and instances."`
@@ -104,6 +107,10 @@ func (c *Command) checkNumbers() error {
 		return errors.New("--churn must not be negative")
 	case !(c.FlowGbit >= 0):
 		return errors.New("--flow-gbit must not be negative")
+	case c.LinkedBucket == "" && len(c.ImmutablePrefix) > 0:
+		return errors.New("--immutable-prefix needs --linked-bucket")
+	case c.LinkedBucket == backingBucket:
+		return fmt.Errorf("--linked-bucket %s: %w", backingBucket, linked.ErrOwnBucket)
 	case c.Seed != nil && *c.Seed < 0:
 		return errors.New("--seed must not be negative")
 	}
@@ -144,6 +151,7 @@ func (c *Command) values() map[string]string {
 		"time-scale":          strconv.FormatFloat(c.TimeScale, 'f', -1, 64),
 		"gateway-cache":       c.GatewayCache,
 		"seed":                strconv.FormatInt(*c.Seed, 10),
+		"linked-bucket":       c.LinkedBucket,
 		"churn":               strconv.FormatFloat(*c.Churn, 'f', -1, 64),
 		"shared-prefix-limit": strconv.FormatBool(c.SharedPrefixLimit),
 		"tls":                 strconv.FormatBool(c.TLS),

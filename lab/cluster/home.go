@@ -20,6 +20,7 @@ import (
 const (
 	secretsFile = "secrets.json"
 	usersFile   = "users.json"
+	linksFile   = "linked.json"
 	shellFile   = "env.sh"
 	panelFile   = "backing.panel"
 )

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"mayfly/internal/agent"
+	"mayfly/internal/linked"
 	"mayfly/lab/cluster/labapi"
 )
 
@@ -31,6 +32,7 @@ type layout struct {
 
 	web              *http.Client // for probes
 	certificateFlags []string
+	linkFlags        []string
 }
 
 // layOut fills in c.nodes and c.description. It starts nothing.
@@ -50,6 +52,7 @@ func (c *cluster) layOut(labURL string) error {
 	l.product = cmp.Or(c.flags.Product, l.bin)
 	l.secure()
 	l.addBacking()
+	l.link()
 	l.addScheduler()
 	l.addCatalog()
 	for i := range c.flags.Gateways {
@@ -70,8 +73,21 @@ func (l *layout) addBacking() {
 	}
 	l.add(labapi.RoleBacking, "backing", listens(address), l.flags.pass("profile", "seed"),
 		filepath.Join(l.bin, "mayfly-lab"), "objectserver", "--listen", address.String(), "--dir", l.home.path("backing"),
-		"--panel", l.home.path(panelFile), "--region", region, "--bucket", backingBucket,
+		"--panel", l.home.path(panelFile), "--region", region, "--bucket", strings.TrimSuffix(backingBucket+","+l.flags.LinkedBucket, ","),
 		"--shared-limit="+strconv.FormatBool(l.flags.SharedPrefixLimit))
+}
+
+// link tells the gateways of the linked bucket, if there is one.
+func (l *layout) link() {
+	if l.flags.LinkedBucket == "" {
+		return
+	}
+	server := l.description.Backing
+	l.note(l.home.write(linksFile, []linked.Link{{
+		Bucket: l.flags.LinkedBucket, Endpoint: server.Endpoint, AccessKey: server.AccessKey, SecretKey: server.SecretKey,
+		Users: []string{"main"}, ImmutablePrefixes: l.flags.ImmutablePrefix,
+	}}))
+	l.linkFlags = []string{"--linked-buckets", l.home.path(linksFile)}
 }
 
 func (l *layout) addScheduler() {
@@ -120,7 +136,7 @@ func (l *layout) addGateway(i int) {
 	l.description.Metrics = append(l.description.Metrics, adminURL+"/metrics")
 
 	shared := l.flags.pass("min-instances", "max-instances", "instance-memory", "time-scale", "gateway-cache")
-	n := l.add(labapi.RoleGateway, name, answers(l.web, adminURL+"/readyz"), slices.Concat(l.storeFlags(name, ip), shared, l.certificateFlags, l.flags.GatewayFlag),
+	n := l.add(labapi.RoleGateway, name, answers(l.web, adminURL+"/readyz"), slices.Concat(l.storeFlags(name, ip), shared, l.certificateFlags, l.linkFlags, l.flags.GatewayFlag),
 		filepath.Join(l.product, "mayfly"), "gateway", "--s3-listen", s3.String(), "--admin-listen", admin.String(),
 		"--peer-listen", peer.String(), "--peer-advertise", exposedPeer.String(),
 		"--link-listen", link.String(), "--link-advertise", exposedLink.String(),

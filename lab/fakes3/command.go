@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ type Command struct {
 	Profile     string `default:"aws" enum:"aws,brief,rough" help:"aws caps each connection at 90 MB/s; brief does not; rough is aws with a slow request now and then."`
 	Seed        uint64 `help:"Seed of the waits and of the accidents."`
 	Region      string `default:"us-east-1" help:"Region that requests must be signed for."`
-	Bucket      string `help:"A bucket to create at the start."`
+	Bucket      string `help:"Buckets to create at the start, with commas between them."`
 	SharedLimit bool   `help:"All of a bucket's prefixes share one rate limit, as in a new S3 bucket."`
 	AccessKey   string `required:"" env:"AWS_ACCESS_KEY_ID" help:"The one user's access key."`
 	SecretKey   string `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"The one user's secret key."`
@@ -79,8 +80,8 @@ func Open(c Command) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", c.Dir, err)
 	}
-	if c.Bucket != "" {
-		if err := store.CreateBucket(c.Bucket); err != nil {
+	for name := range strings.FieldsSeq(strings.ReplaceAll(c.Bucket, ",", " ")) {
+		if err := store.CreateBucket(name); err != nil {
 			return nil, errors.Join(err, store.Close())
 		}
 	}

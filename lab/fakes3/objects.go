@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,8 +29,9 @@ func (x *exchange) setETag(etag string) { x.w.Header()["ETag"] = []string{quote(
 // keptHeaders returns the request's headers that are stored with an object.
 func (x *exchange) keptHeaders() map[string]string {
 	kept := map[string]string{}
+	content := []string{"Cache-Control", "Content-Disposition", "Content-Language", "Content-Type", "Expires"}
 	for name, values := range x.r.Header {
-		if name == "Content-Type" || strings.HasPrefix(name, "X-Amz-Meta-") {
+		if slices.Contains(content, name) || strings.HasPrefix(name, "X-Amz-Meta-") {
 			kept[name] = strings.Join(values, ",")
 		}
 	}
@@ -115,6 +117,20 @@ func (x *exchange) getObject() error {
 		return err
 	}
 	return object.Each(offset, length, func(source io.Reader, n int64) error { return x.send(source, n, length) })
+}
+
+// getTags finds none, since none are kept. The AWS CLI asks before it copies a large object.
+func (x *exchange) getTags() error {
+	x.halfway()
+	object, err := x.disk.Read(x.bucket, x.key)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	return x.answerXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Tagging"`
+		TagSet  struct{}
+	}{})
 }
 
 func (x *exchange) describe(o disk.Object, length int64) {

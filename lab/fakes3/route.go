@@ -44,6 +44,8 @@ func (x *exchange) route() operation {
 		op.run = x.putObject
 	case "GET object", "HEAD object":
 		op.run = x.getObject
+	case "GET object?tagging":
+		op.run = x.getTags
 	case "DELETE object":
 		op.run = x.deleteObject
 	case "POST object?uploads":

@@ -178,14 +178,15 @@ func (p *Pool) rebuild(e *entry) bool {
 	readable := e.stored() >= int(e.stripe.Data)
 	requests := fillRequests(e, columns)
 	yielding := p.now < p.backlog.yieldUntil
+	linked := e.stripe.ID.Linked() // only gateways can read its bucket, so it is never filled
 	switch {
 	case yielding && e.onHealthyInstances() < int(e.stripe.Data):
 		return true
 	case yielding:
 		return p.restore(e, 0, maxRestores/2)
-	case !readable && !e.repair.restoreFailed:
+	case !readable && (linked || !e.repair.restoreFailed):
 		return p.restore(e, int(e.stripe.Data), maxRestores)
-	case readable && p.cfg.RecoverySource == FromParity:
+	case readable && (linked || p.cfg.RecoverySource == FromParity):
 		return p.restore(e, 0, maxRestores)
 	case readable && p.prefersRestore(e, columns) && p.restore(e, 0, maxRestores):
 		return true

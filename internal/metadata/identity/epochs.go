@@ -55,6 +55,9 @@ type Epochs struct {
 	lastKey string
 }
 
+// LastKey is where the bucket holds Last.
+func (e Epochs) LastKey() string { return e.lastKey }
+
 // ListEpochs takes one request, and leaves Last zero.
 func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error) {
 	page, err := bucket.List(ctx, epochPrefix, "")

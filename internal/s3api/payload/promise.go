@@ -26,6 +26,9 @@ type Promise struct {
 	signatures Signatures
 }
 
+// SHA256 returns the body's promised hash in hex, or "" if none was promised.
+func (p Promise) SHA256() string { return hex.EncodeToString(p.sha256) }
+
 // Parse reads the promise of a request. contentSHA256 is the signed value of
 // x-amz-content-sha256, and signatures is nil unless it was signed with Version 4.
 func Parse(r *http.Request, contentSHA256 string, signatures Signatures) (p Promise, err error) {

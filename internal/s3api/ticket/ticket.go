@@ -47,6 +47,7 @@ type Ticket struct {
 // head precedes the blobs in a sealed ticket.
 type head struct {
 	Expires, Offset, Length int64
+	LinkedSize              uint32 // of the excerpt's Linked, which ends the ticket
 	Intent                  store.Intent
 	Grantor                 [sha256.Size]byte
 }
@@ -58,9 +59,11 @@ type Sealer struct{ Secret string }
 func (s Sealer) Seal(t Ticket, holder string) (string, error) {
 	var plain bytes.Buffer
 	h := head{Expires: t.Expires.Unix(), Offset: t.Offset, Length: t.Length, Intent: t.Intent, Grantor: t.Grantor}
+	h.LinkedSize = uint32(len(t.Linked))
 	if err := errors.Join(binary.Write(&plain, binary.BigEndian, h), binary.Write(&plain, binary.BigEndian, t.Blobs)); err != nil {
 		return "", err
 	}
+	plain.WriteString(t.Linked)
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
 	aead, err := s.cipher(salt)
@@ -89,17 +92,22 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 	if err != nil || now.Unix() > h.Expires {
 		return Ticket{}, ErrInvalid
 	}
+	if len(plain)-n < int(h.LinkedSize) {
+		return Ticket{}, ErrInvalid
+	}
+	linked := string(plain[len(plain)-int(h.LinkedSize):])
+	plain = plain[:len(plain)-len(linked)]
 	blobs := make([]stripe.Blob, (len(plain)-n)/binary.Size(stripe.Blob{}))
 	if _, err := binary.Decode(plain[n:], binary.BigEndian, blobs); err != nil {
 		return Ticket{}, ErrInvalid
 	}
-	excerpt := store.Excerpt{Blobs: blobs, Offset: h.Offset, Length: h.Length}
+	excerpt := store.Excerpt{Blobs: blobs, Offset: h.Offset, Length: h.Length, Linked: linked}
 	return Ticket{Excerpt: excerpt, Intent: h.Intent, Expires: time.Unix(h.Expires, 0), Grantor: h.Grantor}, nil
 }
 
 // cipher derives a ticket's key. Change the label if the layout of a ticket or of a blob changes.
 func (s Sealer) cipher(salt []byte) (cipher.AEAD, error) {
-	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v3", 32)
+	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v4", 32)
 	if err != nil {
 		return nil, err
 	}

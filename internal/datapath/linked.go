@@ -1,0 +1,85 @@
+package datapath
+
+// This file reads the stripes of linked objects from their buckets.
+//
+// Such an object is plain bytes, not columns, so one column of it cannot be read by itself. When a
+// race wants any column of a piece from the bucket, the whole piece is read and dealt into all its
+// data columns, as if it were being written. From there on it is like any other piece.
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"mayfly/internal/stripe"
+)
+
+// Linked is the buckets that hold linked objects.
+type Linked interface {
+	// ReadSpan streams a span's object bytes. A broken stream gives an error, never a clean EOF.
+	ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, error)
+}
+
+// PassThrough waits until bytes that are only passing between a client and a linked bucket may
+// use the gateway's link. Like the parts of an upload, they let small reads go first.
+func (t *Tier) PassThrough(ctx context.Context, bytes int64) {
+	t.inbound.Count(bytes)
+	t.outbound.Wait(ctx, time.Now().Add(partSlack), bytes)
+}
+
+// startLinked starts on those of the pieces [from, end) that are not being read yet.
+// The caller holds f.mu.
+func (f *fetcher) startLinked(from, end int) {
+	for i := from; i < end; i++ {
+		if !f.readingLinked[i] {
+			f.readingLinked[i] = true
+			go f.readLinked(i, f.miss)
+		}
+	}
+}
+
+func (f *fetcher) readLinked(i int, why Miss) {
+	span := f.wanted[i].span
+	columns := f.newColumns(span, int(f.stripe.Data))
+	var err error
+	for try, again := 0, true; again && try < bucketTries; try++ {
+		again, err = f.dealLinked(span, columns)
+	}
+	if err == nil {
+		f.fromBucket[why].Add(int64(span.Size()))
+	}
+	f.update(func() {
+		f.readingLinked[i] = false
+		for column, b := range columns {
+			if err != nil {
+				f.err = err
+				f.race.BucketFailed(column, i, i+1)
+			}
+			f.keep(i, column, b, err == nil && f.race.Delivered(time.Now(), i, column))
+		}
+	})
+}
+
+// dealLinked makes one request, and reports whether another is worth making.
+func (f *fetcher) dealLinked(span stripe.Span, columns [][]byte) (again bool, err error) {
+	body, err := f.cfg.Linked.ReadSpan(f.ctx, span)
+	if err != nil {
+		return false, err // it has been retried already
+	}
+	defer body.Close()
+	data := f.buffers.Get(span.Stripe.RowSize())
+	defer f.buffers.Put(data)
+	cells := make([][]byte, len(columns))
+	for n := span.From; n < span.To; n++ {
+		row := stripe.Span{Stripe: span.Stripe, From: n, To: n + 1}
+		bytes := data[:max(0, row.Size())]
+		if _, err := io.ReadFull(body, bytes); err != nil {
+			return f.ctx.Err() == nil, err
+		}
+		for column := range columns {
+			cells[column] = columns[column][(n-span.From)*span.Stripe.CellSize():]
+		}
+		row.Deal(bytes, cells)
+	}
+	return false, nil
+}

@@ -1,0 +1,220 @@
+package linked
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+const (
+	// immutableObjects is how many objects under immutable prefixes a gateway remembers for each
+	// bucket, at the least. One that it has forgotten costs a HEAD again.
+	immutableObjects = 4096
+	// parallelKeys is how many requests a page of keys has under way at once.
+	parallelKeys = 32
+	maxListing   = 16 << 20
+)
+
+// Object is what a key held at one moment. It must not be changed.
+type Object struct {
+	// Version has the object's bytes as one blob, unless it is empty. It has no attributes.
+	Version object.Version
+	// Header is the bucket's answer to a HEAD.
+	Header http.Header
+	// Origin is for Set.Hold, without which the blob cannot be read.
+	Origin string
+}
+
+// Lookup returns what a key held at some moment during the call. Under an immutable prefix it
+// may return what the key held earlier, but never that it was absent.
+func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
+	if known := b.recall(key); known != nil {
+		return known, nil
+	}
+	answer, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
+	if statusOf(err) == http.StatusNotFound {
+		return nil, object.ErrNoSuchKey
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	if answer.ContentLength < 0 || answer.Header.Get("ETag") == "" {
+		return nil, b.unavailable(errors.New("it gives no size or no ETag, so versions cannot be told apart"))
+	}
+	found := b.describe(key, answer.Header, answer.ContentLength)
+	b.remember(key, found)
+	return found, nil
+}
+
+func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
+	v := object.Version{Key: strings.Clone(key), Size: size}
+	v.ETag = strings.Trim(h.Get("ETag"), `"`)
+	v.Checksum = checksumOf(h)
+	v.Modified, _ = http.ParseTime(h.Get("Last-Modified")) // the marks have it as it was spelt
+	o := origin{
+		Bucket: b.Bucket, Place: b.root.String(), Key: key, marks: marksOf(h, size), Checksum: v.Checksum.Value, Shape: b.set.config.Shape(size),
+	}
+	encoded := o.encode()
+	v.Content = contentOf(encoded)
+	if size > 0 {
+		v.Blobs = []stripe.Blob{stripe.LinkedBlob(v.Content, size, o.Shape)}
+	}
+	return &Object{Version: v, Header: h, Origin: encoded}
+}
+
+// checksumOf picks the first by name, so that every gateway derives the same id if there are several.
+func checksumOf(h http.Header) (sum object.Checksum) {
+	for name := range h {
+		algorithm, ok := strings.CutPrefix(strings.ToUpper(name), "X-AMZ-CHECKSUM-")
+		isValue := ok && algorithm != "TYPE" && algorithm != "ALGORITHM"
+		if isValue && (sum.Algorithm == "" || algorithm < sum.Algorithm) {
+			sum = object.Checksum{Algorithm: algorithm, Type: h.Get("X-Amz-Checksum-Type"), Value: h.Get(name)}
+		}
+	}
+	return sum
+}
+
+func (b *Bucket) recall(key string) *Object {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.immutable.Get(key)
+}
+
+// remember takes nil to forget. It ignores a key that is not immutable.
+func (b *Bucket) remember(key string, found *Object) {
+	if !b.Immutable(key) {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.immutable.Put(strings.Clone(key), found, immutableObjects)
+}
+
+// Tags returns an object's tags as they are now.
+func (b *Bucket) Tags(ctx context.Context, key string) (map[string]string, error) {
+	var document struct {
+		Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
+	}
+	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: url.Values{"tagging": {""}}}, &document)
+	tags := map[string]string{}
+	for _, tag := range document.Tags {
+		tags[tag.Key] = tag.Value
+	}
+	return tags, err
+}
+
+// UploadAlgorithm returns the checksum algorithm that a multipart upload was begun with, or "".
+// If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
+func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
+	var upload struct{ ChecksumAlgorithm string }
+	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: url.Values{"uploadId": {id}, "max-parts": {"1"}}}, &upload)
+	if statusOf(err) != 0 {
+		return "", nil
+	}
+	return upload.ChecksumAlgorithm, err
+}
+
+func (b *Bucket) askXML(ctx context.Context, r Request, document any) error {
+	answer, err := b.Ask(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if err := xml.NewDecoder(io.LimitReader(answer.Body, maxListing)).Decode(document); err != nil {
+		return b.unavailable(err)
+	}
+	return nil
+}
+
+// Versions returns a page of objects with their blobs, for warming them. A listing lacks some of
+// a version's marks, so each object is looked up as well. It ignores the query's delimiter.
+func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page[object.Version], err error) {
+	var listing struct {
+		IsTruncated bool
+		Keys        []string `xml:"Contents>Key"`
+	}
+	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {q.Prefix}, "max-keys": {strconv.Itoa(q.Limit)}}
+	if q.After != "" {
+		query.Set("start-after", q.After)
+	}
+	if err := b.askXML(ctx, Request{Method: http.MethodGet, Query: query}, &listing); err != nil {
+		return page, err
+	}
+	page.Truncated = listing.IsTruncated
+	page.Items = make([]object.Version, len(listing.Keys))
+	err = inParallel(ctx, len(listing.Keys), func(ctx context.Context, i int) error {
+		key, err := url.QueryUnescape(listing.Keys[i])
+		if err != nil {
+			return err
+		}
+		found, err := b.Lookup(ctx, key)
+		if errors.Is(err, object.ErrNoSuchKey) {
+			return nil // it has just been deleted
+		}
+		if err == nil {
+			b.set.Hold(found.Origin)()
+			page.Items[i] = found.Version
+		}
+		return err
+	})
+	page.Items = slices.DeleteFunc(page.Items, func(v object.Version) bool { return v.Key == "" })
+	return page, err
+}
+
+// DeleteMany returns a Refusal or nil for each deletion. It sends each by itself, because not
+// every server honours conditions in a batch.
+func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion) ([]error, error) {
+	refusals := make([]error, len(deletions))
+	err := inParallel(ctx, len(deletions), func(ctx context.Context, i int) error {
+		request := Request{Method: http.MethodDelete, Key: deletions[i].Key, Header: deleteHeader(deletions[i].If)}
+		answer, err := b.Change(ctx, request, Body{Vouch: func() (string, error) { return "", ctx.Err() }})
+		switch {
+		case err == nil:
+			return answer.Body.Close()
+		case statusOf(err) != 0:
+			refusals[i] = err
+			return nil
+		}
+		return err
+	})
+	return refusals, err
+}
+
+func deleteHeader(asked object.Condition) http.Header {
+	h := http.Header{}
+	for _, etag := range asked.Match {
+		if etag != object.Any {
+			etag = `"` + etag + `"`
+		}
+		h.Add("If-Match", etag)
+	}
+	if !asked.ModifiedAt.IsZero() {
+		h.Set("X-Amz-If-Match-Last-Modified-Time", asked.ModifiedAt.UTC().Format(http.TimeFormat))
+	}
+	if asked.Size != nil {
+		h.Set("X-Amz-If-Match-Size", strconv.FormatInt(*asked.Size, 10))
+	}
+	return h
+}
+
+// inParallel calls do for each number below count, and cancels the rest at the first error.
+func inParallel(ctx context.Context, count int, do func(ctx context.Context, i int) error) error {
+	running, ctx := errgroup.WithContext(ctx)
+	running.SetLimit(parallelKeys)
+	for i := range count {
+		running.Go(func() error { return do(ctx, i) })
+	}
+	return running.Wait()
+}

@@ -1,0 +1,156 @@
+package linked
+
+// This file lets the data path serve a linked object as it serves any other.
+//
+// The data path relies on ids whose bytes never change, but anybody may replace a linked object at
+// any time. So an object's id is a hash of its origin: where it is, and the marks that tell it from
+// every other version of its key. A new version has a new id, and the old one ages out of memory.
+//
+// An id does not say where its bytes are, so each gateway remembers origins. It learns one by looking
+// the key up, from an agent's ticket, or, when it has to rebuild a stripe, from another gateway.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+
+	"mayfly/internal/base/recent"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// recentOrigins is how many origins a gateway remembers at the least, beyond those being read.
+// An origin is about 300 bytes, and 1.3 kB with the longest key.
+const recentOrigins = 10_000
+
+var errUnknownOrigin = errors.New("no gateway remembers where this linked object is")
+
+// origin is one version of one key.
+type origin struct {
+	Bucket, Place, Key string
+	marks
+	// Checksum tells apart even two bodies with one MD5, but S3 does not send it with a range.
+	Checksum string
+	Shape    stripe.Shape
+}
+
+// marks are what the bucket says of a version in every answer, whether to a HEAD or for a range.
+type marks struct {
+	ETag, Modified, VersionID string
+	Size                      int64
+}
+
+func marksOf(h http.Header, size int64) marks {
+	return marks{ETag: h.Get("ETag"), Modified: h.Get("Last-Modified"), VersionID: h.Get("X-Amz-Version-Id"), Size: size}
+}
+
+func (o origin) encode() string {
+	text, _ := json.Marshal(o) // strings and numbers always encode
+	return string(text)
+}
+
+func contentOf(encodedOrigin string) stripe.ContentID {
+	sum := sha256.Sum256([]byte(encodedOrigin))
+	return stripe.ContentID(sum[:])
+}
+
+// origins has the encoded origins that are being read, and the latest others.
+type origins struct {
+	mu     sync.Mutex
+	held   map[stripe.ContentID]*heldOrigin
+	recent recent.Map[stripe.ContentID, string]
+}
+
+type heldOrigin struct {
+	encoded string
+	readers int
+}
+
+// Hold makes an origin's bytes readable until release, and probably for a while after.
+// release may be called more than once.
+func (s *Set) Hold(encodedOrigin string) (release func()) {
+	o, content := &s.origins, contentOf(encodedOrigin)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.held[content] == nil {
+		o.held[content] = &heldOrigin{encoded: encodedOrigin}
+	}
+	held := o.held[content]
+	held.readers++
+	return sync.OnceFunc(func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		held.readers--
+		if held.readers == 0 {
+			delete(o.held, content)
+			o.recent.Put(content, encodedOrigin, recentOrigins)
+		}
+	})
+}
+
+// Origin returns the encoded origin of a content, or "" if this gateway does not know it.
+func (s *Set) Origin(content stripe.ContentID) string {
+	o := &s.origins
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if held := o.held[content]; held != nil {
+		return held.encoded
+	}
+	return o.recent.Get(content)
+}
+
+func (s *Set) findOrigin(ctx context.Context, content stripe.ContentID) (o origin, err error) {
+	encoded := s.Origin(content)
+	if encoded == "" {
+		encoded = s.config.AskOthers(ctx, content)
+		if contentOf(encoded) != content {
+			return o, errUnknownOrigin
+		}
+		s.Hold(encoded)()
+	}
+	return o, json.Unmarshal([]byte(encoded), &o)
+}
+
+// ReadSpan streams the object bytes of a span from the bucket. It fails with object.ErrChanged
+// if the bucket no longer gives out the version that the span belongs to.
+func (s *Set) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, error) {
+	id := span.Stripe.ID
+	o, err := s.findOrigin(ctx, id.Content)
+	if err != nil {
+		return nil, err
+	}
+	b := s.Find(o.Bucket)
+	if b == nil || b.root.String() != o.Place {
+		return nil, fmt.Errorf("%s is not linked on this gateway", o.Place)
+	}
+	first := int64(id.Index)*stripe.LinkedBlob(id.Content, o.Size, o.Shape).Stride() + int64(span.Start())
+	body, err := b.readRange(ctx, o, first, int64(span.Size()))
+	if errors.Is(err, object.ErrChanged) {
+		b.remember(o.Key, nil) // in case the promise of an immutable prefix was broken
+	}
+	return body, err
+}
+
+// readRange does not rely on the bucket to honour If-Match or Range, but checks what it says that it sends.
+func (b *Bucket) readRange(ctx context.Context, o origin, first, length int64) (io.ReadCloser, error) {
+	bytes := fmt.Sprintf("%d-%d", first, first+length-1)
+	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Header: http.Header{"Range": {"bytes=" + bytes}, "If-Match": {o.ETag}}})
+	if statusOf(err) != 0 {
+		return nil, fmt.Errorf("%w: %v", object.ErrChanged, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	whole := answer.StatusCode == http.StatusOK && length == o.Size
+	sameRange := whole || answer.Header.Get("Content-Range") == fmt.Sprintf("bytes %s/%d", bytes, o.Size)
+	if !sameRange || answer.ContentLength != length || marksOf(answer.Header, o.Size) != o.marks {
+		answer.Body.Close()
+		return nil, object.ErrChanged
+	}
+	return answer.Body, nil
+}

@@ -1,0 +1,200 @@
+package linked
+
+// This file sends requests to a bucket. They are plain HTTP, signed by the SDK, so that what a
+// client and the bucket say to each other passes through without being rebuilt field by field.
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
+)
+
+const (
+	// A read is given up after readStall without progress, and is sent again within retryPeriod.
+	// A change is sent only once, so it gets the time of two reads. Either way, an unreachable
+	// bucket is reported within 10 s, as the store's own is. See journal/bucket-client.md.
+	readStall   = 4 * time.Second
+	changeStall = 2 * readStall
+	retryPeriod = 3 * time.Second
+	// S3 closes an idle connection after about 20 s, so we leave first.
+	idleLifetime    = 15 * time.Second
+	idleConnections = 1024
+
+	complaintGap = 10 * time.Second
+	maxErrorBody = 16 << 10
+	unsignedBody = "UNSIGNED-PAYLOAD"
+)
+
+var errStalled = errors.New("it stopped answering")
+
+// Request is an S3 request, without its bucket and its signature.
+type Request struct {
+	Method string
+	Key    string // empty for the bucket itself
+	Query  url.Values
+	Header http.Header
+}
+
+// Refusal is a bucket's definite answer that a request was wrong, and changed nothing.
+type Refusal struct {
+	Status        int `xml:"-"`
+	Code, Message string
+}
+
+func (r Refusal) Error() string { return fmt.Sprintf("%d %s: %s", r.Status, r.Code, r.Message) }
+
+// statusOf is 0 unless err is a Refusal.
+func statusOf(err error) int {
+	refusal, _ := errors.AsType[Refusal](err)
+	return refusal.Status
+}
+
+func newTransport(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
+	return &http.Transport{DialContext: dial, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, DisableCompression: true}
+}
+
+// Ask sends a request that changes nothing. The answer is a success or a 304, and its body must
+// be closed. An error is a Refusal, or wraps object.ErrUnavailable or object.ErrBusy.
+func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
+	if err := b.awaitVetted(ctx); err != nil {
+		return nil, err
+	}
+	return b.ask(ctx, r)
+}
+
+// ask makes at least two attempts, since the first may have met a dead connection.
+func (b *Bucket) ask(ctx context.Context, r Request) (*http.Response, error) {
+	start := time.Now()
+	for attempt := 1; ; attempt++ {
+		answer, err := b.newExchange(ctx, readStall).send(r, unsignedBody, http.NoBody, 0)
+		late := attempt > 1 && time.Since(start) > retryPeriod
+		if err == nil || statusOf(err) != 0 || late || !sleep.For(ctx, time.Duration(attempt)*50*time.Millisecond) {
+			return answer, err
+		}
+	}
+}
+
+// exchange is one request and its answer. It is abandoned if the bucket makes no progress while
+// the watchdog runs. That is stopped whenever it is the client that is being waited for.
+type exchange struct {
+	*Bucket
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	stall    time.Duration
+	watchdog *time.Timer
+}
+
+func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange {
+	x := &exchange{Bucket: b, stall: stall}
+	x.ctx, x.end = context.WithCancelCause(ctx)
+	x.watchdog = time.AfterFunc(stall, func() {
+		b.transport.CloseIdleConnections() // after a partition they are as dead as this one
+		x.end(errStalled)
+	})
+	return x
+}
+
+func (x *exchange) close() {
+	x.watchdog.Stop()
+	x.end(nil)
+}
+
+func (x *exchange) send(r Request, bodyHash string, body io.ReadCloser, length int64) (*http.Response, error) {
+	answer, err := x.roundTrip(r, bodyHash, body, length)
+	if err != nil {
+		defer x.close()
+		return nil, x.unavailable(cmp.Or(context.Cause(x.ctx), err))
+	}
+	x.watchdog.Stop()
+	answer.Body = watchedBody{answer.Body, x}
+	if answer.StatusCode/100 == 2 || answer.StatusCode == http.StatusNotModified {
+		return answer, nil
+	}
+	defer answer.Body.Close()
+	return nil, x.explain(answer)
+}
+
+// roundTrip follows no redirect, and leaves "." and ".." in a key as they are.
+func (x *exchange) roundTrip(r Request, bodyHash string, body io.ReadCloser, length int64) (*http.Response, error) {
+	target := x.root
+	if r.Key != "" || target.Path == "" {
+		target.Path = strings.TrimSuffix(target.Path, "/") + "/" + r.Key
+	}
+	target.RawPath = httpbinding.EscapePath(target.Path, false)
+	target.RawQuery = r.Query.Encode()
+	request := &http.Request{Method: r.Method, URL: &target, Header: http.Header{}, Body: body, ContentLength: length}
+	for name, values := range r.Header {
+		request.Header[http.CanonicalHeaderKey(name)] = values
+	}
+	request.Header.Set("X-Amz-Content-Sha256", bodyHash)
+	key, err := x.credentials.Retrieve(x.ctx)
+	if err == nil {
+		err = x.signer.SignHTTP(x.ctx, key, request, bodyHash, "s3", x.Region, time.Now())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return x.transport.RoundTrip(request.WithContext(x.ctx))
+}
+
+// explain keeps only the code and the message of an error, because S3 quotes the request and its
+// credentials in the rest. What is wrong with the link is the operator's business, not the client's.
+func (x *exchange) explain(answer *http.Response) error {
+	refusal := Refusal{Status: answer.StatusCode}
+	_ = xml.NewDecoder(io.LimitReader(answer.Body, maxErrorBody)).Decode(&refusal) // the answer to a HEAD has no body
+	refusal.Code = cmp.Or(refusal.Code, strings.ReplaceAll(http.StatusText(refusal.Status), " ", ""))
+	faultsOfTheLink := []string{
+		"InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken", "AuthorizationHeaderMalformed", "RequestTimeTooSkewed",
+	}
+	switch {
+	case refusal.Code == "SlowDown", refusal.Status == http.StatusTooManyRequests:
+		return fmt.Errorf("%w: linked bucket %s: %v", object.ErrBusy, x.Bucket.Bucket, refusal)
+	case refusal.Status/100 != 4 && refusal.Status != http.StatusNotImplemented, slices.Contains(faultsOfTheLink, refusal.Code):
+		return x.unavailable(refusal)
+	case refusal.Code == "AccessDenied":
+		refusal.Message = "The linked bucket denied access." // AWS names the link's identity
+	}
+	return refusal
+}
+
+// unavailable also tells the operator, unless the client has merely left.
+func (b *Bucket) unavailable(cause error) error {
+	if !errors.Is(cause, context.Canceled) {
+		b.complaints.Do(func() { b.set.config.Logger.Warn("a linked bucket cannot be used", "bucket", b.Bucket, "error", cause) })
+	}
+	return fmt.Errorf("%w: linked bucket %s: %v", object.ErrUnavailable, b.Bucket, cause)
+}
+
+// watchedBody runs the watchdog only inside Read: a slow client is not a stall.
+type watchedBody struct {
+	body     io.ReadCloser
+	exchange *exchange
+}
+
+func (w watchedBody) Read(p []byte) (int, error) {
+	w.exchange.watchdog.Reset(w.exchange.stall)
+	defer w.exchange.watchdog.Stop()
+	return w.body.Read(p)
+}
+
+func (w watchedBody) Close() error {
+	defer w.exchange.close()
+	return w.body.Close()
+}
+
+// Pace waits until so many bytes of an answer may be passed on to a client.
+func (b *Bucket) Pace(ctx context.Context, bytes int) { b.set.config.Pace(ctx, int64(bytes)) }

@@ -1,0 +1,261 @@
+package s3api
+
+// This file and linkedwrite.go serve linked buckets (package linked).
+//
+// A request for one is parsed, verified and authorised like any other. Reads of an object's bytes then
+// take the usual way, through resolve. Other operations on objects are passed on to the bucket, under
+// the link's credentials. Those may have more rights than the link's users should, so only listed
+// operations, parameters and headers are passed on, and nothing that configures the bucket or grants access.
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"mayfly/internal/linked"
+	"mayfly/internal/object"
+	"mayfly/internal/store"
+)
+
+const (
+	// maxPassing bounds the requests that are being passed on, each of which holds a connection
+	// to its bucket and about 200 kB. It is twice the crowd of slow clients that a gateway must bear.
+	maxPassing = 2048
+	relayStep  = 32 << 10
+)
+
+// linkedWords are the headers that cross between a client and a linked bucket.
+type linkedWords struct {
+	sent     names // to the bucket
+	judged   names // features that the store lacks, and that it is for the bucket to grant or refuse
+	returned names // from it
+	reported names // those of them that a read from memory repeats, beyond an object's attributes
+}
+
+func newLinkedWords() linkedWords {
+	const (
+		content  = "cache-control content-disposition content-encoding content-language content-type expires x-amz-meta-* x-amz-website-redirect-location"
+		reported = "x-amz-server-side-encryption* x-amz-storage-class x-amz-restore x-amz-expiration x-amz-tagging-count"
+	)
+	return linkedWords{
+		sent: namesIn(content, "x-amz-server-side-encryption* x-amz-storage-class x-amz-tagging x-amz-checksum-* content-md5",
+			"range if-match if-none-match if-modified-since if-unmodified-since x-amz-if-match-* x-amz-mp-object-size",
+			"x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"),
+		// A key that the customer provides is not among them: memory would serve the object without it.
+		judged: namesIn("x-amz-storage-class x-amz-server-side-encryption x-amz-server-side-encryption-aws-kms-key-id",
+			"x-amz-server-side-encryption-context x-amz-server-side-encryption-bucket-key-enabled"),
+		returned: namesIn(content, reported, "etag last-modified content-length content-range accept-ranges",
+			"x-amz-checksum-* x-amz-mp-parts-count x-amz-object-size x-amz-abort-*"),
+		reported: namesIn(reported),
+	}
+}
+
+// bucketOf is a linked bucket as the rest of the server sees it. It has no owner, so nobody controls it through one.
+func bucketOf(link *linked.Bucket) object.Bucket {
+	return object.Bucket{BucketRef: object.BucketRef{Name: link.Bucket}}
+}
+
+// serveLinked settles access to a linked bucket, within the limits on the caller's key, and runs the operation.
+func (c *call) serveLinked(r route) error {
+	c.bucket = bucketOf(c.link)
+	if r.name == "CreateBucket" && !c.link.Admits(c.user.Name, false) {
+		return object.ErrBucketExists
+	}
+	if !c.link.Admits(c.user.Name, r.changes()) || !c.expected(c.bucket, expectedOwner) {
+		return errAccessDenied()
+	}
+	if c.query.Has("versionId") {
+		return errLinkedVersions()
+	}
+	switch c.served.Operation {
+	case "GetObject", "HeadObject":
+		return c.readLinked(r)
+	case "HeadBucket", "ListObjects", "ListMultipartUploads", "ListParts", "GetObjectAttributes", "GetObjectTagging":
+		return c.passRead(r)
+	case "PutObject", "UploadPart":
+		return c.passUpload(r)
+	case "CopyObject", "UploadPartCopy":
+		return c.copyToLinked(r)
+	case "CreateMultipartUpload", "CompleteMultipartUpload", "AbortMultipartUpload", "DeleteObject", "PutObjectTagging", "DeleteObjectTagging":
+		return c.passDocument(r)
+	case "DeleteObjects", "GetBucketLocation":
+		return r.serve(c)
+	case "CreateBucket":
+		return object.ErrBucketOwned
+	}
+	if r.changes() {
+		return apiError(http.StatusForbidden, "AccessDenied", "A linked bucket is configured where it is, and not through Mayfly.")
+	}
+	return errNotImplemented(c.served.Operation + " on a linked bucket")
+}
+
+func errLinkedVersions() error { return errNotImplemented("versions in a linked bucket") }
+
+// readLinked serves an object through the data path. If the object changes before the first byte
+// is in hand, the request is passed on instead, which succeeds however often the key is written.
+func (c *call) readLinked(r route) error {
+	if c.query.Has("partNumber") { // only the bucket knows where the parts begin
+		return c.passRead(r)
+	}
+	before := c.w.Header().Clone()
+	err := r.serve(c)
+	if !errors.Is(err, object.ErrChanged) {
+		return err
+	}
+	for name := range c.w.Header() {
+		if before[name] == nil { // it is about the old version, or is the ticket for it
+			delete(c.w.Header(), name)
+		}
+	}
+	if c.header("If-Range") != "" {
+		c.r.Header.Del("Range") // it was meant for the old version at best
+	}
+	return c.passRead(r)
+}
+
+// resolveLinked is resolve for a linked bucket, which may be the source of a copy.
+func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, error) {
+	if !link.Admits(c.user.Name, false) {
+		return nil, errAccessDenied()
+	}
+	found, err := link.Lookup(c.ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	v := found.Version
+	v.Headers = storedHeaders(found.Header)
+	v.Metadata = metadataOf(found.Header)
+	isCopy := c.r.Method == http.MethodPut
+	if !isCopy {
+		c.returnHeaders(found.Header, c.linkedWords.reported)
+	}
+	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
+	if copiesTags && found.Header.Get("X-Amz-Tagging-Count") != "" {
+		v.Tags, err = link.Tags(c.ctx, key)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin)), nil
+}
+
+func metadataOf(h http.Header) map[string]string {
+	metadata := map[string]string{}
+	for header := range h {
+		if name, ok := strings.CutPrefix(strings.ToLower(header), metadataPrefix); ok {
+			metadata[name] = joined(h, header)
+		}
+	}
+	return metadata
+}
+
+// linkedBuckets are those that the caller may use.
+func (c *call) linkedBuckets() (buckets []object.Bucket) {
+	for _, link := range c.config.Linked.All() {
+		if link.Admits(c.user.Name, false) && c.mayReach(link.Bucket) {
+			b := bucketOf(link)
+			b.Created = time.Unix(0, 0) // S3 tells only a bucket's owner
+			buckets = append(buckets, b)
+		}
+	}
+	return buckets
+}
+
+// linkedRequest is the client's request, less all that is not listed.
+func (c *call) linkedRequest(r route) (linked.Request, error) {
+	request := linked.Request{Method: c.r.Method, Key: c.key, Query: url.Values{}, Header: http.Header{}}
+	for name := range c.query {
+		if name == r.subresource && name != "" || c.vocabulary.parameters[c.served.Operation].has(name) {
+			request.Query.Set(name, c.query.Get(name))
+		}
+	}
+	for name, values := range c.r.Header {
+		lower := strings.ToLower(name)
+		switch {
+		case lower == "content-encoding":
+			if encodings := withoutFraming(joined(c.r.Header, name)); encodings != "" {
+				request.Header.Set(name, encodings)
+			}
+		case lower == "x-amz-acl" && values[0] == "private": // as it would be anyway
+		case lower == "x-amz-acl" && values[0] == "bucket-owner-full-control", c.linkedWords.sent.has(lower):
+			request.Header[name] = slices.Clone(values)
+		case lower == "x-amz-acl", strings.HasPrefix(lower, "x-amz-grant-"):
+			return request, apiError(http.StatusForbidden, "AccessDenied", "Access to a linked bucket cannot be granted through Mayfly.")
+		}
+	}
+	return request, nil
+}
+
+// beginPassing is linkedRequest for a request that holds a place among maxPassing until it ends.
+func (c *call) beginPassing(r route) (linked.Request, error) {
+	c.isPassing = c.passing.TryAcquire(1)
+	if !c.isPassing {
+		return linked.Request{}, object.ErrBusy
+	}
+	return c.linkedRequest(r)
+}
+
+func (c *call) passRead(r route) error {
+	request, err := c.beginPassing(r)
+	if err != nil {
+		return err
+	}
+	answer, err := c.link.Ask(c.ctx, request)
+	if err != nil {
+		return err
+	}
+	if r.name == "HeadBucket" {
+		c.set("x-amz-bucket-region", c.config.Region) // the one that clients must sign for
+	}
+	return c.relay(answer)
+}
+
+// relay sends a bucket's answer on as it comes.
+func (c *call) relay(answer *http.Response) error {
+	defer answer.Body.Close()
+	c.releaseDocuments()
+	c.returnHeaders(answer.Header, c.linkedWords.returned)
+	c.begin(answer.StatusCode)
+	buffer := make([]byte, relayStep)
+	for {
+		n, err := answer.Body.Read(buffer)
+		if n > 0 && !c.relayBytes(buffer[:n]) {
+			panic(http.ErrAbortHandler)
+		}
+		if err == io.EOF {
+			return nil
+		}
+		if err != nil {
+			c.served.Broken = c.ctx.Err() == nil
+			panic(http.ErrAbortHandler) // net/http's way to break the connection
+		}
+	}
+}
+
+// relayBytes reports whether the client took them. It flushes, because S3 keeps a slow answer alive with spaces.
+func (c *call) relayBytes(bytes []byte) bool {
+	c.link.Pace(c.ctx, len(bytes))
+	n, err := c.w.Write(bytes)
+	c.served.BytesOut += int64(n)
+	return err == nil && c.body.control.Flush() == nil
+}
+
+// returnHeaders spells them as S3 does, which net/http has not kept.
+func (c *call) returnHeaders(from http.Header, listed names) {
+	for name, values := range from {
+		lower := strings.ToLower(name)
+		switch {
+		case !listed.has(lower):
+			continue
+		case lower == "etag":
+			name = "ETag"
+		case strings.HasPrefix(lower, "x-amz-"):
+			name = lower
+		}
+		c.w.Header()[name] = slices.Clone(values)
+	}
+}

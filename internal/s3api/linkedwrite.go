@@ -1,0 +1,223 @@
+package s3api
+
+// This file passes changes on to linked buckets. See linked.go.
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+
+	"mayfly/internal/linked"
+	"mayfly/internal/object"
+	"mayfly/internal/s3api/payload"
+	"mayfly/internal/store"
+)
+
+// passUpload passes on the body of a PUT or a part as it arrives.
+func (c *call) passUpload(r route) error {
+	request, err := c.beginPassing(r)
+	if err != nil {
+		return err
+	}
+	promise, from, err := c.uploadSource()
+	if err != nil {
+		return err
+	}
+	answer, err := c.sendToLinked(request, promise, from)
+	if err != nil {
+		return err
+	}
+	return c.relay(answer)
+}
+
+// sendToLinked has the bucket store bytes, if they keep the promise and the client still waits.
+func (c *call) sendToLinked(request linked.Request, promise payload.Promise, from io.Reader) (*http.Response, error) {
+	received := promise.Open(from)
+	received.Share(c.hashing, &c.md5s)
+	defer received.Close()
+	body := linked.Body{Reader: received, Size: promise.Size, SHA256: promise.SHA256()}
+	if algorithm := promise.Algorithm; algorithm != "" && request.Header.Get(algorithm.Header()) == "" {
+		body.Trailer = algorithm.Header()
+		body.TrailerLength = base64.StdEncoding.EncodedLen(algorithm.New().Size())
+	}
+	request.Header.Del("X-Amz-Checksum-Algorithm") // the checksum's own header says it
+	body.Vouch = func() (string, error) {
+		verified, err := received.Verify()
+		if err != nil {
+			return "", err
+		}
+		return verified.Checksum, c.stillWanted()
+	}
+	return c.link.Change(c.ctx, request, body)
+}
+
+// stillWanted keeps a gateway that was paused from making a change that its client has given up.
+// Unlike the store, a linked bucket has no fence for a pause that begins just after this.
+func (c *call) stillWanted() error {
+	if err := c.checkWaiting(); err != nil {
+		return fmt.Errorf("%w: the client is not waiting: %v", object.ErrUnavailable, err)
+	}
+	return nil
+}
+
+// passDocument passes on a change whose body is XML or nothing, once that has been verified.
+func (c *call) passDocument(r route) error {
+	request, err := c.beginPassing(r)
+	if err != nil {
+		return err
+	}
+	if r.name == "CompleteMultipartUpload" { // its checksum is the object's, and must not be held against this body
+		algorithm, _, _ := payload.ChecksumHeader(c.r.Header) // readDocument reports what is wrong with it
+		c.r.Header.Del(algorithm.Header())
+	}
+	text, err := c.readDocument(maxDocument)
+	if err != nil {
+		return err
+	}
+	if r.name == "PutObjectTagging" { // S3 wants a checksum, and the client's may have come as a trailer
+		request.Header = http.Header{"Content-Md5": {contentMD5(text)}}
+	}
+	hash := sha256.Sum256(text)
+	answer, err := c.link.Change(c.ctx, request, linked.Body{
+		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]),
+		Vouch: func() (string, error) { return "", c.stillWanted() },
+	})
+	if err != nil {
+		return err
+	}
+	return c.relay(answer)
+}
+
+func contentMD5(text []byte) string {
+	sum := md5.Sum(text)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
+// deleteMany deletes from the request's bucket, of either kind.
+func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
+	if c.link == nil {
+		return c.store.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
+	}
+	c.releaseDocuments()
+	if err := c.stillWanted(); err != nil {
+		return nil, err
+	}
+	return c.link.DeleteMany(c.ctx, deletions)
+}
+
+// copyToLinked reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
+// never asked to copy, since it would judge the source by the link's rights and not by the caller's.
+func (c *call) copyToLinked(r route) error {
+	request, err := c.beginPassing(r)
+	if err != nil {
+		return err
+	}
+	from, err := c.copySource()
+	if err != nil {
+		return err
+	}
+	reading, err := c.readSource(from)
+	if err != nil {
+		return err
+	}
+	defer reading.Close()
+	wanted, err := parseCopyRange(c.header("X-Amz-Copy-Source-Range"), reading.Version.Size)
+	if err != nil {
+		return err
+	}
+	if wanted.length > maxUpload {
+		return s3err.GetCopySourceObjectTooLargeErr(maxUpload)
+	}
+	promise := payload.Promise{Size: wanted.length}
+	root := "CopyObjectResult"
+	if r.name == "UploadPart" {
+		root = "CopyPartResult"
+		promise.Algorithm, err = c.algorithmOfLinkedUpload()
+	} else {
+		promise.Algorithm, err = c.describeCopy(request.Header, reading.Version)
+	}
+	if err != nil {
+		return err
+	}
+	request.Header.Del("Content-Md5") // it is that of the copy's own, empty body
+	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	stop := c.keepAlive()
+	answer, err := c.sendToLinked(request, promise, stream)
+	stop()
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	c.returnHeaders(answer.Header, c.linkedWords.reported)
+	sum := object.Checksum{Algorithm: string(promise.Algorithm), Value: answer.Header.Get(promise.Algorithm.Header())}
+	return c.replyXML(root, copyResult{LastModified: timestamp(time.Now()), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
+}
+
+// algorithmOfLinkedUpload is that of the checksum which the bucket wants with each part, if any.
+func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
+	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
+	if err != nil {
+		return "", err
+	}
+	return payload.ParseAlgorithm(name)
+}
+
+// describeCopy gives a request the source's attributes, unless the client replaces them. It
+// returns the algorithm of the checksum that the client wants.
+func (c *call) describeCopy(h http.Header, source object.Version) (payload.Algorithm, error) {
+	replacesMetadata, err := c.replaces("X-Amz-Metadata-Directive", s3err.InvalidArgMetadataDirective)
+	if err != nil {
+		return "", err
+	}
+	replacesTags, err := c.replaces("X-Amz-Tagging-Directive", s3err.InvalidArgTaggingDirective)
+	if err != nil {
+		return "", err
+	}
+	if !replacesMetadata {
+		setAttributes(h, source.Attributes)
+	}
+	if !replacesTags {
+		setTags(h, source.Tags)
+	}
+	return payload.ParseAlgorithm(c.header("X-Amz-Checksum-Algorithm"))
+}
+
+func setAttributes(h http.Header, a object.Attributes) {
+	for name := range metadataOf(h) {
+		h.Del(metadataPrefix + name)
+	}
+	for name, value := range a.Metadata {
+		h.Set(metadataPrefix+name, value)
+	}
+	for _, name := range contentHeaders() {
+		h.Del(name)
+		if value := a.Headers[name]; value != "" {
+			h.Set(name, value)
+		}
+	}
+}
+
+func setTags(h http.Header, tags map[string]string) {
+	encoded := url.Values{}
+	for name, value := range tags {
+		encoded.Set(name, value)
+	}
+	h.Del("X-Amz-Tagging")
+	if len(encoded) > 0 {
+		h.Set("X-Amz-Tagging", strings.ReplaceAll(encoded.Encode(), "+", "%20"))
+	}
+}
