@@ -197,7 +197,7 @@ func (c *cluster) run(ctx context.Context) error {
 		return fmt.Errorf("--flow-gbit: %w", err)
 	}
 	c.serving.Store(true)
-	if err := errors.Join(c.home.writeShellFile(c.description.Region), c.home.write(labapi.ClusterFile, c.description)); err != nil {
+	if err := errors.Join(c.home.writeShellFile(c.description), c.home.write(labapi.ClusterFile, c.description)); err != nil {
 		return err
 	}
 	c.announce(os.Stdout)

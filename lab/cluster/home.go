@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -106,11 +107,16 @@ func (h *home) write(name string, value any) error {
 	return h.replace(name, append(data, '\n'))
 }
 
-// writeShellFile stores the main user's keys for a shell to read. They are never
-// printed, since what a process prints is apt to end up in a log.
-func (h *home) writeShellFile(region string) error {
-	return h.replace(shellFile, fmt.Appendf(nil, "export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s AWS_DEFAULT_REGION=%s\n",
-		h.secrets.User.AccessKey, h.secrets.User.SecretKey, region))
+// writeShellFile stores the main user's keys and the cluster's addresses for a shell to read.
+// The keys are never printed, since what a process prints is apt to end up in a log.
+func (h *home) writeShellFile(d labapi.Cluster) error {
+	text := fmt.Appendf(nil, "export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s AWS_DEFAULT_REGION=%s\n",
+		h.secrets.User.AccessKey, h.secrets.User.SecretKey, d.Region)
+	text = fmt.Appendf(text, "export AWS_ENDPOINT_URL=%s MAYFLY_ADMIN_URL=%s\n", d.S3[0], d.Dashboard)
+	if strings.HasPrefix(d.S3[0], "https:") {
+		text = fmt.Appendf(text, "export AWS_CA_BUNDLE='%[1]s' SSL_CERT_FILE='%[1]s'\n", strings.ReplaceAll(d.CA, "'", `'\''`))
+	}
+	return h.replace(shellFile, text)
 }
 
 func (h *home) replace(name string, data []byte) error {
