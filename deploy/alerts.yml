@@ -70,6 +70,12 @@ groups:
         annotations:
           summary: Reads are failing, which no loss of instances should cause.
 
+      - alert: MayflyAccessLogLosingLines
+        expr: sum(increase(mayfly_access_log_lost_lines_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway's access log lacks requests, because its disk is full, broken or too slow. Requests are still served.
+
       - alert: MayflySweepStopped
         expr: max(mayfly_sweep_held_segments) > 0
         labels: {severity: critical}

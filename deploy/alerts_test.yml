@@ -33,6 +33,17 @@ tests:
           - {labels: '{alertname="MayflyWriteBacklog"}', value: 1}
           - {labels: '{alertname="MayflyBucketUnreachable"}', value: 1}
 
+  - name: a gap in the access log fires
+    interval: 15s
+    input_series:
+      - {series: 'mayfly_ready', values: '1x60'}
+      - {series: 'mayfly_access_log_lost_lines_total', values: '0x20 7x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="MayflyAccessLogLosingLines"}', value: 1}
+
   - name: a stopped sweep and a lost object each fire
     interval: 15s
     input_series:

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -30,6 +31,7 @@ type commands struct {
 	Stat      statCommand      `cmd:"" group:"Operate a cluster" help:"Show how much of a prefix is in memory, and how redundant."`
 	Warm      warmCommand      `cmd:"" group:"Operate a cluster" help:"Load a prefix into memory ahead of a run."`
 	Evict     evictCommand     `cmd:"" group:"Operate a cluster" help:"Drop a prefix from memory."`
+	Usage     usageCommand     `cmd:"" group:"Operate a cluster" help:"Sum access logs into each user's bytes and estimated dollars."`
 	Provision provisionCommand `cmd:"" group:"Operate a cluster" help:"Create, update or delete the functions on Lambda."`
 	Fsck      fsckCommand      `cmd:"" group:"Operate a cluster" help:"Compare the catalog with the bucket, for missing and leaked data, and prove that it can be rebuilt."`
 	Salvage   salvageCommand   `cmd:"" group:"Operate a cluster" help:"Go on with what is left, after the bucket has lost part of the log or a checkpoint."`
@@ -63,14 +65,24 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if len(args) == 0 {
-		args = []string{"--help"}
-	}
-	command, err := parser.Parse(args)
+	command, err := parser.Parse(respell(args))
 	if err != nil {
 		return err
 	}
 	return command.Run(cli.logger())
+}
+
+// respell accepts the other usual ways of asking for help and for the version.
+func respell(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case args[0] == "help":
+		return slices.Concat(args[1:], []string{"--help"})
+	case args[0] == "--version":
+		return slices.Concat([]string{"version"}, args[1:])
+	}
+	return args
 }
 
 func (c *commands) logger() *slog.Logger {

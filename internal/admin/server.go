@@ -48,11 +48,13 @@ type Config struct {
 	TLS      *tls.Config // nil serves plain HTTP
 	Lab      *url.URL    // if set, the dashboard has buttons for the lab's faults
 
-	Ready     func() error
-	Metrics   prometheus.Gatherer
-	Status    func(context.Context) status.Cluster
-	Residency residency.Service
-	Logger    *slog.Logger
+	Ready   func() error
+	Metrics prometheus.Gatherer
+	// UserMetrics name users, and so need the password.
+	UserMetrics prometheus.Gatherer
+	Status      func(context.Context) status.Cluster
+	Residency   residency.Service
+	Logger      *slog.Logger
 }
 
 // CheckExposure fails if address would offer the port to a network without a login.
@@ -88,6 +90,7 @@ func (c Config) guarded(onLoopback bool) http.Handler {
 		w.Header().Set("Content-Type", "application/json")
 		json.NewEncoder(w).Encode(Status{c.Status(r.Context()), c.Lab != nil})
 	})
+	mux.Handle("GET /metrics/users", promhttp.HandlerFor(c.UserMetrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.HandleFunc("POST /api/v1/residency", c.residency)
 	if c.Lab != nil {
 		mux.Handle("/lab/", http.StripPrefix("/lab", &httputil.ReverseProxy{Rewrite: c.toLab}))

@@ -80,10 +80,24 @@ func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, body [][]
 	// What we store carries its own checksums, so hashing it again for the
 	// signature would only cost a core per 1.5 GB/s.
 	unsigned := s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+	required := requiredEncryption(ctx)
+	in := &s3.PutObjectInput{
 		Bucket: b.bucket, Key: &key, Body: loan, ContentLength: aws.Int64(totalSize(body)), IfNoneMatch: ifNoneMatch,
-	}, unsigned)
-	return classify("put", key, err)
+		ServerSideEncryption: types.ServerSideEncryption(required.Algorithm),
+	}
+	if required.KeyID != "" {
+		in.SSEKMSKeyId = &required.KeyID
+	}
+	out, err := b.client.PutObject(ctx, in, unsigned)
+	if err != nil {
+		return classify("put", key, err)
+	}
+	applied := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
+	noteEncryption(ctx, applied)
+	if lacksEncryption(ctx, applied) {
+		return fmt.Errorf("put %s: %w", key, ErrNotEncrypted)
+	}
+	return nil
 }
 
 // Get implements Bucket.
@@ -109,6 +123,10 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key, Range: &span})
 	if err != nil {
 		return nil, classify("get", key, err)
+	}
+	if lacksEncryption(ctx, encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)) {
+		out.Body.Close()
+		return nil, fmt.Errorf("get %s with the required encryption: %w", key, ErrNotFound)
 	}
 	return out.Body, nil
 }

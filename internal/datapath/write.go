@@ -189,10 +189,11 @@ func (w *write) upload(s stripe.Stripe, data grid) error {
 	if err == nil || errors.Is(err, backing.ErrThrottled) || w.ctx.Err() != nil {
 		return err
 	}
-	// A request that hung by itself says nothing about the writes that are waiting.
+	// A request that hung by itself, or was not encrypted as it asked, says nothing about the writes that are waiting.
+	onlyThis := errors.Is(err, backing.ErrNotEncrypted)
 	gone := errors.Is(err, backing.ErrUnreachable) || !errors.Is(err, backing.ErrStalled)
 	err = fmt.Errorf("%w: %v", ErrUnavailable, err)
-	if gone {
+	if gone && !onlyThis {
 		w.uploads.TurnAway(err)
 	}
 	return err

@@ -34,6 +34,7 @@ import (
 	"mayfly/internal/metadata/catalog/etcdkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
 )
@@ -87,6 +88,7 @@ type gateway struct {
 	meter     *utilisation.Meter
 	monitor   *status.Monitor
 	survey    *status.Survey
+	audit     *auditTrail
 }
 
 // assemble builds the parts from the bottom up, without starting any.
@@ -221,13 +223,18 @@ func (g *gateway) buildFront() error {
 	if err != nil {
 		return err
 	}
+	g.audit, err = g.openAuditTrail()
+	if err != nil {
+		return err
+	}
 	g.meter = utilisation.NewMeter(g.config.linkRate(), g.tier.ShortOfMemory)
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
 	g.survey = status.NewSurvey(g.monitor, g.etcd, g.roster, g.peerServer, g.peerClient)
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Linked: g.linked, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Logger: g.logger, Observe: g.observe,
-		Agents: g.agentConfig(),
+		Agents: g.agentConfig(), Audit: g.audit.record,
+		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})
 	return err
 }

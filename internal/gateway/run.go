@@ -67,6 +67,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
 	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx) })
+	parts.Go(func() error { return g.audit.run(ctx) })
 	parts.Go(func() error { return admin.Serve(ctx, l.admin, g.adminConfig()) })
 
 	accepting, stopAccepting := context.WithCancel(ctx)
@@ -100,7 +101,7 @@ func (g *gateway) handOver(ctx context.Context) {
 func (g *gateway) adminConfig() admin.Config {
 	return admin.Config{
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
-		Ready: g.ready, Metrics: g.registry, Status: g.survey.Take,
+		Ready: g.ready, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take,
 		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: g.keeper}, Logger: g.logger,
 	}
 }

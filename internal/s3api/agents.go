@@ -43,6 +43,7 @@ func (c *call) serveAgent() error {
 	case "GET " + protocol.StatusPath:
 		return c.tellStatus()
 	case "POST " + protocol.RenewPath:
+		c.served.Operation = "RenewTicket"
 		return c.renewTicket()
 	case "POST " + protocol.ResumePath:
 		c.served.Operation = resumeOperation
@@ -53,6 +54,7 @@ func (c *call) serveAgent() error {
 
 func (c *call) tellStatus() error {
 	c.unobserved = true
+	c.polled = true
 	text, err := json.Marshal(c.config.Agents.Status())
 	if err == nil {
 		c.set(protocol.ProofHeader, protocol.Proof(c.user.SecretKey, c.query.Get(protocol.ChallengeParameter), text))
@@ -93,8 +95,10 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 			return false, err
 		}
 	}
+	origin := c.served.Origin
+	origin.ReadID = c.served.RequestID
 	return planned, c.issueTicket(ticket.Ticket{
-		Excerpt: excerpt, Intent: c.intent(reading.Version, part),
+		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
 		Expires: time.Now().Add(protocol.TicketLife(part.length)), Grantor: c.user.fingerprint(),
 	}, holder)
 }
@@ -125,6 +129,10 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 		return ticket.Ticket{}, err
 	}
 	t, err := c.config.Agents.Tickets.Open(string(text), c.user.AccessKey, time.Now())
+	if err == nil {
+		c.served.Origin = t.Origin
+		c.served.AgentKey = c.identity.AccessKey
+	}
 	if err != nil || !c.grantors[t.Grantor] {
 		return t, errAccessDenied()
 	}

@@ -3,6 +3,7 @@ package s3api
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -54,6 +55,7 @@ type call struct {
 	// interim is held to send anything ahead of the outcome, which two goroutines may do.
 	interim    sync.Mutex
 	keptAlive  bool // the answer has begun, ahead of its outcome
+	polled     bool // it is an agent's poll of the status, which comes twice a second and touches no data
 	unobserved bool // it is an agent's upkeep, which would drown the clients' requests in the metrics
 }
 
@@ -63,7 +65,7 @@ func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
 	if r.ContentLength == 0 {
 		c.body.err = io.EOF
 	}
-	c.served = Served{RequestID: rand.Text()[:16], Operation: "Unknown"}
+	c.served = Served{RequestID: rand.Text()[:16], Start: c.start, Remote: r.RemoteAddr, Operation: "Unknown"}
 	c.ctx = trace.NewContext(c.ctx, &c.served.Waits)
 	c.set("x-amz-request-id", c.served.RequestID)
 	c.set("Server", "Mayfly")
@@ -84,10 +86,15 @@ func (c *call) run() error {
 	}
 	var err error
 	c.identity, err = c.verifier.Verify(auth.Request{Request: c.r, Query: c.query, HostBucket: c.hostBucket}, c.start)
+	if wrong, known := errors.AsType[s3err.SignatureDoesNotMatchError](err); known {
+		c.served.AccessKey = wrong.AWSAccessKeyId // an unknown key is not recorded: it may be a misplaced secret
+	}
 	if err != nil {
 		return err
 	}
 	c.user = c.users[c.identity.AccessKey]
+	c.served.User = c.user.Name
+	c.served.AccessKey = c.identity.AccessKey
 	if c.isAgentCall() {
 		return c.serveAgent()
 	}
@@ -122,6 +129,7 @@ func (c *call) parseTarget() (err error) {
 		c.bucketName, c.key, _ = strings.Cut(path, "/")
 	}
 	c.served.Bucket = c.bucketName
+	c.served.Key = c.key
 	c.link = c.config.Linked.Find(c.bucketName)
 	if c.bucketName == "" && path != "" {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
@@ -188,5 +196,8 @@ func (c *call) report() {
 	c.served.Duration = time.Since(c.start)
 	if c.config.Observe != nil && !c.unobserved {
 		c.config.Observe(c.served)
+	}
+	if c.config.Audit != nil && !c.polled {
+		c.config.Audit(c.served)
 	}
 }

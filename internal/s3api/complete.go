@@ -33,6 +33,7 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
+	c.setEncryption(v.Attributes)
 	return c.replyXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket, Key, ETag string
 		Checksum                    *element

@@ -52,6 +52,7 @@ func (c *call) copySource() (source, error) {
 	if err != nil {
 		return source{}, err
 	}
+	c.served.CopySource = name[:min(len(name), maxKeyBytes)] + "/" + key
 	if c.r.ContentLength > 0 && c.header("X-Amz-Decoded-Content-Length") != "0" {
 		return source{}, errInvalidRequest("A copy has no body.")
 	}
@@ -87,7 +88,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 	return reading, nil
 }
 
-// copyObject moves no bytes, unless it has to compute a new checksum.
+// copyObject moves no bytes, unless it has to compute a new checksum, or to have them encrypted anew.
 func (c *call) copyObject() error {
 	from, err := c.copySource()
 	if err != nil {
@@ -101,12 +102,13 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
-	if from.bucket.Name == c.bucketName && from.key == c.key && !order.ReplaceMetadata && algorithm == "" &&
+	mayRewrite := algorithm != "" || order.Attributes.Encryption().Algorithm != ""
+	if from.bucket.Name == c.bucketName && from.key == c.key && !order.ReplaceMetadata && !mayRewrite &&
 		c.header("X-Amz-Storage-Class") == "" {
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	var v object.Version
-	if algorithm == "" && c.controls(from.bucket) {
+	if !mayRewrite && c.controls(from.bucket) {
 		v, err = c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
 	} else {
 		v, err = c.copyAfterLooking(from, order, algorithm)
@@ -114,6 +116,7 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
+	c.setEncryption(order.Attributes)
 	return c.replyXML("CopyObjectResult", copyResult{timestamp(v.Modified), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
 }
 
@@ -139,7 +142,7 @@ func (c *call) replaces(header string, invalid s3err.InvalidArgErrorCode) (bool,
 	return directive == "REPLACE", nil
 }
 
-// copyAfterLooking copies a source whose ACL or checksum has to be seen first.
+// copyAfterLooking copies a source whose ACL, checksum or encryption has to be seen first.
 // It copies the very version that it saw, or nothing.
 func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
 	reading, err := c.readSource(from)
@@ -153,6 +156,9 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	}
 	if algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject) {
 		return c.rewrite(reading, order, algorithm)
+	}
+	if wanted := order.Attributes.Encryption(); wanted.Algorithm != "" && wanted != seen.Encryption() {
+		return c.rewrite(reading, order, payload.Algorithm(seen.Checksum.Algorithm))
 	}
 	order.FromIf = object.Condition{Stamp: seen.Stamp}
 	v, err := c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
@@ -174,6 +180,7 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 	if !order.ReplaceMetadata {
 		attributes.Headers = old.Headers
 		attributes.Metadata = old.Metadata
+		attributes = attributes.WithEncryption(order.Attributes.Encryption()) // the source's is that of its own bytes
 	}
 	if !order.ReplaceTags {
 		attributes.Tags = old.Tags
@@ -183,7 +190,7 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 		return object.Version{}, err
 	}
 	defer stream.Close()
-	body, release := c.upload(payload.Promise{Size: old.Size, Algorithm: algorithm}, stream)
+	body, release := c.upload(payload.Promise{Size: old.Size, Algorithm: algorithm}, attributes, stream)
 	defer release()
 	defer c.keepAlive()()
 	return c.store.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, c.writeCondition(), body)
@@ -211,7 +218,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 		return err
 	}
 	defer stream.Close()
-	body, release := c.upload(payload.Promise{Size: wanted.length, Algorithm: payload.Algorithm(u.Checksum.Algorithm)}, stream)
+	body, release := c.upload(payload.Promise{Size: wanted.length, Algorithm: payload.Algorithm(u.Checksum.Algorithm)}, u.Attributes, stream)
 	defer release()
 	stop := c.keepAlive()
 	part, err := c.store.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
@@ -219,5 +226,6 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	if err != nil {
 		return err
 	}
+	c.setEncryption(u.Attributes)
 	return c.replyXML("CopyPartResult", copyResult{LastModified: timestamp(part.Modified), ETag: quoted(part.ETag), Checksum: checksumElement(part.Checksum)})
 }

@@ -86,7 +86,10 @@ func (c *call) deleteObjects() error {
 			outcome.Code = why.Code
 			outcome.Message = why.Description
 			out.Error = append(out.Error, outcome)
-		} else if !request.Quiet {
+			continue
+		}
+		c.served.Deleted = append(c.served.Deleted, o.Key)
+		if !request.Quiet {
 			out.Deleted = append(out.Deleted, outcome)
 		}
 	}

@@ -225,6 +225,7 @@ func (c *call) beginObject(v object.Version, part span) {
 	c.set("Last-Modified", httpTime(v.Modified))
 	c.set("Accept-Ranges", "bytes")
 	c.setExpiration(v)
+	c.setEncryption(v.Attributes)
 	if len(v.Tags) > 0 {
 		c.set("x-amz-tagging-count", strconv.Itoa(len(v.Tags)))
 	}

@@ -40,7 +40,11 @@ func (c *call) attributes() (a object.Attributes, err error) {
 		return a, err
 	}
 	a.ACL, err = c.initialACL(c.bucket)
-	return a, err
+	if err != nil {
+		return a, err
+	}
+	encryption, err := c.settleEncryption()
+	return a.WithEncryption(encryption), err
 }
 
 func validRedirect(to string) bool {

@@ -42,6 +42,7 @@ func (c *call) passUpload(r route) error {
 
 // sendToLinked has the bucket store bytes, if they keep the promise and the client still waits.
 func (c *call) sendToLinked(request linked.Request, promise payload.Promise, from io.Reader) (*http.Response, error) {
+	c.served.BytesStored = promise.Size
 	received := promise.Open(from)
 	received.Share(c.hashing, &c.md5s)
 	defer received.Close()

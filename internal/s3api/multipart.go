@@ -31,6 +31,7 @@ func (c *call) createUpload() (err error) {
 	}
 	c.set("x-amz-checksum-algorithm", u.Checksum.Algorithm)
 	c.set("x-amz-checksum-type", u.Checksum.Type)
+	c.setEncryption(u.Attributes)
 	return c.replyXML("InitiateMultipartUploadResult", struct {
 		Bucket, Key string
 		UploadID    string `xml:"UploadId"`
@@ -91,13 +92,14 @@ func (c *call) putPart(u object.Upload, number int) error {
 		}
 		promise.Algorithm = wanted
 	}
-	body, release := c.upload(promise, from)
+	body, release := c.upload(promise, u.Attributes, from)
 	defer release()
 	part, err := c.store.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	if err != nil {
 		return err
 	}
 	c.set("ETag", quoted(part.ETag))
+	c.setEncryption(u.Attributes)
 	c.setChecksum(object.Checksum{Algorithm: part.Checksum.Algorithm, Value: part.Checksum.Value})
 	return c.reply(http.StatusOK)
 }

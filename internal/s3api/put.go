@@ -41,7 +41,7 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
-	body, release := c.upload(promise, from)
+	body, release := c.upload(promise, attributes, from)
 	defer release()
 	v, err := c.store.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, c.writeCondition(), body)
 	if err != nil {
@@ -50,6 +50,7 @@ func (c *call) putObject() error {
 	c.set("ETag", quoted(v.ETag))
 	c.set("x-amz-object-size", strconv.FormatInt(v.Size, 10))
 	c.setChecksum(v.Checksum)
+	c.setEncryption(attributes)
 	c.setExpiration(object.Version{Key: c.key, Size: promise.Size, Modified: v.Modified, Attributes: attributes})
 	return c.reply(http.StatusOK)
 }
@@ -81,8 +82,10 @@ func (c *call) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
 	return p, received, err
 }
 
-// upload hands bytes to the store, which commits them only if they keep the promise.
-func (c *call) upload(promise payload.Promise, from io.Reader) (_ store.Body, release func()) {
+// upload hands bytes to the store, which commits them only if they keep the promise,
+// and are encrypted as the attributes of their object say.
+func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Reader) (_ store.Body, release func()) {
+	c.served.BytesStored = promise.Size
 	body := promise.Open(from)
 	body.Share(c.hashing, &c.md5s)
 	finish := func() (object.Digest, error) {
@@ -93,5 +96,5 @@ func (c *call) upload(promise payload.Promise, from io.Reader) (_ store.Body, re
 		}
 		return digest, err
 	}
-	return store.Body{Reader: body, Size: promise.Size, Client: c.user.AccessKey, Finish: finish}, body.Close
+	return store.Body{Reader: body, Size: promise.Size, Client: c.user.AccessKey, Encryption: of.Encryption(), Finish: finish}, body.Close
 }

@@ -32,9 +32,11 @@ import (
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
 
@@ -64,6 +66,8 @@ type Config struct {
 	// Without it such ACLs are refused, and those already stored are ignored.
 	AllowPublicACLs bool
 	TLS             *tls.Config // nil serves plain HTTP
+	// DefaultEncryption asks the backing bucket what it applies. If it is nil, no encryption is on offer.
+	DefaultEncryption func(context.Context) (object.Encryption, error)
 	// StallLimit is how long a sender may make no progress; 30 s if zero. A reader may
 	// take ten times as long.
 	StallLimit time.Duration
@@ -75,21 +79,32 @@ type Config struct {
 	Logger *slog.Logger
 	// Observe, if set, is told of every request once it has ended.
 	Observe func(Served)
-	Agents  AgentConfig
+	// Audit is told of those too, and of the steps of an agent's read that Observe is spared.
+	// It hears of every request but an agent's successful poll of the gateway's status.
+	Audit  func(Served)
+	Agents AgentConfig
 }
 
 // Served describes a request that has ended. It holds no secret.
 type Served struct {
 	RequestID string
-	Operation string // S3's name for it, or "Unknown"
-	Bucket    string // as the client gave it: not fit for a metric's label
-	Status    int
-	Code      string // S3's error code, if any
-	BytesIn   int64
-	BytesOut  int64
-	FirstByte time.Duration // until the answer began
-	Duration  time.Duration
-	Waits     trace.Trace // what a read spent its time on
+	Start     time.Time
+	Remote    string
+	// Origin says who asked, and for what. An agent's call with a ticket has that of the ticket's GET,
+	// and AgentKey is then the agent's own. After a wrong signature, there is an AccessKey but no User.
+	ticket.Origin
+	AgentKey    string
+	CopySource  string   // as bucket/key
+	Deleted     []string // by DeleteObjects
+	Operation   string   // S3's name for it, or "Unknown"
+	Status      int
+	Code        string // S3's error code, if any
+	BytesIn     int64
+	BytesOut    int64
+	BytesStored int64         // the size of the object or part, if the request brought or rewrote one
+	FirstByte   time.Duration // until the answer began
+	Duration    time.Duration
+	Waits       trace.Trace // what a read spent its time on
 	// Broken means that the answer's body failed half way through our fault,
 	// not because the client left.
 	Broken bool
@@ -115,6 +130,7 @@ type Server struct {
 	md5s       md5lanes.Pool
 	downloads  atomic.Int64 // GETs under way
 	demand     demand
+	encryption atomic.Pointer[seenEncryption]
 
 	linkedWords linkedWords
 	passing     *semaphore.Weighted // requests being passed on to linked buckets

@@ -55,9 +55,10 @@ func newVocabulary() vocabulary {
 			" x-amz-metadata-directive x-amz-tagging-directive x-amz-tagging-count x-amz-expiration"
 		source = "x-amz-copy-source x-amz-source-expected-bucket-owner x-amz-copy-source-if-match x-amz-copy-source-if-none-match" +
 			" x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
-		ifWrite = "if-match if-none-match"
-		ifRead  = "if-match if-unmodified-since"
-		listing = "prefix delimiter encoding-type"
+		encryption = "x-amz-server-side-encryption x-amz-server-side-encryption-aws-kms-key-id"
+		ifWrite    = "if-match if-none-match"
+		ifRead     = "if-match if-unmodified-since"
+		listing    = "prefix delimiter encoding-type"
 	)
 	return vocabulary{
 		parameters: map[string]names{
@@ -75,10 +76,10 @@ func newVocabulary() vocabulary {
 			"GetObject":                       namesIn(ifRead),
 			"HeadObject":                      namesIn(ifRead),
 			"GetObjectAttributes":             namesIn(ifRead),
-			"PutObject":                       namesIn(attributes, ifWrite),
-			"CopyObject":                      namesIn(attributes, ifWrite, source),
+			"PutObject":                       namesIn(attributes, encryption, ifWrite),
+			"CopyObject":                      namesIn(attributes, encryption, ifWrite, source),
 			"DeleteObject":                    namesIn("if-match x-amz-if-match-last-modified-time x-amz-if-match-size"),
-			"CreateMultipartUpload":           namesIn(attributes),
+			"CreateMultipartUpload":           namesIn(attributes, encryption),
 			"UploadPart":                      namesIn(attributes),
 			"UploadPartCopy":                  namesIn(attributes, source, "x-amz-copy-source-range"),
 			"CompleteMultipartUpload":         namesIn(attributes, ifWrite, "x-amz-mp-object-size"),
@@ -125,6 +126,9 @@ func (c *call) checkHeader(r route, name string, values []string) error {
 		return err
 	}
 	words := &c.vocabulary
+	if strings.Contains(name, "server-side-encryption") && strings.HasPrefix(name, "x-amz-") && !words.headers[c.served.Operation].has(name) {
+		return errNotImplemented("the header " + name + " on " + c.served.Operation) // on a read as well
+	}
 	matters := name == "if-match" || name == "if-unmodified-since" || r.changes() && words.meaningful.has(name)
 	switch {
 	case !matters:
@@ -151,8 +155,6 @@ func refuseFeature(header, value string) error {
 	switch {
 	case !strings.HasPrefix(header, "x-amz-"):
 		return nil
-	case strings.Contains(header, "server-side-encryption"):
-		return errNotImplemented("server-side encryption")
 	case strings.HasPrefix(header, "x-amz-object-lock-"),
 		header == "x-amz-bucket-object-lock-enabled" && !strings.EqualFold(value, "false"):
 		return errNotImplemented("Object Lock")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -59,7 +60,8 @@ func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string
 	// The confirmations of the last parts are usually ahead of us in the log. See part.go.
 	err = s.commitComplete(ctx, b, id, &v, c)
 	if errors.Is(err, object.ErrInvalidPart) && slices.ContainsFunc(parts, unconfirmed) {
-		if err := s.confirmDurable(ctx, b, key, id); err != nil {
+		// A part whose writer was refused for its encryption may be whole in the bucket, and must not count.
+		if err := s.confirmDurable(backing.RequireEncryption(ctx, u.Encryption()), b, key, id); err != nil {
 			return object.Version{}, err
 		}
 		err = s.commitComplete(ctx, b, id, &v, c)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -17,6 +18,9 @@ type Body struct {
 	Reader io.Reader
 	Size   int64
 	Client string // whose share of the write backlog it uses
+	// Encryption, if set, is what the bucket must confirm for each segment. Even a tiny body then gets a
+	// segment, because the log's bytes are written again into checkpoints, and onto the catalog's disks.
+	Encryption object.Encryption
 	// Finish checks that Size bytes have been read, that the body ends there, and
 	// that it is what the client meant to send. It is called before the commit.
 	Finish func() (object.Digest, error)
@@ -58,12 +62,12 @@ func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInl
 	part.Size = body.Size
 	switch {
 	case body.Size == 0:
-	case body.Size <= object.MaxInline && mayInline:
+	case body.Size <= object.MaxInline && mayInline && body.Encryption.Algorithm == "":
 		part.Inline = make([]byte, body.Size)
 		_, err = io.ReadFull(body.Reader, part.Inline)
 	default:
 		part.Blob = blob
-		err = s.tier.Write(ctx, blob, body.Client, body.Reader)
+		err = s.tier.Write(backing.RequireEncryption(ctx, body.Encryption), blob, body.Client, body.Reader)
 	}
 	if err == nil {
 		part.Digest, err = body.Finish()

@@ -50,6 +50,7 @@ type Command struct {
 	ImmutablePrefix   []string `sep:"none" placeholder:"PREFIX" help:"A prefix of the linked bucket under which objects never change, so that reads need not check. Repeatable."`
 	Churn             *float64 `placeholder:"PERCENT" help:"Percentage of instances that the platform kills in one of its hours (default: 3.5, or 50 in the rough profile)."`
 	SharedPrefixLimit bool     `help:"All prefixes of the object server share one rate limit, as in a new S3 bucket."`
+	PretendEncryption string   `placeholder:"ALGORITHM[,KEY]" help:"The object server reports this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
 	TLS               bool     `name:"tls" help:"Encrypt and authenticate the links between gateways, catalog members and instances."`
 	HTTPS             bool     `name:"https" help:"Serve the S3 and admin ports over HTTPS. cluster.json names the authority to trust."`
 	FlowGbit          float64  `placeholder:"N" help:"Hold every flow that would cross machines to N Gbit/s, as EC2 does at 5: those to the gateways, from clients, agents and each other."`

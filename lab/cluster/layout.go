@@ -74,7 +74,7 @@ func (l *layout) addBacking() {
 	l.add(labapi.RoleBacking, "backing", listens(address), l.flags.pass("profile", "seed"),
 		filepath.Join(l.bin, "mayfly-lab"), "objectserver", "--listen", address.String(), "--dir", l.home.path("backing"),
 		"--panel", l.home.path(panelFile), "--region", region, "--bucket", strings.TrimSuffix(backingBucket+","+l.flags.LinkedBucket, ","),
-		"--shared-limit="+strconv.FormatBool(l.flags.SharedPrefixLimit))
+		"--pretend-encryption="+l.flags.PretendEncryption, "--shared-limit="+strconv.FormatBool(l.flags.SharedPrefixLimit))
 }
 
 // link tells the gateways of the linked bucket, if there is one.
@@ -142,6 +142,8 @@ func (l *layout) addGateway(i int) {
 		"--link-listen", link.String(), "--link-advertise", exposedLink.String(),
 		"--etcd", strings.Join(l.description.Etcd, ","), "--lambda-endpoint", l.description.Lambda,
 		"--users-file", l.home.path(usersFile), "--allow-public-acls", "--lab-url", l.description.Lab)
+	// It is no flag, because --product may name a build from before the access log.
+	n.env = append(n.env, "MAYFLY_ACCESS_LOG="+l.home.path("logs", "access-"+name+".jsonl"))
 	n.ip = ip
 }
 

@@ -23,16 +23,17 @@ import (
 
 // Command is `mayfly-lab objectserver`.
 type Command struct {
-	Listen      string `default:"127.0.0.1:9200" help:"Address to serve S3 on."`
-	Dir         string `required:"" help:"Folder that holds the buckets."`
-	Panel       string `required:"" help:"File through which the lab reads counters and sets faults."`
-	Profile     string `default:"aws" enum:"aws,brief,rough" help:"aws caps each connection at 90 MB/s; brief does not; rough is aws with a slow request now and then."`
-	Seed        uint64 `help:"Seed of the waits and of the accidents."`
-	Region      string `default:"us-east-1" help:"Region that requests must be signed for."`
-	Bucket      string `help:"Buckets to create at the start, with commas between them."`
-	SharedLimit bool   `help:"All of a bucket's prefixes share one rate limit, as in a new S3 bucket."`
-	AccessKey   string `required:"" env:"AWS_ACCESS_KEY_ID" help:"The one user's access key."`
-	SecretKey   string `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"The one user's secret key."`
+	Listen            string `default:"127.0.0.1:9200" help:"Address to serve S3 on."`
+	Dir               string `required:"" help:"Folder that holds the buckets."`
+	Panel             string `required:"" help:"File through which the lab reads counters and sets faults."`
+	Profile           string `default:"aws" enum:"aws,brief,rough" help:"aws caps each connection at 90 MB/s; brief does not; rough is aws with a slow request now and then."`
+	Seed              uint64 `help:"Seed of the waits and of the accidents."`
+	Region            string `default:"us-east-1" help:"Region that requests must be signed for."`
+	Bucket            string `help:"Buckets to create at the start, with commas between them."`
+	SharedLimit       bool   `help:"All of a bucket's prefixes share one rate limit, as in a new S3 bucket."`
+	PretendEncryption string `placeholder:"ALGORITHM[,KEY]" help:"Report this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
+	AccessKey         string `required:"" env:"AWS_ACCESS_KEY_ID" help:"The one user's access key."`
+	SecretKey         string `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"The one user's secret key."`
 }
 
 // Run serves until ctx ends. It listens only once it is ready to answer.
@@ -65,6 +66,8 @@ type Server struct {
 	connRate float64 // bytes a second; 0 is no cap
 	rough    bool    // some requests are slow
 	buffers  sync.Pool
+	// encryption is what new objects are reported to have.
+	encryption string
 
 	diceMu sync.Mutex
 	dice   *rand.Rand
@@ -86,13 +89,14 @@ func Open(c Command) (*Server, error) {
 		}
 	}
 	s := &Server{
-		disk:     store,
-		panel:    panel.shared,
-		verifier: newVerifier(aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, c.Region),
-		limits:   newLimits(c.SharedLimit),
-		rough:    c.Profile == "rough",
-		buffers:  sync.Pool{New: func() any { return new([maxStep]byte) }},
-		dice:     rand.New(rand.NewPCG(c.Seed, 0)),
+		disk:       store,
+		panel:      panel.shared,
+		verifier:   newVerifier(aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, c.Region),
+		limits:     newLimits(c.SharedLimit),
+		rough:      c.Profile == "rough",
+		encryption: c.PretendEncryption,
+		buffers:    sync.Pool{New: func() any { return new([maxStep]byte) }},
+		dice:       rand.New(rand.NewPCG(c.Seed, 0)),
 	}
 	if c.Profile != "brief" {
 		s.connRate = connectionBytesPerSecond

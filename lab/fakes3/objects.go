@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -35,7 +36,22 @@ func (x *exchange) keptHeaders() map[string]string {
 			kept[name] = strings.Join(values, ",")
 		}
 	}
+	maps.Copy(kept, x.encryptionHeaders())
 	return kept
+}
+
+// encryptionHeaders are those that report the pretended encryption. What a request asks for is
+// ignored, as some of S3's imitations do, so a client learns the truth only from the answer.
+func (x *exchange) encryptionHeaders() map[string]string {
+	headers := map[string]string{}
+	algorithm, key, _ := strings.Cut(x.encryption, ",")
+	if algorithm != "" {
+		headers["X-Amz-Server-Side-Encryption"] = algorithm
+	}
+	if key != "" {
+		headers["X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id"] = key
+	}
+	return headers
 }
 
 func (x *exchange) condition() (disk.Condition, error) {
@@ -74,6 +90,9 @@ func (x *exchange) store(commit func(disk.Object) error) error {
 		x.panel.overruns.Add(1)
 	}
 	x.setETag(etag)
+	for name, value := range x.encryptionHeaders() {
+		x.w.Header().Set(name, value)
+	}
 	return x.answer(http.StatusOK)
 }
 

@@ -20,6 +20,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -42,12 +43,22 @@ type Ticket struct {
 	Expires time.Time
 	// Grantor is the fingerprint of the key that signed the GET.
 	Grantor [sha256.Size]byte
+	Origin  Origin
 }
 
-// head precedes the blobs in a sealed ticket.
+// Origin names a request in the access log. A ticket carries that of its GET, so that the
+// bytes count for the GET's user, whichever gateway sends them. It grants nothing.
+type Origin struct {
+	User, AccessKey string
+	Bucket, Key     string // as the client gave them: not fit for a metric's label
+	ReadID          string // the GET's request id
+}
+
+// head precedes the origin, which is JSON, and the blobs in a sealed ticket.
 type head struct {
 	Expires, Offset, Length int64
 	LinkedSize              uint32 // of the excerpt's Linked, which ends the ticket
+	OriginSize              uint32
 	Intent                  store.Intent
 	Grantor                 [sha256.Size]byte
 }
@@ -59,8 +70,13 @@ type Sealer struct{ Secret string }
 func (s Sealer) Seal(t Ticket, holder string) (string, error) {
 	var plain bytes.Buffer
 	h := head{Expires: t.Expires.Unix(), Offset: t.Offset, Length: t.Length, Intent: t.Intent, Grantor: t.Grantor}
+	origin, err := json.Marshal(t.Origin)
+	if err != nil {
+		return "", err
+	}
 	h.LinkedSize = uint32(len(t.Linked))
-	if err := errors.Join(binary.Write(&plain, binary.BigEndian, h), binary.Write(&plain, binary.BigEndian, t.Blobs)); err != nil {
+	h.OriginSize = uint32(len(origin))
+	if err := errors.Join(binary.Write(&plain, binary.BigEndian, h), binary.Write(&plain, binary.BigEndian, origin), binary.Write(&plain, binary.BigEndian, t.Blobs)); err != nil {
 		return "", err
 	}
 	plain.WriteString(t.Linked)
@@ -97,17 +113,22 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 	}
 	linked := string(plain[len(plain)-int(h.LinkedSize):])
 	plain = plain[:len(plain)-len(linked)]
+	var origin Origin
+	if len(plain)-n < int(h.OriginSize) || json.Unmarshal(plain[n:][:h.OriginSize], &origin) != nil {
+		return Ticket{}, ErrInvalid
+	}
+	n += int(h.OriginSize)
 	blobs := make([]stripe.Blob, (len(plain)-n)/binary.Size(stripe.Blob{}))
 	if _, err := binary.Decode(plain[n:], binary.BigEndian, blobs); err != nil {
 		return Ticket{}, ErrInvalid
 	}
 	excerpt := store.Excerpt{Blobs: blobs, Offset: h.Offset, Length: h.Length, Linked: linked}
-	return Ticket{Excerpt: excerpt, Intent: h.Intent, Expires: time.Unix(h.Expires, 0), Grantor: h.Grantor}, nil
+	return Ticket{Excerpt: excerpt, Intent: h.Intent, Expires: time.Unix(h.Expires, 0), Grantor: h.Grantor, Origin: origin}, nil
 }
 
 // cipher derives a ticket's key. Change the label if the layout of a ticket or of a blob changes.
 func (s Sealer) cipher(salt []byte) (cipher.AEAD, error) {
-	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v4", 32)
+	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v5", 32)
 	if err != nil {
 		return nil, err
 	}

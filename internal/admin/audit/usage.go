@@ -1,0 +1,101 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// The prices of a byte are those of the measured peak in docs/guide/cost.md, through agents:
+// the dollars of an hour, over the bytes of that hour. They leave out gateways, the catalog and storage.
+const (
+	peakRead    = 25e9 * 3600
+	peakWritten = 6e9 * 3600
+	// functionDollars is the instances' time and their calls, for each byte read or written.
+	functionDollars = (27.2 + 17.5) / (peakRead + peakWritten)
+	// bucketDollars is the bucket's requests, which are nearly all writes, for each byte written.
+	bucketDollars = 29.9 / peakWritten
+)
+
+// Usage is what one user's requests come to.
+type Usage struct {
+	Requests     int64   `json:"requests"`
+	BytesRead    int64   `json:"bytes_read"`
+	BytesWritten int64   `json:"bytes_written"`
+	Dollars      float64 `json:"estimated_dollars"`
+}
+
+func (e Entry) dollars() float64 {
+	return float64(e.BytesRead+e.BytesWritten)*functionDollars + float64(e.BytesWritten)*bucketDollars
+}
+
+// Meter counts each user's usage of one gateway, as metrics. Only users whom the gateway has
+// authenticated get a label, so a stranger cannot make it grow.
+type Meter struct {
+	requests, read, written, dollars *prometheus.CounterVec
+}
+
+// NewMeter registers the metrics. They name users, so the registry must not be open to all.
+func NewMeter(registry prometheus.Registerer) *Meter {
+	counter := func(name, help string) *prometheus.CounterVec {
+		c := prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"user"})
+		registry.MustRegister(c)
+		return c
+	}
+	return &Meter{
+		requests: counter("mayfly_user_requests_total", "Requests, refused ones and agents' blocks included."),
+		read:     counter("mayfly_user_read_bytes_total", "Bytes of objects sent to the user."),
+		written:  counter("mayfly_user_written_bytes_total", "Bytes of objects and parts stored for the user."),
+		dollars:  counter("mayfly_user_estimated_dollars_total", "Functions and the bucket's requests, estimated from those bytes. No gateways, catalog or storage."),
+	}
+}
+
+// Add counts a request.
+func (m *Meter) Add(e Entry) {
+	m.requests.WithLabelValues(e.User).Inc()
+	m.read.WithLabelValues(e.User).Add(float64(e.BytesRead))
+	m.written.WithLabelValues(e.User).Add(float64(e.BytesWritten))
+	m.dollars.WithLabelValues(e.User).Add(e.dollars())
+}
+
+// Report is the sum of some access logs.
+type Report struct {
+	Users map[string]Usage `json:"users"`
+	// LostLines is what the logs admit to lacking, and DamagedLines what could not be read of them.
+	LostLines    int64 `json:"lost_lines"`
+	DamagedLines int64 `json:"damaged_lines"`
+}
+
+// Add sums one log's requests that arrived at from or later, and before to. A zero time is no bound.
+func (r *Report) Add(log io.Reader, from, to time.Time) error {
+	if r.Users == nil {
+		r.Users = map[string]Usage{}
+	}
+	lines := bufio.NewScanner(log)
+	lines.Buffer(nil, maxWaiting)
+	for lines.Scan() {
+		var line struct {
+			Entry
+			Lost int64 `json:"lost_lines"`
+		}
+		err := json.Unmarshal(lines.Bytes(), &line)
+		switch {
+		case err != nil || line.Operation == "" && line.Lost == 0:
+			r.DamagedLines++
+		case line.Time.Before(from):
+		case line.Lost > 0: // a gap is noted when it ends, so a later one may reach back into the period
+			r.LostLines += line.Lost
+		case to.IsZero() || line.Time.Before(to):
+			u := r.Users[line.User]
+			u.Requests++
+			u.BytesRead += line.BytesRead
+			u.BytesWritten += line.BytesWritten
+			u.Dollars += line.dollars()
+			r.Users[line.User] = u
+		}
+	}
+	return lines.Err()
+}

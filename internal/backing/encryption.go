@@ -1,0 +1,61 @@
+package backing
+
+// Mayfly encrypts nothing at rest. It can only find out what the bucket does, and hold the
+// bucket to that. Both travel in the context, so that they pass through every wrapper of a Bucket.
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"mayfly/internal/object"
+)
+
+// ErrNotEncrypted means that the bucket did not confirm the encryption that a write required.
+// The bytes may be in the bucket all the same, so nothing may refer to them.
+var ErrNotEncrypted = fmt.Errorf("%w: it did not apply the required encryption", ErrRejected)
+
+type (
+	requiredKey struct{}
+	answerKey   struct{}
+)
+
+// RequireEncryption returns a context in which a write asks the bucket for e, and succeeds only
+// if the bucket confirms it. GetRange takes an object that is stored otherwise for a missing one.
+// The zero Encryption requires nothing.
+func RequireEncryption(ctx context.Context, e object.Encryption) context.Context {
+	return context.WithValue(ctx, requiredKey{}, e)
+}
+
+func requiredEncryption(ctx context.Context) object.Encryption {
+	e, _ := ctx.Value(requiredKey{}).(object.Encryption)
+	return e
+}
+
+// lacksEncryption reports whether an object that is stored so falls short of what ctx requires.
+func lacksEncryption(ctx context.Context, stored object.Encryption) bool {
+	required := requiredEncryption(ctx)
+	return required.Algorithm != "" && stored != required
+}
+
+func encryptionOf(algorithm types.ServerSideEncryption, keyID *string) object.Encryption {
+	return object.Encryption{Algorithm: string(algorithm), KeyID: aws.ToString(keyID)}
+}
+
+// DefaultEncryption writes a few bytes, and returns what the bucket says that it applied to them.
+func DefaultEncryption(ctx context.Context, b Bucket) (object.Encryption, error) {
+	var answer atomic.Pointer[object.Encryption] // a hedged write has two attempts
+	answer.Store(&object.Encryption{})
+	err := b.Put(context.WithValue(ctx, answerKey{}, &answer), reachKey, []byte("reached"))
+	return *answer.Load(), err
+}
+
+// noteEncryption hands the bucket's answer to DefaultEncryption, if that is who wrote.
+func noteEncryption(ctx context.Context, applied object.Encryption) {
+	if answer, asked := ctx.Value(answerKey{}).(*atomic.Pointer[object.Encryption]); asked {
+		answer.Store(&applied)
+	}
+}

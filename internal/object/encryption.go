@@ -1,0 +1,33 @@
+package object
+
+import "maps"
+
+// The headers in which S3 names an encryption. An object keeps them among its Headers.
+const (
+	EncryptionHeader    = "X-Amz-Server-Side-Encryption"
+	EncryptionKeyHeader = "X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id"
+)
+
+// Encryption is how a bucket encrypts bytes at rest. The zero value claims nothing.
+type Encryption struct {
+	Algorithm string // AES256, aws:kms or aws:kms:dsse
+	KeyID     string // the KMS key, as the bucket names it
+}
+
+// Encryption returns what the bucket confirmed for every segment of the object.
+func (a Attributes) Encryption() Encryption {
+	return Encryption{Algorithm: a.Headers[EncryptionHeader], KeyID: a.Headers[EncryptionKeyHeader]}
+}
+
+// WithEncryption returns attributes that claim e, in place of whatever a claims.
+func (a Attributes) WithEncryption(e Encryption) Attributes {
+	headers := map[string]string{EncryptionHeader: e.Algorithm, EncryptionKeyHeader: e.KeyID}
+	for name, value := range a.Headers {
+		if name != EncryptionHeader && name != EncryptionKeyHeader {
+			headers[name] = value
+		}
+	}
+	maps.DeleteFunc(headers, func(_, value string) bool { return value == "" })
+	a.Headers = headers
+	return a
+}

@@ -1,0 +1,80 @@
+package s3api
+
+// An object claims an encryption only if the backing bucket confirmed it for every segment, and
+// its bytes are in no other part of the bucket. The store sees to both (store.Body.Encryption).
+// This file decides what a writer may ask for, which is what the bucket applies by default.
+// See journal/audit-and-encryption.md.
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// encryptionMemory is how long the bucket's default is accepted without a new look. An outdated
+// one causes no false claim, because each segment asks for it by name.
+const encryptionMemory = time.Minute
+
+// seenEncryption is the bucket's default at one moment.
+type seenEncryption struct {
+	object.Encryption
+	at time.Time
+}
+
+// settleEncryption returns what the new object will be encrypted with, if its writer asked for any.
+func (c *call) settleEncryption() (object.Encryption, error) {
+	asked := object.Encryption{Algorithm: c.header(object.EncryptionHeader), KeyID: c.header(object.EncryptionKeyHeader)}
+	switch {
+	case asked == object.Encryption{}:
+		return asked, nil
+	case asked.KeyID != "" && !strings.HasPrefix(asked.Algorithm, "aws:kms"):
+		return asked, errInvalidEncryption(asked, "Server Side Encryption with AWS KMS managed key requires HTTP header x-amz-server-side-encryption : aws:kms")
+	case asked.Algorithm != "AES256" && asked.Algorithm != "aws:kms" && asked.Algorithm != "aws:kms:dsse":
+		return asked, errInvalidEncryption(asked, "The encryption method specified is not supported")
+	}
+	if seen := c.encryption.Load(); seen != nil && time.Since(seen.at) < encryptionMemory && satisfies(seen.Encryption, asked) {
+		return seen.Encryption, nil
+	}
+	applied, err := c.defaultEncryption()
+	switch {
+	case err != nil:
+		return asked, err
+	case applied.Algorithm == "":
+		return asked, errNotImplemented("server-side encryption on a backing bucket that applies none")
+	case !satisfies(applied, asked):
+		has := strings.TrimSpace(applied.Algorithm + " " + applied.KeyID)
+		return asked, errInvalidEncryption(asked, "The only encryption on offer is that of the backing bucket: "+has)
+	}
+	return applied, nil
+}
+
+func (c *call) defaultEncryption() (object.Encryption, error) {
+	if c.config.DefaultEncryption == nil {
+		return object.Encryption{}, nil
+	}
+	applied, err := c.config.DefaultEncryption(c.ctx)
+	if err != nil {
+		return applied, fmt.Errorf("%w: asking the bucket for its encryption: %v", object.ErrUnavailable, err)
+	}
+	c.encryption.Store(&seenEncryption{Encryption: applied, at: time.Now()})
+	return applied, nil
+}
+
+// satisfies reports whether applied is what was asked. A writer may name the key by its ARN or
+// its id, or not at all. Only KMS could say what an alias stands for.
+func satisfies(applied, asked object.Encryption) bool {
+	sameKey := asked.KeyID == "" || asked.KeyID == applied.KeyID || strings.HasSuffix(applied.KeyID, ":key/"+asked.KeyID)
+	return asked.Algorithm == applied.Algorithm && sameKey
+}
+
+func errInvalidEncryption(asked object.Encryption, message string) error {
+	return errInvalidArgument("x-amz-server-side-encryption", asked.Algorithm, message)
+}
+
+func (c *call) setEncryption(a object.Attributes) {
+	e := a.Encryption()
+	c.set("x-amz-server-side-encryption", e.Algorithm)
+	c.set("x-amz-server-side-encryption-aws-kms-key-id", e.KeyID)
+}

@@ -1,0 +1,66 @@
+package s3api_test
+
+import (
+	"context"
+	"testing"
+
+	"mayfly/internal/object"
+	"mayfly/internal/s3api"
+)
+
+const (
+	sse    = "x-amz-server-side-encryption: "
+	sseKey = "x-amz-server-side-encryption-aws-kms-key-id: "
+	keyARN = "arn:aws:kms:us-east-1:111122223333:key/1234abcd"
+)
+
+func bucketApplies(algorithm, key string) func(*s3api.Config) {
+	return func(c *s3api.Config) {
+		c.DefaultEncryption = func(context.Context) (object.Encryption, error) {
+			return object.Encryption{Algorithm: algorithm, KeyID: key}, nil
+		}
+	}
+}
+
+func TestOnlyTheBucketsOwnEncryptionIsAccepted(t *testing.T) {
+	_, c := withBucket(t, bucketApplies("aws:kms", keyARN))
+	for _, asked := range [][]string{{sse + "aws:kms"}, {sse + "aws:kms", sseKey + keyARN}, {sse + "aws:kms", sseKey + "1234abcd"}} {
+		c.do("PUT /bkt/k", "kept", asked...).is("200").has(sse+"aws:kms", sseKey+keyARN)
+	}
+	for _, asked := range [][]string{{sse + "AES256"}, {sse + "rot13"}, {sseKey + keyARN}, {sse + "AES256", sseKey + keyARN},
+		{sse + "aws:kms", sseKey + "abcd"}, {sse + "aws:kms", sseKey + "alias/mine"}} {
+		c.do("PUT /bkt/k", "lost", asked...).is("400 InvalidArgument").has(sse)
+		c.do("POST /bkt/k?uploads", "", asked...).is("400 InvalidArgument")
+		c.do("PUT /bkt/copy", "", append(asked, "x-amz-copy-source: bkt/k")...).is("400 InvalidArgument")
+	}
+	c.do("PUT /bkt/k", "lost", sse+"aws:kms", "x-amz-server-side-encryption-context: e30=").is("501 NotImplemented")
+	c.do("GET /bkt/k", "", "x-amz-server-side-encryption-customer-key: k").is("501 NotImplemented")
+	c.do("GET /bkt/k", "").holds("kept").has(sse+"aws:kms", sseKey+keyARN)
+}
+
+func TestACopyClaimsOnlyWhatItsBytesHave(t *testing.T) {
+	s, before := withBucket(t, bucketApplies("aws:kms", keyARN))
+	before.do("PUT /bkt/plain", "bytes").is("200").has(sse)
+	before.do("PUT /bkt/old", "bytes", sse+"aws:kms").is("200")
+	c := s.gateway(bucketApplies("AES256", ""))
+	c.do("PUT /bkt/new", "bytes", sse+"AES256").is("200")
+	for _, step := range []struct {
+		from, header, algorithm, key string
+		segments                     int64
+	}{
+		{"plain", "Cache-Control: none", "", "", 0},
+		{"old", "Cache-Control: none", "aws:kms", keyARN, 0},
+		{"old", "x-amz-checksum-algorithm: SHA256", "", "", 0}, // written anew, and into the log
+		{"plain", sse + "AES256", "AES256", "", 1},
+		{"old", sse + "AES256", "AES256", "", 1},
+		{"new", sse + "AES256", "AES256", "", 0},
+	} {
+		written := s.tier.writes.Load()
+		c.do("PUT /bkt/copy", "", "x-amz-copy-source: bkt/"+step.from, step.header).is("200")
+		c.do("GET /bkt/copy", "").holds("bytes").has(sse+step.algorithm, sseKey+step.key)
+		if n := s.tier.writes.Load() - written; n != step.segments {
+			t.Errorf("%+v wrote %d segments", step, n)
+		}
+	}
+	c.do("PUT /bkt/old", "", "x-amz-copy-source: bkt/old", sse+"AES256").is("200").has(sse + "AES256")
+}
