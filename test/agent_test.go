@@ -20,6 +20,7 @@ import (
 
 // There are no instances, so every byte must still be in the bucket when it is asked for.
 func TestADownloadThroughAnAgentOutlivesItsGatewayAndTheCollector(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--profile=brief", "--time-scale=60", "--gateways=3", "--agents=1", "--max-instances=0", "--gateway-cache=0")
 	viaAgent, data := dial(c.Agents[0], c.Region, c.AccessKey, c.SecretKey), randomBytes(80*mb)
 	viaAgent.makeBucket(t)

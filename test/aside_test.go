@@ -45,6 +45,7 @@ func hitEachMember(t *testing.T, c *harness.Cluster, action labapi.Action, lengt
 
 // Listing buckets is a scan of a whole range too, but a client waits for it.
 func TestListingBucketsDoesNotWaitForAPausedMember(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t)
 	gateway(c, 0).makeBucket(t)
 	var turns []func() error
@@ -65,6 +66,7 @@ func TestListingBucketsDoesNotWaitForAPausedMember(t *testing.T) {
 
 // A sweep whose scans came back short would take live segments for orphans.
 func TestASweepSparesLiveDataWhileMembersStop(t *testing.T) {
+	t.Parallel()
 	const objects, stripedEvery = 10_000, 50 // a scan of them takes three pages
 	c := labtest.Start(t, "--gateway-cache=0", "--time-scale=600")
 	e, inline, striped := gateway(c, 0), randomBytes(object.MaxInline), randomBytes(200_000)

@@ -27,6 +27,7 @@ func rush(t testing.TB, c *harness.Cluster) {
 }
 
 func TestASlowBucketIsSharedAndItsBandwidthIsNotWasted(t *testing.T) {
+	t.Parallel()
 	const bandwidth, length, memoryLimit = 20, 40 * time.Second, 512 * mb
 	c := labtest.Start(t, fmt.Sprint("--gateway-flag=--memory-limit=", memoryLimit))
 	rush(t, c)
@@ -72,6 +73,7 @@ func TestASlowBucketIsSharedAndItsBandwidthIsNotWasted(t *testing.T) {
 
 // With the default memory, far more is in flight at the onset than the bucket takes in a stall limit.
 func TestABucketThatSlowsDownSuddenlyIsNotTakenForDead(t *testing.T) {
+	t.Parallel()
 	const bandwidth = 20
 	c := labtest.Start(t)
 	rush(t, c)
@@ -87,6 +89,7 @@ func TestABucketThatSlowsDownSuddenlyIsNotTakenForDead(t *testing.T) {
 }
 
 func TestWithoutTheBucketEveryWriteIsRefusedInTime(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t)
 	gateway(c, 0).makeBucket(t)
 	data := randomBytes(100 * mb)

@@ -22,6 +22,7 @@ import (
 )
 
 func TestABadUploadGetsS3sErrorAndLeavesThePreviousVersion(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--profile=brief")
 	previous, body := randomBytes(12*mb), randomBytes(12*mb)
 	gateway(c, 0).makeBucket(t)

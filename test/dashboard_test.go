@@ -12,6 +12,7 @@ import (
 )
 
 func TestDashboardShowsReadsOutlivingAStorm(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--gateway-cache=0", "--churn=0", "--profile=brief", "--min-instances=24", "--gateway-flag=--admin-password=sesame")
 	gateway(c, 0).makeBucket(t)
 	defer keepBusy(t, gateway(c, 1))()

@@ -39,6 +39,7 @@ func loaded(t *testing.T, flags ...string) (c *harness.Cluster, data []byte) {
 }
 
 func TestSenselessFaultsAreRefused(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t)
 	for _, body := range []string{
 		`not JSON`, `{}`, `{"role": "moon", "action": "kill"}`, `{"role": "gateway", "action": "corrupt"}`,
@@ -57,6 +58,7 @@ func TestSenselessFaultsAreRefused(t *testing.T) {
 }
 
 func TestKillAndPauseOfEveryNode(t *testing.T) {
+	t.Parallel()
 	c, data := loaded(t)
 	for _, role := range []labapi.Role{labapi.RoleGateway, labapi.RoleCatalog, labapi.RoleBacking, labapi.RoleScheduler} {
 		t.Run(string(role), func(t *testing.T) {
@@ -107,6 +109,7 @@ func expectRunning(t *testing.T, pid int) {
 }
 
 func TestOverlappingKillsEndWithTheLast(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t)
 	kill := labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Names: []string{"gateway-1"}}
 	start := time.Now()
@@ -125,6 +128,7 @@ func TestOverlappingKillsEndWithTheLast(t *testing.T) {
 }
 
 func TestInstanceFaults(t *testing.T) {
+	t.Parallel()
 	// fromBucket tells whether the fault spoilt memory: all instances are hit, so parity cannot help.
 	fromBucket := func(t *testing.T, _ *harness.Cluster, before, after labapi.Stats, _ int) {
 		if got := after.Backing.GetBytes - before.Backing.GetBytes; got < 9*mb {
@@ -161,6 +165,7 @@ func TestInstanceFaults(t *testing.T) {
 }
 
 func TestACutReallyCuts(t *testing.T) {
+	t.Parallel()
 	for _, means := range []string{"auto", "relays"} {
 		t.Run(means, func(t *testing.T) {
 			c, data := loaded(t, "--cut-by="+means)
@@ -172,6 +177,7 @@ func TestACutReallyCuts(t *testing.T) {
 }
 
 func TestCuttingPeersLeavesTheRestInReach(t *testing.T) {
+	t.Parallel()
 	for _, means := range []string{"auto", "relays"} {
 		t.Run(means, func(t *testing.T) {
 			c, data := loaded(t, "--cut-by="+means)
@@ -264,6 +270,7 @@ func diskMentions(dir, text string) (found bool) {
 }
 
 func TestWipeAndRollbackOfTheWholeCatalog(t *testing.T) {
+	t.Parallel()
 	c, data := loaded(t)
 	disk := filepath.Join(c.Dir, "catalog-0")
 	time.Sleep(6 * time.Second) // until the first copy is old enough
@@ -289,6 +296,7 @@ func TestWipeAndRollbackOfTheWholeCatalog(t *testing.T) {
 }
 
 func TestBackingFaults(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t)
 	direct, data := backing(c), randomBytes(4*mb)
 	direct.makeBucket(t)

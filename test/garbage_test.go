@@ -87,6 +87,7 @@ func stalledPut(t *testing.T, e endpoint, key string, data []byte) (finish func(
 }
 
 func TestGarbageLeavesButNeverFromUnderAReaderOrWriter(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--gateway-cache=0", "--time-scale=600")
 	first, second := gateway(c, 0), gateway(c, 1)
 	first.makeBucket(t)

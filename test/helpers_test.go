@@ -26,6 +26,9 @@ const (
 	patience = time.Minute
 )
 
+// Every test has a cluster of its own, and begins with t.Parallel unless it must run alone.
+func TestMain(m *testing.M) { labtest.RunSideBySide(m) }
+
 // endpoint is an S3 client that never retries, so that no failure is hidden.
 type endpoint struct{ *s3.Client }
 

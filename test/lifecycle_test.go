@@ -26,6 +26,7 @@ func awaitInMemory(t testing.TB, c *harness.Cluster, bytes int) {
 }
 
 func TestThePoolOutlivesReclaimThenEmptiesAndGrowsBack(t *testing.T) {
+	t.Parallel()
 	const platformMinute = time.Minute / 120
 	c := labtest.Start(t, "--time-scale=120", "--churn=0", "--scheduler-flag=--duplicate-rate=0", "--gateway-cache=0",
 		"--max-instances=16", "--gateway-flag=--window=40m")
@@ -66,6 +67,7 @@ func TestThePoolOutlivesReclaimThenEmptiesAndGrowsBack(t *testing.T) {
 }
 
 func TestALossIsRepairedWithoutAReaderOrAWriteToTheBucket(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--time-scale=30", "--churn=0", "--gateway-cache=0")
 	data := randomBytes(50 * mb)
 	gateway(c, 0).makeBucket(t)

@@ -21,6 +21,7 @@ import (
 // TestMainJob is a pipeline's day with the real AWS CLI: write through one
 // gateway, read through the other, lose every instance, lose every process.
 func TestMainJob(t *testing.T) {
+	t.Parallel()
 	sizes := []int64{10 * mb, 200 * mb, 2000 * mb}
 	if testing.Short() {
 		sizes = sizes[:2]

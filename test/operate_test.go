@@ -51,6 +51,7 @@ type residency struct {
 }
 
 func TestOperatorCommands(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--gateway-cache=0", "--churn=0", "--profile=brief")
 	gateway(c, 0).makeBucket(t)
 	data := randomBytes(25 * mb)
@@ -179,6 +180,7 @@ func keepBusy(t *testing.T, e endpoint) (stop func()) {
 // Each gateway is drained in turn, as in an upgrade, so the shard and the
 // commit log both have to move.
 func TestDrainFailsNoRequestAndKeepsMemoryWarm(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--gateway-cache=0", "--churn=0", "--profile=brief")
 	gateway(c, 0).makeBucket(t)
 	data := randomBytes(60 * mb)

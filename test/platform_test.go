@@ -26,6 +26,7 @@ func shareFromMemory(t *testing.T, c *harness.Cluster, data []byte, reads int) f
 }
 
 func TestAnObjectReadMoreOftenThanItsHoldersMayBeCalledStillComesFromMemory(t *testing.T) {
+	t.Parallel()
 	c, data := loadedOnRough(t)
 	share := shareFromMemory(t, c, data, 40)
 	if share < 0.85 {
@@ -37,6 +38,7 @@ func TestAnObjectReadMoreOftenThanItsHoldersMayBeCalledStillComesFromMemory(t *t
 }
 
 func TestMemoryServesAgainWithin20SecondsOfItsFlowsVanishing(t *testing.T) {
+	t.Parallel()
 	c, data := loadedOnRough(t)
 	shareFromMemory(t, c, data, 2) // both gateways have sockets now
 	inject(t, c, labapi.Fault{Role: labapi.RoleInstance, Action: labapi.Forget, Count: labapi.All})
@@ -54,6 +56,7 @@ func TestMemoryServesAgainWithin20SecondsOfItsFlowsVanishing(t *testing.T) {
 }
 
 func TestDuplicatesCauseNoExitsAndNoFalseDeaths(t *testing.T) {
+	t.Parallel()
 	c, data := loadedOnRough(t)
 	inject(t, c, labapi.Fault{Role: labapi.RoleInstance, Action: labapi.Duplicate, Count: labapi.All})
 	for start := time.Now(); stats(t, c).Instances.ZombieCalls < 150; {

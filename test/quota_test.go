@@ -18,6 +18,7 @@ import (
 )
 
 func TestANearlyFullEtcdRefusesWritesUntilDeletesMakeRoom(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--catalog-flag=--quota=16MiB")
 	e, data := gateway(c, 0), randomBytes(object.MaxInline)
 	e.makeBucket(t)

@@ -20,6 +20,7 @@ import (
 )
 
 func TestEverythingOverTLS(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--tls", "--https", "--gateway-cache=0", "--churn=0", "--profile=brief", "--gateway-flag=--log-level=debug")
 	in, out := filepath.Join(t.TempDir(), "in"), filepath.Join(t.TempDir(), "out")
 	digest := writeRandomFile(t, in, 30*mb)

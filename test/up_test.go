@@ -21,6 +21,7 @@ import (
 )
 
 func TestClusterFileDescribesAServingCluster(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, "--gateways=3", "--seed=7", "--min-instances=16", "--profile=brief")
 	info, err := os.Stat(filepath.Join(c.Dir, labapi.ClusterFile))
 	must(t, err)
@@ -55,6 +56,7 @@ func TestClusterFileDescribesAServingCluster(t *testing.T) {
 	must(t, backing(c).holds(t.Context(), "key", data))
 }
 
+// It runs alone, because it takes every process under this one for its cluster's.
 func TestNoProcessOutlivesUpAndARestartServesTheSameObjects(t *testing.T) {
 	endings := map[string]func(*testing.T, *harness.Cluster){
 		"SIGTERM": func(t *testing.T, c *harness.Cluster) { must(t, c.Stop()) },
@@ -92,6 +94,7 @@ func allGone(pids []int) error {
 }
 
 func TestABadStartSaysOneLineAndLeavesNothing(t *testing.T) {
+	t.Parallel()
 	mayfly := filepath.Join(labtest.Bin(t), "mayfly")
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -132,6 +135,7 @@ func TestABadStartSaysOneLineAndLeavesNothing(t *testing.T) {
 }
 
 func TestASecondUpLeavesARunningClusterAlone(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t)
 	output, err := exec.CommandContext(within(t, patience), filepath.Join(labtest.Bin(t), "mayfly"), "up", "--dir", c.Dir, "--port=0").CombinedOutput()
 	if err == nil || !bytes.Contains(output, []byte("in use")) {

@@ -13,9 +13,12 @@ import (
 
 	"mayfly/lab/check/validate"
 	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labtest"
 )
 
 const root = "../.."
+
+func TestMain(m *testing.M) { labtest.RunSideBySide(m) }
 
 // bug replaces one text in one file.
 type bug struct{ file, right, wrong string }
@@ -119,8 +122,10 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			if c.rule != validate.RuleStall { // a neighbour's load could cause a stall, and pass for the bug
+				t.Parallel()
+			}
 			bin := t.TempDir()
-			t.Setenv(harness.BinVariable, bin)
 			if output, err := run("go", "build", "-overlay", c.bug.plant(t), "-o", bin, "./cmd/...", "./lab/cmd/..."); err != nil {
 				t.Fatalf("%v\n%s", err, output)
 			}
@@ -200,7 +205,9 @@ func expect(t *testing.T, pattern string, output []byte, err error) {
 
 func run(program string, args ...string) ([]byte, error) {
 	command := exec.Command(program, args...)
-	command.Dir, command.Env = root, append(os.Environ(), "CGO_ENABLED=0")
+	command.Dir = root
+	// Without that variable, the checker starts the programs beside it, which have the bug.
+	command.Env = append(os.Environ(), "CGO_ENABLED=0", harness.BinVariable+"=")
 	return command.CombinedOutput()
 }
 
