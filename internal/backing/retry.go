@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"mayfly/internal/base/sleep"
 )
@@ -82,7 +83,8 @@ func passing(err error) bool {
 func retry(ctx context.Context, worthRepeating func(error) bool, attempt func() error) error {
 	var unknown error
 	start := time.Now()
-	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	pauses := backoff.ExponentialBackOff{InitialInterval: firstBackoff, Multiplier: 2, MaxInterval: maxBackoff, RandomizationFactor: 0.5}
+	for try := 1; ; try++ {
 		err := attempt()
 		if err == nil || errors.Is(err, ErrNotFound) {
 			return err
@@ -90,8 +92,8 @@ func retry(ctx context.Context, worthRepeating func(error) bool, attempt func() 
 		if FateUnknown(err) {
 			unknown = err
 		}
-		late := backoff > firstBackoff && time.Since(start) > retryPeriod
-		if worthRepeating(err) && !late && sleep.For(ctx, backoff/2+rand.N(backoff)) {
+		late := try > 1 && time.Since(start) > retryPeriod
+		if worthRepeating(err) && !late && sleep.For(ctx, pauses.NextBackOff()) {
 			continue
 		}
 		if unknown != nil {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/bydue"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
 )
@@ -97,8 +99,8 @@ type pieceTable struct {
 	mu           sync.Mutex
 	pieces       map[stripe.Span]*piece
 	used, cached int64
-	idle         list.List // of *piece, most recently used first
-	waiting      list.List // of *pieceRequest, in order of due time
+	idle         list.List       // of *piece, most recently used first
+	waiting      []*pieceRequest // in order of due time
 }
 
 func newPieceTable(buffers *buffer.Pool, budget, cacheSize int64) *pieceTable {
@@ -144,7 +146,7 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
 	limit := pt.budget
-	if pt.waiting.Len() > 0 {
+	if len(pt.waiting) > 0 {
 		limit = 0 // no overtaking, except to share what is already there
 	} else if !d.wait {
 		limit = pt.aheadLimit()
@@ -158,7 +160,7 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	if d.divisible {
 		c.shorten = func(spans []stripe.Span) []stripe.Span { return t.fairTurn(spans, d.firstRow) }
 	}
-	place := pt.joinLine(c)
+	pt.waiting = bydue.Insert(pt.waiting, c, func(c *pieceRequest) time.Time { return c.due })
 	pt.serveWaiting()
 	pt.mu.Unlock()
 	select {
@@ -169,26 +171,16 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	trace.FromContext(ctx).Since(c.since, trace.Queue)
 	pt.mu.Lock()
 	if c.pieces == nil {
-		pt.waiting.Remove(place)
+		pt.waiting = slices.DeleteFunc(pt.waiting, func(other *pieceRequest) bool { return other == c })
 		pt.serveWaiting()
 		return nil, cmp.Or(ctx.Err(), ErrBusy)
 	}
 	return c.pieces, nil
 }
 
-func (pt *pieceTable) joinLine(c *pieceRequest) *list.Element {
-	for before := pt.waiting.Back(); before != nil; before = before.Prev() {
-		if !before.Value.(*pieceRequest).due.After(c.due) {
-			return pt.waiting.InsertAfter(c, before)
-		}
-	}
-	return pt.waiting.PushFront(c)
-}
-
 func (pt *pieceTable) serveWaiting() {
-	for pt.waiting.Len() > 0 {
-		first := pt.waiting.Front()
-		c := first.Value.(*pieceRequest)
+	for len(pt.waiting) > 0 {
+		c := pt.waiting[0]
 		if c.shorten != nil {
 			c.spans = c.shorten(c.spans)
 		}
@@ -196,7 +188,7 @@ func (pt *pieceTable) serveWaiting() {
 		if !granted {
 			return
 		}
-		pt.waiting.Remove(first)
+		pt.waiting = slices.Delete(pt.waiting, 0, 1)
 		close(c.granted)
 	}
 }
@@ -205,21 +197,20 @@ func (pt *pieceTable) serveWaiting() {
 func (pt *pieceTable) scarce() bool {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	return pt.used > pt.budget/2 || pt.waiting.Len() > 0
+	return pt.used > pt.budget/2 || len(pt.waiting) > 0
 }
 
 func (pt *pieceTable) hasWaiters() bool {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	return pt.waiting.Len() > 0
+	return len(pt.waiting) > 0
 }
 
 // crowded reports whether the line for memory is full.
 func (pt *pieceTable) crowded() bool {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	first := pt.waiting.Front()
-	return first != nil && time.Since(first.Value.(*pieceRequest).since) >= crowdedWait
+	return len(pt.waiting) > 0 && time.Since(pt.waiting[0].since) >= crowdedWait
 }
 
 // grant gives a request its pieces, unless that would take the readers past limit.

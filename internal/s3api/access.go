@@ -3,7 +3,6 @@ package s3api
 import (
 	"errors"
 	"slices"
-	"sync"
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
@@ -39,7 +38,7 @@ func (c *call) authorizeAndServe(r route) error {
 	if r.needs.noBucket {
 		return r.serve(c)
 	}
-	if cached, ok := c.buckets.get(c.bucketName); ok && r.needs.mayCache && c.controls(cached) && c.expected(cached, expectedOwner) {
+	if cached, ok := c.buckets.Get(c.bucketName); ok && r.needs.mayCache && c.controls(cached) && c.expected(cached, expectedOwner) {
 		c.bucket = cached
 		err := r.serve(c)
 		if outdated := errors.Is(err, object.ErrBucketReplaced) || errors.Is(err, object.ErrNoSuchBucket); !outdated || c.body.total > 0 || c.keptAlive {
@@ -66,9 +65,9 @@ func (c *call) freshBucket(name string) (object.Bucket, error) {
 	}
 	b, err := c.store.Bucket(c.ctx, name)
 	if err == nil {
-		c.buckets.put(b)
+		c.buckets.Add(b.Name, b)
 	} else if errors.Is(err, object.ErrNoSuchBucket) {
-		c.buckets.drop(name)
+		c.buckets.Remove(name)
 	}
 	return b, err
 }
@@ -130,35 +129,4 @@ const (
 func (c *call) expected(b object.Bucket, header string) bool {
 	want := c.header(header)
 	return want == "" || want == b.Owner
-}
-
-// maxCachedBuckets bounds the cache. When it is full it starts again. It is a round number that was not measured.
-const maxCachedBuckets = 10_000
-
-// bucketCache holds the record of each bucket as it was last seen.
-type bucketCache struct {
-	mu     sync.RWMutex
-	byName map[string]object.Bucket
-}
-
-func (c *bucketCache) get(name string) (object.Bucket, bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	b, ok := c.byName[name]
-	return b, ok
-}
-
-func (c *bucketCache) put(b object.Bucket) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.byName == nil || len(c.byName) >= maxCachedBuckets {
-		c.byName = map[string]object.Bucket{}
-	}
-	c.byName[b.Name] = b
-}
-
-func (c *bucketCache) drop(name string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.byName, name)
 }

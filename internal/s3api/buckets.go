@@ -101,7 +101,7 @@ func (c *call) deleteBucket() error {
 	if err := c.store.DeleteBucket(c.ctx, c.bucket.BucketRef); err != nil {
 		return err
 	}
-	c.buckets.drop(c.bucketName)
+	c.buckets.Remove(c.bucketName)
 	return c.reply(http.StatusNoContent)
 }
 
@@ -109,7 +109,7 @@ func (c *call) setBucket(s object.Settings, status int) error {
 	if err := c.store.SetBucket(c.ctx, c.bucket.BucketRef, s); err != nil {
 		return err
 	}
-	c.buckets.drop(c.bucketName)
+	c.buckets.Remove(c.bucketName)
 	return c.reply(status)
 }
 

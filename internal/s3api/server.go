@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/cluster/network/connlimit"
@@ -50,7 +51,8 @@ const (
 	maxHeaderBytes = 32 << 10
 	maxConnections = 16 << 10
 	// hashingBudget bounds the bytes that all uploads together may have received ahead of their hashes.
-	hashingBudget = 64 << 20
+	hashingBudget    = 64 << 20
+	maxCachedBuckets = 10_000
 )
 
 // Config says what to serve, and to whom.
@@ -123,9 +125,9 @@ type Server struct {
 	verifier   auth.Verifier
 	routes     []route
 	vocabulary vocabulary
-	buckets    bucketCache
-	documents  *semaphore.Weighted // bytes of large XML bodies being held
-	replies    *semaphore.Weighted // and of large answers
+	buckets    *lru.Cache[string, object.Bucket] // each as it was last seen
+	documents  *semaphore.Weighted               // bytes of large XML bodies being held
+	replies    *semaphore.Weighted               // and of large answers
 	hashing    payload.Headroom
 	md5s       md5lanes.Pool
 	downloads  atomic.Int64 // GETs under way
@@ -146,7 +148,9 @@ func New(config Config) (*Server, error) {
 	config.Spool = cmp.Or(config.Spool, &spool.Disk{Limit: documentBudget})
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Domains = append([]string{"localhost"}, config.Domains...)
+	buckets, _ := lru.New[string, object.Bucket](maxCachedBuckets) // fails only for a size of 0
 	s := &Server{
+		buckets:    buckets,
 		config:     config,
 		store:      config.Store,
 		users:      map[string]User{},

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -38,47 +41,47 @@ func (g Guess) Prefetch(offset, length int64, intent Intent) (stop func()) {
 
 type name struct{ bucket, key string }
 
-// guesses forgets the older half whenever the newer is full.
+// guesses holds the most recently used, up to guessMemory.
 type guesses struct {
-	mu           sync.Mutex
-	newer, older map[name]Guess
-	bytes        int // in newer
+	mu     sync.Mutex
+	byName *simplelru.LRU[name, Guess]
+	bytes  int
+}
+
+func newGuesses() *guesses {
+	gs := &guesses{}
+	forget := func(n name, g Guess) { gs.bytes -= weigh(n, g.blobs) }
+	gs.byName, _ = simplelru.NewLRU(math.MaxInt, forget) // fails only for a size of 0
+	return gs
 }
 
 func (gs *guesses) get(n name) (Guess, bool) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	g, ok := gs.newer[n]
-	if !ok {
-		g, ok = gs.older[n]
-	}
-	return g, ok
+	return gs.byName.Peek(n)
 }
 
 // learn takes nil for a key that is absent.
 func (gs *guesses) learn(n name, v *object.Version) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	if old, ok := gs.newer[n]; ok {
-		if v != nil && slices.Equal(old.blobs, v.Blobs) { // as after most reads
-			return
-		}
-		gs.bytes -= weigh(n, old.blobs)
+	old, found := gs.byName.Get(n)
+	if found && v != nil && slices.Equal(old.blobs, v.Blobs) { // as after most reads
+		return
 	}
-	delete(gs.newer, n)
-	delete(gs.older, n)
+	gs.byName.Remove(n)
 	if v == nil || len(v.Blobs) == 0 {
 		return
 	}
-	if gs.newer == nil || gs.bytes > guessMemory/2 {
-		gs.newer, gs.older, gs.bytes = map[name]Guess{}, gs.newer, 0
-	}
 	// The name may be part of a much longer string, such as a whole request line.
-	gs.newer[name{strings.Clone(n.bucket), strings.Clone(n.key)}] = Guess{Size: v.Size, blobs: v.Blobs}
+	gs.byName.Add(name{strings.Clone(n.bucket), strings.Clone(n.key)}, Guess{Size: v.Size, blobs: v.Blobs})
 	gs.bytes += weigh(n, v.Blobs)
+	for gs.bytes > guessMemory {
+		gs.byName.RemoveOldest()
+	}
 }
 
 func weigh(n name, blobs []stripe.Blob) int {
-	const perKey, perBlob = 160, 40
+	const perKey, perBlob = 240, 40
 	return perKey + len(n.bucket) + len(n.key) + perBlob*len(blobs)
 }

@@ -60,12 +60,12 @@ type Store struct {
 	log     *commitlog.Log
 	tier    Tier
 	inUse   *inUse
-	guesses guesses
+	guesses *guesses
 }
 
 // New returns a Store.
 func New(cfg Config) *Store {
-	return &Store{catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, inUse: newInUse()}
+	return &Store{catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, inUse: newInUse(), guesses: newGuesses()}
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.

@@ -23,7 +23,8 @@ package downloads
 import (
 	"time"
 
-	"mayfly/internal/base/recent"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"mayfly/internal/stripe"
 )
 
@@ -46,8 +47,8 @@ const (
 	ordersAfterJump = 8
 	// forgetAfter is the pause that ends a download.
 	forgetAfter = 2 * time.Second
-	// remembered is how many downloads are remembered at the least.
-	remembered = 1024
+	// remembered is how many downloads are remembered.
+	remembered = 2048
 )
 
 // Range is one request.
@@ -61,7 +62,7 @@ type Range struct {
 // Tracker follows the downloads of one gateway. The zero value is ready. It is not safe
 // for concurrent use.
 type Tracker struct {
-	downloads recent.Map[key, *download]
+	downloads *simplelru.LRU[key, *download]
 }
 
 type key struct {
@@ -86,9 +87,12 @@ func (t *Tracker) Note(now time.Time, r Range) (offsets []int64) {
 	if !regular || r.Offset+perRound*r.Length >= r.ObjectSize {
 		return nil
 	}
+	if t.downloads == nil {
+		t.downloads, _ = simplelru.NewLRU[key, *download](remembered, nil) // fails only for a size of 0
+	}
 	k := key{r.Client, r.Content, r.Length}
 	number := r.Offset / r.Length
-	d := t.downloads.Get(k)
+	d, _ := t.downloads.Get(k)
 	var rounds int64
 	if d == nil || d.isOver(now, number) {
 		d = &download{began: now, first: number, furthest: number}
@@ -100,7 +104,7 @@ func (t *Tracker) Note(now time.Time, r Range) (offsets []int64) {
 		rounds = d.roundsAhead(now)
 	}
 	d.latest = now
-	t.downloads.Put(k, d, remembered)
+	t.downloads.Add(k, d)
 
 	last := number + min(rounds*perRound, mostAhead/r.Length)
 	named := &d.named[number%perRound]

@@ -24,9 +24,10 @@ package pace
 import (
 	"context"
 	"slices"
-	"sort"
 	"sync"
 	"time"
+
+	"mayfly/internal/base/bydue"
 )
 
 // countedShare is the most of a link's time that is set aside for bytes which take no turns.
@@ -77,10 +78,7 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 		due = earliest
 	}
 	t := &turn{due: due, bytes: bytes, given: make(chan struct{})}
-	l.update(func() {
-		at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].due.After(due) })
-		l.waiting = slices.Insert(l.waiting, at, t)
-	})
+	l.update(func() { l.waiting = bydue.Insert(l.waiting, t, func(t *turn) time.Time { return t.due }) })
 	select {
 	case <-t.given:
 	case <-ctx.Done():

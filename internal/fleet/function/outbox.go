@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"mayfly/internal/base/bydue"
 	"mayfly/internal/fleet/wire"
 )
 
@@ -49,11 +50,7 @@ func (o *outbox) push(r reply) {
 	if r.to.ctx.Err() != nil {
 		return
 	}
-	at := len(o.waiting)
-	for at > 0 && o.waiting[at-1].due.After(r.due) {
-		at--
-	}
-	o.waiting = slices.Insert(o.waiting, at, r)
+	o.waiting = bydue.Insert(o.waiting, r, func(r reply) time.Time { return r.due })
 	r.to.prompt()
 }
 

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"mayfly/internal/stripe"
 )
 
@@ -31,8 +33,8 @@ const (
 	// choices is how many of the newest offers a referral is drawn from. With one, the
 	// gateways would form a chain; with all, most would be sent to the first few.
 	choices = 3
-	// stripesRemembered is how many stripes are remembered at the least.
-	stripesRemembered = 4096
+	// stripesRemembered is how many stripes are remembered.
+	stripesRemembered = 8192
 )
 
 // Offer says that a gateway has the rows [From, To) of a stripe, or is fetching them.
@@ -56,8 +58,7 @@ type Referral struct {
 // for concurrent use.
 type Board struct {
 	tickets uint64
-	// When newer is full, older is forgotten.
-	newer, older map[stripe.ID][]posted
+	stripes *simplelru.LRU[stripe.ID, []posted]
 }
 
 type posted struct {
@@ -100,31 +101,22 @@ func (b *Board) Reserve(now time.Duration, id stripe.ID, offer Offer) (granted b
 
 // current forgets a stripe's offers that have run out, and returns the rest, oldest first.
 func (b *Board) current(now time.Duration, id stripe.ID) []posted {
-	offers := slices.DeleteFunc(b.take(id), func(p posted) bool { return p.until <= now })
-	b.newer[id] = offers
+	if b.stripes == nil {
+		b.stripes, _ = simplelru.NewLRU[stripe.ID, []posted](stripesRemembered, nil) // fails only for a size of 0
+	}
+	offers, _ := b.stripes.Get(id)
+	offers = slices.DeleteFunc(offers, func(p posted) bool { return p.until <= now })
+	b.stripes.Add(id, offers)
 	return offers
 }
 
 // add must follow a call of current.
 func (b *Board) add(id stripe.ID, p posted) {
-	offers := b.newer[id]
+	offers, _ := b.stripes.Get(id)
 	if len(offers) == perStripe {
 		offers = slices.Delete(offers, 0, 1)
 	}
-	b.newer[id] = append(offers, p)
-}
-
-// take returns a stripe's offers, oldest first, and leaves room for it in b.newer.
-func (b *Board) take(id stripe.ID) []posted {
-	if offers, found := b.newer[id]; found {
-		return offers
-	}
-	offers := b.older[id]
-	if b.newer == nil || len(b.newer) >= stripesRemembered {
-		b.older = b.newer
-		b.newer = map[stripe.ID][]posted{}
-	}
-	return offers
+	b.stripes.Add(id, append(offers, p))
 }
 
 func choose(offers []posted, wanted Offer) (gateway string) {

@@ -36,8 +36,9 @@ func TestTheBoardIsBounded(t *testing.T) {
 		for range 2 * perStripe {
 			b.Post(0, stripe.ID{Index: i}, Offer{Gateway: "a", To: 1, Cached: true})
 		}
-		if len(b.newer)+len(b.older) > 2*stripesRemembered || len(b.newer[stripe.ID{Index: i}]) != perStripe {
-			t.Fatalf("after %d stripes it remembers %d", i+1, len(b.newer)+len(b.older))
+		latest, _ := b.stripes.Peek(stripe.ID{Index: i})
+		if b.stripes.Len() > stripesRemembered || len(latest) != perStripe {
+			t.Fatalf("after %d stripes it remembers %d", i+1, b.stripes.Len())
 		}
 	}
 }

@@ -1,7 +1,8 @@
 package pool
 
 import (
-	"mayfly/internal/base/recent"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/stripe"
 )
@@ -18,7 +19,7 @@ import (
 
 // objectsRemembered is how many objects the first rule is kept for. It is more than
 // are being written to one shard at once. It is a round number that was not measured.
-const objectsRemembered = 512
+const objectsRemembered = 1024
 
 // slotSet is a set of a shard's instances.
 type slotSet [wire.SlotsPerShard / 64]uint64
@@ -37,16 +38,19 @@ func (s *slotSet) has(in *instance) bool {
 type dealer struct {
 	round slotSet // the instances that have had their turn in this round
 	// The same for each recent object.
-	rounds recent.Map[stripe.ContentID, *slotSet]
+	rounds *simplelru.LRU[stripe.ContentID, *slotSet]
 }
 
 // roundOf returns the instances that have had their turn at an object.
 func (d *dealer) roundOf(content stripe.ContentID) *slotSet {
-	round := d.rounds.Get(content)
-	if round == nil {
-		round = &slotSet{}
+	if d.rounds == nil {
+		d.rounds, _ = simplelru.NewLRU[stripe.ContentID, *slotSet](objectsRemembered, nil) // fails only for a size of 0
 	}
-	d.rounds.Put(content, round, objectsRemembered)
+	round, found := d.rounds.Get(content)
+	if !found {
+		round = &slotSet{}
+		d.rounds.Add(content, round)
+	}
 	return round
 }
 
