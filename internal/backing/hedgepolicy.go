@@ -4,19 +4,14 @@ import (
 	"errors"
 	"math"
 	"math/bits"
-	"slices"
 	"sync"
 	"time"
 )
 
 // journal/bucket-hedging.md gives the reasons for these numbers.
 const (
-	// A request is hedged once it has taken a fifth longer than the fourth slowest of the
-	// last 64 of its size, which is about their 95th percentile.
-	samples        = 64
-	slowestIgnored = 3
-	// Until there are fewestSamples, the delay is firstHedgeDelay.
-	fewestSamples   = 8
+	// A request is hedged once it has taken a fifth longer than is usual for its size. Until
+	// that is known, the delay is firstHedgeDelay.
 	firstHedgeDelay = 500 * time.Millisecond
 	// leastHedgeDelay keeps a hiccup of our own process from passing for a slow request.
 	leastHedgeDelay = 50 * time.Millisecond
@@ -58,50 +53,34 @@ type hedgePolicy struct {
 	spentAt  time.Time
 	overdue  int // requests that have passed their delay, and are still undecided
 	// bySize has one history for each power of two of a body's size.
-	bySize map[int]*history
-}
-
-// history is how long the latest successful requests took.
-type history struct {
-	took  [samples]time.Duration
-	count int
+	bySize map[int]*Latencies
 }
 
 func newHedgePolicy(a allowance) *hedgePolicy {
-	return &hedgePolicy{allowance: a, bySize: map[int]*history{}}
+	return &hedgePolicy{allowance: a, bySize: map[int]*Latencies{}}
 }
 
 // historyOf puts all bodies under 1 MiB together: their time is the bucket's latency.
-func (p *hedgePolicy) historyOf(size int64) *history {
+func (p *hedgePolicy) historyOf(size int64) *Latencies {
 	class := bits.Len64(uint64(size >> 20))
 	if p.bySize[class] == nil {
-		p.bySize[class] = &history{}
+		p.bySize[class] = &Latencies{}
 	}
 	return p.bySize[class]
-}
-
-// usual is about the 95th percentile of a history that has samples, and 0 of one that has none.
-func (h *history) usual() time.Duration {
-	if h.count == 0 {
-		return 0
-	}
-	sorted := h.took
-	took := sorted[:min(h.count, samples)]
-	slices.Sort(took)
-	return took[len(took)-1-slowestIgnored*len(took)/samples]
 }
 
 // begin notes a request, and returns how long to wait before hedging it.
 func (p *hedgePolicy) begin(size int64) time.Duration {
 	p.mu.Lock()
 	p.budget = min(p.budget+p.perRequest, p.saved)
-	h := *p.historyOf(size)
+	history := p.historyOf(size)
 	p.mu.Unlock()
 
-	if h.count < fewestSamples {
+	usual, known := history.Usual()
+	if !known {
 		return firstHedgeDelay
 	}
-	return max(h.usual()*6/5, leastHedgeDelay)
+	return max(usual*6/5, leastHedgeDelay)
 }
 
 // end notes how one copy of a request ended. A bucket that asks us to slow down gets no hedges.
@@ -110,9 +89,7 @@ func (p *hedgePolicy) end(now time.Time, size int64, took time.Duration, err err
 	defer p.mu.Unlock()
 	switch {
 	case err == nil:
-		h := p.historyOf(size)
-		h.took[h.count%samples] = took
-		h.count++
+		p.historyOf(size).Note(took)
 	case errors.Is(err, ErrThrottled):
 		p.budget = 0
 		p.earnedAt = now
@@ -132,7 +109,8 @@ func (p *hedgePolicy) spend(now time.Time, size int64) bool {
 	defer p.mu.Unlock()
 	p.budget = min(p.budget+now.Sub(p.earnedAt).Seconds()*p.perSecond, p.saved)
 	p.earnedAt = now
-	if p.historyOf(size).usual() >= overloaded {
+	usual, _ := p.historyOf(size).Usual()
+	if usual >= overloaded {
 		return false
 	}
 	probesOnly := p.overdue > p.byChance

@@ -37,12 +37,12 @@ const (
 // streak; the next one first applies whatever the log holds, its own entries or
 // not, and asks the catalog what became of the requests.
 type appender struct {
-	catalog *catalog.Catalog
-	bucket  backing.Bucket
-	depth   int
-	logger  *slog.Logger
-	hedge   hedgeDelay
-	marker  *marker
+	catalog   *catalog.Catalog
+	bucket    backing.Bucket
+	depth     int
+	logger    *slog.Logger
+	latencies backing.Latencies // of its entries
+	marker    *marker
 	queue
 
 	releasedMu sync.Mutex
@@ -53,7 +53,7 @@ func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *s
 	return &appender{
 		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, defaultDepth),
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		hedge:  hedgeDelay{delay: firstHedgeDelay}, queue: queue{wake: make(chan struct{}, 1)},
+		queue:  queue{wake: make(chan struct{}, 1)},
 	}
 }
 
@@ -222,7 +222,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 	p.flights = append(p.flights, f)
 	go func() {
 		defer close(f.landed)
-		f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.hedge)
+		f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)
 	}()
 }
 

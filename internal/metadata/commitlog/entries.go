@@ -20,11 +20,11 @@ func numbered(prefix string, number uint64) string { return fmt.Sprintf("%s%020d
 
 // createEntry returns nil if the bucket holds data as the entry of that number. Every
 // try sends the same bytes, so it does not matter which of them lands, or when.
-func createEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, hedge *hedgeDelay) error {
+func createEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, latencies *backing.Latencies) error {
 	began := time.Now()
-	delay := hedge.get()
+	delay := hedgeDelay(latencies)
 	won, err := insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryCreateEntry(ctx, bucket, number, data) })
-	hedge.learn(time.Since(began) > delay)
+	latencies.Note(time.Since(began))
 	if err == nil && !won {
 		return errTaken
 	}

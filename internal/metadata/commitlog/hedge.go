@@ -3,7 +3,6 @@ package commitlog
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"mayfly/internal/backing"
@@ -16,10 +15,6 @@ import (
 //
 // The constants are weighed in journal/log-hedge.md.
 const (
-	// hedgedShare is the share of entries that are sent twice, which is the hedge's price.
-	hedgedShare = 0.05
-	// hedgeStep is how much longer the delay grows after an entry that was late.
-	hedgeStep = 0.05
 	// The delay starts at firstHedgeDelay, and stays between the other two.
 	firstHedgeDelay = 100 * time.Millisecond
 	minHedgeDelay   = 10 * time.Millisecond
@@ -32,29 +27,14 @@ const (
 	retryPause   = 5 * time.Millisecond
 )
 
-// hedgeDelay is how long an entry's first try has to itself. It follows the bucket's speed.
-//
-// A late entry lengthens it by 5 %, and one on time shortens it by a nineteenth of that. The
-// two balance when one entry in twenty is late, so it settles at the 95th percentile.
-type hedgeDelay struct {
-	mu    sync.Mutex
-	delay time.Duration
-}
-
-func (h *hedgeDelay) get() time.Duration {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.delay
-}
-
-func (h *hedgeDelay) learn(late bool) {
-	factor := 1 - hedgeStep*hedgedShare/(1-hedgedShare)
-	if late {
-		factor = 1 + hedgeStep
+// hedgeDelay is how long an entry's first try has to itself. It follows the bucket's speed, so
+// that about one entry in twenty is sent twice, which is the hedge's price.
+func hedgeDelay(entries *backing.Latencies) time.Duration {
+	usual, known := entries.Usual()
+	if !known {
+		return firstHedgeDelay
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.delay = min(max(time.Duration(factor*float64(h.delay)), minHedgeDelay), maxHedgeDelay)
+	return min(max(usual, minHedgeDelay), maxHedgeDelay)
 }
 
 // insist returns the first success of a request that is safe to repeat. It tries again

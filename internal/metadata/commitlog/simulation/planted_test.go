@@ -15,7 +15,7 @@ type plantedBug struct{ name, file, right, wrong string }
 
 var plantedBugs = []plantedBug{
 	{"apply before the bucket has the entry", "../appender.go",
-		"f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.hedge)", "go createEntry(ctx, a.bucket, f.entry.Number, data, &a.hedge)"},
+		"f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)", "go createEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)"},
 	{"acknowledge on winning a number", "../appender.go",
 		"settle(f.requests, applied.Results)",
 		"settle(f.requests, func() map[catalog.CommandID]catalog.Result { for _, r := range f.requests { if _, ok := applied.Results[r.ID]; !ok { applied.Results[r.ID] = catalog.Result{Copied: &catalog.Copied{}} } }; return applied.Results }())"},
