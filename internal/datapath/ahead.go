@@ -81,8 +81,8 @@ func (t *Tier) fetchEarly(span stripe.Span) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), locateTimeout)
 	defer cancel()
-	claimed, err := t.cfg.Directory.Reserve(ctx, span.Stripe, t.offer(span, span))
-	if err != nil || !claimed {
+	reserved, err := t.cfg.Directory.Reserve(ctx, span.Stripe, t.offer(span, span))
+	if err != nil || !reserved {
 		return
 	}
 	pieces, _ := t.acquire(ctx, cut(span, pieceRows), demand{due: time.Now().Add(upkeepSlack)}) // only waiting can fail

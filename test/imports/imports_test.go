@@ -2,7 +2,10 @@
 package imports
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -30,6 +33,7 @@ func refuse(t *testing.T, packages []string, forbidden ...string) {
 
 func TestDecisionsNeedNoNetworkAndNoSDK(t *testing.T) {
 	refuse(t, []string{
+		"mayfly/internal/agent/route",
 		"mayfly/internal/datapath/admission",
 		"mayfly/internal/datapath/hedge",
 		"mayfly/internal/fleet",
@@ -39,6 +43,28 @@ func TestDecisionsNeedNoNetworkAndNoSDK(t *testing.T) {
 		"mayfly/internal/object",
 		"mayfly/internal/stripe",
 	}, "net", "github.com/aws", "go.etcd.io")
+}
+
+// Nearly every package reaches os through fmt, so this reads the packages' own source too.
+func TestPackagesThatTheArchitectureCallsPureDoNoIOAndReadNoClock(t *testing.T) {
+	architecture, err := os.ReadFile("../../docs/architecture.md")
+	rows := regexp.MustCompile(`(?m)\]\(\.\./(internal/[\w/]+)\) \|.*\(pure\) \|$`).FindAllSubmatch(architecture, -1)
+	if len(rows) < 7 {
+		t.Fatalf("found only %d pure packages (%v)", len(rows), err)
+	}
+	impure := regexp.MustCompile(`"(os|syscall|log|io/fs|golang.org/x/sys)[/"]|fmt\.Print|\btime\.(Now|Since|Until|Sleep|After|Tick|NewTi)\w*\(`)
+	for _, row := range rows {
+		folder := string(row[1])
+		refuse(t, []string{"mayfly/" + folder}, "net", "github.com/aws", "go.etcd.io")
+		files, _ := filepath.Glob(filepath.Join("../..", folder, "*.go"))
+		for _, file := range files {
+			source, err := os.ReadFile(file)
+			found := impure.Find(source)
+			if !strings.HasSuffix(file, "_test.go") && (err != nil || found != nil) {
+				t.Errorf("%s has %s (%v)", file, found, err)
+			}
+		}
+	}
 }
 
 func TestTheProductDoesNotImportTheLab(t *testing.T) {

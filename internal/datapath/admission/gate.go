@@ -84,8 +84,8 @@ func (g *Gate) Starved() bool {
 func (g *Gate) Backlogged() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	window := &g.queue.limiter
-	return len(window.started) > 0 && window.strained(time.Now())
+	limiter := &g.queue.limiter
+	return len(limiter.started) > 0 && limiter.strained(time.Now())
 }
 
 // TurnAway fails every write that is waiting. It is for when the bucket is gone:

@@ -124,8 +124,8 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	if err != nil {
 		return err
 	}
-	for window := firstReplayBatch; ; window = min(4*window, maxReplayBatch) {
-		count := int(min(uint64(window), r.last-min(r.last, head.Number)))
+	for batch := firstReplayBatch; ; batch = min(4*batch, maxReplayBatch) {
+		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
 		entries, err := fetch(ctx, r.bucket, head.Number+1, count)
 		if err != nil {
 			return err

@@ -110,7 +110,7 @@ func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochR
 		record.Store = rand.Text()
 	}
 	if err := create(ctx, bucket, epochKey(record.Epoch), record); err != nil {
-		return nil, fmt.Errorf("claim epoch %d: %w", record.Epoch, err)
+		return nil, fmt.Errorf("record epoch %d: %w", record.Epoch, err)
 	}
 	return &record, nil
 }
