@@ -36,9 +36,8 @@ Names that are stored or sent did not change, so `charter` is still a field of a
 
 - `link` and `wire` were to become `client` and `protocol`. But "client" means an S3 client everywhere else, operators know `--link-listen`, and the agent
   has a `protocol` already.
-- The log and the bucket's client each keep their own hedging policy. They estimate the same percentile in different ways and only one has a budget,
-  so joining them would change timing, and needs measurements of its own.
-- The map that forgets its older half is now `base/recent`, but the board of offers and the guesses keep their own. The board's test reads both halves, and the guesses
-  are bounded by their bytes too.
+- `WindowBytes` in a gateway's status is the upload limit, and keeps its name because operators' tools read it. *Doubt* stays too, as the word for a command whose
+  outcome salvage cannot know, and for a leader that is unsure of the bucket.
+- The twins that this step left were [joined later](one-of-each.md).
 - `backing.Spread`, which deals segments over several servers, exists for the lab. It stays in the product because the gateways that are measured are the real program.
 - `--chunk-size`, `--spare-parity`, `--wide-parts` and `--window-span` became constants with their default values. The other tuning flags are used by tests, by the lab or by an alert's advice.

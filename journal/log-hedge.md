@@ -24,6 +24,7 @@ Times are in ms, and each cell is for 5, 50, 150 and 1,000 commits a second.
 
 **Chosen: the slowest 5 %, for $0.09 an hour at the peak.** The delay follows the bucket: each late entry lengthens it, and each timely one shortens it a little.
 So it needs no tuning for a bucket that is quicker than the lab's, and a slow bucket gets no more tries than it did.
+It has since been given [the estimate that the bucket's client uses](one-of-each.md).
 
 **I expected sending twice to trim the ordinary wait by 8 ms or more, and it trims 2 to 4.** The try that answers first is often not the one that landed first. It gets a 412, and must read the
 entry to learn whose it is. A hedge that waits trims nothing, since a second try that leaves at 78 ms cannot beat a first that ends by 80.

@@ -476,3 +476,13 @@ The run for "a block that resumes a byte early" now has `--duration=60s`, and so
 object was still being written, so [the bug was missed](third-round-check.md#what-the-checker-could-have-missed). The bug, the rule, the seed and the load are the same.
 
 **Verdict, by somebody who did not write it: as strict.** The test must still see the checker fail by `RuleRightBytes`. The old run could miss a real bug, because its fault met no block.
+
+## Tests side by side, and the library's cache
+
+- Nearly every end-to-end test, and every planted bug that the checker catches, now calls `t.Parallel`. [The suite's entry](test-suite.md#side-by-side) says which do not. No limit,
+  timing, workload or seed changed.
+- `offers`: `TestTheBoardIsBounded` looked into the two halves of a map, and now asks the LRU cache. Its bound is still 8,192 stripes, with 16 offers each. The constant
+  that sets its workload doubled, so it posts twice as many stripes.
+- The simulation's bug "apply before the bucket has the entry" names a field that was renamed, and is still caught.
+
+These have not yet been checked by somebody who did not write them.

@@ -57,3 +57,22 @@ assume that neither happens; the store promises only that it costs time.
 
 `TestSeeds` does not quite repeat itself: calls of one instant come in any order, so its counts differ by about 1 in 1,000
 from run to run. A violation that it finds only once is still the store's.
+
+## Side by side
+
+By f312874 `.ci/run` took 20 min 56 s on 32 cores. Package `test` was 907 s of that, because its tests ran one after another, each with a cluster that mostly waits
+for a fault to pass.
+
+| option | verdict |
+| --- | --- |
+| shorter faults, or fewer of them | No. That changes what the tests prove. |
+| `t.Parallel`, at Go's default of a test for each core | Not tried. A cluster is dozens of processes, and many tests bound a stall on the real clock. |
+| **`t.Parallel`, with one test for each eight cores** | Chosen (`labtest.RunSideBySide`). That is four at a time on 32 cores, and one on fewer than 16. |
+
+Eight is a round number, and no other was compared with it. The clusters are not pinned to their cores, and they share one disk. One test runs alone, because it takes
+every process under its own for its cluster's. A new test that lacks `t.Parallel` also runs alone, so forgetting it costs only time.
+
+RESULTS
+
+**No run of the checker had the default cache.** The checker turns the cache off, and one run gave it 24 MiB. `TestThePromisesHoldWithTheDefaultCache` now kills and pauses
+instances and gateways with 256 MiB. In its first run it checked 3.5 GB, of which instances and the bucket sent 0.2, so the caches served nearly all.

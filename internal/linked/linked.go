@@ -32,7 +32,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -40,9 +39,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
-	"mayfly/internal/base/recent"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -137,14 +137,13 @@ type Bucket struct {
 	transport   *http.Transport
 	vetted      chan struct{}
 	complaints  rate.Sometimes
-
-	mu        sync.Mutex
-	immutable recent.Map[string, *Object] // by key
+	immutable   *lru.Cache[string, *Object] // by key
 }
 
 // New checks the links, without contacting any bucket.
 func New(ctx context.Context, c Config) (*Set, error) {
 	s := &Set{config: c, origins: origins{held: map[stripe.ContentID]*heldOrigin{}}}
+	s.origins.recent, _ = simplelru.NewLRU[stripe.ContentID, string](recentOrigins, nil) // fails only for a size of 0
 	for _, l := range c.Links {
 		b, err := s.newBucket(ctx, l)
 		if err != nil {
@@ -172,8 +171,10 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	immutable, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
 	b := &Bucket{
-		Link: l, set: s, root: endpoint.URI, transport: newTransport(s.config.Dial), vetted: make(chan struct{}),
+		immutable: immutable,
+		Link:      l, set: s, root: endpoint.URI, transport: newTransport(s.config.Dial), vetted: make(chan struct{}),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap},

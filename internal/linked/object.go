@@ -19,8 +19,8 @@ import (
 
 const (
 	// immutableObjects is how many objects under immutable prefixes a gateway remembers for each
-	// bucket, at the least. One that it has forgotten costs a HEAD again.
-	immutableObjects = 4096
+	// bucket. One that it has forgotten costs a HEAD again.
+	immutableObjects = 8192
 	// parallelKeys is how many requests a page of keys has under way at once.
 	parallelKeys = 32
 	maxListing   = 16 << 20
@@ -87,9 +87,8 @@ func checksumOf(h http.Header) (sum object.Checksum) {
 }
 
 func (b *Bucket) recall(key string) *Object {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.immutable.Get(key)
+	found, _ := b.immutable.Peek(key)
+	return found
 }
 
 // remember takes nil to forget. It ignores a key that is not immutable.
@@ -97,9 +96,7 @@ func (b *Bucket) remember(key string, found *Object) {
 	if !b.Immutable(key) {
 		return
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.immutable.Put(strings.Clone(key), found, immutableObjects)
+	b.immutable.Add(strings.Clone(key), found)
 }
 
 // Tags returns an object's tags as they are now.

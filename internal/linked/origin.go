@@ -19,14 +19,15 @@ import (
 	"net/http"
 	"sync"
 
-	"mayfly/internal/base/recent"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
-// recentOrigins is how many origins a gateway remembers at the least, beyond those being read.
+// recentOrigins is how many origins a gateway remembers, beyond those being read.
 // An origin is about 300 bytes, and 1.3 kB with the longest key.
-const recentOrigins = 10_000
+const recentOrigins = 20_000
 
 var errUnknownOrigin = errors.New("no gateway remembers where this linked object is")
 
@@ -63,7 +64,7 @@ func contentOf(encodedOrigin string) stripe.ContentID {
 type origins struct {
 	mu     sync.Mutex
 	held   map[stripe.ContentID]*heldOrigin
-	recent recent.Map[stripe.ContentID, string]
+	recent *simplelru.LRU[stripe.ContentID, string]
 }
 
 type heldOrigin struct {
@@ -88,7 +89,7 @@ func (s *Set) Hold(encodedOrigin string) (release func()) {
 		held.readers--
 		if held.readers == 0 {
 			delete(o.held, content)
-			o.recent.Put(content, encodedOrigin, recentOrigins)
+			o.recent.Add(content, encodedOrigin)
 		}
 	})
 }
@@ -101,7 +102,8 @@ func (s *Set) Origin(content stripe.ContentID) string {
 	if held := o.held[content]; held != nil {
 		return held.encoded
 	}
-	return o.recent.Get(content)
+	encoded, _ := o.recent.Peek(content)
+	return encoded
 }
 
 func (s *Set) findOrigin(ctx context.Context, content stripe.ContentID) (o origin, err error) {
