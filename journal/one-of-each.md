@@ -29,7 +29,7 @@ costs a node of a list more. The guesses are bounded by bytes, so each is reckon
 | **the client's estimate** | 124, 149, 142, 140 | 1.06 |
 | the client's whole rule, which waits a fifth longer | 139, 171, 160, 157 | 1.01 |
 
-With no slow requests, all three had a p99 of 91 to 97 ms. The new estimate follows a change in the bucket within four entries, where the old one took dozens. So a
+With no slow requests, all three had a p99 of 91 to 97 ms. The new estimate follows a change in the bucket within four entries, where the old one took over twenty. So a
 spell of slow entries now lengthens the delay for the next 64, up to 250 ms. That case was not timed. The change saved no lines.
 
 The rest of the two hedges stays apart, because they promise different things. The client has a budget, never repeats a failure, and waits for the losers to

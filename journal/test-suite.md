@@ -72,7 +72,12 @@ for a fault to pass.
 Eight is a round number, and no other was compared with it. The clusters are not pinned to their cores, and they share one disk. One test runs alone, because it takes
 every process under its own for its cluster's. A new test that lacks `t.Parallel` also runs alone, so forgetting it costs only time.
 
-RESULTS
+| package `test` | cores | load average | tests | took |
+| --- | --- | --- | --- | --- |
+| one after another, before | 32 | not recorded | all passed | 907 s |
+| four at a time (`-parallel 4`), with one test more | 20, shared with other work | 20 to 95 | all 46 passed | 319 s |
+
+The second run gave each cluster fewer cores than the rule does. The longest test is the tour of every fault, at 190 s, and where it falls in the order is chance.
 
 **No run of the checker had the default cache.** The checker turns the cache off, and one run gave it 24 MiB. `TestThePromisesHoldWithTheDefaultCache` now kills and pauses
 instances and gateways with 256 MiB. In its first run it checked 3.5 GB, of which instances and the bucket sent 0.2, so the caches served nearly all.
