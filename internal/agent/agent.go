@@ -126,6 +126,12 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 	defer monitoring.Wait()
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	if a.config.AccessKey == "" {
+		if _, err := a.findKeySource(ctx); err != nil {
+			return err
+		}
+		monitoring.Go(func() { a.keepKey(background) })
+	}
 	monitoring.Go(func() { a.monitor.run(background) })
 
 	server := &http.Server{

@@ -19,8 +19,8 @@ const leastMemory = 128 << 20
 // Config is the flags of `mayfly agent`.
 type Config struct {
 	Gateway     []*url.URL    `required:"" placeholder:"URL" help:"S3 endpoint of any gateway, or a DNS name for several. The others are found from there."`
-	AccessKey   string        `required:"" help:"Access key of the user for whom the agent acts." placeholder:"KEY"`
-	SecretKey   string        `required:"" help:"Its secret key. Prefer the environment to this flag." placeholder:"SECRET"`
+	AccessKey   string        `and:"key" help:"Access key of the user for whom the agent acts. Without it, the agent finds a key as AWS's tools do, and gets and renews those of a role from the gateways." placeholder:"KEY"`
+	SecretKey   string        `and:"key" help:"Its secret key. Prefer the environment to this flag." placeholder:"SECRET"`
 	Region      string        `default:"us-east-1" help:"The gateways' region."`
 	CA          string        `name:"ca" help:"PEM authorities to trust for HTTPS, in place of the system's." placeholder:"FILE"`
 	Listen      string        `default:"127.0.0.1:9600" help:"Address at which clients on this machine find S3."`

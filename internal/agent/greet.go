@@ -16,10 +16,12 @@ package agent
 // See journal/strangers.md.
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"mayfly/internal/agent/protocol"
@@ -34,12 +36,16 @@ func (p *pool) greet(ctx context.Context, c *conn) (status protocol.Status, err 
 			c.close()
 		}
 	}()
+	key := p.signer.key()
+	if !key.HasKeys() {
+		return status, errors.New("the agent has no key yet")
+	}
 	challenge := rand.Text()
-	header, body, err := c.call(ctx, p.signer.greeting(c.address, challenge))
+	header, body, err := c.call(ctx, p.signer.greeting(c.address, challenge, key))
 	if err != nil {
 		return status, err
 	}
-	proof := protocol.Proof(p.signer.key.SecretAccessKey, challenge, body)
+	proof := protocol.Proof(key.SecretAccessKey, challenge, body)
 	if !hmac.Equal([]byte(header.Get(protocol.ProofHeader)), []byte(proof)) {
 		return status, fmt.Errorf("%s gave no proof that it is a gateway", c.address)
 	}
@@ -53,6 +59,7 @@ func (p *pool) greet(ctx context.Context, c *conn) (status protocol.Status, err 
 	if p.store.Load() != status.Cluster {
 		return status, fmt.Errorf("gateway %s belongs to another store than the one that this agent began with", c.address)
 	}
+	p.signer.holder.Store(new(cmp.Or(status.Holder, key.AccessKeyID)))
 	return status, nil
 }
 

@@ -52,7 +52,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
-		request = request.with(protocol.HolderHeader, a.config.AccessKey)
+		request = request.with(protocol.HolderHeader, *a.signer.holder.Load())
 		if !skims(r) {
 			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -15,6 +16,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/s3api/session"
 )
 
 const (
@@ -26,17 +28,20 @@ const (
 // signer holds the user's key.
 type signer struct {
 	v4     *v4.Signer
-	key    aws.Credentials
 	region string
+
+	current atomic.Pointer[aws.Credentials] // empty until keepKey has got one, unless the flags gave it
+	holder  atomic.Pointer[string]          // under which gateways give it tickets
 }
 
 func newSigner(c Config) *signer {
-	return &signer{
-		v4:     v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
-		key:    aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey},
-		region: c.Region,
-	}
+	s := &signer{v4: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }), region: c.Region}
+	s.current.Store(&aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey})
+	s.holder.Store(&c.AccessKey)
+	return s
 }
+
+func (s *signer) key() aws.Credentials { return *s.current.Load() }
 
 // own returns one of the agent's own calls, signed.
 func (s *signer) own(method, address, path, body string) request {
@@ -44,30 +49,32 @@ func (s *signer) own(method, address, path, body string) request {
 	if body != "" {
 		r.header.Set("Content-Length", strconv.Itoa(len(body)))
 	}
-	s.sign(&r, url.URL{Path: path})
+	s.sign(&r, url.URL{Path: path}, s.key())
 	return r
 }
 
 // greeting asks for a gateway's status. The challenge is signed, so a stranger who receives
 // this request cannot use it to have other challenges answered.
-func (s *signer) greeting(address, challenge string) request {
+func (s *signer) greeting(address, challenge string, key aws.Credentials) request {
 	r := request{method: http.MethodGet, host: address, header: http.Header{payloadHeader: {unsignedPayload}}}
-	s.sign(&r, url.URL{Path: protocol.StatusPath, RawQuery: protocol.ChallengeParameter + "=" + challenge})
+	s.sign(&r, url.URL{Path: protocol.StatusPath, RawQuery: protocol.ChallengeParameter + "=" + challenge}, key)
 	return r
 }
 
 // sign adds a signature to r's headers, and sets its host and target to what was signed.
-func (s *signer) sign(r *request, target url.URL) {
+func (s *signer) sign(r *request, target url.URL, key aws.Credentials) {
 	signed := &http.Request{Method: r.method, Host: r.host, URL: &target, Header: r.header}
 	signed.ContentLength, _ = strconv.ParseInt(r.header.Get("Content-Length"), 10, 64) // absent is 0
 	// With a fixed key, and no I/O, this cannot fail.
-	_ = s.v4.SignHTTP(context.Background(), s.key, signed, r.header.Get(payloadHeader), "s3", s.region, time.Now())
+	_ = s.v4.SignHTTP(context.Background(), key, signed, r.header.Get(payloadHeader), "s3", s.region, time.Now())
 	r.host = signed.Host
 	r.target = target.RequestURI()
 }
 
-// vouch replaces whatever credentials a local caller used with the agent's own. A
-// presigned URL is left as it is, so that its expiry and its scope still hold.
+// vouch replaces whatever credentials a local caller used with the agent's own. A presigned URL
+// is left as it is, so that its expiry and its scope still hold, and so is a request that was
+// signed with one of the gateways' expiring keys. A call to STS is too: the agent's key is lent
+// to requests from this machine, and must not yield keys that can be taken elsewhere.
 func (s *signer) vouch(from *http.Request, r *request) error {
 	if err := checkNotFromWeb(from); err != nil {
 		return err
@@ -76,6 +83,10 @@ func (s *signer) vouch(from *http.Request, r *request) error {
 	query, err := url.ParseQuery(target.RawQuery)
 	if err != nil || query.Has("X-Amz-Signature") || query.Has("Signature") {
 		return nil // signing would drop a malformed parameter, so the gateway gets to refuse it
+	}
+	asksSTS := from.URL.Path == "/" && (from.Method == http.MethodPost || query.Has("Action"))
+	if asksSTS || strings.HasPrefix(r.header.Get("X-Amz-Security-Token"), session.TokenPrefix) {
+		return nil
 	}
 	for _, name := range []string{"Authorization", "X-Amz-Date", "X-Amz-Security-Token", "X-Amz-Region-Set"} {
 		r.header.Del(name)
@@ -87,7 +98,7 @@ func (s *signer) vouch(from *http.Request, r *request) error {
 		payload = unsignedChunks
 	}
 	r.header.Set(payloadHeader, payload)
-	s.sign(r, target)
+	s.sign(r, target, s.key())
 	return nil
 }
 

@@ -58,7 +58,7 @@ type Config struct {
 type ClientFlags struct {
 	S3Listen        string   `name:"s3-listen" env:"MAYFLY_S3_LISTEN" default:"127.0.0.1:9000" help:"Address of the S3 API."`
 	S3Advertise     string   `name:"s3-advertise" env:"MAYFLY_S3_ADVERTISE" help:"That address as agents dial it, if it is not on the host of --peer-advertise." placeholder:"ADDRESS"`
-	UsersFile       string   `required:"" help:"JSON list of {name, access_key, secret_key, buckets, read_only}." placeholder:"FILE"`
+	UsersFile       string   `required:"" help:"JSON list of {name, access_key, secret_key, buckets, read_only, roles}. Changes take effect within seconds." placeholder:"FILE"`
 	LinkedBuckets   string   `help:"JSON list of existing buckets to serve as well, with their credentials and users. It must be the same on every gateway." placeholder:"FILE"`
 	Domain          []string `help:"Also serve BUCKET.DOMAIN, in virtual-host style."`
 	AllowPublicACLs bool     `name:"allow-public-acls" help:"Let owners open their data to everyone."`

@@ -36,6 +36,7 @@ import (
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
+	"mayfly/internal/s3api/session"
 	"mayfly/internal/store"
 )
 
@@ -233,7 +234,7 @@ func (g *gateway) buildFront() error {
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Linked: g.linked, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Logger: g.logger, Observe: g.observe,
-		Agents: g.agentConfig(), Audit: g.audit.record,
+		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})
 	return err

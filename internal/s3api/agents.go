@@ -55,9 +55,11 @@ func (c *call) serveAgent() error {
 func (c *call) tellStatus() error {
 	c.unobserved = true
 	c.polled = true
-	text, err := json.Marshal(c.config.Agents.Status())
+	status := c.config.Agents.Status()
+	status.Holder = c.holder()
+	text, err := json.Marshal(status)
 	if err == nil {
-		c.set(protocol.ProofHeader, protocol.Proof(c.user.SecretKey, c.query.Get(protocol.ChallengeParameter), text))
+		c.set(protocol.ProofHeader, protocol.Proof(c.secret, c.query.Get(protocol.ChallengeParameter), text))
 		c.set("Content-Length", strconv.Itoa(len(text)))
 		c.begin(http.StatusOK)
 		_, _ = c.w.Write(text) // an agent that has left needs no answer
@@ -65,12 +67,16 @@ func (c *call) tellStatus() error {
 	return err
 }
 
-// ticketHolder is the access key of the agent that forwarded this GET, if one did.
+// ticketHolder names the agent that forwarded this GET, if one did.
 func (c *call) ticketHolder() string {
 	if c.config.Agents.Status == nil {
 		return ""
 	}
-	return c.users[c.header(protocol.HolderHeader)].AccessKey
+	holder := c.header(protocol.HolderHeader)
+	if strings.HasPrefix(holder, sessionHolder) {
+		return holder
+	}
+	return c.keys.users[holder].AccessKey
 }
 
 // offerTicket adds to the answer of an authorised GET what an agent needs in order to finish
@@ -99,7 +105,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	origin.ReadID = c.served.RequestID
 	return planned, c.issueTicket(ticket.Ticket{
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
-		Expires: time.Now().Add(protocol.TicketLife(part.length)), Grantor: c.user.fingerprint(),
+		Expires: time.Now().Add(protocol.TicketLife(part.length)), Grantor: c.grantor,
 	}, holder)
 }
 
@@ -128,12 +134,12 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 	if err != nil {
 		return ticket.Ticket{}, err
 	}
-	t, err := c.config.Agents.Tickets.Open(string(text), c.user.AccessKey, time.Now())
+	t, err := c.config.Agents.Tickets.Open(string(text), c.holder(), time.Now())
 	if err == nil {
 		c.served.Origin = t.Origin
 		c.served.AgentKey = c.identity.AccessKey
 	}
-	if err != nil || !c.grantors[t.Grantor] {
+	if err != nil || !c.keys.honours(t.Grantor) {
 		return t, errAccessDenied()
 	}
 	return t, nil
@@ -145,7 +151,7 @@ func (c *call) renewTicket() error {
 	if err != nil {
 		return err
 	}
-	if err := c.issueTicket(t, c.user.AccessKey); err != nil {
+	if err := c.issueTicket(t, c.holder()); err != nil {
 		return err
 	}
 	return c.reply(http.StatusOK)

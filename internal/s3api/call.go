@@ -3,7 +3,6 @@ package s3api
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -44,8 +43,9 @@ type call struct {
 	bucketName string
 	key        string
 
-	identity  auth.Identity
-	user      User           // zero if anonymous
+	identity auth.Identity
+	caller
+	keys      *keyring       // as it was when the request began
 	bucket    object.Bucket  // set once access is settled
 	link      *linked.Bucket // nil unless the bucket is a linked one
 	held      int64          // of the budget for XML bodies
@@ -56,11 +56,12 @@ type call struct {
 	interim    sync.Mutex
 	keptAlive  bool // the answer has begun, ahead of its outcome
 	polled     bool // it is an agent's poll of the status, which comes twice a second and touches no data
+	speaksSTS  bool // its errors take STS's form
 	unobserved bool // it is an agent's upkeep, which would drown the clients' requests in the metrics
 }
 
 func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
-	c := &call{Server: s, ctx: r.Context(), w: w, r: r, start: time.Now()}
+	c := &call{Server: s, ctx: r.Context(), w: w, r: r, start: time.Now(), keys: s.keyring.Load()}
 	c.body = incoming{body: r.Body, control: http.NewResponseController(w), stall: s.config.StallLimit}
 	if r.ContentLength == 0 {
 		c.body.err = io.EOF
@@ -80,21 +81,16 @@ func (c *call) run() error {
 	if c.r.Method == http.MethodOptions {
 		return refusePreflight(c.r)
 	}
+	if c.isSTSCall() {
+		return c.serveSTS()
+	}
 	route, routeErr := c.findRoute()
 	if routeErr == nil {
 		c.served.Operation = route.operation(c.r.Header)
 	}
-	var err error
-	c.identity, err = c.verifier.Verify(auth.Request{Request: c.r, Query: c.query, HostBucket: c.hostBucket}, c.start)
-	if wrong, known := errors.AsType[s3err.SignatureDoesNotMatchError](err); known {
-		c.served.AccessKey = wrong.AWSAccessKeyId // an unknown key is not recorded: it may be a misplaced secret
-	}
-	if err != nil {
+	if err := c.authenticate(""); err != nil {
 		return err
 	}
-	c.user = c.users[c.identity.AccessKey]
-	c.served.User = c.user.Name
-	c.served.AccessKey = c.identity.AccessKey
 	if c.isAgentCall() {
 		return c.serveAgent()
 	}
@@ -107,7 +103,7 @@ func (c *call) run() error {
 	if route.changes() {
 		c.ctx = store.WithWaiting(c.ctx, c.checkWaiting)
 	}
-	return c.authorizeAndServe(route)
+	return c.serveInScope(route)
 }
 
 // parseTarget finds the bucket and the key. The path is never cleaned: "a/../b"

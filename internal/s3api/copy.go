@@ -81,6 +81,10 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(reading.Version.Tags) > 0 && !c.mayCopyTags(from) {
+		reading.Close()
+		return nil, errAccessDenied()
+	}
 	if err := from.condition.Check(&reading.Version); err != nil {
 		reading.Close()
 		return nil, err
@@ -108,7 +112,7 @@ func (c *call) copyObject() error {
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	var v object.Version
-	if !mayRewrite && c.controls(from.bucket) {
+	if !mayRewrite && c.controls(from.bucket) && c.mayCopyTags(from) {
 		v, err = c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
 	} else {
 		v, err = c.copyAfterLooking(from, order, algorithm)
@@ -142,7 +146,7 @@ func (c *call) replaces(header string, invalid s3err.InvalidArgErrorCode) (bool,
 	return directive == "REPLACE", nil
 }
 
-// copyAfterLooking copies a source whose ACL, checksum or encryption has to be seen first.
+// copyAfterLooking copies a source whose ACL, tags, checksum or encryption has to be seen first.
 // It copies the very version that it saw, or nothing.
 func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
 	reading, err := c.readSource(from)

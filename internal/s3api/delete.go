@@ -110,6 +110,7 @@ func (c *call) deleteEach(objects []doomedObject) ([]error, error) {
 		if c.link != nil && o.VersionID != "" {
 			failures[i] = errLinkedVersions()
 		}
+		failures[i] = cmp.Or(c.scopeOfDeletion(o), failures[i])
 		if failures[i] == nil {
 			deletions = append(deletions, d)
 			places = append(places, i)

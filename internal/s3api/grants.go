@@ -3,7 +3,6 @@ package s3api
 import (
 	"errors"
 	"net/http"
-	"slices"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -98,8 +97,7 @@ func (c *call) vetACL(list acl.List, owner string) (string, error) {
 		return "", apiError(http.StatusForbidden, "AccessDenied", "Public ACLs are blocked: the gateway runs without --allow-public-acls.")
 	}
 	for _, g := range list {
-		known := func(u User) bool { return u.Name == g.Account }
-		if g.Account != "" && g.Account != owner && !slices.ContainsFunc(c.config.Users, known) {
+		if g.Account != "" && g.Account != owner && !c.keys.accounts[g.Account] {
 			return "", errInvalidArgument("CanonicalUser/ID", g.Account, "Invalid id")
 		}
 	}

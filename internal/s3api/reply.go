@@ -102,6 +102,9 @@ func (c *call) send(status int, document []byte) error {
 // fail answers with S3's form of err.
 func (c *call) fail(err error) {
 	answer := c.translate(err)
+	if c.speaksSTS {
+		answer = asSTSError(answer)
+	}
 	c.served.Code = answer.BaseError().Code
 	if status := answer.StatusCode(); status == http.StatusInternalServerError {
 		c.config.Logger.Error("S3 request failed", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)

@@ -2,7 +2,8 @@
 //
 // It guarantees that:
 //   - a request reaches the store only if its signer may do it, judged on a
-//     bucket record that is still the current one (access.go);
+//     bucket record that is still the current one (access.go), and within the
+//     policies of an expiring key (scope.go), which sts.go issues;
 //   - nothing is committed from a body that differs from what was promised;
 //   - a write is committed only just after its client was seen to be waiting (waiting.go);
 //   - a GET by a bucket's owner costs one catalog read, and its bytes go from
@@ -28,16 +29,18 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
-	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/session"
 	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/s3api/webidentity"
 	"mayfly/internal/store"
 )
 
@@ -85,6 +88,8 @@ type Config struct {
 	// It hears of every request but an agent's successful poll of the gateway's status.
 	Audit  func(Served)
 	Agents AgentConfig
+	// Sessions has the same secret on every gateway. Without one, no expiring keys are issued.
+	Sessions session.Sealer
 }
 
 // Served describes a request that has ended. It holds no secret.
@@ -120,9 +125,7 @@ func (s Served) IsRead() bool { return s.Operation == "GetObject" || s.Operation
 type Server struct {
 	config     Config
 	store      *store.Store
-	users      map[string]User      // by access key
-	grantors   map[fingerprint]bool // whose tickets are honoured: every user's, and those of public reads
-	verifier   auth.Verifier
+	keyring    atomic.Pointer[keyring]
 	routes     []route
 	vocabulary vocabulary
 	buckets    *lru.Cache[string, object.Bucket] // each as it was last seen
@@ -136,11 +139,18 @@ type Server struct {
 
 	linkedWords linkedWords
 	passing     *semaphore.Weighted // requests being passed on to linked buckets
+
+	webIdentities webidentity.Verifier
+	webRefusals   rate.Sometimes // strangers cause them, so only some are logged
 }
 
 // New checks the configuration and returns a server that is not yet serving.
 func New(config Config) (*Server, error) {
-	if err := checkUsers(config.Users); err != nil {
+	if len(config.Users) == 0 {
+		return nil, errNoUsers
+	}
+	keys, err := newKeyring(config.Users)
+	if err != nil {
 		return nil, err
 	}
 	config.Region = cmp.Or(config.Region, defaultRegion)
@@ -153,9 +163,6 @@ func New(config Config) (*Server, error) {
 		buckets:    buckets,
 		config:     config,
 		store:      config.Store,
-		users:      map[string]User{},
-		grantors:   map[fingerprint]bool{User{}.fingerprint(): true},
-		verifier:   auth.Verifier{Region: config.Region, Secrets: map[string]string{}},
 		routes:     routes(),
 		vocabulary: newVocabulary(),
 		documents:  semaphore.NewWeighted(documentBudget),
@@ -166,11 +173,8 @@ func New(config Config) (*Server, error) {
 		linkedWords: newLinkedWords(),
 		passing:     semaphore.NewWeighted(maxPassing),
 	}
-	for _, u := range config.Users {
-		s.users[u.AccessKey] = u
-		s.verifier.Secrets[u.AccessKey] = u.SecretKey
-		s.grantors[u.fingerprint()] = true
-	}
+	s.keyring.Store(keys)
+	s.webRefusals.Interval = time.Second
 	return s, nil
 }
 

@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"fmt"
@@ -124,6 +125,8 @@ type client struct {
 	key  string // empty is anonymous
 	http *http.Client
 	stop func()
+
+	expiring aws.Credentials // used in place of key, if set
 }
 
 func (c client) as(key string) client {
@@ -152,7 +155,7 @@ func (c client) request(line, body string, headers ...string) *http.Request {
 func (c client) sign(r *http.Request) {
 	if c.key != "" {
 		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
-		must(c.t, signer.SignHTTP(c.t.Context(), aws.Credentials{AccessKeyID: c.key, SecretAccessKey: c.key + "-secret"},
+		must(c.t, signer.SignHTTP(c.t.Context(), cmp.Or(c.expiring, aws.Credentials{AccessKeyID: c.key, SecretAccessKey: c.key + "-secret"}),
 			r, r.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now()))
 	}
 }

@@ -2,13 +2,27 @@ package s3api
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"mayfly/internal/base/sleep"
 )
+
+const (
+	// usersCheck is how often the users file is read. Reading it, and not asking to be told of
+	// changes, also works for a file on a network disk or behind a link that is swapped.
+	usersCheck = 2 * time.Second
+	// usersWarning is how often the log repeats that the file is broken.
+	usersWarning = 30 * time.Second
+)
+
+var errNoUsers = errors.New("no users: there is no default access key")
 
 // User is one access key.
 type User struct {
@@ -20,28 +34,33 @@ type User struct {
 	// them whoever owns them.
 	Buckets  []string `json:"buckets,omitempty"`
 	ReadOnly bool     `json:"read_only,omitempty"`
+	// Roles, if given, are the only ones for which expiring keys are issued from this key.
+	Roles []Role `json:"roles,omitempty"`
 }
 
-// fingerprint names an access key together with its secret, so it changes when either does.
-type fingerprint = [sha256.Size]byte
-
-func (u User) fingerprint() fingerprint {
-	return sha256.Sum256([]byte(u.AccessKey + ":" + u.SecretKey))
+// Role is a named part of a key's rights, for which expiring keys can be issued.
+type Role struct {
+	// Name ends the role's ARN, and is unique in the users file.
+	Name string `json:"name"`
+	// Policy is an IAM policy. Without one, the role has all the rights of its key.
+	Policy json.RawMessage `json:"policy,omitempty"`
+	// MaxSeconds, if given, shortens any key that is asked for with a longer life.
+	MaxSeconds int64 `json:"max_seconds,omitempty"`
+	// With these three, an OpenID Connect token is enough to assume the role. Subject may have wildcards.
+	Issuer   string `json:"issuer,omitempty"`
+	Audience string `json:"audience,omitempty"`
+	Subject  string `json:"subject,omitempty"`
 }
 
-// LoadUsers reads a JSON list of users. A field that it does not know is an
-// error, since a misspelt limit would otherwise be no limit.
+// LoadUsers reads the users that a gateway starts with.
 func LoadUsers(path string) ([]User, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the users file: %w", err)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	var users []User
-	err = decoder.Decode(&users)
-	if err == nil {
-		err = checkUsers(users)
+	users, _, err := parseUsers(text)
+	if err == nil && len(users) == 0 {
+		err = errNoUsers
 	}
 	if err != nil {
 		return nil, fmt.Errorf("users file %s: %w", path, err)
@@ -49,23 +68,49 @@ func LoadUsers(path string) ([]User, error) {
 	return users, nil
 }
 
-func checkUsers(users []User) error {
-	if len(users) == 0 {
-		return errors.New("no users: there is no default access key")
+// parseUsers reads a JSON list of users. A field that it does not know is an
+// error, since a misspelt limit would otherwise be no limit.
+func parseUsers(text []byte) (users []User, _ *keyring, _ error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&users); err != nil {
+		return nil, nil, err
 	}
-	taken := map[string]bool{}
-	for i, u := range users {
-		switch {
-		case u.Name == "" || u.AccessKey == "" || u.SecretKey == "":
-			return fmt.Errorf("user %d needs a name, an access_key and a secret_key", i+1)
-		case strings.ContainsAny(u.AccessKey, "/:,= "):
-			return fmt.Errorf("user %q: an access key cannot hold a space or any of / : , =", u.Name)
-		case taken[u.AccessKey]:
-			return fmt.Errorf("user %q: the access key is already taken", u.Name)
-		case u.Buckets != nil && len(u.Buckets) == 0:
-			return fmt.Errorf("user %q: an empty list of buckets would reach nothing; leave it out for no limit", u.Name)
+	if users == nil || !json.Valid(text) {
+		return nil, nil, errors.New("it must hold one list, and nothing after it")
+	}
+	keys, err := newKeyring(users)
+	return users, keys, err
+}
+
+// WatchUsers follows the users file until ctx ends. While the file is missing or broken, as it is
+// when half written, the users stay as they were. An empty list revokes them all.
+func (s *Server) WatchUsers(ctx context.Context, path string) error {
+	var loaded []byte
+	warnings := rate.Sometimes{Interval: usersWarning}
+	for ctx.Err() == nil {
+		text, err := os.ReadFile(path)
+		if err == nil && (loaded == nil || !bytes.Equal(text, loaded)) {
+			err = s.replaceUsers(text)
 		}
-		taken[u.AccessKey] = true
+		if err == nil {
+			loaded = text
+		} else {
+			warnings.Do(func() {
+				s.config.Logger.Warn("the users file cannot be used, so the old users stay, and no key is revoked", "file", path, "error", err)
+			})
+		}
+		sleep.For(ctx, usersCheck)
 	}
+	return nil
+}
+
+func (s *Server) replaceUsers(text []byte) error {
+	users, keys, err := parseUsers(text)
+	if err != nil {
+		return err
+	}
+	s.keyring.Store(keys)
+	s.config.Logger.Info("read the users file", "keys", len(users))
 	return nil
 }

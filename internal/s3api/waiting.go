@@ -21,6 +21,7 @@ import (
 
 var (
 	errHungUp  = errors.New("it has closed its connection")
+	errRevoked = errors.New("its key has been revoked")
 	errNoReply = errors.New("its agent did not reply")
 )
 
@@ -38,6 +39,9 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 }
 
 func (c *call) checkWaiting() error {
+	if c.revoked() { // or a slow body would let a key write long after its revocation
+		return errRevoked
+	}
 	conn := c.r.Context().Value(connKey{}).(clientConn)
 	if c.header(protocol.AskHeader) != "" {
 		return c.askAgent(conn)

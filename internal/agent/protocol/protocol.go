@@ -39,7 +39,7 @@ const HeaderPrefix = "Mayfly-"
 
 // Headers of requests.
 const (
-	// HolderHeader asks for a ticket, and names the access key that may use it.
+	// HolderHeader asks for a ticket, and names who may use it: see Status.Holder.
 	HolderHeader = HeaderPrefix + "Holder"
 	// BlockHeader allows the gateway to answer with a plan in place of the body. It is the number
 	// of the block whose home the gateway is: a body that lies within that block needs no plan.
@@ -91,6 +91,9 @@ type Status struct {
 	Draining bool `json:"draining"`
 	// Gateways has the S3 address, as host:port, of every live gateway that is not draining.
 	Gateways []string `json:"gateways"`
+	// Holder is what the agent that asked should send in HolderHeader. It stays the same when
+	// an expiring key is renewed. Gateways of earlier versions leave it out, and mean the access key.
+	Holder string `json:"holder,omitempty"`
 }
 
 // Proof shows that an encoded status was sent in answer to a challenge, by somebody who

@@ -8,6 +8,7 @@
 package auth
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"strings"
@@ -21,8 +22,14 @@ const maxSkew = 15 * time.Minute
 
 // Verifier checks signatures for one region.
 type Verifier struct {
-	Region  string
-	Secrets map[string]string // by access key
+	Region string
+	// Secret finds an access key's secret, given the session token that came with it, if any.
+	// Its error is passed on.
+	Secret func(accessKey, token string) (string, error)
+	// STSPayload is set to check a call to STS, and is the SHA-256 of its body in hex. Such a
+	// call must be signed in its header, with Version 4, and for that service. So no signature
+	// that was made for S3 can be used to get a key.
+	STSPayload string
 }
 
 // Request is an HTTP request with the parts that the caller has already parsed.
@@ -60,6 +67,8 @@ func (v *Verifier) Verify(r Request, now time.Time) (Identity, error) {
 			Description: "Only one auth mechanism allowed; only the X-Amz-Algorithm query parameter, " +
 				"Signature query string parameter or the Authorization header should be specified",
 		}
+	case v.STSPayload != "" && (queryV4 || queryV2 || scheme == "AWS"):
+		return Identity{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	case queryV4:
 		return presigned(v.presignedV4(r, now))
 	case queryV2:
@@ -79,12 +88,17 @@ func presigned(id Identity, err error) (Identity, error) {
 	return id, err
 }
 
-func (v *Verifier) secret(accessKey string) (string, error) {
-	secret, ok := v.Secrets[accessKey]
-	if !ok {
-		return "", s3err.GetInvalidAccessKeyIdErr(accessKey)
+// secret finds the secret of the key that a request names. Every version signs the token, whether
+// it is a header or a parameter.
+func (v *Verifier) secret(r Request, accessKey string) (string, error) {
+	return v.Secret(accessKey, cmp.Or(r.Header.Get(tokenHeader), r.Query.Get(tokenHeader)))
+}
+
+func (v *Verifier) service() string {
+	if v.STSPayload != "" {
+		return "sts"
 	}
-	return secret, nil
+	return "s3"
 }
 
 // signedAt reads the time of a request that is signed in its header.

@@ -70,7 +70,12 @@ func verify(head string, at int64) (*http.Request, auth.Identity, error) {
 		return nil, auth.Identity{}, err
 	}
 	query, _ := url.ParseQuery(r.URL.RawQuery)
-	v := auth.Verifier{Region: "us-east-1", Secrets: map[string]string{exampleKey: exampleSecret}}
+	v := auth.Verifier{Region: "us-east-1", Secret: func(accessKey, _ string) (string, error) {
+		if accessKey != exampleKey {
+			return "", s3err.GetInvalidAccessKeyIdErr(accessKey)
+		}
+		return exampleSecret, nil
+	}}
 	id, err := v.Verify(auth.Request{Request: r, Query: query}, time.Unix(at, 0))
 	return r, id, err
 }

@@ -53,7 +53,7 @@ func (v *Verifier) presignedV2(r Request, now time.Time) (Identity, error) {
 }
 
 func (v *Verifier) checkV2(r Request, accessKey, date, signature string) (Identity, error) {
-	secret, err := v.secret(accessKey)
+	secret, err := v.secret(r, accessKey)
 	if err != nil {
 		return Identity{}, err
 	}

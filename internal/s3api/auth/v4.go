@@ -20,6 +20,7 @@ const (
 	stampLayout   = "20060102T150405Z"
 	dayLayout     = "20060102"
 	payloadHeader = "X-Amz-Content-Sha256"
+	tokenHeader   = "X-Amz-Security-Token"
 	maxLifetime   = 7 * 24 * 60 * 60 // seconds, of a presigned URL
 
 	// Unsigned is the payload promise that promises nothing.
@@ -42,7 +43,7 @@ func (v *Verifier) headerV4(r Request, authorization string, now time.Time) (Ide
 		name, value, _ := strings.Cut(strings.TrimSpace(field), "=")
 		fields[name] = value
 	}
-	c := v4Fields{headers: fields["SignedHeaders"], signature: fields["Signature"], payload: r.Header.Get(payloadHeader)}
+	c := v4Fields{headers: fields["SignedHeaders"], signature: fields["Signature"], payload: cmp.Or(v.STSPayload, r.Header.Get(payloadHeader))}
 	if len(fields) != 3 || c.headers == "" || c.signature == "" {
 		return Identity{}, s3err.MalformedAuth.MissingComponents()
 	}
@@ -142,7 +143,7 @@ func (v *Verifier) parseCredential(s string, bad credentialErrors) (accessKey, d
 		err = bad.InvalidDateFormat(s, f[1])
 	case f[2] != v.Region:
 		err = bad.IncorrectRegion(v.Region, f[2])
-	case f[3] != "s3":
+	case f[3] != v.service():
 		err = bad.IncorrectService(s, f[3])
 	case f[4] != "aws4_request":
 		err = bad.IncorrectTerminal(s, f[4])
@@ -151,7 +152,7 @@ func (v *Verifier) parseCredential(s string, bad credentialErrors) (accessKey, d
 }
 
 func (v *Verifier) checkV4(r Request, c v4Fields) (Identity, error) {
-	secret, err := v.secret(c.accessKey)
+	secret, err := v.secret(r, c.accessKey)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -163,7 +164,7 @@ func (v *Verifier) checkV4(r Request, c v4Fields) (Identity, error) {
 	if missing := unsignedHeaders(r.Header, names); len(missing) > 0 {
 		return Identity{}, s3err.GetHeadersNotSignedErr(missing)
 	}
-	chain := newChain(secret, v.Region, c)
+	chain := newChain(secret, v.Region, v.service(), c)
 	query := canonicalQuery(r.Query)
 	var canonical, toSign string
 	// Clients differ on whether a tab in a header counts as a space, and on whether
@@ -246,8 +247,8 @@ type Chain struct {
 	previous string
 }
 
-func newChain(secret, region string, c v4Fields) *Chain {
-	scope := []string{c.day, region, "s3", "aws4_request"}
+func newChain(secret, region, service string, c v4Fields) *Chain {
+	scope := []string{c.day, region, service, "aws4_request"}
 	key := []byte("AWS4" + secret)
 	for _, step := range scope {
 		key = hmacSHA256(key, step)

@@ -7,30 +7,22 @@
 // a single version.
 //
 // A ticket cannot be forged, read or widened. It is good for the bytes of one
-// answer, for one access key, and until a time that is fixed when the GET is
+// answer, for one holder, and until a time that is fixed when the GET is
 // authorised. The package does no I/O.
 package ticket
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"time"
 
+	"mayfly/internal/s3api/seal"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
 )
-
-// saltSize is the random bytes from which each ticket's own key is derived. One
-// key for all tickets would be used more often than AES-GCM allows.
-const saltSize = 16
 
 // ErrInvalid means that a ticket is forged, damaged, expired or somebody else's.
 var ErrInvalid = errors.New("the ticket is not valid")
@@ -52,6 +44,9 @@ type Origin struct {
 	User, AccessKey string
 	Bucket, Key     string // as the client gave them: not fit for a metric's label
 	ReadID          string // the GET's request id
+	// These are set if the access key is an expiring one, or if the request issued one.
+	// Session is ROLE/NAME, and Subject is the web identity, if there was one.
+	IssuedFrom, Session, Subject string `json:",omitempty"`
 }
 
 // head precedes the origin, which is JSON, and the blobs in a sealed ticket.
@@ -66,7 +61,7 @@ type head struct {
 // Sealer makes and opens tickets. Those with the same secret accept each other's.
 type Sealer struct{ Secret string }
 
-// Seal returns a ticket that only the access key called holder can use.
+// Seal returns a ticket that only holder can use.
 func (s Sealer) Seal(t Ticket, holder string) (string, error) {
 	var plain bytes.Buffer
 	h := head{Expires: t.Expires.Unix(), Offset: t.Offset, Length: t.Length, Intent: t.Intent, Grantor: t.Grantor}
@@ -80,26 +75,12 @@ func (s Sealer) Seal(t Ticket, holder string) (string, error) {
 		return "", err
 	}
 	plain.WriteString(t.Linked)
-	salt := make([]byte, saltSize)
-	rand.Read(salt)
-	aead, err := s.cipher(salt)
-	if err != nil {
-		return "", err
-	}
-	return base64.RawURLEncoding.EncodeToString(aead.Seal(salt, nil, plain.Bytes(), []byte(holder))), nil
+	return s.key().Seal(plain.Bytes(), holder)
 }
 
 // Open returns what a ticket says, if it is holder's and has not expired.
 func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
-	sealed, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(sealed) < saltSize {
-		return Ticket{}, ErrInvalid
-	}
-	aead, err := s.cipher(sealed[:saltSize])
-	if err != nil {
-		return Ticket{}, err
-	}
-	plain, err := aead.Open(nil, nil, sealed[saltSize:], []byte(holder))
+	plain, err := s.key().Open(text, holder)
 	if err != nil {
 		return Ticket{}, ErrInvalid
 	}
@@ -126,15 +107,5 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 	return Ticket{Excerpt: excerpt, Intent: h.Intent, Expires: time.Unix(h.Expires, 0), Grantor: h.Grantor, Origin: origin}, nil
 }
 
-// cipher derives a ticket's key. Change the label if the layout of a ticket or of a blob changes.
-func (s Sealer) cipher(salt []byte) (cipher.AEAD, error) {
-	key, err := hkdf.Key(sha256.New, []byte(s.Secret), salt, "mayfly ticket v5", 32)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCMWithRandomNonce(block)
-}
+// Change the label if the layout of a ticket or of a blob changes.
+func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v5"} }

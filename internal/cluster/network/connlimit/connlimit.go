@@ -44,7 +44,7 @@ type Conn interface {
 
 type connKey struct{}
 
-// Dismiss says that a request has had its answer, and that nobody wants the rest of its body.
+// Dismiss says that a request need not be finished: it has had its answer, or is a stranger's and changes nothing.
 // From then on its connection may be closed to make room, like an idle one.
 func Dismiss(r *http.Request) { r.Context().Value(connKey{}).(*conn).offerRoom() }
 

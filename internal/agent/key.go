@@ -1,0 +1,107 @@
+package agent
+
+// This file gets the agent's key when the flags give none. The AWS SDK finds it as it would for
+// any program, in the environment or in a profile, except that its calls to STS go to a gateway.
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+
+	"mayfly/internal/agent/route"
+	"mayfly/internal/base/sleep"
+)
+
+const (
+	// keyCheck is how often the agent considers getting a key, and so also how soon it tries again.
+	keyCheck = time.Second
+	// keyLimit bounds one try. A gateway may need some seconds to ask an identity provider.
+	keyLimit = 10 * time.Second
+)
+
+// findKeySource reads the SDK's configuration. It makes no call.
+func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, error) {
+	client := awshttp.NewBuildableClient().WithTimeout(keyLimit).WithTransportOptions(func(t *http.Transport) {
+		t.Proxy = nil
+		t.DisableKeepAlives = true
+		t.DialContext = a.dialSTS(t.DialContext)
+		t.DialTLSContext = a.dialSTS((&tls.Dialer{}).DialContext)
+	})
+	found, err := config.LoadDefaultConfig(ctx, config.WithRegion(a.config.Region), config.WithHTTPClient(client),
+		config.WithBaseEndpoint(a.config.Gateway[0].Scheme+"://"+a.monitor.seeds[0]))
+	if err != nil {
+		return nil, fmt.Errorf("the AWS configuration: %w", err)
+	}
+	// The SDK's last resort is the machine's own role, whose keys no gateway knows.
+	if aws.IsCredentialsProvider(found.Credentials, (*ec2rolecreds.Provider)(nil)) {
+		return nil, errors.New("there is no key: give --access-key and --secret-key, or set AWS_PROFILE")
+	}
+	return found.Credentials, nil
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// dialSTS leads connections for the first --gateway to any gateway that is ready, because that one
+// may be long gone when the key is due. Only while none is ready does it dial a --gateway, which
+// cannot prove itself to an agent that has no valid key.
+func (a *Agent) dialSTS(other dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		seeds := a.monitor.seeds
+		if address != seeds[0] {
+			return other(ctx, network, address)
+		}
+		var c *conn
+		var err error
+		if view := a.monitor.view(); view.AnyReady() {
+			c, err = a.pool.get(ctx, view.Rank(route.AnyKey())[0].Address)
+		} else {
+			c, err = a.pool.dial(ctx, resolve(ctx, seeds[rand.IntN(len(seeds))]))
+		}
+		if err != nil {
+			return nil, err
+		}
+		return c, nil
+	}
+}
+
+// keepKey gets a key, and a new one when half of its life has passed, until ctx ends. No request
+// ever waits for this. It also asks while no gateway is ready, since the key may have been revoked
+// and its source replaced.
+func (a *Agent) keepKey(ctx context.Context) {
+	var due time.Time
+	for ctx.Err() == nil {
+		key := a.signer.key()
+		if !key.HasKeys() || key.CanExpire && time.Now().After(due) || !a.monitor.view().AnyReady() {
+			renewed, err := a.fetchKey(ctx)
+			if err == nil {
+				a.signer.current.Store(&renewed)
+				due = time.Now().Add(time.Until(renewed.Expires) / 2)
+				a.logger.Debug("got a key", "access_key", renewed.AccessKeyID, "expires", renewed.Expires)
+			} else if ctx.Err() == nil {
+				a.logger.Warn("cannot get a key", "error", err)
+			}
+		}
+		sleep.For(ctx, keyCheck)
+	}
+}
+
+// fetchKey starts from the configuration each time, so that it sees files that have been replaced.
+func (a *Agent) fetchKey(ctx context.Context) (aws.Credentials, error) {
+	ctx, cancel := context.WithTimeout(ctx, keyLimit)
+	defer cancel()
+	source, err := a.findKeySource(ctx)
+	if err != nil {
+		return aws.Credentials{}, err
+	}
+	return source.Retrieve(ctx)
+}

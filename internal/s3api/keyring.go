@@ -1,0 +1,104 @@
+package s3api
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/s3api/policy"
+)
+
+// keyring is one version of the users file, checked and indexed. It never changes.
+//
+// Expiring keys and tickets are stored nowhere, so they cannot be revoked one by one. Each
+// carries the fingerprint of its grantor instead, and is honoured only while the keyring has that.
+type keyring struct {
+	users    map[string]User // by access key
+	accounts map[string]bool
+	roles    map[string]grantor // by name
+	grantors map[fingerprint]grantor
+}
+
+// grantor is a key, or one of a key's roles.
+type grantor struct {
+	fingerprint fingerprint
+	user        User
+	role        Role           // zero for the key itself
+	policy      *policy.Policy // the role's
+}
+
+// fingerprint names an access key together with its secret, so it changes when either does.
+type fingerprint = [sha256.Size]byte
+
+func (u User) fingerprint() fingerprint {
+	return sha256.Sum256([]byte(u.AccessKey + ":" + u.SecretKey))
+}
+
+// fingerprint also changes with whom the role trusts. It leaves out the policy, whose
+// changes apply to the keys that have been issued already.
+func (r Role) fingerprint(of User) fingerprint {
+	return sha256.Sum256(fmt.Appendf(nil, "role %q", []string{of.AccessKey, of.SecretKey, r.Name, r.Issuer, r.Audience, r.Subject}))
+}
+
+// honours reports whether a grantor still stands. The zero user stands for anonymous requests.
+func (k *keyring) honours(f fingerprint) bool {
+	_, stands := k.grantors[f]
+	return stands || f == User{}.fingerprint()
+}
+
+func newKeyring(users []User) (*keyring, error) {
+	k := &keyring{users: map[string]User{}, accounts: map[string]bool{}, roles: map[string]grantor{}, grantors: map[fingerprint]grantor{}}
+	for i, u := range users {
+		_, taken := k.users[u.AccessKey]
+		switch {
+		case u.Name == "" || u.AccessKey == "" || u.SecretKey == "":
+			return nil, fmt.Errorf("user %d needs a name, an access_key and a secret_key", i+1)
+		case strings.ContainsAny(u.AccessKey, "/:,= "):
+			return nil, fmt.Errorf("user %q: an access key cannot hold a space or any of / : , =", u.Name)
+		case taken:
+			return nil, fmt.Errorf("user %q: the access key is already taken", u.Name)
+		case u.Buckets != nil && len(u.Buckets) == 0:
+			return nil, fmt.Errorf("user %q: an empty list of buckets would reach nothing; leave it out for no limit", u.Name)
+		}
+		k.users[u.AccessKey] = u
+		k.accounts[u.Name] = true
+		k.grantors[u.fingerprint()] = grantor{fingerprint: u.fingerprint(), user: u}
+		for _, r := range u.Roles {
+			if err := k.addRole(u, r); err != nil {
+				return nil, fmt.Errorf("user %q, role %q: %w", u.Name, r.Name, err)
+			}
+		}
+	}
+	return k, nil
+}
+
+func (k *keyring) addRole(u User, r Role) (err error) {
+	_, taken := k.roles[r.Name]
+	forWeb := r.Issuer != "" || r.Audience != "" || r.Subject != ""
+	switch {
+	case taken || !validIAMName(r.Name):
+		return errors.New("a role needs a name of its own, of up to 64 letters, digits or characters of _+=,.@-")
+	case r.MaxSeconds < 0:
+		return errors.New("max_seconds must not be negative")
+	case forWeb && (r.Audience == "" || r.Subject == "" || !safeIssuer(r.Issuer)):
+		return errors.New("a web identity needs an audience, a subject, and an issuer that is an https URL or on loopback")
+	}
+	g := grantor{fingerprint: r.fingerprint(u), user: u, role: r}
+	if r.Policy != nil {
+		if g.policy, err = policy.Parse(string(r.Policy)); err != nil {
+			return err
+		}
+	}
+	k.roles[r.Name] = g
+	k.grantors[g.fingerprint] = g
+	return nil
+}
+
+// safeIssuer reports whether nobody on the way could replace the keys that come from a URL.
+func safeIssuer(issuer string) bool {
+	u, err := url.Parse(issuer)
+	return err == nil && u.Host != "" && (u.Scheme == "https" || u.Scheme == "http" && network.IsLoopback(u.Hostname()))
+}

@@ -1,0 +1,141 @@
+// Package policy reads and judges IAM policies that limit a key's rights in S3.
+//
+// A policy allows a request if one of its Allow statements matches and none of its Deny
+// statements does. Parse refuses every part of IAM's language that would not be enforced,
+// so no limit is ever silently dropped. The package does no I/O.
+package policy
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// resourcePrefix begins the ARN of every bucket and object.
+const resourcePrefix = "arn:aws:s3:::"
+
+// The condition keys. Only listings have them.
+const (
+	Prefix    = "s3:prefix"
+	Delimiter = "s3:delimiter"
+)
+
+// Request is one thing that a caller wants to do.
+type Request struct {
+	// Action is IAM's name for it without "s3:", such as "GetObject".
+	Action string
+	// Path is "BUCKET" or "BUCKET/KEY". It is empty for the list of buckets.
+	Path string
+	// Keys has the values of the condition keys that the request has.
+	Keys map[string]string
+}
+
+// Policy is a parsed policy. The nil policy sets no limit.
+type Policy struct{ statements []statement }
+
+type statement struct {
+	deny       bool
+	actions    patterns // in lower case
+	resources  patterns
+	conditions []condition
+}
+
+// patterns match a text if any of them does. If they are negated, they match if none does.
+type patterns struct {
+	list    []string
+	negated bool
+	literal bool // * and ? stand for themselves
+}
+
+type condition struct {
+	key      string
+	values   patterns
+	ifExists bool
+}
+
+// Allows judges a request.
+func (p *Policy) Allows(r Request) bool {
+	if p == nil {
+		return true
+	}
+	action := "s3:" + strings.ToLower(r.Action)
+	resource := resourcePrefix + r.Path
+	allowed := false
+	for _, s := range p.statements {
+		fails := func(c condition) bool { return !c.holds(r.Keys) }
+		if !s.actions.match(action) || !s.resources.match(resource) || slices.ContainsFunc(s.conditions, fails) {
+			continue
+		}
+		if s.deny {
+			return false
+		}
+		allowed = true
+	}
+	return allowed
+}
+
+// Concerns reports whether an Allow statement could match some object in a bucket. If none
+// could, a request for many objects can be refused before they are known.
+func (p *Policy) Concerns(bucket string) bool {
+	start := resourcePrefix + bucket + "/"
+	canBegin := func(pattern string) bool {
+		fixed, _, open := strings.Cut(pattern, "*")
+		if open && len(fixed) < len(start) {
+			return Match(fixed+"*", start)
+		}
+		return Match(fixed[:min(len(fixed), len(start))], start)
+	}
+	return p == nil || slices.ContainsFunc(p.statements, func(s statement) bool {
+		return !s.deny && (s.resources.negated || slices.ContainsFunc(s.resources.list, canBegin))
+	})
+}
+
+// holds follows IAM: a key that the request lacks satisfies only a negated operator,
+// or one that ends in IfExists.
+func (c condition) holds(keys map[string]string) bool {
+	value, present := keys[c.key]
+	if !present {
+		return c.ifExists || c.values.negated
+	}
+	return c.values.match(value)
+}
+
+func (p patterns) match(text string) bool {
+	found := slices.ContainsFunc(p.list, func(pattern string) bool {
+		return pattern == text || !p.literal && Match(pattern, text)
+	})
+	return found != p.negated
+}
+
+// Match is IAM's wildcard: * stands for any run of characters, slashes too, and ? for one.
+//
+// When the text stops matching, only the last * is given one more character. Earlier ones
+// need never be tried again, so the time is at worst the product of the two lengths.
+func Match(pattern, text string) bool {
+	var afterStar, untaken string
+	starred := false
+	for text != "" {
+		_, width := utf8.DecodeRuneInString(text)
+		switch {
+		case strings.HasPrefix(pattern, "*"):
+			starred = true
+			afterStar = pattern[1:]
+			untaken = text
+			pattern = afterStar
+		case strings.HasPrefix(pattern, "?"):
+			pattern = pattern[1:]
+			text = text[width:]
+		case strings.HasPrefix(pattern, text[:width]):
+			pattern = pattern[width:]
+			text = text[width:]
+		case starred:
+			_, width = utf8.DecodeRuneInString(untaken)
+			untaken = untaken[width:]
+			pattern = afterStar
+			text = untaken
+		default:
+			return false
+		}
+	}
+	return strings.Trim(pattern, "*") == ""
+}

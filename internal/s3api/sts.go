@@ -1,0 +1,284 @@
+package s3api
+
+// This file answers the calls of Amazon's Security Token Service that issue expiring keys.
+// They come to the S3 endpoint's root, and need neither the catalog nor the bucket.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/xml"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+
+	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/s3api/auth"
+	"mayfly/internal/s3api/policy"
+	"mayfly/internal/s3api/session"
+	"mayfly/internal/s3api/webidentity"
+)
+
+// These limits are Amazon's. With them, a token leaves most of S3's 8 KiB of headers free.
+const (
+	defaultSession  = time.Hour
+	longestSession  = 12 * time.Hour
+	maxPolicyBytes  = 2048
+	maxSubjectBytes = 255
+	maxSTSBody      = 32 << 10 // a web identity token may have 20,000 characters
+)
+
+// stsAccount stands in ARNs where Amazon has the number of an account.
+const stsAccount = "000000000000"
+
+func (c *call) isSTSCall() bool {
+	return c.config.Sessions.Secret != "" && c.bucketName == "" && (c.r.Method == http.MethodPost || c.query.Has("Action"))
+}
+
+func (c *call) serveSTS() error {
+	c.speaksSTS = true
+	form, err := c.readForm()
+	if err != nil {
+		return err
+	}
+	const common = "Action Version"
+	const issuing = "RoleArn RoleSessionName DurationSeconds Policy"
+	var serve func(url.Values) (any, error)
+	var understood names
+	action := form.Get("Action")
+	switch action {
+	case "AssumeRole":
+		serve = c.assumeRole
+		understood = namesIn(common, issuing, "ExternalId") // which no role here asks for
+	case "AssumeRoleWithWebIdentity":
+		serve = c.assumeRoleWithWebIdentity
+		understood = namesIn(common, issuing, "WebIdentityToken")
+	case "GetCallerIdentity":
+		serve = c.getCallerIdentity
+		understood = namesIn(common)
+	default:
+		return apiError(http.StatusBadRequest, "InvalidAction", "Mayfly answers only AssumeRole, AssumeRoleWithWebIdentity and GetCallerIdentity.")
+	}
+	c.served.Operation = action
+	for name, values := range form {
+		if strings.HasPrefix(name, "PolicyArns") {
+			return errMalformedPolicy("there are no managed policies, so give the policy itself")
+		}
+		if !understood.has(name) || len(values) > 1 {
+			return errValidation("The parameter " + auth.Escape(name, "") + " is repeated, or is not supported.")
+		}
+	}
+	result, err := serve(form)
+	if err != nil {
+		return err
+	}
+	return c.replySTS(action, result)
+}
+
+// readForm returns the parameters of the URL and the body, once any signature has been checked.
+func (c *call) readForm() (url.Values, error) {
+	// The signature covers the body, so until all of it is here the sender is a stranger.
+	connlimit.Dismiss(c.r)
+	body, err := io.ReadAll(io.LimitReader(&c.body, maxSTSBody+1))
+	if err != nil {
+		return nil, err
+	}
+	form, err := url.ParseQuery(c.r.URL.RawQuery + "&" + string(body))
+	if err != nil || len(body) > maxSTSBody {
+		return nil, errValidation("The request is not a form of at most 32 KiB.")
+	}
+	sum := sha256.Sum256(body)
+	return form, c.authenticate(hex.EncodeToString(sum[:]))
+}
+
+// issued is the result of both calls that issue a key.
+type issued struct {
+	Credentials     session.Credentials
+	AssumedRoleUser struct {
+		Arn string
+		ID  string `xml:"AssumedRoleId"`
+	}
+	Subject  string `xml:"SubjectFromWebIdentityToken,omitempty"`
+	Audience string `xml:",omitempty"`
+	Provider string `xml:",omitempty"`
+}
+
+func (c *call) assumeRole(form url.Values) (any, error) {
+	if c.user.Name == "" {
+		return nil, errUnsigned()
+	}
+	if c.session != nil {
+		return nil, errSTSDenied("An expiring key cannot issue further keys.")
+	}
+	name, err := roleName(form)
+	if err != nil {
+		return nil, err
+	}
+	if len(c.user.Roles) == 0 {
+		return c.issue(form, c.keys.grantors[c.grantor], session.Session{Role: name})
+	}
+	// Otherwise a misspelt role would silently have all of the key's rights.
+	from := c.keys.roles[name]
+	if from.user.AccessKey != c.user.AccessKey {
+		return nil, errSTSDenied("The key has no role of that name.")
+	}
+	return c.issue(form, from, session.Session{Role: name})
+}
+
+func (c *call) assumeRoleWithWebIdentity(form url.Values) (any, error) {
+	name, err := roleName(form)
+	if err != nil {
+		return nil, err
+	}
+	denied := errSTSDenied("Not authorized to perform sts:AssumeRoleWithWebIdentity")
+	from := c.keys.roles[name]
+	if from.role.Issuer == "" {
+		return nil, denied
+	}
+	token := strings.TrimSpace(form.Get("WebIdentityToken")) // SDKs send a file's last line break too
+	subject, err := c.webIdentities.Subject(c.ctx, token, from.role.Issuer, from.role.Audience)
+	if err != nil {
+		c.webRefusals.Do(func() { c.config.Logger.Warn("a web identity was refused", "role", name, "error", err) })
+	}
+	switch {
+	case errors.Is(err, webidentity.ErrExpired):
+		return nil, apiError(http.StatusBadRequest, "ExpiredTokenException", "The web identity token has expired.")
+	case errors.Is(err, webidentity.ErrUnreachable):
+		return nil, apiError(http.StatusBadRequest, "IDPCommunicationError", "The identity provider could not be reached.")
+	case err != nil:
+		return nil, apiError(http.StatusBadRequest, "InvalidIdentityToken", "The web identity token could not be validated.")
+	case subject == "" || len(subject) > maxSubjectBytes || !policy.Match(from.role.Subject, subject):
+		return nil, denied
+	}
+	out, err := c.issue(form, from, session.Session{Role: name, Subject: subject})
+	out.Subject = subject
+	out.Audience = from.role.Audience
+	out.Provider = from.role.Issuer
+	return out, err
+}
+
+// roleName takes a role's name from the end of its ARN. The account and the path mean nothing here.
+func roleName(form url.Values) (string, error) {
+	arn := form.Get("RoleArn")
+	name := arn[strings.LastIndexAny(arn, ":/")+1:]
+	if !validIAMName(name) {
+		return "", errValidation("RoleArn must be like arn:aws:iam::" + stsAccount + ":role/NAME.")
+	}
+	return name, nil
+}
+
+func validIAMName(name string) bool {
+	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_+=,.@-"
+	return name != "" && len(name) <= 64 && strings.Trim(name, allowed) == ""
+}
+
+// issue completes a session with what the form asks for, and makes its key.
+func (c *call) issue(form url.Values, from grantor, s session.Session) (out issued, err error) {
+	s.Grantor = from.fingerprint
+	s.Name = form.Get("RoleSessionName")
+	if !validIAMName(s.Name) {
+		return out, errValidation("RoleSessionName must have up to 64 letters, digits or characters of _+=,.@-")
+	}
+	seconds, err := strconv.ParseInt(cmp.Or(form.Get("DurationSeconds"), strconv.Itoa(int(defaultSession.Seconds()))), 10, 32)
+	if err != nil || seconds < 1 || seconds > int64(longestSession.Seconds()) {
+		return out, errValidation("DurationSeconds must be from 1 to 43200.")
+	}
+	seconds = min(seconds, cmp.Or(from.role.MaxSeconds, seconds))
+	s.Expires = time.Now().Add(time.Duration(seconds) * time.Second)
+	if form.Has("Policy") {
+		s.Policy = form.Get("Policy")
+		if len(s.Policy) > maxPolicyBytes {
+			return out, apiError(http.StatusBadRequest, "PackedPolicyTooLarge", "A session policy may have 2,048 bytes at most.")
+		}
+		if _, err := policy.Parse(s.Policy); err != nil {
+			return out, errMalformedPolicy(err.Error())
+		}
+	}
+	c.recordSession(&s, from.user)
+	out.AssumedRoleUser.Arn, out.AssumedRoleUser.ID = assumedRole(&s)
+	out.Credentials, err = c.config.Sessions.Issue(s)
+	return out, err
+}
+
+func assumedRole(s *session.Session) (arn, id string) {
+	return "arn:aws:sts::" + stsAccount + ":assumed-role/" + s.Role + "/" + s.Name, s.Role + ":" + s.Name
+}
+
+func (c *call) getCallerIdentity(url.Values) (any, error) {
+	if c.user.Name == "" {
+		return nil, errUnsigned()
+	}
+	out := struct {
+		Account, Arn string
+		ID           string `xml:"UserId"`
+	}{stsAccount, "arn:aws:iam::" + stsAccount + ":user/" + c.user.Name, c.user.Name}
+	if c.session != nil {
+		out.Arn, out.ID = assumedRole(c.session)
+	}
+	return out, nil
+}
+
+const stsNamespace = "https://sts.amazonaws.com/doc/2011-06-15/"
+
+func (c *call) replySTS(action string, result any) error {
+	var inner strings.Builder
+	if err := xml.NewEncoder(&inner).EncodeElement(result, xml.StartElement{Name: xml.Name{Local: action + "Result"}}); err != nil {
+		return err
+	}
+	text, err := xml.Marshal(struct {
+		XMLName   xml.Name
+		Result    string `xml:",innerxml"`
+		RequestID string `xml:"ResponseMetadata>RequestId"`
+	}{xml.Name{Space: stsNamespace, Local: action + "Response"}, inner.String(), c.served.RequestID})
+	if err != nil {
+		return err
+	}
+	c.set("Cache-Control", "no-store")
+	return c.send(http.StatusOK, text)
+}
+
+// stsError is an error in the form that STS's clients read, which is not S3's.
+type stsError struct{ s3err.APIError }
+
+func asSTSError(answer s3err.S3Error) stsError {
+	e := stsError{answer.BaseError()}
+	if slices.Contains([]string{"InvalidAccessKeyId", "InvalidToken"}, e.Code) {
+		e.Code = "InvalidClientTokenId"
+		e.HTTPStatusCode = http.StatusForbidden
+	}
+	return e
+}
+
+func (e stsError) XMLBody(requestID, _ string) []byte {
+	text, _ := xml.Marshal(struct { // strings always encode
+		XMLName   xml.Name
+		Type      string `xml:"Error>Type"`
+		Code      string `xml:"Error>Code"`
+		Message   string `xml:"Error>Message"`
+		RequestID string `xml:"RequestId"`
+	}{xml.Name{Space: stsNamespace, Local: "ErrorResponse"}, "Sender", e.Code, e.Description[:min(len(e.Description), 1024)], requestID})
+	return text
+}
+
+func errValidation(message string) error {
+	return apiError(http.StatusBadRequest, "ValidationError", message)
+}
+
+func errMalformedPolicy(why string) error {
+	return apiError(http.StatusBadRequest, "MalformedPolicyDocument", "The policy is refused: "+why+".")
+}
+
+func errSTSDenied(message string) error {
+	return apiError(http.StatusForbidden, "AccessDenied", message)
+}
+
+func errUnsigned() error {
+	return apiError(http.StatusForbidden, "MissingAuthenticationToken", "The request is not signed.")
+}
