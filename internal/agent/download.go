@@ -229,7 +229,8 @@ func (d *download) keepRenewing() {
 	key := route.AnyKey()
 	for ctx.Err() == nil {
 		pause := laterRenewal
-		if !d.renew(ctx, key) {
+		renewed := d.renew(ctx, key)
+		if !renewed {
 			pause = firstRenewal
 		}
 		sleep.For(ctx, pause)

@@ -245,7 +245,8 @@ func (f *fetcher) sleep(column int) {
 }
 
 func (f *fetcher) lose(column int, err error) {
-	if f.race.Lost(column) {
+	wasLive := f.race.Lost(column)
+	if wasLive {
 		f.report(f.stripe, f.holders[column], err)
 	}
 	f.sleep(column)

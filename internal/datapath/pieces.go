@@ -151,7 +151,8 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	} else if !d.wait {
 		limit = pt.aheadLimit()
 	}
-	if pt.grant(c, limit) || !d.wait {
+	granted := pt.grant(c, limit)
+	if granted || !d.wait {
 		return c.pieces, nil
 	}
 
@@ -279,7 +280,11 @@ func (pt *pieceTable) keep(s stripe.Stripe, data grid) bool {
 	defer pt.mu.Unlock()
 	kept := true
 	for i, span := range cut(s.Whole(), pieceRows) {
-		if pt.pieces[span] != nil || !pt.makeRoom(int64(span.Size())) {
+		hasRoom := false
+		if pt.pieces[span] == nil {
+			hasRoom = pt.makeRoom(int64(span.Size()))
+		}
+		if !hasRoom {
 			pt.buffers.Put(data[i]...)
 			kept = false
 			continue
@@ -325,12 +330,14 @@ func (pt *pieceTable) release(pieces ...*piece) {
 		if p.readers > 0 {
 			continue
 		}
+		if p.job == nil && p.err == nil && !p.cached {
+			p.cached = pt.makeRoom(int64(p.span.Size()))
+		}
 		switch {
 		case p.job != nil:
 			pt.unlist(p)
 			p.job.drop()
-		case p.err == nil && (p.cached || pt.makeRoom(int64(p.span.Size()))):
-			p.cached = true
+		case p.err == nil && p.cached:
 			p.idle = pt.idle.PushFront(p)
 			pt.refund(p)
 		default:

@@ -74,7 +74,8 @@ func (t *Tier) offer(first, last stripe.Span) offers.Offer {
 // keep caches a stripe that was written here, if there is room, and offers it to others.
 // It takes over the buffers.
 func (t *Tier) keep(s stripe.Stripe, data grid) {
-	if t.pieces.keep(s, data) {
+	kept := t.pieces.keep(s, data)
+	if kept {
 		t.cfg.Directory.Offer(s, t.offer(s.Whole(), s.Whole()))
 	}
 }

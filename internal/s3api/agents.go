@@ -111,7 +111,8 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 
 // turnAwayCrowd counts a read, and fails if it should go to another gateway.
 func (c *call) turnAwayCrowd(e store.Excerpt) error {
-	if c.demand.admit(e, c.header(protocol.SpillHeader) != "", time.Now()) {
+	admitted := c.demand.admit(e, c.header(protocol.SpillHeader) != "", time.Now())
+	if admitted {
 		return nil
 	}
 	c.unobserved = true

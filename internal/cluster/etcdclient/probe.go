@@ -65,7 +65,11 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 		switch {
 		case err == nil:
 			named, err := identity.InRecords(resp.Kvs)
-			if err == nil && stores.admit(e.address, named) {
+			admitted := false
+			if err == nil {
+				admitted = stores.admit(e.address, named)
+			}
+			if admitted {
 				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked})
 			}
 		case status.Code(err) == codes.DeadlineExceeded, conn.GetState() != connectivity.Ready:

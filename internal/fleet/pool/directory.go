@@ -152,7 +152,8 @@ func (p *Pool) abandonPuts() {
 		e := p.puts[0].entry
 		p.puts[0] = awaited{}
 		p.puts = p.puts[1:]
-		if p.dropCopies(e, func(c chunkCopy) bool { return !c.stored && c.since+putTimeout <= p.now }) {
+		dropped := p.dropCopies(e, func(c chunkCopy) bool { return !c.stored && c.since+putTimeout <= p.now })
+		if dropped {
 			p.repairAfter(e, 0)
 		}
 	}
@@ -180,7 +181,8 @@ func (p *Pool) Report(now time.Duration, id stripe.ID, h fleet.Holder, t fleet.T
 		if e == nil {
 			return
 		}
-		if p.dropCopies(e, func(c chunkCopy) bool { return c.on == in && c.stored && c.since+overtaking <= now }) {
+		dropped := p.dropCopies(e, func(c chunkCopy) bool { return c.on == in && c.stored && c.since+overtaking <= now })
+		if dropped {
 			p.repairAfter(e, 0)
 		}
 	}

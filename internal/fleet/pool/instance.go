@@ -293,9 +293,10 @@ func (p *Pool) strikeMissing(in *instance, inventory []stripe.Chunk, asked time.
 		held[c.ID()] = true
 	}
 	for e := range p.resident {
-		if p.dropCopies(e, func(c chunkCopy) bool {
+		dropped := p.dropCopies(e, func(c chunkCopy) bool {
 			return c.on == in && c.stored && c.since < asked && !held[e.chunk(c.column).ID()]
-		}) {
+		})
+		if dropped {
 			p.repairAfter(e, 0)
 		}
 	}
@@ -326,7 +327,8 @@ func (p *Pool) vacate(in *instance) {
 		if in.used == 0 {
 			break
 		}
-		if p.dropCopies(e, func(c chunkCopy) bool { return c.on == in }) {
+		dropped := p.dropCopies(e, func(c chunkCopy) bool { return c.on == in })
+		if dropped {
 			e.repair.retry = backoff{}
 			p.repairAfter(e, 0)
 		}

@@ -100,7 +100,11 @@ func (p *Pool) admit(s stripe.Stripe, why fleet.Reason) *entry {
 	} else {
 		p.use(e, probation)
 	}
-	for len(p.stripes)-p.queues[ghosts].len > maxStripes && p.evictFor(e) {
+	for len(p.stripes)-p.queues[ghosts].len > maxStripes {
+		evicted := p.evictFor(e)
+		if !evicted {
+			break
+		}
 	}
 	return e
 }
@@ -152,7 +156,11 @@ func (p *Pool) makeRoom(e *entry, open []*instance, need int) []*instance {
 		}
 		enough := len(open) >= min(need, possible) &&
 			(len(open) >= min(comfortable, possible) || float64(free) >= reserve*float64(capacity))
-		if enough || !p.evictFor(e) {
+		if enough {
+			break
+		}
+		evicted := p.evictFor(e)
+		if !evicted {
 			break
 		}
 	}

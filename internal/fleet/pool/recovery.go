@@ -143,8 +143,11 @@ func (p *Pool) recover() {
 		for len(b.lines[u]) > 0 {
 			e := b.lines[u][0]
 			current := e.repair.queued && int(e.repair.urgency) == u
-			if current && !p.rebuild(e) {
-				return
+			if current {
+				proceed := p.rebuild(e)
+				if !proceed {
+					return
+				}
 			}
 			b.lines[u][0] = nil
 			b.lines[u] = b.lines[u][1:]
@@ -188,13 +191,19 @@ func (p *Pool) rebuild(e *entry) bool {
 		return p.restore(e, int(e.stripe.Data), maxRestores)
 	case readable && (linked || p.cfg.RecoverySource == FromParity):
 		return p.restore(e, 0, maxRestores)
-	case readable && p.prefersRestore(e, columns) && p.restore(e, 0, maxRestores):
-		return true
-	case p.budget.has(p.now, requests):
-		return p.fill(e, columns, open)
-	default:
-		return readable && p.cfg.RecoverySource == FromBoth && p.hasCallsToSpare() && p.restore(e, 0, maxRestores/2)
+	case readable && p.prefersRestore(e, columns):
+		begun := p.restore(e, 0, maxRestores)
+		if begun {
+			return true
+		}
 	}
+	if p.budget.has(p.now, requests) {
+		return p.fill(e, columns, open)
+	}
+	if readable && p.cfg.RecoverySource == FromBoth && p.hasCallsToSpare() {
+		return p.restore(e, 0, maxRestores/2)
+	}
+	return false
 }
 
 // hasCallsToSpare reports whether the shard is a quarter below the platform's limit. A fill

@@ -49,8 +49,11 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catal
 	for i, c := range commands {
 		requests[i] = request{Command: c, size: c.Size(), due: due, caller: ctx, result: make(chan catalog.Result, 1)}
 	}
-	if len(requests) > 0 && !q.add(requests) {
-		return nil, object.ErrBusy
+	if len(requests) > 0 {
+		added := q.add(requests)
+		if !added {
+			return nil, object.ErrBusy
+		}
 	}
 	if linger == 0 {
 		signal(q.wake)

@@ -74,11 +74,13 @@ func (d *decider) next(self Status, others []Status, elapsed time.Duration) step
 	record := invitation(self, others)
 	switch {
 	case led != nil && led.Epoch == self.Epoch:
-		if self.Voter && !self.Led && d.endured(trouble{strayTimeout, self.Epoch}, elapsed) {
-			return step{join: led}
-		}
 		if self.Led || !self.Voter {
 			d.relax()
+			return step{}
+		}
+		strayedForLong := d.endured(trouble{strayTimeout, self.Epoch}, elapsed)
+		if strayedForLong {
+			return step{join: led}
 		}
 		return step{}
 	case record != nil && record.Epoch >= d.served && (led == nil || led.Epoch == record.Epoch):
