@@ -1,13 +1,19 @@
 #!/bin/bash
-# Calls variants in simulated reads of phage lambda, and prints them.
+# Calls variants in simulated reads of phage lambda, and publishes them as RESULTS/variants.vcf.
 #
-#   pipeline.sh s3://BUCKET/PREFIX    every intermediate lives in the store
-#   pipeline.sh DIRECTORY             the same steps on local disk
+#   pipeline.sh REFERENCE WORK RESULTS
+#
+# REFERENCE is a gzipped FASTA file. WORK takes the intermediates. Either all three are
+# s3://BUCKET/KEY, or all are paths on local disk. REFERENCE and RESULTS belong in a linked
+# bucket, and WORK in one of Mayfly's own.
 #
 # No stage keeps a file for the next: each could run on a machine of its own.
 set -euo pipefail
 
-work=${1:?usage: pipeline.sh s3://BUCKET/PREFIX | DIRECTORY}
+usage="usage: pipeline.sh REFERENCE WORK RESULTS"
+reference=${1:?$usage}
+work=${2:?$usage}
+results=${3:?$usage}
 examples=${BOWTIE2_EXAMPLES:-/usr/share/doc/bowtie2/examples}
 
 if [[ $work == s3://* ]]; then
@@ -16,15 +22,18 @@ if [[ $work == s3://* ]]; then
 	copy() { aws --endpoint-url "$AWS_ENDPOINT_URL" s3 cp --only-show-errors "$@"; }
 	hts=s3+${AWS_ENDPOINT_URL%%:*}://${work#s3://} # how htslib names the same place
 else
-	mkdir -p "$work"
+	mkdir -p "$work" "$results"
+	reference=$(realpath "$reference")
 	work=$(realpath "$work")
+	results=$(realpath "$results")
 	copy() { if [[ $1 == --recursive ]]; then cp -rT "$2" "$3"; else cp "$1" "$2"; fi; }
 	hts=$work
 fi
 
 index() {
+	copy "$reference" lambda.fa.gz
 	mkdir reference
-	zcat "$examples/reference/lambda_virus.fa.gz" >reference/lambda.fa
+	zcat lambda.fa.gz >reference/lambda.fa
 	bwa index reference/lambda.fa
 	samtools faidx reference/lambda.fa
 	copy --recursive reference "$work/reference"
@@ -54,13 +63,18 @@ call() {
 	tabix -p vcf "$hts/calls.vcf.gz"
 }
 
-report() {
-	tabix "$hts/calls.vcf.gz" "$(tabix -l "$hts/calls.vcf.gz")"
+publish() {
+	tabix "$hts/calls.vcf.gz" "$(tabix -l "$hts/calls.vcf.gz")" >variants.vcf
+	if [[ ! -s variants.vcf ]]; then
+		echo "no variants were called" >&2
+		exit 1
+	fi
+	copy variants.vcf "$results/variants.vcf"
 }
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-for stage in index align order deduplicate pile_up call report; do
+for stage in index align order deduplicate pile_up call publish; do
 	echo "== $stage" >&2
 	mkdir "$scratch/$stage"
 	cd "$scratch/$stage"

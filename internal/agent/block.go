@@ -16,6 +16,8 @@ import (
 // It is a round number that was not measured.
 const quietLimit = 100 * time.Millisecond
 
+var errGone = errors.New("the linked object was replaced or deleted while it was being read")
+
 // block is a run of a download's bytes that comes from one gateway.
 //
 // The problem is that the client has been promised a length and an ETag, and then the
@@ -111,7 +113,7 @@ func (b *block) findSource(insist bool) error {
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
 		found, err := b.fetch(ctx, address, r, spill)
-		if err != nil || found.holds(length) || found.crowded() || found.refused() && !insist {
+		if err != nil || found.holds(length) || found.crowded() || found.gone() || found.refused() && !insist {
 			return found, err
 		}
 		found.close()
@@ -136,6 +138,10 @@ func (b *block) findSource(insist bool) error {
 	}
 	if err != nil {
 		return err
+	}
+	if found.gone() {
+		found.close()
+		return errGone
 	}
 	if found.StatusCode/100 != 2 {
 		found.close()

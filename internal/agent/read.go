@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 )
+
+var errGoneAtOnce = errors.New("the linked object was replaced before its client had been answered")
 
 // answer is a gateway's answer, as far as it has been read. Its body is in one of two places.
 type answer struct {
@@ -42,6 +45,9 @@ func (r *answer) holds(length int64) bool {
 // crowded reports whether the gateway has sent the agent elsewhere.
 func (r *answer) crowded() bool { return r.StatusCode == http.StatusMisdirectedRequest }
 
+// gone reports whether a ticket's bytes have left their linked bucket.
+func (r *answer) gone() bool { return r.StatusCode == http.StatusGone }
+
 // refused reports whether the gateway has failed in a way that another might not.
 func (r *answer) refused() bool {
 	return r.StatusCode == http.StatusInternalServerError || r.StatusCode == http.StatusServiceUnavailable
@@ -49,11 +55,23 @@ func (r *answer) refused() bool {
 
 // read serves a request that changes nothing, and so may be sent to several gateways.
 func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
+	err := a.readOnce(w, r, request, !skims(r))
+	if err == errGoneAtOnce {
+		// Without a plan the gateway sends the body itself, and it can pass on a version that has just arrived.
+		err = a.readOnce(w, r, request, false)
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler) // net/http's way to break the connection, so that the body never looks whole
+	}
+}
+
+// readOnce returns errGoneAtOnce, or else an error only if the body has begun.
+func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, inBlocks bool) error {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
 		request = request.with(protocol.HolderHeader, *a.signer.holder.Load())
-		if !skims(r) {
+		if inBlocks {
 			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}
 		defer a.budget.join(r.URL.Path)()
@@ -65,18 +83,14 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	switch {
 	case err != nil:
 		a.unavailable(w, r, err)
-		return
+		return nil
 	case found.StatusCode/100 == 2 && found.Header.Get(protocol.TicketHeader) != "":
-		err = a.download(w, r, found, key)
-	default:
-		err = relay(w, r, found)
+		return a.download(w, r, found, key)
 	}
-	if err != nil {
-		panic(http.ErrAbortHandler) // net/http's way to break the connection, so that the body never looks whole
-	}
+	return relay(w, r, found)
 }
 
-// download serves an object's bytes. It returns an error only if the body has begun.
+// download serves an object's bytes. Its errors are those of readOnce.
 func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, key route.Key) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
@@ -84,7 +98,11 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	slack, _ := strconv.ParseInt(found.Header.Get(protocol.SlackHeader), 10, 64) // absent is 0
 	d.slack = time.Duration(slack) * time.Millisecond
 	defer d.close()
-	if err := d.begin(found, key); err != nil {
+	err := d.begin(found, key)
+	if err == errGone {
+		return errGoneAtOnce
+	}
+	if err != nil {
 		a.unavailable(w, r, err)
 		return nil
 	}

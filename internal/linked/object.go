@@ -21,8 +21,8 @@ const (
 	// immutableObjects is how many objects under immutable prefixes a gateway remembers for each
 	// bucket. One that it has forgotten costs a HEAD again.
 	immutableObjects = 8192
-	// parallelKeys is how many requests a page of keys has under way at once.
-	parallelKeys = 32
+	// ParallelKeys is how many requests a page of keys has under way at once.
+	ParallelKeys = 32
 	maxListing   = 16 << 20
 )
 
@@ -87,7 +87,7 @@ func checksumOf(h http.Header) (sum object.Checksum) {
 }
 
 func (b *Bucket) recall(key string) *Object {
-	found, _ := b.immutable.Peek(key)
+	found, _ := b.immutable.Get(key)
 	return found
 }
 
@@ -209,7 +209,7 @@ func deleteHeader(asked object.Condition) http.Header {
 // inParallel calls do for each number below count, and cancels the rest at the first error.
 func inParallel(ctx context.Context, count int, do func(ctx context.Context, i int) error) error {
 	running, ctx := errgroup.WithContext(ctx)
-	running.SetLimit(parallelKeys)
+	running.SetLimit(ParallelKeys)
 	for i := range count {
 		running.Go(func() error { return do(ctx, i) })
 	}

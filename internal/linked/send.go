@@ -30,6 +30,9 @@ const (
 	readStall   = 4 * time.Second
 	changeStall = 2 * readStall
 	retryPeriod = 3 * time.Second
+	// completionStall applies once the answer to a POST has begun. A bucket that is joining
+	// the parts of an upload sends only a space now and then.
+	completionStall = 25 * time.Second
 	// S3 closes an idle connection after about 20 s, so we leave first.
 	idleLifetime    = 15 * time.Second
 	idleConnections = 1024
@@ -56,6 +59,11 @@ type Refusal struct {
 }
 
 func (r Refusal) Error() string { return fmt.Sprintf("%d %s: %s", r.Status, r.Code, r.Message) }
+
+// Is lets callers that hide an absent key know one. The answer to a HEAD has only its status for a code.
+func (r Refusal) Is(target error) bool {
+	return target == object.ErrNoSuchKey && (r.Code == "NoSuchKey" || r.Code == "NotFound")
+}
 
 // statusOf is 0 unless err is a Refusal.
 func statusOf(err error) int {
@@ -113,14 +121,18 @@ func (x *exchange) close() {
 	x.end(nil)
 }
 
-func (x *exchange) send(r Request, bodyHash string, body io.ReadCloser, length int64) (*http.Response, error) {
-	answer, err := x.roundTrip(r, bodyHash, body, length)
+func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length int64) (*http.Response, error) {
+	answer, err := x.roundTrip(r, bodyHash, sent, length)
 	if err != nil {
 		defer x.close()
 		return nil, x.unavailable(cmp.Or(context.Cause(x.ctx), err))
 	}
 	x.watchdog.Stop()
-	answer.Body = watchedBody{answer.Body, x}
+	body := watchedBody{body: answer.Body, exchange: x, stall: readStall}
+	if r.Method == http.MethodPost {
+		body.stall = completionStall
+	}
+	answer.Body = body
 	if answer.StatusCode/100 == 2 || answer.StatusCode == http.StatusNotModified {
 		return answer, nil
 	}
@@ -183,10 +195,11 @@ func (b *Bucket) unavailable(cause error) error {
 type watchedBody struct {
 	body     io.ReadCloser
 	exchange *exchange
+	stall    time.Duration
 }
 
 func (w watchedBody) Read(p []byte) (int, error) {
-	w.exchange.watchdog.Reset(w.exchange.stall)
+	w.exchange.watchdog.Reset(w.stall)
 	defer w.exchange.watchdog.Stop()
 	return w.body.Read(p)
 }

@@ -3,12 +3,14 @@ package s3api
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
@@ -183,6 +185,9 @@ func (c *call) resumeRead() error {
 		return err
 	}
 	stream, err := reading.Open(c.ctx, t.Offset+offset, length, t.Intent)
+	if errors.Is(err, object.ErrChanged) {
+		return apiError(http.StatusGone, "ObjectChanged", "The object was replaced or deleted while it was being read.")
+	}
 	if err != nil {
 		return err
 	}

@@ -45,12 +45,12 @@ type call struct {
 
 	identity auth.Identity
 	caller
-	keys      *keyring       // as it was when the request began
-	bucket    object.Bucket  // set once access is settled
-	link      *linked.Bucket // nil unless the bucket is a linked one
-	held      int64          // of the budget for XML bodies
-	received  *spool.Buffer  // the body, if it is needed whole
-	isPassing bool           // it has one of the places in Server.passing
+	keys     *keyring       // as it was when the request began
+	bucket   object.Bucket  // set once access is settled
+	link     *linked.Bucket // nil unless the bucket is a linked one
+	held     int64          // of the budget for XML bodies
+	received *spool.Buffer  // the body, if it is needed whole
+	places   int64          // that it holds of Server.passing
 
 	// interim is held to send anything ahead of the outcome, which two goroutines may do.
 	interim    sync.Mutex
@@ -185,9 +185,7 @@ func (c *call) promise() (payload.Promise, error) {
 
 func (c *call) report() {
 	c.releaseDocuments()
-	if c.isPassing {
-		c.passing.Release(1)
-	}
+	c.passing.Release(c.places)
 	c.served.BytesIn = c.body.total
 	c.served.Duration = time.Since(c.start)
 	if c.config.Observe != nil && !c.unobserved {

@@ -200,23 +200,33 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 	return c.store.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, c.writeCondition(), body)
 }
 
-func (c *call) copyPart(u object.Upload, number int) error {
+// readSourceRange resolves the source, and finds the bytes of it that are to be copied.
+func (c *call) readSourceRange() (*store.Reading, span, error) {
 	from, err := c.copySource()
 	if err != nil {
-		return err
+		return nil, span{}, err
 	}
 	reading, err := c.readSource(from)
+	if err != nil {
+		return nil, span{}, err
+	}
+	wanted, err := parseCopyRange(c.header("X-Amz-Copy-Source-Range"), reading.Version.Size)
+	if err == nil && wanted.length > maxUpload {
+		err = s3err.GetCopySourceObjectTooLargeErr(maxUpload)
+	}
+	if err != nil {
+		reading.Close()
+		return nil, span{}, err
+	}
+	return reading, wanted, nil
+}
+
+func (c *call) copyPart(u object.Upload, number int) error {
+	reading, wanted, err := c.readSourceRange()
 	if err != nil {
 		return err
 	}
 	defer reading.Close()
-	wanted, err := parseCopyRange(c.header("X-Amz-Copy-Source-Range"), reading.Version.Size)
-	if err != nil {
-		return err
-	}
-	if wanted.length > maxUpload {
-		return s3err.GetCopySourceObjectTooLargeErr(maxUpload)
-	}
 	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{})
 	if err != nil {
 		return err

@@ -103,7 +103,8 @@ func (c *call) readLinked(r route) error {
 	}
 	before := c.w.Header().Clone()
 	err := r.serve(c)
-	if !errors.Is(err, object.ErrChanged) {
+	_, unexplained := errors.AsType[linked.Refusal](err) // the answer to a HEAD does not say why
+	if !unexplained && !errors.Is(err, object.ErrChanged) {
 		return err
 	}
 	for name := range c.w.Header() {
@@ -192,11 +193,19 @@ func (c *call) linkedRequest(r route) (linked.Request, error) {
 
 // beginPassing is linkedRequest for a request that holds a place among maxPassing until it ends.
 func (c *call) beginPassing(r route) (linked.Request, error) {
-	c.isPassing = c.passing.TryAcquire(1)
-	if !c.isPassing {
-		return linked.Request{}, object.ErrBusy
+	if err := c.takePlaces(1); err != nil {
+		return linked.Request{}, err
 	}
 	return c.linkedRequest(r)
+}
+
+func (c *call) takePlaces(count int) error {
+	taken := c.passing.TryAcquire(int64(count))
+	if !taken {
+		return object.ErrBusy
+	}
+	c.places += int64(count)
+	return nil
 }
 
 func (c *call) passRead(r route) error {

@@ -51,7 +51,10 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 		body.Trailer = algorithm.Header()
 		body.TrailerLength = base64.StdEncoding.EncodedLen(algorithm.New().Size())
 	}
-	request.Header.Del("X-Amz-Checksum-Algorithm") // the checksum's own header says it
+	request.Header.Del("X-Amz-Checksum-Algorithm") // a copy names it so, and an upload as below
+	if promise.Algorithm != "" {
+		request.Header.Set("X-Amz-Sdk-Checksum-Algorithm", string(promise.Algorithm))
+	}
 	body.Vouch = func() (string, error) {
 		verified, err := received.Verify()
 		if err != nil {
@@ -109,6 +112,9 @@ func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 	if c.link == nil {
 		return c.store.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
 	}
+	if err := c.takePlaces(min(len(deletions), linked.ParallelKeys)); err != nil {
+		return nil, err
+	}
 	c.releaseDocuments()
 	if err := c.stillWanted(); err != nil {
 		return nil, err
@@ -123,29 +129,18 @@ func (c *call) copyToLinked(r route) error {
 	if err != nil {
 		return err
 	}
-	from, err := c.copySource()
-	if err != nil {
-		return err
-	}
-	reading, err := c.readSource(from)
+	reading, wanted, err := c.readSourceRange()
 	if err != nil {
 		return err
 	}
 	defer reading.Close()
-	wanted, err := parseCopyRange(c.header("X-Amz-Copy-Source-Range"), reading.Version.Size)
-	if err != nil {
-		return err
-	}
-	if wanted.length > maxUpload {
-		return s3err.GetCopySourceObjectTooLargeErr(maxUpload)
-	}
 	promise := payload.Promise{Size: wanted.length}
 	root := "CopyObjectResult"
 	if r.name == "UploadPart" {
 		root = "CopyPartResult"
 		promise.Algorithm, err = c.algorithmOfLinkedUpload()
 	} else {
-		promise.Algorithm, err = c.describeCopy(request.Header, reading.Version)
+		promise.Algorithm, err = c.describeCopy(request.Header, reading)
 	}
 	if err != nil {
 		return err
@@ -179,7 +174,7 @@ func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
 
 // describeCopy gives a request the source's attributes, unless the client replaces them. It
 // returns the algorithm of the checksum that the client wants.
-func (c *call) describeCopy(h http.Header, source object.Version) (payload.Algorithm, error) {
+func (c *call) describeCopy(h http.Header, source *store.Reading) (payload.Algorithm, error) {
 	replacesMetadata, err := c.replaces("X-Amz-Metadata-Directive", s3err.InvalidArgMetadataDirective)
 	if err != nil {
 		return "", err
@@ -188,11 +183,16 @@ func (c *call) describeCopy(h http.Header, source object.Version) (payload.Algor
 	if err != nil {
 		return "", err
 	}
+	ontoItself := source.Bucket.Name == c.bucketName && source.Version.Key == c.key
+	changesStorage := h.Get("X-Amz-Storage-Class")+h.Get("X-Amz-Server-Side-Encryption")+h.Get("X-Amz-Checksum-Algorithm") != ""
+	if ontoItself && !replacesMetadata && !changesStorage {
+		return "", s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	}
 	if !replacesMetadata {
-		setAttributes(h, source.Attributes)
+		setAttributes(h, source.Version.Attributes)
 	}
 	if !replacesTags {
-		setTags(h, source.Tags)
+		setTags(h, source.Version.Tags)
 	}
 	return payload.ParseAlgorithm(c.header("X-Amz-Checksum-Algorithm"))
 }

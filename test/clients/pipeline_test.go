@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -12,13 +13,19 @@ import (
 )
 
 func TestThePipelineCallsTheSameVariantsWhileInstancesDie(t *testing.T) {
-	cluster := labtest.Start(t, "--profile=brief", "--min-instances=16", "--gateway-cache=0")
+	cluster := labtest.Start(t, "--profile=brief", "--min-instances=16", "--gateway-cache=0", "--linked-bucket=genomes")
 	d := newDesk(t, cluster, "lambda")
 	const pipeline = "$PROJECT/examples/variant-calling/pipeline.sh "
-	want := d.shell(pipeline + "local")
+	const reference = "/usr/share/doc/bowtie2/examples/reference/lambda_virus.fa.gz"
+	want := d.shell(pipeline + reference + " local results; cat results/variants.vcf")
 	if n := strings.Count(want, "\n"); n < 50 {
 		t.Fatalf("only %d variants on local disk", n)
 	}
+
+	server := cluster.Backing
+	copyDirectly := fmt.Sprintf("AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s aws --endpoint-url %s s3 cp --only-show-errors ",
+		server.AccessKey, server.SecretKey, server.Endpoint)
+	d.shell(copyDirectly + reference + " s3://genomes/lambda.fa.gz")
 
 	ctx, stop := context.WithCancel(t.Context())
 	var killer sync.WaitGroup
@@ -29,7 +36,8 @@ func TestThePipelineCallsTheSameVariantsWhileInstancesDie(t *testing.T) {
 	})
 	defer killer.Wait()
 	defer stop()
-	got := d.shell(pipeline + "s3://$BUCKET/run-1")
+	d.shell(pipeline + "s3://genomes/lambda.fa.gz s3://$BUCKET/run-1 s3://genomes/results")
+	got := d.shell(copyDirectly + "s3://genomes/results/variants.vcf -")
 
 	stats, err := cluster.API.Stats(t.Context())
 	d.must(err)

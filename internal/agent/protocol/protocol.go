@@ -22,7 +22,8 @@ const (
 	// StatusPath answers a GET with a Status, from the gateway's memory, and with
 	// its Proof for the query's ChallengeParameter.
 	StatusPath = Prefix + "status"
-	// ResumePath takes a POST of a ticket, and answers with some of the ticket's bytes.
+	// ResumePath takes a POST of a ticket, and answers with some of the ticket's bytes. It answers
+	// 410 if they were of a linked object that has been replaced since, so that no gateway has them.
 	ResumePath = Prefix + "resume"
 	// RenewPath takes a POST of a ticket, keeps its bytes from being collected for
 	// a while longer, and answers with a ticket that ends at the same time in TicketHeader.
