@@ -21,7 +21,6 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"mayfly/internal/agent/protocol"
@@ -38,7 +37,7 @@ func (p *pool) greet(ctx context.Context, c *conn) (status protocol.Status, err 
 	}()
 	key := p.signer.key()
 	if !key.HasKeys() {
-		return status, errors.New("the agent has no key yet")
+		return status, errNoKey
 	}
 	challenge := rand.Text()
 	header, body, err := c.call(ctx, p.signer.greeting(c.address, challenge, key))

@@ -17,17 +17,21 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+	"golang.org/x/time/rate"
 
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/sleep"
 )
 
+// These are round numbers that were not measured.
 const (
 	// keyCheck is how often the agent considers getting a key, and so also how soon it tries again.
 	keyCheck = time.Second
 	// keyLimit bounds one try. A gateway may need some seconds to ask an identity provider.
 	keyLimit = 10 * time.Second
 )
+
+var errNoKey = errors.New("the agent has no key yet")
 
 // findKeySource reads the SDK's configuration. It makes no call.
 func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, error) {
@@ -51,8 +55,8 @@ func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, err
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// dialSTS leads connections for the first --gateway to any gateway that is ready, because that one
-// may be long gone when the key is due. Only while none is ready does it dial a --gateway, which
+// dialSTS leads connections for the first --gateway to any gateway that answers, because that one
+// may be long gone when the key is due. Only while none answers does it dial a --gateway, which
 // cannot prove itself to an agent that has no valid key.
 func (a *Agent) dialSTS(other dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -62,8 +66,8 @@ func (a *Agent) dialSTS(other dialFunc) dialFunc {
 		}
 		var c *conn
 		var err error
-		if view := a.monitor.view(); view.AnyReady() {
-			c, err = a.pool.get(ctx, view.Rank(route.AnyKey())[0].Address)
+		if ranked := a.monitor.view().Rank(route.AnyKey()); len(ranked) > 0 && ranked[0].Health != route.Silent {
+			c, err = a.pool.get(ctx, ranked[0].Address)
 		} else {
 			c, err = a.pool.dial(ctx, resolve(ctx, seeds[rand.IntN(len(seeds))]))
 		}
@@ -79,6 +83,7 @@ func (a *Agent) dialSTS(other dialFunc) dialFunc {
 // and its source replaced.
 func (a *Agent) keepKey(ctx context.Context) {
 	var due time.Time
+	complaints := rate.Sometimes{Interval: keyLimit}
 	for ctx.Err() == nil {
 		key := a.signer.key()
 		if !key.HasKeys() || key.CanExpire && time.Now().After(due) || !a.monitor.view().AnyReady() {
@@ -88,7 +93,7 @@ func (a *Agent) keepKey(ctx context.Context) {
 				due = time.Now().Add(time.Until(renewed.Expires) / 2)
 				a.logger.Debug("got a key", "access_key", renewed.AccessKeyID, "expires", renewed.Expires)
 			} else if ctx.Err() == nil {
-				a.logger.Warn("cannot get a key", "error", err)
+				complaints.Do(func() { a.logger.Warn("cannot get a key", "error", err) })
 			}
 		}
 		sleep.For(ctx, keyCheck)

@@ -73,7 +73,7 @@ func (m *monitor) askSeed(ctx context.Context, seed string, ticks int) {
 	limited, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	status, err := m.pool.askSeed(limited, address)
-	if err != nil && ctx.Err() == nil && ticks%ticksPerComplaint == 0 {
+	if err != nil && !errors.Is(err, errNoKey) && ctx.Err() == nil && ticks%ticksPerComplaint == 0 {
 		m.logger.Warn("cannot learn the gateways", "from", seed, "error", err)
 	}
 	m.update(func() {

@@ -108,7 +108,7 @@ func (s *site) gateway(adjust ...func(*s3api.Config)) client {
 	running.Go(func() { _ = server.Serve(ctx, l) })
 	transport := &http.Transport{DisableCompression: true}
 	s.t.Cleanup(func() { transport.CloseIdleConnections(); running.Wait() })
-	return client{t: s.t, url: "http://" + l.Addr().String(), key: "ada", http: &http.Client{Transport: transport}, stop: stop}
+	return client{t: s.t, url: "http://" + l.Addr().String(), key: "ada", http: &http.Client{Transport: transport}, stop: stop, server: server}
 }
 
 // withBucket returns a client of a new site, which has a bucket "bkt".
@@ -126,6 +126,7 @@ type client struct {
 	http *http.Client
 	stop func()
 
+	server   *s3api.Server
 	expiring aws.Credentials // used in place of key, if set
 }
 

@@ -44,7 +44,7 @@ func (c *call) isSTSCall() bool {
 
 func (c *call) serveSTS() error {
 	c.speaksSTS = true
-	form, err := c.readForm()
+	form, payload, err := c.readForm()
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,13 @@ func (c *call) serveSTS() error {
 		return apiError(http.StatusBadRequest, "InvalidAction", "Mayfly answers only AssumeRole, AssumeRoleWithWebIdentity and GetCallerIdentity.")
 	}
 	c.served.Operation = action
+	if err := c.authenticate(payload); err != nil {
+		return err
+	}
 	for name, values := range form {
+		if (name == "PolicyArns" || name == "Tags") && slices.Equal(values, []string{""}) {
+			continue // this is how SDKs send an empty list
+		}
 		if strings.HasPrefix(name, "PolicyArns") {
 			return errMalformedPolicy("there are no managed policies, so give the policy itself")
 		}
@@ -82,20 +88,20 @@ func (c *call) serveSTS() error {
 	return c.replySTS(action, result)
 }
 
-// readForm returns the parameters of the URL and the body, once any signature has been checked.
-func (c *call) readForm() (url.Values, error) {
+// readForm returns the parameters of the URL and the body, and the SHA-256 of the body.
+func (c *call) readForm() (form url.Values, payload string, err error) {
 	// The signature covers the body, so until all of it is here the sender is a stranger.
 	connlimit.Dismiss(c.r)
 	body, err := io.ReadAll(io.LimitReader(&c.body, maxSTSBody+1))
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	form, err := url.ParseQuery(c.r.URL.RawQuery + "&" + string(body))
+	form, err = url.ParseQuery(c.r.URL.RawQuery + "&" + string(body))
 	if err != nil || len(body) > maxSTSBody {
-		return nil, errValidation("The request is not a form of at most 32 KiB.")
+		return nil, "", errValidation("The request is not a form of at most 32 KiB.")
 	}
 	sum := sha256.Sum256(body)
-	return form, c.authenticate(hex.EncodeToString(sum[:]))
+	return form, hex.EncodeToString(sum[:]), nil
 }
 
 // issued is the result of both calls that issue a key.
@@ -121,7 +127,7 @@ func (c *call) assumeRole(form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(c.user.Roles) == 0 {
+	if c.user.Roles == nil {
 		return c.issue(form, c.keys.grantors[c.grantor], session.Session{Role: name})
 	}
 	// Otherwise a misspelt role would silently have all of the key's rights.
@@ -182,7 +188,7 @@ func validIAMName(name string) bool {
 // issue completes a session with what the form asks for, and makes its key.
 func (c *call) issue(form url.Values, from grantor, s session.Session) (out issued, err error) {
 	s.Grantor = from.fingerprint
-	s.Name = form.Get("RoleSessionName")
+	s.Name = cmp.Or(form.Get("RoleSessionName"), "unnamed") // MinIO's SDKs may leave it out
 	if !validIAMName(s.Name) {
 		return out, errValidation("RoleSessionName must have up to 64 letters, digits or characters of _+=,.@-")
 	}

@@ -17,6 +17,7 @@ import (
 const (
 	// usersCheck is how often the users file is read. Reading it, and not asking to be told of
 	// changes, also works for a file on a network disk or behind a link that is swapped.
+	// These are round numbers that were not measured.
 	usersCheck = 2 * time.Second
 	// usersWarning is how often the log repeats that the file is broken.
 	usersWarning = 30 * time.Second
@@ -35,6 +36,7 @@ type User struct {
 	Buckets  []string `json:"buckets,omitempty"`
 	ReadOnly bool     `json:"read_only,omitempty"`
 	// Roles, if given, are the only ones for which expiring keys are issued from this key.
+	// With an empty list, none are.
 	Roles []Role `json:"roles,omitempty"`
 }
 
@@ -88,7 +90,7 @@ func parseUsers(text []byte) (users []User, _ *keyring, _ error) {
 func (s *Server) WatchUsers(ctx context.Context, path string) error {
 	var loaded []byte
 	warnings := rate.Sometimes{Interval: usersWarning}
-	for ctx.Err() == nil {
+	for {
 		text, err := os.ReadFile(path)
 		if err == nil && (loaded == nil || !bytes.Equal(text, loaded)) {
 			err = s.replaceUsers(text)
@@ -100,9 +102,10 @@ func (s *Server) WatchUsers(ctx context.Context, path string) error {
 				s.config.Logger.Warn("the users file cannot be used, so the old users stay, and no key is revoked", "file", path, "error", err)
 			})
 		}
-		sleep.For(ctx, usersCheck)
+		if !sleep.For(ctx, usersCheck) {
+			return nil
+		}
 	}
-	return nil
 }
 
 func (s *Server) replaceUsers(text []byte) error {

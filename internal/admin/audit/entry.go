@@ -27,6 +27,11 @@ type Entry struct {
 	Remote    string    `json:"remote"`
 	User      string    `json:"user"`
 	AccessKey string    `json:"access_key,omitempty"`
+	// These describe an expiring key that signed the request, or that the request issued: the access
+	// key that it comes from, its ROLE/NAME, and the subject of its web identity if it has one.
+	IssuedFrom string `json:"issued_from,omitempty"`
+	Session    string `json:"session,omitempty"`
+	Subject    string `json:"subject,omitempty"`
 	// ReadID and AgentKey are set when an agent presents a ticket: the id of the GET that
 	// the ticket came from, and the agent's own access key.
 	ReadID   string `json:"read_id,omitempty"`
@@ -58,6 +63,7 @@ func EntryOf(gateway string, s s3api.Served) Entry {
 	e := Entry{
 		Time: s.Start.UTC(), Gateway: gateway, RequestID: s.RequestID, Remote: s.Remote,
 		User: s.User, AccessKey: s.AccessKey, ReadID: s.ReadID, AgentKey: s.AgentKey,
+		IssuedFrom: s.IssuedFrom, Session: s.Session, Subject: s.Subject,
 		Operation: s.Operation, Bucket: shortened(s.Bucket), Key: shortened(s.Key), CopySource: s.CopySource, Deleted: s.Deleted,
 		Status: s.Status, Error: s.Code, Milliseconds: float64(s.Duration.Microseconds()) / 1000,
 	}

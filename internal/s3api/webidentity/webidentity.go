@@ -18,7 +18,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// journal/expiring-keys.md has the reasons for these.
+// These are round numbers that were not measured.
 const (
 	keysLife   = 5 * time.Minute
 	fetchLimit = 5 * time.Second
