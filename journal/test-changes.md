@@ -486,3 +486,11 @@ object was still being written, so [the bug was missed](third-round-check.md#wha
 - The simulation's bug "apply before the bucket has the entry" names a field that was renamed, and is still caught.
 
 These have not yet been checked by somebody who did not write them.
+
+## Expiring keys
+
+- `auth`: the tests give the verifier a function in place of a map of secrets. It knows the same one key, and the cases are unchanged.
+- `s3api`: the tests' client can also sign with an expiring key, and knows its server. No existing case changed.
+- The draft of `TestExpiringKeys` passed, and was then [made stricter](expiring-keys.md#what-was-shown-and-what-was-not).
+
+These have not yet been checked by somebody who did not write them.
