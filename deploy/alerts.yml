@@ -1,4 +1,5 @@
 # Prometheus rules for Mayfly. docs/guide/operate.md says what to do about each.
+# A gateway decides what is a problem, and exports its verdicts as mayfly_problem. The other rules watch rates over minutes.
 # Check a change with: promtool test rules deploy/alerts_test.yml
 groups:
   - name: mayfly
@@ -19,10 +20,9 @@ groups:
         annotations:
           summary: Hot data has been below full redundancy for five minutes.
 
-      # A death shows as a fenced copy too: the empty successor. Three for each leaves slack.
       - alert: MayflyZombieInstances
         expr: |
-          sum(increase(mayfly_fenced_copies_total[10m])) - 3 * sum(increase(mayfly_instance_events_total{event="lost"}[10m]))
+          sum(increase(mayfly_fenced_copies_total[10m]))
             > clamp_min(0.05 * sum(max by (shard) (max_over_time(mayfly_instances[10m]))), 10)
         labels: {severity: warning}
         annotations:
@@ -43,19 +43,55 @@ groups:
 
       - alert: MayflyBucketUnreachable
         expr: |
-          sum(rate(mayfly_backing_requests_total{outcome="failed"}[1m]))
+          max(mayfly_problem{problem="bucket-unreachable"}) > 0
+          or sum(rate(mayfly_backing_requests_total{outcome="failed"}[1m]))
             > 0.5 * sum(rate(mayfly_backing_requests_total{outcome!="abandoned"}[1m]))
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The bucket does not answer. Writes are refused, and only what is in memory can be read.
 
-      - alert: MayflyFunctionsUnreachable
-        expr: max(mayfly_platform_down) > 0
+      - alert: MayflyBucketVersioned
+        expr: max(mayfly_problem{problem="bucket-versioned"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The bucket has versioning on, so deleted bytes stay in it and are billed.
+
+      - alert: MayflyCatalogUnreachable
+        expr: max(mayfly_problem{problem="catalog-unreachable"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The catalog has no majority, or a gateway cannot reach it. Requests are refused.
+
+      - alert: MayflyCatalogMemberImpaired
+        expr: max by (problem) (mayfly_problem{problem=~"member-down|member-without-bucket"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Functions cannot be invoked, so reads come from the bucket.
+          summary: A catalog member does not answer, or cannot use the bucket.
+
+      - alert: MayflyCatalogNearlyFull
+        expr: max(mayfly_problem{problem="catalog-nearly-full"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The catalog will soon refuse new objects.
+
+      - alert: MayflyCatalogFull
+        expr: max(mayfly_problem{problem="catalog-full"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The catalog is full, and refuses new objects. Reads and deletes go on.
+
+      - alert: MayflyFunctionsUnreachable
+        expr: max by (problem) (mayfly_problem{problem=~"functions-missing|functions-unreachable|functions-broken|link-blocked"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Functions are missing, refused, broken or cannot connect, so reads come from the bucket.
 
       - alert: MayflyGatewayNotReady
         expr: mayfly_ready == 0 or absent(mayfly_ready)

@@ -58,3 +58,31 @@ tests:
           - {labels: '{alertname="MayflySweepStopped"}', value: 1}
           - {labels: '{alertname="MayflyHistoryAtRisk"}', value: 1}
           - {labels: '{alertname="MayflyHistoryRepaired"}', value: 1}
+
+  - name: each of a gateway's verdicts fires once it has lasted, on an idle store too
+    interval: 15s
+    input_series:
+      - {series: 'mayfly_ready', values: '1x60'}
+      - {series: 'mayfly_problem{problem="bucket-unreachable"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="bucket-versioned"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="catalog-unreachable"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="member-down"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="member-without-bucket"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="catalog-nearly-full"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="catalog-full"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="functions-missing"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="functions-unreachable"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="functions-broken"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="link-blocked"}', values: '0x4 1 0x14 1x40'}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 90s, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="MayflyBucketUnreachable"}', value: 1}
+          - {labels: '{alertname="MayflyBucketVersioned"}', value: 1}
+          - {labels: '{alertname="MayflyCatalogUnreachable"}', value: 1}
+          - {labels: '{alertname="MayflyCatalogMemberImpaired"}', value: 2}
+          - {labels: '{alertname="MayflyCatalogNearlyFull"}', value: 1}
+          - {labels: '{alertname="MayflyCatalogFull"}', value: 1}
+          - {labels: '{alertname="MayflyFunctionsUnreachable"}', value: 4}

@@ -27,20 +27,23 @@ type durableStore struct {
 	etcd    *etcdclient.Client
 	catalog *catalog.Catalog
 	bucket  backing.Bucket
+	// bare is bucket without its retries.
+	bare backing.Bucket
 }
 
 // withStore connects to the store for as long as use runs.
 func (f durableFlags) withStore(ctx context.Context, use func(durableStore) error) error {
-	etcd, bucket, err := f.open(ctx)
+	etcd, bare, err := f.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer etcd.Close()
+	bucket := backing.WithRetry(bare)
 	cat, err := f.catalogOf(ctx, etcd, bucket)
 	if err != nil {
 		return err
 	}
-	return use(durableStore{etcd: etcd, catalog: cat, bucket: bucket})
+	return use(durableStore{etcd: etcd, catalog: cat, bucket: bucket, bare: bare})
 }
 
 func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Bucket, error) {
@@ -53,7 +56,7 @@ func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Buc
 		return nil, nil, err
 	}
 	etcd, err := f.Etcd.Connect(nw)
-	return etcd, backing.WithRetry(bucket), err
+	return etcd, bucket, err
 }
 
 // catalogOf returns the catalog in etcd, unless it belongs to another bucket.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
@@ -26,6 +27,9 @@ type findings struct {
 	// History is nil with --skip-rebuild.
 	History  *commitlog.Proof `json:"history"`
 	Repaired bool             `json:"repaired"`
+	// OldVersions is nil if the bucket would not tell, and OldVersionsError then says why.
+	OldVersions      *backing.OldVersions `json:"old_versions"`
+	OldVersionsError string               `json:"old_versions_error,omitempty"`
 }
 
 func (*fsckCommand) Help() string {
@@ -37,7 +41,8 @@ or the checkpoint is missing or damaged.
 
 Then it lists the whole bucket. It checks that segments exist, and does not read
 them. It fails if any is missing. Leaks only cost storage, and gateways sweep them
-up by themselves.
+up by themselves. On a versioned bucket it also counts the old versions, which
+nothing sweeps up.
 
 Examples:
 
@@ -61,7 +66,17 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 	if err != nil {
 		return err
 	}
-	if err := c.print(out, found, func(w io.Writer) { printHistory(w, found); printAudit(w, found.Report) }); err != nil {
+	if old, err := backing.CountOldVersions(ctx, s.bare); err != nil {
+		found.OldVersionsError = err.Error()
+	} else {
+		found.OldVersions = &old
+	}
+	text := func(w io.Writer) {
+		printHistory(w, found)
+		printAudit(w, found.Report)
+		printOldVersions(w, found)
+	}
+	if err := c.print(out, found, text); err != nil {
 		return err
 	}
 	switch {
@@ -104,6 +119,18 @@ func printHistory(w io.Writer, found findings) {
 	}
 	for _, fault := range found.History.Faults {
 		fmt.Fprintf(w, "\t  %s\n", fault)
+	}
+}
+
+func printOldVersions(w io.Writer, found findings) {
+	switch old := found.OldVersions; {
+	case old == nil:
+		fmt.Fprintf(w, "Old versions\tnot known, though a versioned bucket would keep all deleted bytes: %s\n", found.OldVersionsError)
+	case old.Versioning == "":
+		fmt.Fprintln(w, "Old versions\tnone: the bucket has never had versioning on")
+	default:
+		fmt.Fprintf(w, "Old versions\t%d, %v; versioning is %s\n", old.Count, bytesize.Size(old.Bytes), strings.ToLower(old.Versioning))
+		fmt.Fprintln(w, "\t  They are billed, and no sweep removes them. Keep versioning suspended, and add a lifecycle rule that expires noncurrent versions only.")
 	}
 }
 

@@ -27,7 +27,8 @@ type commands struct {
 	Catalog catalogCommand `cmd:"" group:"Run a node" help:"Run a member of the embedded catalog."`
 	Agent   agentCommand   `cmd:"" group:"Run a node" help:"Run an agent: an S3 endpoint on a pipeline's own machine."`
 
-	Status    statusCommand    `cmd:"" group:"Operate a cluster" help:"Show traffic, the fleet, recovery and cost."`
+	Status    statusCommand    `cmd:"" group:"Operate a cluster" help:"Show problems, traffic, the fleet, recovery and cost."`
+	Doctor    doctorCommand    `cmd:"" group:"Operate a cluster" help:"Check a deployment end to end, measure its platform, and say what to fix."`
 	Stat      statCommand      `cmd:"" group:"Operate a cluster" help:"Show how much of a prefix is in memory, and how redundant."`
 	Warm      warmCommand      `cmd:"" group:"Operate a cluster" help:"Load a prefix into memory ahead of a run."`
 	Evict     evictCommand     `cmd:"" group:"Operate a cluster" help:"Drop a prefix from memory."`

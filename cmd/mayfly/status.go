@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"mayfly/internal/admin"
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/status"
 	"mayfly/internal/base/bytesize"
 )
@@ -31,11 +33,10 @@ func (c *statusCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	return c.print(out, s.Cluster, func(w io.Writer) {
+		printProblems(w, s.Problems)
 		printTraffic(w, s.Traffic)
 		printFleet(w, s.Fleet)
-		for _, name := range s.MembersWithoutBucket {
-			fmt.Fprintf(w, "Warning\tcatalog member %s cannot use the bucket\n", name)
-		}
+		fmt.Fprintf(w, "Catalog\t%d of %d members answer, %.0f %% full\n", s.Catalog.Members-s.Catalog.Silent, s.Catalog.Members, 100*s.Catalog.Fullness)
 		fmt.Fprintf(w, "Function bill\t$%.2f an hour, at list prices\n", s.DollarsPerHour)
 		fmt.Fprintf(w, "Gateways\t%d; the load calls for %d\n", len(s.Gateways), s.GatewaysWanted)
 		fmt.Fprint(w, "\nGATEWAY\tSTATE\tUTILISATION\tSHARDS\tREAD\tWRITE\tMEMORY\tVERSION\n")
@@ -43,6 +44,19 @@ func (c *statusCommand) Run(ctx context.Context, out io.Writer) error {
 			fmt.Fprintf(w, "%s\t%s\t%.0f %%\t%d\t%v/s\t%v/s\t%v\t%s\n", g.Name, g.State, 100*g.Utilisation, g.Shards, size(g.ReadRate), size(g.WriteRate), size(g.Memory), g.Version)
 		}
 	})
+}
+
+func printProblems(w io.Writer, problems []health.Problem) {
+	if len(problems) == 0 {
+		fmt.Fprint(w, "Health\tno problem found\n")
+	}
+	for _, p := range problems {
+		fmt.Fprintf(w, "%s\t%s", strings.ToUpper(string(p.Severity)), strings.Join(strings.Fields(p.What), " "))
+		if len(p.Gateways) > 0 {
+			fmt.Fprintf(w, " (%s)", strings.Join(p.Gateways, ", "))
+		}
+		fmt.Fprintf(w, "\n  what to do\t%s\n", p.Fix)
+	}
 }
 
 func printTraffic(w io.Writer, t status.Traffic) {
@@ -61,9 +75,6 @@ func printFleet(w io.Writer, f status.Fleet) {
 	fmt.Fprintf(w, "Instances\t%d of %d, %d starting, %d lost so far\n", len(f.Instances), f.Slots, f.Starting, f.Lost)
 	fmt.Fprintf(w, "Memory\t%v of objects; with parity %v of %v, %v pinned\n", size(f.ObjectBytes), size(f.ChunkBytes), size(f.Capacity), size(f.PinnedBytes))
 	fmt.Fprintf(w, "Recovery\t%d of %d stripes below full redundancy, %d rebuilds queued\n", f.Degraded, f.Stripes, f.RecoveryBacklog)
-	if f.PlatformDown {
-		fmt.Fprint(w, "Warning\tfunctions cannot be invoked, so reads come from the bucket\n")
-	}
 }
 
 func size[N int64 | float64](n N) bytesize.Size { return bytesize.Size(n) }

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/residency"
 )
 
@@ -34,6 +36,17 @@ func (c Client) Status(ctx context.Context) (s Status, err error) {
 	defer body.Close()
 	err = json.NewDecoder(body).Decode(&s)
 	return s, err
+}
+
+// Examine has the gateway measure the platform, on the instances that hold an object.
+func (c Client) Examine(ctx context.Context, bucket, key string) (p health.Platform, err error) {
+	body, err := c.send(ctx, http.MethodPost, "/api/v1/examine?"+url.Values{"bucket": {bucket}, "key": {key}}.Encode(), nil)
+	if err != nil {
+		return p, err
+	}
+	defer body.Close()
+	err = json.NewDecoder(body).Decode(&p)
+	return p, err
 }
 
 // Residency has the gateway perform r. Hanging up stops it.

@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/residency"
 	"mayfly/internal/admin/status"
 	"mayfly/internal/cluster/network"
@@ -53,6 +54,7 @@ type Config struct {
 	// UserMetrics name users, and so need the password.
 	UserMetrics prometheus.Gatherer
 	Status      func(context.Context) status.Cluster
+	Examine     func(ctx context.Context, bucket, key string) (health.Platform, error)
 	Residency   residency.Service
 	Logger      *slog.Logger
 }
@@ -92,6 +94,7 @@ func (c Config) guarded(onLoopback bool) http.Handler {
 	})
 	mux.Handle("GET /metrics/users", promhttp.HandlerFor(c.UserMetrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.HandleFunc("POST /api/v1/residency", c.residency)
+	mux.HandleFunc("POST /api/v1/examine", c.examine)
 	if c.Lab != nil {
 		mux.Handle("/lab/", http.StripPrefix("/lab", &httputil.ReverseProxy{Rewrite: c.toLab}))
 	}
@@ -159,6 +162,19 @@ func (c Config) readiness(w http.ResponseWriter, _ *http.Request) {
 type Status struct {
 	status.Cluster
 	Lab bool `json:"lab"`
+}
+
+// examine measures the platform on the instances that hold one object.
+func (c Config) examine(w http.ResponseWriter, r *http.Request) {
+	bucket, key := r.URL.Query().Get("bucket"), r.URL.Query().Get("key")
+	c.Logger.Info("operator request", "action", "examine", "bucket", bucket, "key", key, "from", r.RemoteAddr)
+	platform, err := c.Examine(r.Context(), bucket, key)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(platform)
 }
 
 // update is one line of the answer to POST /api/v1/residency. The last has

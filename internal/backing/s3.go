@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -35,6 +36,7 @@ type S3 struct {
 	bucket    *string
 	client    *s3.Client
 	presigner *s3.PresignClient
+	versioned atomic.Bool // the latest write got a version id
 }
 
 // NewS3 returns a client for the bucket, without contacting it.
@@ -92,6 +94,7 @@ func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, body [][]
 	if err != nil {
 		return classify("put", key, err)
 	}
+	b.versioned.Store(out.VersionId != nil && *out.VersionId != "null")
 	applied := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
 	noteEncryption(ctx, applied)
 	if lacksEncryption(ctx, applied) {

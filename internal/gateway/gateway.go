@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"mayfly/internal/admin/doctor"
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/status"
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/backing"
@@ -56,11 +58,14 @@ type gateway struct {
 	catalogServes atomic.Bool
 	// obstacle is why the last probe found the catalog's rebuild stuck, or nil.
 	obstacle atomic.Pointer[string]
+	// catalogState is what the last look at the catalog found, apart from its members' silence.
+	catalogState atomic.Pointer[health.Catalog]
 	// admitted is closed once the gateway may join the cluster: see verifyStore.
 	admitted chan struct{}
 
 	// connect
 	network     *network.Network
+	bareBucket  backing.Bucket // without the wrappers that bucket has
 	bucket      *backing.Vetted
 	bucketWatch *bucketWatch
 	etcd        *etcdclient.Client
@@ -89,6 +94,7 @@ type gateway struct {
 	meter     *utilisation.Meter
 	monitor   *status.Monitor
 	survey    *status.Survey
+	examiner  *doctor.Examiner
 	audit     *auditTrail
 }
 
@@ -96,6 +102,7 @@ type gateway struct {
 func assemble(ctx context.Context, c Config, logger *slog.Logger) (*gateway, error) {
 	g := &gateway{config: c, logger: logger, registry: prometheus.NewRegistry(), admitted: make(chan struct{})}
 	g.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	g.catalogState.Store(&health.Catalog{})
 	g.spool = &spool.Disk{Dir: c.ScratchDir, Limit: int64(c.ScratchLimit)}
 	if err := g.spool.Check(); err != nil {
 		return nil, fmt.Errorf("--scratch-dir: %w", err)
@@ -139,6 +146,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	g.bareBucket = bucket
 	watched := backing.WithWatching(backing.WithMetrics(bucket, g.registry))
 	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))))
 	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, logger: g.logger}
@@ -230,7 +238,10 @@ func (g *gateway) buildFront() error {
 	}
 	g.meter = utilisation.NewMeter(g.config.linkRate(), g.tier.ShortOfMemory)
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
-	g.survey = status.NewSurvey(g.monitor, g.etcd, g.roster, g.peerServer, g.peerClient)
+	g.survey = status.NewSurvey(g.monitor, g.roster, g.peerServer, g.peerClient)
+	g.examiner = doctor.NewExaminer(doctor.Config{
+		Store: g.store, Directory: g.keeper, Hub: g.hub, Roster: g.roster, Server: g.peerServer, Client: g.peerClient,
+	})
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Linked: g.linked, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Logger: g.logger, Observe: g.observe,

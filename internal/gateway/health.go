@@ -7,7 +7,10 @@ import (
 	"log/slog"
 	"time"
 
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/status"
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/s3api"
 )
@@ -17,6 +20,8 @@ const (
 	probePeriod = 250 * time.Millisecond
 	// probeTimeout outlasts an election, which delays requests and fails none.
 	probeTimeout = 3 * time.Second
+	// statePeriod is how often the catalog is asked how full it is.
+	statePeriod = time.Second
 )
 
 // ready says why requests should go to another gateway. An outage of the instances, or of
@@ -78,9 +83,46 @@ func (g *gateway) noteObstacle(ctx context.Context, probed error) {
 	}
 }
 
+// watchCatalog keeps catalogState fresh. While the catalog does not answer, the last findings stand.
+func (g *gateway) watchCatalog(ctx context.Context) error {
+	for ; ctx.Err() == nil; sleep.For(ctx, statePeriod) {
+		probe, cancel := context.WithTimeout(ctx, probeTimeout)
+		fullness, usageErr := g.catalog.Fullness(probe)
+		withoutBucket, notesErr := g.etcd.MembersWithoutBucket(probe)
+		cancel()
+		if usageErr == nil && notesErr == nil {
+			g.catalogState.Store(&health.Catalog{Fullness: fullness, WithoutBucket: withoutBucket})
+		}
+	}
+	return nil
+}
+
+// observations leaves out what the monitor can tell from the rest of the vitals.
+func (g *gateway) observations() health.Observations {
+	trouble := g.hub.Trouble()
+	o := health.Observations{
+		BucketVersioned: backing.Versioned(g.bareBucket),
+		Catalog:         *g.catalogState.Load(),
+		Functions: health.Functions{
+			MaxInstances: g.config.Functions.MaxInstances, LinkAddress: g.config.Links.linkAddress(),
+			Missing: health.Streak(trouble.Missing), Refused: health.Streak(trouble.Refused),
+			Crashed: health.Streak(trouble.Crashed), Unlinked: health.Streak(trouble.Unlinked),
+		},
+	}
+	o.Catalog.Silence = g.etcd.Silence()
+	if err := g.ready(); err != nil && !g.draining.Load() {
+		o.NotReady = err.Error()
+	}
+	if loss := g.bucketWatch.loss.Load(); loss != nil {
+		o.BucketError = loss.cause.Error()
+		o.OthersHaveBucket = loss.alone
+	}
+	return o
+}
+
 func (g *gateway) vitals() status.Vitals {
 	return status.Vitals{
-		Ready: g.ready() == nil, NoBucket: g.bucketWatch.loss.Load() != nil,
+		Ready: g.ready() == nil, Observed: g.observations(),
 		InUse: g.meter.Shares(), Shards: g.keeper.Snapshot(), Tier: g.tier.Stats(), Links: g.hub.Stats(),
 		Garbage: g.collector.Stats(), History: g.commits.Health(), InstanceMemory: int64(g.config.Functions.InstanceMemory),
 	}

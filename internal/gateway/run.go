@@ -63,11 +63,12 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
 	parts.Go(g.onceAdmitted(ctx, g.vetLinks))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
+	parts.Go(func() error { return g.watchCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
 	parts.Go(func() error { return g.s3.WatchUsers(ctx, g.config.Clients.UsersFile) })
 	parts.Go(func() error { return g.meter.Run(ctx) })
-	parts.Go(func() error { return g.monitor.Run(ctx) })
+	parts.Go(func() error { return g.monitor.Run(ctx, g.logger) })
 	parts.Go(func() error { return g.audit.run(ctx) })
 	parts.Go(func() error { return admin.Serve(ctx, l.admin, g.adminConfig()) })
 
@@ -102,7 +103,7 @@ func (g *gateway) handOver(ctx context.Context) {
 func (g *gateway) adminConfig() admin.Config {
 	return admin.Config{
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
-		Ready: g.ready, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take,
+		Ready: g.ready, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take, Examine: g.examiner.Examine,
 		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: g.keeper}, Logger: g.logger,
 	}
 }

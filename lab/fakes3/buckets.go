@@ -76,6 +76,16 @@ func (x *exchange) bucketLocation() error {
 	}{Region: x.verifier.region})
 }
 
+// bucketVersioning answers as for a bucket that has never had versioning on.
+func (x *exchange) bucketVersioning() error {
+	if err := x.findBucket(); err != nil {
+		return err
+	}
+	return x.answerXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ VersioningConfiguration"`
+	}{})
+}
+
 func (x *exchange) deleteBucket() error {
 	x.halfway()
 	if err := x.disk.DeleteBucket(x.bucket); err != nil {

@@ -34,6 +34,8 @@ func (x *exchange) route() operation {
 		op.run = x.headBucket
 	case "GET bucket?location":
 		op.run = x.bucketLocation
+	case "GET bucket?versioning":
+		op.run = x.bucketVersioning
 	case "DELETE bucket":
 		op.run = x.deleteBucket
 	case "GET bucket":

@@ -33,6 +33,7 @@ func refuse(t *testing.T, packages []string, forbidden ...string) {
 
 func TestDecisionsNeedNoNetworkAndNoSDK(t *testing.T) {
 	refuse(t, []string{
+		"mayfly/internal/admin/health",
 		"mayfly/internal/agent/route",
 		"mayfly/internal/datapath/admission",
 		"mayfly/internal/datapath/hedge",

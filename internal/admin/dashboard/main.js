@@ -8,13 +8,28 @@ let instances = 0;
 // Without the origin, a page opened as http://user:password@host could not fetch.
 const call = (path, options) => fetch(location.origin + path, { signal: AbortSignal.timeout(5000), ...options });
 
-function verdict({ gateways, traffic, fleet }) {
-  const down = gateways.filter(g => g.state !== "ready").length;
-  if (traffic.failures_per_second > 0) return ["bad", "Some requests are failing"];
-  if (down) return ["wary", `${down} of ${gateways.length} gateways not ready`];
-  if (fleet.platform_down) return ["wary", "Functions are unreachable: reading from the bucket"];
-  if (fleet.degraded_stripes > 0) return ["wary", "Recovering; no requests failing"];
-  return ["good", "Healthy"];
+const tones = { critical: "bad", warning: "wary", notice: "wary" };
+
+// The gateways decide what is a problem, and send the gravest first.
+function verdict(problems) {
+  if (!problems.length) return ["good", "Healthy"];
+  const grave = problems.filter(p => p.severity !== "notice").length;
+  if (!grave) return ["wary", "Recovering; no requests failing"];
+  return [tones[problems[0].severity], grave === 1 ? "1 problem" : `${grave} problems`];
+}
+
+function showProblems(problems) {
+  const grave = problems.filter(p => p.severity !== "notice");
+  const list = byId("problems"), signature = JSON.stringify(grave);
+  if (list.dataset.shown === signature) return; // redrawing would undo a selection of its text
+  list.dataset.shown = signature;
+  list.hidden = !grave.length;
+  list.replaceChildren(...grave.map(p => element("li", {},
+    element("b", { className: tones[p.severity] }, p.what), element("span", { className: "note" }, p.gateways.join(", ")), element("p", {}, p.fix))));
+}
+
+function showCatalog({ members, silent_members, fullness }) {
+  byId("catalog-summary").textContent = `${members - silent_members} of ${members} members answer · ${Math.round(100 * fullness)} % full`;
 }
 
 function showVerdict([className, textContent]) {
@@ -34,8 +49,10 @@ async function poll() {
     const status = await (await call("/api/v1/status")).json();
     instances = status.fleet.instances.length;
     byId("lab").hidden = !status.lab;
-    showVerdict(verdict(status));
-    showTiles(status);
+    showVerdict(verdict(status.problems));
+    showProblems(status.problems);
+    showCatalog(status.catalog);
+    showTiles(status, Date.now());
     showFleet(status.fleet, performance.now());
     showGateways(status.gateways);
   } catch (error) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/base/version"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/fleet/pool"
@@ -31,15 +31,26 @@ const (
 
 // Cluster is the whole store over the last few seconds.
 type Cluster struct {
-	Gateways []Gateway `json:"gateways"`
+	// Problems has the gravest first.
+	Problems []health.Problem `json:"problems"`
+	Gateways []Gateway        `json:"gateways"`
 	// GatewaysWanted is how many the load calls for, with slack.
 	GatewaysWanted int     `json:"gateways_wanted"`
 	Traffic        Traffic `json:"traffic"`
 	Fleet          Fleet   `json:"fleet"`
+	Catalog        Catalog `json:"catalog"`
 	// MembersWithoutBucket names the catalog members that cannot use the bucket.
 	MembersWithoutBucket []string `json:"members_without_bucket,omitempty"`
 	// DollarsPerHour is the functions' bill at list prices: not the gateways' or the bucket's.
 	DollarsPerHour float64 `json:"dollars_per_hour"`
+}
+
+// Catalog is the worst that any gateway sees of the catalog.
+type Catalog struct {
+	Members int `json:"members"`
+	Silent  int `json:"silent_members"`
+	// Fullness is 1 when new objects are refused.
+	Fullness float64 `json:"fullness"`
 }
 
 // Gateway is one gateway's row.
@@ -73,6 +84,7 @@ type Traffic struct {
 
 // Fleet is the memory tier, summed over the shards whose owners answered.
 type Fleet struct {
+	MaxInstances    int        `json:"max_instances"`
 	Shards          int        `json:"shards"`
 	Slots           int        `json:"slots"`
 	Starting        int        `json:"starting"`
@@ -85,7 +97,6 @@ type Fleet struct {
 	RecoveryBacklog int        `json:"recovery_backlog"`
 	Lost            int64      `json:"instances_lost"`
 	Fenced          int64      `json:"copies_fenced"`
-	PlatformDown    bool       `json:"platform_down"`
 	Instances       []Instance `json:"instances"`
 }
 
@@ -101,14 +112,13 @@ type Instance struct {
 // Survey asks every gateway for its report.
 type Survey struct {
 	monitor *Monitor
-	etcd    *etcdclient.Client
 	roster  *membership.Roster
 	client  *rpc.Client
 }
 
 // NewSurvey also makes server answer the surveys of other gateways.
-func NewSurvey(m *Monitor, etcd *etcdclient.Client, r *membership.Roster, server *rpc.Server, client *rpc.Client) *Survey {
-	s := &Survey{m, etcd, r, client}
+func NewSurvey(m *Monitor, r *membership.Roster, server *rpc.Server, client *rpc.Client) *Survey {
+	s := &Survey{m, r, client}
 	askReport.Handle(server, s.local)
 	return s
 }
@@ -137,24 +147,24 @@ func (s *Survey) Take(ctx context.Context) Cluster {
 			asking.Go(func() { reports[i], _ = askReport.Call(ctx, s.client, member.Peer, &struct{}{}) })
 		}
 	}
-	withoutBucket, _ := s.etcd.MembersWithoutBucket(ctx) // a silent catalog shows in the gateways' states
 	asking.Wait()
-	cluster := merge(members, reports)
-	cluster.MembersWithoutBucket = withoutBucket
-	return cluster
+	return merge(members, reports)
 }
 
 // merge takes a nil report for a gateway that did not answer.
 func merge(members []membership.Gateway, reports []*Report) Cluster {
-	c := Cluster{Fleet: Fleet{Instances: []Instance{}}}
+	c := Cluster{Problems: []health.Problem{}, Fleet: Fleet{Instances: []Instance{}}}
 	var rates Activity
 	var waits *hdrhistogram.Histogram
 	shards := map[int]pool.Snapshot{} // in a handover, two gateways may report one
 	for i, r := range reports {
 		c.Gateways = append(c.Gateways, gatewayRow(members[i], r))
 		if r == nil {
+			c.Problems = health.Merge(c.Problems, members[i].Name, health.Unanswered())
 			continue
 		}
+		c.Problems = health.Merge(c.Problems, members[i].Name, r.Problems)
+		c.addObservations(r.Vitals.Observed)
 		rates.add(r.Recent, r.perSecond())
 		if waits == nil {
 			waits = hdrhistogram.Import(r.ReadWaits)
@@ -176,6 +186,16 @@ func merge(members []membership.Gateway, reports []*Report) Cluster {
 	c.GatewaysWanted = gatewaysWanted(c.Gateways)
 	c.DollarsPerHour = time.Hour.Seconds() * (rates.GBSeconds*dollarsPerGBSecond + rates.Invocations*dollarsPerInvocation)
 	return c
+}
+
+func (c *Cluster) addObservations(o health.Observations) {
+	c.Fleet.MaxInstances = o.Functions.MaxInstances
+	c.Catalog.Members = max(c.Catalog.Members, len(o.Catalog.Silence))
+	c.Catalog.Silent = max(c.Catalog.Silent, len(o.Catalog.Silent()))
+	c.Catalog.Fullness = max(c.Catalog.Fullness, o.Catalog.Fullness)
+	names := append(c.MembersWithoutBucket, o.Catalog.WithoutBucket...)
+	slices.Sort(names)
+	c.MembersWithoutBucket = slices.Compact(names)
 }
 
 func gatewaysWanted(rows []Gateway) int {
@@ -200,7 +220,7 @@ func gatewayRow(member membership.Gateway, r *Report) Gateway {
 	switch {
 	case member.Draining:
 		row.State = "draining"
-	case r.Vitals.NoBucket:
+	case r.Vitals.Observed.BucketError != "":
 		row.State = "no bucket"
 	case !r.Vitals.Ready:
 		row.State = "not ready"
@@ -234,7 +254,6 @@ func (f *Fleet) add(s pool.Snapshot) {
 	f.Degraded += s.Degraded
 	f.RecoveryBacklog += s.Backlog
 	f.Lost += s.Counters.Lost
-	f.PlatformDown = f.PlatformDown || s.PlatformDown
 	for _, in := range s.Instances {
 		f.Instances = append(f.Instances, Instance{
 			Slot: int(in.Instance.Slot), Boot: uint32(in.Instance.Boot), State: in.State, Age: in.Group,

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/trace"
@@ -71,6 +72,18 @@ func sizeClass(bytes int64) string {
 	return "larger"
 }
 
+// problemCollector has a series for each kind of problem, found or not.
+type problemCollector func() []health.Problem
+
+func (problemCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (problems problemCollector) Collect(out chan<- prometheus.Metric) {
+	found := problems()
+	for _, kind := range health.Watched() {
+		emitter{out: out}.with("problem", string(kind)).gauge("problem", "1 while this gateway finds the problem. `mayfly status` says what to do.", truth(health.Has(found, kind)))
+	}
+}
+
 // vitalsCollector turns a fresh Vitals into metrics at each scrape.
 type vitalsCollector func() Vitals
 
@@ -80,6 +93,7 @@ func (vitals vitalsCollector) Collect(out chan<- prometheus.Metric) {
 	v := vitals()
 	e := emitter{out: out}
 	e.gauge("ready", "1 while this gateway should get requests.", truth(v.Ready))
+	e.gauge("catalog_fullness", "How full the catalog is. At 1 new objects are refused.", v.Observed.Catalog.Fullness)
 	e.utilisation(v.InUse)
 	e.tier(v.Tier)
 	e.links(v.Links)
@@ -130,7 +144,7 @@ func (e emitter) links(l link.Stats) {
 	e.counter("invocations_total", "Function invocations made.", float64(l.Invocations))
 	e.counter("busy_invocations_total", "Invocations that found the instance already awake.", float64(l.Busy))
 	e.counter("limited_invocations_total", "Invocations that a rate limit of the platform refused.", float64(l.Limited))
-	e.counter("fenced_copies_total", "Wrong copies found or dismissed: duplicates, revived instances, and the empty successors of dead ones.", float64(l.Fenced))
+	e.counter("fenced_copies_total", "Wrong copies found or dismissed: duplicates and revived instances, but not the successors of dead ones.", float64(l.Fenced))
 }
 
 func (e emitter) garbage(g gc.Stats) {

@@ -5,6 +5,7 @@ package status
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"runtime/metrics"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet/link"
@@ -31,7 +33,7 @@ const (
 // Vitals is what the parts of one gateway say of themselves at one moment.
 type Vitals struct {
 	Ready          bool
-	NoBucket       bool // it cannot use the bucket, whether or not the others can
+	Observed       health.Observations
 	InUse          utilisation.Shares
 	Shards         []pool.Snapshot // those that it owns
 	Tier           datapath.Stats
@@ -69,6 +71,7 @@ type Report struct {
 	Version   string
 	Memory    int64
 	Vitals    Vitals
+	Problems  []health.Problem
 	Recent    Activity
 	ReadWaits *hdrhistogram.Snapshot // milliseconds to the last byte, over Recent
 }
@@ -78,21 +81,25 @@ type Monitor struct {
 	vitals   func() Vitals
 	requests *requestMetrics
 
-	mu      sync.Mutex
-	current Activity // since the last sample
-	waits   *hdrhistogram.WindowedHistogram
-	samples []Activity
-	latest  Vitals
+	mu          sync.Mutex
+	current     Activity // since the last sample
+	waits       *hdrhistogram.WindowedHistogram
+	samples     []Activity
+	latest      Vitals
+	problems    []health.Problem // as of the last sample
+	notReadyFor time.Duration
 }
 
 // NewMonitor registers the gateway's metrics.
 func NewMonitor(vitals func() Vitals, registry prometheus.Registerer) *Monitor {
 	registry.MustRegister(vitalsCollector(vitals))
-	return &Monitor{
+	m := &Monitor{
 		vitals:   vitals,
 		requests: newRequestMetrics(registry),
 		waits:    hdrhistogram.NewWindowed(samplesKept+1, 1, time.Hour.Milliseconds(), 2),
 	}
+	registry.MustRegister(problemCollector(m.currentProblems))
+	return m
 }
 
 // Observe counts an S3 request that has ended.
@@ -119,13 +126,15 @@ func failed(s s3api.Served) bool {
 
 func isRead(s s3api.Served) bool { return s.IsRead() && s.Status/100 == 2 }
 
-// Run samples the gateway until ctx ends.
-func (m *Monitor) Run(ctx context.Context) error {
+// Run samples the gateway until ctx ends, and logs each problem as it comes and goes.
+func (m *Monitor) Run(ctx context.Context, logger *slog.Logger) error {
 	ticker := time.NewTicker(samplePeriod)
 	defer ticker.Stop()
 	for last := time.Now(); ; {
 		now := time.Now()
+		before := m.currentProblems()
 		m.sample(m.vitals(), now.Sub(last))
+		logChanges(logger, before, m.currentProblems())
 		last = now
 		select {
 		case <-ticker.C:
@@ -145,12 +154,52 @@ func (m *Monitor) sample(v Vitals, elapsed time.Duration) {
 	m.current = Activity{}
 	m.latest = v
 	m.waits.Rotate()
+	m.notReadyFor += elapsed
+	if v.Observed.NotReady == "" {
+		m.notReadyFor = 0
+	}
+	m.problems = health.Judge(m.observations())
+}
+
+// observations completes those that the gateway made.
+func (m *Monitor) observations() health.Observations {
+	o := m.latest.Observed
+	o.NotReadyFor = m.notReadyFor
+	o.HistoryAtRisk = m.latest.History.AtRisk
+	o.SweepHeld = m.latest.Garbage.HeldSegments
+	for _, sample := range m.samples {
+		o.FailedRequests += int(sample.Failures)
+	}
+	for _, shard := range m.latest.Shards {
+		o.DegradedStripes += shard.Degraded
+	}
+	return o
+}
+
+func (m *Monitor) currentProblems() []health.Problem {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.problems
+}
+
+// logChanges leaves out notices, which come and go all day.
+func logChanges(logger *slog.Logger, before, now []health.Problem) {
+	for _, p := range now {
+		if p.Severity != health.Notice && !health.Has(before, p.Kind) {
+			logger.Warn("problem found", "problem", p.Kind, "severity", p.Severity, "what", p.What, "fix", p.Fix)
+		}
+	}
+	for _, p := range before {
+		if p.Severity != health.Notice && !health.Has(now, p.Kind) {
+			logger.Info("problem gone", "problem", p.Kind)
+		}
+	}
 }
 
 func (m *Monitor) report() Report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := Report{Memory: memoryInUse(), Vitals: m.latest, ReadWaits: m.waits.Merge().Export()}
+	r := Report{Memory: memoryInUse(), Vitals: m.latest, Problems: m.problems, ReadWaits: m.waits.Merge().Export()}
 	for _, sample := range m.samples {
 		r.Recent.add(sample, 1)
 	}

@@ -22,6 +22,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -56,9 +57,10 @@ type Config struct {
 // ignore their endpoint, and go to the member in use.
 type Client struct {
 	*clientv3.Client
-	router *router
-	stores *storeCheck
-	probes sync.WaitGroup
+	endpoints []endpoint
+	router    *router
+	stores    *storeCheck
+	probes    sync.WaitGroup
 }
 
 // New returns at once; calls wait until some member can serve them.
@@ -75,7 +77,7 @@ func New(cfg Config) (*Client, error) {
 	etcd.Cluster = clientv3.NewClusterFromClusterClient(pb.NewClusterClient(r), etcd)
 	etcd.Maintenance = clientv3.NewMaintenanceFromMaintenanceClient(pb.NewMaintenanceClient(r), etcd)
 
-	c := &Client{Client: etcd, router: r, stores: &storeCheck{off: cfg.AnyStore, strangers: map[string]identity.Store{}}}
+	c := &Client{Client: etcd, endpoints: endpoints, router: r, stores: &storeCheck{off: cfg.AnyStore, strangers: map[string]identity.Store{}}}
 	for _, e := range endpoints {
 		c.probes.Go(func() { e.probe(etcd.Ctx(), r, c.stores) })
 	}
@@ -99,6 +101,15 @@ func (c *Client) Epoch(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return strconv.ParseUint(string(resp.Kvs[0].Value), 10, 64)
+}
+
+// Silence returns how long ago each member last answered for a majority, by its address.
+func (c *Client) Silence() map[string]time.Duration {
+	silence := map[string]time.Duration{}
+	for _, e := range c.endpoints {
+		silence[e.address] = time.Since(*e.answered.Load())
+	}
+	return silence
 }
 
 // MembersWithoutBucket returns the names of the members that last said that they cannot use the bucket.
@@ -136,7 +147,8 @@ func (cfg Config) endpoint(text string) (endpoint, error) {
 	if err != nil || u.Port() == "" {
 		return endpoint{}, errors.New("want host:port, or an http or https URL with a port")
 	}
-	e := endpoint{address: u.Host, dial: cfg.Dial, tls: cfg.TLS}
+	e := endpoint{address: u.Host, dial: cfg.Dial, tls: cfg.TLS, answered: new(atomic.Pointer[time.Time])}
+	e.answered.Store(new(time.Now()))
 	switch u.Scheme {
 	case "":
 	case "http":

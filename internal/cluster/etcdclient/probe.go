@@ -37,6 +37,8 @@ type endpoint struct {
 	address string
 	dial    func(ctx context.Context, address string) (net.Conn, error)
 	tls     *tls.Config
+	// answered is when the member last passed a probe, or else when the client was made.
+	answered *atomic.Pointer[time.Time]
 }
 
 // probe keeps a connection to the member, and tells the router whenever the
@@ -70,6 +72,7 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 				admitted = stores.admit(e.address, named)
 			}
 			if admitted {
+				e.answered.Store(new(time.Now()))
 				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked})
 			}
 		case status.Code(err) == codes.DeadlineExceeded, conn.GetState() != connectivity.Ready:

@@ -34,6 +34,9 @@ type landings struct {
 	misses     int         // in a row
 	others     []wire.Boot // the copies that took them
 	duplicated bool        // the instance has answered after another copy did
+	// uncounted is how many of the others no gateway had met before. They count as wrong
+	// copies only if the instance answers again, since otherwise they are its successors.
+	uncounted int64
 }
 
 // onOther returns errOtherCopy, or ErrGone once the instance must be taken for dead.
@@ -50,7 +53,9 @@ func (l *landings) onOther(other wire.Boot, hungUp bool) error {
 	return ErrGone
 }
 
-// onOurs notes a sign of life from the instance itself.
-func (l *landings) onOurs() {
+// onOurs notes a sign of life from the instance itself, and returns how many new duplicates that proves.
+func (l *landings) onOurs() (duplicates int64) {
+	duplicates = l.uncounted
 	*l = landings{duplicated: l.duplicated || l.misses > 0}
+	return duplicates
 }

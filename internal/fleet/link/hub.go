@@ -72,6 +72,7 @@ type Hub struct {
 	cfg     Config
 	buffers buffer.Pool
 	hungUp  chan wire.Instance
+	trouble troubleRecord
 
 	mu      sync.RWMutex
 	remotes map[wire.Slot]*remote
@@ -85,7 +86,7 @@ type Stats struct {
 	Invocations int64         // made, those that found the function busy included
 	Busy        int64         // invocations that found the function busy
 	Limited     int64         // invocations that a rate limit refused
-	Fenced      int64         // wrong copies found or dismissed, and stale replies rejected
+	Fenced      int64         // duplicates found, copies dismissed, and stale replies rejected
 	Refused     int64         // sockets that failed to prove themselves
 	Awake       time.Duration // how long its invocations ran
 }
@@ -213,12 +214,13 @@ func (h *Hub) invoke(ctx context.Context, w wire.Wake) (wire.Woke, error) {
 	h.invocations.Add(1)
 	woke, err := h.cfg.Invoker.Invoke(ctx, w)
 	h.awake.Add(int64(woke.Ran))
+	h.trouble.invoked(w, err)
 	switch {
 	case errors.Is(err, ErrBusy):
 		h.busy.Add(1)
 	case errors.Is(err, ErrTooSoon), errors.Is(err, ErrRateLimited):
 		h.limited.Add(1)
-	case errors.Is(err, ErrExited):
+	case errors.Is(err, ErrExited) && w.Mode == wire.Dismiss:
 		h.fenced.Add(1)
 	}
 	return woke, err

@@ -29,6 +29,8 @@ var (
 	ErrTooSoon = errors.New("function was called too recently")
 	// ErrExited means that the copy which took the invocation ended during it.
 	ErrExited = errors.New("function exited")
+
+	errNoFunction = fmt.Errorf("%w: no such function", ErrPlatform)
 )
 
 // Invoker invokes the function of w.Instance.Slot, once, and waits for it to
@@ -107,6 +109,9 @@ func refusal(response *http.Response, answer []byte) error {
 	}
 	if strings.HasPrefix(response.Header.Get("X-Amzn-Errortype"), "ResourceNotReadyException") {
 		return ErrInactive
+	}
+	if response.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("%w: %.200s", errNoFunction, answer)
 	}
 	return fmt.Errorf("%w: %s: %.200s", ErrPlatform, response.Status, answer)
 }

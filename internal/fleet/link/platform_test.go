@@ -49,6 +49,9 @@ func TestAnInstanceThatDiedWithoutClosingItsSocketIsGone(t *testing.T) {
 	if r.hub.Duplicated(r.inst) {
 		t.Error("its successor is reported as a duplicate")
 	}
+	if n := r.hub.Stats().Fenced; n != 0 {
+		t.Errorf("its successor was counted as %d wrong copies", n)
+	}
 }
 
 // readImpatiently reads as a gateway does, which turns to the bucket after 100 ms. It

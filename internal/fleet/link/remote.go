@@ -213,11 +213,18 @@ func (r *remote) confirmed(hold uint32) {
 		return
 	}
 	s.confirm()
-	r.landings.onOurs()
+	r.provedAlive()
 	r.failure = nil
 	if s.started.IsZero() {
 		s.started = time.Now()
 		close(s.ready)
+	}
+}
+
+// provedAlive notes that this copy has answered.
+func (r *remote) provedAlive() {
+	if duplicates := r.landings.onOurs(); duplicates > 0 {
+		r.hub.fenced.Add(duplicates)
 	}
 }
 
@@ -244,13 +251,14 @@ func (r *remote) judge(w wire.Wake, woke wire.Woke, err error) error {
 	case err != nil:
 		return err
 	case woke.Boot == r.boot:
-		r.landings.onOurs()
+		r.provedAlive()
+		r.hub.trouble.served(r.slot, r.socket != nil)
 		return nil
 	case woke.Generation.Compare(w.Instance.Generation) > 0:
 		return ErrSuperseded
 	}
 	if woke.FirstMiss {
-		r.hub.fenced.Add(1)
+		r.landings.uncounted++
 	}
 	return r.landings.onOther(woke.Boot, r.hungUp)
 }

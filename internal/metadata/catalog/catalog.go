@@ -123,13 +123,19 @@ func (c *Catalog) Full(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, measureLimit)
 	defer cancel()
-	used, quota, err := c.kv.Usage(ctx)
+	fullness, err := c.Fullness(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err == nil {
-		c.full = float64(used) >= fullShare*float64(quota)
+		c.full = fullness >= 1
 	}
 	return c.full
+}
+
+// Fullness measures the catalog afresh. At 1 and above it is Full.
+func (c *Catalog) Fullness(ctx context.Context) (float64, error) {
+	used, quota, err := c.kv.Usage(ctx)
+	return float64(used) / (fullShare * float64(max(quota, 1))), err
 }
 
 // Reset empties a catalog whose head is from, and gives it the head to.

@@ -1,0 +1,170 @@
+// Package health decides what is wrong with a deployment, and says what to do about it.
+//
+// It is the only place that does. Each gateway passes it what it has observed, once a second,
+// and `mayfly status`, the dashboard, the log, the metric behind the alerts and `mayfly doctor`
+// all show the same list. It does no I/O and reads no clock, and no answer to a client
+// depends on it. journal/health.md has the reasons for its thresholds.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// memberSilence outlasts an election, during which no member answers.
+	memberSilence = 4 * time.Second
+	// notReadyGrace lets a gateway start without being called a problem.
+	notReadyGrace = 3 * time.Second
+	// nearlyFull is the catalog's fullness at which there is still time to act.
+	nearlyFull = 0.8
+
+	// A streak of failures is the deployment's fault, and not that of one instance or one storm,
+	// once it has reached streakFunctions and gone on for streakLength. It is forgotten after
+	// streakMemory without a failure, because a gateway that calls nothing cannot see a repair.
+	streakFunctions = 3
+	streakLength    = time.Second
+	streakMemory    = time.Minute
+)
+
+// Observations are what one gateway knows at one moment.
+type Observations struct {
+	// NotReady is why /readyz fails, unless the gateway is draining, and NotReadyFor is how long it has.
+	NotReady    string
+	NotReadyFor time.Duration
+	// BucketError is why it cannot use the bucket, and OthersHaveBucket whether another gateway can.
+	BucketError      string
+	OthersHaveBucket bool
+	BucketVersioned  bool
+	Catalog          Catalog
+	Functions        Functions
+
+	FailedRequests  int // in the last few seconds
+	DegradedStripes int
+	HistoryAtRisk   bool
+	SweepHeld       int64 // segments
+}
+
+// Catalog is the catalog as one gateway sees it.
+type Catalog struct {
+	// Silence is how long ago each member last answered, by its address.
+	Silence map[string]time.Duration
+	// Fullness is 1 when new objects are refused.
+	Fullness      float64
+	WithoutBucket []string // names of members
+}
+
+// Silent returns the addresses of the members that do not answer, in order.
+func (c Catalog) Silent() (addresses []string) {
+	for address, silence := range c.Silence {
+		if silence >= memberSilence {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// Functions is how one gateway's invocations have fared.
+type Functions struct {
+	MaxInstances int
+	LinkAddress  string // what instances are told to dial
+	// These are the invocations that found no such function, that the platform refused, in which
+	// the function died, and after which the instance had no socket to the gateway.
+	Missing, Refused, Crashed, Unlinked Streak
+}
+
+// Streak is a run of failures that no success has interrupted.
+type Streak struct {
+	Functions int           // how many different ones failed
+	Length    time.Duration // from the first failure to the latest
+	Age       time.Duration // since the latest
+	Cause     string        // of the latest
+}
+
+func (f Functions) failing(s Streak) bool {
+	widespread := s.Functions > 0 && s.Functions >= min(streakFunctions, f.MaxInstances)
+	return widespread && s.Length >= streakLength && s.Age < streakMemory
+}
+
+// Problem is one thing that is wrong.
+type Problem struct {
+	Kind     Kind     `json:"kind"`
+	Severity Severity `json:"severity"`
+	What     string   `json:"what"`
+	Fix      string   `json:"fix"`
+	// Gateways names those that report it.
+	Gateways []string `json:"gateways,omitempty"`
+}
+
+// list collects problems.
+type list []Problem
+
+func (l *list) addIf(found bool, kind Kind, format string, arguments ...any) {
+	if found {
+		severity, fix := kind.advice()
+		*l = append(*l, Problem{Kind: kind, Severity: severity, What: fmt.Sprintf(format, arguments...), Fix: fix})
+	}
+}
+
+// Judge returns the problems that one gateway's observations show, each kind once at most.
+// A cause comes before its symptoms.
+func Judge(o Observations) []Problem {
+	var l list
+	silent, members := o.Catalog.Silent(), len(o.Catalog.Silence)
+	noCatalog := members > 0 && len(silent) == members
+	noBucket := o.BucketError != "" && !o.OthersHaveBucket
+	full := o.Catalog.Fullness >= 1
+
+	l.addIf(noBucket, BucketUnreachable, "The bucket cannot be used, so writes are refused: %s", o.BucketError)
+	l.addIf(noCatalog, CatalogUnreachable, "No catalog member answers for a majority, so all requests are refused")
+	l.addIf(full, CatalogFull, "The catalog is full, so new objects are refused")
+	l.addIf(o.NotReadyFor >= notReadyGrace && !noCatalog, GatewayNotReady, "A gateway is not ready: %s", o.NotReady)
+	l.addIf(o.HistoryAtRisk, HistoryAtRisk, "The bucket has lost an object of the log or a checkpoint, and that is not repaired yet")
+	l.addIf(o.SweepHeld > 0, SweepStopped, "%d segments look unreferenced, which is too many to believe, so the sweep deletes nothing", o.SweepHeld)
+	l.addIf(o.FailedRequests > 0, RequestsFailing, "Some requests are failing")
+
+	l.addIf(len(silent) > 0 && !noCatalog, MemberDown, "%d of %d catalog members answer; no word from %s", members-len(silent), members, strings.Join(silent, ", "))
+	l.addIf(len(o.Catalog.WithoutBucket) > 0 && !noBucket, MemberWithoutBucket, "Catalog member %s cannot use the bucket", strings.Join(o.Catalog.WithoutBucket, " and "))
+	l.addIf(o.Catalog.Fullness >= nearlyFull && !full, CatalogNearlyFull, "The catalog is %.0f %% full", 100*o.Catalog.Fullness)
+	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
+
+	f := o.Functions
+	l.addIf(f.failing(f.Missing), FunctionsMissing, "Functions are missing, so reads come from the bucket: %s", f.Missing.Cause)
+	l.addIf(f.failing(f.Refused), FunctionsUnreachable, "Functions cannot be invoked, so reads come from the bucket: %s", f.Refused.Cause)
+	l.addIf(f.failing(f.Crashed), FunctionsBroken, "Functions fail when invoked, so reads come from the bucket: %s", f.Crashed.Cause)
+	l.addIf(f.failing(f.Unlinked), LinkBlocked, "Instances run but cannot connect to %s, so reads come from the bucket", f.LinkAddress)
+
+	l.addIf(o.DegradedStripes > 0 && !Has(l, OfFunctions()...), Recovering, "Some stripes in memory are below full redundancy")
+	return l
+}
+
+// Unanswered is the problem of a gateway that gave no report.
+func Unanswered() []Problem {
+	var l list
+	l.addIf(true, GatewayUnreachable, "A gateway does not answer the others")
+	return l
+}
+
+// Merge adds one gateway's problems to the cluster's, and keeps the gravest first. Where
+// several gateways have the same kind of problem, the words of the first stand for all.
+func Merge(cluster []Problem, gateway string, problems []Problem) []Problem {
+	for _, p := range problems {
+		i := slices.IndexFunc(cluster, func(known Problem) bool { return known.Kind == p.Kind })
+		if i < 0 {
+			i = len(cluster)
+			cluster = append(cluster, p)
+		}
+		cluster[i].Gateways = append(cluster[i].Gateways, gateway)
+	}
+	slices.SortStableFunc(cluster, func(a, b Problem) int { return cmp.Compare(a.Severity.rank(), b.Severity.rank()) })
+	return cluster
+}
+
+// Has reports whether one of the problems is of one of the kinds.
+func Has(problems []Problem, kinds ...Kind) bool {
+	return slices.ContainsFunc(problems, func(p Problem) bool { return slices.Contains(kinds, p.Kind) })
+}

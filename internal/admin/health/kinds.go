@@ -1,0 +1,125 @@
+package health
+
+import "slices"
+
+// Severity is how urgent a problem is.
+type Severity string
+
+const (
+	// Critical means that requests fail, or that data is at risk.
+	Critical Severity = "critical"
+	// Warning means that the store is slower, dearer or frailer than it should be.
+	Warning Severity = "warning"
+	// Notice means that the store is mending something by itself.
+	Notice Severity = "notice"
+)
+
+func (s Severity) rank() int { return slices.Index([]Severity{Critical, Warning, Notice}, s) }
+
+// Grave reports whether any of the problems needs an operator.
+func Grave(problems []Problem) bool {
+	return slices.ContainsFunc(problems, func(p Problem) bool { return p.Severity != Notice })
+}
+
+// Kind names a problem. Alerts and scripts rely on these names.
+type Kind string
+
+// The kinds that a gateway finds by itself.
+const (
+	BucketUnreachable    Kind = "bucket-unreachable"
+	BucketVersioned      Kind = "bucket-versioned"
+	CatalogUnreachable   Kind = "catalog-unreachable"
+	CatalogFull          Kind = "catalog-full"
+	CatalogNearlyFull    Kind = "catalog-nearly-full"
+	MemberDown           Kind = "member-down"
+	MemberWithoutBucket  Kind = "member-without-bucket"
+	FunctionsMissing     Kind = "functions-missing"
+	FunctionsUnreachable Kind = "functions-unreachable"
+	FunctionsBroken      Kind = "functions-broken"
+	LinkBlocked          Kind = "link-blocked"
+	GatewayNotReady      Kind = "gateway-not-ready"
+	HistoryAtRisk        Kind = "history-at-risk"
+	SweepStopped         Kind = "sweep-stopped"
+	RequestsFailing      Kind = "requests-failing"
+	Recovering           Kind = "recovering"
+)
+
+// Watched lists those kinds.
+func Watched() []Kind {
+	return []Kind{
+		BucketUnreachable, BucketVersioned, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
+		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked,
+		GatewayNotReady, HistoryAtRisk, SweepStopped, RequestsFailing, Recovering,
+	}
+}
+
+// OfFunctions lists the kinds that keep objects out of memory.
+func OfFunctions() []Kind {
+	return []Kind{FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked}
+}
+
+// GatewayUnreachable is found by the gateway that collects the others' reports.
+const GatewayUnreachable Kind = "gateway-unreachable"
+
+// The kinds that only a trial finds.
+const (
+	TrialFailed  Kind = "trial-failed"
+	NotInMemory  Kind = "not-in-memory"
+	SlowWakeUp   Kind = "slow-wake-up"
+	LowBandwidth Kind = "low-bandwidth"
+	LowCallLimit Kind = "low-call-limit"
+	SocketsLost  Kind = "sockets-lost"
+)
+
+// advice returns how urgent a kind of problem is, and what to do about it.
+func (k Kind) advice() (Severity, string) {
+	switch k {
+	case BucketUnreachable:
+		return Critical, "Mend the route to the bucket or the credentials. Do not restart nodes meanwhile: they need the bucket to come back."
+	case BucketVersioned:
+		return Warning, "Suspend versioning, and add a lifecycle rule that expires noncurrent versions only. `mayfly fsck` counts the bytes."
+	case CatalogUnreachable:
+		return Critical, "Bring the members back, and check that gateways reach the addresses in --etcd. The catalog rebuilds itself from the bucket."
+	case CatalogFull:
+		return Critical, "Delete objects, or restart the members one at a time with a higher --quota. Deletes make room after five minutes."
+	case CatalogNearlyFull:
+		return Warning, "Delete objects, or restart the members one at a time with a higher --quota, before new objects are refused."
+	case MemberDown:
+		return Warning, "Start that member, or mend the route to it, before another fails. It catches up by itself."
+	case MemberWithoutBucket:
+		return Warning, "Mend that member's route to the bucket or its credentials. Its log has the cause."
+	case FunctionsMissing:
+		return Warning, "Run `mayfly provision` with the gateways' --max-instances, --function-prefix and --region."
+	case FunctionsUnreachable:
+		return Warning, "Check the gateways' route to Lambda, their right lambda:InvokeFunction, and the account's concurrency quota."
+	case FunctionsBroken:
+		return Warning, "Run `mayfly provision` with the zip of the gateways' own version, built for the functions' architecture."
+	case LinkBlocked:
+		return Warning, "Let the functions' subnet and security group reach that port, and check --link-advertise. All gateways need the same cluster secret."
+	case GatewayNotReady:
+		return Critical, "Keep clients away from it while that lasts. Its log has the details."
+	case GatewayUnreachable:
+		return Warning, "Check that it runs, and that the other gateways reach its --peer-advertise."
+	case HistoryAtRisk:
+		return Critical, "Do not restart catalog members. Run `mayfly fsck --repair`."
+	case SweepStopped:
+		return Critical, "Find out why with `mayfly fsck`. Raise --sweep-limit only if it is all garbage."
+	case RequestsFailing:
+		return Critical, "Mend any other problem first. If there is none, the gateway's log has each failure, and SlowDown means that it or the bucket is overloaded."
+	case Recovering:
+		return Notice, "Nothing, unless it lasts for minutes. Then raise --max-instances or --recovery-reads."
+	case TrialFailed:
+		return Critical, "Mend any other problem first. Check --endpoint, and that AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY hold a key from the users file that may create a bucket."
+	case NotInMemory:
+		return Warning, "Mend any other problem first. Check that the functions reach every gateway's link port, and that `mayfly status` shows instances."
+	case SlowWakeUp:
+		return Warning, "Use an interface endpoint for Lambda, keep the gateways and the functions in one zone, and check the gateways' utilisation."
+	case LowBandwidth:
+		return Warning, "Take any NAT or proxy out of the way from the functions to the gateways, and try a larger --instance-memory."
+	case LowCallLimit:
+		return Warning, "Ask for a higher concurrency quota, and check that no other cluster uses the same --function-prefix."
+	case SocketsLost:
+		return Warning, "Take whatever ends idle connections, such as a NAT or a load balancer, out of the way. Until then each wake-up pays for a new one."
+	}
+	panic("health: no advice for " + k)
+}

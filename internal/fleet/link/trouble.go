@@ -1,0 +1,99 @@
+package link
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"mayfly/internal/fleet/wire"
+)
+
+// A read hides every failure of an instance by turning to the bucket. So that a mistake in the
+// deployment is not hidden too, the hub remembers the failures that no success has followed.
+// It only records them: package health decides when they amount to a problem.
+
+// Trouble has a streak for each way in which invocations fail.
+type Trouble struct {
+	Missing  Streak // the function does not exist
+	Refused  Streak // the platform would not invoke it
+	Crashed  Streak // it ended during the invocation
+	Unlinked Streak // it ran, but has no socket to this gateway
+}
+
+// Streak is a run of failures that no success has interrupted.
+type Streak struct {
+	Functions int           // how many different ones failed
+	Length    time.Duration // from the first failure to the latest
+	Age       time.Duration // since the latest
+	Cause     string        // of the latest
+}
+
+var errUnlinked = errors.New("instance did not connect")
+
+type troubleRecord struct {
+	mu                                  sync.Mutex
+	missing, refused, crashed, unlinked streak
+}
+
+type streak struct {
+	slots         map[wire.Slot]bool
+	first, latest time.Time
+	cause         error
+}
+
+func (s *streak) extend(slot wire.Slot, cause error) {
+	s.latest = time.Now()
+	s.cause = cause
+	if s.slots == nil {
+		s.slots = map[wire.Slot]bool{}
+		s.first = s.latest
+	}
+	s.slots[slot] = true
+}
+
+func (s *streak) summary() Streak {
+	if s.slots == nil {
+		return Streak{}
+	}
+	return Streak{Functions: len(s.slots), Length: s.latest.Sub(s.first), Age: time.Since(s.latest), Cause: s.cause.Error()}
+}
+
+// invoked takes the outcome of any invocation.
+func (t *troubleRecord) invoked(w wire.Wake, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch slot := w.Instance.Slot; {
+	case err == nil:
+		t.refused = streak{}
+		t.crashed = streak{}
+		// That some functions exist says nothing about the missing ones.
+		if t.missing.slots[slot] {
+			t.missing = streak{}
+		}
+	case errors.Is(err, errNoFunction):
+		t.missing.extend(slot, err)
+	case undelivered(err), errors.Is(err, ErrInactive):
+		t.refused.extend(slot, err)
+	case errors.Is(err, ErrExited) && w.Mode != wire.Dismiss:
+		t.crashed.extend(slot, err)
+	}
+}
+
+// served notes whether an instance that has just run has a socket.
+func (t *troubleRecord) served(slot wire.Slot, linked bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if linked {
+		t.unlinked = streak{}
+	} else {
+		t.unlinked.extend(slot, errUnlinked)
+	}
+}
+
+// Trouble returns the streaks as they stand.
+func (h *Hub) Trouble() Trouble {
+	t := &h.trouble
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return Trouble{Missing: t.missing.summary(), Refused: t.refused.summary(), Crashed: t.crashed.summary(), Unlinked: t.unlinked.summary()}
+}
