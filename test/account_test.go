@@ -149,13 +149,9 @@ func TestProvisionTagsItsFunctionsAndDeletesNoOthers(t *testing.T) {
 func TestAClusterOnAThirdPartyServerRestartsFromTheBucketAlone(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	build := exec.Command("go", "tool", "-C", "testdata/versitygw", "-n", "versitygw")
-	build.Stderr = os.Stderr
-	path, err := build.Output()
-	must(t, err)
-	disk := t.TempDir()
+	program, disk := versitygw(t), t.TempDir()
 	startServer := func() (kill func()) {
-		return s.start(9200, strings.TrimSpace(string(path)), "--port IP:9200 --quiet posix "+disk)
+		return s.start(9200, program, "--port IP:9200 --quiet posix "+disk)
 	}
 	killServer := startServer()
 	for _, name := range []string{"mayfly", "conformance"} {
@@ -178,7 +174,7 @@ func TestAClusterOnAThirdPartyServerRestartsFromTheBucketAlone(t *testing.T) {
 	}
 	objects["in parts"] = randomBytes(13 * mb)
 	putInParts(t, client, "in parts", objects["in parts"])
-	_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
+	_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
 	must(t, err)
 	verify := func() {
 		t.Helper()

@@ -44,31 +44,31 @@ type Diagnosis struct {
 // Diagnose uses the store as a client does, on a bucket of its own that it deletes afterwards,
 // and adds what the gateways report. It fails only if the admin port does not answer.
 func Diagnose(ctx context.Context, c admin.Client, store *s3.Client) (Diagnosis, error) {
-	status, err := settledStatus(ctx, c)
+	status, err := c.Status(ctx)
+	if err == nil && refusesWrites(status) {
+		sleep.For(ctx, verdictAge) // that may just have ended
+		status, err = c.Status(ctx)
+	}
 	if err != nil {
 		return Diagnosis{}, err
 	}
-	if health.Has(status.Problems, health.BucketUnreachable, health.CatalogUnreachable, health.CatalogFull) {
+	if refusesWrites(status) {
 		return Diagnosis{Skipped: "the whole trial, because writes are refused", Problems: status.Problems}, nil
 	}
 	t := trial{admin: c, store: store, bucket: "mayfly-doctor-" + strings.ToLower(rand.Text())}
 	t.run(ctx, status.Fleet.MaxInstances > 0)
-	// A gateway learns of a mistake, or of its repair, only by calling instances, as all have now done.
-	if status, err = settledStatus(ctx, c); err != nil {
+	// A gateway learns of some mistakes, and of their repair, only from work such as the trial's.
+	sleep.For(ctx, verdictAge)
+	status, err = c.Status(ctx)
+	if err != nil {
 		return Diagnosis{}, err
 	}
 	t.Problems = append(status.Problems, health.JudgeTrial(t.Trial)...)
 	return t.Diagnosis, nil
 }
 
-// settledStatus asks twice if there is a problem, in case that has just ended.
-func settledStatus(ctx context.Context, c admin.Client) (admin.Status, error) {
-	status, err := c.Status(ctx)
-	if err != nil || !health.Grave(status.Problems) {
-		return status, err
-	}
-	sleep.For(ctx, verdictAge)
-	return c.Status(ctx)
+func refusesWrites(s admin.Status) bool {
+	return health.Has(s.Problems, health.BucketUnreachable, health.CatalogUnreachable, health.CatalogFull)
 }
 
 type trial struct {

@@ -62,15 +62,19 @@ func (s *streak) summary() Streak {
 func (t *troubleRecord) invoked(w wire.Wake, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch slot := w.Instance.Slot; {
-	case err == nil:
+	slot := w.Instance.Slot
+	if ran := err == nil || errors.Is(err, ErrExited); ran {
 		t.refused = streak{}
-		t.crashed = streak{}
-		// That some functions exist says nothing about the missing ones.
+		// That other functions exist says nothing about the missing ones.
 		if t.missing.slots[slot] {
 			t.missing = streak{}
 		}
+	}
+	switch {
+	case err == nil:
+		t.crashed = streak{}
 	case errors.Is(err, errNoFunction):
+		t.refused = streak{}
 		t.missing.extend(slot, err)
 	case undelivered(err), errors.Is(err, ErrInactive):
 		t.refused.extend(slot, err)
