@@ -28,6 +28,25 @@ func TestDashboardShowsReadsOutlivingAStorm(t *testing.T) {
 	shows(t, page, "#read", `[1-9][\d.]* [kM]B/s`)
 	shows(t, page, "#gateways", `(?s)gateway-0\s+ready.*gateway-1\s+ready`)
 
+	shows(t, page, "#read .y-axis", `(?s)B/s.*B/s.*0`)
+	shows(t, page, "#read .x-axis", `\d\d:\d\d:\d\d`)
+
+	// The chart's first point must keep its time, and so only move to the left.
+	const start = `parseFloat(document.querySelector("#read .line").getAttribute("d").slice(1))`
+	var before float64
+	labtest.Eventually(t, patience, func() (err error) {
+		before, err = chromedp.Run(page, chromedp.Evaluate[float64](start))
+		if err == nil && before > 99.5 {
+			err = fmt.Errorf("the chart begins at %v of 100", before)
+		}
+		return err
+	})
+	must(t, chromedp.Do(page, chromedp.Reload()))
+	shows(t, page, "#read .y-axis", `B/s`)
+	if after, err := chromedp.Run(page, chromedp.Evaluate[float64](start)); err != nil || after > before {
+		t.Errorf("the chart began at %v, and after a reload at %v (%v)", before, after, err)
+	}
+
 	must(t, chromedp.Do(page, chromedp.Click("#storm")))
 	shows(t, page, "#legend-lost", `^[1-9]\d* just lost`)
 	must(t, chromedp.Do(page, chromedp.Click("#zombies")))
