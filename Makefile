@@ -59,11 +59,11 @@ unit: build
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
 	go test ./internal/metadata/commitlog/simulation
 
-e2e: build ## real clients against real clusters, one package at a time
+e2e: build ## real clients against real clusters: one package at a time, and one cluster for each eight cores
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -p 1 -timeout 45m ./test/...
 
-planted: ## build the store with one bug at a time, and see each caught (about a quarter of an hour)
-	go test -count 1 -tags planted -timeout 30m -v ./test/planted
+planted: ## build the store with one bug at a time, and see each caught (about 12 minutes on 32 cores, and 30 or more on under 16)
+	go test -count 1 -tags planted -timeout 90m -v ./test/planted
 
 dist: dist/linux-amd64 dist/linux-arm64 ## static programs and the function's zip, for real deployments
 	cd dist && sha256sum */* > SHA256SUMS

@@ -79,5 +79,8 @@ every process under its own for its cluster's. A new test that lacks `t.Parallel
 
 The second run gave each cluster fewer cores than the rule does. The longest test is the tour of every fault, at 190 s, and where it falls in the order is chance.
 
+`make planted` follows the same rule. Its two bugs that are caught by a stall run alone, since a neighbour's load could cause a stall and pass for the bug. At 1bfad5e, four at a time
+on those 20 cores and at a load average of 48 to 201, it caught all 31 bugs in 11 min 32 s. Their times add up to 29 minutes, so the old timeout of 30 left a small machine no slack.
+
 **No run of the checker had the default cache.** The checker turns the cache off, and one run gave it 24 MiB. `TestThePromisesHoldWithTheDefaultCache` now kills and pauses
 instances and gateways with 256 MiB. In its first run it checked 3.5 GB, of which instances and the bucket sent 0.2, so the caches served nearly all.
