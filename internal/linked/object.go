@@ -21,7 +21,8 @@ const (
 	// immutableObjects is how many objects under immutable prefixes a gateway remembers for each
 	// bucket. One that it has forgotten costs a HEAD again.
 	immutableObjects = 8192
-	// ParallelKeys is how many requests a page of keys has under way at once.
+	// ParallelKeys is how many requests a page of keys has under way at once. At 55 ms each, a
+	// thousand then take 2 s. Neither number was tuned.
 	ParallelKeys = 32
 	maxListing   = 16 << 20
 )

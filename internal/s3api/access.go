@@ -57,11 +57,11 @@ func (c *call) authorizeAndServe(r route) error {
 }
 
 func (c *call) freshBucket(name string) (object.Bucket, error) {
-	if !validBucketName(name) {
-		return object.Bucket{}, object.ErrNoSuchBucket
-	}
 	if link := c.config.Linked.Find(name); link != nil {
 		return bucketOf(link), nil
+	}
+	if !validBucketName(name) {
+		return object.Bucket{}, object.ErrNoSuchBucket
 	}
 	b, err := c.store.Bucket(c.ctx, name)
 	if err == nil {

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// maxPassing bounds the requests that are being passed on, each of which holds a connection
-	// to its bucket and about 200 kB. It is twice the crowd of slow clients that a gateway must bear.
+	// maxPassing bounds the requests that are being passed on. It is twice the crowd of slow clients that
+	// a gateway must bear. A stalled upload was measured at 450 kB: see journal/linked-buckets.md.
 	maxPassing = 2048
 	relayStep  = 32 << 10
 )

@@ -166,10 +166,8 @@ func (c *call) copyToLinked(r route) error {
 // algorithmOfLinkedUpload is that of the checksum which the bucket wants with each part, if any.
 func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
 	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
-	if err != nil {
-		return "", err
-	}
-	return payload.ParseAlgorithm(name)
+	algorithm, _ := payload.ParseAlgorithm(name) // versitygw spells none as "null"
+	return algorithm, err
 }
 
 // describeCopy gives a request the source's attributes, unless the client replaces them. It
