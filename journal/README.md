@@ -86,6 +86,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [agent](agent.md) | How do pipelines reach the gateways for nothing, and outlive one's death? |
 | [strangers](strangers.md) | How does an agent know a gateway, and what may a ticket or a caller with no key hold? |
 | [s3-front-end](s3-front-end.md) | Why is the S3 front end our own? |
+| [linked-buckets](linked-buckets.md) | How is an existing bucket read from memory, and never stale? |
 | [s3-conformance](s3-conformance.md) | Whose S3 is it faithful to? |
 | [understood-requests](understood-requests.md) | What happens to a request that is only half understood? |
 | [expiring-keys](expiring-keys.md) | How does any gateway know a key that another issued, and how is it limited and revoked? |

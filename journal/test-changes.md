@@ -494,3 +494,9 @@ These have not yet been checked by somebody who did not write them.
 - The draft of `TestExpiringKeys` passed, and was then [made stricter](expiring-keys.md#what-was-shown-and-what-was-not).
 
 These have not yet been checked by somebody who did not write them.
+
+## The example pipeline uses a linked bucket
+
+`TestThePipelineCallsTheSameVariantsWhileInstancesDie` now puts the reference into a [linked bucket](linked-buckets.md) directly, and takes the published variants from it directly.
+It used to compare what the script printed. The kills, the comparison and the least number of variants are the same. For the AWS CLI's copies, the lab's object server
+now answers GetObjectTagging, with no tags. It also keeps the other content headers beside `Content-Type`.
