@@ -213,6 +213,9 @@ func (c *call) passRead(r route) error {
 	if err != nil {
 		return err
 	}
+	if request.Query.Get("list-type") == "2" {
+		c.served.Operation = "ListObjectsV2"
+	}
 	answer, err := c.link.Ask(c.ctx, request)
 	if err != nil {
 		return err
