@@ -1,0 +1,134 @@
+// What the template says. Nothing here shows that AWS accepts it.
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import { test } from 'node:test';
+import { nameOf, synth } from './synth.js';
+
+const { all, named, statements } = synth();
+const read = (path) => readFileSync(new URL(path, import.meta.url), 'utf8');
+const members = ['a', 'b', 'c'].map((name) => named(`member${name}group`));
+const gateways = named('gatewaysgroup');
+
+// rights lists what the statements allow for one service, as "action resource".
+const rights = (list, service) => list
+  .filter((s) => s.Effect === 'Allow')
+  .flatMap((s) => [s.Action].flat().flatMap((action) => [s.Resource].flat().map((resource) => `${action} ${resource}`)))
+  .filter((right) => right.startsWith(service) && !right.includes('-assets-'));
+
+test('no object byte passes a NAT gateway, a load balancer or the border of a zone', () => {
+  const endpoint = (service) => all('EC2::VPCEndpoint').find((e) => e.ServiceName.endsWith(service));
+  assert.equal(endpoint('.s3').VpcEndpointType, 'Gateway');
+  assert.deepEqual(endpoint('.s3').RouteTableIds.toSorted(), all('EC2::RouteTable').map((table) => table.id).sort());
+  assert.equal(endpoint('.lambda').PrivateDnsEnabled, true);
+  assert.deepEqual(all('ElasticLoadBalancingV2::LoadBalancer'), []);
+
+  const { outputs } = synth({ zones: ['eu-west-1c', 'eu-west-1a', 'eu-west-1b'] });
+  assert.match(outputs.Provision.Value, /--region eu-west-1 /);
+  const functions = outputs.Provision.Value.match(/--subnets (\S+)/)[1];
+  for (const subnet of [functions, outputs.PipelinesSubnet.Value, ...gateways.VPCZoneIdentifier, ...endpoint('.lambda').SubnetIds]) {
+    assert.equal(named(subnet).AvailabilityZone, 'us-east-1a', subnet);
+  }
+  const table = all('EC2::SubnetRouteTableAssociation').find((a) => a.SubnetId === functions).RouteTableId;
+  assert.deepEqual(all('EC2::Route').filter((route) => route.RouteTableId === table), []);
+});
+
+test('only the ports of the guide are open, each to those who need it', () => {
+  const short = (group) => group.replace(/^network|\.groupid$/g, '');
+  assert.deepEqual(all('EC2::SecurityGroupIngress').map((r) => `${short(r.SourceSecurityGroupId)} ${r.FromPort}-${r.ToPort} ${short(r.GroupId)}`).sort(), [
+    'clients 9000-9000 gateways', 'functions 9500-9500 gateways', 'gateways 2379-2379 members', 'gateways 9400-9400 gateways',
+    'members 2379-2379 members', 'members 2380-2380 members', 'operators 9000-9000 gateways', 'operators 9090-9090 gateways',
+  ]);
+  assert.deepEqual(all('EC2::SecurityGroup').filter((g) => g.SecurityGroupIngress).map((g) => g.id), ['networkvpclambdasecuritygroup']);
+});
+
+test('the bucket is private, keeps no versions, expires nothing, and outlives the stack', () => {
+  const bucket = named('bucket');
+  assert.deepEqual(Object.keys(bucket.Properties).sort(), ['BucketEncryption', 'PublicAccessBlockConfiguration']);
+  assert.deepEqual(Object.values(bucket.PublicAccessBlockConfiguration), [true, true, true, true]);
+  assert.equal(bucket.DeletionPolicy, 'Retain');
+  assert.equal(bucket.UpdateReplacePolicy, 'Retain');
+});
+
+test('machines have encrypted disks, and hand out credentials only for a token', () => {
+  assert.equal(all('EC2::LaunchTemplate').length, 4);
+  for (const { LaunchTemplateData: data } of all('EC2::LaunchTemplate')) {
+    assert.equal(data.BlockDeviceMappings[0].Ebs.Encrypted, true);
+    assert.equal(data.MetadataOptions.HttpTokens, 'required');
+    assert.ok(data.UserData.length < 12_000, 'EC2 takes 16 KiB, and real names are longer than these');
+  }
+});
+
+test('members keep their addresses in three zones, and are replaced one after another', () => {
+  assert.equal(new Set(members.flatMap((m) => m.AvailabilityZones)).size, 3);
+  for (const [i, member] of members.entries()) {
+    const launch = named(member.LaunchTemplate.LaunchTemplateId).LaunchTemplateData;
+    const card = named(launch.NetworkInterfaces[0].NetworkInterfaceId);
+    assert.ok(launch.UserData.includes(`${'abc'[i]}=${card.PrivateIpAddress}:2380`));
+    assert.deepEqual([named(card.SubnetId).AvailabilityZone], member.AvailabilityZones);
+    assert.equal(member.MaxSize, '1');
+    assert.equal(member.UpdatePolicy.AutoScalingRollingUpdate.WaitOnResourceSignals, true);
+    assert.ok([...members, gateways][i + 1].DependsOn.map(nameOf).includes(member.id));
+    assert.equal(member.CreationPolicy, undefined, 'the first would wait for a majority that waits for it');
+  }
+});
+
+test('gateways are added as they fall short, and leave one at a time after ten minutes', () => {
+  assert.deepEqual([gateways.MinSize, gateways.MaxSize, gateways.DesiredCapacity], ['2', '32', undefined]);
+  const change = (alarm, shortfall) => named(alarm.AlarmActions[0]).StepAdjustments
+    .filter((s) => (s.MetricIntervalLowerBound ?? -Infinity) <= shortfall - alarm.Threshold && shortfall - alarm.Threshold < (s.MetricIntervalUpperBound ?? Infinity))
+    .map((s) => s.ScalingAdjustment);
+  const grow = named('growalarm');
+  assert.deepEqual([grow.ComparisonOperator, grow.Period * grow.EvaluationPeriods], ['GreaterThanThreshold', 60]);
+  assert.deepEqual([1, 2, 7, 16, 25].flatMap((n) => change(grow, n)), [1, 2, 7, 16, 16]);
+  const shrink = named('shrinkalarm');
+  assert.deepEqual([shrink.ComparisonOperator, shrink.Statistic, shrink.Period * shrink.EvaluationPeriods], ['LessThanThreshold', 'Maximum', 600]);
+  assert.deepEqual([-1, -20].flatMap((n) => change(shrink, n)), [-1, -1]);
+});
+
+test('a leaving gateway outlives its DNS record, and its machine outlives the drain', () => {
+  const script = named('gatewaystemplate').LaunchTemplateData.UserData;
+  const number = (pattern) => Number(script.match(pattern)[1]);
+  const round = number(/sleep (\d+)\n\s*wait/);
+  const delay = number(/"drain-delay":"(\d+)s"/);
+  const stop = number(/TimeoutStopSec=(\d+)/);
+  const [hook] = gateways.LifecycleHookSpecificationList;
+  assert.ok(delay > round + number(/TTL: (\d+)/));
+  assert.ok(stop > delay + 10 + 30);
+  assert.equal(hook.LifecycleTransition, 'autoscaling:EC2_INSTANCE_TERMINATING');
+  assert.ok(hook.HeartbeatTimeout > round + stop);
+});
+
+test('nodes have the rights to data that the guide lists, and functions have none', () => {
+  const policy = JSON.parse(read('../../../docs/guide/deploy.md').match(/```json\n(\{"Version".*?)```/s)[1]
+    .replaceAll('arn:aws:s3:::BUCKET', 'bucket.arn').replace('aws:lambda:REGION:ACCOUNT', 'partition:lambda:us-east-1:accountid'));
+  for (const service of ['s3', 'lambda']) {
+    assert.deepEqual(rights(statements('gatewayrole'), service), rights(policy.Statement, service));
+  }
+  assert.deepEqual(rights(statements('memberrole'), 's3'), rights(policy.Statement, 's3'));
+  assert.deepEqual(rights(statements('memberrole'), 'lambda'), []);
+  assert.deepEqual(rights(statements('memberrole'), 'secretsmanager'), ['secretsmanager:GetSecretValue clustersecret']);
+  assert.deepEqual(rights(statements('functionrole'), ''), rights(statements('functionrole'), 'ec2:'));
+
+  assert.deepEqual(all('IAM::Role').filter((role) => role.ManagedPolicyArns), []);
+  const provisioner = named('provisioner').PolicyDocument.Statement;
+  assert.deepEqual(rights(provisioner, 'lambda:Invoke'), []);
+  for (const right of rights([...provisioner, ...statements('gatewayrole'), ...statements('memberrole')], '')) {
+    assert.doesNotMatch(right, /\* /);
+    if (right.endsWith(' *')) {
+      assert.match(right, /^(ssmmessages:|ssm:UpdateInstanceInformation|cloudwatch:PutMetricData|ec2:Describe|ec2:Get|lambda:ListFunctions)/);
+    }
+  }
+});
+
+test('linked buckets and a KMS key add only their own rights', () => {
+  const kmsKey = 'arn:aws:kms:us-east-1:123456789012:key/12345678-1234-1234-1234-123456789012';
+  const other = synth({ kmsKey, linkedBuckets: [{ bucket: 'references', readers: ['a'] }, { bucket: 'results', users: ['a'] }] });
+  const s3 = rights(other.statements('gatewayrole'), 's3');
+  assert.ok(s3.includes('s3:GetObject arn:partition:s3:::references/*') && s3.includes('s3:PutObject arn:partition:s3:::results/*'));
+  assert.deepEqual(s3.filter((right) => /Put|Delete|Abort/.test(right) && right.includes('references')), []);
+  assert.deepEqual(rights(other.statements('memberrole'), 's3'), rights(statements('memberrole'), 's3'));
+  for (const role of ['gatewayrole', 'memberrole']) {
+    assert.deepEqual(rights(other.statements(role), 'kms'), [`kms:GenerateDataKey ${kmsKey}`, `kms:Decrypt ${kmsKey}`]);
+  }
+  assert.throws(() => synth({ linkedBuckets: [{ bucket: 'b', secret_key: 'secret' }] }), /readable in the template/);
+});
