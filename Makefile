@@ -9,7 +9,7 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: planted dist image build up bench peak test tools lint unit simulate e2e clean
+.PHONY: planted dist image build up bench peak test tools lint unit simulate stack s3server e2e clean
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -31,11 +31,12 @@ peak: ## play a share of Larkspur's peak in slow motion, with every node behind 
 	$(BIN)/slow$(SLOW)/mayfly-lab peak $(PEAK)
 
 # One after another, even under -j: they would starve each other on a small machine.
+# Only the simulation has company, because no delay can fail it.
 test: ## install what the tests need, then run them all
 	$(MAKE) tools
 	$(MAKE) lint
 	$(MAKE) unit
-	$(MAKE) simulate
+	$(MAKE) -j3 simulate stack s3server
 	$(MAKE) e2e
 
 tools: ## install the real S3 clients that the tests drive, where missing
@@ -59,7 +60,17 @@ unit: build
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
 	go test ./internal/metadata/commitlog/simulation
 
-e2e: build ## real clients against real clusters: one package at a time, and one cluster for each eight cores
+stack: build deploy/aws/node_modules ## synthesise the CDK stack, check its template, and boot its machines on loopback
+	cd deploy/aws && MAYFLY_TEST_BIN=$(abspath $(BIN)) node --test test/*.test.js
+
+deploy/aws/node_modules: deploy/aws/package-lock.json
+	cd deploy/aws && npm ci --no-audit --no-fund --ignore-scripts
+
+# One test runs a cluster on it. Compiling it there would starve the tests beside that one.
+s3server:
+	go tool -C test/testdata/versitygw -n versitygw
+
+e2e: build s3server ## real clients against real clusters: one package at a time, and one cluster for each eight cores
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -p 1 -timeout 45m ./test/...
 
 planted: ## build the store with one bug at a time, and see each caught (about 12 minutes on 32 cores, and 30 or more on under 16)

@@ -7,11 +7,12 @@ import { copyFileSync, mkdirSync, mkdtempSync, openSync, readFileSync, rmSync, s
 import { tmpdir } from 'node:os';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { Cloud } from './cloud.js';
 import { nameOf, synth } from './synth.js';
 
-const here = import.meta.dirname;
+const here = fileURLToPath(new URL('.', import.meta.url));
 const bin = process.env.MAYFLY_TEST_BIN ?? `${here}/../../../bin`;
 const net = `127.${randomInt(1, 250)}`;
 const dir = mkdtempSync(`${tmpdir()}/mayfly-boot-`);
@@ -85,7 +86,7 @@ test("the template's machines form a cluster, keep DNS, take new users, and drai
   const groups = ['memberagroup', 'memberbgroup', 'membercgroup'];
   const first = await boot(t, cloud, groups[0]);
   const gateways = await Promise.all(addresses.map((address) => boot(t, cloud, 'gatewaysgroup', address)));
-  await eventually(() => [first, ...gateways].forEach((machine) => assert.match(readFileSync(`${machine.root}/log`, 'utf8'), /"level"/)));
+  await eventually(() => [`${first.root}/mayfly-catalog.pid`, ...gateways.map((g) => `${g.root}/mayfly-gateway.pid`)].forEach((path) => readFileSync(path)));
 
   mkdirSync(`${dir}/dist/linux-amd64`, { recursive: true });
   copyFileSync('/bin/true', `${dir}/bootstrap`);
