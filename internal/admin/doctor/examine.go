@@ -4,7 +4,7 @@
 // health judges what they find.
 //
 // It is safe on a store in use. It touches no object but its own, it asks instances for bytes as the
-// least urgent of readers, and it uses up the calls of one function only, for about a second,
+// least urgent of readers, and it uses up the calls of one function at a time, for about a second,
 // which parity hides from other readers. journal/health.md has the measurements.
 package doctor
 

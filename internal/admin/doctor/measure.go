@@ -21,9 +21,10 @@ const (
 	freeze = 2 * time.Second
 	// leastUrgent lets every client's bytes leave an instance before ours.
 	leastUrgent = time.Minute
-	// A chunk is fetched this many times over, from each of this many instances in turn.
-	bandwidthRepeats   = 8
-	bandwidthInstances = 3
+	// instancesTried is how many are measured in turn, in case some are busy.
+	instancesTried = 3
+	// bandwidthRepeats is how many times over a chunk is fetched.
+	bandwidthRepeats = 8
 
 	// A function that takes mostCalls in a row has no limit that matters.
 	mostCalls = 40
@@ -35,13 +36,13 @@ const (
 
 func (s sample) measure(ctx context.Context, hub *link.Hub, p *health.Platform) {
 	idle := s.measureFreeze(ctx, hub, p)
-	for _, h := range s.Holders[:min(len(s.Holders), bandwidthInstances)] {
+	for _, h := range s.Holders[:min(len(s.Holders), instancesTried)] {
 		if took, err := s.fetch(ctx, hub, h, s.Stripe.Rows(), bandwidthRepeats); err == nil {
 			p.Bandwidth = max(p.Bandwidth, float64(bandwidthRepeats*s.Stripe.ChunkSize())/took.Seconds())
 		}
 	}
-	if len(idle) > 0 {
-		p.Calls = measureCalls(ctx, hub, idle[len(idle)-1])
+	for i := 0; i < min(len(idle), instancesTried) && p.Calls == nil; i++ {
+		p.Calls = measureCalls(ctx, hub, idle[len(idle)-1-i])
 	}
 }
 

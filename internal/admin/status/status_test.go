@@ -1,12 +1,16 @@
 package status
 
 import (
+	"log/slog"
 	"math"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/datapath"
@@ -75,5 +79,19 @@ func TestThePastFallsOutOfTheWindow(t *testing.T) {
 	}
 	if got := merge([]membership.Gateway{{}}, []*Report{new(m.report())}).Traffic; got != (Traffic{}) {
 		t.Errorf("idle, yet %+v", got)
+	}
+}
+
+func TestAProblemIsLoggedWhenItComesAndWhenItGoes(t *testing.T) {
+	var log strings.Builder
+	m, logger := newMonitor(), slog.New(slog.NewTextHandler(&log, nil))
+	for _, bucketError := range []string{"", "cut", "still cut", "", ""} {
+		before := m.currentProblems()
+		m.sample(Vitals{Observed: health.Observations{BucketError: bucketError}, Shards: []pool.Snapshot{{Degraded: 1}}}, time.Second)
+		logChanges(logger, before, m.currentProblems())
+	}
+	want := `^.*"problem found" problem=bucket-unreachable .*: cut" fix="Mend.*\n.*"problem gone" problem=bucket-unreachable\n$`
+	if !regexp.MustCompile(want).MatchString(log.String()) {
+		t.Errorf("the log says:\n%s", &log)
 	}
 }
