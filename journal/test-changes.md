@@ -500,3 +500,15 @@ These have not yet been checked by somebody who did not write them.
 `TestThePipelineCallsTheSameVariantsWhileInstancesDie` now puts the reference into a [linked bucket](linked-buckets.md) directly, and takes the published variants from it directly.
 It used to compare what the script printed. The kills, the comparison and the least number of variants are the same. For the AWS CLI's copies, the lab's object server
 now answers GetObjectTagging, with no tags. It also keeps the other content headers beside `Content-Type`.
+
+## Health and the doctor
+
+Four existing tests only gained checks. `TestAnInstanceThatDiedWithoutClosingItsSocketIsGone` also wants no wrong copy counted, the dashboard's test also wants axes and
+a history after a reload, `alerts_test.yml` has a case for the gateways' verdicts, and `health` joined the packages that may import no network. The test on a third-party server
+now shares the helper that builds it.
+
+The draft of `TestDoctorFindsEachMistakeWithTheFunctions` was changed twice after it had failed. It named `false` where the stand-in needs `/bin/false`. And its second
+gateway, whose link port is wrong, was meant to own no shard but took the only one. The doctor rightly reported `link-blocked`, and so had no instances to measure. The
+two gateways' names, which decide the owner, were swapped, and the assertions are the same. Two other failures were [the product's](health.md#what-went-wrong-on-the-way).
+
+**No verdict yet** from somebody who did not write these changes.

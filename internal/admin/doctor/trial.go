@@ -42,7 +42,7 @@ type Diagnosis struct {
 }
 
 // Diagnose uses the store as a client does, on a bucket of its own that it deletes afterwards,
-// and adds what the gateways report. It fails only if the admin port does not answer.
+// and adds what the gateways report. It fails only if the admin port does not answer, or ctx ends.
 func Diagnose(ctx context.Context, c admin.Client, store *s3.Client) (Diagnosis, error) {
 	status, err := c.Status(ctx)
 	if err == nil && refusesWrites(status) {
@@ -58,7 +58,9 @@ func Diagnose(ctx context.Context, c admin.Client, store *s3.Client) (Diagnosis,
 	t := trial{admin: c, store: store, bucket: "mayfly-doctor-" + strings.ToLower(rand.Text())}
 	t.run(ctx, status.Fleet.MaxInstances > 0)
 	// A gateway learns of some mistakes, and of their repair, only from work such as the trial's.
-	sleep.For(ctx, verdictAge)
+	if !sleep.For(ctx, verdictAge) {
+		return Diagnosis{}, context.Cause(ctx)
+	}
 	status, err = c.Status(ctx)
 	if err != nil {
 		return Diagnosis{}, err
