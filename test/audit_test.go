@@ -24,6 +24,7 @@ import (
 
 // TestWhatAnAuditorSees runs one store on a bucket that first reports no encryption, then a KMS key, and then AES256.
 func TestWhatAnAuditorSees(t *testing.T) {
+	t.Parallel()
 	const kmsKey = "arn:aws:kms:us-east-1:111122223333:key/1234abcd"
 	dir, file := t.TempDir(), filepath.Join(t.TempDir(), "in")
 	writeRandomFile(t, file, 9*mb) // the CLI sends it in two parts

@@ -75,7 +75,10 @@ func printDiagnosis(w io.Writer, d doctor.Diagnosis) {
 
 func printPlatform(w io.Writer, p health.Platform) {
 	const unknown = "not measured: instances were in use, or did not answer"
-	wakeUp, sockets, bandwidth, calls := unknown, unknown, unknown, unknown
+	wakeUp := unknown
+	sockets := unknown
+	bandwidth := unknown
+	calls := unknown
 	if p.WakeUps > 0 {
 		wakeUp = fmt.Sprintf("median %.1f ms, worst %.1f ms of %d", p.MedianWakeUpMs, p.WorstWakeUpMs, p.WakeUps)
 		sockets = fmt.Sprintf("%d of %d kept", p.SocketsKept, p.WakeUps)

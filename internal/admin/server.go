@@ -166,7 +166,8 @@ type Status struct {
 
 // examine measures the platform on the instances that hold one object.
 func (c Config) examine(w http.ResponseWriter, r *http.Request) {
-	bucket, key := r.URL.Query().Get("bucket"), r.URL.Query().Get("key")
+	bucket := r.URL.Query().Get("bucket")
+	key := r.URL.Query().Get("key")
 	c.Logger.Info("operator request", "action", "examine", "bucket", bucket, "key", key, "from", r.RemoteAddr)
 	platform, err := c.Examine(r.Context(), bucket, key)
 	if err != nil {

@@ -37,11 +37,13 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 		Pace:  func(ctx context.Context, bytes int64) { g.tier.PassThrough(ctx, bytes) },
 	}
 	if path := g.config.Clients.LinkedBuckets; path != "" {
-		if config.Links, err = linked.Load(path); err != nil {
+		config.Links, err = linked.Load(path)
+		if err != nil {
 			return fmt.Errorf("--linked-buckets: %w", err)
 		}
 	}
-	if g.linked, err = linked.New(ctx, config); err != nil {
+	g.linked, err = linked.New(ctx, config)
+	if err != nil {
 		return err
 	}
 	if name := g.config.Bucket.BackingBucket; g.linked.Find(name) != nil {

@@ -75,7 +75,8 @@ type heldOrigin struct {
 // Hold makes an origin's bytes readable until release, and probably for a while after.
 // release may be called more than once.
 func (s *Set) Hold(encodedOrigin string) (release func()) {
-	o, content := &s.origins, contentOf(encodedOrigin)
+	o := &s.origins
+	content := contentOf(encodedOrigin)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.held[content] == nil {

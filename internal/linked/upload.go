@@ -51,7 +51,8 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body) (*http.Respon
 	if body.Size == 0 {
 		return b.changeWithoutBody(ctx, r, body)
 	}
-	bodyHash, length := cmp.Or(body.SHA256, unsignedBody), body.Size
+	bodyHash := cmp.Or(body.SHA256, unsignedBody)
+	length := body.Size
 	if body.Trailer != "" {
 		bodyHash = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
 		length = body.announceChunks(r.Header)
@@ -110,7 +111,8 @@ func (x *exchange) pour(to io.Writer, body Body) error {
 		var checksum string
 		if left == 0 {
 			var err error
-			if checksum, err = body.Vouch(); err != nil {
+			checksum, err = body.Vouch()
+			if err != nil {
 				return err
 			}
 		}

@@ -88,7 +88,8 @@ func (k *keyring) addRole(u User, r Role) (err error) {
 	}
 	g := grantor{fingerprint: r.fingerprint(u), user: u, role: r}
 	if r.Policy != nil {
-		if g.policy, err = policy.Parse(string(r.Policy)); err != nil {
+		g.policy, err = policy.Parse(string(r.Policy))
+		if err != nil {
 			return err
 		}
 	}

@@ -58,7 +58,8 @@ func (c *call) serveInScope(r route) error {
 	if strings.Contains(c.served.Operation, "Copy") {
 		var err error
 		source := c.header(copySourceHeader)
-		if read.bucket, read.key, err = parseCopySource(source); err != nil {
+		read.bucket, read.key, err = parseCopySource(source)
+		if err != nil {
 			return err
 		}
 		if !c.mayUse(read.bucket, read.key, strings.Contains(source, "?versionId="), "GetObject") {

@@ -104,9 +104,11 @@ func (s sample) fetch(ctx context.Context, hub *link.Hub, h fleet.Holder, rows, 
 		return 0, err
 	}
 	defer session.Close()
-	chunk, span := stripe.Chunk{Stripe: s.Stripe, Column: h.Column}, stripe.Span{Stripe: s.Stripe, To: rows}
+	chunk := stripe.Chunk{Stripe: s.Stripe, Column: h.Column}
+	span := stripe.Span{Stripe: s.Stripe, To: rows}
 	_, length := span.InChunk()
-	outcomes, began := make(chan error, repeats), time.Now()
+	outcomes := make(chan error, repeats)
+	began := time.Now()
 	for range repeats {
 		session.Get(wire.Range{Chunk: chunk.ID(), Length: length, Slack: leastUrgent}, func(body []byte, err error) {
 			if err == nil && !chunk.IsParity() && !span.Verify(int(h.Column), body) {

@@ -114,7 +114,8 @@ func (l *list) addIf(found bool, kind Kind, format string, arguments ...any) {
 // A cause comes before its symptoms.
 func Judge(o Observations) []Problem {
 	var l list
-	silent, members := o.Catalog.Silent(), len(o.Catalog.Silence)
+	silent := o.Catalog.Silent()
+	members := len(o.Catalog.Silence)
 	noCatalog := members > 0 && len(silent) == members
 	noBucket := o.BucketError != "" && !o.OthersHaveBucket
 	full := o.Catalog.Fullness >= 1

@@ -92,10 +92,12 @@ func (j statementJSON) parse() (s statement, err error) {
 		return s, errors.New("the Effect must be Allow or Deny")
 	}
 	s.deny = j.Effect == "Deny"
-	if s.actions, err = eitherList("Action", j.Action, j.NotAction, parseAction); err != nil {
+	s.actions, err = eitherList("Action", j.Action, j.NotAction, parseAction)
+	if err != nil {
 		return s, err
 	}
-	if s.resources, err = eitherList("Resource", j.Resource, j.NotResource, parseResource); err != nil {
+	s.resources, err = eitherList("Resource", j.Resource, j.NotResource, parseResource)
+	if err != nil {
 		return s, err
 	}
 	for operator, keys := range j.Condition {
