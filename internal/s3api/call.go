@@ -26,6 +26,8 @@ import (
 const (
 	maxKeyBytes      = 1024
 	maxHeaderSection = 8 << 10
+	// maxParameters bounds what a stranger's query takes once it is parsed. See journal/fifth-review.md.
+	maxParameters = 256
 )
 
 // call is one request on its way through the server.
@@ -88,6 +90,9 @@ func (c *call) run() error {
 	if routeErr == nil {
 		c.served.Operation = route.operation(c.r.Header)
 	}
+	if c.isCopy() {
+		c.recordCopySource()
+	}
 	if err := c.authenticate(""); err != nil {
 		return err
 	}
@@ -111,6 +116,9 @@ func (c *call) run() error {
 func (c *call) parseTarget() (err error) {
 	if headerSize(c.r.Header) > maxHeaderSection {
 		return s3err.GetRequestHeaderSectionTooLargeErr(maxHeaderSection)
+	}
+	if strings.Count(c.r.URL.RawQuery, "&") >= maxParameters {
+		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	path, rooted := strings.CutPrefix(c.r.URL.Path, "/")
 	c.query, err = url.ParseQuery(strings.ReplaceAll(c.r.URL.RawQuery, ";", "%3B"))

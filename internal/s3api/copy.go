@@ -47,12 +47,22 @@ func parseCopySource(header string) (bucket, key string, err error) {
 	return bucket, key, errors.Join(err, checkKey(key))
 }
 
+func (c *call) isCopy() bool {
+	return c.served.Operation == "CopyObject" || c.served.Operation == "UploadPartCopy"
+}
+
+// recordCopySource comes before anything that may refuse the copy, so that the access log shows what was tried.
+func (c *call) recordCopySource() {
+	if bucket, key, err := parseCopySource(c.header(copySourceHeader)); err == nil {
+		c.served.CopySource = bucket[:min(len(bucket), maxKeyBytes)] + "/" + key
+	}
+}
+
 func (c *call) copySource() (source, error) {
 	name, key, err := parseCopySource(c.header(copySourceHeader))
 	if err != nil {
 		return source{}, err
 	}
-	c.served.CopySource = name[:min(len(name), maxKeyBytes)] + "/" + key
 	if c.r.ContentLength > 0 && c.header("X-Amz-Decoded-Content-Length") != "0" {
 		return source{}, errInvalidRequest("A copy has no body.")
 	}
@@ -155,17 +165,19 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	}
 	defer reading.Close()
 	seen := reading.Version
-	if c.config.Linked.Find(from.bucket.Name) != nil { // the store's bucket does not hold its bytes
+	wanted := order.Attributes.Encryption()
+	var v object.Version
+	switch {
+	case c.config.Linked.Find(from.bucket.Name) != nil: // the store's bucket does not hold its bytes
 		return c.rewrite(reading, order, algorithm)
+	case algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject):
+		v, err = c.rewrite(reading, order, algorithm)
+	case wanted.Algorithm != "" && wanted != seen.Encryption():
+		v, err = c.rewrite(reading, order, payload.Algorithm(seen.Checksum.Algorithm))
+	default:
+		order.FromIf = object.Condition{Stamp: seen.Stamp}
+		v, err = c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
 	}
-	if algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject) {
-		return c.rewrite(reading, order, algorithm)
-	}
-	if wanted := order.Attributes.Encryption(); wanted.Algorithm != "" && wanted != seen.Encryption() {
-		return c.rewrite(reading, order, payload.Algorithm(seen.Checksum.Algorithm))
-	}
-	order.FromIf = object.Condition{Stamp: seen.Stamp}
-	v, err := c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
 			err = apiError(http.StatusConflict, "ConditionalRequestConflict", "The source changed while it was being copied. Try again.")
@@ -189,6 +201,14 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 	if !order.ReplaceTags {
 		attributes.Tags = old.Tags
 	}
+	when := c.writeCondition()
+	if order.From.Name == c.bucketName && order.FromKey == c.key {
+		// A copy onto itself must not undo a write or a delete that lands while its bytes are moved.
+		when.Stamp = old.Stamp
+		if when.Match == nil {
+			when.Match = []string{object.Any} // a stamp alone would accept an absent key
+		}
+	}
 	stream, err := reading.Open(c.ctx, 0, old.Size, store.Intent{})
 	if err != nil {
 		return object.Version{}, err
@@ -197,7 +217,7 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 	body, release := c.upload(payload.Promise{Size: old.Size, Algorithm: algorithm}, attributes, stream)
 	defer release()
 	defer c.keepAlive()()
-	return c.store.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, c.writeCondition(), body)
+	return c.store.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, when, body)
 }
 
 // readSourceRange resolves the source, and finds the bytes of it that are to be copied.

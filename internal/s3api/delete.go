@@ -75,6 +75,13 @@ func (c *call) deleteObjects() error {
 		return err
 	}
 	failures, err := c.deleteEach(request.Object)
+	for i, o := range request.Object {
+		if err == nil && failures[i] == nil {
+			c.served.Deleted = append(c.served.Deleted, o.Key)
+		} else {
+			c.served.Attempted = append(c.served.Attempted, o.Key[:min(len(o.Key), maxKeyBytes)])
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -86,10 +93,7 @@ func (c *call) deleteObjects() error {
 			outcome.Code = why.Code
 			outcome.Message = why.Description
 			out.Error = append(out.Error, outcome)
-			continue
-		}
-		c.served.Deleted = append(c.served.Deleted, o.Key)
-		if !request.Quiet {
+		} else if !request.Quiet {
 			out.Deleted = append(out.Deleted, outcome)
 		}
 	}

@@ -2,10 +2,12 @@ package s3api_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
+	"mayfly/internal/store"
 )
 
 const (
@@ -63,4 +65,26 @@ func TestACopyClaimsOnlyWhatItsBytesHave(t *testing.T) {
 		}
 	}
 	c.do("PUT /bkt/old", "", "x-amz-copy-source: bkt/old", sse+"AES256").is("200").has(sse + "AES256")
+}
+
+func TestEncryptingAnObjectInPlaceUndoesNoWrite(t *testing.T) {
+	s, c := withBucket(t, bucketApplies("AES256", ""))
+	b, err := s.other.Bucket(t.Context(), "bkt")
+	must(t, err)
+	for _, meanwhile := range []struct{ line, copyGets, keyHolds string }{
+		{"PUT /bkt/k", "409 ConditionalRequestConflict", "200"},
+		{"DELETE /bkt/k", "404 NoSuchKey", "404 NoSuchKey"},
+	} {
+		c.do("PUT /bkt/k", strings.Repeat("old", 100_000)).is("200")
+		old, err := s.other.Get(t.Context(), b.BucketRef, "k")
+		must(t, err)
+		s.tier.open.Store(new(opener(func(ctx context.Context, _ bool) (store.Stream, error) {
+			c.do(meanwhile.line, "")
+			return old.Open(ctx, 0, old.Version.Size, store.Intent{})
+		})))
+		c.do("PUT /bkt/k", "", "x-amz-copy-source: bkt/k", sse+"AES256").is(meanwhile.copyGets)
+		s.tier.open.Store(nil)
+		must(t, old.Close())
+		c.do("GET /bkt/k", "").is(meanwhile.keyHolds).has(sse)
+	}
 }

@@ -55,7 +55,7 @@ func (c *call) serveInScope(r route) error {
 		return c.authorizeAndServe(r)
 	}
 	read := struct{ bucket, key string }{c.bucketName, c.key}
-	if strings.Contains(c.served.Operation, "Copy") {
+	if c.isCopy() {
 		var err error
 		source := c.header(copySourceHeader)
 		read.bucket, read.key, err = parseCopySource(source)

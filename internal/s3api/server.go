@@ -103,6 +103,8 @@ type Served struct {
 	AgentKey    string
 	CopySource  string   // as bucket/key
 	Deleted     []string // by DeleteObjects
+	Attempted   []string // its other keys, which were refused or whose fate is unknown
+	IssuedKey   string   // the access key that a call to STS was given
 	Operation   string   // S3's name for it, or "Unknown"
 	Status      int
 	Code        string // S3's error code, if any
@@ -126,6 +128,7 @@ type Server struct {
 	config     Config
 	store      *store.Store
 	keyring    atomic.Pointer[keyring]
+	usersError atomic.Pointer[error]
 	routes     []route
 	vocabulary vocabulary
 	buckets    *lru.Cache[string, object.Bucket] // each as it was last seen
@@ -174,6 +177,7 @@ func New(config Config) (*Server, error) {
 		passing:     semaphore.NewWeighted(maxPassing),
 	}
 	s.keyring.Store(keys)
+	s.usersError.Store(new(error))
 	s.webRefusals.Interval = time.Second
 	return s, nil
 }

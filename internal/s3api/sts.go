@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -151,7 +152,8 @@ func (c *call) assumeRoleWithWebIdentity(form url.Values) (any, error) {
 	token := strings.TrimSpace(form.Get("WebIdentityToken")) // SDKs send a file's last line break too
 	subject, err := c.webIdentities.Subject(c.ctx, token, from.role.Issuer, from.role.Audience)
 	if err != nil {
-		c.webRefusals.Do(func() { c.config.Logger.Warn("a web identity was refused", "role", name, "error", err) })
+		why := fmt.Sprintf("%.300v", err) // it may quote the stranger's token
+		c.webRefusals.Do(func() { c.config.Logger.Warn("a web identity was refused", "role", name, "error", why) })
 	}
 	switch {
 	case errors.Is(err, webidentity.ErrExpired):
@@ -210,6 +212,7 @@ func (c *call) issue(form url.Values, from grantor, s session.Session) (out issu
 	c.recordSession(&s, from.user)
 	out.AssumedRoleUser.Arn, out.AssumedRoleUser.ID = assumedRole(&s)
 	out.Credentials, err = c.config.Sessions.Issue(s)
+	c.served.IssuedKey = out.Credentials.AccessKeyID
 	return out, err
 }
 

@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -263,4 +264,23 @@ func TestOnlyKeysWithTheSameLimitsShareTickets(t *testing.T) {
 	ada.as("bob").do(resume, bobs, fromTheStart).is("200")
 	withoutAda := s.gateway(issuesKeys, servesAgents, func(c *s3api.Config) { c.Users = c.Users[1:] })
 	withoutAda.as("bob").do(resume, bobs, fromTheStart).is(denied)
+}
+
+// A presigned URL's parameters become headers only after its operation has been named.
+func TestACopySourceInAPresignedURLDoesNotEscapeThePolicy(t *testing.T) {
+	_, ada := withBucket(t, issuesKeys)
+	ada.do("PUT /bkt/private", "bytes").is("200")
+	c := ada.assume(runOnly)
+	c.send(c.presign("PUT /bkt/run/k?X-Amz-Expires=60&x-amz-copy-source=bkt/private", "s3")).is("501 NotImplemented")
+	c.do("GET /bkt/run/k", "").is("404 NoSuchKey")
+}
+
+// Parsed, 32 KiB of tiny parameters take a megabyte, and a call to STS holds that until its body has arrived.
+func TestAStrangersManyParametersAreRefusedUnparsed(t *testing.T) {
+	_, ada := withBucket(t, issuesKeys)
+	query := "Action=GetCallerIdentity"
+	for i := range 300 {
+		query += fmt.Sprint("&p", i)
+	}
+	ada.as("").do("POST /?"+query, "").is("400 InvalidURI")
 }

@@ -3,25 +3,21 @@ package s3api
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"mayfly/internal/base/sleep"
 )
 
-const (
-	// usersCheck is how often the users file is read. Reading it, and not asking to be told of
-	// changes, also works for a file on a network disk or behind a link that is swapped.
-	// These are round numbers that were not measured.
-	usersCheck = 2 * time.Second
-	// usersWarning is how often the log repeats that the file is broken.
-	usersWarning = 30 * time.Second
-)
+// usersCheck is how often the users file is read. Reading it, and not asking to be told of
+// changes, also works for a file on a network disk or behind a link that is swapped.
+// It is a round number that was not measured.
+const usersCheck = 2 * time.Second
 
 var errNoUsers = errors.New("no users: there is no default access key")
 
@@ -45,7 +41,7 @@ type Role struct {
 	// Name ends the role's ARN, and is unique in the users file.
 	Name string `json:"name"`
 	// Policy is an IAM policy. Without one, the role has all the rights of its key.
-	Policy json.RawMessage `json:"policy,omitempty"`
+	Policy jsontext.Value `json:"policy,omitempty"`
 	// MaxSeconds, if given, shortens any key that is asked for with a longer life.
 	MaxSeconds int64 `json:"max_seconds,omitempty"`
 	// With these three, an OpenID Connect token is enough to assume the role. Subject may have wildcards.
@@ -70,16 +66,14 @@ func LoadUsers(path string) ([]User, error) {
 	return users, nil
 }
 
-// parseUsers reads a JSON list of users. A field that it does not know is an
-// error, since a misspelt limit would otherwise be no limit.
+// parseUsers reads a JSON list of users. A field that it does not know, or that is given
+// twice, is an error, since a limit would otherwise be dropped in silence.
 func parseUsers(text []byte) (users []User, _ *keyring, _ error) {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&users); err != nil {
+	if err := json.Unmarshal(text, &users, json.RejectUnknownMembers(true)); err != nil {
 		return nil, nil, err
 	}
-	if users == nil || !json.Valid(text) {
-		return nil, nil, errors.New("it must hold one list, and nothing after it")
+	if users == nil {
+		return nil, nil, errors.New("it must hold a list")
 	}
 	keys, err := newKeyring(users)
 	return users, keys, err
@@ -89,7 +83,6 @@ func parseUsers(text []byte) (users []User, _ *keyring, _ error) {
 // when half written, the users stay as they were. An empty list revokes them all.
 func (s *Server) WatchUsers(ctx context.Context, path string) error {
 	var loaded []byte
-	warnings := rate.Sometimes{Interval: usersWarning}
 	for {
 		text, err := os.ReadFile(path)
 		if err == nil && (loaded == nil || !bytes.Equal(text, loaded)) {
@@ -97,16 +90,16 @@ func (s *Server) WatchUsers(ctx context.Context, path string) error {
 		}
 		if err == nil {
 			loaded = text
-		} else {
-			warnings.Do(func() {
-				s.config.Logger.Warn("the users file cannot be used, so the old users stay, and no key is revoked", "file", path, "error", err)
-			})
 		}
+		s.usersError.Store(&err)
 		if !sleep.For(ctx, usersCheck) {
 			return nil
 		}
 	}
 }
+
+// UsersError says why the users file could not be used when it was last read, or is nil.
+func (s *Server) UsersError() error { return *s.usersError.Load() }
 
 func (s *Server) replaceUsers(text []byte) error {
 	users, keys, err := parseUsers(text)

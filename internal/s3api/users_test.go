@@ -38,8 +38,12 @@ func TestABrokenUsersFileChangesNothing(t *testing.T) {
 	} {
 		ada.reload(text)
 		ada.as("bob").do("GET /", "").is("200")
+		if ada.server.UsersError() == nil {
+			t.Errorf("%s is not reported", text)
+		}
 	}
 	ada.reload(`[]`)
+	must(t, ada.server.UsersError())
 	ada.do("GET /", "").is("403 InvalidAccessKeyId")
 }
 
@@ -78,4 +82,12 @@ type onRead func()
 func (f onRead) Read([]byte) (int, error) {
 	f()
 	return 0, io.EOF
+}
+
+func TestALimitCannotBeLostToASecondMemberOfItsName(t *testing.T) {
+	_, ada := withBucket(t)
+	for _, twice := range []string{`"read_only": true, "read_only": false`, `"buckets": ["other"], "Buckets": null`} {
+		ada.reload(`[{"name": "ada", "access_key": "new", "secret_key": "new-secret", ` + twice + `}]`)
+		ada.as("new").do("PUT /bkt/k", "").is("403 InvalidAccessKeyId")
+	}
 }

@@ -125,3 +125,16 @@ func BenchmarkAdd(b *testing.B) {
 		l.waiting = l.waiting[:0]
 	}
 }
+
+func TestStrangersCannotCrowdUsersOutOfTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, finish := start(t, &disk{room: math.MaxInt})
+		for range maxWaiting / 1000 { // all between two writes
+			l.Add(Entry{Operation: "GetObject", Key: strings.Repeat("k", 1000), Status: 403})
+		}
+		add(l, 100)
+		if r := finish(); r.Users["ada"].Requests != 100 || r.LostLines == 0 {
+			t.Errorf("the log says %+v", r)
+		}
+	})
+}

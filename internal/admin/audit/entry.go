@@ -32,6 +32,8 @@ type Entry struct {
 	IssuedFrom string `json:"issued_from,omitempty"`
 	Session    string `json:"session,omitempty"`
 	Subject    string `json:"subject,omitempty"`
+	// IssuedKey is the new access key. Lines that name nothing but that key are traced through it.
+	IssuedKey string `json:"issued_key,omitempty"`
 	// ReadID and AgentKey are set when an agent presents a ticket: the id of the GET that
 	// the ticket came from, and the agent's own access key.
 	ReadID   string `json:"read_id,omitempty"`
@@ -42,6 +44,7 @@ type Entry struct {
 	Key        string   `json:"key,omitempty"`
 	CopySource string   `json:"copy_source,omitempty"`
 	Deleted    []string `json:"deleted,omitempty"`
+	Attempted  []string `json:"attempted,omitempty"`
 
 	Status int    `json:"status"`
 	Error  string `json:"error,omitempty"`
@@ -63,8 +66,9 @@ func EntryOf(gateway string, s s3api.Served) Entry {
 	e := Entry{
 		Time: s.Start.UTC(), Gateway: gateway, RequestID: s.RequestID, Remote: s.Remote,
 		User: s.User, AccessKey: s.AccessKey, ReadID: s.ReadID, AgentKey: s.AgentKey,
-		IssuedFrom: s.IssuedFrom, Session: s.Session, Subject: s.Subject,
-		Operation: s.Operation, Bucket: shortened(s.Bucket), Key: shortened(s.Key), CopySource: s.CopySource, Deleted: s.Deleted,
+		IssuedFrom: s.IssuedFrom, Session: s.Session, Subject: s.Subject, IssuedKey: s.IssuedKey,
+		Operation: s.Operation, Bucket: shortened(s.Bucket), Key: shortened(s.Key),
+		CopySource: s.CopySource, Deleted: s.Deleted, Attempted: s.Attempted,
 		Status: s.Status, Error: s.Code, Milliseconds: float64(s.Duration.Microseconds()) / 1000,
 	}
 	if s.Broken {

@@ -53,8 +53,12 @@ func NewLog(out io.Writer, gateway string, registry prometheus.Registerer, logge
 // Add never waits for the disk.
 func (l *Log) Add(e Entry) {
 	line := encode(e)
+	room := maxWaiting
+	if e.User == "" { // anybody can cause such lines, so they must leave room for those of users
+		room /= 2
+	}
 	l.mu.Lock()
-	fits := len(l.waiting)+len(line) <= maxWaiting
+	fits := len(l.waiting)+len(line) <= room
 	if fits {
 		l.waiting = append(l.waiting, line...)
 	}
