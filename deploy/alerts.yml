@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: Reads are failing, which no loss of instances should cause.
 
+      - alert: MayflyUsersFileBroken
+        expr: max(mayfly_problem{problem="users-file-broken"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway cannot use its users file, so it still accepts keys that may have been revoked.
+
       - alert: MayflyAccessLogLosingLines
         expr: sum(increase(mayfly_access_log_lost_lines_total[10m])) > 0
         labels: {severity: warning}

@@ -74,6 +74,7 @@ tests:
       - {series: 'mayfly_problem{problem="functions-unreachable"}', values: '0x4 1 0x14 1x40'}
       - {series: 'mayfly_problem{problem="functions-broken"}', values: '0x4 1 0x14 1x40'}
       - {series: 'mayfly_problem{problem="link-blocked"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="users-file-broken"}', values: '0x4 1 0x14 1x40'}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 90s, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -86,3 +87,4 @@ tests:
           - {labels: '{alertname="MayflyCatalogNearlyFull"}', value: 1}
           - {labels: '{alertname="MayflyCatalogFull"}', value: 1}
           - {labels: '{alertname="MayflyFunctionsUnreachable"}', value: 4}
+          - {labels: '{alertname="MayflyUsersFileBroken"}', value: 1}

@@ -113,6 +113,9 @@ func (g *gateway) observations() health.Observations {
 	if err := g.ready(); err != nil && !g.draining.Load() {
 		o.NotReady = err.Error()
 	}
+	if err := g.s3.UsersError(); err != nil {
+		o.UsersError = err.Error()
+	}
 	if loss := g.bucketWatch.loss.Load(); loss != nil {
 		o.BucketError = loss.cause.Error()
 		o.OthersHaveBucket = loss.alone

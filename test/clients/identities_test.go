@@ -310,6 +310,7 @@ func (m team) renewalAndRevocation() {
 		return nil
 	})
 	m.must(m.read(direct, "team", "run/last", nil))
+	m.must(m.reportsBrokenUsersFile("1"))
 
 	m.writeUsers(m.original)
 	for _, c := range []*s3.Client{direct, m.s3(m.cluster.S3[1], launcher())} {
@@ -318,6 +319,21 @@ func (m team) renewalAndRevocation() {
 	if m.read(through, "team", "run/last", nil) == nil {
 		m.Error("the agent's key outlived the key of its role")
 	}
+	labtest.Eventually(m, time.Minute, func() error { return m.reportsBrokenUsersFile("0") })
+}
+
+// reportsBrokenUsersFile looks at the second gateway's metric, which is 1 or 0.
+func (m team) reportsBrokenUsersFile(want string) error {
+	answer, err := http.Get(m.cluster.Metrics[1])
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	metrics, err := io.ReadAll(answer.Body)
+	if !bytes.Contains(metrics, []byte(`mayfly_problem{problem="users-file-broken"} `+want)) {
+		return errors.Join(err, fmt.Errorf("the metric of a broken users file is not %s", want))
+	}
+	return nil
 }
 
 // ticketOutlivedAKey looks in the access log for one download's ticket, accepted from two keys of the agent.

@@ -41,6 +41,7 @@ type Observations struct {
 	BucketVersioned  bool
 	Catalog          Catalog
 	Functions        Functions
+	UsersError       string // why it cannot use its users file
 
 	FailedRequests  int // in the last few seconds
 	DegradedStripes int
@@ -132,6 +133,7 @@ func Judge(o Observations) []Problem {
 	l.addIf(len(o.Catalog.WithoutBucket) > 0 && !noBucket, MemberWithoutBucket, "Catalog member %s cannot use the bucket", strings.Join(o.Catalog.WithoutBucket, " and "))
 	l.addIf(o.Catalog.Fullness >= nearlyFull && !full, CatalogNearlyFull, "The catalog is %.0f %% full", 100*o.Catalog.Fullness)
 	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
+	l.addIf(o.UsersError != "", UsersFileBroken, "No key can be revoked, because the users file cannot be used: %s", o.UsersError)
 
 	f := o.Functions
 	l.addIf(f.failing(f.Missing), FunctionsMissing, "Functions are missing, so reads come from the bucket: %s", f.Missing.Cause)

@@ -39,6 +39,7 @@ func TestObservationsBecomeProblems(t *testing.T) {
 		"its own bucket":    {Observations{BucketError: "cut", OthersHaveBucket: true, NotReadyFor: time.Minute}, []Kind{GatewayNotReady}},
 		"versioning":        {Observations{BucketVersioned: true}, []Kind{BucketVersioned}},
 		"lost objects":      {Observations{HistoryAtRisk: true, SweepHeld: 9}, []Kind{HistoryAtRisk, SweepStopped}},
+		"the users file":    {Observations{UsersError: "no such file"}, []Kind{UsersFileBroken}},
 		"recovery":          {Observations{DegradedStripes: 1}, []Kind{Recovering}},
 		"missing functions": {Observations{Functions: Functions{Missing: lasting}}, []Kind{FunctionsMissing}},
 		"refused calls":     {Observations{Functions: Functions{Refused: lasting}}, []Kind{FunctionsUnreachable}},

@@ -38,6 +38,7 @@ const (
 	FunctionsBroken      Kind = "functions-broken"
 	LinkBlocked          Kind = "link-blocked"
 	GatewayNotReady      Kind = "gateway-not-ready"
+	UsersFileBroken      Kind = "users-file-broken"
 	HistoryAtRisk        Kind = "history-at-risk"
 	SweepStopped         Kind = "sweep-stopped"
 	RequestsFailing      Kind = "requests-failing"
@@ -49,7 +50,7 @@ func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketVersioned, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked,
-		GatewayNotReady, HistoryAtRisk, SweepStopped, RequestsFailing, Recovering,
+		GatewayNotReady, UsersFileBroken, HistoryAtRisk, SweepStopped, RequestsFailing, Recovering,
 	}
 }
 
@@ -100,6 +101,8 @@ func (k Kind) advice() (Severity, string) {
 		return Critical, "Keep clients away from it while that lasts. Its log has the details."
 	case GatewayUnreachable:
 		return Warning, "Check that it runs, and that the other gateways reach its --peer-advertise."
+	case UsersFileBroken:
+		return Warning, "Mend the file that --users-file names. Until then the gateway keeps the users that it had, and would not start again."
 	case HistoryAtRisk:
 		return Critical, "Do not restart catalog members. Run `mayfly fsck --repair`."
 	case SweepStopped:
