@@ -15,8 +15,12 @@ import (
 	"mayfly/internal/s3api"
 )
 
-// accessLogFileMiB is the size at which the access log's file is set aside for a new one.
-const accessLogFileMiB = 100
+// The access log's file is set aside for a new one at largestLogMiB, or sooner if its limit is low.
+// A file must have room for all the lines that can wait in memory, because they are written at once.
+const (
+	largestLogMiB  = 100
+	smallestLogMiB = 8
+)
 
 // auditTrail is what a gateway keeps for auditors.
 type auditTrail struct {
@@ -36,17 +40,28 @@ func (g *gateway) openAuditTrail() (*auditTrail, error) {
 	case "":
 		out = io.Discard
 	case "-":
+		signal.Ignore(syscall.SIGPIPE) // or the death of whatever reads the log would end the gateway
 		out = os.Stdout
 	default:
-		files := int(flags.AccessLogLimit>>20) / accessLogFileMiB
-		a.file = &lumberjack.Logger{Filename: flags.AccessLog, MaxSize: accessLogFileMiB, MaxBackups: max(1, files-1)}
-		if _, err := a.file.Write(nil); err != nil {
+		file, err := openLogFile(flags.AccessLog, int(flags.AccessLogLimit>>20))
+		if err != nil {
 			return nil, fmt.Errorf("--access-log: %w", err)
 		}
-		out = a.file
+		a.file = file
+		out = file
 	}
 	a.log = audit.NewLog(out, a.gateway, g.registry, g.logger)
 	return a, nil
+}
+
+func openLogFile(path string, limitMiB int) (*lumberjack.Logger, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a file, and rotation would rename it; give - for standard output", path)
+	}
+	fileMiB := min(max(limitMiB/2, smallestLogMiB), largestLogMiB)
+	file := &lumberjack.Logger{Filename: path, MaxSize: fileMiB, MaxBackups: max(1, limitMiB/fileMiB-1)}
+	_, err := file.Write(nil) // which opens it
+	return file, err
 }
 
 func (a *auditTrail) record(s s3api.Served) {

@@ -71,8 +71,8 @@ type OperatorFlags struct {
 	AdminListen    string        `default:"127.0.0.1:9090" help:"Address of the dashboard, /metrics, /healthz and /readyz."`
 	AdminPassword  string        `help:"Password of the user admin; required off loopback. Prefer the environment to this flag." placeholder:"SECRET"`
 	SlowRead       time.Duration `help:"Log every GET that takes longer than this, with where its time went. 0 logs none." placeholder:"DURATION"`
-	AccessLog      string        `help:"File that gets a JSON line for each request; - is standard output. It is rotated at 100 MiB, and opened anew on SIGHUP." placeholder:"FILE"`
-	AccessLogLimit bytesize.Size `default:"10GB" help:"Most bytes in that file and its rotated ones, though one of those is always kept. Beyond it the oldest is deleted."`
+	AccessLog      string        `help:"File that gets a JSON line for each request; - is standard output. It is rotated at 100 MiB or half the limit, and opened anew on SIGHUP." placeholder:"FILE"`
+	AccessLogLimit bytesize.Size `default:"10GB" help:"Most bytes in that file and its rotated ones; less than 16 MiB counts as 16. Beyond it the oldest is deleted."`
 	LabURL         *url.URL      `name:"lab-url" help:"API of a lab cluster: gives the dashboard buttons that inject faults." placeholder:"URL"`
 }
 

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mayfly/internal/base/bytesize"
+	"mayfly/internal/s3api"
+)
+
+func openTrail(path string, limit bytesize.Size) (*auditTrail, error) {
+	g := &gateway{registry: prometheus.NewRegistry(), logger: slog.New(slog.DiscardHandler)}
+	g.config.Operators = OperatorFlags{AccessLog: path, AccessLogLimit: limit}
+	return g.openAuditTrail()
+}
+
+func TestTheAccessLogIsRotatedWithinItsLimit(t *testing.T) {
+	const limit = 20 << 20
+	dir := t.TempDir()
+	a, err := openTrail(filepath.Join(dir, "access.jsonl"), limit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.file.Close()
+	for i := range 3 * limit >> 20 {
+		if _, err := a.file.Write(bytes.Repeat([]byte{byte(i)}, 1<<20)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Millisecond) // rotated files are named by the millisecond
+	}
+	var kept []byte
+	for began := time.Now(); kept == nil || len(kept) > limit; time.Sleep(10 * time.Millisecond) { // old files go in the background
+		if time.Since(began) > 10*time.Second {
+			t.Fatalf("%d bytes are kept", len(kept))
+		}
+		kept = []byte{}
+		files, _ := os.ReadDir(dir) // in the order of their age
+		for _, file := range files {
+			text, _ := os.ReadFile(filepath.Join(dir, file.Name()))
+			kept = append(kept, text...)
+			if info, err := file.Info(); err == nil && info.Mode().Perm() != 0o600 {
+				t.Fatalf("%s has the mode %v", file.Name(), info.Mode())
+			}
+		}
+	}
+	if len(kept) < limit/2 || kept[len(kept)-1] != 3*limit>>20-1 || int(kept[0]) != (3*limit-len(kept))>>20 {
+		t.Errorf("the %d bytes that are kept are not the latest", len(kept))
+	}
+}
+
+// Rotation renames whatever is at the path, even a folder or /dev/stdout.
+func TestTheAccessLogMustBeAFile(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "logs")
+	if err := os.Mkdir(folder, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	_, err := openTrail(folder, 10e9)
+	if info, _ := os.Stat(folder); err == nil || !info.IsDir() {
+		t.Errorf("got %v, and the path now has the mode %v", err, info.Mode())
+	}
+}
+
+func TestAGatewayOutlivesTheReaderOfItsAccessLog(t *testing.T) {
+	if os.Getenv("LOG_TO_A_BROKEN_PIPE") != "" {
+		a, _ := openTrail("-", 10e9)
+		a.record(s3api.Served{})
+		ended, end := context.WithCancel(t.Context())
+		end()
+		_ = a.run(ended)
+		os.Exit(0)
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader.Close()
+	defer writer.Close()
+	process := exec.Command(os.Args[0], "-test.run="+t.Name())
+	process.Env = []string{"LOG_TO_A_BROKEN_PIPE=1"}
+	process.Stdout = writer
+	if err := process.Run(); err != nil {
+		t.Error(err)
+	}
+}
