@@ -4,11 +4,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/url"
 	"strings"
 
-	"mayfly/internal/cluster/network"
 	"mayfly/internal/s3api/policy"
+	"mayfly/internal/s3api/webidentity"
 )
 
 // keyring is one version of the users file, checked and indexed. It never changes.
@@ -83,7 +82,7 @@ func (k *keyring) addRole(u User, r Role) (err error) {
 		return errors.New("a role needs a name of its own, of up to 64 letters, digits or characters of _+=,.@-")
 	case r.MaxSeconds < 0:
 		return errors.New("max_seconds must not be negative")
-	case forWeb && (r.Audience == "" || r.Subject == "" || !safeIssuer(r.Issuer)):
+	case forWeb && (r.Audience == "" || r.Subject == "" || !webidentity.SafeURL(r.Issuer)):
 		return errors.New("a web identity needs an audience, a subject, and an issuer that is an https URL or on loopback")
 	}
 	g := grantor{fingerprint: r.fingerprint(u), user: u, role: r}
@@ -96,10 +95,4 @@ func (k *keyring) addRole(u User, r Role) (err error) {
 	k.roles[r.Name] = g
 	k.grantors[g.fingerprint] = g
 	return nil
-}
-
-// safeIssuer reports whether nobody on the way could replace the keys that come from a URL.
-func safeIssuer(issuer string) bool {
-	u, err := url.Parse(issuer)
-	return err == nil && u.Host != "" && (u.Scheme == "https" || u.Scheme == "http" && network.IsLoopback(u.Hostname()))
 }

@@ -30,7 +30,7 @@ type Request struct {
 	Keys map[string]string
 }
 
-// Policy is a parsed policy. The nil policy sets no limit.
+// Policy is a parsed policy.
 type Policy struct{ statements []statement }
 
 type statement struct {
@@ -55,9 +55,6 @@ type condition struct {
 
 // Allows judges a request.
 func (p *Policy) Allows(r Request) bool {
-	if p == nil {
-		return true
-	}
 	action := "s3:" + strings.ToLower(r.Action)
 	resource := resourcePrefix + r.Path
 	allowed := false
@@ -85,7 +82,7 @@ func (p *Policy) Concerns(bucket string) bool {
 		}
 		return Match(fixed[:min(len(fixed), len(start))], start)
 	}
-	return p == nil || slices.ContainsFunc(p.statements, func(s statement) bool {
+	return slices.ContainsFunc(p.statements, func(s statement) bool {
 		return !s.deny && (s.resources.negated || slices.ContainsFunc(s.resources.list, canBegin))
 	})
 }

@@ -10,12 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
+
+	"mayfly/internal/cluster/network"
 )
 
 // These are round numbers that were not measured.
@@ -50,7 +53,7 @@ type issuer struct {
 
 // Subject returns the subject of a valid token.
 func (v *Verifier) Subject(ctx context.Context, token, issuerURL, audience string) (string, error) {
-	provider, err := v.provider(issuerURL)
+	provider, err := v.provider(ctx, issuerURL)
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
@@ -65,27 +68,42 @@ func (v *Verifier) Subject(ctx context.Context, token, issuerURL, audience strin
 }
 
 // provider finds an issuer's keys anew now and then, because the library never forgets one.
-func (v *Verifier) provider(url string) (*oidc.Provider, error) {
-	known, _ := v.issuers.LoadOrStore(url, &issuer{pace: rate.NewLimiter(rate.Every(fetchGap), fetchBurst)})
+func (v *Verifier) provider(ctx context.Context, issuerURL string) (*oidc.Provider, error) {
+	known, _ := v.issuers.LoadOrStore(issuerURL, &issuer{pace: rate.NewLimiter(rate.Every(fetchGap), fetchBurst)})
 	i := known.(*issuer)
-	provider, err, _ := v.discoveries.Do(url, func() (any, error) {
+	discovery := v.discoveries.DoChan(issuerURL, func() (any, error) {
 		if time.Since(i.found) < keysLife {
 			return i.provider, nil
 		}
 		client := &http.Client{Transport: i, Timeout: fetchLimit}
-		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), client), url)
+		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), client), issuerURL)
 		if err == nil {
 			i.provider = provider
 			i.found = time.Now()
 		}
 		return provider, err
 	})
-	return provider.(*oidc.Provider), err
+	select {
+	case result := <-discovery:
+		return result.Val.(*oidc.Provider), result.Err
+	case <-ctx.Done(): // only a caller who keeps its connection may wait, so that the limit on those bounds the callers
+		return nil, ctx.Err()
+	}
 }
 
+// RoundTrip makes every fetch for the issuer, also from the addresses that the issuer names or redirects to.
 func (i *issuer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !SafeURL(r.URL.String()) {
+		return nil, errors.New("keys must come over HTTPS")
+	}
 	if err := i.pace.Wait(r.Context()); err != nil {
 		return nil, err
 	}
 	return http.DefaultTransport.RoundTrip(r)
+}
+
+// SafeURL reports whether nobody on the way could replace the keys that come from an address.
+func SafeURL(address string) bool {
+	u, err := url.Parse(address)
+	return err == nil && u.Host != "" && (u.Scheme == "https" || u.Scheme == "http" && network.IsLoopback(u.Hostname()))
 }
