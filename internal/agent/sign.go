@@ -84,7 +84,8 @@ func (s *signer) vouch(from *http.Request, r *request) error {
 	if err != nil || query.Has("X-Amz-Signature") || query.Has("Signature") {
 		return nil // signing would drop a malformed parameter, so the gateway gets to refuse it
 	}
-	asksSTS := from.URL.Path == "/" && (from.Method == http.MethodPost || query.Has("Action"))
+	// With the bucket in its Host, a DeleteObjects is also a POST to the root.
+	asksSTS := from.URL.Path == "/" && (from.Method == http.MethodPost && !query.Has("delete") || query.Has("Action"))
 	if asksSTS || strings.HasPrefix(r.header.Get("X-Amz-Security-Token"), session.TokenPrefix) {
 		return nil
 	}

@@ -193,3 +193,9 @@ func TestTrustIsRefusedOffLoopback(t *testing.T) {
 		}
 	}
 }
+
+// Its path and method are those of a call to STS.
+func TestATrustingAgentSignsADeleteObjectsForAVirtualHost(t *testing.T) {
+	s := newSite(t, options{gateways: 1, trust: true})
+	s.do("POST /?delete", []byte("<Delete><Object><Key>k</Key></Object></Delete>"), "As: cloud", "Host: bkt.localhost").is(200)
+}
