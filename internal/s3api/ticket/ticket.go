@@ -12,12 +12,12 @@
 package ticket
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"mayfly/internal/s3api/seal"
 	"mayfly/internal/store"
@@ -46,16 +46,14 @@ type Origin struct {
 	ReadID          string // the GET's request id
 	// These are set if the access key is an expiring one, or if the request issued one.
 	// Session is ROLE/NAME, and Subject is the web identity, if there was one.
-	IssuedFrom, Session, Subject string `json:",omitempty"`
+	IssuedFrom, Session, Subject string
 }
 
-// head precedes the origin, which is JSON, and the blobs in a sealed ticket.
-type head struct {
-	Expires, Offset, Length int64
-	LinkedSize              uint32 // of the excerpt's Linked, which ends the ticket
-	OriginSize              uint32
-	Intent                  store.Intent
-	Grantor                 [sha256.Size]byte
+// contents is what is sealed, in CBOR. The blobs are taken out of the ticket and packed,
+// because an object may have 10,000 of them.
+type contents struct {
+	Ticket Ticket
+	Blobs  []byte
 }
 
 // Sealer makes and opens tickets. Those with the same secret accept each other's.
@@ -63,19 +61,16 @@ type Sealer struct{ Secret string }
 
 // Seal returns a ticket that only holder can use.
 func (s Sealer) Seal(t Ticket, holder string) (string, error) {
-	var plain bytes.Buffer
-	h := head{Expires: t.Expires.Unix(), Offset: t.Offset, Length: t.Length, Intent: t.Intent, Grantor: t.Grantor}
-	origin, err := json.Marshal(t.Origin)
+	blobs, err := binary.Append(nil, binary.BigEndian, t.Blobs)
 	if err != nil {
 		return "", err
 	}
-	h.LinkedSize = uint32(len(t.Linked))
-	h.OriginSize = uint32(len(origin))
-	if err := errors.Join(binary.Write(&plain, binary.BigEndian, h), binary.Write(&plain, binary.BigEndian, origin), binary.Write(&plain, binary.BigEndian, t.Blobs)); err != nil {
+	t.Blobs = nil
+	plain, err := cbor.Marshal(contents{Ticket: t, Blobs: blobs})
+	if err != nil {
 		return "", err
 	}
-	plain.WriteString(t.Linked)
-	return s.key().Seal(plain.Bytes(), holder)
+	return s.key().Seal(plain, holder)
 }
 
 // Open returns what a ticket says, if it is holder's and has not expired.
@@ -84,28 +79,17 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 	if err != nil {
 		return Ticket{}, ErrInvalid
 	}
-	var h head
-	n, err := binary.Decode(plain, binary.BigEndian, &h)
-	if err != nil || now.Unix() > h.Expires {
+	var c contents
+	err = cbor.Unmarshal(plain, &c)
+	if err != nil || now.Unix() > c.Ticket.Expires.Unix() {
 		return Ticket{}, ErrInvalid
 	}
-	if len(plain)-n < int(h.LinkedSize) {
+	c.Ticket.Blobs = make([]stripe.Blob, len(c.Blobs)/binary.Size(stripe.Blob{}))
+	if _, err := binary.Decode(c.Blobs, binary.BigEndian, c.Ticket.Blobs); err != nil {
 		return Ticket{}, ErrInvalid
 	}
-	linked := string(plain[len(plain)-int(h.LinkedSize):])
-	plain = plain[:len(plain)-len(linked)]
-	var origin Origin
-	if len(plain)-n < int(h.OriginSize) || json.Unmarshal(plain[n:][:h.OriginSize], &origin) != nil {
-		return Ticket{}, ErrInvalid
-	}
-	n += int(h.OriginSize)
-	blobs := make([]stripe.Blob, (len(plain)-n)/binary.Size(stripe.Blob{}))
-	if _, err := binary.Decode(plain[n:], binary.BigEndian, blobs); err != nil {
-		return Ticket{}, ErrInvalid
-	}
-	excerpt := store.Excerpt{Blobs: blobs, Offset: h.Offset, Length: h.Length, Linked: linked}
-	return Ticket{Excerpt: excerpt, Intent: h.Intent, Expires: time.Unix(h.Expires, 0), Grantor: h.Grantor, Origin: origin}, nil
+	return c.Ticket, nil
 }
 
 // Change the label if the layout of a ticket or of a blob changes.
-func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v5"} }
+func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v6"} }
