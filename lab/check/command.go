@@ -38,25 +38,31 @@ type Command struct {
 	Seed        uint64         `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
 	Slips       bool           `help:"Instead, start nodes with the wrong bucket, and delete objects of the log and of checkpoints. With --duration, repeat that."`
 
-	Clients   int     `default:"96" help:"Clients that race for keys."`
-	Rate      float64 `default:"800" help:"Most operations a second."`
-	Settings  bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
-	Chores    bool    `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
-	Transfers bool    `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
-	Stream    bool    `help:"Add a client that reads one long object without a break, so that faults strike in the middle of its blocks."`
-	Retries   bool    `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
-	MinOps    int     `default:"2000" help:"Fail unless so many operations succeed."`
-	MinFaults int     `default:"1" help:"Fail unless so many faults are injected."`
+	Clients      int     `default:"96" help:"Clients that race for keys."`
+	Rate         float64 `default:"800" help:"Most operations a second."`
+	Settings     bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
+	Chores       bool    `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
+	Transfers    bool    `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
+	Stream       bool    `help:"Add a client that reads one long object without a break, so that faults strike in the middle of its blocks."`
+	Retries      bool    `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
+	Parts        bool    `help:"Add clients that send the parts of an upload at the same time, and repeat those that fail."`
+	Linked       bool    `help:"Add clients of a linked bucket, some of which write and read it directly."`
+	ExpiringKeys bool    `help:"Add clients that sign with expiring keys, also after those have expired or been revoked, and outside their policy."`
+	MinOps       int     `default:"2000" help:"Fail unless so many operations succeed."`
+	MinFaults    int     `default:"1" help:"Fail unless so many faults are injected."`
 
 	TimeScale     float64  `default:"30" help:"Speed of the clocks that count minutes, so that the window slides and garbage is collected."`
 	Up            []string `sep:"none" placeholder:"FLAG" help:"Flag for 'mayfly up', as in --up=--gateways=8; repeatable."`
 	GatewayMemory float64  `default:"2" placeholder:"GB" help:"Memory within which a gateway must stay."`
 	Idle          bool     `help:"At the end, also wait for the idle cluster to release every instance and collect all garbage."`
 
-	Endpoints []string `group:"A cluster that runs elsewhere" placeholder:"URL" help:"Its gateways. Faults come from outside, and only safety is judged."`
-	AccessKey string   `group:"A cluster that runs elsewhere" env:"AWS_ACCESS_KEY_ID" help:"Access key."`
-	SecretKey string   `group:"A cluster that runs elsewhere" env:"AWS_SECRET_ACCESS_KEY" help:"Secret key; prefer the environment."`
-	Region    string   `group:"A cluster that runs elsewhere" default:"us-east-1" help:"Region."`
+	Endpoints     []string `group:"A cluster that runs elsewhere" placeholder:"URL" help:"Its gateways. Faults come from outside, so only safety is judged until --faults names them."`
+	Agents        []string `group:"A cluster that runs elsewhere" placeholder:"URL" help:"Its agents."`
+	AccessKey     string   `group:"A cluster that runs elsewhere" env:"AWS_ACCESS_KEY_ID" help:"Access key."`
+	SecretKey     string   `group:"A cluster that runs elsewhere" env:"AWS_SECRET_ACCESS_KEY" help:"Secret key; prefer the environment."`
+	Region        string   `group:"A cluster that runs elsewhere" default:"us-east-1" help:"Region."`
+	LinkedBuckets string   `group:"A cluster that runs elsewhere" type:"existingfile" placeholder:"FILE" help:"For --linked, the gateways' file of that name. Its first link is used, and needs an endpoint and a key."`
+	Faults        string   `group:"A cluster that runs elsewhere" type:"existingfile" placeholder:"FILE" help:"With --replay, the faults that struck, so that the times and refusals are judged too."`
 
 	Out    string `default:"results" type:"path" placeholder:"DIR" help:"Where a failed run leaves its history, pictures and logs."`
 	Keep   bool   `help:"Leave them after a pass too."`
@@ -72,6 +78,7 @@ func (*Command) Help() string {
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
     mayfly check --rivals --settings --up=--gateway-cache=24MiB
     mayfly check --retries --up=--agents=3
+    mayfly check --linked --expiring-keys --parts --up=--agents=3
     mayfly check --stream --only gateway-kill --up=--agents=2 --up=--gateway-flag=--network-gbit=2
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
     mayfly check --clocks
@@ -85,6 +92,15 @@ func (*Command) Help() string {
 func (c *Command) Run(ctx context.Context) error {
 	if len(c.Endpoints) > 0 && c.Duration == 0 && c.Replay == "" {
 		return errors.New("--endpoints needs --duration")
+	}
+	if len(c.Endpoints) > 0 && c.Linked && c.LinkedBuckets == "" && c.Replay == "" {
+		return errors.New("--linked with --endpoints needs --linked-buckets")
+	}
+	if c.Faults != "" && (c.Replay == "" || len(c.Endpoints) == 0) {
+		return errors.New("--faults needs --replay and --endpoints")
+	}
+	if c.ExpiringKeys && c.Clocks {
+		return errors.New("--expiring-keys cannot go with --clocks: a key expires by its gateway's clock")
 	}
 	if c.Days > 0 && (c.Days < 3 || c.day() < shortestDay || c.Chores) {
 		return errors.New("--days needs 3 or more, a --time-scale of 2880 at most, and no --chores, whose lifecycle rule would replace its own")
@@ -122,6 +138,11 @@ func (c *Command) record(ctx context.Context) (h *history.History, dir string, e
 		}
 		c.Seed = h.Seed
 	}
+	if c.Faults != "" {
+		if err := h.LoadFaults(c.Faults); err != nil {
+			return nil, "", err
+		}
+	}
 	fmt.Println("seed", c.Seed)
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
 		return nil, "", err
@@ -149,15 +170,21 @@ func (c *Command) load() traffic.Config {
 	return traffic.Config{
 		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Transfers: c.Transfers,
 		Stream: c.Stream, Retries: c.Retries, Dates: c.Clocks, Aging: c.Days > 0,
+		Parts: c.Parts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }
 
 func (c *Command) demands() validate.Demands {
+	outside := len(c.Endpoints) > 0
 	demands := validate.Demands{
-		SafetyOnly: len(c.Endpoints) > 0, MinOps: c.MinOps, MinFaults: c.MinFaults,
+		Outside: outside, SafetyOnly: outside && c.Faults == "", MinOps: c.MinOps, MinFaults: c.MinFaults,
 		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil, Chores: c.Chores, Dates: c.Clocks,
-		Transfers: c.Transfers, Retries: c.Retries,
+		Transfers: c.Transfers, Retries: c.Retries, Parts: c.Parts, Linked: c.Linked,
+		ExpiringKeys: c.ExpiringKeys, Revocations: !outside,
+	}
+	if outside {
+		return demands
 	}
 	if c.Storm > 0 {
 		demands.Faults = []string{"instance kill", "instance duplicate"}

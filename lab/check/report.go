@@ -32,8 +32,20 @@ func report(w io.Writer, h *history.History, v *validate.Verdict) {
 	if v.Dates != (validate.Dates{}) {
 		fmt.Fprintln(w, v.Dates)
 	}
+	if v.UploadsAtOnce > 0 {
+		fmt.Fprintln(w, v.UploadsAtOnce, "uploads had their parts sent at the same time")
+	}
+	if v.Linked != (validate.Linked{}) {
+		fmt.Fprintln(w, v.Linked)
+	}
+	if v.ExpiringKeys != (validate.ExpiringKeys{}) {
+		fmt.Fprintln(w, v.ExpiringKeys)
+	}
 	if len(h.Samples) > 0 {
 		reportLab(w, h, v)
+	}
+	if len(v.ByRow) > 0 {
+		reportRows(w, v)
 	}
 	for _, phase := range h.Phases {
 		if phase.Kind == history.Calm || phase.Kind == history.Storm {
@@ -84,6 +96,9 @@ func reportLab(w io.Writer, h *history.History, v *validate.Verdict) {
 	for _, share := range v.BacklogShares {
 		fmt.Fprintf(w, "%.0f %% of a slow bucket's bandwidth became acknowledged writes\n", 100*share)
 	}
+}
+
+func reportRows(w io.Writer, v *validate.Verdict) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nweakest row that applied\treads\tfailed\twrites\tfailed\tlongest stall")
 	for _, row := range validate.Rows() {

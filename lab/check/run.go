@@ -17,16 +17,27 @@ import (
 	"mayfly/lab/check/history"
 	"mayfly/lab/check/traffic"
 	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
 )
 
 const (
 	startLimit = 5 * time.Minute
 	auditLimit = 20 * time.Second
+
+	linkedBucket = "check-linked"
 )
 
 func (c *Command) runOutside(ctx context.Context, recorder *history.Recorder) error {
 	const waitForHealing = 2 * time.Minute
-	target := traffic.Target{Endpoints: c.Endpoints, Region: c.Region, AccessKey: c.AccessKey, SecretKey: c.SecretKey}
+	target := traffic.Target{Endpoints: c.Endpoints, Agents: c.Agents, Region: c.Region, AccessKey: c.AccessKey, SecretKey: c.SecretKey}
+	if c.Linked {
+		var links []labapi.Backing
+		data, err := os.ReadFile(c.LinkedBuckets)
+		if err := errors.Join(err, json.Unmarshal(data, &links)); err != nil || len(links) == 0 {
+			return errors.Join(fmt.Errorf("found no link in %s", c.LinkedBuckets), err)
+		}
+		target.Linked = links[0]
+	}
 	load, err := traffic.Start(ctx, target, c.load(), recorder)
 	if err != nil {
 		return err
@@ -133,13 +144,18 @@ func (c *Command) start(ctx context.Context, home string) (*harness.Cluster, err
 		"--gateways=3", "--gateway-cache=0", "--instance-memory=128MiB", "--max-instances=48",
 		fmt.Sprint("--time-scale=", c.TimeScale), fmt.Sprint("--seed=", c.Seed),
 	}
+	if c.Linked {
+		flags = append(flags, "--linked-bucket="+linkedBucket)
+	}
 	return harness.Start(ctx, home, append(flags, c.Up...)...)
 }
 
 func targetOf(cluster *harness.Cluster) (traffic.Target, error) {
 	target := traffic.Target{
 		Endpoints: cluster.S3, Agents: cluster.Agents, Region: cluster.Region, AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey,
+		Linked: cluster.Backing, UsersFile: filepath.Join(cluster.Dir, "users.json"),
 	}
+	target.Linked.Bucket = linkedBucket
 	if cluster.CA == "" {
 		return target, nil
 	}

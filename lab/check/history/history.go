@@ -4,6 +4,7 @@ package history
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"mayfly/lab/cluster/labapi"
@@ -64,10 +65,14 @@ const (
 	DeleteMany  Kind = "delete-many"
 	CopyPart    Kind = "copy-part"
 	ListUploads Kind = "list-uploads" // its Key is an Upload, and its Version exists if that was listed
+
+	AssumeRole Kind = "assume-role" // asks STS for an expiring key
 )
 
 // Reads reports whether the call changes nothing.
-func (k Kind) Reads() bool { return k == Get || k == Head || k == List || k == ListUploads }
+func (k Kind) Reads() bool {
+	return k == Get || k == Head || k == List || k == ListUploads || k == AssumeRole
+}
 
 // Outcome is what an answer says.
 type Outcome string
@@ -79,6 +84,7 @@ const (
 	Refused  Outcome = "refused"   // 412: the condition does not hold
 	TooShort Outcome = "too-short" // 416: the range starts past the end
 	Raced    Outcome = "raced"     // 409: a bucket was deleted while it was being made again
+	Denied   Outcome = "denied"    // 400 or 403: the request's Grant gives no right to it
 	Broken   Outcome = "broken"    // a GET named its version, then stopped short
 	Unsent   Outcome = "unsent"    // no connection was made
 	Failed   Outcome = "failed"
@@ -87,14 +93,32 @@ const (
 // Succeeded reports whether the store gave a whole and definite answer.
 func (o Outcome) Succeeded() bool { return o != Broken && o != Unsent && o != Failed }
 
+// LinkedPrefix begins every key that is in the linked bucket, and no other.
+const LinkedPrefix = "linked/"
+
+// AtOnce is in the name of every key whose parts are sent at the same time.
+const AtOnce = "at-once/"
+
+// Grant is what a client knew of the key that it signed with, if that was not the run's lasting one.
+type Grant struct {
+	// Expires is what STS said. Revoked is when the key's parent had left the users file, or zero.
+	Expires Time `json:"expires"`
+	Revoked Time `json:"revoked,omitempty"`
+	// OutOfScope means that the key's policy does not allow this request.
+	OutOfScope bool `json:"out_of_scope,omitempty"`
+}
+
 // Op is one HTTP request and its answer.
 type Op struct {
 	Client  int `json:"client"`
 	Gateway int `json:"gateway"`
 	// Agent means that the request went to an agent, and Gateway is that agent's number.
-	Agent bool   `json:"agent,omitempty"`
-	Kind  Kind   `json:"kind"`
-	Key   string `json:"key"` // for List, the prefix
+	Agent bool `json:"agent,omitempty"`
+	// Bypass means that it went straight to the linked bucket's own server, and not to Mayfly.
+	Bypass bool   `json:"bypass,omitempty"`
+	Grant  *Grant `json:"grant,omitempty"`
+	Kind   Kind   `json:"kind"`
+	Key    string `json:"key"` // for List, the prefix
 	// Version is what a write offers, or what a read found.
 	Version Version `json:"version,omitzero"`
 	// IfMatch is the content that the key must hold; for a copy, its Source.
@@ -147,8 +171,14 @@ type Op struct {
 	Lie string `json:"lie,omitempty"`
 }
 
+// Linked reports whether the request was for the linked bucket.
+func (op Op) Linked() bool { return strings.HasPrefix(op.Key, LinkedPrefix) }
+
 // Endpoint names the process to which the request was sent.
 func (op Op) Endpoint() string {
+	if op.Bypass {
+		return "bucket"
+	}
 	if op.Agent {
 		return fmt.Sprint("agent-", op.Gateway)
 	}

@@ -27,6 +27,9 @@ func NewRecorder(seed uint64) *Recorder {
 // Now reads the clock.
 func (r *Recorder) Now() Time { return time.Since(r.start) }
 
+// At converts a time of the wall clock.
+func (r *Recorder) At(wall time.Time) Time { return wall.Sub(r.start) }
+
 // Update gives change the record to itself.
 func (r *Recorder) Update(change func(*History)) {
 	r.mu.Lock()

@@ -22,7 +22,9 @@ type client struct {
 	s3          *s3.Client
 	random      *rand.Rand
 	buffer      []byte
-	pace        *pace // set for a member of a crowd
+	pace        *pace          // set for a member of a crowd
+	bypass      bool           // s3 leads to the linked bucket's own server
+	grant       *history.Grant // set if s3 signs with an expiring key
 }
 
 func (t *Traffic) newClient(gateway int) *client {
@@ -37,8 +39,10 @@ func (t *Traffic) newClient(gateway int) *client {
 // do makes a request, and records it with its answer.
 func (c *client) do(ctx context.Context, op history.Op, send func(context.Context, *history.Op) error) history.Op {
 	op.Client, op.Gateway, op.Call = c.id, c.gateway, c.recorder.Now()
-	op.Agent = c.gateway < c.agents
-	if !op.Agent {
+	op.Bypass = c.bypass
+	op.Grant = c.grant
+	op.Agent = c.gateway < c.agents && !c.bypass
+	if c.gateway >= c.agents {
 		op.Gateway -= c.agents
 	}
 	ctx, w := startWatch(ctx)
@@ -80,6 +84,8 @@ func classify(op *history.Op, err error, connected bool) history.Outcome {
 		return history.Unsent
 	case op.Answer != 0:
 		return history.Broken
+	case op.Grant != nil && refusesKey(op):
+		return history.Denied
 	case op.Code == "NoSuchKey" && (op.Kind == history.Get || op.IfMatch != 0),
 		op.Status == http.StatusNotFound && op.Kind == history.Head,
 		op.Code == "NoSuchBucket" && op.Kind == history.Delete && op.Key == bucketKey,

@@ -43,7 +43,7 @@ func (s span) within(size int64) (from, to int64) {
 func (c *client) get(ctx context.Context, op history.Op, s span, dawdle func()) history.Op {
 	op.Kind, op.Range, op.Offset, op.Slow = history.Get, s.header(), max(0, s.offset), dawdle != nil
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
-		input := &s3.GetObjectInput{Bucket: &c.bucket, Key: &op.Key}
+		input := &s3.GetObjectInput{Bucket: c.bucketOf(op.Key), Key: &op.Key}
 		if op.Range != "" {
 			input.Range = &op.Range
 		}
@@ -100,7 +100,7 @@ func (c *client) identify(op *history.Op, metadata map[string]string, etag *stri
 
 func (c *client) head(ctx context.Context, key string) history.Op {
 	return c.do(ctx, history.Op{Kind: history.Head, Key: key}, func(ctx context.Context, op *history.Op) error {
-		object, err := c.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.bucket, Key: &key})
+		object, err := c.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: c.bucketOf(key), Key: &key})
 		if err != nil {
 			return err
 		}
@@ -115,7 +115,7 @@ func (c *client) head(ctx context.Context, key string) history.Op {
 // list reads every key of a group at once.
 func (c *client) list(ctx context.Context, g *group) history.Op {
 	return c.do(ctx, history.Op{Kind: history.List, Key: g.prefix}, func(ctx context.Context, op *history.Op) error {
-		page, err := c.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &c.bucket, Prefix: &g.prefix})
+		page, err := c.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: c.bucketOf(g.prefix), Prefix: &g.prefix})
 		if err != nil {
 			return err
 		}

@@ -85,7 +85,7 @@ func (r *retrier) leaveKey() {
 	r.exists = false
 }
 
-func (r *retrier) moveTo(gateway int) { r.gateway, r.s3 = gateway, r.gateways[gateway] }
+func (c *client) moveTo(gateway int) { c.gateway, c.s3 = gateway, c.gateways[gateway] }
 
 // nextWrite is the first try of a DELETE if the last write was a PUT, and else of a PUT.
 func (r *retrier) nextWrite() history.Op {

@@ -47,6 +47,12 @@ type Config struct {
 	// Retries adds clients that repeat a write until it succeeds, as SDKs do, and others
 	// that send a different write instead.
 	Retries bool
+	// Parts adds clients that send the parts of an upload at the same time.
+	Parts bool
+	// Linked adds clients of a linked bucket, some of which bypass Mayfly.
+	Linked bool
+	// ExpiringKeys adds clients that sign with expiring keys, and others that misuse such keys.
+	ExpiringKeys bool
 	// Dates adds clients that ask by date whether their copy is current.
 	Dates bool
 	// Aging adds a rule that counts days, and a client whose objects it expires.
@@ -55,15 +61,18 @@ type Config struct {
 
 // Traffic is all the clients of one run, in a bucket of their own.
 type Traffic struct {
-	config   Config
-	recorder *history.Recorder
-	target   Target
-	gateways []*s3.Client // the agents, if any, come first
-	agents   int
-	bucket   string
-	contents contents
-	keys     *keyspace
-	clients  atomic.Int64
+	config     Config
+	recorder   *history.Recorder
+	target     Target
+	gateways   []*s3.Client // the agents, if any, come first
+	agents     int
+	linked     *s3.Client // the linked bucket's own server
+	bucket     string
+	contents   contents
+	keys       *keyspace
+	linkedKeys *keyspace
+	clients    atomic.Int64
+	hot        []history.Content // what each hot key holds
 	// handovers are the uploads of Config.Transfers that wait for a finisher, and forAudit
 	// those that stay open until the end.
 	handovers, forAudit handovers
@@ -91,7 +100,7 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 		c := t.newClient(i)
 		t.repeat(func() history.Op {
 			_ = pace.Wait(t.running) // fails only at the end
-			return c.race(ctx)
+			return c.race(ctx, t.keys)
 		})
 	}
 	for i := range t.gateways {
@@ -122,6 +131,15 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 		c := t.newClient(i)
 		t.repeat(func() history.Op { return c.revalidate(ctx) })
 	}
+	if config.Parts {
+		t.startParts(ctx)
+	}
+	if config.Linked {
+		t.startLinked(ctx)
+	}
+	if config.ExpiringKeys {
+		t.startExpiringKeys(ctx)
+	}
 	if config.Aging {
 		if err := t.startAging(ctx); err != nil {
 			t.Stop()
@@ -138,6 +156,7 @@ func (t *Traffic) connect(target Target) {
 	for _, endpoint := range slices.Concat(target.Agents, target.Endpoints) {
 		t.gateways = append(t.gateways, target.dial(endpoint))
 	}
+	t.linked = Target{Region: target.Region, AccessKey: target.Linked.AccessKey, SecretKey: target.Linked.SecretKey}.dial(target.Linked.Endpoint)
 }
 
 func (t *Traffic) prepare(ctx context.Context) error {
@@ -148,9 +167,11 @@ func (t *Traffic) prepare(ctx context.Context) error {
 		return err
 	}
 	for i, size := range hotSizes() {
-		if op := c.put(ctx, history.Op{Key: hotKey(i)}, size); op.Outcome != history.Done {
+		op := c.put(ctx, history.Op{Key: hotKey(i)}, size)
+		if op.Outcome != history.Done {
 			return fmt.Errorf("before any fault: %v", op)
 		}
+		t.hot = append(t.hot, op.Version.Content)
 	}
 	return nil
 }
@@ -255,6 +276,9 @@ func (t *Traffic) Audit(ctx context.Context, target Target, limit time.Duration)
 	}
 	close(keys)
 	readers.Wait()
+	if t.config.Linked {
+		t.auditLinked(ctx, limit)
+	}
 	t.recorder.EndPhase(history.Phase{Kind: history.Audit, From: from})
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
+
+	"mayfly/lab/cluster/labapi"
 )
 
 // hangUpAfter is how long a client waits without progress before it hangs up.
@@ -33,6 +35,10 @@ type Target struct {
 	Region, AccessKey, SecretKey string
 	// Roots are the authorities to trust for HTTPS. Without them, the system's are.
 	Roots *x509.CertPool
+	// Linked is the linked bucket on its own server, for Config.Linked.
+	Linked labapi.Backing
+	// UsersFile is the one that every gateway reads. Without it, no key is revoked.
+	UsersFile string
 }
 
 // dial returns an SDK client that sends each request once.

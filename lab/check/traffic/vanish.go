@@ -107,7 +107,7 @@ func (c *Crowd) send(method, target string, header http.Header, body io.Reader, 
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+	transport := &http.Transport{DisableKeepAlives: true, DisableCompression: true, TLSClientConfig: &tls.Config{RootCAs: c.target.Roots}}
 	return transport.RoundTrip(request)
 }
 

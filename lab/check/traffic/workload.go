@@ -41,8 +41,8 @@ func (c *client) size() int64 {
 }
 
 // race takes one turn at keys that other clients use at the same time.
-func (c *client) race(ctx context.Context) history.Op {
-	g, last := c.keys.turn(c.random)
+func (c *client) race(ctx context.Context, keys *keyspace) history.Op {
+	g, last := keys.turn(c.random)
 	if last && c.random.IntN(4) > 0 {
 		return c.clear(ctx, g)
 	}
@@ -58,7 +58,7 @@ func (c *client) race(ctx context.Context) history.Op {
 	case draw < 700:
 		return k.note(c.get(ctx, op, c.spanOf(k.guess().Size()), nil))
 	case draw < 720:
-		return c.get(ctx, history.Op{Key: c.keys.cold(c.random).any(c.random).name}, span{}, nil)
+		return c.get(ctx, history.Op{Key: keys.cold(c.random).any(c.random).name}, span{}, nil)
 	case draw < 780:
 		return k.note(c.head(ctx, k.name))
 	case draw < 810:
@@ -104,7 +104,7 @@ func (c *client) spanOf(size int64) span {
 func (c *client) copyInto(ctx context.Context, g *group, k *key) history.Op {
 	source := g.any(c.random)
 	content := source.guess()
-	if source == k || content == 0 {
+	if source == k || content == 0 || !c.canCopy(k.name, content) {
 		return k.note(c.head(ctx, k.name))
 	}
 	op := k.note(c.copy(ctx, source.name, k.name, content))

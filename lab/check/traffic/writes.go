@@ -31,8 +31,8 @@ func (c *client) putVersion(ctx context.Context, op history.Op) history.Op {
 	op.Bytes = size
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &c.bucket, Key: &op.Key, Metadata: describe(op.Version),
-			Body: c.slow(ctx, section(op.Version.Content, 0, size)), ContentLength: &size,
+			Bucket: c.bucketOf(op.Key), Key: &op.Key, Metadata: describe(op.Version),
+			Body: c.slow(ctx, section(op.Version.Content, 0, size)), ContentLength: &size, ContentMD5: md5IfLinked(op, section(op.Version.Content, 0, size)),
 			IfMatch: c.contents.etag(op.IfMatch), IfNoneMatch: ifNoneMatch(op),
 		})
 		if err == nil {
@@ -45,7 +45,7 @@ func (c *client) putVersion(ctx context.Context, op history.Op) history.Op {
 func (c *client) delete(ctx context.Context, op history.Op) history.Op {
 	op.Kind = history.Delete
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
-		_, err := c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.bucket, Key: &op.Key, IfMatch: c.contents.etag(op.IfMatch)})
+		_, err := c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: c.bucketOf(op.Key), Key: &op.Key, IfMatch: c.contents.etag(op.IfMatch)})
 		return err
 	})
 }
@@ -56,7 +56,7 @@ func (c *client) copy(ctx context.Context, source, key string, content history.C
 	op := history.Op{Kind: history.Copy, Key: key, Source: source, IfMatch: content, Version: c.contents.copyOf(content)}
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.CopyObject(ctx, &s3.CopyObjectInput{
-			Bucket: &c.bucket, Key: &key, CopySource: new(c.bucket + "/" + source), CopySourceIfMatch: c.contents.etag(content),
+			Bucket: c.bucketOf(key), Key: &key, CopySource: new(*c.bucketOf(source) + "/" + source), CopySourceIfMatch: c.contents.etag(content),
 			Metadata: describe(op.Version), MetadataDirective: types.MetadataDirectiveReplace,
 		})
 		if err == nil {
@@ -70,14 +70,7 @@ func (c *client) copy(ctx context.Context, source, key string, content history.C
 // One upload in eight is given up on purpose.
 func (c *client) upload(ctx context.Context, op history.Op, size int64) history.Op {
 	op.Kind, op.Version = history.Complete, c.contents.fresh(size, true)
-	var id *string
-	last := c.do(ctx, history.Op{Kind: history.Begin, Key: op.Key}, func(ctx context.Context, _ *history.Op) error {
-		answer, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.bucket, Key: &op.Key, Metadata: describe(op.Version)})
-		if err == nil {
-			id = answer.UploadId
-		}
-		return err
-	})
+	id, last := c.begin(ctx, op)
 	if id == nil {
 		return last
 	}
@@ -92,9 +85,21 @@ func (c *client) upload(ctx context.Context, op history.Op, size int64) history.
 	return last
 }
 
+// begin returns no id if it fails.
+func (c *client) begin(ctx context.Context, op history.Op) (id *string, last history.Op) {
+	last = c.do(ctx, history.Op{Kind: history.Begin, Key: op.Key}, func(ctx context.Context, _ *history.Op) error {
+		answer, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: c.bucketOf(op.Key), Key: &op.Key, Metadata: describe(op.Version)})
+		if err == nil {
+			id = answer.UploadId
+		}
+		return err
+	})
+	return id, last
+}
+
 func (c *client) abort(ctx context.Context, op history.Op, id *string) {
 	c.do(ctx, history.Op{Kind: history.Abort, Key: op.Key, Upload: op.Upload}, func(ctx context.Context, _ *history.Op) error {
-		_, err := c.s3.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &c.bucket, Key: &op.Key, UploadId: id})
+		_, err := c.s3.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: c.bucketOf(op.Key), Key: &op.Key, UploadId: id})
 		return err
 	})
 }
@@ -110,13 +115,7 @@ func (c *client) sendParts(ctx context.Context, op history.Op, id *string) (part
 			bodies = append([]*io.SectionReader{section(content, 1, 200<<10)}, bodies...)
 		}
 		for _, body := range bodies {
-			last = c.do(ctx, history.Op{Kind: history.Part, Key: op.Key, Bytes: body.Size()}, func(ctx context.Context, _ *history.Op) error {
-				answer, err := c.s3.UploadPart(ctx, &s3.UploadPartInput{Bucket: &c.bucket, Key: &op.Key, UploadId: id, PartNumber: part.PartNumber, Body: body})
-				if err == nil {
-					part.ETag = answer.ETag
-				}
-				return err
-			})
+			last = c.sendPart(ctx, op, id, &part, body)
 			if last.Outcome != history.Done {
 				return nil, last
 			}
@@ -126,10 +125,24 @@ func (c *client) sendParts(ctx context.Context, op history.Op, id *string) (part
 	return parts, last
 }
 
+// sendPart gives the part its ETag.
+func (c *client) sendPart(ctx context.Context, op history.Op, id *string, part *types.CompletedPart, body *io.SectionReader) history.Op {
+	return c.do(ctx, history.Op{Kind: history.Part, Key: op.Key, Bytes: body.Size()}, func(ctx context.Context, _ *history.Op) error {
+		answer, err := c.s3.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: c.bucketOf(op.Key), Key: &op.Key, UploadId: id, PartNumber: part.PartNumber, Body: body,
+			ContentMD5: md5IfLinked(op, body),
+		})
+		if err == nil {
+			part.ETag = answer.ETag
+		}
+		return err
+	})
+}
+
 func (c *client) complete(ctx context.Context, op history.Op, id *string, parts []types.CompletedPart) history.Op {
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-			Bucket: &c.bucket, Key: &op.Key, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+			Bucket: c.bucketOf(op.Key), Key: &op.Key, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 			IfMatch: c.contents.etag(op.IfMatch), IfNoneMatch: ifNoneMatch(op),
 		})
 		if err == nil {

@@ -29,5 +29,6 @@ func (w *activeFaults) addForAgents(f history.Fault) {
 
 // excusesWrite reports whether an agent answered 503 to a write that a faulty gateway may have had.
 func (w *activeFaults) excusesWrite(op *history.Op) bool {
-	return op.Agent && !op.Kind.Reads() && op.Status == http.StatusServiceUnavailable && w.writeAtRisk.touch(op)
+	sentOnce := !op.Kind.Reads() || op.Kind == history.AssumeRole
+	return op.Agent && sentOnce && op.Status == http.StatusServiceUnavailable && w.writeAtRisk.touch(op)
 }

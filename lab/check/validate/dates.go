@@ -34,7 +34,7 @@ func (v *Verdict) checkDates(h *history.History) {
 		if op.Status == http.StatusNotModified {
 			v.Dates.NotModified++
 		}
-		if op.Modified.IsZero() {
+		if op.Modified.IsZero() || op.Linked() { // a linked bucket dates its own objects
 			continue
 		}
 		byKey[op.Key] = append(byKey[op.Key], op)

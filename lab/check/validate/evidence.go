@@ -33,6 +33,15 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 		hasAgents := slices.ContainsFunc(h.Ops, func(op history.Op) bool { return op.Agent })
 		need(min(v.Retries.Direct, v.Retries.Instead) > 0 && (v.Retries.ThroughAgents > 0 || !hasAgents), "retries were not put to the test: %v", v.Retries)
 	}
+	need(!demands.Parts || v.UploadsAtOnce > 0, "no upload had its parts sent at the same time")
+	if demands.Linked {
+		l := countLinked(h.Ops)
+		need(min(l.Fresh, l.Plain, l.Large, l.Raced) > 0, "the linked bucket was not put to the test: %v", l)
+		v.Linked = l
+	}
+	if k := v.ExpiringKeys; demands.ExpiringKeys {
+		need(min(k.Issued, k.Accepted, k.Expired, k.OutOfScope) > 0 && (k.Revoked > 0 || !demands.Revocations), "expiring keys were not put to the test: %v", k)
+	}
 	if d := v.Dates; demands.Dates {
 		need(min(d.NotModified, d.SameSecond, d.Skewed) > 0, "dates were not put to the test: %v", d)
 	}
@@ -67,6 +76,9 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 	for _, name := range []string{"agent kill", "agent pause"} {
 		need(during[name] == nil || felt(h, during[name]), "no request failed or stalled during an %s", name)
 	}
+	if demands.Outside {
+		return // there are no counters
+	}
 	var stats labapi.Stats
 	if len(h.Samples) > 0 {
 		stats = h.Samples[len(h.Samples)-1].Stats
@@ -88,8 +100,9 @@ func stopsRequests(fault string) bool {
 		fault == "backing kill" || fault == "backing pause"
 }
 
-// failed leaves out the requests that a client gave up, which it also does while nothing is at fault.
-func failed(op *history.Op) bool { return !op.Outcome.Succeeded() && !op.GaveUp }
+// failed leaves out the requests that a client gave up, which it also does while nothing is at fault,
+// and those for the linked bucket, where a read may break off because its object was replaced.
+func failed(op *history.Op) bool { return !op.Outcome.Succeeded() && !op.GaveUp && !op.Linked() }
 
 func felt(h *history.History, during spans) bool {
 	return slices.ContainsFunc(h.Ops, func(op history.Op) bool {

@@ -14,10 +14,12 @@ type table struct {
 	faults *activeFaults
 	// hotReads has, for each hot key, the whole reads of it in order of their ends.
 	hotReads map[string][]span
+	// linkedWrites has, for each linked key, when a write may have replaced it.
+	linkedWrites map[string]spans
 }
 
 func (v *Verdict) checkTable(h *history.History) {
-	t := table{Verdict: v, faults: newActiveFaults(h.Faults), hotReads: map[string][]span{}}
+	t := table{Verdict: v, faults: newActiveFaults(h.Faults), hotReads: map[string][]span{}, linkedWrites: linkedWrites(h.Ops)}
 	for i := range h.Ops {
 		if op := &h.Ops[i]; op.Hot && op.Outcome == history.Done {
 			t.hotReads[op.Key] = append(t.hotReads[op.Key], span{op.Call, op.Return})
@@ -28,6 +30,9 @@ func (v *Verdict) checkTable(h *history.History) {
 	}
 	for i := range h.Ops {
 		op := &h.Ops[i]
+		if op.Bypass {
+			continue // Mayfly had no part in it
+		}
 		row := t.faults.row(op)
 		v.ByRow[row] = v.ByRow[row].with(op)
 		t.checkAnswer(op, row)
@@ -51,6 +56,9 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 	switch {
 	case inMemory:
 		t.breach(RuleMemoryServes, op, "")
+	case op.Kind == history.AssumeRole && !op.Agent:
+		t.breach(RuleReadsSucceed, op, "issuing needs neither the catalog nor the bucket")
+	case t.replacedUnder(op), endedWithItsKey(op):
 	case row == NoMajority, row == NoBucket, row == NoGateway:
 		// Once a body has begun, breaking off is the only way to refuse.
 		if op.Status != http.StatusServiceUnavailable && op.Outcome != history.Broken {
@@ -97,10 +105,14 @@ func (t table) checkWait(op *history.Op, row Row) {
 
 // checkRefusal is for what must not succeed.
 func (t table) checkRefusal(op *history.Op, row Row) {
-	if op.Outcome.Succeeded() && t.faults.noMajority.cover(op) {
+	if op.Kind == history.AssumeRole || op.Outcome == history.Denied {
+		return // keys are issued and judged without the catalog and the bucket
+	}
+	if op.Outcome.Succeeded() && t.faults.noMajority.cover(op) && !op.Linked() {
 		t.breach(RuleNoMajority, op, "")
 	}
 	if op.Kind.Reads() {
+		t.checkLinkedRead(op, row)
 		return
 	}
 	if op.Outcome == history.Done && t.faults.noBucket.cover(op) {
@@ -125,13 +137,17 @@ func (t table) checkPhase(h *history.History, phase history.Phase) {
 	case history.Days:
 		t.checkDays(h, phase)
 	case history.Backlog:
-		var acknowledged int64
+		var acknowledged, bypassed int64
 		for i := range h.Ops {
-			if op := &h.Ops[i]; !op.Kind.Reads() && op.Outcome == history.Done && phase.From <= op.Call && op.Return <= phase.To {
+			switch op := &h.Ops[i]; {
+			case op.Outcome != history.Done || op.Call < phase.From || op.Return > phase.To:
+			case op.Bypass:
+				bypassed += op.Bytes // that much of the bandwidth was not Mayfly's to use
+			case !op.Kind.Reads():
 				acknowledged += op.Bytes
 			}
 		}
-		share := float64(acknowledged) / (phase.Bandwidth * length.Seconds())
+		share := float64(acknowledged) / (phase.Bandwidth*length.Seconds() - float64(bypassed))
 		t.BacklogShares = append(t.BacklogShares, share)
 		if share < 0.7 {
 			t.add(RuleGoodput, phase.From, fmt.Sprintf("%.0f %%", 100*share))

@@ -5,6 +5,7 @@ package validate
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"mayfly/lab/check/history"
@@ -21,6 +22,8 @@ const (
 	RuleRightBytes   Rule = "every byte and header belongs to one written version"
 	RuleDurable      Rule = "every key can be read at the end"
 	RuleDatesRise    Rule = "a key's Last-Modified never goes back"
+	RuleKeysRefused  Rule = "an expired, revoked or out-of-scope key never succeeds"
+	RuleKeysAccepted Rule = "every gateway accepts a valid expiring key"
 )
 
 // The table "What holds, and how soon".
@@ -33,6 +36,7 @@ const (
 	RuleNoMajority    Rule = "nothing is answered without a catalog majority"
 	RuleNoBucket      Rule = "no write is acknowledged without the bucket"
 	RuleQuickRefusal  Rule = "without the bucket, writes are refused within 10 s"
+	RuleLinkedAsks    Rule = "without a linked bucket, its reads are refused within 10 s"
 	RuleMemoryServes  Rule = "hot data is in memory, and is served without the bucket"
 	RuleSlowDown      Rule = "a slow bucket refuses writes only with SlowDown"
 	RuleGoodput       Rule = "70 % of a slow bucket's bandwidth becomes acknowledged writes"
@@ -51,6 +55,8 @@ const RuleEvidence Rule = "the run has teeth"
 type Demands struct {
 	// SafetyOnly is for faults that the history does not know.
 	SafetyOnly bool
+	// Outside is for a cluster without the lab's API.
+	Outside bool
 	// Faults names those that must have been injected, as history.Fault does.
 	Faults               []string
 	MinFaults, MinOps    int
@@ -58,8 +64,8 @@ type Demands struct {
 	NeedsMemory, NeedsGC bool
 	// Soak is for a run that has had time for every long episode.
 	Soak bool
-	// Chores, Transfers and Retries are for a run with those clients.
-	Chores, Transfers, Retries bool
+	// These are for a run with those clients. Revocations is for one that can change the users file.
+	Chores, Transfers, Retries, Parts, Linked, ExpiringKeys, Revocations bool
 	// Crowd is the size of each crowd of slow clients.
 	Crowd int
 	// Dates is for a run with skewed clocks.
@@ -113,6 +119,10 @@ type Verdict struct {
 	Transfers                                Transfers
 	Dates                                    Dates
 	Retries                                  Retries
+	Linked                                   Linked
+	ExpiringKeys                             ExpiringKeys
+	// UploadsAtOnce counts the completed uploads whose parts were sent at the same time.
+	UploadsAtOnce int
 }
 
 // Judge checks everything.
@@ -122,6 +132,7 @@ func Judge(h *history.History, demands Demands) *Verdict {
 	v.checkOrder(h)
 	v.checkCalls(h)
 	v.checkDates(h)
+	v.checkGrants(h)
 	v.checkAudit(h)
 	if !demands.SafetyOnly {
 		v.checkTable(h)
@@ -148,6 +159,9 @@ func (v *Verdict) checkAnswers(h *history.History) {
 		v.Total = v.Total.with(op)
 		if op.Lie != "" {
 			v.breach(RuleRightBytes, op, op.Lie)
+		}
+		if op.Kind == history.Complete && op.Outcome == history.Done && strings.Contains(op.Key, history.AtOnce) {
+			v.UploadsAtOnce++
 		}
 		if op.Kind != history.Get || op.Outcome != history.Done {
 			continue

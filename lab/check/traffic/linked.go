@@ -1,0 +1,136 @@
+package traffic
+
+// This file has the clients of Config.Linked. Some go through Mayfly and others bypass it, and
+// all of them race for the same keys. So one history shows both that a read through Mayfly is never
+// stale, and that what is written through Mayfly is a plain object which nothing else deletes.
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"mayfly/lab/check/history"
+)
+
+func (t *Traffic) bucketOf(key string) *string {
+	if strings.HasPrefix(key, history.LinkedPrefix) {
+		return &t.target.Linked.Bucket
+	}
+	return &t.bucket
+}
+
+// linkedPrefix keeps apart the runs that share a linked bucket.
+func (t *Traffic) linkedPrefix() string { return history.LinkedPrefix + t.bucket + "/" }
+
+func (t *Traffic) newBypassingClient() *client {
+	c := t.newClient(0)
+	c.s3 = t.linked
+	c.bypass = true
+	return c
+}
+
+// md5IfLinked makes the lab's object server work out a large body's ETag. Unasked, it would draw one at random.
+func md5IfLinked(op *history.Op, body *io.SectionReader) *string {
+	if !op.Linked() {
+		return nil
+	}
+	return new(base64.StdEncoding.EncodeToString(digest(io.NewSectionReader(body, 0, body.Size()))))
+}
+
+// canCopy is false on the lab's object server, which cannot. It is also false if the copy would not have its
+// source's ETag: a linked bucket gets it as one PUT with no MD5, even if the source came in parts.
+func (c *client) canCopy(key string, content history.Content) bool {
+	keepsETag := content.Size() < miB && !strings.Contains(aws.ToString(c.contents.etag(content)), "-")
+	return !c.bypass && (keepsETag || !strings.HasPrefix(key, history.LinkedPrefix))
+}
+
+// startLinked adds half as many racers as the run has, and at least two for every way in. One in four bypasses Mayfly.
+func (t *Traffic) startLinked(ctx context.Context) {
+	count := max(t.config.Clients/2, 3*len(t.gateways))
+	t.linkedKeys = newKeyspace(t.linkedPrefix(), max(2, count/6))
+	pace := rate.NewLimiter(rate.Limit(t.config.Rate/2), count)
+	for i := range count {
+		c := t.newClient(i)
+		if i >= count-count/4 {
+			c = t.newBypassingClient()
+		}
+		t.repeat(func() history.Op {
+			_ = pace.Wait(t.running) // fails only at the end
+			return c.race(ctx, t.linkedKeys)
+		})
+	}
+	c := t.newClient(0)
+	t.repeat(func() history.Op { return c.replaceUnderReaders(ctx) })
+}
+
+// replaceUnderReaders writes an object that agents read in several blocks, and reads it three times by
+// every way in at once, whole or in a range. Half the time it is replaced meanwhile. The new version
+// has the same size and often the same date, so that only its ETag tells it from the old one.
+func (c *client) replaceUnderReaders(ctx context.Context) (last history.Op) {
+	op, size := history.Op{Key: fmt.Sprint(c.linkedPrefix(), "large/", c.random.Uint32())}, c.between(2*miB, 32*miB)
+	if last = c.anyWayToLinked().put(ctx, op, size); last.Outcome != history.Done {
+		return last
+	}
+	for range 3 {
+		var others sync.WaitGroup
+		if c.random.IntN(2) == 0 {
+			rival := c.anyWayToLinked()
+			others.Go(func() { rival.put(ctx, op, size) })
+		}
+		for i := range c.gateways {
+			reader, part := c.newClient(i), []span{{}, c.spanOf(size - 1)}[c.random.IntN(2)]
+			others.Go(func() {
+				sleep(c.running, time.Duration(reader.between(0, 500))*time.Millisecond)
+				reader.get(ctx, op, part, nil)
+			})
+		}
+		others.Wait()
+		sleep(c.running, time.Second)
+	}
+	if c.random.IntN(8) == 0 {
+		return last
+	}
+	return c.anyWayToLinked().delete(ctx, op)
+}
+
+func (c *client) anyWayToLinked() *client {
+	if c.random.IntN(2) == 0 {
+		return c.newBypassingClient()
+	}
+	return c.newClient(c.random.IntN(len(c.gateways)))
+}
+
+// auditLinked reads every linked key from the bucket itself, and looks for anything else that Mayfly has left there.
+func (t *Traffic) auditLinked(ctx context.Context, limit time.Duration) {
+	deadline := time.Now().Add(limit)
+	var readers errgroup.Group
+	readers.SetLimit(auditors)
+	for key := range t.writtenKeys() {
+		if op := (history.Op{Key: key}); op.Linked() {
+			readers.Go(func() error {
+				persist(ctx, deadline, func() history.Op { return t.newBypassingClient().get(ctx, op, span{}, nil) })
+				return nil
+			})
+		}
+	}
+	_ = readers.Wait() // they return no errors
+	c := t.newBypassingClient()
+	persist(ctx, deadline, func() history.Op {
+		return c.do(ctx, history.Op{Kind: history.List}, func(ctx context.Context, op *history.Op) error {
+			page, err := c.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &t.target.Linked.Bucket, Delimiter: new("/")})
+			if err == nil && len(page.Contents)+len(page.CommonPrefixes) > 1 {
+				op.Lie = "the linked bucket holds keys that no client wrote"
+			}
+			return err
+		})
+	})
+}

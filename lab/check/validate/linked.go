@@ -1,0 +1,95 @@
+package validate
+
+import (
+	"fmt"
+
+	"mayfly/lab/check/history"
+)
+
+// spreadSize is more than an agent's block of a linked object.
+const spreadSize = 11 << 20
+
+// Linked counts what the clients of the linked bucket got done.
+type Linked struct{ Requests, Fresh, Plain, Large, Raced, BrokenOff int }
+
+func (l Linked) String() string {
+	return fmt.Sprintf("%d requests for the linked bucket; %d reads through Mayfly of direct writes, and %d the other way round; "+
+		"%d large reads, %d of them across a write; %d reads broke off", l.Requests, l.Fresh, l.Plain, l.Large, l.Raced, l.BrokenOff)
+}
+
+func countLinked(ops []history.Op) (l Linked) {
+	writes, bypassed := linkedWrites(ops), map[history.Version]bool{}
+	for i := range ops {
+		if op := &ops[i]; op.Bypass && !op.Kind.Reads() {
+			bypassed[op.Version] = true
+		}
+	}
+	for i := range ops {
+		op := &ops[i]
+		if !op.Linked() {
+			continue
+		}
+		l.Requests++
+		if op.Kind != history.Get || !op.Version.Exists() {
+			continue
+		}
+		if op.Bypass && !bypassed[op.Version] {
+			l.Plain++
+		}
+		if op.Bypass {
+			continue
+		}
+		if bypassed[op.Version] {
+			l.Fresh++
+		}
+		if op.Outcome == history.Broken {
+			l.BrokenOff++
+		}
+		if op.Version.Content.Size() > spreadSize {
+			l.Large++
+			if writes[op.Key].touch(op) {
+				l.Raced++
+			}
+		}
+	}
+	return l
+}
+
+// linkedWrites returns when each linked key may have changed. A write that failed may still
+// be on its way, since a linked bucket has no fence. It is taken to land within hangLimit.
+func linkedWrites(ops []history.Op) map[string]spans {
+	writes := map[string]spans{}
+	for i := range ops {
+		op := &ops[i]
+		changes := op.Kind == history.Put || op.Kind == history.Copy || op.Kind == history.Complete || op.Kind == history.Delete
+		switch {
+		case !changes || !op.Linked():
+		case op.Outcome == history.Done:
+			writes[op.Key] = writes[op.Key].with(op.Call, op.Return)
+		case op.Outcome == history.Failed:
+			writes[op.Key] = writes[op.Key].with(op.Call, op.Return+hangLimit)
+		}
+	}
+	return writes
+}
+
+// replacedUnder reports whether a linked read broke off while its object may have been replaced.
+// The old bytes are then gone from the bucket.
+func (t table) replacedUnder(op *history.Op) bool {
+	return op.Outcome == history.Broken && t.linkedWrites[op.Key].touch(op)
+}
+
+// checkLinkedRead holds that a linked read asks its bucket, even if memory has the object.
+func (t table) checkLinkedRead(op *history.Op, row Row) {
+	outage, found := t.faults.noBucket.first(op.Call, op.Answer)
+	if !op.Linked() || !found {
+		return
+	}
+	answered := op.Outcome.Succeeded() || op.Outcome == history.Broken
+	if answered && outage.from <= op.Call && op.Answer <= outage.to {
+		t.breach(RuleLinkedAsks, op, "it cannot have asked the bucket")
+	}
+	if waited := min(op.Answer, outage.to) - max(op.Call, outage.from); row == NoBucket && waited > refusalLimit {
+		t.breach(RuleLinkedAsks, op, "")
+	}
+}
