@@ -28,6 +28,10 @@ func resumingEarly() bug {
 }
 
 func TestTheCheckerCatches(t *testing.T) {
+	const (
+		linkedRun   = "--only=instances-kill --duration=20s --linked --clients=16 --rate=100 --up=--agents=1"
+		expiringRun = "--only=instances-kill --duration=35s --expiring-keys --clients=16 --rate=100"
+	)
 	for _, c := range []struct {
 		name  string
 		bug   bug
@@ -120,6 +124,47 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"an expiry that deletes a later version", bug{"internal/metadata/gc/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
 			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
+		{"a stale linked read, from a lookup that is kept for 200 ms", bug{"internal/linked/object.go",
+			"func (b *Bucket) Lookup(", `var pastLookups, pastLock = map[string]*Object{}, make(chan bool, 1)
+			func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
+				pastLock <- true; past := pastLookups[key]; <-pastLock
+				if past != nil { return past, nil }
+				found, err := b.lookupAfresh(ctx, key)
+				pastLock <- true; pastLookups[key] = found; <-pastLock
+				expiry, cancel := context.WithTimeout(context.Background(), 200e6)
+				context.AfterFunc(expiry, func() { cancel(); pastLock <- true; delete(pastLookups, key); <-pastLock })
+				return found, err
+			}
+			func (b *Bucket) lookupAfresh(`},
+			linkedRun, validate.RuleLinearizable},
+		{"a linked read that goes on in a new version of the same size", bug{"internal/linked/origin.go",
+			"func (b *Bucket) readRange(ctx context.Context, o origin, first, length int64) (io.ReadCloser, error) {",
+			`func (b *Bucket) readRange(ctx context.Context, o origin, first, length int64) (io.ReadCloser, error) {
+				if now, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: o.Key}); err == nil {
+					now.Body.Close()
+					o.marks = marksOf(now.Header, o.Size)
+				}`},
+			linkedRun, validate.RuleRightBytes},
+		{"memory that takes all versions of a linked key for one", bug{"internal/linked/origin.go",
+			"sha256.Sum256([]byte(encodedOrigin))", `func() [32]byte {
+				var o origin
+				json.Unmarshal([]byte(encodedOrigin), &o)
+				return sha256.Sum256(fmt.Append(nil, o.Key, o.Size))
+			}()`},
+			linkedRun, validate.RuleRightBytes},
+		{"a scope that is ignored", bug{"internal/s3api/scope.go",
+			"if !c.inScope(r) {", "if !c.inScope(r) && false {"},
+			expiringRun, validate.RuleKeysRefused},
+		{"an expiry that is ignored", bug{"internal/s3api/caller.go",
+			"if !c.start.Before(s.Expires) {", "if false {"},
+			expiringRun, validate.RuleKeysRefused},
+		{"a revoked key that goes on working", bug{"internal/s3api/users.go",
+			"s.keyring.Store(keys)", "for f, g := range s.keyring.Load().grantors { keys.grantors[f] = g }; s.keyring.Store(keys)"},
+			expiringRun, validate.RuleKeysRefused},
+		{"an expiring key that only its own gateway knows", bug{"internal/s3api/session/session.go",
+			`func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret,`, `var own = rand.Text()
+			func (s Sealer) key() seal.Key { return seal.Key{Secret: own,`},
+			expiringRun, validate.RuleKeysAccepted},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.rule != validate.RuleStall { // a neighbour's load could cause a stall, and pass for the bug

@@ -94,7 +94,7 @@ func refusesKey(op *history.Op) bool {
 	if op.Kind == history.Head {
 		return op.Status == http.StatusBadRequest || op.Status == http.StatusForbidden
 	}
-	return slices.Contains([]string{"ExpiredToken", "InvalidAccessKeyId", "AccessDenied"}, op.Code)
+	return slices.Contains([]string{"ExpiredToken", "InvalidToken", "InvalidAccessKeyId", "AccessDenied"}, op.Code)
 }
 
 func (c *client) assumeRole(ctx context.Context, life time.Duration) (g grant, last history.Op) {

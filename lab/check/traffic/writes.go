@@ -130,7 +130,7 @@ func (c *client) sendPart(ctx context.Context, op history.Op, id *string, part *
 	return c.do(ctx, history.Op{Kind: history.Part, Key: op.Key, Bytes: body.Size()}, func(ctx context.Context, _ *history.Op) error {
 		answer, err := c.s3.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: c.bucketOf(op.Key), Key: &op.Key, UploadId: id, PartNumber: part.PartNumber, Body: body,
-			ContentMD5: md5IfLinked(op, body),
+			ContentMD5: md5IfLinked(&op, body),
 		})
 		if err == nil {
 			part.ETag = answer.ETag

@@ -1,0 +1,107 @@
+package validate
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"mayfly/lab/check/history"
+	"mayfly/lab/cluster/labapi"
+)
+
+func wantRule(t *testing.T, name string, h *history.History, rule Rule) {
+	t.Helper()
+	got := broken(h, Demands{})
+	if want := slices.DeleteFunc([]Rule{rule}, func(r Rule) bool { return r == "" }); !slices.Equal(got, want) {
+		t.Errorf("%s: got %q, want %q", name, got, want)
+	}
+}
+
+func ending(op history.Op, outcome history.Outcome) history.Op {
+	op.Outcome = outcome
+	return op
+}
+
+func TestTheTableForALinkedBucket(t *testing.T) {
+	var (
+		noBucket   = fault(labapi.RoleBacking, labapi.Cut, "backing")
+		noMajority = fault(labapi.RoleCatalog, labapi.Kill, "catalog-0", "catalog-1")
+		brokenOff  = ending(get(101, 102, 200), history.Broken)
+	)
+	for name, c := range map[string]struct {
+		faults []history.Fault
+		ops    []history.Op
+		want   Rule
+	}{
+		"breaks off across a write":      {nil, []history.Op{brokenOff, put(101.5, 103, 200)}, ""},
+		"breaks off with no write":       {nil, []history.Op{brokenOff, put(102.5, 103, 200)}, RuleReadsSucceed},
+		"gets 503 across a write":        {nil, []history.Op{get(101, 102, 503), put(101.5, 103, 200)}, RuleReadsSucceed},
+		"needs no catalog":               {noMajority, []history.Op{get(101, 102, 200)}, ""},
+		"is refused without the bucket":  {noBucket, []history.Op{get(101, 110, 503)}, ""},
+		"is refused late":                {noBucket, []history.Op{get(101, 112, 503)}, RuleLinkedAsks},
+		"is answered without the bucket": {noBucket, []history.Op{get(101, 102, 200)}, RuleLinkedAsks},
+		"is answered once that is back":  {noBucket, []history.Op{get(114, 116, 200)}, ""},
+	} {
+		h := run(c.faults, c.ops...)
+		for i := range h.Ops {
+			h.Ops[i].Key = history.LinkedPrefix + "k"
+			h.Ops[i].Hot = false
+		}
+		if c.faults != nil {
+			h.Ops = append(h.Ops, request(history.Head, 110, 111, 503)) // the fault must be seen to bite
+		}
+		wantRule(t, name, h, c.want)
+	}
+}
+
+func TestExpiringKeys(t *testing.T) {
+	var (
+		served  = get(120, 121, 200)
+		refused = ending(get(120, 121, 403), history.Denied)
+		paused  = fault(labapi.RoleGateway, labapi.Pause, "gateway-0")
+	)
+	for name, c := range map[string]struct {
+		faults []history.Fault
+		op     history.Op
+		grant  history.Grant
+		want   Rule
+	}{
+		"valid":                       {nil, served, history.Grant{Expires: at(200)}, ""},
+		"valid, and refused":          {nil, refused, history.Grant{Expires: at(200)}, RuleKeysAccepted},
+		"expires on the way":          {nil, served, history.Grant{Expires: at(120.5)}, ""},
+		"expires on the way, refused": {nil, refused, history.Grant{Expires: at(120.5)}, ""},
+		"expired":                     {nil, served, history.Grant{Expires: at(119)}, RuleKeysRefused},
+		"out of scope":                {nil, served, history.Grant{Expires: at(200), OutOfScope: true}, RuleKeysRefused},
+		"just revoked":                {nil, served, history.Grant{Expires: at(200), Revoked: at(111)}, ""},
+		"revoked":                     {nil, served, history.Grant{Expires: at(200), Revoked: at(109)}, RuleKeysRefused},
+		"revoked during a pause":      {paused, served, history.Grant{Expires: at(200), Revoked: at(101)}, ""},
+		"revoked long before a pause": {paused, served, history.Grant{Expires: at(200), Revoked: at(59)}, RuleKeysRefused},
+	} {
+		c.op.Grant = &c.grant
+		wantRule(t, name, run(c.faults, c.op), c.want)
+	}
+}
+
+func TestFaultsFromOutsideAreJudgedByTheTable(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "faults.json")
+	listed := `[{"role": "backing", "action": "cut", "victims": ["backing"], "from": 1100, "to": 1115}]`
+	if err := os.WriteFile(path, []byte(listed), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		op   history.Op
+		want Rule
+	}{
+		"a write fails before the fault":    {put(97, 98, 503), RuleWritesSucceed},
+		"a write fails during it":           {put(102, 103, 503), ""},
+		"a write is acknowledged during it": {put(102, 103, 200), RuleNoBucket},
+	} {
+		h := run(nil, c.op, put(110, 111, 503))
+		h.Start = "1970-01-01T00:16:40Z" // 1,000 in Unix seconds
+		if err := h.LoadFaults(path); err != nil {
+			t.Fatal(err)
+		}
+		wantRule(t, name, h, c.want)
+	}
+}
