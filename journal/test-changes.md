@@ -512,3 +512,11 @@ gateway, whose link port is wrong, was meant to own no shard but took the only o
 two gateways' names, which decide the owner, were swapped, and the assertions are the same. Two other failures were [the product's](health.md#what-went-wrong-on-the-way).
 
 **No verdict yet** from somebody who did not write these changes.
+
+## The checker's new clients
+
+- `TestThePromisesHoldWithTheDefaultCache` also has `--expiring-keys`. That adds clients and rules, and takes none away. Its seed, limits and faults are the same.
+- The checker's rules are unchanged for every request that it made before. [Linked requests and refused keys](../docs/design/promises.md#linked-buckets-and-expiring-keys) have rules of their own.
+- The draft of `--linked` failed because [it was wrong about the object server's ETags](fourth-round-check.md#what-the-trials-found). It now sends MD5s, and checks the same ETags.
+
+These have not yet been checked by somebody who did not write them.

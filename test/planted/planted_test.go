@@ -29,7 +29,7 @@ func resumingEarly() bug {
 
 func TestTheCheckerCatches(t *testing.T) {
 	const (
-		linkedRun   = "--only=instances-kill --duration=20s --linked --clients=16 --rate=100 --up=--agents=1"
+		linkedRun   = "--only=instances-kill --duration=50s --linked --clients=16 --rate=100 --up=--agents=1"
 		expiringRun = "--only=instances-kill --duration=35s --expiring-keys --clients=16 --rate=100"
 	)
 	for _, c := range []struct {
