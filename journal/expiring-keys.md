@@ -42,7 +42,7 @@ With `--trust-local` the agent replaced every signature, which would have given 
 
 ## Web identities
 
-`coreos/go-oidc` checks the tokens. It fetches an issuer's keys again for every bad signature, and it keeps a withdrawn key until then. So we pace its fetches, and start afresh after five minutes. Neither has a test.
+`coreos/go-oidc` checks the tokens. It fetches an issuer's keys again for every bad signature, and it keeps a withdrawn key until then. So we pace its fetches, and start afresh after five minutes. [The review](fifth-review.md) gave each a test.
 
 ## What was shown, and what was not
 

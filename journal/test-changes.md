@@ -493,7 +493,17 @@ These have not yet been checked by somebody who did not write them.
 - `s3api`: the tests' client can also sign with an expiring key, and knows its server. No existing case changed.
 - The draft of `TestExpiringKeys` passed, and was then [made stricter](expiring-keys.md#what-was-shown-and-what-was-not).
 
-These have not yet been checked by somebody who did not write them.
+**Verdicts, by a reviewer who wrote none of these.**
+
+| change | verdict |
+| --- | --- |
+| `auth`'s verifier takes a function | As strict in what it signs and forges. The error for an unknown key now comes from the test's own function, so that case no longer holds the product to it. `TestForgedExpiredAndRevokedKeys` does. |
+| `s3api`'s client can hold an expiring key | As strict. Without one it signs as before. |
+| `TestExpiringKeys` looks in the access log | Stricter. With a ticket bound to one key of the agent, it failed at that check. |
+| the draft of `TestWhatAnAuditorSees` [moved `stat` before a delete](audit-and-encryption.md#what-failed) | The draft was wrong, and the test is as strict. It asks whether `env.sh` names the admin port, and `stat` is meant to fail where there is no object. With that name misspelt in `env.sh`, it failed at that check. |
+
+The reviewer changed these, and only added checks: `TestABrokenUsersFileChangesNothing`, `TestExpiringKeys`, `TestObservationsBecomeProblems` and `alerts_test.yml` want a broken users file
+reported, and the ticket's test fills the fields that it had left empty. **No verdict yet** from somebody who did not write them.
 
 ## The example pipeline uses a linked bucket
 
