@@ -54,5 +54,5 @@ These were found by reading, and not tried:
 ### What was needless
 
 Little could go without taking away something that the guides offer. Tickets had a layout of their own, with JSON inside it, and now use the CBOR that sessions use.
-The users file's own warning and its check for trailing text went, and so did the policy that is nil, which nothing made. `duplicates` finds no twin in these packages.
+The users file's own warning and its check for trailing text went, and so did the policy that is nil, which nothing made. A search for twins found only lists of imports and of fields in the new code.
 With the fixes, the product gained 165 lines and lost 109.
