@@ -18,6 +18,8 @@ const stallLimit = 5 * time.Minute
 // mostUnsent is what a client's socket takes beyond what the client has room for. The
 // default of 4 MB would be fetched in vain for each client that hangs up early, and
 // held in the kernel for each that is slow. It is a round number that was not measured.
+// A socket to a gateway takes as little, so that an upload's client does not finish sending
+// long before the gateway has the bytes.
 const mostUnsent = 512 << 10
 
 // clientListener hands out connections that drop a client who stops reading.
@@ -29,6 +31,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	network.LimitUnsent(c, mostUnsent)
+	network.LimitUnread(c)
 	return &clientConn{TCPConn: c.(*net.TCPConn), cheap: nonblock.Wrap(c)}, nil
 }
 
@@ -47,6 +50,7 @@ func (c *clientConn) Write(p []byte) (int, error) {
 // ReadFrom is how net/http lets a body write to the socket itself.
 func (c *clientConn) ReadFrom(body io.Reader) (int64, error) {
 	if write, ok := body.(socketWriter); ok {
+		defer network.ResendSoon(c.TCPConn)()
 		return write(c.cheap)
 	}
 	return io.Copy(struct{ io.Writer }{c}, body)

@@ -106,6 +106,7 @@ func (p *pool) dial(ctx context.Context, address string) (*conn, error) {
 		return nil, err
 	}
 	network.LimitIncoming(plain)
+	network.LimitUnsent(plain, mostUnsent)
 	c := &conn{Conn: nonblock.Wrap(plain), socket: plain.(*net.TCPConn), address: address, local: network.IsLoopback(address)}
 	if p.tls != nil {
 		secure := bulktls.Client(c.Conn, p.tls, &p.batches)

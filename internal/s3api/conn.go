@@ -49,7 +49,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	network.LimitIncoming(c)
+	network.LimitUnread(c)
 	return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads}, nil
 }
 

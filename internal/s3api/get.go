@@ -14,6 +14,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/cluster/network"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/payload"
@@ -97,6 +98,7 @@ func (c *call) sendBody(stream store.Stream, length int64) {
 	body := &watchedBody{Stream: stream}
 	var err error
 	if direct, ok := c.w.(io.ReaderFrom); ok && length > smallBody {
+		defer network.ResendSoon(c.r.Context().Value(connKey{}).(clientConn).socket())()
 		_ = http.NewResponseController(c.w).Flush() // a dead connection fails the body too
 		c.served.BytesOut, err = direct.ReadFrom(body)
 	} else {

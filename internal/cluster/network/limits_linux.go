@@ -17,6 +17,37 @@ const (
 	nearby = 5 * time.Millisecond
 )
 
+// See journal/four-failed-runs.md.
+const (
+	// resendWithin is the least that Linux accepts as the longest pause between retransmissions.
+	resendWithin      = time.Second
+	usualResendWithin = 2 * time.Minute
+	// resendFor replaces the kernel's count of retransmissions, which would run out in 15 s.
+	resendFor = 5 * time.Minute
+)
+
+// ResendSoon keeps TCP from backing off for more than a second, until undo is called. It needs
+// Linux 6.15, and does nothing before that.
+//
+// A machine whose sockets hold too much, as those of a crowd of slow readers do, drops bytes for
+// which it had promised room. The sender then waits twice as long before each new try, so a reader
+// that has made room again can be left without bytes for many seconds.
+//
+// Call undo before the connection is closed. The kernel drops the unsent bytes of a closed
+// connection once it has reached its longest pause, which must not happen after a second.
+func ResendSoon(conn net.Conn) (undo func()) {
+	limitResending(conn, resendWithin, resendFor)
+	return func() { limitResending(conn, usualResendWithin, 0) }
+}
+
+func limitResending(conn net.Conn, pause, total time.Duration) {
+	control(conn, func(fd int) {
+		if unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(pause.Milliseconds())) == nil {
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(total.Milliseconds()))
+		}
+	})
+}
+
 // LimitUnsent has the kernel accept only so many bytes that it cannot send yet; zero
 // restores the system's default. It serves speed alone, so failure is ignored.
 func LimitUnsent(conn net.Conn, bytes int) {
@@ -30,9 +61,15 @@ func LimitUnsent(conn net.Conn, bytes int) {
 // small answer is lost, TCP waits 200 ms before it sends it again. It serves speed alone, so
 // failure is ignored.
 func LimitIncoming(conn net.Conn) {
-	if IsLoopback(conn.RemoteAddr().String()) {
-		return
+	if !IsLoopback(conn.RemoteAddr().String()) {
+		LimitUnread(conn)
 	}
+}
+
+// LimitUnread is LimitIncoming for a client's connection, where it matters on loopback too. The socket
+// would otherwise take up to 32 MB of an upload, and the client would see no progress while those
+// are worked off. See journal/four-failed-runs.md.
+func LimitUnread(conn net.Conn) {
 	control(conn, func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil && time.Duration(info.Rtt)*time.Microsecond < nearby {

@@ -4,8 +4,14 @@ package network
 
 import "net"
 
+// ResendSoon does nothing on this system.
+func ResendSoon(net.Conn) (undo func()) { return func() {} }
+
 // LimitUnsent does nothing on this system.
 func LimitUnsent(net.Conn, int) {}
+
+// LimitUnread does nothing on this system.
+func LimitUnread(net.Conn) {}
 
 // LimitIncoming does nothing on this system.
 func LimitIncoming(net.Conn) {}
