@@ -31,6 +31,8 @@ var (
 	ErrBusy = errors.New("gateway is at capacity")
 	// ErrUnavailable means that the bucket was needed and did not answer.
 	ErrUnavailable = errors.New("backing bucket is unavailable")
+	// ErrNothingSent is a part of a write's error if none of its bytes can be in the bucket.
+	ErrNothingSent = errors.New("nothing was sent to the bucket")
 )
 
 // Config is what a Tier needs.

@@ -23,9 +23,14 @@ const (
 	putTimeout = 4 * time.Second
 	// copyGrace is how long that copy may outlast the upload when memory is short.
 	copyGrace = 750 * time.Millisecond
-	// warmWait is how long a durable write waits to be readable from memory too,
-	// since its reader is usually next in line.
+	// warmWait is how long a write waits to be readable from memory too, since its reader is
+	// usually next in line. It counts from when the last stripe was sent off, so that it does
+	// not add to a long wait for the link or the bucket.
 	warmWait = 2 * time.Second
+	// inSockets is about the most that the sockets between a client and the gateway hold, with an agent
+	// in between. Linux lets the client's take 4 MiB, and the others are bounded by us.
+	// See journal/four-failed-runs.md.
+	inSockets = 7 << 20
 	// smallStripe is the largest stripe that is too little work to give way to other work.
 	smallStripe = 1 << 20
 	// stepRows is how many rows are received between one giving way and the next.
@@ -49,16 +54,17 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body 
 		w.awaitReadable()
 		return nil
 	}
-	if len(w.readable) > 0 {
-		go func() { // only once the copies have landed is there something to forget
-			w.copies.Wait()
-			t.Forget([]stripe.Blob{blob})
-		}()
-	}
 	if errors.Is(err, admission.ErrFull) || errors.Is(err, backing.ErrThrottled) || errors.Is(err, spool.ErrFailed) {
 		t.refused.Add(1)
-		return fmt.Errorf("%w: %v", ErrBusy, err)
+		err = fmt.Errorf("%w: %v", ErrBusy, err)
 	}
+	if len(w.readable) == 0 {
+		return fmt.Errorf("%w (%w)", err, ErrNothingSent)
+	}
+	go func() { // only once the copies have landed is there something to forget
+		w.copies.Wait()
+		t.Forget([]stripe.Blob{blob})
+	}()
 	return err
 }
 
@@ -77,17 +83,16 @@ type write struct {
 	sent     sync.WaitGroup  // stripes on their way to the bucket
 	copies   sync.WaitGroup  // and to memory
 	readable []chan struct{} // by stripe; closed when memory has enough of it, or never will
+	lastSent time.Time       // when the latest stripe was sent off
 }
 
 func (w *write) makeDurable() error {
 	for i := 0; i < w.blob.Stripes() && w.ctx.Err() == nil; i++ {
-		s := w.blob.Stripe(i)
-		if i > 0 {
-			// Stripes that wait for the link hold turns at the bucket, which small writes need too.
-			// So a long write takes in more only once its earlier stripes are on their way.
-			w.outbound.Wait(w.ctx, time.Now().Add(writeSlack(s)), 0)
+		err := w.awaitLink(i)
+		if err == nil {
+			err = w.admit(w.blob.Stripe(i))
 		}
-		if err := w.admit(s); err != nil {
+		if err != nil {
 			w.fail(err)
 		}
 	}
@@ -101,8 +106,19 @@ func (w *write) makeDurable() error {
 	return context.Cause(w.ctx)
 }
 
+// awaitLink keeps a long write from taking in stripe i until its earlier stripes are on their way.
+// Stripes that wait for the link hold turns at the bucket, which small writes need too. But if
+// the client may have sent all the rest, it would see no progress between this wait and the next.
+func (w *write) awaitLink(i int) error {
+	if i == 0 || w.blob.Size-int64(i)*w.blob.Stride() <= inSockets {
+		return nil
+	}
+	due := time.Now().Add(writeSlack(w.blob.Stripe(i)))
+	return w.gate.WaitElsewhere(w.ctx, func(ctx context.Context) { w.outbound.Wait(ctx, due, 0) })
+}
+
 func (w *write) awaitReadable() {
-	waitEnds := time.After(warmWait)
+	waitEnds := time.After(warmWait - time.Since(w.lastSent))
 	for _, readable := range w.readable {
 		select {
 		case <-readable:
@@ -132,6 +148,7 @@ func (w *write) send(s stripe.Stripe, data grid, pass *admission.Pass) {
 	uploaded := make(chan struct{})
 	readable := make(chan struct{})
 	w.readable = append(w.readable, readable)
+	w.lastSent = time.Now()
 	copying, endCopy := context.WithCancel(context.WithoutCancel(w.ctx))
 	w.sent.Go(func() {
 		defer close(uploaded)

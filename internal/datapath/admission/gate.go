@@ -32,6 +32,9 @@ const (
 	// maxReserved, and loses them when one of its stripes is overdue.
 	reserveAhead = time.Second
 	maxReserved  = 128 << 20
+	// It loses them too when one of its writes has been held up elsewhere for heldUpAfter.
+	// See journal/four-failed-runs.md.
+	heldUpAfter = 100 * time.Millisecond
 	// jobMemory is how long an upload keeps its place between two parts.
 	jobMemory = 10 * time.Second
 )
@@ -153,6 +156,20 @@ func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
 
 // StallLeft is how much longer the client may be left without progress.
 func (w *Writer) StallLeft() time.Duration { return maxStall - w.stalled }
+
+// WaitElsewhere calls wait, which holds the write up between two stripes until it is done or its
+// context ends. That time counts as time in line, so the write is refused if it lasts too long.
+// Meanwhile the write cannot use the turns that its job has reserved, so others may have them.
+func (w *Writer) WaitElsewhere(ctx context.Context, wait func(context.Context)) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, maxStallInLine-w.stalled, ErrFull)
+	defer cancel()
+	heldUp := time.AfterFunc(heldUpAfter, func() { w.gate.update(func(q *queue) { q.reserve(w.job, 0) }) })
+	defer heldUp.Stop()
+	start := time.Now()
+	wait(ctx)
+	w.stalled += time.Since(start)
+	return context.Cause(ctx)
+}
 
 // Close ends the write.
 func (w *Writer) Close() {
