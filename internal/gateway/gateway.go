@@ -217,7 +217,8 @@ func (g *gateway) buildStore() {
 	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier}})
 	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
-		InUse: g.store.InUse, TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.logger,
+		InUse: g.store.InUse, Abandoned: g.store.Abandoned(),
+		TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.logger,
 	})
 }
 

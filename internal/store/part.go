@@ -91,6 +91,9 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	op.Part, err = s.receive(ctx, blob, body, number == 1)
 	if err != nil {
 		early.abandon()
+		if early.cancel == nil { // it was never announced
+			s.abandon(op.Part)
+		}
 		return object.Part{}, err
 	}
 	op.Part.Number = number

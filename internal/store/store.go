@@ -61,11 +61,16 @@ type Store struct {
 	tier    Tier
 	inUse   *inUse
 	guesses *guesses
+
+	abandoned chan catalog.Attempt
 }
 
 // New returns a Store.
 func New(cfg Config) *Store {
-	return &Store{catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, inUse: newInUse(), guesses: newGuesses()}
+	return &Store{
+		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, inUse: newInUse(), guesses: newGuesses(),
+		abandoned: make(chan catalog.Attempt, maxAbandoned),
+	}
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.

@@ -8,10 +8,14 @@ import (
 	"io"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
+
+// maxAbandoned blobs may wait to be reported to the log. See journal/four-failed-runs.md.
+const maxAbandoned = 8192
 
 // Body is the bytes of a PUT or a part.
 type Body struct {
@@ -42,6 +46,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	defer s.inUse.hold(content)()
 	part, err := s.receive(ctx, s.tier.NewBlob(content, body.Size), body, true)
 	if err != nil {
+		s.abandon(part)
 		return object.Version{}, err
 	}
 
@@ -54,7 +59,8 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 }
 
 // receive takes in a body, and returns once its bytes are durable or inline.
-// What a failure leaves in the bucket is named by nothing, and the collector finds it.
+// What a failure leaves in the bucket is named by nothing, and the collector finds it. After a
+// failure the part has a blob only if some of that may be in the bucket.
 func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInline bool) (part object.Part, err error) {
 	if s.catalog.Full(ctx) {
 		return part, object.ErrCatalogFull
@@ -68,6 +74,9 @@ func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInl
 	default:
 		part.Blob = blob
 		err = s.tier.Write(backing.RequireEncryption(ctx, body.Encryption), blob, body.Client, body.Reader)
+		if errors.Is(err, datapath.ErrNothingSent) {
+			part.Blob = stripe.Blob{}
+		}
 	}
 	if err == nil {
 		part.Digest, err = body.Finish()
@@ -83,6 +92,21 @@ func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInl
 	}
 	part.Modified = now()
 	return part, nil
+}
+
+// Abandoned yields blobs that may have segments in the bucket, and whose writes failed before any
+// commit was sent for them. So they are garbage whatever the catalog says.
+func (s *Store) Abandoned() <-chan catalog.Attempt { return s.abandoned }
+
+// abandon takes note of a part that no commit has named or will name.
+func (s *Store) abandon(part object.Part) {
+	if part.Blob == (stripe.Blob{}) {
+		return
+	}
+	select {
+	case s.abandoned <- catalog.Attempt{Content: part.Blob.Content, Attempt: part.Blob.Attempt}:
+	default: // the sweep finds it all the same, but has to trust the catalog
+	}
 }
 
 // Copy makes key share another key's bytes, in one step. Of the new version it

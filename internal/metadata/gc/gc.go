@@ -14,7 +14,8 @@
 // see census.
 //
 // All this trusts the catalog. In case that is wrong, a sweep stops when an
-// implausible share of the bucket looks unreferenced: see brake.
+// implausible share of the bucket looks unreferenced: see brake. What a writer has
+// given up before any commit does not count towards that: see condemnAbandoned.
 package gc
 
 import (
@@ -68,6 +69,8 @@ type Config struct {
 	// InUse lists the contents that this gateway is reading or writing. It must
 	// cover every read whose catalog lookup began before the call.
 	InUse func(context.Context) ([]stripe.ContentID, error)
+	// Abandoned yields this gateway's blobs that no commit has named or will name.
+	Abandoned <-chan catalog.Attempt
 	// TimeScale shortens the pauses between passes, and lifecycle rules' days.
 	TimeScale float64
 	// SweepLimit is the share of the bucket that a sweep may take for orphans. Zero is DefaultSweepLimit.
@@ -92,6 +95,8 @@ type Collector struct {
 	census  *census
 	deletes *rate.Limiter
 	horizon horizon
+	// abandoned has been taken from cfg.Abandoned, and is not known to be in the log yet.
+	abandoned []catalog.Attempt
 
 	released, orphans, expired, aborted, failed, held atomic.Int64
 }
@@ -119,6 +124,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	var passes sync.WaitGroup
 	for _, p := range []pass{
 		{name: "collect", run: c.collect, pause: c.scaled(5*time.Second, 500*time.Millisecond)},
+		{name: "condemn", run: c.condemnAbandoned, pause: c.scaled(time.Second, 500*time.Millisecond), everywhere: true},
 		{name: "sweep", run: c.sweep, pause: c.scaled(5*time.Minute, 5*time.Second), scans: true},
 		{name: "expire", run: c.expire, pause: c.scaled(20*time.Second, time.Second), scans: true},
 	} {
@@ -134,12 +140,14 @@ type pass struct {
 	run   func(context.Context) error
 	pause time.Duration
 	scans bool
+	// everywhere says that it runs on every gateway, and not only on the one that collects.
+	everywhere bool
 }
 
 func (c *Collector) repeat(ctx context.Context, p pass) {
 	for pause := p.pause; sleep.For(ctx, pause); {
 		pause = p.pause
-		if !c.cfg.CommitLog.Leads() {
+		if !p.everywhere && !c.cfg.CommitLog.Leads() {
 			c.held.Store(0) // the alert is the leader's to raise
 			continue
 		}

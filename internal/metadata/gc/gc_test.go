@@ -277,3 +277,44 @@ func TestManyOrphansArePlausibleInALargeBucket(t *testing.T) {
 	r.sweep()
 	r.expectSegments(live)
 }
+
+func TestWritesThatFailedBeforeTheirCommitDoNotStopTheSweep(t *testing.T) {
+	r := newRig(t)
+	r.put("key", nil)
+	id := r.upload("open")
+	r.collector.cfg.Abandoned = r.Abandoned()
+	fail := func() {
+		for range alwaysPlausible {
+			body := storetest.Body(data())
+			body.Finish = func() (object.Digest, error) { return object.Digest{}, errors.New("a wrong checksum") }
+			if _, err := r.Put(t.Context(), r.bucket, "failed", object.Attributes{}, object.Condition{}, body); err == nil {
+				t.Fatal("it was stored")
+			}
+		}
+		r.must(r.collector.condemnAbandoned(t.Context()))
+	}
+	fail()
+	r.orphan("crashed")
+	r.sweep()
+	r.expectSegments(2)
+
+	// They go even while the brake holds, and take nothing with them that a commit may have named.
+	fail()
+	for range alwaysPlausible {
+		r.orphan("forgotten")
+	}
+	r.Backing.SetHook(func(call backingtest.Call) backingtest.Fault {
+		if _, segment := stripe.ParseSegmentKey(call.Key); segment {
+			return backingtest.LoseReply
+		}
+		return backingtest.None
+	})
+	if _, err := r.PutPart(t.Context(), r.bucket, "open", id, 2, storetest.Body(data())); err == nil || len(r.Abandoned()) > 0 {
+		t.Errorf("a part that was announced gave %v, and %d were abandoned", err, len(r.Abandoned()))
+	}
+	r.Backing.SetHook(nil)
+	r.sweep()
+	if held := r.collector.Stats(); held.HeldSegments < alwaysPlausible || held.OrphanSegments != 2*alwaysPlausible+1 {
+		t.Errorf("%+v", held)
+	}
+}

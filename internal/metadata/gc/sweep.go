@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -66,8 +67,8 @@ func (c *Collector) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.brake(found, listed) || len(found) == 0 {
-		return nil
+	if err := c.brake(ctx, found, listed); err != nil || len(found) == 0 {
+		return err
 	}
 	if err := c.condemn(ctx, found); err != nil {
 		return err
@@ -84,22 +85,57 @@ func (c *Collector) spareInUse(ctx context.Context, found suspects) error {
 	return err
 }
 
-// brake reports whether the suspects are too many to believe, and raises or clears the alert.
+// brake spares the suspects if they are too many to believe, and raises or clears the alert.
 // Crashes leave few orphans. So many more likely mean that the catalog has lost references.
-func (c *Collector) brake(found suspects, listed int) bool {
+// Those that the log has condemned already are not in doubt: they neither count nor are spared.
+func (c *Collector) brake(ctx context.Context, found suspects, listed int) error {
+	doubtful := maps.Clone(found)
+	if len(doubtful) >= alwaysPlausible {
+		snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		err = snapshot.Tombstones(ctx, math.MaxUint64, func(a catalog.Attempt) error {
+			listed -= len(doubtful[a])
+			delete(doubtful, a)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 	segments := 0
-	for _, keys := range found {
+	for _, keys := range doubtful {
 		segments += len(keys)
 	}
 	limit := cmp.Or(c.cfg.SweepLimit, DefaultSweepLimit)
-	if len(found) < alwaysPlausible || float64(segments) <= limit*float64(listed) {
+	if len(doubtful) < alwaysPlausible || float64(segments) <= limit*float64(listed) {
 		c.held.Store(0)
-		return false
+		return nil
+	}
+	for a := range doubtful {
+		delete(found, a)
 	}
 	c.held.Store(int64(segments))
 	c.cfg.Logger.Error("the sweep has stopped, because too much of the bucket looks unreferenced: run mayfly fsck, and raise --sweep-limit if it is all garbage",
 		"unreferenced_segments", segments, "listed_segments", listed)
-	return true
+	return nil
+}
+
+// condemnAbandoned records in the log which blobs this gateway's writers have given up. An outage
+// makes many, and the brake could not otherwise tell them from objects that the catalog has lost.
+func (c *Collector) condemnAbandoned(ctx context.Context) error {
+	for len(c.cfg.Abandoned) > 0 && len(c.abandoned) < object.MaxPage {
+		c.abandoned = append(c.abandoned, <-c.cfg.Abandoned)
+	}
+	if len(c.abandoned) == 0 {
+		return nil
+	}
+	if err := c.commit(ctx, catalog.Condemn{Attempts: c.abandoned}); err != nil {
+		return err
+	}
+	c.abandoned = nil
+	return nil
 }
 
 // findSuspects also returns how many segments it has looked at.
