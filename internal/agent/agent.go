@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"mayfly/internal/base/turns"
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
@@ -73,6 +74,7 @@ type Agent struct {
 	buffers     *buffers
 	link        *pace.Link // this machine's, inwards
 	budget      *aheadBudget
+	background  turns.Background
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
 

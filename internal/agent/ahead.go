@@ -17,6 +17,11 @@ const (
 	mostBlocksAhead = 64
 )
 
+// crowdOfReaders is the most downloads beside which anything is read ahead. More of them keep the
+// link busy without it, and their connections need the memory: with both, the garbage collector
+// would run without a pause. See journal/four-failed-runs.md.
+const crowdOfReaders = 256
+
 // aheadBudget bounds what an agent reads ahead of its clients. Nobody waits for it: a download
 // that finds it taken asks for one block at a time.
 type aheadBudget struct {
@@ -25,6 +30,7 @@ type aheadBudget struct {
 
 	mu      sync.Mutex
 	readers map[string]int64 // by path
+	total   int64            // their sum
 }
 
 func newAheadBudget(memory int64) *aheadBudget {
@@ -40,10 +46,18 @@ func (w *aheadBudget) join(path string) (leave func()) {
 func (w *aheadBudget) count(path string, change int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.total += change
 	w.readers[path] += change
 	if w.readers[path] == 0 {
 		delete(w.readers, path)
 	}
+}
+
+// crowded reports whether there are too many readers for any to read ahead.
+func (w *aheadBudget) crowded() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.total > crowdOfReaders
 }
 
 // share returns one reader's part of the budget. Ten ranges of an object get a tenth each,

@@ -71,10 +71,10 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
 		request = request.with(protocol.HolderHeader, *a.signer.holder.Load())
-		if inBlocks {
+		defer a.budget.join(r.URL.Path)()
+		if inBlocks && !a.budget.crowded() {
 			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}
-		defer a.budget.join(r.URL.Path)()
 	}
 	key := keyOf(r, block)
 	found, err := a.askHome(r.Context(), key, func(ctx context.Context, address string, spill bool) (*answer, error) {

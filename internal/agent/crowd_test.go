@@ -1,0 +1,23 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+)
+
+// With both a crowd's connections and their read-ahead in memory, the garbage collector never rests.
+func TestNothingIsReadAheadBesideACrowd(t *testing.T) {
+	const crowd = 256
+	s := newSite(t, options{gateways: 1})
+	s.putLong("/bkt/stalled", 1<<20)
+	data := s.putLong("/bkt/k", 40<<20)
+	s.tier.queue.Store(int64(time.Hour))
+	for range crowd {
+		s.open("GET /bkt/stalled", "Range: bytes=0-")
+	}
+	s.tier.queue.Store(0)
+	s.expect(s.open("GET /bkt/k"), 200, data)
+	if n := s.count("ResumeRead OK"); n > 0 {
+		t.Errorf("it was read in %d blocks", n)
+	}
+}
