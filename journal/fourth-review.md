@@ -56,7 +56,7 @@ Another reviewer, who also wrote none of the code, read these and found nothing 
 | The agent's pacing (`ab03585`, `73a619d`) | The wait comes before the read's deadline is set, so it is not mistaken for a quiet gateway. It ends when the block is dropped. |
 | The shorter wait for inventories (`02db01d`) | A lookup that runs out of time still fails, and does not call the stripe absent. |
 
-These come from reading alone, and were left:
+These come from reading alone, and were left. The first and the last two [have since been mended](four-failed-runs.md):
 
 - **No test reaches the agent's pacing**, because connections on loopback skip it. With pacing forced on at 4 Gbit/s and at least 400 ms of slack, the agent's tests passed once under the race detector.
 - The agent charges its link for a whole buffer before each read, so short reads count for more than they take.

@@ -6,7 +6,7 @@ One more change to the product followed, and has had [six runs](#after-the-last-
 
 **No run found a wrong, stale, lost or revived answer. But four of the final runs failed, and nothing was changed for them.**
 Three missed the 3 s: on overloaded links, beside 1,000 slow clients on a gateway, and beside as many on an agent. In the fourth, garbage
-stayed in the bucket. [The failures](#the-failures) has each of them.
+stayed in the bucket. [The failures](#the-failures) has each of them. [They were mended later](four-failed-runs.md).
 
 ## The promises, and the runs that cover them
 
