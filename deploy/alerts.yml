@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: The bucket has versioning on, so deleted bytes stay in it and are billed.
 
+      - alert: MayflyLinkedBucketUnusable
+        expr: max(mayfly_problem{problem="linked-bucket-unusable"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A linked bucket does not answer, or refuses the link's credentials.
+
       - alert: MayflyCatalogUnreachable
         expr: max(mayfly_problem{problem="catalog-unreachable"}) > 0
         for: 30s

@@ -65,6 +65,7 @@ tests:
       - {series: 'mayfly_ready', values: '1x60'}
       - {series: 'mayfly_problem{problem="bucket-unreachable"}', values: '0x4 1 0x14 1x40'}
       - {series: 'mayfly_problem{problem="bucket-versioned"}', values: '0x4 1 0x14 1x40'}
+      - {series: 'mayfly_problem{problem="linked-bucket-unusable"}', values: '0x4 1 0x14 1x40'}
       - {series: 'mayfly_problem{problem="catalog-unreachable"}', values: '0x4 1 0x14 1x40'}
       - {series: 'mayfly_problem{problem="member-down"}', values: '0x4 1 0x14 1x40'}
       - {series: 'mayfly_problem{problem="member-without-bucket"}', values: '0x4 1 0x14 1x40'}
@@ -82,6 +83,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="MayflyBucketUnreachable"}', value: 1}
           - {labels: '{alertname="MayflyBucketVersioned"}', value: 1}
+          - {labels: '{alertname="MayflyLinkedBucketUnusable"}', value: 1}
           - {labels: '{alertname="MayflyCatalogUnreachable"}', value: 1}
           - {labels: '{alertname="MayflyCatalogMemberImpaired"}', value: 2}
           - {labels: '{alertname="MayflyCatalogNearlyFull"}', value: 1}

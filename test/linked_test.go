@@ -16,6 +16,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"mayfly/internal/admin"
+	"mayfly/internal/admin/health"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -36,13 +38,16 @@ func TestLinkedBuckets(t *testing.T) {
 	t.Run("warm reads leave the bucket's bytes alone", s.warmReads)
 	t.Run("a download never mixes versions", s.overwriteInMidRead)
 	t.Run("reads are never stale while instances die", s.readsAmidDirectWrites)
+	t.Run("a version that is gone is not rebuilt for ever", s.lostAndReplaced)
 	t.Run("only immutable objects are read while the bucket is cut off", s.bucketCutOff)
+	t.Run("status forgets a link's trouble by itself", func(t *testing.T) { s.awaitProblem(t, "linked-bucket-unusable", false) })
 	expectNoCrashes(t, c)
 }
 
-func (s linkedSite) mayfly(t *testing.T, command, prefix string) {
+func (s linkedSite) mayfly(t *testing.T, command, prefix string, flags ...string) {
 	t.Helper()
 	run := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), command, "--admin-url", s.Dashboard, "s3://"+bucket+"/"+prefix)
+	run.Args = append(run.Args, flags...)
 	if output, err := run.CombinedOutput(); err != nil {
 		t.Fatalf("mayfly %s: %v\n%s", command, err, output)
 	}
@@ -170,4 +175,30 @@ func (s linkedSite) bucketCutOff(t *testing.T) {
 			t.Errorf("got %v, want 503", err)
 		}
 	}
+	s.awaitProblem(t, "linked-bucket-unusable", true)
+}
+
+func (s linkedSite) lostAndReplaced(t *testing.T) {
+	must(t, s.direct.put(t.Context(), "pinned", randomBytes(mb)))
+	s.mayfly(t, "warm", "pinned", "--pin=1h")
+	must(t, s.direct.put(t.Context(), "pinned", nil))
+	inject(t, s.Cluster, labapi.Fault{Role: labapi.RoleInstance, Action: labapi.Kill, Count: -1})
+	labtest.Eventually(t, patience, func() error {
+		status, err := admin.Client{AdminURL: s.Dashboard}.Status(t.Context())
+		if err == nil && (status.Fleet.PinnedBytes > 0 || health.Has(status.Problems, health.Recovering)) {
+			err = fmt.Errorf("%d bytes are still pinned, and the problems are %+v", status.Fleet.PinnedBytes, status.Problems)
+		}
+		return err
+	})
+}
+
+func (s linkedSite) awaitProblem(t *testing.T, kind health.Kind, want bool) {
+	t.Helper()
+	labtest.Eventually(t, patience, func() error {
+		status, err := admin.Client{AdminURL: s.Dashboard}.Status(t.Context())
+		if err == nil && health.Has(status.Problems, kind) != want {
+			err = fmt.Errorf("the problems are %+v", status.Problems)
+		}
+		return err
+	})
 }

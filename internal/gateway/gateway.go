@@ -244,7 +244,7 @@ func (g *gateway) buildFront() error {
 		Store: g.store, Directory: g.keeper, Hub: g.hub, Roster: g.roster, Server: g.peerServer, Client: g.peerClient,
 	})
 	g.s3, err = s3api.New(s3api.Config{
-		Store: g.store, Linked: g.linked, Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
+		Store: g.store, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Logger: g.logger, Observe: g.observe,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },

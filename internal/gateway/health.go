@@ -102,6 +102,7 @@ func (g *gateway) observations() health.Observations {
 	trouble := g.hub.Trouble()
 	o := health.Observations{
 		BucketVersioned: backing.Versioned(g.bareBucket),
+		LinkedTrouble:   g.linked.Trouble(),
 		Catalog:         *g.catalogState.Load(),
 		Functions: health.Functions{
 			MaxInstances: g.config.Functions.MaxInstances, LinkAddress: g.config.Links.linkAddress(),

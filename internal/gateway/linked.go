@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,14 +16,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
-const (
-	// askOrigin asks a gateway where a linked object is.
-	askOrigin rpc.Method[stripe.ContentID, string] = "LinkedOrigin"
-	// vetAgainAfter is the pause before a link is checked again, when something did not answer.
-	vetAgainAfter = 200 * time.Millisecond
-	// triesPerWarning keeps the log quiet while a new catalog opens.
-	triesPerWarning = 25
-)
+// askOrigin asks a gateway where a linked object is.
+const askOrigin rpc.Method[stripe.ContentID, string] = "LinkedOrigin"
 
 var errNameTaken = errors.New("a bucket of that name exists in Mayfly, and the link would hide it: empty and delete that one first")
 
@@ -75,45 +68,38 @@ func (g *gateway) askOthersForOrigin(ctx context.Context, content stripe.Content
 	return ""
 }
 
-// vetLinks opens each linked bucket for use as soon as it has been checked, and waits out outages
+// watchLinks opens each linked bucket for use as soon as it has been checked, and waits out outages
 // meanwhile. It returns an error for a link that must not be served.
-func (g *gateway) vetLinks(ctx context.Context) error {
-	vetting, ctx := errgroup.WithContext(ctx)
+func (g *gateway) watchLinks(ctx context.Context) error {
+	watching, ctx := errgroup.WithContext(ctx)
 	for _, b := range g.linked.All() {
-		vetting.Go(func() error {
-			for try := 1; ; try++ {
-				err := g.vetLink(ctx, b)
-				if errors.Is(err, errNameTaken) || errors.Is(err, linked.ErrOwnBucket) {
-					return fmt.Errorf("linked bucket %q: %w", b.Bucket, err)
-				}
-				if err == nil || !sleep.For(ctx, vetAgainAfter) {
-					return nil
-				}
-				if try%triesPerWarning == 0 {
-					g.logger.Warn("a linked bucket is not served until it has been checked", "bucket", b.Bucket, "error", err)
-				}
+		watching.Go(func() error {
+			if err := g.watchLink(ctx, b); err != nil {
+				return fmt.Errorf("linked bucket %q: %w", b.Bucket, err)
 			}
+			return nil
 		})
 	}
-	return vetting.Wait()
+	return watching.Wait()
 }
 
-func (g *gateway) vetLink(ctx context.Context, b *linked.Bucket) error {
-	_, err := g.catalog.Bucket(ctx, b.Bucket)
-	if err == nil {
-		return errNameTaken
+// watchLink first needs one answer from the catalog, and one from the store's own bucket.
+// Their outages are reported elsewhere.
+func (g *gateway) watchLink(ctx context.Context, b *linked.Bucket) error {
+	for ; ctx.Err() == nil; sleep.For(ctx, probePeriod) {
+		_, err := g.catalog.Bucket(ctx, b.Bucket)
+		if err == nil {
+			return errNameTaken
+		}
+		if !errors.Is(err, object.ErrNoSuchBucket) {
+			continue
+		}
+		epochs, err := identity.ReadEpochs(ctx, g.bucket)
+		if err == nil && epochs.Last.Store != "" {
+			return b.Watch(ctx, epochs.LastKey(), epochs.Last.Store)
+		}
 	}
-	if !errors.Is(err, object.ErrNoSuchBucket) {
-		return err
-	}
-	epochs, err := identity.ReadEpochs(ctx, g.bucket)
-	if err != nil {
-		return err
-	}
-	if epochs.Last.Store == "" {
-		return errors.New("the backing bucket names no store")
-	}
-	return b.Vet(ctx, epochs.LastKey(), epochs.Last.Store)
+	return nil
 }
 
 // withLinked adds the linked buckets to what `warm`, `stat` and `evict` can list.

@@ -61,7 +61,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.keeper.Run(ctx, g.tier) }))
 	parts.Go(g.onceAdmitted(ctx, g.commits.Run))
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
-	parts.Go(g.onceAdmitted(ctx, g.vetLinks))
+	parts.Go(g.onceAdmitted(ctx, g.watchLinks))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })

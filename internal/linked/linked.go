@@ -9,8 +9,9 @@
 //     with the same marks (origin.go);
 //   - a change is sent once, and the bucket gets its last byte only when the caller has vouched
 //     for all of it, so a wrong body never becomes an object (upload.go);
+//   - no key reaches outside its bucket, or changes an immutable object, however it is spelt (asPath);
 //   - nothing is changed unless a client asked for it. The collector has no way into this package;
-//   - a bucket is used only once it is known not to be Mayfly's own (Bucket.Vet);
+//   - a bucket is used only once it is known not to be Mayfly's own (vet.go);
 //   - no answer that is passed on tells a client of the link's credentials (send.go).
 //
 // Who may use a link is decided by the caller, from its Users and Readers.
@@ -24,15 +25,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
+	"path"
 	"slices"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -43,15 +44,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
-	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
-
-// vetWait is how long a request waits for Vet, which a gateway that has just started is still running.
-const vetWait = 5 * time.Second
-
-// ErrOwnBucket means that a link leads to the bucket in which Mayfly keeps its own data.
-var ErrOwnBucket = errors.New("the store's own bucket cannot be linked")
 
 // Link is one entry of the operator's file.
 type Link struct {
@@ -74,14 +68,15 @@ type Link struct {
 
 // Load reads a JSON list of links. A field that it does not know is an error, since a
 // misspelt endpoint would otherwise mean AWS.
-func Load(path string) (links []Link, err error) {
-	text, err := os.ReadFile(path)
+func Load(file string) (links []Link, err error) {
+	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	return links, decoder.Decode(&links)
+	err = decoder.Decode(&links)
+	return links, err
 }
 
 func (l Link) check() error {
@@ -101,9 +96,20 @@ func (l Link) Admits(user string, write bool) bool {
 	return user != "" && (slices.Contains(l.Users, user) || !write && slices.Contains(l.Readers, user))
 }
 
-// Immutable reports whether a key is under an immutable prefix.
-func (l Link) Immutable(key string) bool {
+// immutable reports whether a key is spelt with an immutable prefix.
+func (l Link) immutable(key string) bool {
 	return slices.ContainsFunc(l.ImmutablePrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// asPath is what a key means to a server that keeps its objects as files. To S3, "/b" and "a/../b"
+// are keys like any other, but to such a server both are "b". We cannot tell which kind a link leads
+// to, so a rule about keys has to hold for both meanings.
+func asPath(key string) string { return path.Clean("./" + key) }
+
+// leavesBucket reports whether a key, taken as a path, names the bucket itself or something outside it.
+func leavesBucket(key string) bool {
+	first, _, _ := strings.Cut(asPath(key), "/")
+	return key != "" && (first == "." || first == "..")
 }
 
 // Config is what a Set needs from its gateway.
@@ -135,9 +141,13 @@ type Bucket struct {
 	credentials aws.CredentialsProvider
 	signer      *v4.Signer
 	transport   *http.Transport
-	vetted      chan struct{}
 	complaints  rate.Sometimes
-	immutable   *lru.Cache[string, *Object] // by key
+	remembered  *lru.Cache[string, *Object] // by key, and only under immutable prefixes
+
+	// See vet.go.
+	vetted  chan struct{}
+	failed  chan struct{}
+	trouble atomic.Pointer[error]
 }
 
 // New checks the links, without contacting any bucket.
@@ -171,10 +181,10 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	immutable, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
+	remembered, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
 	b := &Bucket{
-		immutable: immutable,
-		Link:      l, set: s, root: endpoint.URI, transport: newTransport(s.config.Dial), vetted: make(chan struct{}),
+		Link: l, set: s, root: endpoint.URI, transport: newTransport(s.config.Dial), remembered: remembered,
+		vetted: make(chan struct{}), failed: make(chan struct{}, 1),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap},
@@ -203,39 +213,4 @@ func (s *Set) Find(name string) *Bucket {
 		}
 	}
 	return nil
-}
-
-// Vet opens the bucket for use, unless it holds the store's id under the key where the store's own
-// bucket does. That finds the store's bucket under any name and at any endpoint. After an error
-// other than ErrOwnBucket it should be called again, but never after it has succeeded.
-func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
-	const mostRead = 1 << 20 // the record is far smaller
-	answer, err := b.ask(ctx, Request{Method: http.MethodGet, Key: key})
-	if err == nil {
-		defer answer.Body.Close()
-		record, err := io.ReadAll(io.LimitReader(answer.Body, mostRead))
-		if err != nil {
-			return err
-		}
-		if bytes.Contains(record, []byte(storeID)) {
-			return ErrOwnBucket
-		}
-	}
-	// S3 answers 403 for an absent key if the credentials may not list the whole bucket.
-	if status := statusOf(err); err != nil && status != http.StatusNotFound && status != http.StatusForbidden {
-		return err
-	}
-	close(b.vetted)
-	return nil
-}
-
-func (b *Bucket) awaitVetted(ctx context.Context) error {
-	select {
-	case <-b.vetted:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(vetWait):
-		return fmt.Errorf("%w: linked bucket %s has not been checked yet", object.ErrUnavailable, b.Bucket)
-	}
 }

@@ -40,7 +40,8 @@ type Object struct {
 // Lookup returns what a key held at some moment during the call. Under an immutable prefix it
 // may return what the key held earlier, but never that it was absent.
 func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
-	if known := b.recall(key); known != nil {
+	known, ok := b.remembered.Get(key)
+	if ok {
 		return known, nil
 	}
 	answer, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
@@ -55,7 +56,9 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		return nil, b.unavailable(errors.New("it gives no size or no ETag, so versions cannot be told apart"))
 	}
 	found := b.describe(key, answer.Header, answer.ContentLength)
-	b.remember(key, found)
+	if b.immutable(key) && b.immutable(asPath(key)) {
+		b.remembered.Add(found.Version.Key, found)
+	}
 	return found, nil
 }
 
@@ -85,19 +88,6 @@ func checksumOf(h http.Header) (sum object.Checksum) {
 		}
 	}
 	return sum
-}
-
-func (b *Bucket) recall(key string) *Object {
-	found, _ := b.immutable.Get(key)
-	return found
-}
-
-// remember takes nil to forget. It ignores a key that is not immutable.
-func (b *Bucket) remember(key string, found *Object) {
-	if !b.Immutable(key) {
-		return
-	}
-	b.immutable.Add(strings.Clone(key), found)
 }
 
 // Tags returns an object's tags as they are now.
@@ -140,8 +130,9 @@ func (b *Bucket) askXML(ctx context.Context, r Request, document any) error {
 // a version's marks, so each object is looked up as well. It ignores the query's delimiter.
 func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page[object.Version], err error) {
 	var listing struct {
-		IsTruncated bool
-		Keys        []string `xml:"Contents>Key"`
+		IsTruncated  bool
+		EncodingType string
+		Keys         []string `xml:"Contents>Key"`
 	}
 	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {q.Prefix}, "max-keys": {strconv.Itoa(q.Limit)}}
 	if q.After != "" {
@@ -153,16 +144,17 @@ func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page
 	page.Truncated = listing.IsTruncated
 	page.Items = make([]object.Version, len(listing.Keys))
 	err = inParallel(ctx, len(listing.Keys), func(ctx context.Context, i int) error {
-		key, err := url.QueryUnescape(listing.Keys[i])
-		if err != nil {
-			return err
+		key := listing.Keys[i]
+		decoded, err := url.QueryUnescape(key)
+		if err == nil && listing.EncodingType == "url" { // not every server encodes when it is asked to
+			key = decoded
 		}
 		found, err := b.Lookup(ctx, key)
 		if errors.Is(err, object.ErrNoSuchKey) {
 			return nil // it has just been deleted
 		}
 		if err == nil {
-			b.set.Hold(found.Origin)()
+			b.set.learn(found.Origin)
 			page.Items[i] = found.Version
 		}
 		return err
@@ -172,11 +164,11 @@ func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page
 }
 
 // DeleteMany returns a Refusal or nil for each deletion. It sends each by itself, because not
-// every server honours conditions in a batch.
-func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion) ([]error, error) {
+// every server honours conditions in a batch. abandoned is as in a Request.
+func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, abandoned func() bool) ([]error, error) {
 	refusals := make([]error, len(deletions))
 	err := inParallel(ctx, len(deletions), func(ctx context.Context, i int) error {
-		request := Request{Method: http.MethodDelete, Key: deletions[i].Key, Header: deleteHeader(deletions[i].If)}
+		request := Request{Method: http.MethodDelete, Key: deletions[i].Key, Header: deleteHeader(deletions[i].If), Abandoned: abandoned}
 		answer, err := b.Change(ctx, request, Body{Vouch: func() (string, error) { return "", ctx.Err() }})
 		switch {
 		case err == nil:

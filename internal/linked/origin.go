@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -95,6 +96,12 @@ func (s *Set) Hold(encodedOrigin string) (release func()) {
 	})
 }
 
+// learn makes an origin's bytes readable, probably for a while.
+func (s *Set) learn(encodedOrigin string) {
+	release := s.Hold(encodedOrigin)
+	release()
+}
+
 // Origin returns the encoded origin of a content, or "" if this gateway does not know it.
 func (s *Set) Origin(content stripe.ContentID) string {
 	o := &s.origins
@@ -114,9 +121,10 @@ func (s *Set) findOrigin(ctx context.Context, content stripe.ContentID) (o origi
 		if contentOf(encoded) != content {
 			return o, errUnknownOrigin
 		}
-		s.Hold(encoded)()
+		s.learn(encoded)
 	}
-	return o, json.Unmarshal([]byte(encoded), &o)
+	err = json.Unmarshal([]byte(encoded), &o)
+	return o, err
 }
 
 // ReadSpan streams the object bytes of a span from the bucket. It fails with object.ErrChanged
@@ -132,17 +140,22 @@ func (s *Set) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, er
 		return nil, fmt.Errorf("%s is not linked on this gateway", o.Place)
 	}
 	first := int64(id.Index)*stripe.LinkedBlob(id.Content, o.Size, o.Shape).Stride() + int64(span.Start())
-	body, err := b.readRange(ctx, o, first, int64(span.Size()))
-	if errors.Is(err, object.ErrChanged) {
-		b.remember(o.Key, nil) // in case the promise of an immutable prefix was broken
+	body, err := b.readRange(ctx, o, nil, first, int64(span.Size()))
+	if !errors.Is(err, object.ErrChanged) {
+		return body, err
 	}
-	return body, err
+	b.remembered.Remove(o.Key) // in case the promise of an immutable prefix was broken
+	if o.VersionID == "" {
+		return nil, err
+	}
+	// A versioned bucket still has the bytes. Naming the version needs a right that the link may lack, so it comes second.
+	return b.readRange(ctx, o, url.Values{"versionId": {o.VersionID}}, first, int64(span.Size()))
 }
 
 // readRange does not rely on the bucket to honour If-Match or Range, but checks what it says that it sends.
-func (b *Bucket) readRange(ctx context.Context, o origin, first, length int64) (io.ReadCloser, error) {
+func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {
 	bytes := fmt.Sprintf("%d-%d", first, first+length-1)
-	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Header: http.Header{"Range": {"bytes=" + bytes}, "If-Match": {o.ETag}}})
+	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Query: query, Header: http.Header{"Range": {"bytes=" + bytes}, "If-Match": {o.ETag}}})
 	if statusOf(err) != 0 {
 		return nil, fmt.Errorf("%w: %v", object.ErrChanged, err)
 	}

@@ -6,15 +6,18 @@ package linked
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/smithy-go/encoding/httpbinding"
@@ -50,6 +53,9 @@ type Request struct {
 	Key    string // empty for the bucket itself
 	Query  url.Values
 	Header http.Header
+	// Abandoned, if set, is asked just before each write to the bucket's socket, and ends the request
+	// by returning true. It must not block, and may be called even after the request has ended.
+	Abandoned func() bool
 }
 
 // Refusal is a bucket's definite answer that a request was wrong, and changed nothing.
@@ -72,13 +78,51 @@ func statusOf(err error) int {
 }
 
 func newTransport(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
-	return &http.Transport{DialContext: dial, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, DisableCompression: true}
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	dialGuarded := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &guardedConn{Conn: conn}, nil
+	}
+	return &http.Transport{DialContext: dialGuarded, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, DisableCompression: true}
+}
+
+// guardedConn writes nothing more of a request that has been abandoned.
+//
+// A gateway that is paused after it has seen that a client waits, and before it has sent the last
+// byte, makes the change when it wakes, and so may undo later ones. A linked bucket has no fence
+// against that. All that we can do is to look as late as possible, with no wait for a connection
+// or for another goroutine in between. See journal/linked-buckets.md.
+type guardedConn struct {
+	net.Conn
+	user atomic.Pointer[exchange] // the latest to have been given the connection
+}
+
+func (c *guardedConn) Write(p []byte) (int, error) {
+	if x := c.user.Load(); x != nil && x.abandoned != nil && x.abandoned() {
+		x.end(nil) // or the transport would try another connection
+		return 0, context.Canceled
+	}
+	return c.Conn.Write(p)
+}
+
+// guard makes the exchange the user of the connection that it has been given.
+func (x *exchange) guard(given httptrace.GotConnInfo) {
+	conn := given.Conn
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	conn.(*guardedConn).user.Store(x)
 }
 
 // Ask sends a request that changes nothing. The answer is a success or a 304, and its body must
 // be closed. An error is a Refusal, or wraps object.ErrUnavailable or object.ErrBusy.
 func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
-	if err := b.awaitVetted(ctx); err != nil {
+	if err := b.admit(ctx, r.Key); err != nil {
 		return nil, err
 	}
 	return b.ask(ctx, r)
@@ -100,10 +144,11 @@ func (b *Bucket) ask(ctx context.Context, r Request) (*http.Response, error) {
 // the watchdog runs. That is stopped whenever it is the client that is being waited for.
 type exchange struct {
 	*Bucket
-	ctx      context.Context
-	end      context.CancelCauseFunc
-	stall    time.Duration
-	watchdog *time.Timer
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	stall     time.Duration
+	watchdog  *time.Timer
+	abandoned func() bool // the request's
 }
 
 func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange {
@@ -160,7 +205,8 @@ func (x *exchange) roundTrip(r Request, bodyHash string, body io.ReadCloser, len
 	if err != nil {
 		return nil, err
 	}
-	return x.transport.RoundTrip(request.WithContext(x.ctx))
+	x.abandoned = r.Abandoned
+	return x.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(x.ctx, &httptrace.ClientTrace{GotConn: x.guard})))
 }
 
 // explain keeps only the code and the message of an error, because S3 quotes the request and its
@@ -171,6 +217,7 @@ func (x *exchange) explain(answer *http.Response) error {
 	refusal.Code = cmp.Or(refusal.Code, strings.ReplaceAll(http.StatusText(refusal.Status), " ", ""))
 	faultsOfTheLink := []string{
 		"InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken", "AuthorizationHeaderMalformed", "RequestTimeTooSkewed",
+		"NoSuchBucket",
 	}
 	switch {
 	case refusal.Code == "SlowDown", refusal.Status == http.StatusTooManyRequests:
@@ -179,6 +226,7 @@ func (x *exchange) explain(answer *http.Response) error {
 		return x.unavailable(refusal)
 	case refusal.Code == "AccessDenied":
 		refusal.Message = "The linked bucket denied access." // AWS names the link's identity
+		x.noteFailure()
 	}
 	return refusal
 }
@@ -186,6 +234,7 @@ func (x *exchange) explain(answer *http.Response) error {
 // unavailable also tells the operator, unless the client has merely left.
 func (b *Bucket) unavailable(cause error) error {
 	if !errors.Is(cause, context.Canceled) {
+		b.noteFailure()
 		b.complaints.Do(func() { b.set.config.Logger.Warn("a linked bucket cannot be used", "bucket", b.Bucket, "error", cause) })
 	}
 	return fmt.Errorf("%w: linked bucket %s: %v", object.ErrUnavailable, b.Bucket, cause)

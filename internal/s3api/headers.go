@@ -73,8 +73,16 @@ func withoutFraming(encodings string) string {
 }
 
 func userMetadata(h http.Header) (map[string]string, error) {
-	metadata := map[string]string{}
-	size := 0
+	metadata, size := metadataOf(h)
+	if size > maxMetadataBytes {
+		return nil, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
+	}
+	return metadata, nil
+}
+
+// metadataOf returns the user metadata among headers, and its size as S3 counts it.
+func metadataOf(h http.Header) (metadata map[string]string, size int) {
+	metadata = map[string]string{}
 	for header, values := range h {
 		if name, ok := strings.CutPrefix(strings.ToLower(header), metadataPrefix); ok {
 			value := strings.Join(values, ",")
@@ -82,10 +90,7 @@ func userMetadata(h http.Header) (map[string]string, error) {
 			size = size + len(name) + len(value)
 		}
 	}
-	if size > maxMetadataBytes {
-		return nil, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
-	}
-	return metadata, nil
+	return metadata, size
 }
 
 // storable keeps a header's value as it is if it is text. Otherwise it reads it

@@ -22,10 +22,11 @@ import (
 )
 
 const (
-	// maxPassing bounds the requests that are being passed on. It is twice the crowd of slow clients that
-	// a gateway must bear. A stalled upload was measured at 450 kB: see journal/linked-buckets.md.
-	maxPassing = 2048
-	relayStep  = 32 << 10
+	// A request that is being passed on holds a place, and there is one for each memoryPerPlace of the
+	// gateway's limit. A stalled upload was measured at 450 kB, so a crowd of them leaves over half
+	// of the memory to others. See journal/linked-buckets.md.
+	memoryPerPlace = 1 << 20
+	relayStep      = 32 << 10
 )
 
 // linkedWords are the headers that cross between a client and a linked bucket.
@@ -71,6 +72,9 @@ func (c *call) serveLinked(r route) error {
 	if c.query.Has("versionId") {
 		return errLinkedVersions()
 	}
+	if r.subresource == "uploadId" && c.query.Get("uploadId") == "" { // a server might act on the object instead
+		return object.ErrNoSuchUpload
+	}
 	switch c.served.Operation {
 	case "GetObject", "HeadObject":
 		return c.readLinked(r)
@@ -101,6 +105,9 @@ func (c *call) readLinked(r route) error {
 	if c.query.Has("partNumber") { // only the bucket knows where the parts begin
 		return c.passRead(r)
 	}
+	if !parseTime(c.header("If-Range")).IsZero() { // the bucket does not say whether that second saw two versions
+		c.r.Header.Del("Range")
+	}
 	before := c.w.Header().Clone()
 	err := r.serve(c)
 	_, unexplained := errors.AsType[linked.Refusal](err) // the answer to a HEAD does not say why
@@ -129,7 +136,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	}
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)
-	v.Metadata = metadataOf(found.Header)
+	v.Metadata, _ = metadataOf(found.Header)
 	isCopy := c.r.Method == http.MethodPut
 	if !isCopy {
 		c.returnHeaders(found.Header, c.linkedWords.reported)
@@ -142,16 +149,6 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 		}
 	}
 	return c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin)), nil
-}
-
-func metadataOf(h http.Header) map[string]string {
-	metadata := map[string]string{}
-	for header := range h {
-		if name, ok := strings.CutPrefix(strings.ToLower(header), metadataPrefix); ok {
-			metadata[name] = joined(h, header)
-		}
-	}
-	return metadata
 }
 
 // linkedBuckets are those that the caller may use.
@@ -169,6 +166,9 @@ func (c *call) linkedBuckets() (buckets []object.Bucket) {
 // linkedRequest is the client's request, less all that is not listed.
 func (c *call) linkedRequest(r route) (linked.Request, error) {
 	request := linked.Request{Method: c.r.Method, Key: c.key, Query: url.Values{}, Header: http.Header{}}
+	if r.changes() {
+		request.Abandoned = c.hangUpCheck()
+	}
 	for name := range c.query {
 		if name == r.subresource && name != "" || c.vocabulary.parameters[c.served.Operation].has(name) {
 			request.Query.Set(name, c.query.Get(name))
@@ -191,7 +191,7 @@ func (c *call) linkedRequest(r route) (linked.Request, error) {
 	return request, nil
 }
 
-// beginPassing is linkedRequest for a request that holds a place among maxPassing until it ends.
+// beginPassing is linkedRequest for a request that holds a place until it ends.
 func (c *call) beginPassing(r route) (linked.Request, error) {
 	if err := c.takePlaces(1); err != nil {
 		return linked.Request{}, err

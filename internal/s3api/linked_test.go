@@ -193,7 +193,7 @@ func TestWritesAndListingsPassThroughToALinkedBucket(t *testing.T) {
 	c.do("DELETE /refs/k", "").is("204")
 	c.do("GET /refs/k", "").is("404 NoSuchKey")
 
-	for _, key := range []string{"../up", "a/../b", "a//b", "a/%2B%20%25%3F%23%C3%A9"} {
+	for _, key := range []string{"a/../up", "a/../b", "a//b", "a/%2B%20%25%3F%23%C3%A9"} {
 		c.do("PUT /refs/"+key, key).is("200")
 		c.direct.do("GET /refs/"+key, "").holds(key)
 		c.do("GET /refs/"+key, "").holds(key)
@@ -202,9 +202,9 @@ func TestWritesAndListingsPassThroughToALinkedBucket(t *testing.T) {
 		c.do("GET /refs"+query, "").is("200").holds(c.direct.do("GET /refs"+query, "").body)
 	}
 	c.do("HEAD /refs", "").is("200").has("x-amz-bucket-region: us-east-1")
-	c.do("POST /refs?delete", `<Delete><Object><Key>../up</Key></Object><Object><Key>a//b</Key><ETag>"0"</ETag></Object></Delete>`).
-		says("Key: ../up a//b", "Code: PreconditionFailed")
-	c.direct.do("GET /refs/../up", "").is("404 NoSuchKey")
+	c.do("POST /refs?delete", `<Delete><Object><Key>a/../up</Key></Object><Object><Key>a//b</Key><ETag>"0"</ETag></Object></Delete>`).
+		says("Key: a/../up a//b", "Code: PreconditionFailed")
+	c.direct.do("GET /refs/a/../up", "").is("404 NoSuchKey")
 	c.direct.do("GET /refs/a//b", "").is("200")
 }
 

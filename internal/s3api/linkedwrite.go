@@ -10,13 +10,16 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/cluster/network"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
@@ -66,12 +69,19 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 }
 
 // stillWanted keeps a gateway that was paused from making a change that its client has given up.
-// Unlike the store, a linked bucket has no fence for a pause that begins just after this.
+// Unlike the store, a linked bucket has no fence for a pause that begins after this: see hangUpCheck.
 func (c *call) stillWanted() error {
 	if err := c.checkWaiting(); err != nil {
 		return fmt.Errorf("%w: the client is not waiting: %v", object.ErrUnavailable, err)
 	}
 	return nil
+}
+
+// hangUpCheck returns the last look at the client, which is taken just before bytes leave for the
+// bucket. An agent closes its connection before it answers a write with an error.
+func (c *call) hangUpCheck() func() bool {
+	socket := c.r.Context().Value(connKey{}).(clientConn).socket()
+	return func() bool { return network.HungUp(socket) }
 }
 
 // passDocument passes on a change whose body is XML or nothing, once that has been verified.
@@ -116,10 +126,18 @@ func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 		return nil, err
 	}
 	c.releaseDocuments()
-	if err := c.stillWanted(); err != nil {
-		return nil, err
+	var outcomes []error
+	for round := range slices.Chunk(deletions, linked.ParallelKeys) { // all of them take seconds, in which a client may give up
+		if err := c.stillWanted(); err != nil {
+			return nil, err
+		}
+		refusals, err := c.link.DeleteMany(c.ctx, round, c.hangUpCheck())
+		if err != nil {
+			return nil, err
+		}
+		outcomes = append(outcomes, refusals...)
 	}
-	return c.link.DeleteMany(c.ctx, deletions)
+	return outcomes, nil
 }
 
 // copyToLinked reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
@@ -196,9 +214,7 @@ func (c *call) describeCopy(h http.Header, source *store.Reading) (payload.Algor
 }
 
 func setAttributes(h http.Header, a object.Attributes) {
-	for name := range metadataOf(h) {
-		h.Del(metadataPrefix + name)
-	}
+	maps.DeleteFunc(h, func(name string, _ []string) bool { return strings.HasPrefix(strings.ToLower(name), metadataPrefix) })
 	for name, value := range a.Metadata {
 		h.Set(metadataPrefix+name, value)
 	}

@@ -62,8 +62,10 @@ const (
 type Config struct {
 	Store  *store.Store
 	Linked *linked.Set // nil for none
-	Users  []User
-	Region string
+	// MemoryLimit is that of the whole process, and 2 GB if zero. It bounds the requests that are passed on to linked buckets.
+	MemoryLimit int64
+	Users       []User
+	Region      string
 	// Domains are the names under which BUCKET.DOMAIN addresses a bucket.
 	// "localhost" always is one.
 	Domains []string
@@ -174,7 +176,7 @@ func New(config Config) (*Server, error) {
 		md5s:       md5lanes.Pool{Yield: config.Yield},
 
 		linkedWords: newLinkedWords(),
-		passing:     semaphore.NewWeighted(maxPassing),
+		passing:     semaphore.NewWeighted(cmp.Or(config.MemoryLimit, 2e9) / memoryPerPlace),
 	}
 	s.keyring.Store(keys)
 	s.usersError.Store(new(error))

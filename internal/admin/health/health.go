@@ -42,6 +42,7 @@ type Observations struct {
 	Catalog          Catalog
 	Functions        Functions
 	UsersError       string // why it cannot use its users file
+	LinkedTrouble    string // which linked buckets it cannot use, and why
 
 	FailedRequests  int // in the last few seconds
 	DegradedStripes int
@@ -127,6 +128,7 @@ func Judge(o Observations) []Problem {
 	l.addIf(o.NotReadyFor >= notReadyGrace && !noCatalog, GatewayNotReady, "A gateway is not ready: %s", o.NotReady)
 	l.addIf(o.HistoryAtRisk, HistoryAtRisk, "The bucket has lost an object of the log or a checkpoint, and that is not repaired yet")
 	l.addIf(o.SweepHeld > 0, SweepStopped, "%d segments look unreferenced, which is too many to believe, so the sweep deletes nothing", o.SweepHeld)
+	l.addIf(o.LinkedTrouble != "", LinkedBucketUnusable, "A linked bucket cannot be used: %s", o.LinkedTrouble)
 	l.addIf(o.FailedRequests > 0, RequestsFailing, "Some requests are failing")
 
 	l.addIf(len(silent) > 0 && !noCatalog, MemberDown, "%d of %d catalog members answer; no word from %s", members-len(silent), members, strings.Join(silent, ", "))

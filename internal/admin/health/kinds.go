@@ -28,6 +28,7 @@ type Kind string
 const (
 	BucketUnreachable    Kind = "bucket-unreachable"
 	BucketVersioned      Kind = "bucket-versioned"
+	LinkedBucketUnusable Kind = "linked-bucket-unusable"
 	CatalogUnreachable   Kind = "catalog-unreachable"
 	CatalogFull          Kind = "catalog-full"
 	CatalogNearlyFull    Kind = "catalog-nearly-full"
@@ -48,7 +49,7 @@ const (
 // Watched lists those kinds.
 func Watched() []Kind {
 	return []Kind{
-		BucketUnreachable, BucketVersioned, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
+		BucketUnreachable, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked,
 		GatewayNotReady, UsersFileBroken, HistoryAtRisk, SweepStopped, RequestsFailing, Recovering,
 	}
@@ -79,6 +80,8 @@ func (k Kind) advice() (Severity, string) {
 		return Critical, "Mend the route to the bucket or the credentials. Do not restart nodes meanwhile: they need the bucket to come back."
 	case BucketVersioned:
 		return Warning, "Suspend versioning, and add a lifecycle rule that expires noncurrent versions only. `mayfly fsck` counts the bytes."
+	case LinkedBucketUnusable:
+		return Critical, "Check the link's name, endpoint, region and credentials, and the route to it. The credentials need s3:ListBucket, and s3:GetObject on epochs/*, to show that it is not Mayfly's own bucket."
 	case CatalogUnreachable:
 		return Critical, "Bring the members back, and check that gateways reach the addresses in --etcd. The catalog rebuilds itself from the bucket."
 	case CatalogFull:

@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/wire"
+	"mayfly/internal/object"
 )
 
 // See journal/scaling-out.md for presignFor. callTimeout and rebuildTimeout are round numbers that were not measured.
@@ -50,6 +51,9 @@ func (k *Keeper) perform(ctx context.Context, a pool.Action) (r pool.Result) {
 		err = k.fill(ctx, a)
 	case pool.Restore:
 		err = k.restore(ctx, a)
+		if errors.Is(err, object.ErrChanged) { // its bytes have left their linked bucket, so it can never be whole again
+			_ = k.Evict(ctx, a.Chunk.Stripe) // the next failure tries again
+		}
 	}
 	r.Outcome = outcome(err)
 	if err != nil {

@@ -1,0 +1,120 @@
+package linked
+
+// This file decides whether a link may be used, and tells the operator when it cannot be.
+//
+// The store's own bucket holds the store's id under a known key. A link is opened only once its bucket
+// has shown that it does not. That finds the store's bucket under any name and at any endpoint.
+// Whenever a request fails, the same question is asked again, to see whether the link is broken.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
+)
+
+// These are round numbers that were not measured.
+const (
+	// vetWait is how long a request waits for Vet, which a gateway that has just started is still running.
+	vetWait = 5 * time.Second
+	// vetGap is the least time between two checks of one link.
+	vetGap = time.Second
+	// maxRecord is far more than the record that holds the store's id.
+	maxRecord = 1 << 20
+)
+
+// ErrOwnBucket means that a link leads to the bucket in which Mayfly keeps its own data.
+var ErrOwnBucket = errors.New("the store's own bucket cannot be linked")
+
+// Watch calls Vet until it succeeds, and again after any request has failed. A link that works
+// costs no requests. It returns ErrOwnBucket, or nil when ctx ends.
+func (b *Bucket) Watch(ctx context.Context, key, storeID string) error {
+	for ; ctx.Err() == nil; sleep.For(ctx, vetGap) {
+		err := b.Vet(ctx, key, storeID)
+		if errors.Is(err, ErrOwnBucket) {
+			return err
+		}
+		if err != nil {
+			b.trouble.Store(&err)
+			continue
+		}
+		b.trouble.Store(nil)
+		select {
+		case <-b.failed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// noteFailure has Watch check the link again.
+func (b *Bucket) noteFailure() {
+	select {
+	case b.failed <- struct{}{}:
+	default: // a check is due already
+	}
+}
+
+// Trouble names the links whose last check failed, with the reasons. It is empty if there are none.
+func (s *Set) Trouble() string {
+	var reasons []string
+	for _, b := range s.All() {
+		if err := b.trouble.Load(); err != nil {
+			reasons = append(reasons, fmt.Sprintf("%s (%v)", b.Bucket, *err))
+		}
+	}
+	return strings.Join(reasons, ", ")
+}
+
+// Vet opens the bucket for use if it does not hold storeID under key. A bucket that refuses
+// to say might be the store's own, and stays closed. Vet must not be called concurrently.
+func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
+	record, err := b.readRecord(ctx, key)
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", key, err)
+	}
+	if bytes.Contains(record, []byte(storeID)) {
+		return ErrOwnBucket
+	}
+	select {
+	case <-b.vetted:
+	default:
+		close(b.vetted)
+	}
+	return nil
+}
+
+// readRecord returns no bytes if the key is absent.
+func (b *Bucket) readRecord(ctx context.Context, key string) ([]byte, error) {
+	answer, err := b.ask(ctx, Request{Method: http.MethodGet, Key: key})
+	if errors.Is(err, object.ErrNoSuchKey) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	return io.ReadAll(io.LimitReader(answer.Body, maxRecord))
+}
+
+// admit holds a request back until the link is open, and refuses a key that might lead elsewhere.
+func (b *Bucket) admit(ctx context.Context, key string) error {
+	if leavesBucket(key) {
+		return Refusal{http.StatusForbidden, "AccessDenied", "Some servers would take this key for a path that leads out of the bucket."}
+	}
+	select {
+	case <-b.vetted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(vetWait):
+		return fmt.Errorf("%w: linked bucket %s has not been checked yet", object.ErrUnavailable, b.Bucket)
+	}
+}

@@ -1,0 +1,163 @@
+package s3api_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"mayfly/internal/linked"
+	"mayfly/internal/object"
+	"mayfly/internal/s3api"
+)
+
+// A linked bucket does not say whether it had two versions in one second.
+func TestADateInIfRangeIdentifiesNoLinkedVersion(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "whole").is("200")
+	seen := c.do("HEAD /refs/k", "").header
+	c.do("GET /refs/k", "", "Range: bytes=2-", "If-Range: "+seen.Get("Last-Modified")).is("200").holds("whole")
+	c.do("GET /refs/k", "", "Range: bytes=2-", "If-Range: "+seen.Get("ETag")).is("206").holds("ole")
+}
+
+// versitygw, for one, takes "/fixed/k" and "a/../fixed/k" for "fixed/k".
+func TestNoSpellingOfAKeyLeavesItsBucketOrReachesAnImmutableObject(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /bkt/k", "new").is("200")
+	before := c.requests.Load()
+	for _, key := range []string{"/fixed/k", "./fixed/k", "a/../fixed/k", "a/%2E%2E/fixed/k"} {
+		c.do("PUT /refs/"+key, "new").is("403 AccessDenied")
+		c.do("POST /refs?delete", "<Delete><Object><Key>"+strings.ReplaceAll(key, "%2E", ".")+"</Key></Object></Delete>").says("Code: AccessDenied")
+	}
+	for _, key := range []string{"../other/k", "a/../../other/k", "%2E%2E%2Fother/k", "/../other/k", "..", ".", "/", "a/.."} {
+		for _, method := range []string{"GET", "PUT", "DELETE"} {
+			c.do(method+" /refs/"+key, "").is("403 AccessDenied")
+		}
+		c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/"+key).is("403 AccessDenied")
+	}
+	if n := c.requests.Load() - before; n != 0 {
+		t.Errorf("%d requests reached the bucket", n)
+	}
+
+	for _, body := range []string{"old", "newer"} {
+		c.direct.do("PUT /refs/fixed/../loose", body).is("200")
+		c.do("HEAD /refs/fixed/../loose", "").has("ETag: " + etagOf(body))
+	}
+}
+
+// A server that takes an empty id for none would delete or send the object, and a policy may allow neither.
+func TestAnEmptyUploadIDIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	before := c.requests.Load()
+	c.do("DELETE /refs/k?uploadId=", "").is("404 NoSuchUpload")
+	c.do("GET /refs/k?uploadId", "").is("404 NoSuchUpload")
+	if n := c.requests.Load() - before; n != 0 {
+		t.Errorf("%d requests reached the bucket", n)
+	}
+}
+
+func TestALinkOpensOnlyIfItsBucketSaysThatItLacksTheStoresID(t *testing.T) {
+	t.Parallel()
+	c := newUnvettedLinkRig(t)
+	for code, status := range map[string]int{"AccessDenied": http.StatusForbidden, "NoSuchBucket": http.StatusNotFound} {
+		c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+			w.WriteHeader(status)
+			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+			return true
+		})
+		if c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID") == nil {
+			t.Fatalf("the link was opened after %s", code)
+		}
+	}
+}
+
+func TestABatchOfDeletesStopsOnceItIsNoLongerWanted(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	revoke := sync.OnceFunc(func() { c.reload(`[{"name": "bob", "access_key": "bob", "secret_key": "bob-secret"}]`) })
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		revoke()
+		w.WriteHeader(http.StatusNoContent)
+		return true
+	})
+	before := c.requests.Load()
+	c.do("POST /refs?delete", "<Delete>"+strings.Repeat("<Object><Key>k</Key></Object>", 200)+"</Delete>").is("503 ServiceUnavailable")
+	if n := c.requests.Load() - before; n > 32 {
+		t.Errorf("%d deletes were sent", n)
+	}
+}
+
+// versitygw ignores encoding-type.
+func TestWarmingFindsKeysThatAListingDoesNotEncode(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/a%2Bb", "x").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Query().Has("list-type") {
+			io.WriteString(w, "<ListBucketResult><Contents><Key>a+b</Key></Contents></ListBucketResult>")
+		}
+		return r.URL.Query().Has("list-type")
+	})
+	page, err := c.links.Find("refs").Versions(t.Context(), object.Query{Limit: 10})
+	if err != nil || len(page.Items) != 1 {
+		t.Errorf("got %d objects, and %v", len(page.Items), err)
+	}
+}
+
+func TestAVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { // the key is overwritten just after each HEAD
+		version := "new"
+		if r.Method == http.MethodHead || r.URL.Query().Get("versionId") == "old" {
+			version = "old"
+		}
+		w.Header().Set("ETag", etagOf(version))
+		w.Header().Set("X-Amz-Version-Id", version)
+		io.WriteString(w, version)
+		return true
+	})
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
+	c.do("GET /bkt/copy", "").holds("old")
+}
+
+func TestAnAbandonedChangeIsNotSentEvenAfterItWasVouchedFor(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "later").is("200")
+	for method, text := range map[string]string{http.MethodDelete: "", http.MethodPut: strings.Repeat("x", 200_000)} {
+		var left atomic.Bool // the client leaves just after it has been seen to wait
+		request := linked.Request{Method: method, Key: "k", Abandoned: left.Load}
+		body := linked.Body{Reader: strings.NewReader(text), Size: int64(len(text)), Vouch: func() (string, error) {
+			left.Store(true)
+			return "", nil
+		}}
+		if _, err := c.links.Find("refs").Change(t.Context(), request, body); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("%s: got %v", method, err)
+		}
+		c.do("GET /refs/k", "").holds("later")
+	}
+}
+
+func TestRequestsThatArePassedOnAreBoundedByTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	rig := newLinkRig(t)
+	c := newSite(t).gateway(func(c *s3api.Config) {
+		c.Linked = rig.links
+		c.MemoryLimit = 1 << 20 // one place
+	})
+	rig.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			c.do("GET /refs", "").is("503 SlowDown")
+		}
+		return false
+	})
+	c.do("PUT /refs/k", "x").is("200")
+}
