@@ -24,7 +24,7 @@ var errNameTaken = errors.New("a bucket of that name exists in Mayfly, and the l
 // buildLinks makes the clients for the linked buckets, if there are any.
 func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	config := linked.Config{
-		Region: g.config.Bucket.Region, Dial: g.dialBucket, AskOthers: g.askOthersForOrigin, Logger: g.logger,
+		Region: g.config.Bucket.Region, Dial: g.network.Dial, AskOthers: g.askOthersForOrigin, Logger: g.logger,
 		// The tier is built later, because it reads from the links.
 		Shape: func(size int64) stripe.Shape { return g.tier.PartShape(1, size) },
 		Pace:  func(ctx context.Context, bytes int64) { g.tier.PassThrough(ctx, bytes) },

@@ -9,6 +9,7 @@
 //     with the same marks (origin.go);
 //   - a change is sent once, and the bucket gets its last byte only when the caller has vouched
 //     for all of it, so a wrong body never becomes an object (upload.go);
+//   - nothing more of a change is sent once it has been given up (conn.go);
 //   - no key reaches outside its bucket, or changes an immutable object, however it is spelt (asPath);
 //   - nothing is changed unless a client asked for it. The collector has no way into this package;
 //   - a bucket is used only once it is known not to be Mayfly's own (vet.go);
@@ -116,7 +117,8 @@ func leavesBucket(key string) bool {
 type Config struct {
 	Links  []Link
 	Region string
-	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	// Dial must return TCP connections that have a SetLinger method.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Shape chooses the layout in memory of an object of that size.
 	Shape func(size int64) stripe.Shape
 	// Pace waits until so many bytes may pass through the gateway.

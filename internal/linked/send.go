@@ -6,18 +6,14 @@ package linked
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/smithy-go/encoding/httpbinding"
@@ -36,9 +32,6 @@ const (
 	// completionStall applies once the answer to a POST has begun. A bucket that is joining
 	// the parts of an upload sends only a space now and then.
 	completionStall = 25 * time.Second
-	// S3 closes an idle connection after about 20 s, so we leave first.
-	idleLifetime    = 15 * time.Second
-	idleConnections = 1024
 
 	complaintGap = 10 * time.Second
 	maxErrorBody = 16 << 10
@@ -77,48 +70,6 @@ func statusOf(err error) int {
 	return refusal.Status
 }
 
-func newTransport(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
-	}
-	dialGuarded := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return &guardedConn{Conn: conn}, nil
-	}
-	return &http.Transport{DialContext: dialGuarded, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, DisableCompression: true}
-}
-
-// guardedConn writes nothing more of a request that has been abandoned.
-//
-// A gateway that is paused after it has seen that a client waits, and before it has sent the last
-// byte, makes the change when it wakes, and so may undo later ones. A linked bucket has no fence
-// against that. All that we can do is to look as late as possible, with no wait for a connection
-// or for another goroutine in between. See journal/linked-buckets.md.
-type guardedConn struct {
-	net.Conn
-	user atomic.Pointer[exchange] // the latest to have been given the connection
-}
-
-func (c *guardedConn) Write(p []byte) (int, error) {
-	if x := c.user.Load(); x != nil && x.abandoned != nil && x.abandoned() {
-		x.end(nil) // or the transport would try another connection
-		return 0, context.Canceled
-	}
-	return c.Conn.Write(p)
-}
-
-// guard makes the exchange the user of the connection that it has been given.
-func (x *exchange) guard(given httptrace.GotConnInfo) {
-	conn := given.Conn
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	conn.(*guardedConn).user.Store(x)
-}
-
 // Ask sends a request that changes nothing. The answer is a success or a 304, and its body must
 // be closed. An error is a Refusal, or wraps object.ErrUnavailable or object.ErrBusy.
 func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
@@ -148,7 +99,7 @@ type exchange struct {
 	end       context.CancelCauseFunc
 	stall     time.Duration
 	watchdog  *time.Timer
-	abandoned func() bool // the request's
+	abandoned func() bool // see Request.Abandoned
 }
 
 func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange {
@@ -206,7 +157,7 @@ func (x *exchange) roundTrip(r Request, bodyHash string, body io.ReadCloser, len
 		return nil, err
 	}
 	x.abandoned = r.Abandoned
-	return x.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(x.ctx, &httptrace.ClientTrace{GotConn: x.guard})))
+	return x.transport.RoundTrip(request.WithContext(x.guarded()))
 }
 
 // explain keeps only the code and the message of an error, because S3 quotes the request and its

@@ -161,3 +161,21 @@ func TestRequestsThatArePassedOnAreBoundedByTheMemoryLimit(t *testing.T) {
 	})
 	c.do("PUT /refs/k", "x").is("200")
 }
+
+// The whole body fits in the gateway's socket, and waits there as it would behind a cut.
+func TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	givenUp, received := make(chan struct{}), make(chan error)
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		<-givenUp
+		_, err := io.Copy(io.Discard, r.Body)
+		received <- err
+		return true
+	})
+	c.do("PUT /refs/k", strings.Repeat("x", 500_000)).is("503 ServiceUnavailable")
+	close(givenUp)
+	if <-received == nil {
+		t.Error("the bucket got the whole body after the client had been answered with an error")
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -91,7 +92,7 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 			Bucket: "refs", Endpoint: front.URL, AccessKey: "ada", SecretKey: "ada-secret",
 			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"},
 		}},
-		Region: "us-east-1", Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
+		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 	})
 	must(t, err)

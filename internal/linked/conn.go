@@ -1,0 +1,68 @@
+package linked
+
+// This file keeps a change that has been given up from reaching the bucket later, as far as a gateway can.
+//
+// The problem: a client whose write has failed sends it again, and goes on. If the first copy arrives
+// after that, it undoes what came later. The store's own log refuses such a copy, but a linked bucket
+// cannot. There are two places where one could wait:
+//
+//  1. In the kernel, which goes on sending what was written to a socket even after it is closed, and
+//     so delivers it when a cut heals. Our sockets discard what they hold when they are closed.
+//  2. In a gateway that is paused after it has seen that the client waits. So we look at the client
+//     once more before each write to a socket. A pause between that look and the write is not caught.
+//
+// journal/linked-buckets.md says why nothing closes the gap that remains.
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// S3 closes an idle connection after about 20 s, so we leave first.
+	idleLifetime = 15 * time.Second
+	// idleConnections is a round number that was not measured.
+	idleConnections = 1024
+)
+
+func newTransport(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
+	dialGuarded := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		_ = conn.(interface{ SetLinger(int) error }).SetLinger(0) // it fails only on a socket that is dead already
+		return &guardedConn{Conn: conn}, nil
+	}
+	return &http.Transport{DialContext: dialGuarded, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, DisableCompression: true}
+}
+
+// guardedConn writes nothing more of a request that has been abandoned.
+type guardedConn struct {
+	net.Conn
+	user atomic.Pointer[exchange] // the latest to have been given the connection
+}
+
+func (c *guardedConn) Write(p []byte) (int, error) {
+	if x := c.user.Load(); x != nil && x.abandoned != nil && x.abandoned() {
+		x.end(nil) // or the transport would try another connection
+		return 0, context.Canceled
+	}
+	return c.Conn.Write(p)
+}
+
+// guarded returns the exchange's context, in a form that makes it the user of whichever connection it is given.
+func (x *exchange) guarded() context.Context {
+	return httptrace.WithClientTrace(x.ctx, &httptrace.ClientTrace{GotConn: func(given httptrace.GotConnInfo) {
+		conn := given.Conn
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn()
+		}
+		conn.(*guardedConn).user.Store(x)
+	}})
+}
