@@ -179,3 +179,20 @@ func TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel(t *testing.T) {
 		t.Error("the bucket got the whole body after the client had been answered with an error")
 	}
 }
+
+func TestCopyingALinkedObjectOntoItselfUndoesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	inPlace := []string{"X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE"}
+	c.direct.do("PUT /refs/k", "old").is("200")
+	c.do("PUT /refs/k", "", inPlace...).is("200")
+	c.do("PUT /refs/k", "", append(inPlace, "If-Match: "+etagOf("other"))...).is("412 PreconditionFailed")
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			c.direct.do("PUT /refs/k", "new").is("200")
+		}
+		return false
+	})
+	c.do("PUT /refs/k", "", inPlace...).is("412 PreconditionFailed")
+	c.direct.do("GET /refs/k", "").holds("new")
+}

@@ -204,6 +204,12 @@ func (c *call) describeCopy(h http.Header, source *store.Reading) (payload.Algor
 	if ontoItself && !replacesMetadata && !changesStorage {
 		return "", s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
+	if ontoItself { // it writes back what it read, which must not undo a write made meanwhile
+		if err := c.writeCondition().Check(&source.Version); err != nil {
+			return "", err
+		}
+		h.Set("If-Match", quoted(source.Version.ETag))
+	}
 	if !replacesMetadata {
 		setAttributes(h, source.Version.Attributes)
 	}
