@@ -23,12 +23,15 @@ import (
 )
 
 const (
-	// A read is given up after readStall without progress, and is sent again within retryPeriod.
-	// A change is sent only once, so it gets the time of two reads. Either way, an unreachable
-	// bucket is reported within 10 s, as the store's own is. See journal/bucket-client.md.
+	// An object's bytes are given up after readStall without progress, and are asked for again within
+	// retryPeriod. A change is sent only once, so it gets the time of two reads. See journal/bucket-client.md.
 	readStall   = 4 * time.Second
 	changeStall = 2 * readStall
 	retryPeriod = 3 * time.Second
+	// Other reads wait firstStall for an answer, and laterStall when they are sent again. An agent may ask two
+	// gateways in turn, and must hear of an unreachable bucket within 10 s. See journal/fifth-review.md.
+	firstStall = 1500 * time.Millisecond
+	laterStall = 3 * time.Second
 	// completionStall applies once the answer to a POST has begun. A bucket that is joining
 	// the parts of an upload sends only a space now and then.
 	completionStall = 25 * time.Second
@@ -83,7 +86,13 @@ func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
 func (b *Bucket) ask(ctx context.Context, r Request) (*http.Response, error) {
 	start := time.Now()
 	for attempt := 1; ; attempt++ {
-		answer, err := b.newExchange(ctx, readStall).send(r, unsignedBody, http.NoBody, 0)
+		stall := laterStall
+		if r.Header.Get("Range") != "" {
+			stall = readStall
+		} else if attempt == 1 {
+			stall = firstStall
+		}
+		answer, err := b.newExchange(ctx, stall).send(r, unsignedBody, http.NoBody, 0)
 		late := attempt > 1 && time.Since(start) > retryPeriod
 		if err == nil || statusOf(err) != 0 || late || !sleep.For(ctx, time.Duration(attempt)*50*time.Millisecond) {
 			return answer, err

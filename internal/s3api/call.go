@@ -3,6 +3,7 @@ package s3api
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -26,6 +27,7 @@ import (
 const (
 	maxKeyBytes      = 1024
 	maxHeaderSection = 8 << 10
+	copyTries        = 10 // a round number that was not measured
 	// maxParameters bounds what a stranger's query takes once it is parsed. See journal/fifth-review.md.
 	maxParameters = 256
 )
@@ -108,7 +110,12 @@ func (c *call) run() error {
 	if route.changes() {
 		c.ctx = store.WithWaiting(c.ctx, c.checkWaiting)
 	}
-	return c.serveInScope(route)
+	err := c.serveInScope(route)
+	// Only a copy fails in this way, when its linked source is replaced under it. It has then changed nothing.
+	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.config.StallLimit/3; try++ {
+		err = c.serveInScope(route)
+	}
+	return err
 }
 
 // parseTarget finds the bucket and the key. The path is never cleaned: "a/../b"

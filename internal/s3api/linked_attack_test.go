@@ -196,3 +196,19 @@ func TestCopyingALinkedObjectOntoItselfUndoesNoWrite(t *testing.T) {
 	c.do("PUT /refs/k", "", inPlace...).is("412 PreconditionFailed")
 	c.direct.do("GET /refs/k", "").holds("new")
 }
+
+func TestACopyWhoseLinkedSourceIsReplacedStartsAgain(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	for to, owner := range map[string]client{"/refs/to": c.direct, "/bkt/to": c.client} {
+		c.direct.do("PUT /refs/k", "old").is("200")
+		c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get("If-Match") == etagOf("old") {
+				c.direct.do("PUT /refs/k", "new").is("200")
+			}
+			return false
+		})
+		c.do("PUT "+to, "", "X-Amz-Copy-Source: /refs/k").is("200")
+		owner.do("GET "+to, "").holds("new")
+	}
+}
