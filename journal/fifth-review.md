@@ -56,3 +56,65 @@ These were found by reading, and not tried:
 Little could go without taking away something that the guides offer. Tickets had a layout of their own, with JSON inside it, and now use the CBOR that sessions use.
 The users file's own warning and its check for trailing text went, and so did the policy that is nil, which nothing made. A search for twins found only lists of imports and of fields in the new code.
 With the fixes, the product gained 165 lines and lost 109.
+
+## Linked buckets
+
+The reviewer read all of [linked buckets](linked-buckets.md), and tried them on lab clusters and against versitygw. Nothing was found wrong with the rights of users and expiring keys, the headers that are passed on, tickets,
+sharing between gateways, or the collector. Truncated bodies, early refusals of large bodies, empty objects and the longest key behaved rightly, directly or through an agent.
+
+### What was mended
+
+The tests are in `s3api`, in `linked_attack_test.go`, unless another is named. Each failed before its fix, except for the two marked as new, which use what the fix added.
+
+| what was wrong | now | test |
+| --- | --- | --- |
+| A date in `If-Range` matched a version that had replaced another within the second, so **a resumed download mixed versions**. | A date gets the whole object. | `ADateInIfRangeIdentifiesNoLinkedVersion` |
+| versitygw takes `/fixed/k` and `a/../fixed/k` for `fixed/k`, so **a client could replace an immutable object**, and `fixed/../k` was remembered as immutable. `../other/k` was sent with the link's credentials, although versitygw refuses it. | Each rule holds for a key both as it is and as a path. | `NoSpellingOfAKeyLeavesItsBucketOrReachesAnImmutableObject` |
+| A copy onto itself **undid a write** that was made meanwhile. | It is sent with `If-Match`. | `CopyingALinkedObjectOntoItselfUndoesNoWrite` |
+| After a 503, the gateway's kernel **went on delivering the write**. | Closing a socket discards what it holds. | `AChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel` |
+| DeleteObjects looked at its client once, and then deleted for seconds, also after its key was revoked. | It looks before every 32 keys. | `ABatchOfDeletesStopsOnceItIsNoLongerWanted` |
+| Between the look at the client and the last byte lay a round trip to the agent, and perhaps a dial. | The gateway looks again before each write to the socket. | `AnAbandonedChangeIsNotSentEvenAfterItWasVouchedFor` (new) |
+| AccessDenied, or a bucket that does not exist, passed the check that the link is not the store's own bucket. | The link stays closed. | `ALinkOpensOnlyIfItsBucketSaysThatItLacksTheStoresID` |
+| `status` did not show an unusable link. | It is a problem, with an alert. | `TestLinkedBuckets` |
+| A pinned version that was replaced, and then lost from memory, was rebuilt in vain until its pin ended, and `status` said "recovering" all that time. | It is evicted. | `TestLinkedBuckets` |
+| The cap on requests that are passed on ignored `--memory-limit`. | It follows it. | `RequestsThatArePassedOnAreBoundedByTheMemoryLimit` (new) |
+| An overwrite broke off a download even on a versioned bucket. | The old version is asked for by its id. | `AVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` |
+| A copy got 503 if its source was replaced meanwhile, [as the checker found](fourth-round-check.md#what-the-trials-found). | It starts again, up to ten times. | `ACopyWhoseLinkedSourceIsReplacedStartsAgain` |
+| Through an agent, a read took 10.1 s to be refused when the bucket was cut off: 2 s until a second gateway was asked, and 8 s there. The checker found that too. | A gateway gives up after 4.5 s, so even two in turn take under 10. The price is that a HEAD or a listing that the bucket needs over 3 s for fails, where it had 4 s. | `mayfly check --linked` |
+| `warm` missed keys with a `+`, and failed on a `%`, if the server does not encode its listings. versitygw does not. | It decodes only what was encoded. | `WarmingFindsKeysThatAListingDoesNotEncode` |
+| An empty `uploadId` was passed on. A server that takes it for none would turn an abort into a delete. Neither server that we tried does. | It is NoSuchUpload. | `AnEmptyUploadIDIsNotPassedOn` |
+
+### An abandoned write can still undo a later one
+
+Through an agent, 400 clients put and deleted fresh keys, and retried each error. Meanwhile the two gateways were paused 12 times, for 4 s each. Each run had about 400,000 requests, on a very busy machine.
+**Before the second look, 3 deleted keys came back. With it, none did in one run and 1 in another.** Those numbers are too small to say how much narrower the gap is. They do show that it is open.
+
+Nor does it take a pause. Ten PUTs got 503 during the lab's cut of the bucket, and were followed by other PUTs as soon as it ended. In 2 of 10 the first one won. We blamed the gateway's kernel, and that guess was wrong here:
+after the fix, 7 of 30 still did. The lab's object server holds what it has received during a cut, and then applies it. Clients that used the object server directly lost 20 of 30 in the same way. No gateway can take such a request back.
+
+| what might close it | why it does not |
+| --- | --- |
+| Send each write with `If-Match` or `If-None-Match` for what the key held before | The usual story ends where it began: PUT fails, PUT again, DELETE. The key is absent again, so the first PUT's condition holds. Each write would also cost a HEAD, and concurrent writers would fail. |
+| A signature that expires soon | A bucket checks it when a request begins, and not when its last byte comes or it is applied. The agent would also have to hold back its answer until then, by a clock. |
+| The agent answers only once it knows the outcome | A paused gateway never tells it, and the client's own timeout then does the same harm. |
+
+These were rejected by reasoning. The guides and the list of promises now say plainly that the promise does not hold in a linked bucket.
+
+### What was left as it is
+
+- **On a bucket without versions, an overwrite breaks off a download** that memory cannot finish. Only one GET for the whole object would avoid it, and that could be neither shared nor resumed.
+- A read of what memory lacks takes 16 s to be refused if it needs no HEAD, and 18 s through an agent. One from Mayfly's own buckets took 16 s too.
+- `If-Modified-Since` answers 304 after an overwrite within the same second.
+
+These were found by reading, and not tried:
+
+- An agent cannot resume a read that was passed on, such as one with `partNumber`.
+- A server that joins an upload's parts in silence for 8 s gets the client a 503. An error that follows a 200 is passed on in the bucket's own words, and is logged as 200.
+- An upload that sends less than 64 KiB in S3's idle time of about 20 s will be dropped by S3, because the gateway passes it on in steps of that size.
+- After all gateways have restarted, a pinned object that memory has lost is not rebuilt until it is read.
+
+### What could be removed
+
+Very little. A second function that gathered metadata, two small wrappers of a cache, and the gateway's own warning for a link went. Every option in the file of links is used, and the framing of trailers is needed
+because the SDKs send their checksums that way. The watchdog on an answer's body resembles that of `backing`, whose transport is too closely tied to its own detector of stalls to share.
+The checks of a link, and the guard on its connections, now have a file each. With the fixes the code is longer than before.

@@ -32,7 +32,7 @@ each in one stream, on `mayfly up --min-instances 64 --gateway-cache 0` with the
 Once the HEAD's 55 ms are added, a copy is read no faster, cold or warm. It takes twice as long to make as a first read takes, stores every input twice, and needs records in the catalog and a rule for
 collecting them. It would also keep bytes that their owner has deleted. So the id is derived. What that costs:
 
-- **A download that is overtaken by an overwrite is broken off**, unless memory has the rest. S3 would finish it.
+- **A download that is overtaken by an overwrite is broken off**, unless memory has the rest or the bucket keeps versions. S3 would finish it.
 - **Instances cannot refill by themselves.** A column is every tenth cell of the plain object, so an instance would have to read ten times what it keeps, with the link's credentials. The pool has
   gateways restore such stripes instead. After 3 of 64 instances were killed, a pinned 300 MB was whole again when we looked 15 s later, with no byte from the bucket. It was also whole
   after all were killed and it was read once, for 610 MB from the bucket.
@@ -59,7 +59,7 @@ The HEAD is two thirds of a warm read of 10 MB. Concurrent readers cannot simply
   Of the other 1,855, five were broken off in mid-body. Three of 169 writes failed.
 - **A gateway killed** during a cold download of 300 MB through an agent, each gateway in turn: both downloads were whole.
 - **1,000 stalled uploads** took a gateway from 77 to 523 MB. With `--memory-limit 512MiB` it reached 477 MB. Other clients' slowest request took 0.4 s, and 0.5 s beside 1,000 stalled downloads. No stalled upload became an object.
-  `maxPassing` does not follow the memory limit, so a gateway that small would not bear 2,048 of them.
+  A gateway that small would not have borne the 2,048 that it then admitted, so it now admits one for each MiB of its limit.
 - **versitygw as the linked bucket**: uploads in parts and with trailers, copies, warming, and a direct overwrite. A copy of the store's epoch records under another name, the store's own name, and a name that Mayfly
   already had each made the gateway exit.
 - **The tests can fail.** They did when a wrong body was sent all the same, when ranges were read without `If-Match` and the comparison of marks, and when every lookup was remembered.

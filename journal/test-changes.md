@@ -511,6 +511,17 @@ reported, and the ticket's test fills the fields that it had left empty. **No ve
 It used to compare what the script printed. The kills, the comparison and the least number of variants are the same. For the AWS CLI's copies, the lab's object server
 now answers GetObjectTagging, with no tags. It also keeps the other content headers beside `Content-Type`.
 
+**Verdict, by a reviewer who did not write it: as strict.** The variants from the store must still equal at least 50 from local disk, instances must have been killed and used, and the script fails on an empty result.
+It now also shows that the result can be read without Mayfly. The object server is new for each run, so no earlier result can be taken for it.
+
+## The review of linked buckets
+
+- `TestWritesAndListingsPassThroughToALinkedBucket` wanted the key `../up` passed on. [That key is now refused](fifth-review.md#linked-buckets), which a new test demands, and the old test uses `a/../up`. Its rig also names a dialer.
+- `TestLinkedBuckets` and `alerts_test.yml` only gained checks.
+- The planted bug "a linked read that goes on in a new version" moved with its function's new parameter.
+
+**No verdict yet** from somebody who did not write these changes.
+
 ## Health and the doctor
 
 Four existing tests only gained checks. `TestAnInstanceThatDiedWithoutClosingItsSocketIsGone` also wants no wrong copy counted, the dashboard's test also wants axes and

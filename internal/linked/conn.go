@@ -4,14 +4,14 @@ package linked
 //
 // The problem: a client whose write has failed sends it again, and goes on. If the first copy arrives
 // after that, it undoes what came later. The store's own log refuses such a copy, but a linked bucket
-// cannot. There are two places where one could wait:
+// cannot. On our side, there are two places where one could wait:
 //
 //  1. In the kernel, which goes on sending what was written to a socket even after it is closed, and
 //     so delivers it when a cut heals. Our sockets discard what they hold when they are closed.
 //  2. In a gateway that is paused after it has seen that the client waits. So we look at the client
 //     once more before each write to a socket. A pause between that look and the write is not caught.
 //
-// journal/linked-buckets.md says why nothing closes the gap that remains.
+// A bucket that has received a change may also apply it late. journal/fifth-review.md says why nothing closes these gaps.
 
 import (
 	"context"
