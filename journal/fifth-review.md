@@ -84,6 +84,9 @@ The tests are in `s3api`, in `linked_attack_test.go`, unless another is named. E
 | `warm` missed keys with a `+`, and failed on a `%`, if the server does not encode its listings. versitygw does not. | It decodes only what was encoded. | `WarmingFindsKeysThatAListingDoesNotEncode` |
 | An empty `uploadId` was passed on. A server that takes it for none would turn an abort into a delete. Neither server that we tried does. | It is NoSuchUpload. | `AnEmptyUploadIDIsNotPassedOn` |
 
+After the fixes, `mayfly check --linked --up=--agents=3 --duration=100s --clients=16 --rate=100` was run once, with only cuts and pauses of the bucket, pauses of gateways and kills of instances.
+It passed, with seed 965933736 and 21,319 operations, of which 5,696 were for the linked bucket.
+
 ### An abandoned write can still undo a later one
 
 Through an agent, 400 clients put and deleted fresh keys, and retried each error. Meanwhile the two gateways were paused 12 times, for 4 s each. Each run had about 400,000 requests, on a very busy machine.
