@@ -40,6 +40,7 @@ type Command struct {
 
 	Clients      int     `default:"96" help:"Clients that race for keys."`
 	Rate         float64 `default:"800" help:"Most operations a second."`
+	Small        bool    `help:"Have those clients PUT nothing over 320 KiB, which makes a soak of millions of operations cheaper."`
 	Settings     bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
 	Chores       bool    `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
 	Transfers    bool    `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
@@ -170,7 +171,7 @@ func (c *Command) load() traffic.Config {
 	return traffic.Config{
 		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Transfers: c.Transfers,
 		Stream: c.Stream, Retries: c.Retries, Dates: c.Clocks, Aging: c.Days > 0,
-		Parts: c.Parts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
+		Small: c.Small, Parts: c.Parts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Clients int
 	// Rate caps the racing clients' turns a second, all together.
 	Rate float64
+	// Small keeps what the racing clients PUT under 320 KiB.
+	Small bool
 	// Dawdle is how long a slow reader holds on to an overwritten object.
 	Dawdle time.Duration
 	// Settings adds clients that race for a bucket, tags and ACLs.

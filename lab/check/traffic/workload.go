@@ -32,7 +32,7 @@ func (c *client) size() int64 {
 		return c.between(16, 4*kiB)
 	case draw < 100:
 		return c.between(4*kiB, 128*kiB)
-	case draw < 965:
+	case draw < 965, c.config.Small:
 		return c.between(128*kiB+1, 320*kiB)
 	case draw < 993:
 		return c.between(1*miB, 6*miB)
