@@ -35,11 +35,11 @@ func TestThePromisesHoldWhileGatewaysCannotReachEachOther(t *testing.T) {
 
 // The checker turns the gateways' cache off, so that instances serve the reads. Here the cache has its
 // default size, as it has for users, and must never answer with a version that was replaced or deleted.
-// Some of the clients sign with expiring keys.
+// Some of the clients sign with expiring keys, and some use a linked bucket.
 func TestThePromisesHoldWithTheDefaultCache(t *testing.T) {
 	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--only=^(instances|gateway)-(kill|pause)$",
-		"--seed=1", "--clients=16", "--rate=60", "--time-scale=60", "--min-ops=500", "--min-faults=4", "--expiring-keys",
+		"--seed=1", "--clients=16", "--rate=60", "--time-scale=60", "--min-ops=500", "--min-faults=4", "--expiring-keys", "--linked",
 		"--up=--gateway-cache=256MiB", "--up=--gateways=2", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)
 	must(t, err)

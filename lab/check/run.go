@@ -181,18 +181,25 @@ func keepOnlyBucket(home, dir string) error {
 // awaitZero checks that without traffic there is no instance and no bill within 90 platform minutes.
 func (c *Command) awaitZero(ctx context.Context, cluster *harness.Cluster) error {
 	began, minute := time.Now(), time.Duration(float64(time.Minute)/c.TimeScale)
+	var lastCall time.Duration
+	var atLastCall labapi.Stats
 	for ; ; time.Sleep(minute / 4) {
 		stats, err := cluster.API.Stats(ctx)
 		if err != nil {
 			return err
 		}
+		if stats.Instances.Invocations != atLastCall.Instances.Invocations {
+			lastCall = time.Since(began)
+			atLastCall = stats
+		}
 		if time.Since(began) > 90*minute {
-			return fmt.Errorf("%d instances are alive after 90 idle platform minutes", stats.Instances.Alive)
+			return fmt.Errorf("%d instances are alive after 90 idle platform minutes; the last was called in minute %d, and the platform has made %d duplicates since",
+				stats.Instances.Alive, lastCall/minute, stats.Instances.Duplicates-atLastCall.Instances.Duplicates)
 		}
 		if stats.Instances.Alive > 0 {
 			continue
 		}
-		fmt.Printf("no instance after %d idle platform minutes\n", time.Since(began)/minute)
+		fmt.Printf("no instance after %d idle platform minutes; the last was called in minute %d\n", time.Since(began)/minute, lastCall/minute)
 		time.Sleep(10 * minute)
 		later, err := cluster.API.Stats(ctx)
 		if err == nil && later.Instances.Invocations != stats.Instances.Invocations {
