@@ -536,8 +536,10 @@ two gateways' names, which decide the owner, were swapped, and the assertions ar
 
 ## The checker's new clients
 
-- `TestThePromisesHoldWithTheDefaultCache` also has `--expiring-keys`. That adds clients and rules, and takes none away. Its seed, limits and faults are the same.
+- `TestThePromisesHoldWithTheDefaultCache` also has `--expiring-keys` and `--linked`. That adds clients and rules, and takes none away. Its seed, limits and faults are the same.
 - The checker's rules are unchanged for every request that it made before. [Linked requests and refused keys](../docs/design/promises.md#linked-buckets-and-expiring-keys) have rules of their own.
 - The draft of `--linked` failed because [it was wrong about the object server's ETags](fourth-round-check.md#what-the-trials-found). It now sends MD5s, and checks the same ETags.
+- `RuleLinkedAsks` first gave every linked read 10 s, and failed. The guide then allowed 16 s to a read that is past its HEAD. The rule now gives that much to a GET that began before the
+  outage, and 10 s to all other reads. **That is less strict.**
 
 These have not yet been checked by somebody who did not write them.
