@@ -74,7 +74,7 @@ type Agent struct {
 	buffers     *buffers
 	link        *pace.Link // this machine's, inwards
 	budget      *aheadBudget
-	background  turns.Background
+	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
 
@@ -88,6 +88,7 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 		return err
 	}
 	debug.SetMemoryLimit(int64(c.MemoryLimit) - programSize)
+	go a.cores.FollowCores(ctx)
 	l, err := network.Listen(c.Listen)
 	if err != nil {
 		return err
@@ -142,7 +143,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- connlimit.Serve(server, clientListener{l}, a.connections) }()
+	go func() { failed <- connlimit.Serve(server, clientListener{l, &a.cores}, a.connections) }()
 	select {
 	case err := <-failed:
 		return err

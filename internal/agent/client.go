@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/nonblock"
 )
@@ -23,7 +24,10 @@ const stallLimit = 5 * time.Minute
 const mostUnsent = 512 << 10
 
 // clientListener hands out connections that drop a client who stops reading.
-type clientListener struct{ net.Listener }
+type clientListener struct {
+	net.Listener
+	cores *turns.Line
+}
 
 func (l clientListener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
@@ -32,7 +36,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 	}
 	network.LimitUnsent(c, mostUnsent)
 	network.LimitUnread(c)
-	return &clientConn{TCPConn: c.(*net.TCPConn), cheap: nonblock.Wrap(c)}, nil
+	return &clientConn{TCPConn: c.(*net.TCPConn), cheap: nonblock.Wrap(c, l.cores)}, nil
 }
 
 type clientConn struct {

@@ -23,9 +23,6 @@ const (
 	clientCheck = 400 * time.Millisecond
 	// skimmed is how many bytes a client that skims is given as soon as they come.
 	skimmed = 512 << 10
-	// stepSize bytes take about as long to pass on as a step of background work should.
-	// See journal/four-failed-runs.md.
-	stepSize = 128 << 10
 
 	// The first renewal must come before the collector can miss the first gateway,
 	// which takes at least 1.7 s from its death. Later ones are well within a lease of 30 s.
@@ -67,7 +64,6 @@ type download struct {
 	ticket       string
 	ticketEnds   time.Time // a little before gateways begin to refuse it
 	length, sent int64
-	stepBegan    int64         // sent, as it was when the download last offered to give way
 	waited       time.Duration // for the client, in all
 
 	plan    protocol.Plan // the blocks that have not been asked for
@@ -188,7 +184,6 @@ func (d *download) sendBlocks(client net.Conn) error {
 // sendFirst passes the rest of the first block on as it arrives.
 func (d *download) sendFirst(client net.Conn) error {
 	for slow := false; !d.first.done(); {
-		d.giveWay()
 		buffer, release := d.buffers.get(slow)
 		n, err := d.first.read(buffer, !d.skims || d.sent >= skimmed)
 		before := d.waited
@@ -202,18 +197,6 @@ func (d *download) sendFirst(client net.Conn) error {
 		slow = d.waited-before > quietLimit
 	}
 	return nil
-}
-
-// giveWay lets small calls go before each step of a download, if it is one of a crowd that has
-// filled the cores. They would otherwise wait behind the whole crowd whenever a socket woke them.
-func (d *download) giveWay() {
-	if d.sent-d.stepBegan < stepSize {
-		return
-	}
-	d.stepBegan = d.sent
-	if d.budget.crowded() {
-		d.background.Yield()
-	}
 }
 
 // give writes to the client. It returns errNarrow if the client is too slow for blocks, or

@@ -107,7 +107,7 @@ func (p *pool) dial(ctx context.Context, address string) (*conn, error) {
 	}
 	network.LimitIncoming(plain)
 	network.LimitUnsent(plain, mostUnsent)
-	c := &conn{Conn: nonblock.Wrap(plain), socket: plain.(*net.TCPConn), address: address, local: network.IsLoopback(address)}
+	c := &conn{Conn: nonblock.Wrap(plain, nil), socket: plain.(*net.TCPConn), address: address, local: network.IsLoopback(address)}
 	if p.tls != nil {
 		secure := bulktls.Client(c.Conn, p.tls, &p.batches)
 		if err := secure.HandshakeContext(ctx); err != nil {

@@ -39,8 +39,7 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why f
 	for i, span := range cut(s.Whole(), pieceRows) {
 		parity = append(parity, t.newColumns(span, width-k))
 		all = append(all, slices.Concat(data[i], parity[i]))
-		t.giveWay(s)
-		t.coder.Encode(k, all[i])
+		t.cfg.Cores.Do(span.Size(), func() { t.coder.Encode(k, all[i]) })
 	}
 	defer t.free(parity)
 	due := time.Now().Add(writeSlack(s))
@@ -79,7 +78,6 @@ func (t *Tier) put(ctx context.Context, s stripe.Stripe, target fleet.Target, al
 	if column >= len(all[0]) {
 		return errors.New("the directory asked for a column that cannot exist")
 	}
-	t.giveWay(s)
 	session, err := t.cfg.Hub.WakeUnhurried(ctx, target.Instance)
 	if err != nil {
 		return err

@@ -124,9 +124,6 @@ func (in *intake) readFrom(ctx context.Context, body io.Reader) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if row.From%stepRows == 0 {
-			in.tier.giveWay(in.stripe)
-		}
 		if err := fill(scratch[:row.Size()], body); err != nil {
 			return err
 		}
@@ -158,7 +155,7 @@ func (in *intake) add(row stripe.Span, bytes []byte) error {
 	for _, column := range in.data[len(in.data)-1] {
 		cells = append(cells, column[offset:])
 	}
-	row.Deal(bytes, cells)
+	in.tier.cfg.Cores.Do(len(bytes), func() { row.Deal(bytes, cells) })
 	return nil
 }
 

@@ -53,9 +53,9 @@ type Config struct {
 	// Spool takes the bytes of slow clients. If it is nil or full, slow readers fetch theirs
 	// again, and slow writers are refused when others need their memory.
 	Spool *spool.Disk
-	// Background is shared with the rest of the process's bulk work. It may be nil.
-	Background *turns.Background
-	Logger     *slog.Logger
+	// Cores is the line in which coding takes turns with the rest of the process's bulk work. It may be nil.
+	Cores  *turns.Line
+	Logger *slog.Logger
 }
 
 // Tier is one gateway's data path.
@@ -119,7 +119,6 @@ func New(cfg Config) *Tier {
 	buffers := cfg.Hub.Buffers()
 	buffers.Limit = memory * 35 / 100
 	readMemory := memory * 35 / 100
-	cfg.Background = cmp.Or(cfg.Background, &turns.Background{})
 	cfg.Spool = cmp.Or(cfg.Spool, &spool.Disk{})
 	uploads := admission.NewGate(memory * 20 / 100)
 	uploads.DiskHasRoom = cfg.Spool.HasRoom

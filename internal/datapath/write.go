@@ -31,10 +31,6 @@ const (
 	// in between. Linux lets the client's take 4 MiB, and the others are bounded by us.
 	// See journal/four-failed-runs.md.
 	inSockets = 7 << 20
-	// smallStripe is the largest stripe that is too little work to give way to other work.
-	smallStripe = 1 << 20
-	// stepRows is how many rows are received between one giving way and the next.
-	stepRows = 4
 )
 
 // Write reads exactly blob.Size bytes. When it returns nil they are durable in
@@ -44,9 +40,6 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body 
 	w := &write{Tier: t, blob: blob, body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
-	if blob.Size > smallStripe {
-		defer t.cfg.Background.Begin()()
-	}
 
 	err := w.makeDurable()
 	if err == nil {
@@ -183,13 +176,6 @@ func (t *Tier) endIfInTheWay(copying context.Context, end func()) {
 				end()
 			}
 		}
-	}
-}
-
-// giveWay lets small calls go before the next step of the work on a stripe, if the cores are full.
-func (t *Tier) giveWay(s stripe.Stripe) {
-	if s.Size > smallStripe {
-		t.cfg.Background.Yield()
 	}
 }
 

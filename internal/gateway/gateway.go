@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,8 +47,8 @@ type gateway struct {
 	registry *prometheus.Registry
 	spool    *spool.Disk
 	draining atomic.Bool
-	// background is where the bulk work of writes gives way to small calls.
-	background turns.Background
+	// cores is the line in which all copying, coding and hashing takes turns, so that small calls need not.
+	cores turns.Line
 	// storeTag names the store to agents. It is zero until the gateway is admitted.
 	storeTag atomic.Uint64
 	// hasAgents is set once an agent has asked for this gateway's status.
@@ -137,12 +136,13 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	g.network.Cores = &g.cores
 	for _, address := range []string{links.peerAddress(), links.linkAddress()} {
 		if err := g.network.CheckLink(address); err != nil {
 			return err
 		}
 	}
-	bucket, err := g.config.Bucket.Open(ctx, g.dialBucket)
+	bucket, err := g.config.Bucket.Open(ctx, g.network.Dial)
 	if err != nil {
 		return err
 	}
@@ -161,14 +161,6 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.peerClient = rpc.NewClient(g.network, links.ClusterSecret)
 	askProbe.Handle(g.peerServer, g.probeForPeer)
 	return nil
-}
-
-func (g *gateway) dialBucket(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := g.network.Dial(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return g.background.Conn(conn), nil
 }
 
 // buildMemory makes the data path: links to instances, their directory, and the tier.
@@ -193,7 +185,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Bucket: g.bucket, Linked: g.linked, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), WideParts: wideParts,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
 		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
-		Spool: g.spool, Background: &g.background, Logger: g.logger,
+		Spool: g.spool, Cores: &g.cores, Logger: g.logger,
 	})
 	return nil
 }
@@ -237,7 +229,7 @@ func (g *gateway) buildFront() error {
 	if err != nil {
 		return err
 	}
-	g.meter = utilisation.NewMeter(g.config.linkRate(), g.tier.ShortOfMemory)
+	g.meter = utilisation.NewMeter(g.config.linkRate(), g.cores.Capacity, g.tier.ShortOfMemory)
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
 	g.survey = status.NewSurvey(g.monitor, g.roster, g.peerServer, g.peerClient)
 	g.examiner = doctor.NewExaminer(doctor.Config{
@@ -245,7 +237,7 @@ func (g *gateway) buildFront() error {
 	})
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
-		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Yield: g.background.Yield, Logger: g.logger, Observe: g.observe,
+		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})

@@ -36,6 +36,7 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 		return err
 	}
 	defer g.close()
+	go g.cores.FollowCores(ctx)
 	go shedIdleBuffers(ctx, g.hub.Buffers())
 	l, err := g.listen()
 	defer l.close()
@@ -75,7 +76,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	accepting, stopAccepting := context.WithCancel(ctx)
 	parts.Go(func() error {
 		defer drained()
-		return g.s3.Serve(accepting, nonblock.Listener(l.s3))
+		return g.s3.Serve(accepting, nonblock.Listener(l.s3, &g.cores))
 	})
 	select {
 	case <-stop.Done():

@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
@@ -81,8 +82,8 @@ type Config struct {
 	// Spool takes large XML bodies while they arrive, and large answers if memory is short.
 	// If it is nil, a little room in the system's directory for temporary files is used.
 	Spool *spool.Disk
-	// Yield, if set, lets other work go before the next step of hashing.
-	Yield  func()
+	// Cores, if set, is the line in which hashing takes turns.
+	Cores  *turns.Line
 	Logger *slog.Logger
 	// Observe, if set, is told of every request once it has ended.
 	Observe func(Served)
@@ -173,7 +174,7 @@ func New(config Config) (*Server, error) {
 		documents:  semaphore.NewWeighted(documentBudget),
 		replies:    semaphore.NewWeighted(replyBudget),
 		hashing:    payload.NewHeadroom(hashingBudget),
-		md5s:       md5lanes.Pool{Yield: config.Yield},
+		md5s:       md5lanes.Pool{Cores: config.Cores},
 
 		linkedWords: newLinkedWords(),
 		passing:     semaphore.NewWeighted(cmp.Or(config.MemoryLimit, 2e9) / memoryPerPlace),

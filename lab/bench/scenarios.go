@@ -262,14 +262,18 @@ func softwareScenarios() []scenario {
 			s.plan.Zipf = 0
 			s.stages = []stage{steady("many", 1).by(32), steady("", 0.1).by(1), steady("one", 1).by(1)}
 		}),
-		peak("lookups", "200 HEADs a second on a gateway of two cores: idle, and then while 32 clients download flat out", func(s *scenario) {
+		peak("lookups", "200 HEADs a second on a gateway of two cores: idle, then while 32 clients download flat out, and then while 48 upload", func(s *scenario) {
 			flatOut(s, 100*mb)
 			s.cluster = append(s.cluster, "--profile=aws", "--gateways=1", "--gateway-cache=0")
 			s.gatewayCores = 2
 			s.plan.Zipf = 0
 			s.plan.Hot = 2 * gb
 			s.plan.Lookups = 200
-			s.stages = []stage{steady(report.Calm, 1).at(0, 0), steady("full", 1).by(32)}
+			s.plan.WriteRate = s.plan.ReadRate
+			s.stages = []stage{
+				steady(report.Calm, 1).at(0, 0), steady("full", 1).at(1, 0).by(32),
+				steady("", 0.3).at(0, 0), steady("rush", 1).at(0, 1).by(48),
+			}
 		}),
 		peak("nginx", "skewed reads flat out, with the default gateway cache, against nginx", func(s *scenario) {
 			flatOut(s, 10*mb, "nginx")

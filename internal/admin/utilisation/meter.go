@@ -2,7 +2,6 @@ package utilisation
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -22,6 +21,7 @@ const (
 // Meter measures this process. It is safe for concurrent use.
 type Meter struct {
 	link          float64
+	cores         func() int
 	shortOfMemory func() bool
 
 	mu sync.Mutex
@@ -29,10 +29,10 @@ type Meter struct {
 	totals []Usage
 }
 
-// NewMeter takes the speed of the machine's link in bytes a second, and a function that says
-// whether a request is waiting for memory now.
-func NewMeter(link float64, shortOfMemory func() bool) *Meter {
-	return &Meter{link: link, shortOfMemory: shortOfMemory}
+// NewMeter takes the speed of the machine's link in bytes a second, and functions that say how
+// many cores the process has, and whether a request is waiting for memory now.
+func NewMeter(link float64, cores func() int, shortOfMemory func() bool) *Meter {
+	return &Meter{link: link, cores: cores, shortOfMemory: shortOfMemory}
 }
 
 // Run samples the process until ctx ends.
@@ -74,8 +74,7 @@ func (m *Meter) Shares() Shares {
 		return Shares{}
 	}
 	recent := m.totals[len(m.totals)-1].minus(m.totals[0])
-	// GOMAXPROCS follows a container's limit on processor time.
-	return recent.Shares(Capacity{Cores: float64(runtime.GOMAXPROCS(0)), Link: m.link})
+	return recent.Shares(Capacity{Cores: float64(m.cores()), Link: m.link})
 }
 
 // processUsage asks the kernel, and leaves at zero what it does not tell. Only Linux tells the

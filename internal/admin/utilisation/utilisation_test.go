@@ -40,7 +40,7 @@ func TestTheWantedGatewaysStayUnderTheTargetWhenOneDies(t *testing.T) {
 }
 
 func TestTheMeterForgetsWhatIsOlderThanItsWindow(t *testing.T) {
-	m := NewMeter(1000, nil)
+	m := NewMeter(1000, runtime.NumCPU, nil)
 	var total Usage
 	play := func(samples int, bytesASecond float64, short bool) Shares {
 		for range samples {

@@ -5,12 +5,11 @@
 // waits for all of them. Uploads that wait in this package instead are not in that line.
 //
 // A [Line] bounds how many goroutines do one kind of work at once, and guarantees that a crowd
-// of like jobs cannot keep an unlike one waiting. [Background] has work wait for an idle core,
-// and guarantees that it still moves when none ever is.
+// of like jobs cannot keep an unlike one waiting. [Line.FollowCores] makes one the bound for all
+// the copying and hashing of a process.
 package turns
 
 import (
-	"cmp"
 	"math"
 	"runtime"
 	"slices"
@@ -44,17 +43,16 @@ func (l *Line) Enter(jobSize int64) { l.EnterUnless(nil, jobSize) }
 // EnterUnless is Enter, but gives up when stop is closed. It reports whether it has a turn.
 func (l *Line) EnterUnless(stop <-chan struct{}, jobSize int64) bool {
 	l.mu.Lock()
-	if l.waiting == nil {
-		l.waiting = map[int][]chan struct{}{}
-		l.Width = cmp.Or(l.Width, runtime.GOMAXPROCS(0))
-	}
-	if l.running < l.Width {
+	if l.running < l.width() {
 		l.running++
 		l.mu.Unlock()
 		return true
 	}
 	class := int(classesPerDoubling * math.Log2(float64(1+jobSize)))
 	granted := make(chan struct{})
+	if l.waiting == nil {
+		l.waiting = map[int][]chan struct{}{}
+	}
 	if len(l.waiting[class]) == 0 {
 		l.rotation = append(l.rotation, class)
 	}
@@ -87,15 +85,55 @@ func (l *Line) withdraw(class int, granted chan struct{}) bool {
 func (l *Line) Leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.rotation) == 0 {
-		l.running--
-		return
+	l.running--
+	l.grant()
+}
+
+// Capacity is how many turns may run at once now.
+func (l *Line) Capacity() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.width()
+}
+
+func (l *Line) width() int {
+	if l.Width == 0 {
+		l.Width = runtime.GOMAXPROCS(0)
 	}
-	class := l.rotation[0]
-	l.rotation = l.rotation[1:]
-	close(l.waiting[class][0])
-	l.waiting[class] = l.waiting[class][1:]
-	if len(l.waiting[class]) > 0 {
-		l.rotation = append(l.rotation, class)
+	return l.Width
+}
+
+func (l *Line) setWidth(width int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Width = width
+	l.grant()
+}
+
+// grant gives as many turns as there is room for.
+func (l *Line) grant() {
+	for len(l.rotation) > 0 && l.running < l.Width {
+		class := l.rotation[0]
+		l.rotation = l.rotation[1:]
+		l.running++
+		close(l.waiting[class][0])
+		l.waiting[class] = l.waiting[class][1:]
+		if len(l.waiting[class]) > 0 {
+			l.rotation = append(l.rotation, class)
+		}
 	}
+}
+
+// leastBulk is the fewest bytes whose handling counts as bulk work. It is what an agent copies at a time
+// for each of a crowd. See journal/small-calls-first.md.
+const leastBulk = 16 << 10
+
+// Do runs a step that handles so many bytes, and that waits for nothing. A small one takes no turn,
+// and neither does any on a nil Line. All steps share one class, so they run in order of arrival.
+func (l *Line) Do(bytes int, step func()) {
+	if l != nil && bytes >= leastBulk {
+		l.Enter(0)
+		defer l.Leave()
+	}
+	step()
 }

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network/bulktls"
 	"mayfly/internal/cluster/network/nonblock"
 )
@@ -36,6 +37,9 @@ type Config struct {
 
 // Network dials and listens for one node.
 type Network struct {
+	// Cores, if set, is the line in which large reads and writes take turns. Set it before the first use.
+	Cores *turns.Line
+
 	config   Config
 	dialer   net.Dialer
 	identity *identity // nil when links are plain
@@ -81,7 +85,7 @@ func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, 
 		return nil, err
 	}
 	LimitIncoming(conn)
-	return nonblock.Wrap(conn), nil
+	return nonblock.Wrap(conn, n.Cores), nil
 }
 
 // CheckLink fails if an internal link at address (host:port or URL) would
@@ -123,7 +127,7 @@ func (n *Network) listenForLink(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nonblock.Listener(listener), nil
+	return nonblock.Listener(listener, n.Cores), nil
 }
 
 func (n *Network) serverTLS(clients tls.ClientAuthType, protocols ...string) *tls.Config {

@@ -14,6 +14,8 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+
+	"mayfly/internal/base/turns"
 )
 
 // See journal/slow-clients.md for BlockSize. See journal/write-cost.md for width and leastTogether.
@@ -29,9 +31,9 @@ const (
 // Pool hashes streams, on goroutines that exist only while there is work. The zero value is
 // ready, and it is safe for concurrent use.
 type Pool struct {
-	// Yield, if set, is called after each step of the work. While it waits, more streams come
-	// to have a block ready, so the fuller the cores are, the cheaper hashing becomes.
-	Yield func()
+	// Cores, if set, is the line in which each step of the work takes a turn. While one waits, more
+	// streams come to have a block ready, so the fuller the cores are, the cheaper hashing becomes.
+	Cores *turns.Line
 
 	mu      sync.Mutex
 	ready   []*Stream // those that have a block waiting and none being hashed, longest waiting first
@@ -89,16 +91,15 @@ func (p *Pool) hire() {
 
 func (p *Pool) work() {
 	for jobs := p.exchange(nil); len(jobs) > 0; jobs = p.exchange(jobs) {
-		if len(jobs) >= leastTogether {
-			hashTogether(jobs)
-		} else {
-			hashApart(jobs)
-		}
+		p.Cores.Do(BlockSize, func() {
+			if len(jobs) >= leastTogether {
+				hashTogether(jobs)
+			} else {
+				hashApart(jobs)
+			}
+		})
 		for _, j := range jobs {
 			j.done()
-		}
-		if p.Yield != nil {
-			p.Yield()
 		}
 	}
 }

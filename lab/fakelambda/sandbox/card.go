@@ -94,7 +94,7 @@ func (c *Card) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: nonblock.Wrap(socket), card: c, forgets: forgets}, nil
+	return &conn{Conn: nonblock.Wrap(socket, nil), card: c, forgets: forgets}, nil
 }
 
 // limitUnsent stops the kernel from queueing megabytes for a slow reader, which it would later

@@ -7,6 +7,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"mayfly/internal/base/turns"
 )
 
 // maxVectors is how many buffers go into one system call. Their list then fits on the stack.
@@ -16,11 +18,14 @@ const maxVectors = 128
 // Conn is a TCP connection whose reads and writes are not announced to the runtime.
 type Conn struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw   syscall.RawConn
+	cores *turns.Line
 }
 
 // Wrap returns a *Conn if it is given a TCP connection, and otherwise what it was given.
-func Wrap(conn net.Conn) net.Conn {
+// Large writes and calls of ReadFull take turns from cores, which may be nil. Read takes none: it cannot
+// know how much will come, and the time spent in it is what tells a gateway that a sender is slow.
+func Wrap(conn net.Conn, cores *turns.Line) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return conn
@@ -29,7 +34,7 @@ func Wrap(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	return &Conn{TCPConn: tcp, raw: raw}
+	return &Conn{TCPConn: tcp, raw: raw, cores: cores}
 }
 
 // Read implements net.Conn.
@@ -60,13 +65,19 @@ func (c *Conn) Write(p []byte) (int, error) {
 // WriteBuffers implements buffer.Writer.
 func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	var r result
+	size := 0
+	for _, b := range *buffers {
+		size += len(b)
+	}
 	err := c.raw.Write(func(fd uintptr) (done bool) {
 		r.errno = 0
-		for len(*buffers) > 0 && r.errno == 0 {
-			var n int
-			n, r.errno = writeSome(fd, buffers)
-			r.n += n
-		}
+		c.cores.Do(size-r.n, func() {
+			for len(*buffers) > 0 && r.errno == 0 {
+				var n int
+				n, r.errno = writeSome(fd, buffers)
+				r.n += n
+			}
+		})
 		return r.errno != syscall.EAGAIN
 	})
 	if err != nil || r.errno != 0 {
@@ -85,19 +96,19 @@ func ReadFull(conn net.Conn, p []byte) (n int, _ error) {
 	var last result
 	waited := false
 	err := c.raw.Read(func(fd uintptr) (done bool) {
-		for {
-			last.n, last.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
-			p = p[last.n:]
-			n += last.n
-			if last.errno == syscall.EAGAIN {
-				waited = true
-				wakeAt(fd, len(p))
-				return false
+		c.cores.Do(len(p), func() {
+			for more := true; more; more = last.n > 0 && len(p) > 0 {
+				last.n, last.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
+				p = p[last.n:]
+				n += last.n
 			}
-			if last.n == 0 || len(p) == 0 {
-				return true
-			}
+		})
+		if last.errno != syscall.EAGAIN {
+			return true
 		}
+		waited = true
+		wakeAt(fd, len(p))
+		return false
 	})
 	if waited {
 		_ = c.raw.Control(func(fd uintptr) { wakeAt(fd, 1) }) // it fails only if the socket is closed

@@ -5,10 +5,12 @@ package nonblock
 import (
 	"io"
 	"net"
+
+	"mayfly/internal/base/turns"
 )
 
 // Wrap returns the connection as it is: only Linux allows system calls that bypass its C library.
-func Wrap(conn net.Conn) net.Conn { return conn }
+func Wrap(conn net.Conn, _ *turns.Line) net.Conn { return conn }
 
 // ReadFull is io.ReadFull.
 func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p) }

@@ -10,12 +10,17 @@
 // A Conn makes the same system calls without announcing them. The price is that a goroutine cannot be
 // preempted during one, which lasts at most as long as it takes to fill the socket's buffer.
 //
+// Because those calls never wait, a large one can also take a turn at the cores, if the Conn is given a
+// line for that. Package turns says why.
+//
 // See journal/instance-processor-time.md.
 package nonblock
 
 import (
 	"context"
 	"net"
+
+	"mayfly/internal/base/turns"
 )
 
 // Dial opens an outgoing connection.
@@ -25,16 +30,19 @@ type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 func Dialer(dial Dial) Dial {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
-		return Wrap(conn), err
+		return Wrap(conn, nil), err
 	}
 }
 
 // Listener returns a listener that wraps the connections of another.
-func Listener(inner net.Listener) net.Listener { return listener{inner} }
+func Listener(inner net.Listener, cores *turns.Line) net.Listener { return listener{inner, cores} }
 
-type listener struct{ net.Listener }
+type listener struct {
+	net.Listener
+	cores *turns.Line
+}
 
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return Wrap(conn), err
+	return Wrap(conn, l.cores), err
 }

@@ -28,7 +28,7 @@ func pair(t testing.TB) (near, far net.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	far, err = Listener(l).Accept()
+	far, err = Listener(l, nil).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}

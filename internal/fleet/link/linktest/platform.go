@@ -78,7 +78,7 @@ func (p *Platform) NewHub() (*link.Hub, string) {
 			return append([]string(nil), p.gateways...)
 		},
 	})
-	go hub.Serve(p.t.Context(), nonblock.Listener(l))
+	go hub.Serve(p.t.Context(), nonblock.Listener(l, nil))
 	return hub, l.Addr().String()
 }
 
