@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,14 @@ const (
 	region         = "us-east-1"
 	backingBucket  = "mayfly"
 	catalogMembers = 3
+)
+
+const (
+	// loopbackGbit is the link that a gateway is told of, unless a flag says otherwise. Loopback has no limit,
+	// so this is the platform's fastest. See journal/small-calls-first.md.
+	loopbackGbit = "200"
+	// usualGatewayCores is what a gateway has in docs/guide/cost.md.
+	usualGatewayCores = 8
 )
 
 // layout gives every node its addresses and its command line. Its first error
@@ -141,10 +150,21 @@ func (l *layout) addGateway(i int) {
 		"--peer-listen", peer.String(), "--peer-advertise", exposedPeer.String(),
 		"--link-listen", link.String(), "--link-advertise", exposedLink.String(),
 		"--etcd", strings.Join(l.description.Etcd, ","), "--lambda-endpoint", l.description.Lambda,
-		"--users-file", l.home.path(usersFile), "--allow-public-acls", "--lab-url", l.description.Lab)
+		"--users-file", l.home.path(usersFile), "--allow-public-acls", "--lab-url", l.description.Lab,
+		"--network-gbit", loopbackGbit)
+	if _, ownMachine := l.flags.Machines[name]; !ownMachine {
+		n.env = append(n.env, fmt.Sprint("GOMAXPROCS=", l.gatewayCores()))
+	}
 	// It is no flag, because --product may name a build from before the access log.
 	n.env = append(n.env, "MAYFLY_ACCESS_LOG="+l.home.path("logs", "access-"+name+".jsonl"))
 	n.ip = ip
+}
+
+// gatewayCores is a gateway's share of this machine. Gateways that each took the whole machine for their
+// own would crowd each other out in a burst. See journal/small-calls-first.md.
+func (l *layout) gatewayCores() int {
+	cores := runtime.GOMAXPROCS(0)
+	return min(cores, max(usualGatewayCores, cores/l.flags.Gateways))
 }
 
 // addAgent gives an agent the first user's key, and none of the cluster's secrets.
