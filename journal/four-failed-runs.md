@@ -25,7 +25,7 @@ Even a HEAD stalled at the crowd's agent, which took its gateways for silent. Go
 
 1. **The garbage collector ran without a pause**, 44 times in 9 s. The agent's memory is divided up to its limit, and a crowd fills both the share for connections and that for reading ahead.
    Beyond 256 downloads nothing is read ahead now, and new downloads come without a plan. The collector then ran 9 times.
-2. **Up to a thousand goroutines were ready to run**, and each step of a small request waited behind them. In such a crowd a download now [gives way](write-cost.md#small-calls-on-full-cores) before each step, as a gateway's uploads do.
+2. **Up to a thousand goroutines were ready to run**, and each step of a small request waited behind them. In such a crowd a download now [gives way](write-cost.md#small-calls-on-full-cores) before each step, as a gateway's uploads do. Both have since been [replaced by turns at the cores](small-calls-first.md).
 
 | with `--only slow-get-stops`, one run each unless two are given | longest stall, s |
 | --- | --- |

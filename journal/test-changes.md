@@ -543,3 +543,9 @@ two gateways' names, which decide the owner, were swapped, and the assertions ar
   outage, and 10 s to all other reads. **That is less strict.**
 
 These have not yet been checked by somebody who did not write them.
+
+## Turns at the cores
+
+- The two tests of `turns.Background` and the one of `directory.lag` went with their mechanisms. `TestOnlyLargeTransfersWaitForATurn` and `TestALineFollowsItsWidth` are new, and `mayfly bench lookups` measures the effect.
+- Tests that call `nonblock.Listener` or `utilisation.NewMeter` pass one more argument.
+- A cluster of `mayfly up` [now has other settings](small-calls-first.md#the-local-cluster), in the end-to-end tests too. The checker keeps its links of 25 Gbit/s.

@@ -43,6 +43,8 @@ Three or more long PUTs at once each move at 370 MB/s at most, even if cores are
 
 ## Small calls on full cores
 
+*`turns.Background`, which this section describes, has since been [replaced](small-calls-first.md).*
+
 The gateway was held to 2 cores, and sent 48 PUTs of 96 MiB at once, while a client sent one HEAD after another.
 
 **My first plan was a bound on the goroutines that do bulk work.** It [serves for the scratch disk](slow-clients.md#on-eight-cores), whose writers block. It

@@ -142,6 +142,7 @@ func (c *Command) start(ctx context.Context, home string) (*harness.Cluster, err
 	defer cancel()
 	flags := []string{
 		"--gateways=3", "--gateway-cache=0", "--instance-memory=128MiB", "--max-instances=48",
+		"--gateway-flag=--network-gbit=25", // as in a deployment, so that bursts wait for their turns at the link
 		fmt.Sprint("--time-scale=", c.TimeScale), fmt.Sprint("--seed=", c.Seed),
 	}
 	if c.Linked {

@@ -2,6 +2,7 @@ package turns
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 )
@@ -34,5 +35,34 @@ func TestACrowdOfLikeJobsSharesItsTurns(t *testing.T) {
 		if line.running != 0 {
 			t.Errorf("%d turns were lost", line.running)
 		}
+	})
+}
+
+func TestALineFollowsItsWidth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &Line{Width: 2}
+		var running atomic.Int64
+		finish := make(chan struct{})
+		for range 5 {
+			go line.Do(leastBulk, func() {
+				running.Add(1)
+				<-finish
+				running.Add(-1)
+			})
+		}
+		expect := func(when string, want int64) {
+			synctest.Wait()
+			if got := running.Load(); got != want {
+				t.Errorf("%s, %d steps ran, not %d", when, got, want)
+			}
+		}
+		expect("at first", 2)
+		line.setWidth(3)
+		expect("once it was wider", 3)
+		line.setWidth(1)
+		finish <- struct{}{}
+		expect("once it was narrower and a step had ended", 2)
+		close(finish)
+		expect("at the end", 0)
 	})
 }
