@@ -5,7 +5,7 @@ Everything here ran on four or eight cores of a machine whose other cores were b
 
 ## Overloaded links (9710)
 
-**The guess was wrong.** I expected starvation under earliest due first, and `pace` has not changed. Timing each step of every slow write showed three other causes.
+**The guess was wrong.** I expected starvation under earliest due first, and the order of turns has not changed. Timing each step of every slow write showed three other causes, and a later failure a fourth.
 
 1. **A long upload's end lay in sockets.** On a full link such an upload passes one stripe every 1.4 s. On loopback the agent's socket and the gateway's may each hold up to 32 MB that nobody has read.
    So the client had sent its last byte up to 8 s before the gateway reached it. A client's socket now has the same small buffer on loopback as elsewhere (`network.LimitUnread`), and
@@ -13,8 +13,11 @@ Everything here ran on four or eight cores of a machine whose other cores were b
 2. **Small writes waited up to 4.3 s for a turn at an idle bucket.** A full link makes the bucket seem strained. A long write then reserves the turns that it could fill in a second,
    and it kept them while it waited for the link. It now loses them after 100 ms of that wait. The wait also counts towards the 22 s after which a write is refused, which it did not (`admission.Writer.WaitElsewhere`).
 3. **A write waited up to 2 s for its copy in memory after it had waited for the link.** The 2 s now count from when its last stripe was sent off.
+4. **Copies for memory kept the link's queue over 2 s long.** With the first three mended the run passed once, and then failed: while a gateway was paused, small requests on the others waited 2.0 to 2.3 s,
+   and a long upload, whose stripes have 0.8 s of slack, 3.22 s. Those copies are more than half of what a write sends, and they are optional. Writes and refills now leave them out while more than a second's worth
+   of turns is waiting. At 25 Gbit/s that takes 3 GB. The second is a round number, and no other was tried.
 
-With the first two mended the run passed, at 2.87 s directly, but a write stalled for 3.71 s under a fault of instances, where no time is promised. With all three that was 2.45 s.
+With all four mended, the longest stall was 1.96 s directly under one node's fault, and 2.20 s under faults of instances. The price is that the bucket sent 4.8 GB in that run, against 3.0 and 3.1 in two without the fourth.
 
 *What failed:* giving turns of under 384 KiB a head start of one second. The median of small PUTs fell from 0.62 to 0.41 s. But their clients then sent more, the median of parts rose from
 1.05 to 1.87 s, and four uploads broke the 3 s. Where clients wait for their answers, whatever one gains on a full link another loses.
@@ -68,7 +71,10 @@ A gateway does so only for a write that sent something to the bucket and failed 
 and tries again until the log has them. The sweep still looks at the catalog again before it deletes.
 
 The brake thus holds what it held before, with one exception. If a sweep condemns a blob just after its late commit, the blob lives on with a tombstone for a day, and the brake would not protect it in that time.
-A gateway that dies, or a commit that goes unanswered, still leaves orphans that count, but only for the writes that were under way.
+
+**Not mended.** A gateway that dies, or a commit that goes unanswered, still leaves orphans that count. So does a failed part whose body had all arrived, because its record is sent before its segments are stored.
+With `--transfers`, which 9722 does not have, the brake still held: 391 to 476 segments in one run of 9710, and 511 to 748 in another. I did not trace those segments to their writes.
+Condemning such parts too would be one line, but a client can complete an upload with a part for which it got an error, and the brake would then not protect that part.
 
 ## What it costs
 
@@ -88,12 +94,19 @@ The commands are those of [the check](third-round-check.md#the-final-pass), on e
 | | and cause 3, with the head start; part, four cores | **failed**: 4 stalls, up to 3.32 s |
 | | without the head start; part, four cores | passed; 2.13 s |
 | | the same, whole | passed; 2.47 s |
+| | c1d4296 | **failed**: one stall of 3.22 s |
+| | the same fixes, whole and in part | both passed, at 2.40 and 2.32 s. They were meant to have the fourth fix, but its edit had failed, so they show nothing |
+| | and cause 4 | passed; 1.96 s |
 | 9718 | f312874 | **failed**: 12 stalls, up to 7.17 s, and only 845 of one crowd became slow |
 | | five parts, [as above](#a-crowd-on-an-agent-9718) | the first two **failed** |
 | | both causes mended, and small buffers on all sockets | passed; 2.43 s |
 | | small buffers on clients' sockets only | passed; 2.75 s |
+| | c1d4296 | passed; 2.19 s |
 | 9208 | f312874 | passed; 1.78 s |
 | | the same; part, while its sockets were listed every second | **failed**: 27 stalls, up to 6.17 s, beside uploads that stop at 9 MB. The first 14, which I looked at, were all writes, on every gateway. I suspect the disk, which the bucket shared with the crowd's bytes and with other work, and did not confirm it |
 | | small buffers; the same part | passed; 1.30 s |
 | | and the bounded backoff, whole | passed; 1.38 s |
+| | c1d4296 | passed; 2.38 s |
 | 9722 | failed writes are condemned; four cores | passed, and the brake never held. It had held 513 to 812 segments in the run of 9710 on f312874 |
+| | c1d4296; four cores | passed, and the brake never held |
+| 9705 | without cause 4 of 9710; four cores | passed |

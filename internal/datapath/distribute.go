@@ -20,6 +20,15 @@ const (
 	refillTimeout = time.Minute
 )
 
+// linkOverloaded reports whether copies into memory should be left out for now. They are more than
+// half of what a write sends, and nobody needs them: a stripe that misses memory is read from the
+// bucket, and put back then. A link of 25 Gbit/s is overloaded only when 3 GB wait for it.
+// See journal/four-failed-runs.md.
+func (t *Tier) linkOverloaded() bool {
+	const longestBacklog = time.Second
+	return t.outbound.Backlog() > longestBacklog
+}
+
 // distribute puts the columns of a stripe that the directory asks for on
 // instances, computing parity from the data chunks. It calls enough once as many
 // columns have landed as a read needs.
@@ -112,6 +121,9 @@ func (t *Tier) Restore(ctx context.Context, s stripe.Stripe) error {
 // refill restores a stripe that a reader missed. If it starts at once it shares
 // that reader's fetch, and the bucket is read only once.
 func (t *Tier) refill(s stripe.Stripe) {
+	if t.linkOverloaded() {
+		return // the directory will ask again
+	}
 	granted := t.refills.TryAcquire(1)
 	if !granted {
 		return // the directory will ask again

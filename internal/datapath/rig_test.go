@@ -102,6 +102,7 @@ type options struct {
 	parity, slots int
 	memory, cache int64
 	disk          int64
+	linkRate      float64
 }
 
 func usual() options {
@@ -159,7 +160,7 @@ func (r *rig) addGateway() gateway {
 	o := r.options
 	g := gateway{hub: hub, Tier: datapath.New(datapath.Config{
 		Bucket: r.bucket, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape,
-		MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: r.TempDir(), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
+		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: r.TempDir(), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	go peers.Server.Serve(r.Context(), listener)
 	r.Cleanup(peers.Client.Close)

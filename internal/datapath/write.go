@@ -155,7 +155,9 @@ func (w *write) send(s stripe.Stripe, data grid, pass *admission.Pass) {
 	w.copies.Go(func() {
 		enough := sync.OnceFunc(func() { close(readable) })
 		// Best effort: a stripe that misses memory is read from the bucket.
-		_ = w.distribute(copying, s, data, fleet.Written, enough)
+		if !w.linkOverloaded() {
+			_ = w.distribute(copying, s, data, fleet.Written, enough)
+		}
 		endCopy()
 		enough()
 		<-uploaded
