@@ -79,7 +79,17 @@ Condemning such parts too would be one line, but a client can complete an upload
 ## What it costs
 
 I first gave every socket on loopback the small buffer. In `mayfly bench peak --up=--agents=1` with 900 MB/s of reads, three runs each in turn, the agent then took 0.56 to 0.62 core-seconds for a GB against 0.48 to 0.52,
-and the median of 100 MB in ten ranges was 58 to 62 ms against 55 to 61. So only clients' sockets have it.
+and the median of 100 MB in ten ranges was 58 to 62 ms against 55 to 61. So only clients' sockets have it. The same comparison then gave this, on loopback, which has no full link:
+
+| | before (cc76c36) | after (c1d4296) |
+| --- | --- | --- |
+| 900 MB/s of reads: median of 100 MB in ten ranges, ms | 58, 59, 56 | 56, 57, 65 |
+| median of 10 MB in one stream | 30, 28, 28 | 30, 31, 31 |
+| the agent's core-seconds for a GB | 0.54, 0.51, 0.49 | 0.55, 0.55, 0.55 |
+| 400 MB/s of writes: median of 100 MB, ms | 324, 333, 325 | 317, 344, 331 |
+| the agent's core-seconds for a GB | 0.80, 0.84, 0.83 | **0.99, 0.98, 1.01** |
+
+**So an upload costs its agent a fifth more processor time**, probably because small buffers wake it more often. Three short runs cannot rule out a few percent on reads. The peak was not run.
 
 ## Every run
 
@@ -110,3 +120,5 @@ The commands are those of [the check](third-round-check.md#the-final-pass), on e
 | 9722 | failed writes are condemned; four cores | passed, and the brake never held. It had held 513 to 812 segments in the run of 9710 on f312874 |
 | | c1d4296; four cores | passed, and the brake never held |
 | 9705 | without cause 4 of 9710; four cores | passed |
+| 9711 | all fixes; four cores | passed; 80 % of a slow bucket, where the check had 89 % on eight cores. I ended an earlier start of it, on the product without cause 4, within seconds |
+| 9725 | all fixes | passed |
