@@ -120,6 +120,7 @@ func (r *Salvager) judge(s *state, op Op, seen uint64) error {
 		if r.conditionHeld(o) {
 			o.If = object.Condition{}
 		}
+		o.If.Stamp = r.translateStamp(s, o.Bucket, o.Version.Key, o.If.Stamp, o.Began)
 		return o.apply(s)
 	case Copy:
 		r.findBucket(s, o.Source.From)

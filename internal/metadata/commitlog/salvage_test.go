@@ -495,6 +495,31 @@ func TestSalvageOfShortHistories(t *testing.T) {
 			},
 			differ: []string{"a/lost"},
 		},
+		"a refused copy onto itself names the stamp of the write that it lost to, now that one command is lost": {
+			write: func(s script) []uint64 {
+				lost := s.commit("lost", s.put("lost"))
+				s.commit("k", s.put("k"))
+				rewrite := s.put("k")
+				rewrite.Version.ETag = "rewritten"
+				rewrite.If = object.Condition{Stamp: s.stampOf("k"), Match: []string{object.Any}}
+				s.commit("k", s.put("k"))
+				s.commit("k", rewrite)
+				return []uint64{lost}
+			},
+			differ: []string{"a/lost"},
+		},
+		"a copy onto itself succeeded, although a refused write came while it ran": {
+			write: func(s script) []uint64 {
+				lost := s.commit("lost", s.put("lost"))
+				s.commit("k", s.put("k"))
+				rewrite := s.put("k")
+				rewrite.If = object.Condition{Stamp: s.stampOf("k"), Match: []string{object.Any}}
+				s.commit("k", catalog.Delete{Bucket: s.bucket, Key: "k", If: object.Condition{Match: []string{"another"}}})
+				s.commit("k", rewrite)
+				return []uint64{lost}
+			},
+			differ: []string{"a/lost"},
+		},
 		"the lost write had overtaken an abandoned delete": {
 			write: func(s script) []uint64 {
 				s.send(step{name: "a/k"}, catalog.Delete{Bucket: s.bucket, Key: "k"})
