@@ -1,7 +1,10 @@
 package linked
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -41,5 +44,53 @@ func TestConnectionsAreGuardedBeneathTLS(t *testing.T) {
 	}
 	if n := deletes.Load(); n != 1 {
 		t.Errorf("the bucket got %d deletes, and one was wanted", n)
+	}
+}
+
+// queueingConn stands for a gateway whose cores are full: a large write waits for its turn.
+type queueingConn struct {
+	*net.TCPConn
+	wait func()
+}
+
+func (c queueingConn) Write(p []byte) (int, error) {
+	if len(p) >= 16<<10 {
+		c.wait()
+	}
+	return c.TCPConn.Write(p)
+}
+
+func TestAChangeThatIsAbandonedWhileItWaitsForTheCoresIsNotCompleted(t *testing.T) {
+	const size = 30_000
+	var stored, abandoned atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if n, _ := io.Copy(io.Discard, r.Body); n == size {
+			stored.Store(true)
+		}
+	}))
+	defer server.Close()
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return queueingConn{conn.(*net.TCPConn), func() { abandoned.Store(true) }}, nil
+	}
+	set, err := New(t.Context(), Config{
+		Links:  []Link{{Bucket: "refs", Endpoint: server.URL, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
+		Region: "us-east-1", Dial: dial, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := set.Find("refs")
+	if err := b.Vet(t.Context(), "epochs/1", "STORE-ID"); err != nil {
+		t.Fatal(err)
+	}
+	_, err = b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k", Abandoned: abandoned.Load},
+		Body{Reader: bytes.NewReader(make([]byte, size)), Size: size, Vouch: func() (string, error) { return "", nil }})
+	server.Close()
+	if !abandoned.Load() || stored.Load() {
+		t.Errorf("abandoned: %v, stored: %v, error: %v", abandoned.Load(), stored.Load(), err)
 	}
 }

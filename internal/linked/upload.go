@@ -118,7 +118,11 @@ func (x *exchange) pour(to io.Writer, body Body) error {
 		}
 		x.watchdog.Reset(x.stall)
 		before, after := body.framing(len(data), left == 0, checksum)
-		for _, bytes := range [][]byte{[]byte(before), data, []byte(after)} {
+		cut := len(data)
+		if left == 0 {
+			cut-- // a large write may wait for the cores after the last look at the client, and a single byte does not
+		}
+		for _, bytes := range [][]byte{[]byte(before), data[:cut], data[cut:], []byte(after)} {
 			if len(bytes) == 0 {
 				continue
 			}
