@@ -17,13 +17,15 @@ export function synth(changes = {}) {
       mkdirSync(`${dist}/${platform}`);
       writeFileSync(`${dist}/${platform}/mayfly`, platform);
     }
-    const stack = new MayflyStack(new App({ context, outdir: `${dist}/out` }), { ...context.mayfly, dist, ...changes });
+    const app = new App({ context, outdir: `${dist}/out` });
+    const stack = new MayflyStack(app, { ...context.mayfly, dist, ...changes });
     const template = resolve(Template.fromStack(stack).toJSON());
     const resources = Object.entries(template.Resources).map(([id, resource]) => ({ id: nameOf(id), ...resource, ...resource.Properties }));
     const all = (type) => resources.filter((resource) => resource.Type === `AWS::${type}`);
     return {
       all,
       outputs: template.Outputs,
+      tags: app.synth().getStackArtifact(stack.artifactId).tags, // they travel beside the template
       named: (id) => resources.find((resource) => resource.id === id),
       statements: (role) => all('IAM::Policy').filter((policy) => policy.Roles.includes(role)).flatMap((policy) => policy.PolicyDocument.Statement),
     };

@@ -4,7 +4,7 @@ import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { nameOf, synth } from './synth.js';
 
-const { all, named, statements } = synth();
+const { all, named, statements, tags } = synth();
 const read = (path) => readFileSync(new URL(path, import.meta.url), 'utf8');
 const members = ['a', 'b', 'c'].map((name) => named(`member${name}group`));
 const gateways = named('gatewaysgroup');
@@ -131,4 +131,8 @@ test('linked buckets and a KMS key add only their own rights', () => {
     assert.deepEqual(rights(other.statements(role), 'kms'), [`kms:GenerateDataKey ${kmsKey}`, `kms:Decrypt ${kmsKey}`]);
   }
   assert.throws(() => synth({ linkedBuckets: [{ bucket: 'b', secret_key: 'secret' }] }), /readable in the template/);
+});
+
+test('the stack is tagged with the name of its fleet', () => {
+  assert.deepEqual(tags, { 'mayfly:fleet': JSON.parse(read('../cdk.json')).context.mayfly.name });
 });

@@ -2,16 +2,12 @@ package validate
 
 import (
 	"fmt"
-	"time"
 
 	"mayfly/lab/check/history"
 )
 
 // spreadSize is more than an agent's block of a linked object.
 const spreadSize = 11 << 20
-
-// pastLookupLimit is how long a GET may wait for a lost bucket that has already answered its HEAD.
-const pastLookupLimit = 16 * time.Second
 
 // Linked counts what the clients of the linked bucket got done.
 type Linked struct{ Requests, Fresh, Plain, Large, Raced, BrokenOff int }
@@ -93,11 +89,7 @@ func (t table) checkLinkedRead(op *history.Op, row Row) {
 	if answered && outage.from <= op.Call && op.Answer <= outage.to {
 		t.breach(RuleLinkedAsks, op, "it cannot have asked the bucket")
 	}
-	limit := refusalLimit
-	if op.Kind == history.Get && op.Call < outage.from {
-		limit = pastLookupLimit
-	}
-	if waited := min(op.Answer, outage.to) - max(op.Call, outage.from); row == NoBucket && waited > limit {
+	if waited := min(op.Answer, outage.to) - max(op.Call, outage.from); row == NoBucket && waited > refusalLimit {
 		t.breach(RuleLinkedAsks, op, "")
 	}
 }
