@@ -106,7 +106,7 @@ These were rejected by reasoning. The guides and the list of promises now say pl
 ### What was left as it is
 
 - **On a bucket without versions, an overwrite breaks off a download** that memory cannot finish. Only one GET for the whole object would avoid it, and that could be neither shared nor resumed.
-- A read of what memory lacks takes 16 s to be refused if it needs no HEAD, and 18 s through an agent. One from Mayfly's own buckets took 16 s too.
+- A read of what memory lacks takes 16 s to be refused if it needs no HEAD, and 18 s through an agent. One from Mayfly's own buckets took 16 s too. The linked read [was mended later](#the-core).
 - `If-Modified-Since` answers 304 after an overwrite within the same second.
 
 These were found by reading, and not tried:
@@ -121,3 +121,49 @@ These were found by reading, and not tried:
 Very little. A second function that gathered metadata, two small wrappers of a cache, and the gateway's own warning for a link went. Every option in the file of links is used, and the framing of trailers is needed
 because the SDKs send their checksums that way. The watchdog on an answer's body resembles that of `backing`, whose transport is too closely tied to its own detector of stalls to share.
 The checks of a link, and the guard on its connections, now have a file each. With the fixes the code is longer than before.
+
+## The core
+
+The reviewer read the changes to the core since f312874, up to 7545967, and then the fence and an agent's blocks, tickets, resumes and sharing.
+**No way was found to get a wrong answer from a running store.** Two of the defects arose where two changes met that were each right alone.
+
+### What the review of the core mended
+
+Each test was seen to fail before its fix.
+
+| what was wrong | now | test |
+| --- | --- | --- |
+| A copy onto itself is now a Put that names a stamp, and salvage did not translate that. After a lost entry it could **apply a copy that had been refused, and so undo an acknowledged write**. It could also refuse one that had succeeded. Both were reported as doubts. | The stamp is translated, as those of other ops are. | two cases of `SalvageOfShortHistories` |
+| The end of a linked PUT waited for a turn at the cores *after* the last look at its client. So a busy gateway could complete a write that had been given up. | The last byte goes by itself, and takes no turn. | `AChangeThatIsAbandonedWhileItWaitsForTheCoresIsNotCompleted` |
+| A linked read that was past its HEAD took 16 s to be refused, where the guide had promised 10. The promise and the checker had then been relaxed. | A range is given up after 3 s of silence, in place of 4. It is still asked for twice, but the data path no longer repeats both attempts. | `TestLinkedBuckets` |
+| With that mended, an agent still took 10.7 s, because it asked a third gateway when the first refused. | Once two have refused, it waits until 9.5 s at most. This holds for Mayfly's own buckets too. | `TwoRefusalsReachTheClientWithinTenSecondsThoughAThirdGatewayIsStillTrying` |
+
+The price of the third is that a linked download may break off after 6 s of silence from its bucket, where it had 16. An agent still keeps trying in mid-body.
+
+These are all the runs of the checker, with the rule of 10 s restored. A is `--linked --up=--agents=2 --only='^backing-cut$' --duration=100s --clients=32 --rate=300`.
+
+| product | flags and seed | result |
+| --- | --- | --- |
+| before the last two fixes | A, 1 | **failed** twice; the read that it showed waited 11.1 s |
+| with the third | A, 1 | **failed** twice; the read that it showed waited 10.7 s, through an agent |
+| with the third | `--linked --expiring-keys --parts --up=--agents=2 --only='backing\|cut_bucket\|blink' --duration=150s --clients=16 --rate=100`, 2 | passed |
+| with both | A, 1 and 3 | passed; the longest stall was 9.5 s |
+
+### What held
+
+These were judged by reading.
+
+- **Condemning failed writes cannot take bytes that are needed.** Only a blob for which no commit was sent is condemned. A tombstone only refuses later commits, and the sweep still deletes nothing that a later snapshot names. The op is an old one, so no format changed.
+- **Turns cannot deadlock.** No step takes a lock or a second turn, or waits for a socket, and steps run in order of arrival.
+- **No LRU cache is relied on for safety.** They hold hints, or buckets whose incarnation the catalog checks. Commands are told apart by receipts in the catalog.
+- **The doctor** is behind the admin port's login, only reads from instances, and writes only to a bucket of its own.
+- A copy onto itself in parts can still replace a later write. Its Complete is an ordinary write, as on S3, so no promise is broken.
+
+### What the review of the core left
+
+These were found by reading, and not tried.
+
+- Old tombstones are dropped only a day after a sweep has found orphans. Those of failed writes that left nothing in the bucket stay until then.
+- A process follows its cores downwards only. If it is given more than it started with, it does not use them, and it no longer sees a container's limit change.
+- Closing a socket waits until a write that is in line has had its turn. An agent also counts that wait as its client's slowness, so with full cores it may stop spreading a download.
+- The MD5 pool sizes itself by `GOMAXPROCS`, and so may have two more workers than cores. They take turns, so the only cost is that fewer streams are hashed together.

@@ -29,7 +29,7 @@ No run found a wrong, stale, lost or revived answer. The machine was shared, wit
 
 1. **Through an agent, a linked read was not refused within 10 s while the bucket was cut off.** It was still waiting when the cut ended, after 11 s. d652c71 fixed that.
 2. **With no fault, a copy got 503 if its linked source was replaced meanwhile.** d652c71 fixed that too.
-3. **A linked GET that was past its HEAD when the cut began also waited over 10 s. This is not fixed.** The guide now allows it 16 s, and so does the checker.
+3. **A linked GET that was past its HEAD when the cut began also waited over 10 s.** The guide and the checker were changed to allow it 16 s. [A review](fifth-review.md#the-core) mended the store instead, and restored the 10 s.
 4. **One instance was alive after 90 idle platform minutes (10042). This is not fixed.** In four more runs the fleet was gone after 78, 80, 81 and 89 minutes. In the last of those an instance was called in minute 77,
    and the platform may keep one for 12 more. So the promise has no slack. The first guess, a duplicate made by the platform, is not needed to explain it.
 5. **Only 68 % of a slow bucket became acknowledged writes beside the new clients, and two writes got 503 instead of SlowDown (10048).** Reads took 15 % of the bucket, and the load average was 250. The cause is not known.

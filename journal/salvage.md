@@ -28,7 +28,7 @@ The cause is the same in all three. The log holds requests and not outcomes, and
 [`catalog/salvage_judge.go`](../internal/metadata/catalog/salvage_judge.go) has them. After a loss:
 
 - A PUT's condition held if its writer checked it after the loss and nothing has touched the key since.
-- A copy or a change of ACL that names a stamp means the version that its sender had just read.
+- A copy, also one that rewrites an object in place, or a change of ACL that names a stamp means the version that its sender had just read.
 - Complete needs no record of its upload or its parts, since it carries the whole version. A surviving abort, or a later attempt at a part, still refuses it.
 - A bucket that a later command names exists. If its creation is lost, the operator names an owner.
 - An expiry of a version from after the loss is refused, because its stamp could match by chance. The collector repeats it.

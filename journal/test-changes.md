@@ -485,7 +485,7 @@ object was still being written, so [the bug was missed](third-round-check.md#wha
   that sets its workload doubled, so it posts twice as many stripes.
 - The simulation's bug "apply before the bucket has the entry" names a field that was renamed, and is still caught.
 
-These have not yet been checked by somebody who did not write them.
+These are judged in [the tenth review](#a-tenth-review-after-f312874).
 
 ## Expiring keys
 
@@ -503,7 +503,7 @@ These have not yet been checked by somebody who did not write them.
 | the draft of `TestWhatAnAuditorSees` [moved `stat` before a delete](audit-and-encryption.md#what-failed) | The draft was wrong, and the test is as strict. It asks whether `env.sh` names the admin port, and `stat` is meant to fail where there is no object. With that name misspelt in `env.sh`, it failed at that check. |
 
 The reviewer changed these, and only added checks: `TestABrokenUsersFileChangesNothing`, `TestExpiringKeys`, `TestObservationsBecomeProblems` and `alerts_test.yml` want a broken users file
-reported, and the ticket's test fills the fields that it had left empty. **No verdict yet** from somebody who did not write them.
+reported, and the ticket's test fills the fields that it had left empty. These are judged in [the tenth review](#a-tenth-review-after-f312874).
 
 ## The example pipeline uses a linked bucket
 
@@ -520,7 +520,7 @@ It now also shows that the result can be read without Mayfly. The object server 
 - `TestLinkedBuckets` and `alerts_test.yml` only gained checks.
 - The planted bug "a linked read that goes on in a new version" moved with its function's new parameter.
 
-**No verdict yet** from somebody who did not write these changes.
+These are judged in [the tenth review](#a-tenth-review-after-f312874).
 
 ## Health and the doctor
 
@@ -532,7 +532,7 @@ The draft of `TestDoctorFindsEachMistakeWithTheFunctions` was changed twice afte
 gateway, whose link port is wrong, was meant to own no shard but took the only one. The doctor rightly reported `link-blocked`, and so had no instances to measure. The
 two gateways' names, which decide the owner, were swapped, and the assertions are the same. Two other failures were [the product's](health.md#what-went-wrong-on-the-way).
 
-**No verdict yet** from somebody who did not write these changes.
+These are judged in [the tenth review](#a-tenth-review-after-f312874).
 
 ## The checker's new clients
 
@@ -542,10 +542,33 @@ two gateways' names, which decide the owner, were swapped, and the assertions ar
 - `RuleLinkedAsks` first gave every linked read 10 s, and failed. The guide then allowed 16 s to a read that is past its HEAD. The rule now gives that much to a GET that began before the
   outage, and 10 s to all other reads. **That is less strict.**
 
-These have not yet been checked by somebody who did not write them.
+These are judged in [the tenth review](#a-tenth-review-after-f312874).
 
 ## Turns at the cores
 
 - The two tests of `turns.Background` and the one of `directory.lag` went with their mechanisms. `TestOnlyLargeTransfersWaitForATurn` and `TestALineFollowsItsWidth` are new, and `mayfly bench lookups` measures the effect.
 - Tests that call `nonblock.Listener` or `utilisation.NewMeter` pass one more argument.
 - A cluster of `mayfly up` [now has other settings](small-calls-first.md#the-local-cluster), in the end-to-end tests too. The checker keeps its links of 25 Gbit/s.
+
+## A tenth review, after f312874
+
+The reviewer wrote none of these changes, and read every commit since f312874 that took a line out of a test. Drafts were not kept, so they are judged from their description and their final form.
+
+| change | verdict |
+| --- | --- |
+| `RuleLinkedAsks` allowed 16 s (ce349de) | **Not accepted, and restored.** A fault test had failed, and its limit was raised together with the promise. The checker's cuts last 11 s, so the new limit could never be broken. With 10 s restored, the rule failed twice in a run of 100 s, and [the store was mended](fifth-review.md#the-core). |
+| the draft of the stack's test that expected tags in the template | The draft was wrong, but its check was dropped and not replaced, so **no test held the stack's tag. Restored:** a test reads it from beside the template. |
+| the draft of the stack's test that waited for a lone member's first line of log (08246ee) | The draft was wrong. The wait for process ids shows less at that point, since a member that had crashed would pass it. The test as a whole is as strict, because that member must later signal that it serves. |
+| the two tests of `turns.Background`, and the one of `directory.lag` | It was right to remove them with their code. But **the suite now demands less:** one of them showed that a ready connection is served before bulk work. The new tests show that large transfers take turns and small ones do not. None would fail if a gateway lost its spare threads, or were not given its line. Only `mayfly bench lookups` would show that. |
+| the local cluster's links of 200 Gbit/s, and its share of the cores (cbedeb9) | No assertion changed, but **end-to-end tests now wait less often for a turn at the link**, so they try that code less. The checker keeps 25 Gbit/s, and so do the tests that run it. |
+| `t.Parallel` in end-to-end tests and planted bugs | As strict. A neighbour's load can only make a limit harder to keep. A planted bug must be caught by its own rule, and those that are caught by a stall still run alone. Two are caught by a failed request, which a very heavy neighbour could cause too. |
+| `TestTheBoardIsBounded` | As strict. The bound is the same, and the workload is larger. |
+| the two planted bugs that moved, and the extra arguments to `nonblock.Listener`, `NewMeter` and the rigs | As strict. Only names and parameters changed. |
+| the planted bugs of linked reads run for 50 s and not 20 (7121738), which was not listed | As strict. They had been caught in 20 s, and must be caught by the same rules. |
+| the checks that were added for a broken users file, for tickets, for health, and to `TestLinkedBuckets` | Stricter. No check was removed. `promtool` 2.42 passes `alerts_test.yml`. |
+| `../up` became `a/../up` | As strict. The key still has dots that must reach the bucket unchanged, and another test demands that the old key be refused. |
+| the drafts of `TestDoctorFindsEachMistakeWithTheFunctions` | Both were wrong in how they set the scene. The test still wants exactly the named problems, and exactly one gateway that cannot read. It also tolerates `link-blocked` in its last step, where that is true of the second gateway. |
+| `TestThePromisesHoldWithTheDefaultCache` has more clients | Stricter in its rules. Its least number of operations stayed at 500, which the new clients now help to reach. |
+| the draft of `--linked` and its ETags | The draft was wrong about the object server, and the same ETags are checked. |
+
+The reviewer's own changes only add checks, to `TestLinkedBuckets` and `TestSalvageOfShortHistories`, or restore the two above. The checker's unit case "may have been past its HEAD" now wants a violation.

@@ -164,13 +164,23 @@ func (s linkedSite) bucketCutOff(t *testing.T) {
 		s.mayfly(t, "warm", key)
 		must(t, s.ways[0].holds(t.Context(), key, data))
 	}
+	// Both gateways remember this key, so that a read of it is past its HEAD from the start.
+	must(t, s.direct.put(t.Context(), "fixed/cold", data))
+	for _, way := range s.ways[:2] {
+		_, err := way.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: new("fixed/cold")})
+		must(t, err)
+	}
 	inject(t, s.Cluster, labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Cut})
 	ctx := within(t, 30*time.Second)
 	must(t, s.ways[0].holds(ctx, "fixed/k", data))
 	refusals := make(chan error)
 	go func() { refusals <- s.ways[0].holds(ctx, "loose/k", data) }()
 	go func() { refusals <- s.ways[0].put(ctx, "loose/new", data) }()
-	for range 2 {
+	promised := within(t, 10*time.Second)
+	for _, way := range s.ways {
+		go func() { refusals <- way.holds(promised, "fixed/cold", data) }()
+	}
+	for range 2 + len(s.ways) {
 		if err := <-refusals; httpStatus(err) != http.StatusServiceUnavailable {
 			t.Errorf("got %v, want 503", err)
 		}

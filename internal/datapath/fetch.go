@@ -55,7 +55,9 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 	}
 	pieces[0].origin.timeline.Enter(trace.Wake, time.Now())
 	left, err := t.newFetcher(ctx, pieces, holders, miss, d.due).run()
-	if len(left) > 0 && ctx.Err() == nil {
+	// A linked bucket has been asked repeatedly already, and its readers are promised a refusal within 10 s.
+	linkIsDown := pieces[0].span.Stripe.ID.Linked() && errors.Is(err, object.ErrUnavailable)
+	if len(left) > 0 && ctx.Err() == nil && !linkIsDown {
 		location, miss := t.locate(ctx, left[0].span.Stripe, fleet.Use{Peek: d.peek})
 		left, err = t.newFetcher(ctx, left, location.Holders, miss, d.due).run()
 	}

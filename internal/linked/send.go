@@ -24,9 +24,10 @@ import (
 
 const (
 	// An object's bytes are given up after readStall without progress, and are asked for again within
-	// retryPeriod. A change is sent only once, so it gets the time of two reads. See journal/bucket-client.md.
-	readStall   = 4 * time.Second
-	changeStall = 2 * readStall
+	// retryPeriod. A body that stalls and two further attempts must fit in 10 s. A change is sent only
+	// once, so it gets longer. See journal/fifth-review.md.
+	readStall   = 3 * time.Second
+	changeStall = 8 * time.Second
 	retryPeriod = 3 * time.Second
 	// Other reads wait firstStall for an answer, and laterStall when they are sent again. An agent may ask two
 	// gateways in turn, and must hear of an unreachable bucket within 10 s. See journal/fifth-review.md.

@@ -12,7 +12,10 @@ const (
 	retryAfter = 250 * time.Millisecond
 	// unreachableLimit is how long to look for a gateway when none is ready.
 	unreachableLimit = 5 * time.Second
-	searchLimit      = 25 * time.Second
+	// refusedLimit is how long to wait for a further gateway once mostRefusals have refused.
+	// See journal/fifth-review.md.
+	refusedLimit = 9500 * time.Millisecond
+	searchLimit  = 25 * time.Second
 
 	mostRunning  = 3
 	mostRefusals = 2
@@ -72,7 +75,7 @@ func (s *Search) note(address string, state tryState, now time.Duration) {
 
 // Next returns a gateway to ask now, if any, or says to give up.
 func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
-	if now >= searchLimit {
+	if now >= searchLimit || now >= refusedLimit && s.refusals >= mostRefusals {
 		return "", true
 	}
 	under := s.underWay(view, now)

@@ -40,7 +40,7 @@ func TestTheTableForALinkedBucket(t *testing.T) {
 		"needs no catalog":               {noMajority, []history.Op{get(101, 102, 200)}, ""},
 		"is refused without the bucket":  {noBucket, []history.Op{get(101, 110, 503)}, ""},
 		"is refused late":                {noBucket, []history.Op{get(101, 112, 503)}, RuleLinkedAsks},
-		"may have been past its HEAD":    {noBucket, []history.Op{get(99.9, 112, 503)}, ""},
+		"may have been past its HEAD":    {noBucket, []history.Op{get(99.9, 112, 503)}, RuleLinkedAsks},
 		"is answered without the bucket": {noBucket, []history.Op{get(101, 102, 200)}, RuleLinkedAsks},
 		"is answered once that is back":  {noBucket, []history.Op{get(114, 116, 200)}, ""},
 	} {

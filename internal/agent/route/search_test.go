@@ -1,0 +1,30 @@
+package route
+
+import (
+	"testing"
+	"time"
+)
+
+// Each gateway takes 6 s to find that the bucket is gone, so the third is asked when the first refuses.
+func TestTwoRefusalsReachTheClientWithinTenSecondsThoughAThirdGatewayIsStillTrying(t *testing.T) {
+	view := tableOf("a", "b", "c").View()
+	var search Search
+	refusing := map[time.Duration]string{}
+	for now := time.Duration(0); now < 10*time.Second; now += 50 * time.Millisecond {
+		if address, due := refusing[now]; due {
+			search.Refused(address, now)
+		}
+		address, giveUp := search.Next(view, now)
+		if giveUp {
+			if now < 9*time.Second {
+				t.Errorf("the third gateway was given up after only %v", now)
+			}
+			return
+		}
+		if address != "" {
+			search.Started(address, now)
+			refusing[now+6*time.Second] = address
+		}
+	}
+	t.Error("the search goes on after 10 s")
+}
