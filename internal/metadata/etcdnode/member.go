@@ -95,6 +95,7 @@ type Member struct {
 	fail        context.CancelCauseFunc // ends Serve
 
 	bucketTrouble atomic.Pointer[string] // as in Status
+	silent        sync.Map               // whether each other member, by name, failed its last poll
 }
 
 // New checks cfg.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -103,7 +104,14 @@ func (m *Member) poll(ctx context.Context) []Status {
 			continue
 		}
 		asking.Go(func() {
-			if s, err := m.ask(ctx, address); err == nil && s.Name == name {
+			s, err := m.ask(ctx, address)
+			if err == nil && s.Name != name {
+				err = fmt.Errorf("the member at %s is named %q", address, s.Name)
+			}
+			if ctx.Err() == nil {
+				m.notePoll(name, err)
+			}
+			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers = append(answers, s)
@@ -112,6 +120,18 @@ func (m *Member) poll(ctx context.Context) []Status {
 	}
 	asking.Wait()
 	return answers
+}
+
+// notePoll logs when another member stops or starts answering, so that a member which
+// cannot begin without the others says what it is waiting for.
+func (m *Member) notePoll(name string, err error) {
+	previous, _ := m.silent.Swap(name, err != nil)
+	wasSilent := previous == true
+	if err != nil && !wasSilent {
+		m.cfg.Logger.Warn("another member does not answer, and the catalog needs two of its three", "other", name, "error", err)
+	} else if err == nil && wasSilent {
+		m.cfg.Logger.Info("another member answers now", "other", name)
+	}
 }
 
 func (m *Member) ask(ctx context.Context, address string) (s Status, err error) {
