@@ -188,7 +188,8 @@ export class MayflyStack extends Stack {
   // nodeRole has what gateways and members both need: the bucket, and the cluster secret.
   nodeRole(id) {
     const role = new iam.Role(this, id, { assumedBy: new iam.ServicePrincipal('ec2.amazonaws.com') });
-    allow(role, ['s3:ListBucket'], [this.bucket.bucketArn]);
+    // The rights to see versions are for `mayfly fsck`, which has to run on a node to reach the catalog.
+    allow(role, ['s3:ListBucket', 's3:GetBucketVersioning', 's3:ListBucketVersions'], [this.bucket.bucketArn]);
     allow(role, ['s3:GetObject', 's3:PutObject', 's3:DeleteObject'], [this.bucket.arnForObjects('*')]);
     allow(role, ['secretsmanager:GetSecretValue'], [this.clusterSecret.secretArn]);
     if (this.key) {
@@ -200,7 +201,7 @@ export class MayflyStack extends Stack {
   // A linked bucket that has only readers is one that the gateways cannot change either.
   allowLinkedBucket(role, link) {
     const bucket = `arn:${this.partition}:s3:::${link.bucket}`;
-    allow(role, ['s3:ListBucket', 's3:GetObject', 's3:GetObjectTagging'], [bucket, `${bucket}/*`]);
+    allow(role, ['s3:ListBucket', 's3:GetObject', 's3:GetObjectVersion', 's3:GetObjectTagging'], [bucket, `${bucket}/*`]);
     if (link.users?.length > 0) {
       allow(role, ['s3:PutObject', 's3:PutObjectTagging', 's3:DeleteObject', 's3:DeleteObjectTagging', 's3:AbortMultipartUpload',
         's3:ListMultipartUploadParts', 's3:ListBucketMultipartUploads'], [bucket, `${bucket}/*`]);

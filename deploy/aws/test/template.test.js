@@ -125,6 +125,8 @@ test('linked buckets and a KMS key add only their own rights', () => {
   const other = synth({ kmsKey, linkedBuckets: [{ bucket: 'references', readers: ['a'] }, { bucket: 'results', users: ['a'] }] });
   const s3 = rights(other.statements('gatewayrole'), 's3');
   assert.ok(s3.includes('s3:GetObject arn:partition:s3:::references/*') && s3.includes('s3:PutObject arn:partition:s3:::results/*'));
+  // The check that a link is not the store's own bucket reads under epochs/, and must be told when a key is missing.
+  assert.ok(s3.includes('s3:ListBucket arn:partition:s3:::references') && s3.includes('s3:GetObjectVersion arn:partition:s3:::references/*'));
   assert.deepEqual(s3.filter((right) => /Put|Delete|Abort/.test(right) && right.includes('references')), []);
   assert.deepEqual(rights(other.statements('memberrole'), 's3'), rights(statements('memberrole'), 's3'));
   for (const role of ['gatewayrole', 'memberrole']) {
