@@ -285,3 +285,17 @@ func TestRandomFaultsNeverWedge(t *testing.T) {
 		t.Logf("seed %d: service after %v, all voting after %v, epoch %d", *seed, service.Round(time.Millisecond), time.Since(undone).Round(time.Millisecond), epoch)
 	}
 }
+
+func TestALoneMemberSaysWhomItWaitsFor(t *testing.T) {
+	c := startCluster(t)
+	c.kill(0, 1, 2)
+	before, err := os.ReadFile(c.log.Name())
+	c.must(err)
+	c.start(0)
+	c.await("it names both others", func() bool {
+		text, err := os.ReadFile(c.log.Name())
+		c.must(err)
+		since := string(text[len(before):])
+		return strings.Contains(since, "member=m0 other=m1 error=") && strings.Contains(since, "member=m0 other=m2 error=")
+	})
+}
