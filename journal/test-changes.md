@@ -572,3 +572,8 @@ The reviewer wrote none of these changes, and read every commit since f312874 th
 | the draft of `--linked` and its ETags | The draft was wrong about the object server, and the same ETags are checked. |
 
 The reviewer's own changes only add checks, to `TestLinkedBuckets` and `TestSalvageOfShortHistories`, or restore the two above. The checker's unit case "may have been past its HEAD" now wants a violation.
+
+## The newcomer's trial
+
+`TestALoneMemberSaysWhomItWaitsFor` is new, and the stack's test of linked buckets asserts two more rights. The stack's test of the nodes' rights is unchanged, but it compares them with
+the policy in deploy.md, which now has the two rights that `fsck` needs.
