@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/smithy-go/encoding/httpbinding"
@@ -24,15 +25,17 @@ import (
 
 const (
 	// An object's bytes are given up after readStall without progress, and are asked for again within
-	// retryPeriod. A body that stalls and two further attempts must fit in 10 s. A change is sent only
-	// once, so it gets longer. See journal/fifth-review.md.
+	// retryPeriod. A body that stalls and two further attempts must fit in 10 s. See journal/fifth-review.md.
 	readStall   = 3 * time.Second
-	changeStall = 8 * time.Second
 	retryPeriod = 3 * time.Second
 	// Other reads wait firstStall for an answer, and laterStall when they are sent again. An agent may ask two
 	// gateways in turn, and must hear of an unreachable bucket within 10 s. See journal/fifth-review.md.
 	firstStall = 1500 * time.Millisecond
 	laterStall = 3 * time.Second
+	// A change is sent only once, so it is not given up while the bucket answers a HEAD. That is sent after each
+	// changeStall without progress, and fails in 4.5 s. With slowStall it must fit in 30 s. See journal/fourth-round-check.md.
+	changeStall = 3500 * time.Millisecond
+	slowStall   = 20 * time.Second
 	// completionStall applies once the answer to a POST has begun. A bucket that is joining
 	// the parts of an upload sends only a space now and then.
 	completionStall = 25 * time.Second
@@ -42,7 +45,10 @@ const (
 	unsignedBody = "UNSIGNED-PAYLOAD"
 )
 
-var errStalled = errors.New("it stopped answering")
+var (
+	errStalled = errors.New("it stopped answering")
+	errSlow    = fmt.Errorf("%w: a linked bucket answers, but is too slow to take a change", object.ErrBusy)
+)
 
 // Request is an S3 request, without its bucket and its signature.
 type Request struct {
@@ -110,16 +116,53 @@ type exchange struct {
 	stall     time.Duration
 	watchdog  *time.Timer
 	abandoned func() bool // see Request.Abandoned
+	// progress counts a change's steps, and its answer.
+	progress atomic.Int64
 }
 
 func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange {
 	x := &exchange{Bucket: b, stall: stall}
 	x.ctx, x.end = context.WithCancelCause(ctx)
-	x.watchdog = time.AfterFunc(stall, func() {
-		b.transport.CloseIdleConnections() // after a partition they are as dead as this one
-		x.end(errStalled)
-	})
+	x.watchdog = time.AfterFunc(stall, x.giveUp)
 	return x
+}
+
+// newChange returns an exchange that waits for a slow bucket, but not for a silent one.
+func (b *Bucket) newChange(ctx context.Context) *exchange {
+	x := &exchange{Bucket: b, stall: changeStall}
+	x.ctx, x.end = context.WithCancelCause(ctx)
+	x.watchdog = time.AfterFunc(changeStall, x.outwait)
+	return x
+}
+
+func (x *exchange) giveUp() {
+	x.transport.CloseIdleConnections() // after a partition they are as dead as this one
+	x.end(errStalled)
+}
+
+// outwait deals with a change that shows no progress. Sockets hold megabytes of a body, so a slow
+// bucket may be taking it all the while. To give up then would waste what the bucket has taken.
+func (x *exchange) outwait() {
+	deadline := time.Now().Add(slowStall - changeStall)
+	for seen := x.progress.Load(); x.progress.Load() == seen && x.ctx.Err() == nil; sleep.For(x.ctx, changeStall) {
+		if time.Now().After(deadline) {
+			x.end(errSlow)
+			return
+		}
+		answer, err := x.ask(x.ctx, Request{Method: http.MethodHead})
+		if err == nil {
+			answer.Body.Close()
+		}
+		if errors.Is(err, object.ErrUnavailable) && x.progress.Load() == seen {
+			x.giveUp()
+		}
+	}
+}
+
+// noteProgress stops the watchdog, also if it has begun to outwait the bucket.
+func (x *exchange) noteProgress() {
+	x.watchdog.Stop()
+	x.progress.Add(1)
 }
 
 func (x *exchange) close() {
@@ -131,9 +174,12 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 	answer, err := x.roundTrip(r, bodyHash, sent, length)
 	if err != nil {
 		defer x.close()
+		if context.Cause(x.ctx) == errSlow {
+			return nil, errSlow
+		}
 		return nil, x.unavailable(cmp.Or(context.Cause(x.ctx), err))
 	}
-	x.watchdog.Stop()
+	x.noteProgress()
 	body := watchedBody{body: answer.Body, exchange: x, stall: readStall}
 	if r.Method == http.MethodPost {
 		body.stall = completionStall
@@ -201,7 +247,7 @@ func (b *Bucket) unavailable(cause error) error {
 	return fmt.Errorf("%w: linked bucket %s: %v", object.ErrUnavailable, b.Bucket, cause)
 }
 
-// watchedBody runs the watchdog only inside Read: a slow client is not a stall.
+// watchedBody runs a watchdog only inside Read: a slow client is not a stall.
 type watchedBody struct {
 	body     io.ReadCloser
 	exchange *exchange
@@ -209,8 +255,7 @@ type watchedBody struct {
 }
 
 func (w watchedBody) Read(p []byte) (int, error) {
-	w.exchange.watchdog.Reset(w.stall)
-	defer w.exchange.watchdog.Stop()
+	defer time.AfterFunc(w.stall, w.exchange.giveUp).Stop()
 	return w.body.Read(p)
 }
 

@@ -39,8 +39,8 @@ type Body struct {
 }
 
 // Change sends a request once, and answers as Ask does. It also returns any error of the body's,
-// which it does not touch after it has returned. After object.ErrUnavailable the change may or
-// may not have happened. A key under an immutable prefix is never changed.
+// which it does not touch after it has returned. After object.ErrUnavailable or object.ErrBusy the
+// change may or may not have happened. A key under an immutable prefix is never changed.
 func (b *Bucket) Change(ctx context.Context, r Request, body Body) (*http.Response, error) {
 	if b.immutable(r.Key) || b.immutable(asPath(r.Key)) {
 		return nil, Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
@@ -58,7 +58,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body) (*http.Respon
 		length = body.announceChunks(r.Header)
 	}
 
-	x := b.newExchange(ctx, changeStall)
+	x := b.newChange(ctx)
 	from, to := io.Pipe()
 	var answer *http.Response
 	var sendErr error
@@ -94,14 +94,14 @@ func (b *Bucket) changeWithoutBody(ctx context.Context, r Request, body Body) (*
 	if body.Trailer != "" {
 		r.Header.Set(body.Trailer, checksum)
 	}
-	return b.newExchange(ctx, changeStall).send(r, cmp.Or(body.SHA256, unsignedBody), http.NoBody, 0)
+	return b.newChange(ctx).send(r, cmp.Or(body.SHA256, unsignedBody), http.NoBody, 0)
 }
 
 // pour writes the body a step at a time. It returns errAnswered if the bucket takes no more.
 func (x *exchange) pour(to io.Writer, body Body) error {
 	buffer := make([]byte, min(step, body.Size))
 	for left := body.Size; left > 0; {
-		x.watchdog.Stop()
+		x.noteProgress()
 		data := buffer[:min(step, left)]
 		if _, err := io.ReadFull(body.Reader, data); err != nil {
 			return err
