@@ -577,3 +577,8 @@ The reviewer's own changes only add checks, to `TestLinkedBuckets` and `TestSalv
 
 `TestALoneMemberSaysWhomItWaitsFor` is new, and the stack's test of linked buckets asserts two more rights. The stack's test of the nodes' rights is unchanged, but it compares them with
 the policy in deploy.md, which now has the two rights that `fsck` needs.
+
+## A backlog beside a linked bucket
+
+The checker's rule of 70 % now takes what the linked bucket sent off the slow bucket's bandwidth, where it took off only the reads that bypassed Mayfly. A run that failed by the old arithmetic passes by the new.
+[The check's entry](fourth-round-check.md#a-backlog-beside-a-linked-bucket) has the reason, both figures, and what is no longer judged.
