@@ -582,3 +582,6 @@ the policy in deploy.md, which now has the two rights that `fsck` needs.
 
 The checker's rule of 70 % now takes what the linked bucket sent off the slow bucket's bandwidth, where it took off only the reads that bypassed Mayfly. A run that failed by the old arithmetic passes by the new.
 [The check's entry](fourth-round-check.md#a-backlog-beside-a-linked-bucket) has the reason, both figures, and what is no longer judged.
+
+`TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel` hung once a stalled change had the bucket asked with a HEAD, because its bucket reported on the body of every request and the test took one report.
+The bucket still holds up every request, but reports only on the PUT. What is asserted is unchanged.

@@ -169,8 +169,10 @@ func TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel(t *testing.T) {
 	givenUp, received := make(chan struct{}), make(chan error)
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
 		<-givenUp
-		_, err := io.Copy(io.Discard, r.Body)
-		received <- err
+		if r.Method == http.MethodPut { // the gateway's HEADs hang too, but have no body
+			_, err := io.Copy(io.Discard, r.Body)
+			received <- err
+		}
 		return true
 	})
 	c.do("PUT /refs/k", strings.Repeat("x", 500_000)).is("503 ServiceUnavailable")
