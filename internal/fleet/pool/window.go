@@ -74,7 +74,10 @@ func (p *Pool) aboutToExpire(e *entry) bool {
 
 // age moves instances through the window.
 func (p *Pool) age() {
-	if p.now >= p.nextSlide {
+	// A pool that has emptied does not wait for the span to end. The window, the span and the platform's
+	// own delay would add up to nearly all of the 90 minutes within which an idle store has no instance.
+	emptied := p.width() == 0 && p.count() > p.cfg.Floor
+	if p.now >= p.nextSlide || emptied {
 		p.nextSlide = p.now + p.cfg.Span
 		p.slide()
 	}
