@@ -39,7 +39,10 @@ func (p *Pool) want(bytes int64) {
 // width is the number of young instances with room that the shard should have.
 func (p *Pool) width() int {
 	peak := max(p.demand.peak, p.demand.lastPeak)
-	if peak == 0 && len(p.stripes) == p.queues[ghosts].len {
+	// Losses raise the peak too, but they must not keep an empty pool that nobody uses.
+	unused := peak == 0 || p.now-p.demand.lastUse >= 2*p.cfg.Span
+	empty := len(p.stripes) == p.queues[ghosts].len
+	if unused && empty {
 		return 0
 	}
 	return min(p.cfg.Slots, max(p.cfg.BaseWidth, int(peak/ratePerInstance)))
