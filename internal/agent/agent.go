@@ -162,6 +162,8 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 		ignoreBody(w, r, func() { a.tellReadiness(w) })
 		return
 	}
+	a.budget.requests.Add(1)
+	defer a.budget.requests.Add(-1)
 	request := forwarded(r)
 	if a.config.TrustLocal {
 		if err := a.signer.vouch(r, &request); err != nil {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,20 +18,20 @@ const (
 	mostBlocksAhead = 64
 )
 
-// crowdOfReaders is the most downloads beside which anything is read ahead. More of them keep the
-// link busy without it, and their connections need the memory: with both, the garbage collector
+// crowdOfRequests is the most requests, of any kind, beside which anything is read ahead. More of them
+// keep the link busy without it, and their connections need the memory: with both, the garbage collector
 // would run without a pause. See journal/four-failed-runs.md.
-const crowdOfReaders = 256
+const crowdOfRequests = 256
 
 // aheadBudget bounds what an agent reads ahead of its clients. Nobody waits for it: a download
 // that finds it taken asks for one block at a time.
 type aheadBudget struct {
-	blocks *semaphore.Weighted
-	frames *buffers
+	blocks   *semaphore.Weighted
+	frames   *buffers
+	requests atomic.Int64 // under way in the agent
 
 	mu      sync.Mutex
 	readers map[string]int64 // by path
-	total   int64            // their sum
 }
 
 func newAheadBudget(memory int64) *aheadBudget {
@@ -46,19 +47,14 @@ func (w *aheadBudget) join(path string) (leave func()) {
 func (w *aheadBudget) count(path string, change int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.total += change
 	w.readers[path] += change
 	if w.readers[path] == 0 {
 		delete(w.readers, path)
 	}
 }
 
-// crowded reports whether there are too many readers for any to read ahead.
-func (w *aheadBudget) crowded() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.total > crowdOfReaders
-}
+// crowded reports whether there are too many requests for any to read ahead.
+func (w *aheadBudget) crowded() bool { return w.requests.Load() > crowdOfRequests }
 
 // share returns one reader's part of the budget. Ten ranges of an object get a tenth each,
 // since together they need no more than one stream does.
@@ -106,7 +102,7 @@ func (a *readAhead) read() error {
 	if err := b.findSource(true); err != nil {
 		return err
 	}
-	for !b.done() && len(a.frames) < cap(a.frames) {
+	for !b.done() && len(a.frames) < cap(a.frames) && !a.budget.crowded() {
 		select {
 		case <-a.turn:
 			return nil

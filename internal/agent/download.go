@@ -199,12 +199,14 @@ func (d *download) sendFirst(client net.Conn) error {
 	return nil
 }
 
-// give writes to the client. It returns errNarrow if the client is too slow for blocks, or
-// if the ticket will soon be too old to ask for any.
+// give writes to the client. It returns errNarrow if the client is too slow for blocks, if a crowd
+// needs the memory of its read-ahead, or if the ticket will soon be too old to ask for any.
 func (d *download) give(client net.Conn, bytes []byte) error {
 	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()
-		if d.planned && (d.waited-d.since >= slowWait || began.After(d.ticketEnds)) {
+		tooSlow := d.waited-d.since >= slowWait
+		inTheWay := len(d.ahead) > 0 && d.budget.crowded()
+		if d.planned && (tooSlow || inTheWay || began.After(d.ticketEnds)) {
 			return errNarrow
 		}
 		_ = client.SetWriteDeadline(began.Add(clientCheck)) // a dead connection fails the write
