@@ -48,7 +48,7 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why f
 	for i, span := range cut(s.Whole(), pieceRows) {
 		parity = append(parity, t.newColumns(span, width-k))
 		all = append(all, slices.Concat(data[i], parity[i]))
-		t.cfg.Cores.Do(span.Size(), func() { t.coder.Encode(k, all[i]) })
+		t.coresFor(s).Do(span.Size(), func() { t.coder.Encode(k, all[i]) })
 	}
 	defer t.free(parity)
 	due := time.Now().Add(writeSlack(s))

@@ -155,7 +155,7 @@ func (in *intake) add(row stripe.Span, bytes []byte) error {
 	for _, column := range in.data[len(in.data)-1] {
 		cells = append(cells, column[offset:])
 	}
-	in.tier.cfg.Cores.Do(len(bytes), func() { row.Deal(bytes, cells) })
+	in.tier.coresFor(in.stripe).Do(len(bytes), func() { row.Deal(bytes, cells) })
 	return nil
 }
 

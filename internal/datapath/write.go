@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet"
@@ -31,6 +32,9 @@ const (
 	// in between. Linux lets the client's take 4 MiB, and the others are bounded by us.
 	// See journal/four-failed-runs.md.
 	inSockets = 7 << 20
+	// smallStripe is the largest stripe that is too little work to wait for the cores.
+	// See journal/small-calls-first.md.
+	smallStripe = 1 << 20
 )
 
 // Write reads exactly blob.Size bytes. When it returns nil they are durable in
@@ -179,6 +183,14 @@ func (t *Tier) endIfInTheWay(copying context.Context, end func()) {
 			}
 		}
 	}
+}
+
+// coresFor returns the line in which the work on a stripe takes turns, or nil if it needs none.
+func (t *Tier) coresFor(s stripe.Stripe) *turns.Line {
+	if s.Size <= smallStripe {
+		return nil
+	}
+	return t.cfg.Cores
 }
 
 func (w *write) upload(s stripe.Stripe, data grid) error {

@@ -91,16 +91,24 @@ func (p *Pool) hire() {
 
 func (p *Pool) work() {
 	for jobs := p.exchange(nil); len(jobs) > 0; jobs = p.exchange(jobs) {
-		p.Cores.Do(BlockSize, func() {
-			if len(jobs) >= leastTogether {
-				hashTogether(jobs)
-			} else {
-				hashApart(jobs)
-			}
-		})
+		p.hash(jobs)
 		for _, j := range jobs {
 			j.done()
 		}
+	}
+}
+
+// hash does one step. It serves many bodies, so it has a class of its own in the line for the cores,
+// and does not wait behind a whole crowd's copying.
+func (p *Pool) hash(jobs []job) {
+	if p.Cores != nil {
+		p.Cores.Enter(BlockSize)
+		defer p.Cores.Leave()
+	}
+	if len(jobs) >= leastTogether {
+		hashTogether(jobs)
+	} else {
+		hashApart(jobs)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -15,11 +16,16 @@ import (
 // It is a round number that was not measured.
 const maxVectors = 128
 
+// freeBytes of each request or answer are sent without a turn. Beside a crowd one turn can take most of a
+// second, and a small upload would need a dozen. See journal/small-calls-first.md.
+const freeBytes = 256 << 10
+
 // Conn is a TCP connection whose reads and writes are not announced to the runtime.
 type Conn struct {
 	*net.TCPConn
 	raw   syscall.RawConn
 	cores *turns.Line
+	sent  atomic.Int64 // bytes since any last arrived
 }
 
 // Wrap returns a *Conn if it is given a TCP connection, and otherwise what it was given.
@@ -53,6 +59,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if r.n == 0 {
 		return 0, io.EOF
 	}
+	c.sent.Store(0)
 	return r.n, nil
 }
 
@@ -69,9 +76,14 @@ func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	for _, b := range *buffers {
 		size += len(b)
 	}
+	cores := c.cores
+	sent := c.sent.Add(int64(size))
+	if sent <= freeBytes {
+		cores = nil
+	}
 	err := c.raw.Write(func(fd uintptr) (done bool) {
 		r.errno = 0
-		c.cores.Do(size-r.n, func() {
+		cores.Do(size-r.n, func() {
 			for len(*buffers) > 0 && r.errno == 0 {
 				var n int
 				n, r.errno = writeSome(fd, buffers)
