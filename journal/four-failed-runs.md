@@ -38,6 +38,7 @@ Even a HEAD stalled at the crowd's agent, which took its gateways for silent. Go
 | **and steps of 128 KiB** | 2.16 |
 
 With steps of 512 KiB hundreds of goroutines were still ready in most samples, and with 128 KiB in one. What remains is the same at every gateway and agent, since the cores are full.
+*Later runs [did not keep the 3 s on 8 cores](small-calls-first.md#what-a-crowd-showed), with this code either.*
 The 256 was not tuned. It is four times the blocks that may be ahead at once, so such a crowd had little read-ahead anyway.
 
 ## One slow reader beside a crowd (9208)

@@ -48,6 +48,36 @@ at a time for [a crowd](four-failed-runs.md#a-crowd-on-an-agent-9718). [The resu
 
 It does not help two gateways that share the same two cores, where the p99 stayed at 190 to 550 ms. The queue is then in the kernel.
 
+## What a crowd showed
+
+The checker's run with 1,000 slow clients on an agent (seed 9718) had [just been made to pass](four-failed-runs.md#a-crowd-on-an-agent-9718), on 8 cores that carry the whole cluster and the crowd.
+With the turns it **failed**: once with a stall of 3.88 s in `slow-get-stops` alone, on shared cores, and then in the whole run, with 3.50 s in `slow-mixed`. Two things were wrong, and one was not new.
+
+1. **Small requests waited in the line too.** A PUT of 300 kB took a dozen turns, each behind the whole crowd. While uploads gave way, small ones had been spared. Now the first 256 KiB of each request or answer take no turn,
+   and neither does the work on a stripe of up to 1 MiB. Hashing has a class of its own. This cause is from reading the code and the stalled requests.
+2. **The agent's garbage collector still ran without a pause** in the mixed crowd, with 140 MB alive of the 141 that it may use. That crowd is mostly uploads, and only downloads were counted. Now all requests are,
+   and read-ahead that is under way stops. The heap is then 65 MB.
+
+These are all the comparisons of the longest stall, in seconds. In the first column two or three runs shared a machine of 32 hyperthreads, each held to 8, and they slowed each other: the last two rows met the most neighbours.
+In the others each run had a virtual machine of 8 cores.
+
+| | `slow-mixed`, shared | `slow-mixed`, alone | `slow-get-stops`, alone |
+| --- | --- | --- | --- |
+| giving way (c62486f) | 2.6, 2.1, 1.7, 2.1, 3.2, 2.3 | 1.7, 2.1, 2.7, 1.7, 1.5, 1.5 | 4.3, 2.6, 3.4, 3.6, 2.7, 3.7 |
+| turns, as first built | 2.4, 3.8, 4.5, 3.2, 2.8 | | |
+| and an agent's uploads take turns too (rejected: under 820 of the crowd got started in `slow-get-stops`) | 2.5, 1.8 | | |
+| turns, and read-ahead stops in a crowd of downloads | 2.5, 2.4, 2.2, 1.2, 5.0, 3.5 | | |
+| the same in a crowd of any requests | 5.2, 4.2, 3.0, 2.2, 3.6 | | |
+| either, with only 2 cores for each gateway (rejected) | 4.0, 2.6, 2.2, 4.9, 3.3, 2.5 | | |
+| small requests pass, and downloads are counted | 3.6, 4.3, 3.6, 2.5 | 1.6, 2.3, 2.1, 1.8, 3.4, 1.3 | 2.9, 4.1, 3.6, 4.3, 6.1, 2.8 |
+| **small requests pass, and all requests are counted** | 5.1, 4.3, 2.8, 3.1 | 1.8, 2.1, 2.3, 2.8, 2.2, 1.3 | 3.0, 3.4, 4.3, 3.9, 3.4, 4.3 |
+
+On the shared machine some writes were also refused, in one run of the first row and in several of the later ones. In ten of those runs my script removed the bucket before the last reading, which then failed for that reason.
+
+**So a crowd on an agent is not mended on 8 cores.** When 1,000 large downloads begin at once, every variant passes the 3 s in most runs, the old one included, and the turns may be half a second worse. The agent, three gateways, the catalog
+and the crowd's own process then all want the same cores, and the gateways' probes of the catalog fail. No process can order a queue that is in the kernel. The promise names crowds on gateways, and
+[the final check](fourth-round-check.md) has both kinds on 32 cores.
+
 ## The local cluster
 
 `mayfly up` let four gateways each take all 32 cores for its own, and held each to 25 Gbit/s, [because that happened to ration the cores](what-earns-its-place.md#the-pace-on-loopback). Its rival, the bare bucket, has no such limit.
@@ -69,5 +99,6 @@ The baseline never paced itself, and would probably save some processor time on 
 
 ## Wrong guesses
 
+- That one queue in order of arrival was fair enough. It is beside 32 downloads, and not beside 1,000.
 - That readers only needed the calls that uploads already made.
 - That huge pages might win on a machine that keeps its memory. Touching a GB took 2.4 to 2.6 s in them, and 0.5 s in small ones, as [before](instance-processor-time.md#what-lost).

@@ -51,6 +51,14 @@ are level (94.3 and 94.4 %). LRU never shrinks, though, and a scan hurts it. In
 with trial, and 0 of 65 without. The price is that a new hot set displaces an old one only from its second
 reading, when the pool is full.
 
+## Letting go of an empty pool
+
+The checker found an instance alive after 90 idle minutes, under `rough` (seed 10042). Stripes expired in minute 60, but two things kept the empty pool. Young instances waited for the end of the span, up to ten minutes.
+And each lost instance asks for width, which was remembered for up to two spans more. The platform then takes up to 12 minutes to reclaim them.
+
+Mending only the first gave last calls in minutes 68, 68, 68 and **79**, and the last of those runs failed. With both mended, three runs had their last call in minute 59 or 60, and no instance after 71, 71 and 75.
+`internal/fleet/pool/testdata/idle.txt` holds the case.
+
 ## Wrong guesses
 
 - I expected the window's length to matter for cost. It moves the day's bill by under 1 %.

@@ -19,6 +19,7 @@ import (
 )
 
 // step is how much of a body is held at a time, and so what a slow client costs.
+// It is a round number that was not measured.
 const step = 64 << 10
 
 var errAnswered = errors.New("the bucket has answered")
