@@ -30,7 +30,7 @@ ended all but two.
 | more patience with late pieces | at most 3 points to gain, and it would slow the rescue of a read whose instances are dead |
 | a longer fixed wait for the owner | a paused gateway would cost that on a calm link too |
 | start on the bucket, and keep waiting | fetches twice just when the link is full |
-| **wait twice as long as the slowest recent ping** | built: `directory/lag.go`. It forgets by half every 10 s. Since [removed](what-earns-its-place.md#what-was-removed) |
+| **wait twice as long as the slowest recent ping** | built: `directory/lag.go`. It forgets by half every 10 s |
 
 On a calm link a paused owner still costs 75 ms, and a dead one nothing, since its port refuses. On a full link a paused one costs
 up to 500 ms, once. The 2-core rows had a ceiling of 1 s. I lowered it because writes then waited longer too, and one stalled for

@@ -546,7 +546,7 @@ These are judged in [the tenth review](#a-tenth-review-after-f312874).
 
 ## Turns at the cores
 
-- The two tests of `turns.Background` and the one of `directory.lag` went with their mechanisms. `TestOnlyLargeTransfersWaitForATurn` and `TestALineFollowsItsWidth` are new, and `mayfly bench lookups` measures the effect.
+- The two tests of `turns.Background` went with their mechanism. So did the one of `directory.lag`, but both [have been put back](what-earns-its-place.md#what-stays-and-why). `TestOnlyLargeTransfersWaitForATurn` and `TestALineFollowsItsWidth` are new, and `mayfly bench lookups` measures the effect.
 - Tests that call `nonblock.Listener` or `utilisation.NewMeter` pass one more argument.
 - A cluster of `mayfly up` [now has other settings](small-calls-first.md#the-local-cluster), in the end-to-end tests too. The checker keeps its links of 25 Gbit/s.
 

@@ -33,7 +33,7 @@ Each cell is how much longer reads of 10 to 64 MB took with the mechanism off, i
 | heads that age slowly | not run | not run | not run | Simulated misses of 10 MB rose from 0.4 % to 1.4 %, which makes the p99 a miss. | stays |
 | spare parity | +1 / +8 | -2 / -14 | 0 / +2 | The median of 10 MB rose from 27.7 and 27.6 ms to 30.8 and 30.5. | stays, narrowly |
 | reading ahead across ranges | -2 / -20 | +3 / -8 | 0 / +3 | The CLI's cold read of 2 GB rose from 780 ms to 2,260. | stays |
-| patience that follows the pings (`directory/lag.go`) | +5 / +12 | +14 / +3 | +2 / 0 | Nothing on a full link, nor on full cores. | **removed** |
+| patience that follows the pings (`directory/lag.go`) | +5 / +12 | +14 / +3 | +2 / 0 | Nothing on a paced link, nor on full cores. Without it, an owner behind a queue of 150 ms is never used. | stays |
 | the log's hedge | +3 / +34 | -6 / +7 | 0 / +4 | With 1 % of requests slow, a simulated commit's p99 rose from about 140 ms to about 300. | stays |
 
 **At the peak no mechanism stands out from the noise**, and the noise is large: an effect of under a tenth at the median, or a half at p99, would not show.
@@ -61,11 +61,6 @@ The simulated day at a tenth of the size was the same to the last digit. For sma
 
 One stripe is now served by its fourteen to eighteen holders alone. We have not found the rate at which they are too few.
 
-**Patience that follows the pings** was built for [pings that queue on a full link](busy-links.md), which pacing now prevents. With two gateways whose links were 77 to 94 % full
-(`mayfly-lab peak --share 0.12 --gateways 2 --gbit 12.5`, 5 s, a shared machine), 100.0 and 99.9 % came from memory with it, and 99.9 and 99.7 % without. Pings also wait for full cores, so
-later two gateways were held to the same two cores, and read flat out (`mayfly bench lookups --up='--gateways=2 --min-instances=256 --max-instances=256 --instance-memory=128MiB'`, 5 s, a busy machine).
-`from_memory_pct` was 93.4 and 97.3 with it, and 97.7 and 96.7 without.
-
 ## What stays, and why
 
 **Tails.** `mayfly-lab simulate --part-size 8MiB --range-size 8MiB --sticky`, at full size. Without the rule the bill passes its limit of $126 an hour, so the simulated day's test keeps its lower limit for large objects.
@@ -80,6 +75,13 @@ One transcript needed 93 instances for what 84 had held, and eight stripes reach
 
 **Spare parity** buys 3 ms of a small read's median on a calm system, and nothing that shows under load. It costs $4 an hour in the simulated day at a tenth of the size ($126.76 against $122.79).
 It is the next to go if the bill matters more.
+
+**Patience that follows the pings** was built for [pings that queue on a full link](busy-links.md), which pacing now prevents. With two gateways whose links were 77 to 94 % full
+(`mayfly-lab peak --share 0.12 --gateways 2 --gbit 12.5`, 5 s, a shared machine), 100.0 and 99.9 % came from memory with it, and 99.9 and 99.7 % without. Pings also wait for full cores, so
+later two gateways were held to the same two cores, and read flat out (`mayfly bench lookups --up='--gateways=2 --min-instances=256 --max-instances=256 --instance-memory=128MiB'`, 5 s, a busy machine).
+`from_memory_pct` was 93.4 and 97.3 with it, and 97.7 and 96.7 without.
+So it was removed, in 544811b. `TestAnOwnerBehindABusyLinkIsWaitedFor` then failed, and it was put back: an owner whose answers all take 150 ms counted as silent for good, and its shard was read from the bucket.
+Pacing prevents such a queue only while `--network-gbit` is true.
 
 ## The pace on loopback
 

@@ -40,6 +40,7 @@ type failureDetector struct {
 
 	mu       sync.Mutex
 	suspects map[string]*suspicion // by address, while a ping is unanswered
+	lag      lag
 }
 
 type suspicion struct {
@@ -52,7 +53,8 @@ func newFailureDetector(k *Keeper) *failureDetector {
 	return &failureDetector{k: k, suspects: map[string]*suspicion{}}
 }
 
-// guard runs call, and ends it once the gateway has left a ping unanswered for silenceLimit.
+// guard runs call, and ends it once the gateway has left a ping unanswered for silenceLimit,
+// or for longer if answers have been slow of late.
 func (r *failureDetector) guard(ctx context.Context, address string, silenceLimit time.Duration, call func(context.Context) error) error {
 	if r.silent(address, silenceLimit) {
 		return errOwnerSilent
@@ -81,7 +83,7 @@ func (r *failureDetector) silent(address string, silenceLimit time.Duration) boo
 		return false
 	}
 	d.lastAsked = time.Now()
-	return d.failed || d.lastAsked.Sub(d.since) >= silenceLimit
+	return d.failed || d.lastAsked.Sub(d.since) >= r.lag.stretch(d.lastAsked, silenceLimit)
 }
 
 // refuses reports whether nothing listens at the address, so its gateway is dead.
@@ -113,6 +115,9 @@ func (r *failureDetector) ping(address string, d *suspicion) bool {
 	_, err := pingMethod.Call(ctx, r.k.cfg.Client, address, &struct{}{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if err == nil && !d.failed { // one that was away says nothing about the link
+		r.lag.answered(time.Now(), time.Since(d.since))
+	}
 	if err == nil || time.Since(d.lastAsked) > forgetAfter {
 		delete(r.suspects, address)
 		return false
