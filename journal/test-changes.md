@@ -585,3 +585,26 @@ The checker's rule of 70 % now takes what the linked bucket sent off the slow bu
 
 `TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel` hung once a stalled change had the bucket asked with a HEAD, because its bucket reported on the body of every request and the test took one report.
 The bucket still holds up every request, but reports only on the PUT. What is asserted is unchanged.
+
+## An eleventh review, after 8722ead
+
+The reviewer wrote none of these changes, and read the tenth review's own, and every difference in tests and in `lab` from 8722ead to 1e2ebb4. **One change is not accepted.**
+
+| change | verdict |
+| --- | --- |
+| the 70 % leaves out what the linked bucket sent (072709d) | **The old test had a flaw, but the new one is not as strict. Not accepted.** See below. |
+| `TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel` reports only on the PUT | As strict. The old test had become wrong, since it took every request for the PUT. The bucket is as silent as before. With the socket's `SetLinger(0)` taken out, the test fails at its last check. |
+| `RuleLinkedAsks` has 10 s again, and its unit case wants a violation | Stricter. The rule's file is again just what it was before ce349de. |
+| `TestLinkedBuckets` reads a remembered key by every way in while the bucket is cut off | Stricter. Each read must get 503, which one that runs into the test's 10 s does not. The old checks remain. |
+| two more of `TestSalvageOfShortHistories`, and the test of the stack's tag | They only add checks. |
+| the stack's test of linked buckets asserts two more rights | Stricter. It still forbids any right to change a bucket that has only readers. |
+| `TestALoneMemberSaysWhomItWaitsFor` | It is new, and reads only what was logged after the restart. Without the line of log it was still waiting after 90 s. |
+| not listed: `pool/testdata/idle.txt` | It is new, and fails without 8867a9f. **All of `pool`'s tests pass without 7fb1a8c**, so only `mayfly check --idle` might notice the loss of that half of the fix. |
+| not listed: `TestAChangeWaitsForASlowBucketButNotForASilentOne` | It is new, and takes nothing away. |
+
+**The 70 %.** The flaw is real: the lab puts two buckets under one cap, and a deployment would not. But the change keeps that cap and shrinks the divisor, so it can hardly ever fail a run that the old rule passed.
+For the recorded run, 70 % by the new arithmetic is about 62 % by the old. The linked bucket's acknowledged writes still count for the store, while its reads no longer count against it. And the bound on what is taken off
+includes reads that memory served, so the rule would excuse a store that kept no linked object in memory at all. Reads of the store's own bucket that took a like share [were counted as misses](second-round-check.md#the-failures).
+
+A replacement as strict would cap the store's own bucket alone, and count only the writes to it. Until there is one, **seed 10048 counts as failed**, and [the final pass](fourth-round-check.md#the-final-pass)
+judges each backlog beside a linked bucket by the old arithmetic too. Runs without `--linked` are judged as before. The code had been frozen, so the rule was not put back.
