@@ -1,7 +1,7 @@
 # The check of the fourth round
 
-A reviewer who wrote none of the store listed its promises afresh, extended the checker, and made trial runs. This entry has that preparation.
-**The final runs have not been made yet.**
+A reviewer who wrote none of the store listed its promises afresh, extended the checker, and made trial runs. This entry has that preparation,
+and then [the final pass](#the-final-pass), which another such reviewer made. **That pass found no wrong, stale, lost or revived answer, but some of its runs failed.**
 
 ## What the checker lacked
 
@@ -30,7 +30,7 @@ No run found a wrong, stale, lost or revived answer. The machine was shared, wit
 1. **Through an agent, a linked read was not refused within 10 s while the bucket was cut off.** It was still waiting when the cut ended, after 11 s. d652c71 fixed that.
 2. **With no fault, a copy got 503 if its linked source was replaced meanwhile.** d652c71 fixed that too.
 3. **A linked GET that was past its HEAD when the cut began also waited over 10 s.** The guide and the checker were changed to allow it 16 s. [A review](fifth-review.md#the-core) mended the store instead, and restored the 10 s.
-4. **One instance was alive after 90 idle platform minutes (10042). This is not fixed.** In four more runs the fleet was gone after 78, 80, 81 and 89 minutes. In the last of those an instance was called in minute 77,
+4. **One instance was alive after 90 idle platform minutes (10042). This was [mended later](window-policy.md#letting-go-of-an-empty-pool).** In four more runs the fleet was gone after 78, 80, 81 and 89 minutes. In the last of those an instance was called in minute 77,
    and the platform may keep one for 12 more. So the promise has no slack. The first guess, a duplicate made by the platform, is not needed to explain it.
 5. **Only 68 % of a slow bucket became acknowledged writes beside the new clients, and two writes got 503 instead of SlowDown (10048).** Reads took 15 % of the bucket, and the load average was 250. It failed again on idle cores: [see below](#a-backlog-beside-a-linked-bucket).
 
@@ -99,6 +99,7 @@ It now takes off what the linked bucket sent, as the object server counts it bet
 The 70 %, the window, the workload and the seed are the same, and a run without `--linked` gets the same figure as before. Reads of the store's own bucket still count against the store, and so does every linked write that fails, is refused or ends late.
 One thing is no longer judged by this rule: a linked version that is fetched more than once, as long as clients read as many bytes. **By the old arithmetic this run still fails**, and the figure still
 [depends on the large writes that span the window's end](bucket-hedging.md#the-first-versions-cost-a-slow-bucket-its-bandwidth).
+An independent review found the new arithmetic [less strict, and did not accept it](test-changes.md#an-eleventh-review-after-8722ead).
 
 ## What an operation costs
 
@@ -112,3 +113,46 @@ Many clients share each batch of the catalog, so they cost less for each operati
 | 600, with `--small` and `rough` | 256 MiB | 366 |
 
 Side by side, at 480 clients, `--small` saved a tenth of the processor time.
+
+## The final pass
+
+The product was frozen at 1e2ebb4. One change followed while the runs were under way: e9f2d6b put back the patience with an owner whose pings are slow. The later runs are on that commit.
+No limit was changed, and no failed run was repeated.
+
+Three runs at a time shared one machine of 32 hyperthreads, each held to 10 or 11, with the clusters' files in memory. Those on 1e2ebb4 also met the whole test suite, which had been started again, and load averages of up to 138.
+The letters are as above. The stall is the longest under one gateway's or member's fault, first directly and then through an agent. In a run that passed, one of over 3 s is a write that got 503 through an agent.
+
+| product | seed | flags | operations | faults | stall, s | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1e2ebb4 | 41011 | L A N X S `--transfers` | 130,459 | 184 | 1.69, 3.68 | passed |
+| 1e2ebb4 | 41012 | L A N X R C24 `--chores --settings --idle` | 127,524 | 183 | 1.66, 3.53 | passed; no instance after 71 idle minutes |
+| 1e2ebb4 | 41013 | L A N X `--rivals --duration 2m` | 109,991 | 10 | 1.62, 2.35 | passed |
+| 1e2ebb4 | 41018 | L A N X, the four long episodes of 10048 | 113,777 | 7 | 0.77, 5.96 | **failed**: 69 % of a slow bucket, and 58 % by the old arithmetic |
+| 1e2ebb4 | 41020 | L N X R `--transfers` | 97,532 | 134 | 1.50 | passed |
+| e9f2d6b | 41014 | L N X `--slips` | 48,280 | 14 | 1.26 | passed |
+| e9f2d6b | 41015 | L A `--linked --parts --clocks` | 7,544 | 14 | | passed |
+| e9f2d6b | 41016 | L A `--linked --expiring-keys --days 3 --time-scale 2880` | 31,673 | 221 | | passed |
+| e9f2d6b | 41017 | L A R `--linked --storm 40 --time-scale 1`, 200 instances | 48,847 | 4 | | passed; the p99 of reads was 217 ms before the storm and 208 in it |
+| e9f2d6b | 41019 | M A N2 `--linked --stream --only '^gateway-(kill\|pause)$' --duration 70s` | 17,569 | 91 | 2.56, 4.65 | **failed**: two linked PUTs stalled |
+| e9f2d6b | 41023 | as 41011 | 139,716 | 184 | 0.94, 3.05 | passed |
+
+### The failures
+
+**Beside a linked bucket, under 70 % of a slow bucket became acknowledged writes (41018). This is not fixed.** The capped server was busy throughout, and had room for 1,564 MB. Writes of 874 MB were acknowledged within the window,
+and the linked bucket sent 286 MB. Four more writes, of 318 MB in all, were under way when the window ended. They were acknowledged within 0.6 s, and count for nothing, although the server must have taken much of them by then.
+So the figure again [depends on large writes at the window's end](bucket-hedging.md#the-first-versions-cost-a-slow-bucket-its-bandwidth), but the promise as it is checked was missed by either arithmetic.
+
+**On a full link, a small write to a linked bucket takes seconds (41019). This is a defect, and is not fixed.** PUTs of 3.3 and 2.0 MB succeeded after 4.65 and 3.23 s, within 20 s of a gateway's restart. Each ran beside an upload of
+160 or 256 MiB through the same agent, on links of 2 Gbit/s, and ended within half a second of it. With no fault, a linked PUT of 294 kB took 3.82 s. PUTs of such sizes to the store's own bucket stalled for 0.5 s at most in those same seconds.
+
+The cause is from reading the code. `Tier.PassThrough` gives every step of 64 KiB the 800 ms of slack of a whole part, whatever the size of its body. On a full link each step may wait that long, one after another.
+The store's own small writes were [given less slack](fourth-review.md#what-was-mended-afterwards) for the same reason.
+
+### What reading found
+
+The reviewer read the product's commits from 8722ead to e9f2d6b, and found nothing that could give a wrong answer. [The changed tests](test-changes.md#an-eleventh-review-after-8722ead) have their own entry.
+
+- **Three changes have no test of their own.** These are small transfers that pass the line for the cores (1e2ebb4), an agent's crowd of uploads (177ccf9), and releasing an emptied pool before its span ends (7fb1a8c).
+- The free 256 KiB are counted anew after any `Read` of a connection, and not for each request. So a crowd of small requests takes no turns at all, and no run has such a crowd.
+- An agent counts a request before anybody has judged its signature. So 257 stalled requests of any local program make all its downloads come from one gateway each. That costs only speed.
+- A change to a slow linked bucket is given up at the first look after 20 s. By the constants, a slow HEAD and a pause before that look can make it about 29 s, which leaves little of the promised 30.
