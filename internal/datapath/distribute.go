@@ -51,7 +51,7 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why f
 		t.coresFor(s).Do(span.Size(), func() { t.coder.Encode(k, all[i]) })
 	}
 	defer t.free(parity)
-	due := time.Now().Add(writeSlack(s))
+	due := time.Now().Add(writeSlack(int64(s.Size)))
 
 	var (
 		wg             sync.WaitGroup

@@ -3,8 +3,6 @@ package datapath
 import (
 	"math"
 	"time"
-
-	"mayfly/internal/stripe"
 )
 
 // All bytes have a time at which they are due, and every queue on their way serves the
@@ -70,10 +68,10 @@ func SlackOf(objectSize, length int64) time.Duration {
 	return min(time.Duration(slack), maxSlack)
 }
 
-// writeSlack is how long a stripe that is being written can be put off. A part has to wait for
+// writeSlack is how long so many bytes that are being written can be put off. A part has to wait for
 // the bucket anyway. A small file hardly takes up the link, so it need not let others pass.
-func writeSlack(s stripe.Stripe) time.Duration {
-	return partSlack * time.Duration(min(s.Size, usualPart)) / usualPart
+func writeSlack(bytes int64) time.Duration {
+	return partSlack * time.Duration(min(bytes, usualPart)) / usualPart
 }
 
 // slack is how long the stream's next fetch can be put off without harm.

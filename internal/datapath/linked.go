@@ -21,10 +21,11 @@ type Linked interface {
 }
 
 // PassThrough waits until bytes that are only passing between a client and a linked bucket may
-// use the gateway's link. Like the parts of an upload, they let small reads go first.
+// use the gateway's link. They come a small step at a time, and each step waits for the one before.
+// So a step gets only its share of a part's slack, or a small body would be put off for seconds.
 func (t *Tier) PassThrough(ctx context.Context, bytes int64) {
 	t.inbound.Count(bytes)
-	t.outbound.Wait(ctx, time.Now().Add(partSlack), bytes)
+	t.outbound.Wait(ctx, time.Now().Add(writeSlack(bytes)), bytes)
 }
 
 // startLinked starts on those of the pieces [from, end) that are not being read yet.

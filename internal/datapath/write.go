@@ -110,7 +110,7 @@ func (w *write) awaitLink(i int) error {
 	if i == 0 || w.blob.Size-int64(i)*w.blob.Stride() <= inSockets {
 		return nil
 	}
-	due := time.Now().Add(writeSlack(w.blob.Stripe(i)))
+	due := time.Now().Add(writeSlack(int64(w.blob.Stripe(i).Size)))
 	return w.gate.WaitElsewhere(w.ctx, func(ctx context.Context) { w.outbound.Wait(ctx, due, 0) })
 }
 
@@ -194,7 +194,7 @@ func (t *Tier) coresFor(s stripe.Stripe) *turns.Line {
 }
 
 func (w *write) upload(s stripe.Stripe, data grid) error {
-	due := time.Now().Add(writeSlack(s))
+	due := time.Now().Add(writeSlack(int64(s.Size)))
 	g, together := errgroup.WithContext(w.ctx)
 	for _, segment := range s.Segments() {
 		g.Go(func() error {
