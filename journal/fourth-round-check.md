@@ -116,8 +116,8 @@ Side by side, at 480 clients, `--small` saved a tenth of the processor time.
 
 ## The final pass
 
-The product was frozen at 1e2ebb4. One change followed while the runs were under way: e9f2d6b put back the patience with an owner whose pings are slow. The later runs are on that commit.
-No limit was changed, and no failed run was repeated.
+The product was frozen at 1e2ebb4. Two changes followed while the runs were under way. e9f2d6b put back the patience with an owner whose pings are slow, and the later runs are on that commit.
+339b285 answers the failure of 41019, and **the pass was not repeated on it**. No limit was changed, and no failed run was repeated on the same product.
 
 Three runs at a time shared one machine of 32 hyperthreads, each held to 10 or 11, with the clusters' files in memory. Those on 1e2ebb4 also met the whole test suite, which had been started again, and load averages of up to 138.
 The letters are as above. The stall is the longest under one gateway's or member's fault, first directly and then through an agent. In a run that passed, one of over 3 s is a write that got 503 through an agent.
@@ -134,7 +134,12 @@ The letters are as above. The stall is the longest under one gateway's or member
 | e9f2d6b | 41016 | L A `--linked --expiring-keys --days 3 --time-scale 2880` | 31,673 | 221 | | passed |
 | e9f2d6b | 41017 | L A R `--linked --storm 40 --time-scale 1`, 200 instances | 48,847 | 4 | | passed; the p99 of reads was 217 ms before the storm and 208 in it |
 | e9f2d6b | 41019 | M A N2 `--linked --stream --only '^gateway-(kill\|pause)$' --duration 70s` | 17,569 | 91 | 2.56, 4.65 | **failed**: two linked PUTs stalled |
+| e9f2d6b | 41021 | L C256 `--slow-clients 1000 --time-scale 1`, alone on the machine | 37,347 | 12 | | passed; 1.40 s beside the crowd, and 1,812 MB in a gateway |
+| e9f2d6b | 41022 | the same with A | 40,698 | 12 | | passed; 1.12 s beside the crowd, and 221 MB in an agent |
 | e9f2d6b | 41023 | as 41011 | 139,716 | 184 | 0.94, 3.05 | passed |
+
+The 32 reproductions of known defects all hold on 1e2ebb4. **`make planted` failed on e9f2d6b:** it ran to its end, and caught 37 of its 38 bugs.
+[The soak and the runs on ten machines](fourth-round-soak.md) have their own entry.
 
 ### The failures
 
@@ -142,15 +147,19 @@ The letters are as above. The stall is the longest under one gateway's or member
 and the linked bucket sent 286 MB. Four more writes, of 318 MB in all, were under way when the window ended. They were acknowledged within 0.6 s, and count for nothing, although the server must have taken much of them by then.
 So the figure again [depends on large writes at the window's end](bucket-hedging.md#the-first-versions-cost-a-slow-bucket-its-bandwidth), but the promise as it is checked was missed by either arithmetic.
 
-**On a full link, a small write to a linked bucket takes seconds (41019). This is a defect, and is not fixed.** PUTs of 3.3 and 2.0 MB succeeded after 4.65 and 3.23 s, within 20 s of a gateway's restart. Each ran beside an upload of
+**On a full link, a small write to a linked bucket takes seconds (41019). This was a defect.** PUTs of 3.3 and 2.0 MB succeeded after 4.65 and 3.23 s, within 20 s of a gateway's restart. Each ran beside an upload of
 160 or 256 MiB through the same agent, on links of 2 Gbit/s, and ended within half a second of it. With no fault, a linked PUT of 294 kB took 3.82 s. PUTs of such sizes to the store's own bucket stalled for 0.5 s at most in those same seconds.
 
 The cause is from reading the code. `Tier.PassThrough` gives every step of 64 KiB the 800 ms of slack of a whole part, whatever the size of its body. On a full link each step may wait that long, one after another.
-The store's own small writes were [given less slack](fourth-review.md#what-was-mended-afterwards) for the same reason.
+The store's own small writes were [given less slack](fourth-review.md#what-was-mended-afterwards) for the same reason. 339b285 gives each step only its share. It has no test of its own.
+
+**The checker missed the planted bug "an announced part that is taken for durable".** The run was not repeated. The bug shows only if a fault leaves a part announced without its bytes, and a client then lists and completes that upload.
+That probably did not happen among its 952 handed uploads, but the history was not kept, and the checker does not count such parts. So a passing run with `--transfers` does not prove that it tried this case.
+The commit log's simulation plants the same edit, and its tests passed on e9f2d6b.
 
 ### What reading found
 
-The reviewer read the product's commits from 8722ead to e9f2d6b, and found nothing that could give a wrong answer. [The changed tests](test-changes.md#an-eleventh-review-after-8722ead) have their own entry.
+The reviewer read the product's commits from 8722ead to 339b285, and found nothing that could give a wrong answer. [The changed tests](test-changes.md#an-eleventh-review-after-8722ead) have their own entry.
 
 - **Three changes have no test of their own.** These are small transfers that pass the line for the cores (1e2ebb4), an agent's crowd of uploads (177ccf9), and releasing an emptied pool before its span ends (7fb1a8c).
 - The free 256 KiB are counted anew after any `Read` of a connection, and not for each request. So a crowd of small requests takes no turns at all, and no run has such a crowd.
