@@ -117,7 +117,7 @@ Side by side, at 480 clients, `--small` saved a tenth of the processor time.
 ## The final pass
 
 The product was frozen at 1e2ebb4. Two changes followed while the runs were under way. e9f2d6b put back the patience with an owner whose pings are slow, and the later runs are on that commit.
-339b285 answers the failure of 41019, and **the pass was not repeated on it**. No limit was changed, and no failed run was repeated on the same product.
+339b285 answers the failure of 41019, and **only that run was repeated on it**. No limit was changed, and no failed run was repeated on the same product.
 
 Three runs at a time shared one machine of 32 hyperthreads, each held to 10 or 11, with the clusters' files in memory. Those on 1e2ebb4 also met the whole test suite, which had been started again, and load averages of up to 138.
 The letters are as above. The stall is the longest under one gateway's or member's fault, first directly and then through an agent. In a run that passed, one of over 3 s is a write that got 503 through an agent.
@@ -138,6 +138,16 @@ The letters are as above. The stall is the longest under one gateway's or member
 | e9f2d6b | 41022 | the same with A | 40,698 | 12 | | passed; 1.12 s beside the crowd, and 221 MB in an agent |
 | e9f2d6b | 41023 | as 41011 | 139,716 | 184 | 0.94, 3.05 | passed |
 
+Last, runs that had failed on earlier products were made with their own commands, four at a time on 8 hyperthreads each.
+
+| product | seed | operations | faults | stall, s | result |
+| --- | --- | --- | --- | --- | --- |
+| e9f2d6b | 9710 | 69,857 | 187 | 1.96, 4.50 | passed |
+| e9f2d6b | 9722 | 81,467 | 188 | 0.96, 2.95 | passed; no instance after 71 idle minutes, and nothing leaked |
+| e9f2d6b | 10042 | 131,369 | 186 | 1.24, 3.40 | passed; no instance after 71 idle minutes |
+| e9f2d6b | 10048 | 124,850 | 7 | 0.72, 5.70 | the checker passed it with 75 %, but **by the old arithmetic it fails**, with 69 % |
+| 339b285 | 41019 | 17,520 | 91 | 1.07, 2.30 | passed |
+
 The 32 reproductions of known defects all hold on 1e2ebb4. **`make planted` failed on e9f2d6b:** it ran to its end, and caught 37 of its 38 bugs.
 [The soak and the runs on ten machines](fourth-round-soak.md) have their own entry.
 
@@ -151,7 +161,7 @@ So the figure again [depends on large writes at the window's end](bucket-hedging
 160 or 256 MiB through the same agent, on links of 2 Gbit/s, and ended within half a second of it. With no fault, a linked PUT of 294 kB took 3.82 s. PUTs of such sizes to the store's own bucket stalled for 0.5 s at most in those same seconds.
 
 The cause is from reading the code. `Tier.PassThrough` gives every step of 64 KiB the 800 ms of slack of a whole part, whatever the size of its body. On a full link each step may wait that long, one after another.
-The store's own small writes were [given less slack](fourth-review.md#what-was-mended-afterwards) for the same reason. 339b285 gives each step only its share. It has no test of its own.
+The store's own small writes were [given less slack](fourth-review.md#what-was-mended-afterwards) for the same reason. 339b285 gives each step only its share. It has no test of its own, but the same run then passed.
 
 **The checker missed the planted bug "an announced part that is taken for durable".** The run was not repeated. The bug shows only if a fault leaves a part announced without its bytes, and a client then lists and completes that upload.
 That probably did not happen among its 952 handed uploads, but the history was not kept, and the checker does not count such parts. So a passing run with `--transfers` does not prove that it tried this case.
