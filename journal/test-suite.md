@@ -78,7 +78,7 @@ every process under its own for its cluster's. A new test that lacks `t.Parallel
 | four at a time (`-parallel 4`), with one test more | 20, shared with other work | 20 to 95 | all 46 passed | 319 s |
 | two at a time, by the rule, at 7182cd3 | the same 20 | 52 to 196 | all 52 passed | 603 s |
 
-The second run gave each cluster fewer cores than the rule does. With its 319 s in place of the 907, `.ci/run` would have taken about 11 minutes. That is arithmetic: the whole was not run. The longest test is the tour of every fault, at 190 s, and where it falls in the order is chance.
+The second run gave each cluster fewer cores than the rule does. With its 319 s in place of the 907, `.ci/run` would have taken about 11 minutes. Later the whole passed on a clone of e9f2d6b in 10 min 56 s, beside three runs of the checker, with warm build caches and some unit tests' results cached. The longest test is the tour of every fault, at 190 s, and where it falls in the order is chance.
 
 `make planted` follows the same rule. Its two bugs that are caught by a stall run alone, since a neighbour's load could cause a stall and pass for the bug. At 1bfad5e, four at a time
 on those 20 cores and at a load average of 48 to 201, it caught all 31 bugs in 11 min 32 s. Their times add up to 29 minutes, so the old timeout of 30 left a small machine no slack.
