@@ -83,7 +83,6 @@ func (l *layout) addBacking() {
 	l.add(labapi.RoleBacking, "backing", listens(address), l.flags.pass("profile", "seed"),
 		filepath.Join(l.bin, "mayfly-lab"), "objectserver", "--listen", address.String(), "--dir", l.home.path("backing"),
 		"--panel", l.home.path(panelFile), "--region", region, "--bucket", strings.TrimSuffix(backingBucket+","+l.flags.LinkedBucket, ","),
-		"--linked-bucket="+l.flags.LinkedBucket,
 		"--pretend-encryption="+l.flags.PretendEncryption, "--shared-limit="+strconv.FormatBool(l.flags.SharedPrefixLimit))
 }
 

@@ -30,7 +30,6 @@ type Command struct {
 	Seed              uint64 `help:"Seed of the waits and of the accidents."`
 	Region            string `default:"us-east-1" help:"Region that requests must be signed for."`
 	Bucket            string `help:"Buckets to create at the start, with commas between them."`
-	LinkedBucket      string `placeholder:"NAME" help:"A bucket whose sent bytes are also counted by themselves."`
 	SharedLimit       bool   `help:"All of a bucket's prefixes share one rate limit, as in a new S3 bucket."`
 	PretendEncryption string `placeholder:"ALGORITHM[,KEY]" help:"Report this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
 	AccessKey         string `required:"" env:"AWS_ACCESS_KEY_ID" help:"The one user's access key."`
@@ -68,8 +67,7 @@ type Server struct {
 	rough    bool    // some requests are slow
 	buffers  sync.Pool
 	// encryption is what new objects are reported to have.
-	encryption   string
-	linkedBucket string
+	encryption string
 
 	diceMu sync.Mutex
 	dice   *rand.Rand
@@ -91,15 +89,14 @@ func Open(c Command) (*Server, error) {
 		}
 	}
 	s := &Server{
-		disk:         store,
-		panel:        panel.shared,
-		verifier:     newVerifier(aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, c.Region),
-		limits:       newLimits(c.SharedLimit),
-		rough:        c.Profile == "rough",
-		linkedBucket: c.LinkedBucket,
-		encryption:   c.PretendEncryption,
-		buffers:      sync.Pool{New: func() any { return new([maxStep]byte) }},
-		dice:         rand.New(rand.NewPCG(c.Seed, 0)),
+		disk:       store,
+		panel:      panel.shared,
+		verifier:   newVerifier(aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, c.Region),
+		limits:     newLimits(c.SharedLimit),
+		rough:      c.Profile == "rough",
+		encryption: c.PretendEncryption,
+		buffers:    sync.Pool{New: func() any { return new([maxStep]byte) }},
+		dice:       rand.New(rand.NewPCG(c.Seed, 0)),
 	}
 	if c.Profile != "brief" {
 		s.connRate = connectionBytesPerSecond

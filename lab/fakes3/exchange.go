@@ -263,9 +263,6 @@ func (x *exchange) send(source io.Reader, n, size int64) error {
 		}
 		// Counted first, so that a client that has its bytes finds them in the counter.
 		x.panel.getBytes.Add(step)
-		if x.bucket != "" && x.bucket == x.linkedBucket {
-			x.panel.linkedGetBytes.Add(step)
-		}
 		if _, err := io.CopyN(x.w, source, step); err != nil {
 			return err
 		}

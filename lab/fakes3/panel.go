@@ -45,7 +45,7 @@ type panelFile struct {
 	factor, totalMBps                  atomicFloat
 	errors, resets, hangs, lostReplies atomicFloat
 
-	overruns, linkedGetBytes atomic.Int64
+	overruns atomic.Int64
 }
 
 type atomicFloat struct{ bits atomic.Uint64 }
@@ -68,7 +68,7 @@ func (p *Panel) Stats() labapi.BackingStats {
 	return labapi.BackingStats{
 		GetRequests: s.gets.Load(), PutRequests: s.puts.Load(),
 		DeleteRequests: s.deletes.Load(), ListRequests: s.lists.Load(),
-		GetBytes: s.getBytes.Load(), PutBytes: s.putBytes.Load(), LinkedGetBytes: s.linkedGetBytes.Load(),
+		GetBytes: s.getBytes.Load(), PutBytes: s.putBytes.Load(),
 		Throttled: s.throttled.Load(), StoredBytes: s.storedBytes.Load(), Overruns: s.overruns.Load(),
 	}
 }

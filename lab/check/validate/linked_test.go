@@ -106,25 +106,3 @@ func TestFaultsFromOutsideAreJudgedByTheTable(t *testing.T) {
 		wantRule(t, name, h, c.want)
 	}
 }
-
-func TestOnlyWhatClientsReadFromALinkedBucketIsTakenOffABacklog(t *testing.T) {
-	for name, c := range map[string]struct {
-		sent, read int64
-		want       Rule
-	}{
-		"read from the bucket": {200, 200, ""},
-		"read from memory":     {0, 200, RuleGoodput},
-		"fetched for nobody":   {200, 0, RuleGoodput},
-	} {
-		written, read := put(101, 102, 200), get(103, 104, 200)
-		written.Bytes = 600
-		read.Bytes = c.read
-		h := run(nil, written, read)
-		for i := range h.Ops {
-			h.Ops[i].Key = history.LinkedPrefix + "k"
-		}
-		h.Phases = append(h.Phases, history.Phase{Kind: history.Backlog, From: at(100), To: at(110), Bandwidth: 100})
-		h.Samples = []history.Sample{{At: at(100)}, {At: at(110), Stats: labapi.Stats{Backing: labapi.BackingStats{LinkedGetBytes: c.sent}}}}
-		wantRule(t, name, h, c.want)
-	}
-}

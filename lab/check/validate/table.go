@@ -141,38 +141,16 @@ func (t table) checkPhase(h *history.History, phase history.Phase) {
 		for i := range h.Ops {
 			switch op := &h.Ops[i]; {
 			case op.Outcome != history.Done || op.Call < phase.From || op.Return > phase.To:
-			case op.Kind.Reads():
 			case op.Bypass:
 				bypassed += op.Bytes // that much of the bandwidth was not Mayfly's to use
-			default:
+			case !op.Kind.Reads():
 				acknowledged += op.Bytes
 			}
 		}
-		share := float64(acknowledged) / (phase.Bandwidth*length.Seconds() - float64(bypassed+readFromLinked(h, phase)))
+		share := float64(acknowledged) / (phase.Bandwidth*length.Seconds() - float64(bypassed))
 		t.BacklogShares = append(t.BacklogShares, share)
 		if share < 0.7 {
 			t.add(RuleGoodput, phase.From, fmt.Sprintf("%.0f %%", 100*share))
 		}
 	}
-}
-
-// readFromLinked is what the linked bucket sent during a phase. The promise is about the store's own bucket, and
-// the two share a cap only because the lab has one server. It is never more than clients read. See journal/fourth-round-check.md.
-func readFromLinked(h *history.History, phase history.Phase) int64 {
-	var sent []int64
-	for _, sample := range h.Samples {
-		if phase.From <= sample.At && sample.At <= phase.To {
-			sent = append(sent, sample.Stats.Backing.LinkedGetBytes)
-		}
-	}
-	if len(sent) == 0 {
-		return 0
-	}
-	var read int64
-	for i := range h.Ops {
-		if op := &h.Ops[i]; op.Linked() && op.Kind.Reads() && op.Outcome == history.Done && phase.From <= op.Call && op.Return <= phase.To {
-			read += op.Bytes
-		}
-	}
-	return min(read, sent[len(sent)-1]-sent[0])
 }

@@ -108,8 +108,6 @@ type BackingStats struct {
 	StoredBytes    int64 `json:"stored_bytes"`
 	// Overruns counts the PUTs that the server's own disk or processors made much later than it meant to.
 	Overruns int64 `json:"overruns"`
-	// LinkedGetBytes is the part of GetBytes that the linked bucket sent.
-	LinkedGetBytes int64 `json:"linked_get_bytes"`
 }
 
 // Role is a kind of process.
