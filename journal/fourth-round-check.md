@@ -175,3 +175,8 @@ The reviewer read the product's commits from 8722ead to 339b285, and found nothi
 - The free 256 KiB are counted anew after any `Read` of a connection, and not for each request. So a crowd of small requests takes no turns at all, and no run has such a crowd.
 - An agent counts a request before anybody has judged its signature. So 257 stalled requests of any local program make all its downloads come from one gateway each. That costs only speed.
 - A change to a slow linked bucket is given up at the first look after 20 s. By the constants, a slow HEAD and a pause before that look can make it about 29 s, which leaves little of the promised 30.
+
+### After the final pass
+
+The change to the checker's arithmetic (072709d) was judged less strict, and has been taken back. So seeds 10048 and 41018 both stand as **failed**: beside traffic to a linked bucket on the same capped server,
+69 and 58 % of the bandwidth became acknowledged writes. Without linked traffic it was 74 to 83 %.

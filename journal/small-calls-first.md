@@ -95,6 +95,8 @@ Traces showed a quarter or more of a slow read's time in waits for that imaginar
 | its gateways' core-seconds for each GB | 3.62, 3.93, 3.76 | 3.60, 3.60, 3.97 | 3.06, 3.29, 3.20 | 3.12, 3.36, 3.50 |
 
 So a local gateway now has its share of the cores, and 8 at least, and is told of a link of 200 Gbit/s. **These are settings of the lab, and no gain for a deployment**, where a gateway has a real link and its own cores.
+**The fast link has a price, which I found only afterwards.** In turn, with the same seeds, a chain of region reads had a p99 of 454, 486 and 305 ms at 200 Gbit/s, and 379, 356 and 341 at 25. It billed 344 to 377 GB-seconds for each GB
+against 226 to 253. With all 32 cores for each gateway it was no better. In two calm pairs of the same runs, the scatter billed 28 where 5d001b0 billed 22, and its small reads' p99 was 356 and 365 against 287 and 354. The setting stays for the scatter's large reads and whole pipeline, but that is a close call.
 The baseline never paced itself, and would probably save some processor time on 8 threads too.
 
 ## Wrong guesses

@@ -586,6 +586,8 @@ The checker's rule of 70 % now takes what the linked bucket sent off the slow bu
 `TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel` hung once a stalled change had the bucket asked with a HEAD, because its bucket reported on the body of every request and the test took one report.
 The bucket still holds up every request, but reports only on the PUT. What is asserted is unchanged.
 
+*The change to the arithmetic for a slow bucket (072709d), which the next section rejects, has since been taken back.*
+
 ## An eleventh review, after 8722ead
 
 The reviewer wrote none of these changes, and read the tenth review's own, and every difference in tests and in `lab` from 8722ead to 1e2ebb4. **One change is not accepted.**
@@ -607,4 +609,4 @@ For the recorded run, 70 % by the new arithmetic is about 62 % by the old. The l
 includes reads that memory served, so the rule would excuse a store that kept no linked object in memory at all. Reads of the store's own bucket that took a like share [were counted as misses](second-round-check.md#the-failures).
 
 A replacement as strict would cap the store's own bucket alone, and count only the writes to it. Until there is one, **seed 10048 counts as failed**, and [the final pass](fourth-round-check.md#the-final-pass)
-judges each backlog beside a linked bucket by the old arithmetic too. Runs without `--linked` are judged as before. The code had been frozen, so the rule was not put back.
+judges each backlog beside a linked bucket by the old arithmetic too. Runs without `--linked` are judged as before. The rule was put back after the final pass.
