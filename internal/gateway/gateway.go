@@ -47,7 +47,7 @@ type gateway struct {
 	registry *prometheus.Registry
 	spool    *spool.Disk
 	draining atomic.Bool
-	// cores is the line in which all copying, coding and hashing takes turns, so that small calls need not.
+	// cores is the line in which bulk copying, coding and hashing take turns, so that small calls need not.
 	cores turns.Line
 	// storeTag names the store to agents. It is zero until the gateway is admitted.
 	storeTag atomic.Uint64

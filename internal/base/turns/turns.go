@@ -5,7 +5,7 @@
 // waits for all of them. Uploads that wait in this package instead are not in that line.
 //
 // A [Line] bounds how many goroutines do one kind of work at once, and guarantees that a crowd
-// of like jobs cannot keep an unlike one waiting. [Line.FollowCores] makes one the bound for all
+// of like jobs cannot keep an unlike one waiting. [Line.FollowCores] makes one the bound for most of
 // the copying and hashing of a process.
 package turns
 

@@ -29,7 +29,7 @@ type Conn struct {
 }
 
 // Wrap returns a *Conn if it is given a TCP connection, and otherwise what it was given.
-// Large writes and calls of ReadFull take turns from cores, which may be nil. Read takes none: it cannot
+// Large writes beyond freeBytes, and large calls of ReadFull, take turns from cores, which may be nil. Read takes none: it cannot
 // know how much will come, and the time spent in it is what tells a gateway that a sender is slow.
 func Wrap(conn net.Conn, cores *turns.Line) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
