@@ -56,7 +56,11 @@ func parseHead(record []byte) (Head, error) {
 	if record == nil {
 		return Head{}, nil
 	}
-	return decode(record, codeHead)
+	head, err := decode(record, codeHead)
+	if err != nil {
+		return head, fmt.Errorf("%w: the catalog's members run another version: %w", object.ErrUnavailable, err)
+	}
+	return head, nil
 }
 
 // ErrNotReady is the answer of a catalog that is empty or half built.

@@ -19,6 +19,8 @@ const (
 	unconfirmedPartFormat = 2
 	// fencedEntryFormat is the first byte of an entry in which some command has a Fence.
 	fencedEntryFormat = 2
+	// thirdFormat is the first byte of the head, and of whatever holds something that format 2 lacked.
+	thirdFormat = 3
 )
 
 var errMalformed = errors.New("malformed record")
@@ -64,6 +66,15 @@ func (c *coder) otherFormat(other byte, flag *bool) {
 		*flag = true
 	case !c.reading && *flag:
 		c.buf[0] = other
+	}
+}
+
+// onlyFormat is for a record that has no other format.
+func (c *coder) onlyFormat(only byte) {
+	if c.reading {
+		c.known = only
+	} else {
+		c.buf[0] = only
 	}
 }
 

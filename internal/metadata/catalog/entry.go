@@ -25,7 +25,10 @@ type Op interface {
 	apply(s *state) error
 }
 
-// opKinds numbers the ops in the log. Add to the end only.
+// formerKinds is how many kinds format 2 had.
+const formerKinds = 23
+
+// opKinds numbers the ops in the log. A number is never changed or used again. Some are unused, and nil.
 func opKinds() []Op {
 	return []Op{
 		CreateBucket{}, SetBucket{}, deleteIdleBucket{},
@@ -134,6 +137,8 @@ func hashOf(data []byte) Hash {
 func codeEntry(c *coder, e *Entry) {
 	fenced := slices.ContainsFunc(e.Commands, func(command Command) bool { return command.Fence != nil })
 	c.otherFormat(fencedEntryFormat, &fenced)
+	third := slices.ContainsFunc(e.Commands, Command.needsThirdFormat)
+	c.otherFormat(thirdFormat, &third)
 	number(c, &e.Number)
 	c.fixed(e.Previous[:])
 	codeCommands(c, &e.Commands)
@@ -145,14 +150,25 @@ func codeCommand(c *coder, command *Command) {
 	number(c, &command.ID.Seen)
 	c.fixed(command.ID.Nonce[:])
 	codeOptionalFence(c, &command.Fence)
-	kinds := opKinds()
-	if c.reading {
-		command.Op = kinds[c.count(0, len(kinds)-1)].code(c)
+	if !c.reading {
+		c.value(uint64(kindOf(command.Op)))
+		command.Op.code(c)
 		return
 	}
-	c.value(uint64(slices.IndexFunc(kinds, func(op Op) bool { return reflect.TypeOf(op) == reflect.TypeOf(command.Op) })))
-	command.Op.code(c)
+	kinds := opKinds()
+	kind := kinds[c.count(0, len(kinds)-1)]
+	if kind == nil {
+		c.fail()
+		return
+	}
+	command.Op = kind.code(c)
 }
+
+func kindOf(op Op) int {
+	return slices.IndexFunc(opKinds(), func(kind Op) bool { return reflect.TypeOf(kind) == reflect.TypeOf(op) })
+}
+
+func (c Command) needsThirdFormat() bool { return kindOf(c.Op) >= formerKinds }
 
 // fenceFollows stands where a command's kind would, and no kind may be given its number.
 const fenceFollows = 127

@@ -3,11 +3,13 @@ package catalog
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +32,7 @@ func uploaded() object.Version {
 	return v
 }
 
-// everyOp has one op of each kind, with every field set.
+// everyOp has one op of each kind of format 2, with every field set.
 func everyOp() Entry {
 	at, ref, tags := time.UnixMilli(1_800_000_000_456).UTC(), object.BucketRef{Name: "b", Incarnation: 7}, map[string]string{"z": "1", "a": ""}
 	attributes := object.Attributes{Headers: map[string]string{"Content-Type": "text/plain"}, Metadata: tags, Tags: tags, ACL: "private"}
@@ -71,7 +73,7 @@ func everyOp() Entry {
 func TestTheStoredFormatIsUnchanged(t *testing.T) {
 	const firstKinds = 14 // those of the first release
 	first, later := everyOp(), everyOp()
-	if len(first.Commands) != len(opKinds()) {
+	if len(first.Commands) != formerKinds {
 		t.Fatal("an op is missing from everyOp")
 	}
 	first.Commands, later.Commands = first.Commands[:firstKinds], later.Commands[firstKinds:]
@@ -146,4 +148,15 @@ func FuzzEntry(f *testing.F) {
 			t.Fatalf("what was read cannot be written and read again: %v", err)
 		}
 	})
+}
+
+func TestTheHeadKeepsProgramsOfDifferentFormatsApart(t *testing.T) {
+	record := Head{Epoch: 1, Ready: true}.record()
+	if record[0] != 3 {
+		t.Errorf("the head has format %d, and older gateways would serve from this catalog", record[0])
+	}
+	record[0] = 1
+	if _, err := parseHead(record); !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), "format 1") {
+		t.Errorf("an older catalog's head gives %v", err)
+	}
 }

@@ -210,7 +210,9 @@ func codeRelease(c *coder, r *Release) {
 	codeBlobs(c, content, &r.Blobs)
 }
 
+// codeHead keeps gateways and members of different formats apart: every read includes the head.
 func codeHead(c *coder, h *Head) {
+	c.onlyFormat(thirdFormat)
 	number(c, &h.Epoch)
 	c.flag(&h.Ready)
 	c.text(&h.Loading)

@@ -26,7 +26,8 @@ const (
 	// Every object of a checkpoint is stored twice, so that losing any one costs nothing.
 	copySuffix = ".copy"
 
-	checkpointFormat = 1
+	// checkpointFormat stops a program that would ignore records. Earlier manifests have format 1.
+	checkpointFormat = 3
 	partSize         = 1 << 20 // before compression
 	parallelParts    = 8
 )
@@ -55,7 +56,7 @@ func parseManifest(data []byte) (m manifest, err error) {
 	err = json.Unmarshal(data, &m)
 	switch {
 	case err != nil:
-	case m.Format != checkpointFormat:
+	case m.Format != checkpointFormat && m.Format != 1:
 		err = fmt.Errorf("checkpoint has format %d, and this version of Mayfly reads format %d", m.Format, checkpointFormat)
 	case m.CRC != m.checksum():
 		err = errors.New("manifest fails its checksum")

@@ -24,7 +24,11 @@ const (
 
 // Status is what a member tells the others about itself.
 type Status struct {
-	Name string `json:"name"`
+	// Name was "name" before format 3. Older members know nothing of Format, but ignore a member
+	// without the name that they expect. So members of two formats never share an epoch.
+	Name string `json:"member"`
+	// Format is the store's format that it writes.
+	Format int `json:"format"`
 	// Boot is drawn afresh by every process.
 	Boot string `json:"boot"`
 	// Client is where it serves etcd's API.

@@ -159,6 +159,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 // Status reports where the member stands.
 func (m *Member) Status() Status {
 	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load(), Store: *m.store.Load()}
+	s.Format = identity.StoreFormat
 	s.BucketTrouble = *m.bucketTrouble.Load()
 	if l := m.incarnation.Load(); l != nil && !l.over() {
 		s.Epoch = l.epoch

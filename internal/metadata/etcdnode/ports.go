@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/metadata/identity"
 )
 
 // Both ports stay open for as long as the process runs. What stands behind
@@ -149,6 +150,9 @@ func (m *Member) ask(ctx context.Context, address string) (s Status, err error) 
 		return s, err
 	}
 	err = json.Unmarshal(body, &s)
+	if err == nil && s.Format != identity.StoreFormat {
+		err = fmt.Errorf("the member at %s runs a version of Mayfly that does not write format %d", address, identity.StoreFormat)
+	}
 	return s, err
 }
 

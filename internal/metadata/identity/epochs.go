@@ -21,9 +21,9 @@ const (
 	// challengePrefix sorts before the epoch records, so that one listing shows the newest of both.
 	challengePrefix = epochPrefix + "-challenge-"
 
-	// storeFormat covers the whole bucket. Epoch records of format 1 have no such field, and
-	// their buckets have no store id, no marks and no copies of checkpoints.
-	storeFormat = 2
+	// StoreFormat covers the whole bucket. Epoch records of format 1 have no such field.
+	// docs/design/format.md says what each format added.
+	StoreFormat = 3
 )
 
 // EpochRecord opens an epoch, which is one incarnation of the catalog. It names processes, not members:
@@ -91,8 +91,8 @@ func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 	if err == nil {
 		err = json.Unmarshal(body, &e.Last)
 	}
-	if err == nil && e.Last.Format > storeFormat {
-		err = fmt.Errorf("the store has format %d, and this version of Mayfly reads up to format %d", e.Last.Format, storeFormat)
+	if err == nil && e.Last.Format > StoreFormat {
+		err = fmt.Errorf("the store has format %d, and this version of Mayfly reads up to format %d", e.Last.Format, StoreFormat)
 	}
 	if err != nil {
 		return Epochs{}, fmt.Errorf("%s: %w", e.lastKey, err)
@@ -103,7 +103,7 @@ func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 // Append stores an epoch record as the successor of e.Last, and fails if that has one already.
 // A record that cannot be stored, or is never used, only leaves a gap in the numbers.
 func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochRecord) (*EpochRecord, error) {
-	record.Format = storeFormat
+	record.Format = StoreFormat
 	record.Store = e.Last.Store
 	record.Epoch = e.Last.Epoch + 1
 	if record.Store == "" {
