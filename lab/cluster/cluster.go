@@ -162,12 +162,21 @@ func (c *cluster) withRole(role labapi.Role) (nodes []*node) {
 func (c *cluster) targets() map[labapi.Role]target {
 	faults := &activeFaults{gateways: c.withRole(labapi.RoleGateway), members: c.withRole(labapi.RoleCatalog), setBacking: c.panel.SetFaults}
 	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Wipe, labapi.Rollback, labapi.Skew, labapi.WrongBucket}
+	onBacking := []labapi.Action{labapi.Kill, labapi.Pause}
 	var onGateways, onMembers []labapi.Action
 	if c.network != nil {
 		faults.isolate = c.network.Isolate
 		onStore = append(onStore, labapi.Cut)
-		onGateways = []labapi.Action{labapi.CutPeers, labapi.CutBucket}
-		onMembers = []labapi.Action{labapi.CutPeers, labapi.CutGateways, labapi.CutBucket}
+		onGateways = []labapi.Action{labapi.CutPeers}
+		onMembers = []labapi.Action{labapi.CutPeers, labapi.CutGateways}
+	}
+	// The lab's object server carries out these faults itself.
+	if c.flags.Versitygw == "" {
+		onBacking = append(onBacking, labapi.Cut, labapi.Throttle, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies)
+		if c.network != nil {
+			onGateways = append(onGateways, labapi.CutBucket)
+			onMembers = append(onMembers, labapi.CutBucket)
+		}
 	}
 	schedulers := c.withRole(labapi.RoleScheduler)
 	fleet := &fleet{scheduler: schedulers[0], control: c.control, ledger: c.ledger, depth: map[instanceFault]int{}}
@@ -177,9 +186,7 @@ func (c *cluster) targets() map[labapi.Role]target {
 		labapi.RoleAgent:     &nodeTarget{nodes: c.withRole(labapi.RoleAgent), actions: []labapi.Action{labapi.Kill, labapi.Pause}},
 		labapi.RoleCatalog:   &nodeTarget{nodes: faults.members, faults: faults, actions: slices.Concat(onStore, onMembers)},
 		labapi.RoleScheduler: &nodeTarget{nodes: schedulers, resumed: fleet.flush, actions: []labapi.Action{labapi.Kill, labapi.Pause}},
-		labapi.RoleBacking: &nodeTarget{nodes: c.withRole(labapi.RoleBacking), faults: faults, actions: []labapi.Action{
-			labapi.Kill, labapi.Pause, labapi.Cut, labapi.Throttle, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies,
-		}},
+		labapi.RoleBacking:   &nodeTarget{nodes: c.withRole(labapi.RoleBacking), faults: faults, actions: onBacking},
 	}
 }
 

@@ -51,6 +51,8 @@ type Command struct {
 	Churn             *float64 `placeholder:"PERCENT" help:"Percentage of instances that the platform kills in one of its hours (default: 3.5, or 50 in the rough profile)."`
 	SharedPrefixLimit bool     `help:"All prefixes of the object server share one rate limit, as in a new S3 bucket."`
 	PretendEncryption string   `placeholder:"ALGORITHM[,KEY]" help:"The object server reports this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
+	MD5ETags          bool     `name:"md5-etags" help:"The object server gives every body its MD5 as its ETag, also a large one that its client did not hash."`
+	Versitygw         string   `type:"existingfile" placeholder:"PROGRAM" help:"Run this build of versitygw in place of the lab's object server. It can only be killed and paused, and counts nothing."`
 	TLS               bool     `name:"tls" help:"Encrypt and authenticate the links between gateways, catalog members and instances."`
 	HTTPS             bool     `name:"https" help:"Serve the S3 and admin ports over HTTPS. cluster.json names the authority to trust."`
 	FlowGbit          float64  `placeholder:"N" help:"Hold every flow that would cross machines to N Gbit/s, as EC2 does at 5: those to the gateways, from clients, agents and each other."`

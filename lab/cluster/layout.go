@@ -80,10 +80,27 @@ func (l *layout) addBacking() {
 	l.description.Backing = labapi.Backing{
 		Endpoint: url(address), Bucket: backingBucket, AccessKey: keys.AccessKey, SecretKey: keys.SecretKey,
 	}
+	buckets := strings.Fields(backingBucket + " " + l.flags.LinkedBucket)
+	if l.flags.Versitygw != "" {
+		l.addVersitygw(address, buckets)
+		return
+	}
 	l.add(labapi.RoleBacking, "backing", listens(address), l.flags.pass("profile", "seed"),
 		filepath.Join(l.bin, "mayfly-lab"), "objectserver", "--listen", address.String(), "--dir", l.home.path("backing"),
-		"--panel", l.home.path(panelFile), "--region", region, "--bucket", strings.TrimSuffix(backingBucket+","+l.flags.LinkedBucket, ","),
-		"--pretend-encryption="+l.flags.PretendEncryption, "--shared-limit="+strconv.FormatBool(l.flags.SharedPrefixLimit))
+		"--panel", l.home.path(panelFile), "--region", region, "--bucket", strings.Join(buckets, ","),
+		"--pretend-encryption="+l.flags.PretendEncryption, "--shared-limit="+strconv.FormatBool(l.flags.SharedPrefixLimit),
+		"--md5-etags="+strconv.FormatBool(l.flags.MD5ETags))
+}
+
+// addVersitygw serves the buckets from an S3 server that is not ours. It takes each folder for a bucket.
+func (l *layout) addVersitygw(address netip.AddrPort, buckets []string) {
+	for _, bucket := range buckets {
+		l.note(os.MkdirAll(l.home.path("versitygw", bucket), 0o700))
+	}
+	keys := l.home.secrets.Backing
+	n := l.add(labapi.RoleBacking, "backing", listens(address), nil,
+		l.flags.Versitygw, "--port", address.String(), "--region", region, "--quiet", "posix", l.home.path("versitygw"))
+	n.env = append(n.env, "ROOT_ACCESS_KEY_ID="+keys.AccessKey, "ROOT_SECRET_ACCESS_KEY="+keys.SecretKey)
 }
 
 // link tells the gateways of the linked bucket, if there is one.

@@ -18,6 +18,19 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
+func TestALargeBodyGetsItsMD5OnlyWithTheSetting(t *testing.T) {
+	t.Parallel()
+	data := random(2 << 20)
+	for _, set := range []bool{false, true} {
+		config := newConfig(t)
+		config.MD5ETags = set
+		etag := startWith(t, config).put("large", data).etag
+		if isMD5 := etag == fmt.Sprintf(`"%x"`, md5.Sum(data)); isMD5 != set {
+			t.Errorf("with MD5ETags %v, the ETag is %s", set, etag)
+		}
+	}
+}
+
 func TestObjectsAndRanges(t *testing.T) {
 	t.Parallel()
 	f := start(t)

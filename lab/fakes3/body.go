@@ -28,6 +28,7 @@ const (
 	maxChunk    = 64 << 20
 	// Above this size, a body that its client did not hash gets a random ETag that does not
 	// look like an MD5, as on S3 with KMS encryption. MD5 would cost more than all else here.
+	// Command.MD5ETags lifts the limit.
 	maxUnaskedMD5 = 1 << 20
 
 	unsignedChunks = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
@@ -83,7 +84,7 @@ func (x *exchange) receive(sink io.Writer, size int64) (etag string, err error) 
 		sinks = append(sinks, payload)
 	}
 	sum := digests["content-md5"]
-	if sum == nil && (hashed || size <= maxUnaskedMD5) {
+	if sum == nil && (hashed || size <= maxUnaskedMD5 || x.md5ETags) {
 		sum = md5.New()
 		sinks = append(sinks, sum)
 	}

@@ -32,6 +32,7 @@ type Command struct {
 	Bucket            string `help:"Buckets to create at the start, with commas between them."`
 	SharedLimit       bool   `help:"All of a bucket's prefixes share one rate limit, as in a new S3 bucket."`
 	PretendEncryption string `placeholder:"ALGORITHM[,KEY]" help:"Report this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
+	MD5ETags          bool   `name:"md5-etags" help:"Give every body its MD5 as its ETag. Otherwise one of over 1 MiB that its client did not hash gets a random ETag, which saves processor time."`
 	AccessKey         string `required:"" env:"AWS_ACCESS_KEY_ID" help:"The one user's access key."`
 	SecretKey         string `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"The one user's secret key."`
 }
@@ -65,6 +66,7 @@ type Server struct {
 	link     pacer   // all traffic, while it is capped
 	connRate float64 // bytes a second; 0 is no cap
 	rough    bool    // some requests are slow
+	md5ETags bool    // also for large bodies that nobody hashed
 	buffers  sync.Pool
 	// encryption is what new objects are reported to have.
 	encryption string
@@ -94,6 +96,7 @@ func Open(c Command) (*Server, error) {
 		verifier:   newVerifier(aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, c.Region),
 		limits:     newLimits(c.SharedLimit),
 		rough:      c.Profile == "rough",
+		md5ETags:   c.MD5ETags,
 		encryption: c.PretendEncryption,
 		buffers:    sync.Pool{New: func() any { return new([maxStep]byte) }},
 		dice:       rand.New(rand.NewPCG(c.Seed, 0)),
