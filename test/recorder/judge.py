@@ -1,0 +1,340 @@
+#!/usr/bin/python3
+"""Checks a record of record.py against docs/testing/promise-list.md.
+
+    judge.py OUT [--plant stale|revived|byte|lost|late|twice]"""
+import collections, contextlib, glob, json, multiprocessing, os, re, sys, zlib
+
+sys.dont_write_bytecode = True
+from record import KEYS, POOL
+
+# A test of a key's ETag is whether it is in a set, or is not. None stands for no object.
+ANY, UNKNOWN = (False, frozenset()), "?"
+among, none_of = lambda *v: (True, frozenset(v)), lambda *v: (False, frozenset(v))
+holds = lambda test, v: v == UNKNOWN or (v in test[1]) == test[0]
+Op = collections.namedtuple("Op", "t0 t1 test values sure record")  # values: what it may write; () for a read
+
+
+def linearize(ops, strict):
+    """Returns the calls that no order explains. A failed write may land at any later time, or if strict until a later write has."""
+    events = sorted([(o.t0, 0, i) for i, o in enumerate(ops)] + [(o.t1, 1, i) for i, o in enumerate(ops) if o.sure])
+    states, running, failed, barrier, bad = {(None, frozenset()): frozenset()}, set(), [], 0, []
+    for _, ends, i in events:
+        if not ends:
+            running.add(i) if ops[i].sure else failed.append(i)
+            continue
+        if i not in running:
+            continue
+        found, seen, stack = {}, {}, [(v, done, used, 0) for (v, done), used in states.items()]
+        while stack:
+            v, done, used, depth = stack.pop()
+            reads = [j for j in running if j not in done and not ops[j].values and holds(ops[j].test, v)]
+            if reads:
+                done, depth = done.union(reads), 0
+            if (v, done, depth) in seen:
+                if seen[v, done, depth] <= used:
+                    continue
+                used &= seen[v, done, depth]
+            seen[v, done, depth] = used
+            if i in done:
+                key = v, done - {i}
+                found[key] = found.get(key, used) & used
+                continue
+            rest = [j for j in running if j not in done]
+            stack += [(ops[j].values[0], done | {j}, used, 0) for j in rest if ops[j].values and holds(ops[j].test, v) and (not depth or ops[j].test != ANY)]
+            blocked = [ops[j].test for j in rest if not holds(ops[j].test, v)]
+            if blocked and depth < 3:  # a failed write is tried only where some call needs it
+                floor = max([barrier] + [ops[j].t0 for j in done if ops[j].values]) if strict else 0
+                live, tried = [j for j in failed if j not in used and ops[j].t1 >= floor], set()
+                blocked += [ops[j].test for j in live if ops[j].test[0] and not holds(ops[j].test, v) and any(holds(t, w) for w in ops[j].values for t in blocked)]
+                named = {w for j in rest for w in ops[j].test[1]} | {w for t in blocked for w in t[1]} | {None}
+                for j in live if strict else reversed(live):
+                    for w in ops[j].values if holds(ops[j].test, v) else ():
+                        kind = w if w in named else j if strict or len(tried) < 6 else "other"
+                        if w != v and kind not in tried and any(holds(t, w) for t in blocked):
+                            tried.add(kind)
+                            stack.append((w, done, used | {j}, depth + 1))
+        running.discard(i)
+        if not found:
+            bad.append(i)
+            failed += [j for j in running if ops[j].values]
+            running, found = set(), {(UNKNOWN, frozenset()): frozenset()}
+        elif ops[i].values and strict:
+            barrier = max(barrier, ops[i].t0)
+            failed = [j for j in failed if ops[j].t1 >= barrier]
+        states = found
+    return bad
+
+
+def both(item):
+    strict = linearize(item[1], True)
+    return item[0], strict, strict and linearize(item[1], False)
+
+
+def main():
+    out, plant = sys.argv[1], sys.argv[3] if len(sys.argv) > 3 else None
+    notes = json.load(open(out + "/notes.json"))
+    records = sorted((json.loads(line) for f in glob.glob(out + "/*.jsonl") for line in open(f)), key=lambda r: r["t0"])
+    content = {e: tuple(r["content"]) for r in records for e in r.get("etags", ())}
+    alike = {e: r["etags"] for r in records for e in r.get("etags", ())}
+    broken, ops, zero = collections.defaultdict(list), collections.defaultdict(list), notes["zero"]
+    if plant:
+        sow(plant, records)
+
+    def report(promise, r, why=""):
+        near = [f"{f['role']} {f['action']} {f['victims'][:3]} {f['t0'] - zero:.1f}-{f['undone'] - zero:.1f}-{f['served'] - zero:.1f}" for f in notes["faults"] if f["t0"] < r["t1"] and r["t0"] < f["served"] + 2]
+        tries = [(a[0], round(a[1] - zero, 3), round(a[2] - zero, 3), *a[3:]) for a in r["attempts"]]
+        fields = {k: v for k, v in r.items() if k not in ("attempts", "t0", "t1", "etags", "crc", "ids")}
+        broken[f"{promise} [{r['bucket']}]"].append(f"{r['t0'] - zero:.3f}-{r['t1'] - zero:.3f} {why} {fields} {tries} {near}")
+
+    held = collections.defaultdict(list)  # what each key was seen or asked to hold, and when
+    for r in records:
+        for e in r.get("etags", []) + alike.get(r.get("etag"), []):
+            held[r["bucket"], r["key"]].append((r["t0"], r["t1"], e))
+        for page in r.get("pages", ()):
+            for k, e, _ in page[2]:
+                held[r["bucket"], k] += [(r["t0"], r["t1"], x) for x in alike.get(e, [])]
+        if "source" in r:
+            held[tuple(r["source"])] += [(r["t0"], r["t1"], x) for x in alike.get(r.get("etag"), [])]
+    for r in records:
+        key, kind, etag = (r["bucket"], r["key"]), r["kind"], r.get("etag")
+        add = lambda t0, t1, test, values=(), sure=True, key=key: ops[key].append(Op(t0, t1, test, tuple(values), sure, r))
+        named = lambda *names: [a for a in r["attempts"] if a[0] in names and a[4] != "EndpointConnectionError"]
+        unsure = lambda a: a[3] == 0 or a[3] >= 500
+        test = among(r["match"]) if "match" in r else among(None) if "absent" in r else ANY
+        refused = (not test[0], test[1])
+        if "wrong" in r:
+            report("P12 parts are listed", r)
+        if "other_parts" in r:
+            report("P13 a Complete with other parts got 200", r)
+        if etag and (etag not in content or etag not in r.get("etags", [etag])):
+            report("P60 ETag", r)
+            continue
+        if r.get("label") and r["label"] != str(content[etag][0]):
+            report("P102 another version's metadata", r)
+        if r["client"] == 63 and ("broken" in r or not etag and "NoSuchKey" not in r.get("error", "")):
+            report("P2 a key cannot be read after the rebuild", r)
+        if "length" in r:
+            start, size = content[etag]
+            first, last, total = map(int, re.findall(r"\d+", r["span"])) if r["span"] else (0, size - 1, size)
+            if "range" in r:
+                i, j = r["range"][6:].split("-")
+                wanted = (max(0, size - int(j)), size - 1) if not i else (int(i), min(size - 1, int(j or size)))
+            else:
+                wanted = (0, last if "part" in r else size - 1)
+            if (first, last) != wanted or total != size or r["length"] != last - first + 1 or r["got"] != r["length"] and "broken" not in r or zlib.crc32(POOL[start + first:start + first + r["got"]]) != r["crc"]:
+                report("P4 bytes", r)
+        if "size" in r and r["size"] != content[etag][1]:
+            report("P4 bytes", r)
+        after = ""
+        for t0, t1, found, more in r.get("pages", ()):
+            names = [f[0] for f in found]
+            if names != sorted(set(names) & set(KEYS)) or names and names[0] <= after or any(content.get(e, (0, -1))[1] != n for _, e, n in found):
+                report("P14 listing", r)
+            for k in KEYS:
+                if k > after and (not more or names and k <= names[-1]):
+                    add(t0, t1, among(next((e for name, e, _ in found if name == k), None)), key=(r["bucket"], k))
+            after = names[-1] if names else after
+        if kind in ("get", "head") and r["attempts"]:
+            _, t0, t1, status, *_ = r["attempts"][-1]
+            if etag:
+                add(t0, t1, among(etag))
+                if etag != r.get("match", etag) or etag == r.get("unless"):
+                    report("P9 a read's condition", r)
+                if etag != r.get("match_date", etag):
+                    report("P4 If-Unmodified-Since gave another version", r)
+            elif status == 404:
+                add(t0, t1, among(None))
+            elif status == 304:
+                add(t0, t1, among(r["unless"]) if "unless" in r else among(*alike[r["unless_date"]]))
+            elif status == 412:
+                add(t0, t1, none_of(None, r.get("match")))
+        if kind == "cli_get" and (etag or "NoSuchKey" in r.get("said", "")):
+            add(r["t0"], r["t1"], among(etag))
+        if kind in ("cli_put", "cli_delete"):  # its attempts are not seen, so two more are allowed for
+            value = None if kind == "cli_delete" else r["etags"][2 if len(r["etags"]) > 2 else 0]
+            for sure in r.get("exit") == 0, False, False:
+                add(r["t0"], r["t1"], ANY, [value], sure)
+        for a in named("PutObject", "DeleteObject"):
+            value = r["etags"][0] if a[0] == "PutObject" else None
+            passes = among(r["match"], None) if a[0] == "DeleteObject" and "match" in r else test
+            if "match_date" in r:  # a date may be refused if two versions share it, but must never take another one
+                if a[3] == 204 or unsure(a):
+                    add(a[1], a[2], among(*alike[r["match_date"]], None), [None], not unsure(a))
+            elif a[3] in (200, 204) or unsure(a):
+                add(a[1], a[2], passes, [value], not unsure(a))
+            elif a[3] in (404, 412):
+                add(a[1], a[2], among(None) if a[3] == 404 else refused)
+        for a in named("DeleteObjects"):
+            for k in r["keys"]:
+                add(a[1], a[2], ANY, [None], a[3] == 200 and k in r.get("deleted", ()), key=(r["bucket"], k))
+        source = tuple(r.get("source", ()))
+        for a in named("CopyObject"):
+            if a[3] == 200 and etag:
+                if r.get("source_match", etag) not in alike[etag]:
+                    report("P9 a copy's condition", r)
+                add(a[1], a[2], among(*alike[etag]) if source == key else ANY, [etag])
+                source == key or add(a[1], a[2], among(*alike[etag]), key=source)
+            elif unsure(a):
+                values = alike[r["source_match"]] if "source_match" in r else {e for t0, t1, e in held[source] if t0 < a[2] + 30 and t1 > a[1] - 30}
+                if source != key:
+                    add(a[1], a[2], ANY, values, False)
+                else:
+                    for e in values:
+                        alike[e][0] != e and add(a[1], a[2], among(e), alike[e][:1], False)
+            elif a[3] == 404:
+                add(a[1], a[2], among(None), key=source)
+            elif a[3] == 412 and "source_match" in r and source != key:
+                add(a[1], a[2], none_of(None, r["source_match"]), key=source)
+        for a in named("UploadPartCopy"):
+            if a[3] in (200, 404, 412):
+                add(a[1], a[2], {200: among(r["source_match"]), 404: among(None), 412: none_of(r["source_match"])}[a[3]], key=source)
+        if tries := named("CompleteMultipartUpload"):  # an upload is completed once at most
+            value, last = r["etags"][2 if kind == "managed" else 1] if "etags" in r else alike[r["source_match"]][1], tries[-1]
+            if etag and etag != value:
+                report("P13 the ETag of an upload", r)
+            if last[3] == 200 or any(map(unsure, tries)):
+                add(tries[0][1], last[2], among(r["source_match"]) if source == key else test, [value], last[3] == 200)
+            elif source == key and last[3] in (404, 409, 412) or last[4] == "ConditionalRequestConflict" and test != ANY:
+                pass  # it lost a race, perhaps to a version with the same ETag
+            elif last[3] == 412 or last[4] == "NoSuchKey":
+                add(last[1], last[2], refused if last[3] == 412 else among(None))
+            else:
+                report("P13 Complete was refused", r)
+
+    with multiprocessing.Pool(4) as pool:
+        for key, strict, loose in pool.map(both, ops.items()):
+            for i in strict:
+                o = ops[key][i]
+                what = ("P11 a copy onto itself" if o.values and tuple(o.record.get("source", ())) == key else "P9 a delete by date" if o.values and "match_date" in o.record else
+                        "P3 a 304 by date" if "unless_date" in o.record and o.record["attempts"][-1][3] == 304 and i in loose else "P3 linearizability" if i in loose else "P6 a failed write undid a later one")
+                report(what, dict(o.record, bucket=key[0]), f"key {key}")
+
+    for key in ops:  # dates never go back
+        if key[0] == "own":
+            dated, top = [r for r in records if "date" in r and r["attempts"] and (r["bucket"], r["key"]) == key], 0
+            for _, ends, i in sorted([(r["attempts"][-1][1], 0, i) for i, r in enumerate(dated)] + [(r["attempts"][-1][2], 1, i) for i, r in enumerate(dated)]):
+                if ends:
+                    top = max(top, dated[i]["date"])
+                elif dated[i]["date"] < top:
+                    report("P16 a date went back", dated[i])
+
+    faults, last_member, stall = notes["faults"], -99, 0
+    for f in faults:
+        f["grave"] = f["role"] in ("backing", "log") or f["role"] == "catalog" and (len(f["victims"]) > 1 or f["t0"] < last_member + 20)
+        f["grave"] |= f["role"] == "gateway" and any(g is not f and g["role"] == "gateway" and g["undone"] == f["undone"] for g in faults)
+        last_member = f["undone"] if f["role"] == "catalog" else last_member
+        if f["served"] - f["undone"] > 20:
+            broken["P32 recovery"].append(str(f))
+    # What may hold up a change of a linked key for 60 s: a write of that key whose fate is unknown, or a rebuild.
+    doubts, rebuilds = collections.defaultdict(list), [f for f in faults if f["role"] == "catalog" and f["grave"]]
+    for r in records:
+        for _, t0, t1, status, code, _ in r["attempts"] if r["bucket"] == "lnk" and r["way"] != "bucket" and r["kind"] not in ("get", "head", "listing") else ():
+            if (status == 0 or status >= 500) and any(f["role"] != "instance" and f["t0"] < t1 and t0 < f["served"] for f in faults):
+                for k in r.get("keys", [r["key"]]):
+                    doubts[k].append((t0, t1))
+    for r in records:
+        if r["bucket"] == "lnk" and r["kind"] in ("cli_put", "cli_delete") and any(f["role"] != "instance" and f["t0"] < r["t1"] and r["t0"] < f["served"] for f in faults):
+            doubts[r["key"]].append((r["t0"], r["t1"]))
+    held_up = lambda r, t0, t1: any(f["t0"] < t1 and t0 < f["served"] + 60 for f in rebuilds) or any(
+        d0 < t1 and t0 < d1 + 60 and (d0, d1) != (t0, t1) for k in r.get("keys", [r["key"]]) for d0, d1 in doubts[k])
+    excused = 0
+    for r in records:
+        steps = r["attempts"] + ([["body", r["attempts"][-1][2], r["t1"], 0 if "broken" in r else 200, r.get("broken"), r["attempts"][-1][5]]] if "gap" in r and r["attempts"] else [])
+        for name, t0, t1, status, code, way in steps if r["way"] != "bucket" else ():
+            near = [f for f in faults if f["t0"] < t1 and t0 < f["served"] + .5]
+            way = "dns" if r["way"] == "dns" else way  # its pool may hold connections to any gateway
+            mine = [f for f in near if f["action"] != "skew" and (way in f["victims"] or way == "dns" and f["role"] in ("gateway", "relay"))]
+            grave, writes = any(f["grave"] for f in near), not re.match("Get|Head|List|body", name)
+            silence, failed = r["gap"] if name == "body" else t1 - t0, status == 0 or status >= 500
+            if silence > 30 and not any(f["action"] == "pause" or f["role"] == "relay" for f in mine):
+                report("P33 a hang", r, name)
+            if 400 <= status < 500 and status not in (404, 412) and code not in ("ConditionalRequestConflict", "OperationAborted") or status >= 500 and status != 503 and not (code is None and "Copy" in name and t1 - t0 > 10):
+                report(f"P58 {name} got {status} {code}", r)
+            for f in near:
+                if f["role"] == "backing" and f["action"] in ("kill", "pause", "cut") and f["hit"] < t0 and writes and not mine:
+                    if status in (200, 204) and t1 < f["undoing"] and (name != "DeleteObjects" or r.get("deleted")):
+                        report("P28 a write without the bucket", r, name)
+                    if min(t1, f["undoing"]) - t0 > 10 and len(near) == 1:
+                        report("P28 no refusal in 10 s", r, name)
+            slow_bucket = grave and all(f["action"] == "throttle" or f["role"] == "instance" for f in near)
+            if slow_bucket and failed and not writes and r["bucket"] == "own":
+                report(f"P30 {name} failed beside a slow bucket", r)
+            if mine or grave:
+                continue
+            if r["bucket"] == "lnk" and writes and (code == "SlowDown" or not failed and silence > 3) and held_up(r, t0, t1):
+                excused += 1
+                continue
+            if failed and name == "body" and r["bucket"] == "lnk" and any(o.values and o.t0 < t1 and o.t1 > r["t0"] for o in ops["lnk", r["key"]]):
+                report("P52 an overwrite broke off a download", r)
+            elif failed and not (writes and status == 503 and way.startswith("agent") and any(f["role"] == "gateway" and f["action"] not in ("drain", "skew") for f in near)):
+                report(f"P19-25 {name} failed with {status} {code}", r)
+            elif silence > 3 and not failed and any(f["role"] in ("gateway", "catalog") for f in near) and not (writes and way.startswith("agent")):
+                report("P21-25 a stall over 3 s", r, f"{name} {silence:.1f}")
+    lines = collections.defaultdict(list)
+    for f in glob.glob(out + "/up/logs/access-*"):
+        for line in open(f):
+            with contextlib.suppress(ValueError):
+                line = json.loads(line)
+                lines[line.get("request_id")].append(line)
+    logged = 0
+    for r in records if not plant else ():
+        for name, status, id, t0, t1 in r.get("ids", ()) if r["way"] != "bucket" and r["kind"] != "empty_refused" else ():
+            killed = any(f["role"] == "gateway" and f["action"] in ("kill", "wipe") and t0 < f["served"] and f["t0"] < r["t1"] + 1.5 for f in faults)
+            if id and not killed and (lines[id] or status != 503 or not r["way"].startswith("agent")):
+                logged += 1
+                if [(line["operation"].replace("V2", ""), line["status"]) for line in lines[id]] != [(name.replace("V2", ""), status)]:
+                    report("P87 the access log", r, f"{name} {status} {lines[id]}")
+    info = json.load(open(out + "/up/secrets.json"))
+    secrets = re.findall(r'"[^"]*(?:secret|cluster|password)[^"]*": "([^"]{16,})"', json.dumps(info), re.I)
+    for f in glob.glob(out + "/up/logs/*"):
+        text = open(f, errors="replace").read()
+        if any(secret in text for secret in secrets + ["X-Amz-Signature="]):
+            broken["P85 a secret in a log"].append(f)
+    print(f"{excused} linked changes were held up, as P101 allows")
+    print(f"{logged} requests were looked for in the access log, and {len(secrets)} secrets in all logs")
+    drains = sum(f["action"] == "drain" for f in faults)
+    panics = [f for f in glob.glob(out + "/up/logs/*.log") if re.search("^(panic|fatal error):", open(f, errors="replace").read(), re.M)]
+    if notes["stats"]["nodes"]["crashes"] > drains or panics:
+        broken["P34 a crash"].append(f"{notes['stats']['nodes']} {drains} {panics}")
+    acknowledged = collections.Counter(r["bucket"] for r in records if r["kind"] == "put" and "etag" in r and r["way"] != "bucket")
+    print(f"acknowledged PUTs: {dict(acknowledged)}; {sum(k.startswith('kept/') for _, k in ops)} keys were written once")
+    if min(acknowledged["own"], acknowledged["lnk"]) < 50:
+        broken["the run proves too little"].append(str(acknowledged))
+    if notes["fsck"][0]:
+        broken["P92 fsck"].append(notes["fsck"][1])
+    good = collections.Counter(r["kind"] for r in records if "error" not in r and not r.get("exit"))
+    statuses = collections.Counter(a[3] for r in records for a in r["attempts"])
+    print(f"{len(records)} calls, {sum(statuses.values())} requests {dict(statuses)}, {len(faults)} faults, slowest recovery {max(f['served'] - f['undone'] for f in faults):.1f} s\nsucceeded: {dict(good)}")
+    for what, cases in sorted(broken.items()):
+        print(f"BROKEN {what}: {len(cases)}")
+    if not plant:
+        json.dump(broken, open(out + "/broken.json", "w"), indent=1, ensure_ascii=False)
+    sys.exit(bool(broken))
+
+
+def sow(plant, records):
+    """Spoils the record as a broken store would."""
+    own = [r for r in records if r["bucket"] == "own" and r["key"] == KEYS[0] and len(r["attempts"]) == 1]
+    puts = [r for r in own if r["kind"] == "put" and "etag" in r and "match" not in r and "absent" not in r]
+    heads = [r for r in own if r["kind"] == "head"]
+    head = next(r for r in heads if ("etag" in r) == (plant != "revived") and r["t0"] > puts[10]["t1"])
+    if plant in ("stale", "revived", "late"):
+        head.update(etag=puts[0]["etag"], size=puts[0]["content"][1])
+    if plant == "late":
+        puts[0]["attempts"][0][3] = 503
+        for r in records:  # nobody else saw it, so it may have landed only now
+            if r is not head and r is not puts[0] and puts[0]["etag"] in json.dumps(r):
+                r["attempts"], r["pages"] = [], []
+    if plant == "lost":
+        last = [r for r in records if r["client"] == 63 and "etag" in r][-1]
+        last["attempts"][-1][3] = 404
+        del last["etag"], last["length"], last["gap"]
+    if plant == "byte":
+        next(r for r in own if "crc" in r)["crc"] ^= 1
+    if plant == "twice":
+        for r in [r for r in own if r["kind"] == "put" and "absent" in r and r["attempts"][0][3] == 412][:10]:
+            r["attempts"][0][3] = 200
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,489 @@
+#!/usr/bin/python3
+"""Records real clients (boto3 and the AWS CLI, at their default settings) while nodes fail. judge.py checks the record.
+
+    record.py OUT SEED SECONDS [OPTIONS] [-- FLAGS OF mayfly up]
+
+README.md says what the clients do, and what the options are."""
+import argparse, contextlib, glob, hashlib, json, multiprocessing, os, random, re, shutil, signal, socket, subprocess, sys, threading, time
+import urllib.error, urllib.parse, urllib.request, zlib, io
+from concurrent.futures import ThreadPoolExecutor
+import boto3, botocore.config, botocore.exceptions as bx
+
+MIB, now = 1 << 20, time.monotonic
+POOL = memoryview(random.Random(1).randbytes(64 * MIB))
+MAYFLY = os.environ.get("MAYFLY", os.path.abspath("bin/mayfly"))
+KEYS = ["hot/a", "hot/b c", "hot/d+é", "hot/e/f"]
+local, resolve = threading.local(), socket.getaddrinfo
+
+
+def body(c):
+    """A content is an offset and a length in POOL, so the judge can make its bytes again."""
+    return bytes(POOL[c[0]:c[0] + c[1]])
+
+
+def etags(data):
+    """What the bytes may be called: after one PUT, in parts of 5 MiB, and in the 8 MiB of boto3 and the CLI."""
+    def parts(n):
+        sums = [hashlib.md5(data[i:i + n]).digest() for i in range(0, len(data), n)]
+        return f"{hashlib.md5(b''.join(sums)).hexdigest()}-{len(sums)}"
+    return [hashlib.md5(data).hexdigest(), parts(5 * MIB)] + ([parts(8 * MIB)] if len(data) >= 8 * MIB else [])
+
+
+class Client:
+    """Makes one call at a time. self.r is its record, and self.attempts has each request that the SDK sent for it."""
+
+    def __init__(self, info, args, number, way, url, emit):
+        self.info, self.args, self.number, self.way, self.url, self.emit = info, args, number, way, url, emit
+        self.rng, self.count, self.seen, self.dates, self.headers, self.attempts = random.Random(f"{args.seed}/{number}"), 0, {}, {}, {}, []
+        self.kept = []
+        keys = info["backing"] if way == "bucket" else info
+        self.keys = keys["access_key"], keys["secret_key"]
+        config = botocore.config.Config(retries={"mode": "standard"}) if number % 2 else None
+        self.s3 = boto3.session.Session().client("s3", "us-east-1", endpoint_url=url, aws_access_key_id=self.keys[0], aws_secret_access_key=self.keys[1], config=config)
+        self.s3.meta.events.register("before-call.s3", lambda params, model, **_: params["headers"].update(self.headers.get(model.name, {})))
+        self.s3.meta.events.register("before-send.s3", lambda **_: setattr(local, "t0", now()))
+        self.s3.meta.events.register_last("needs-retry.s3", self.attempted)
+
+    def attempted(self, response, operation, caught_exception, **_):
+        status, code = (response[0].status_code, response[1].get("Error", {}).get("Code")) if response else (0, type(caught_exception).__name__)
+        way = getattr(local, "led", "dns") if self.way == "dns" else self.way
+        self.r.setdefault("ids", []).append([operation.name, status, response and response[0].headers.get("x-amz-request-id"), local.t0, now()])
+        self.attempts.append([operation.name, local.t0, now(), status, code, way])
+
+    def content(self, least=0):
+        r = self.rng.random()
+        size = self.rng.randint(*((16, 4200) if r < .3 else (4200, 300_000) if r < .8 else (MIB, 3 * MIB) if r < .95 else (9 * MIB, 19 * MIB)))
+        self.count += 1
+        c = (self.count * 64 + self.number, max(size, least))
+        data = body(c)
+        self.r.update(content=c, etags=etags(data))
+        return data
+
+    def label(self):
+        return {"content": str(self.r["content"][0])}
+
+    def condition(self, operation, key, kinds=("none", "none", "match", "absent")):
+        kind, known = self.rng.choice(kinds), self.seen.get(key)
+        if kind == "match" and known:
+            self.r["match"], self.headers = known, {operation: {"If-Match": f'"{known}"'}}
+        elif kind == "absent":
+            self.r["absent"], self.headers = True, {operation: {"If-None-Match": "*"}}
+
+    def saw(self, key, etag):
+        self.r["etag"] = self.seen[key] = etag.strip('"')
+
+    def put(self, b, k):
+        data = self.content()
+        self.condition("PutObject", (b, k))
+        more = {"ChecksumAlgorithm": self.rng.choice(["CRC32", "SHA256"])} if self.rng.random() < .2 else {}
+        self.saw((b, k), self.s3.put_object(Bucket=b, Key=k, Body=data, Metadata=self.label(), **more)["ETag"])
+
+    def multipart(self, b, k):
+        data = self.content(self.rng.choice([0, 0, 6 * MIB]))
+        self.condition("CompleteMultipartUpload", (b, k))
+        self.finish(b, k, len(data), lambda at, n, i, j: self.s3.upload_part(**at, PartNumber=n, Body=data[i:j])["ETag"])
+
+    def finish(self, b, k, size, send):
+        at = dict(Bucket=b, Key=k, UploadId=self.s3.create_multipart_upload(Bucket=b, Key=k)["UploadId"])
+        try:
+            parts = [{"PartNumber": n, "ETag": send(at, n, i, min(size, i + 5 * MIB))} for n, i in enumerate(range(0, size, 5 * MIB), 1)]
+            listed = [{"PartNumber": p["PartNumber"], "ETag": p["ETag"]} for p in self.s3.list_parts(**at).get("Parts", [])] if b == "own" else parts
+            if listed != parts:
+                self.r["wrong"] = f"P12 sent {parts}, listed {listed}"
+            self.saw((b, k), self.s3.complete_multipart_upload(**at, MultipartUpload={"Parts": parts})["ETag"])
+            if b == "own" and not self.args.gentle and self.rng.random() < .2:
+                self.complete_with_other_parts(at, parts)
+        except Exception:
+            with contextlib.suppress(Exception):
+                self.s3.abort_multipart_upload(**at)
+            raise
+
+    def complete_with_other_parts(self, at, parts):
+        """This can change nothing, so its requests are left out of the record."""
+        sent = len(self.attempts)
+        with contextlib.suppress(bx.ClientError, bx.BotoCoreError):
+            self.s3.complete_multipart_upload(**at, MultipartUpload={"Parts": [dict(p, ETag=f'"{"0" * 32}"') for p in parts]})
+            self.r["other_parts"] = True
+        del self.attempts[sent:]
+
+    def managed(self, b, k):
+        self.s3.upload_fileobj(io.BytesIO(self.content(9 * MIB)), b, k)
+
+    def source(self, b, k):
+        sb = b if self.way == "bucket" or self.rng.random() < .6 else self.rng.choice(["own", "lnk"])
+        self.r["source"] = source = self.rng.choice(self.kept) if self.kept and self.rng.random() < .2 else (sb, self.rng.choice(KEYS))
+        return source
+
+    def copy(self, b, k):
+        source, more = self.source(b, k), {}
+        if source == (b, k):
+            more.update(MetadataDirective="REPLACE", Metadata={"n": str(now())})
+        if self.seen.get(source) and self.rng.random() < .3:
+            self.r["source_match"] = self.seen[source]
+            more["CopySourceIfMatch"] = f'"{self.seen[source]}"'
+        self.saw((b, k), self.s3.copy_object(Bucket=b, Key=k, CopySource=dict(Bucket=source[0], Key=source[1]), **more)["CopyObjectResult"]["ETag"])
+
+    def copy_parts(self, b, k):
+        sb, sk = self.source(b, k)
+        if (sb, sk) == (b, k) and self.args.gentle:
+            return
+        head = self.s3.head_object(Bucket=sb, Key=sk)
+        self.r["source_match"] = head["ETag"].strip('"')
+        self.finish(b, k, head["ContentLength"], lambda at, n, i, j: self.s3.upload_part_copy(
+            **at, PartNumber=n, CopySource=dict(Bucket=sb, Key=sk), CopySourceIfMatch=head["ETag"], CopySourceRange=f"bytes={i}-{j - 1}")["CopyPartResult"]["ETag"])
+
+    def delete(self, b, k):
+        if b == "own" and (b, k) in self.dates and not self.args.gentle and self.rng.random() < .3:
+            self.r["match_date"], date = self.dates[b, k]
+            self.headers = {"DeleteObject": {"x-amz-if-match-last-modified-time": date.strftime("%a, %d %b %Y %H:%M:%S GMT")}}
+        elif b == "own":
+            self.condition("DeleteObject", (b, k), ("none", "match"))
+        self.s3.delete_object(Bucket=b, Key=k)
+
+    def batch(self, b, k):
+        self.r["keys"] = self.rng.sample(KEYS, 2)
+        reply = self.s3.delete_objects(Bucket=b, Delete={"Objects": [{"Key": k} for k in self.r["keys"]]})
+        self.r.update(deleted=[d["Key"] for d in reply.get("Deleted", [])], errors=[e["Code"] for e in reply.get("Errors", [])])
+
+    def listing(self, b, k):
+        self.r["pages"], more = [], {}
+        first, n = self.rng.random() < .4, self.rng.choice([1, 2, 1000])
+        for _ in range(8):
+            page = (self.s3.list_objects if first else self.s3.list_objects_v2)(Bucket=b, Prefix="hot/", MaxKeys=n, **more)
+            found = [(o["Key"], o["ETag"].strip('"'), o["Size"]) for o in page.get("Contents", [])]
+            self.r["pages"].append([*self.attempts[-1][1:3], found, page["IsTruncated"]])
+            if not page["IsTruncated"]:
+                return
+            more = {"Marker": found[-1][0]} if first else {"ContinuationToken": page["NextContinuationToken"]}
+
+    def get(self, b, k, plain=False):
+        more, known, r = {}, self.seen.get((b, k)), 1 if plain else self.rng.random()
+        if r < .15 and known:
+            self.r["match"], more["IfMatch"] = known, f'"{known}"'
+        elif r < .3 and known:
+            self.r["unless"], more["IfNoneMatch"] = known, f'"{known}"'
+        elif r < .4 and (b, k) in self.dates and (b == "own" or not self.args.gentle) and self.way != "bucket":
+            self.r["unless_date"], more["IfModifiedSince"] = self.dates[b, k]
+        elif r < .5 and (b, k) in self.dates and not self.args.gentle and self.way != "bucket":
+            self.r["match_date"], more["IfUnmodifiedSince"] = self.dates[b, k]
+        r = 1 if plain else self.rng.random()
+        if r < .35:
+            i = self.rng.choice([0, 7, self.rng.randrange(16)])
+            self.r["range"] = more["Range"] = self.rng.choice([f"bytes={i}-", f"bytes=-{self.rng.randint(1, 2 * MIB)}", f"bytes={i}-{i + self.rng.randint(0, 12 * MIB)}", f"bytes={i}-{i + self.rng.randint(0, 9000)}"])
+        elif r < .4 and b == "own":
+            self.r["part"] = more["PartNumber"] = 1
+        reply = self.s3.get_object(Bucket=b, Key=k, **more)
+        self.saw((b, k), reply["ETag"])
+        self.dates[b, k] = self.r["etag"], reply["LastModified"]
+        self.r.update(span=reply.get("ContentRange"), length=reply["ContentLength"], got=0, crc=0, gap=0, date=reply["LastModified"].timestamp(), label=reply["Metadata"].get("content"))
+        slow, last = not plain and self.rng.random() < .15, now()
+        try:
+            for chunk in reply["Body"].iter_chunks(256 << 10):
+                self.r.update(got=self.r["got"] + len(chunk), crc=zlib.crc32(chunk, self.r["crc"]), gap=max(self.r["gap"], now() - last))
+                time.sleep(.04 * slow)
+                last = now()
+        except Exception as e:
+            self.r.update(broken=type(e).__name__, gap=max(self.r["gap"], now() - last))
+
+    def head(self, b, k):
+        reply = self.s3.head_object(Bucket=b, Key=k)
+        self.saw((b, k), reply["ETag"])
+        self.r.update(size=reply["ContentLength"], date=reply["LastModified"].timestamp(), label=reply["Metadata"].get("content"))
+
+    def empty_refused(self, b, k):
+        with contextlib.suppress(bx.ClientError):
+            self.s3.put_object(Bucket="absent", Key="_SUCCESS", Body=b"")
+        self.attempts.clear()
+
+    def cli(self, b, k):
+        path, kind = f"{self.args.out}/cli-{self.number}", self.rng.choice(["put", "put", "get", "get", "delete", "listing"])
+        self.r.update(kind="cli_" + kind, ways=self.way)
+        argv = {"put": ["s3", "cp", path, f"s3://{b}/{k}"], "get": ["s3api", "get-object", "--bucket", b, "--key", k, path],
+                "delete": ["s3", "rm", f"s3://{b}/{k}"], "listing": ["s3api", "list-objects-v2", "--bucket", b, "--prefix", "hot/"]}[kind]
+        if kind == "put":
+            with open(path, "wb") as f:
+                f.write(self.content(self.rng.choice([0, 9 * MIB])))
+        env = dict(os.environ, AWS_ACCESS_KEY_ID=self.keys[0], AWS_SECRET_ACCESS_KEY=self.keys[1], AWS_DEFAULT_REGION="us-east-1", LC_ALL="C.UTF-8")
+        done = subprocess.run(["/usr/bin/aws", "--endpoint-url", self.url, *argv], env=env, capture_output=True, text=True, timeout=240)
+        self.r.update(exit=done.returncode, said=done.stderr[-200:])
+        if done.returncode == 0 and kind == "get":
+            data, reply = open(path, "rb").read(), json.loads(done.stdout)
+            self.r.update(etag=reply["ETag"].strip('"'), length=reply["ContentLength"], got=len(data), crc=zlib.crc32(data), span=None, gap=0)
+        if done.returncode == 0 and kind == "listing":
+            self.r["pages"] = [[self.r["t0"], now(), [(o["Key"], o["ETag"].strip('"'), o["Size"]) for o in json.loads(done.stdout or "{}").get("Contents", [])], False]]
+
+    def one(self, kind, b, k, **more):
+        self.r, self.attempts, self.headers = dict(kind=kind, bucket=b, key=k, client=self.number, way=self.way, t0=now()), [], {}
+        try:
+            getattr(self, kind)(b, k, **more)
+        except Exception as e:
+            self.r["error"] = f"{type(e).__name__}: {e}"[:200]
+        self.r.update(t1=now(), attempts=self.attempts)
+        self.emit(self.r)
+        return self.r
+
+    def target(self, kind, b):
+        """Mostly a contested key. The next write would hide a loss there, so some calls are for keys that are written once."""
+        if self.way != "bucket" and self.rng.random() < .15:
+            if kind in ("put", "multipart", "managed", "copy", "copy_parts"):
+                self.kept.append((b, f"kept/{self.number}-{len(self.kept)}"))
+                return self.kept[-1]
+            if kind in ("get", "head", "delete") and self.kept:
+                return self.rng.choice(self.kept)
+        return b, self.rng.choice(KEYS)
+
+    def run(self, stop, cli):
+        mix = dict(put=18, multipart=4, managed=.6, copy=7, copy_parts=2, delete=4, batch=1.5, listing=8, get=42, head=10, empty_refused=0 if self.args.gentle else .05)
+        if self.way == "bucket":
+            mix = dict(put=2, delete=.5, get=5, head=3, listing=1)
+        while not stop.is_set():
+            b = "lnk" if self.way == "bucket" else self.rng.choice(["own", "own", "lnk"])
+            kind = "cli" if cli else self.rng.choices(list(mix), mix.values())[0]
+            self.one(kind, *self.target(kind, b))
+            time.sleep(self.rng.random() * (1.5 if cli else .04))
+
+
+def worker(info, args, plan, stop, name):
+    def lead(host, port, *more):  # "localhost" stands for a DNS name of all gateways
+        if host == "localhost":
+            local.led, port = random.choice(info["dns"])
+        return resolve("127.0.0.1" if host == "localhost" else host, port, *more)
+    socket.getaddrinfo = lead
+    with open(f"{args.out}/{name}.jsonl", "w") as out:
+        lock = threading.Lock()
+
+        def emit(r):
+            with lock:
+                out.write(json.dumps(r) + "\n")
+        threads = [threading.Thread(target=Client(info, args, n, way, url, emit).run, args=(stop, cli)) for n, way, url, cli in plan]
+        [t.start() for t in threads]
+        [t.join() for t in threads]
+
+
+def fill(info, numbers):
+    """Adds objects that no client touches again."""
+    s3 = boto3.session.Session().client("s3", "us-east-1", endpoint_url=random.choice(info["s3"]), aws_access_key_id=info["access_key"],
+                                        aws_secret_access_key=info["secret_key"], config=botocore.config.Config(max_pool_connections=60))
+    with ThreadPoolExecutor(60) as pool:
+        list(pool.map(lambda n: s3.put_object(Bucket="own", Key=f"cold/run-{n % 97}/sample-{n}.vcf", Body=os.urandom(9000 if n % 10 == 0 else 600)), numbers))
+
+
+class Relay:
+    """A TCP proxy before a gateway. While it is stuck, it resets its clients and delivers their requests later."""
+
+    def __init__(self, port):
+        self.port, self.flowing, self.listener = port, threading.Event(), socket.create_server(("127.0.0.1", 0))
+        self.flowing.set()
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def serve(self):
+        while True:
+            threading.Thread(target=self.relay, args=(self.listener.accept()[0],), daemon=True).start()
+
+    def relay(self, near):
+        with contextlib.suppress(OSError), near, socket.create_connection(("127.0.0.1", self.port)) as far:
+            def back():
+                with contextlib.suppress(OSError):
+                    while data := far.recv(MIB):
+                        near.sendall(data)
+                    near.shutdown(socket.SHUT_RDWR)
+            threading.Thread(target=back, daemon=True).start()
+            while data := near.recv(MIB):
+                if not self.flowing.is_set():
+                    near.settimeout(1.3)
+                    with contextlib.suppress(OSError):
+                        while more := near.recv(MIB):
+                            data += more
+                    near.shutdown(socket.SHUT_RDWR)
+                    self.flowing.wait()
+                    far.sendall(data)
+                    return time.sleep(3)
+                far.sendall(data)
+            far.shutdown(socket.SHUT_RDWR)
+
+
+class LostEntry:
+    """Takes the newest entry of the commit log out of the bucket, as an operator's slip might."""
+
+    def __init__(self, backing):
+        self.s3 = boto3.client("s3", "us-east-1", endpoint_url=backing["endpoint"], aws_access_key_id=backing["access_key"], aws_secret_access_key=backing["secret_key"])
+        names = [o["Key"] for page in self.s3.get_paginator("list_objects_v2").paginate(Bucket="mayfly", Prefix="log/") for o in page.get("Contents", [])]
+        self.key = max((name for name in names if re.fullmatch(r"log/\d+", name)), default=None)
+        if self.key:
+            self.data = self.s3.get_object(Bucket="mayfly", Key=self.key)["Body"].read()
+            self.s3.delete_object(Bucket="mayfly", Key=self.key)
+
+    def put_back(self):
+        """Unless the store has used its number again."""
+        self.s3.meta.events.register("before-call.s3.PutObject", lambda params, **_: params["headers"].update({"If-None-Match": "*"}))
+        with contextlib.suppress(bx.ClientError):
+            self.key and self.s3.put_object(Bucket="mayfly", Key=self.key, Body=self.data)
+
+
+def read_kept(info, args, ways, emit):
+    """Reads each key that was written once."""
+    kept = sorted({(r["bucket"], r["key"]) for f in glob.glob(args.out + "/w*.jsonl") for r in map(json.loads, open(f)) if r["key"].startswith("kept/")})
+    readers = [Client(info, args, 63, *ways[i % len(ways)], emit) for i in range(10)]
+    with ThreadPoolExecutor(10) as pool:
+        list(pool.map(lambda i: [readers[i].one("get", b, k, plain=True) for b, k in kept[i::10]], range(10)))
+
+
+def main():
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("out"), parser.add_argument("seed", type=int), parser.add_argument("seconds", type=int), parser.add_argument("up", nargs="*")
+    parser.add_argument("--gentle", action="store_true"), parser.add_argument("--skip", default="^$"), parser.add_argument("--only", default=""), parser.add_argument("--clients", type=int, default=28)
+    parser.add_argument("--objects", type=int, default=0), parser.add_argument("--hold", type=float), parser.add_argument("--versitygw", action="store_true")
+    args = parser.parse_intermixed_args()
+    if args.clients > 60:
+        parser.error("at most 60 clients")
+    server = ["--md5-etags"]
+    if args.versitygw:
+        server = ["--versitygw", subprocess.check_output(["go", "tool", "-C", "test/testdata/versitygw", "-n", "versitygw"], text=True).strip()]
+    os.makedirs(args.out)
+    rng, faults, notes = random.Random(args.seed), [], dict(argv=sys.argv[1:], began=time.time(), zero=now())
+    up = subprocess.Popen([MAYFLY, "up", "--dir", args.out + "/up", "--port", "0", "--gateways", "3", "--agents", "2", "--linked-bucket", "lnk", "--seed", str(args.seed),
+                           "--instance-memory", "128MiB", "--max-instances", "32", "--time-scale", "30", *server, *args.up], stdout=open(args.out + "/up.log", "w"), stderr=subprocess.STDOUT)
+    stop, workers = multiprocessing.Event(), []
+    try:
+        for _ in range(300):
+            if os.path.exists(args.out + "/up/cluster.json"):
+                break
+            time.sleep(.2)
+        info = json.load(open(args.out + "/up/cluster.json"))
+        os.environ.update(AWS_EC2_METADATA_DISABLED="true", **({"AWS_CA_BUNDLE": info["ca"]} if info.get("ca") else {}))
+
+        def lab(method, path, data=None):
+            try:
+                with urllib.request.urlopen(urllib.request.Request(info["lab"] + path, data and json.dumps(data).encode(), method=method), timeout=60) as reply:
+                    return json.loads(reply.read() or "null")
+            except urllib.error.HTTPError as e:
+                print("the lab refused", data, e.read(), flush=True)
+                return {"victims": []}
+        ways = [(f"gateway-{i}", u) for i, u in enumerate(info["s3"])] + [(f"agent-{i}", u) for i, u in enumerate(info["agents"])]
+        quick = botocore.config.Config(retries={"total_max_attempts": 1}, read_timeout=4)
+        probe = lambda u: boto3.client("s3", "us-east-1", endpoint_url=u, aws_access_key_id=info["access_key"], aws_secret_access_key=info["secret_key"], config=quick)
+        first = probe(ways[0][1])
+        first.create_bucket(Bucket="own")
+        first.close()
+        backing = info["backing"]
+        boto3.client("s3", "us-east-1", endpoint_url=backing["endpoint"], aws_access_key_id=backing["access_key"],
+                     aws_secret_access_key=backing["secret_key"]).put_object(Bucket="lnk", Key="probe", Body=b"x" * 9000)
+        if args.objects:
+            with multiprocessing.Pool(10) as pool:
+                pool.starmap(fill, [(info, range(i, args.objects, 10)) for i in range(10)])
+        port = lambda u: urllib.parse.urlsplit(u).port
+        info["dns"] = [(name, port(u)) for name, u in ways[:3]]
+        relay = Relay(port(info["s3"][0])) if not args.gentle else None
+        if relay:
+            info["dns"] += [("relay", relay.listener.getsockname()[1])] * 3
+        dns = ("dns", info["s3"][0].split(":")[0] + "://localhost:1")
+        cycle = ways + ways[3:] + [dns, dns]
+        plan = [(n, *cycle[n % len(cycle)], False) for n in range(args.clients)]
+        plan += [(60, "bucket", info["backing"]["endpoint"], False), (61, *ways[1], True), (62, *ways[3], True)]
+        workers = [multiprocessing.Process(target=worker, args=(info, args, plan[i::6], stop, f"w{i}")) for i in range(6)]
+        [w.start() for w in workers]
+        probes = [probe(u) for _, u in ways]
+
+        def served():
+            """Waits until every way in serves. Linked writes may take longer (P101), so the judge times those."""
+            end = now() + 60
+            for s3 in probes:
+                while now() < end:
+                    with contextlib.suppress(Exception):
+                        s3.put_object(Bucket="own", Key="probe", Body=b"x" * 9000)
+                        for b in "own", "lnk":
+                            s3.get_object(Bucket=b, Key="probe")["Body"].read()
+                        break
+                    time.sleep(.1)
+
+        def episode(name, *hits, seconds=None):
+            made, lost = [], None
+            for role, action, more in hits:
+                f = dict(episode=name, role=role, action=action, t0=now(), **more)
+                if action == "drain":
+                    victim = rng.choice([p for p in lab("GET", "/processes") if p["role"] == role])
+                    os.kill(victim["pid"], signal.SIGTERM)
+                    f["victims"] = [victim["name"]]
+                elif role == "log":
+                    time.sleep(.2)  # for the bucket to finish what the dead had sent
+                    lost = LostEntry(backing)
+                    f["victims"] = [lost.key]
+                elif role == "relay":
+                    relay.flowing.clear()
+                    f["victims"] = ["relay"]
+                else:
+                    f["victims"] = lab("POST", "/faults", dict(role=role, action=action, **more))["victims"]
+                f["hit"] = now()
+                made.append(f)
+                time.sleep(rng.random() * .7 if name not in ("everything", "lost-entry") else 0)
+            if lost:
+                lab("DELETE", "/faults")
+                time.sleep(5)
+            time.sleep(seconds or rng.choice([1, 3, 5, 7, 12]))
+            undoing = now()
+            lost and lost.put_back()
+            lab("DELETE", "/faults")
+            relay and relay.flowing.set()
+            undone = now()
+            served()
+            faults.extend(dict(f, undoing=undoing, undone=undone, served=now()) for f in made)
+            print(f"{undone - notes['zero']:6.1f} {name} {[f['victims'][:3] for f in made]} served after {now() - undone:.1f}", flush=True)
+            time.sleep(1.5 + rng.random() * 2)
+
+        def draw():
+            """Every episode that was asked for, once, in random order."""
+            def one(role, *actions, **more):
+                possible = [a for a in actions if not args.versitygw or a != "cut_bucket" and (role != "backing" or a in ("kill", "pause"))]
+                return possible and (role, rng.choice(possible), more)
+            gateway = lambda: one("gateway", "kill", "pause", "pause", "cut", "cut_bucket", "cut_peers")
+            member = lambda: one("catalog", "kill", "pause", "cut", "wipe", "rollback", "cut_bucket", "cut_peers", "cut_gateways")
+            instances = lambda: one("instance", "kill", "pause", "cut", "duplicate", "corrupt", "forget", count=rng.choice([4, 12, -1]))
+            agent, bucket = lambda: one("agent", "kill", "pause"), lambda: one("backing", "kill", "pause", "cut")
+            e = {"gateway-kill": [one("gateway", "kill")], "gateway-pause": [one("gateway", "pause")], "gateway-cut": [one("gateway", "cut")],
+                 "gateway-partly": [one("gateway", "cut_bucket", "cut_peers")], "member": [member()], "agent-kill": [one("agent", "kill")], "agent-pause": [one("agent", "pause")],
+                 "instances": [instances(), instances()], "scheduler": [one("scheduler", "kill", "pause")],
+                 "bucket-kill": [one("backing", "kill")], "bucket-pause": [one("backing", "pause")], "bucket-cut": [one("backing", "cut")],
+                 "bucket-flaky": [one("backing", "errors", "resets", "hangs", rate=.2), one("backing", "lost_replies", rate=.2)],
+                 "majority": [one("catalog", "kill", "pause", "cut", "wipe", "rollback", count=rng.choice([2, 3]))],
+                 "mild": [gateway(), member(), instances()], "wild": rng.sample([gateway(), gateway(), member(), agent(), bucket(), instances()], 4),
+                 "drain": [one("gateway", "drain")]}
+            if not args.gentle:
+                e.update({"skew": [one("gateway", "skew", by_s=120)], "relay": [one("relay", "stuck")], "relay-again": [one("relay", "stuck")],
+                          "bucket-slow": [one("backing", "throttle", total_mb_s=20), one("instance", "kill", count=-1)],
+                          "lost-entry": [one("catalog", "wipe", count=-1), one("gateway", "kill", count=-1), one("log", "lose")]})
+            chosen = [(name, hits) for name, hits in e.items() if all(hits) and re.search(args.only, name) and not re.search(args.skip, name)]
+            return rng.sample(chosen, len(chosen))
+        time.sleep(5)
+        end, queue = now() + args.seconds, []
+        while now() < end:
+            queue = queue or draw()
+            name, hits = queue.pop()
+            episode(name, *hits, seconds=args.hold)
+        threading.Timer(.3, stop.set).start()
+        episode("everything", ("gateway", "wipe", dict(count=-1)), ("catalog", "wipe", dict(count=-1)), ("instance", "kill", dict(count=-1)), ("backing", "kill", {}), seconds=1)
+        [w.join(200) for w in workers]
+        with open(args.out + "/last.jsonl", "w") as out:
+            for _ in range(2):
+                for way, url in ways:
+                    reader = Client(info, args, 63, way, url, lambda r: out.write(json.dumps(r) + "\n"))
+                    [reader.one("get", b, k, plain=True) for b in ("own", "lnk") for k in KEYS]
+                if not _:
+                    episode("everything", ("gateway", "wipe", dict(count=-1)), ("catalog", "wipe", dict(count=-1)), ("instance", "kill", dict(count=-1)), seconds=1)
+            kept = []
+            read_kept(info, args, ways, kept.append)
+            out.writelines(json.dumps(r) + "\n" for r in kept)
+        fsck = subprocess.run([MAYFLY, "fsck", "--etcd", ",".join(info["etcd"]), "--backing-endpoint", info["backing"]["endpoint"], "--backing-bucket", "mayfly", *(["--internal-tls"] * ("--tls" in args.up))],
+                              env=dict(os.environ, AWS_ACCESS_KEY_ID=info["backing"]["access_key"], AWS_SECRET_ACCESS_KEY=info["backing"]["secret_key"],
+                                       MAYFLY_CLUSTER_SECRET=json.load(open(args.out + "/up/secrets.json"))["cluster"]), capture_output=True, text=True, timeout=120)
+        notes.update(stats=lab("GET", "/stats"), fsck=[fsck.returncode, fsck.stdout + fsck.stderr], faults=faults, ended=time.time())
+        json.dump(notes, open(args.out + "/notes.json", "w"))
+    finally:
+        [w.kill() for w in workers]
+        up.terminate()
+        up.wait()
+        for disk in "backing", "versitygw", "copies", "catalog-0", "catalog-1", "catalog-2":
+            shutil.rmtree(f"{args.out}/up/{disk}", ignore_errors=True)
+
+
+if __name__ == "__main__":
+    main()
