@@ -59,7 +59,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	bucket := handover.NewWatch(opened, logger)
-	vetted := backing.WithVetting(backing.WithRetry(bucket))
+	vetted := backing.WithVetting(backing.WithRetry(bucket), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
 	var m *etcdnode.Member

@@ -1,6 +1,6 @@
 // Package backing is the durable bucket behind the store.
 //
-// A write that returns nil is durable. A write that returns ErrExists or
+// A write that returns nil is durable and whole. One that returns ErrExists or
 // ErrThrottled did not happen. After any other error its fate is unknown: it
 // may have landed, and may still land later. Nothing here sends a request
 // twice unless the bucket is wrapped by WithRetry or WithHedging.
@@ -24,6 +24,8 @@ var (
 	// ErrRejected means that the bucket objects to the request itself
 	// (credentials, a missing bucket, a bad range), so repeating it is useless.
 	ErrRejected = errors.New("backing bucket rejected the request")
+	// ErrPastEnd is the ErrRejected of a range that begins beyond its object's last byte.
+	ErrPastEnd = fmt.Errorf("%w: the object ends before the range", ErrRejected)
 	// ErrStalled means that a request was abandoned for making no progress.
 	ErrStalled = errors.New("backing bucket stopped answering")
 	// ErrUnreachable is the ErrStalled of a write when the bucket has answered

@@ -63,7 +63,7 @@ func TestVettingOutwaitsAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fake := backingtest.New()
 		fake.SetHook(backingtest.Nth(2, backingtest.Fail))
-		vetted := backing.WithVetting(fake)
+		vetted := backing.WithVetting(fake, fake)
 		if err := vetted.Vet(t.Context(), slog.New(slog.DiscardHandler)); err != nil || !vetted.Passed() || len(fake.Keys()) > 0 {
 			t.Errorf("%v, passed %v, left %v", err, vetted.Passed(), fake.Keys())
 		}
@@ -76,7 +76,7 @@ func TestVettingOutwaitsAnOutage(t *testing.T) {
 func TestACarelessBucketGetsNoCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fake := backingtest.New()
-		vetted := backing.WithVetting(careless{fake})
+		vetted := backing.WithVetting(careless{fake}, fake)
 		if err := vetted.Vet(t.Context(), slog.New(slog.DiscardHandler)); !errors.Is(err, backing.ErrUnconditional) {
 			t.Errorf("verdict: %v", err)
 		}

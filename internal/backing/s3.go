@@ -68,24 +68,24 @@ func (b *S3) probe() {
 
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, body ...[]byte) error {
-	return b.put(ctx, key, nil, body)
+	return b.put(ctx, key, nil, checksumOf(body...), body)
 }
 
 // Create implements Bucket.
 func (b *S3) Create(ctx context.Context, key string, body ...[]byte) error {
-	return b.put(ctx, key, aws.String("*"), body)
+	return b.put(ctx, key, aws.String("*"), checksumOf(body...), body)
 }
 
-func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, body [][]byte) error {
+func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum string, body [][]byte) error {
 	loan := lend(body)
 	defer loan.end()
-	// What we store carries its own checksums, so hashing it again for the
+	// The checksum is signed and covers the body, so hashing that again for the
 	// signature would only cost a core per 1.5 GB/s.
 	unsigned := s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 	required := requiredEncryption(ctx)
 	in := &s3.PutObjectInput{
 		Bucket: b.bucket, Key: &key, Body: loan, ContentLength: aws.Int64(totalSize(body)), IfNoneMatch: ifNoneMatch,
-		ServerSideEncryption: types.ServerSideEncryption(required.Algorithm),
+		ServerSideEncryption: types.ServerSideEncryption(required.Algorithm), ChecksumCRC32C: &checksum,
 	}
 	if required.KeyID != "" {
 		in.SSEKMSKeyId = &required.KeyID
@@ -190,10 +190,7 @@ func classify(verb, key string, err error) error {
 	if api, ok := errors.AsType[smithy.APIError](err); ok {
 		code = api.ErrorCode()
 	}
-	var status int
-	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
-		status = response.HTTPStatusCode()
-	}
+	status := statusOf(err)
 	switch {
 	case code == "NoSuchKey":
 		err = ErrNotFound
@@ -201,8 +198,18 @@ func classify(verb, key string, err error) error {
 		err = ErrExists
 	case code == "SlowDown" || status == http.StatusTooManyRequests:
 		err = ErrThrottled
-	case slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusRequestedRangeNotSatisfiable, http.StatusNotImplemented}, status):
+	case status == http.StatusRequestedRangeNotSatisfiable:
+		err = ErrPastEnd
+	case slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusNotImplemented}, status):
 		err = fmt.Errorf("%w: %d %s", ErrRejected, status, code)
 	}
 	return fmt.Errorf("%s %s: %w", verb, key, err)
+}
+
+// statusOf returns the HTTP status behind an error of the SDK, or 0.
+func statusOf(err error) int {
+	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+		return response.HTTPStatusCode()
+	}
+	return 0
 }

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/base/sleep"
 )
 
@@ -19,24 +21,26 @@ var ErrUnconditional = errors.New("the backing bucket does not honour conditiona
 // It is a round number that was not measured.
 const vettingWait = 3 * time.Second
 
-// Vetted is a bucket that takes no write or delete until it has been shown to refuse
-// an overwrite. Reads go ahead, so a node that starts during an outage can read.
+// Vetted is a bucket that takes no write or delete until it has been shown to refuse an overwrite,
+// and a body that does not match its checksum. Reads go ahead, so a node that starts during an outage can read.
 type Vetted struct {
 	Bucket
-	passed chan struct{}
+	servers []*S3
+	passed  chan struct{}
 }
 
 // WithVetting holds back every write and delete until Vet has succeeded.
-func WithVetting(b Bucket) *Vetted { return &Vetted{b, make(chan struct{})} }
+// bare is b without its wrappers, as Flags.Open returned it.
+func WithVetting(b, bare Bucket) *Vetted { return &Vetted{b, servers(bare), make(chan struct{})} }
 
 // Vet tries until the bucket gives a verdict or ctx ends. It fails if the bucket is unfit.
 func (v *Vetted) Vet(ctx context.Context, logger *slog.Logger) error {
 	for {
-		switch err := verifyCreate(ctx, v.Bucket); {
+		switch err := v.verify(ctx); {
 		case err == nil:
 			close(v.passed)
 			return nil
-		case errors.Is(err, ErrUnconditional), errors.Is(err, ErrRejected):
+		case errors.Is(err, ErrUnconditional), errors.Is(err, ErrUnchecked), errors.Is(err, ErrRejected):
 			return err
 		case ctx.Err() == nil:
 			logger.Warn("waiting for the backing bucket", "error", err)
@@ -45,6 +49,15 @@ func (v *Vetted) Vet(ctx context.Context, logger *slog.Logger) error {
 			return nil
 		}
 	}
+}
+
+func (v *Vetted) verify(ctx context.Context) error {
+	var checks errgroup.Group
+	checks.Go(func() error { return verifyCreate(ctx, v.Bucket) })
+	for _, server := range v.servers {
+		checks.Go(func() error { return server.verifyChecksums(ctx) })
+	}
+	return checks.Wait()
 }
 
 // Passed reports whether Vet has succeeded.

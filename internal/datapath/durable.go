@@ -16,31 +16,35 @@ import (
 // It is a round number that was not measured.
 const parallelProbes = 4
 
-// Durable reports whether the bucket holds every segment of a blob. It need not read them,
-// because the bucket stores a segment whole or not at all.
+// Durable reports whether the bucket holds every segment of a blob. It need not read them, because the
+// bucket has verified their checksums. It asks for their last bytes: earlier versions sent no checksums,
+// and on some servers left segments that were cut short.
 func (t *Tier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
 	probes, ctx := errgroup.WithContext(ctx)
 	probes.SetLimit(parallelProbes)
-	for _, key := range blob.SegmentKeys() {
-		probes.Go(func() error { return t.probe(ctx, key) })
+	for _, segment := range blob.Segments() {
+		probes.Go(func() error { return t.probe(ctx, segment) })
 	}
 	switch err := probes.Wait(); {
 	case err == nil:
 		return true, nil
-	case errors.Is(err, backing.ErrNotFound):
+	case errors.Is(err, backing.ErrNotFound), errors.Is(err, backing.ErrPastEnd):
 		return false, nil
 	default:
 		return false, fmt.Errorf("%w: %v", ErrUnavailable, err)
 	}
 }
 
-// probe returns nil if the bucket holds key.
-func (t *Tier) probe(ctx context.Context, key string) error {
-	first, err := t.cfg.Bucket.GetRange(ctx, key, 0, 1)
+// probe returns nil if the bucket holds a segment up to its end.
+func (t *Tier) probe(ctx context.Context, segment stripe.Segment) error {
+	last, err := t.cfg.Bucket.GetRange(ctx, segment.Key, segment.Size-1, 1)
 	if err != nil {
 		return err
 	}
-	defer first.Close()
-	_, err = io.Copy(io.Discard, first) // so that the connection can be used again
+	defer last.Close()
+	n, err := io.Copy(io.Discard, last)
+	if err == nil && n == 0 {
+		return backing.ErrPastEnd
+	}
 	return err
 }

@@ -27,3 +27,17 @@ func TestABlobIsDurableOnlyWithEveryOneOfItsSegments(t *testing.T) {
 		t.Fatalf("without the bucket: %v", err)
 	}
 }
+
+func TestABlobWithASegmentThatWasCutShortIsNotDurable(t *testing.T) {
+	r := newRig(t, usual(), 12<<20)
+	blob := r.blobs[0]
+	key := blob.SegmentKeys()[1]
+	segment, err := r.bucket.Get(t.Context(), key)
+	r.must(err)
+	for _, size := range []int{0, len(segment) - 1} {
+		r.must(r.bucket.Put(t.Context(), key, segment[:size]))
+		if durable, err := r.Durable(t.Context(), blob); durable || err != nil {
+			t.Errorf("with %d of %d bytes: %v, %v", size, len(segment), durable, err)
+		}
+	}
+}

@@ -148,7 +148,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	}
 	g.bareBucket = bucket
 	watched := backing.WithWatching(backing.WithMetrics(bucket, g.registry))
-	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))))
+	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))), bucket)
 	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, logger: g.logger}
 
 	g.etcd, err = links.Connect(g.network)

@@ -107,13 +107,20 @@ func (b Blob) Stripe(i int) Stripe {
 	}
 }
 
-// SegmentKeys lists every object that the blob has in the bucket.
+// Segments lists every object that the blob has in the bucket.
+func (b Blob) Segments() []Segment {
+	var segments []Segment
+	for i := range b.Stripes() {
+		segments = append(segments, b.Stripe(i).Segments()...)
+	}
+	return segments
+}
+
+// SegmentKeys lists their keys.
 func (b Blob) SegmentKeys() []string {
 	var keys []string
-	for i := range b.Stripes() {
-		for _, seg := range b.Stripe(i).Segments() {
-			keys = append(keys, seg.Key)
-		}
+	for _, segment := range b.Segments() {
+		keys = append(keys, segment.Key)
 	}
 	return keys
 }

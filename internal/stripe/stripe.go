@@ -108,6 +108,7 @@ type Segment struct {
 	Number   int
 	Key      string
 	From, To int
+	Size     int64
 }
 
 // SegmentCount is the number of objects that the stripe has in the bucket.
@@ -117,7 +118,9 @@ func (s Stripe) SegmentCount() int { return min(int(s.Data), ceilDiv(int(s.Size)
 func (s Stripe) Segments() []Segment {
 	segments := make([]Segment, s.SegmentCount())
 	for i := range segments {
-		segments[i] = Segment{Number: i, Key: s.ID.segmentKey(i), From: s.firstColumn(i), To: s.firstColumn(i + 1)}
+		from := s.firstColumn(i)
+		to := s.firstColumn(i + 1)
+		segments[i] = Segment{Number: i, Key: s.ID.segmentKey(i), From: from, To: to, Size: int64((to - from) * s.ChunkSize())}
 	}
 	return segments
 }

@@ -91,8 +91,8 @@ func (s suite) ranges() {
 		got, err := io.ReadAll(body)
 		s.expect(got, errors.Join(err, body.Close()), want)
 	}
-	if _, err := s.bucket.GetRange(s.Context(), key, 10, 1); !errors.Is(err, backing.ErrRejected) {
-		s.Errorf("range past the end: %v; want ErrRejected", err)
+	if _, err := s.bucket.GetRange(s.Context(), key, 10, 1); !errors.Is(err, backing.ErrPastEnd) {
+		s.Errorf("range past the end: %v; want ErrPastEnd", err)
 	}
 }
 

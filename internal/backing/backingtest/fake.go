@@ -169,8 +169,11 @@ func (f *Fake) GetRange(ctx context.Context, key string, offset, length int64) (
 	if err != nil {
 		return nil, err
 	}
-	if offset < 0 || length <= 0 || offset >= int64(len(data)) {
+	if offset < 0 || length <= 0 {
 		return nil, backing.ErrRejected
+	}
+	if offset >= int64(len(data)) {
+		return nil, backing.ErrPastEnd
 	}
 	return io.NopCloser(io.NewSectionReader(bytes.NewReader(data), offset, length)), nil
 }

@@ -1,0 +1,95 @@
+package backing_test
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"mayfly/internal/backing"
+)
+
+// plainServer keeps objects. Like a real one, it can tell a changed body only by its checksum.
+type plainServer struct {
+	objects          sync.Map
+	ignoresChecksums bool
+	// onTheWay, if set, changes the body of each PUT.
+	onTheWay func([]byte) []byte
+}
+
+func (s *plainServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	stored, exists := s.objects.Load(r.URL.Path)
+	switch {
+	case r.Method == http.MethodPost:
+		io.WriteString(w, "<DeleteResult/>")
+	case r.Method == http.MethodPut && exists && r.Header.Get("If-None-Match") == "*":
+		w.WriteHeader(http.StatusPreconditionFailed)
+	case r.Method == http.MethodPut:
+		s.put(w, r, body)
+	case exists:
+		w.Write(stored.([]byte))
+	default:
+		w.WriteHeader(http.StatusNotFound)
+		io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
+	}
+}
+
+func (s *plainServer) put(w http.ResponseWriter, r *http.Request, body []byte) {
+	if s.onTheWay != nil {
+		body = s.onTheWay(body)
+	}
+	sum := binary.BigEndian.AppendUint32(nil, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
+	claimed := r.Header.Get("X-Amz-Checksum-Crc32c")
+	if !s.ignoresChecksums && claimed != "" && claimed != base64.StdEncoding.EncodeToString(sum) {
+		w.WriteHeader(http.StatusBadRequest)
+		io.WriteString(w, "<Error><Code>BadDigest</Code></Error>")
+		return
+	}
+	s.objects.Store(r.URL.Path, body)
+}
+
+func TestABodyThatIsCutOrChangedOnTheWayIsNotStored(t *testing.T) {
+	for name, harm := range map[string]func([]byte) []byte{
+		"cut":     func(body []byte) []byte { return body[:len(body)/2] },
+		"changed": func(body []byte) []byte { return append([]byte{body[0] ^ 1}, body[1:]...) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &plainServer{}
+			bucket := serve(t, server.ServeHTTP)
+			if err := bucket.Put(t.Context(), "segment", []byte("two "), []byte("buffers")); err != nil {
+				t.Fatal(err)
+			}
+			server.onTheWay = harm
+			putErr := bucket.Put(t.Context(), "segment", []byte("two "), []byte("buffers"))
+			kept, _ := bucket.Get(t.Context(), "segment")
+			if putErr == nil || string(kept) != "two buffers" {
+				t.Errorf("%s: Put gave %v, and the bucket holds %q", name, putErr, kept)
+			}
+			if bucket.Create(t.Context(), "entry", []byte("commands")) == nil {
+				t.Errorf("%s: Create succeeded", name)
+			}
+		})
+	}
+}
+
+func TestEveryServerMustVerifyChecksums(t *testing.T) {
+	for ignores, want := range map[bool]error{false: nil, true: backing.ErrUnchecked} {
+		synctest.Test(t, func(t *testing.T) {
+			first := &plainServer{}
+			second := &plainServer{ignoresChecksums: ignores}
+			bucket := backing.Spread(serve(t, first.ServeHTTP), serve(t, second.ServeHTTP))
+			vetted := backing.WithVetting(backing.WithRetry(bucket), bucket)
+			err := vetted.Vet(t.Context(), slog.New(slog.DiscardHandler))
+			if !errors.Is(err, want) || vetted.Passed() == ignores {
+				t.Errorf("a server ignores checksums: %v; verdict %v", ignores, err)
+			}
+		})
+	}
+}
