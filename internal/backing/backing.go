@@ -64,7 +64,7 @@ type Entry struct {
 	Modified time.Time
 }
 
-// Page is one piece of a listing. If More is set, list again after its last key.
+// Page is one piece of a listing. If More is set, it has a key: list again after its last.
 type Page struct {
 	Entries []Entry
 	More    bool

@@ -140,7 +140,7 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 	if after != "" {
 		in.StartAfter = &after
 	}
-	out, err := b.client.ListObjectsV2(ctx, in)
+	out, err := b.firstKeys(ctx, in)
 	if err != nil {
 		return Page{}, classify("list", prefix, err)
 	}
@@ -149,6 +149,22 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 		page.Entries = append(page.Entries, Entry{aws.ToString(o.Key), aws.ToInt64(o.Size), aws.ToTime(o.LastModified)})
 	}
 	return page, nil
+}
+
+// firstKeys returns the first page that has a key, or is the last. Among many delete markers
+// S3 sends pages without any, and only its token leads past those.
+func (b *S3) firstKeys(ctx context.Context, in *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
+	for {
+		out, err := b.client.ListObjectsV2(ctx, in)
+		if err != nil || len(out.Contents) > 0 || !aws.ToBool(out.IsTruncated) {
+			return out, err
+		}
+		next := aws.ToString(out.NextContinuationToken)
+		if next == "" || next == aws.ToString(in.ContinuationToken) {
+			return nil, errors.New("an empty page does not say where to go on")
+		}
+		in.ContinuationToken = &next
+	}
 }
 
 // Delete implements Bucket.

@@ -152,3 +152,26 @@ func TestASlowReaderIsNotAStall(t *testing.T) {
 		}
 	})
 }
+
+func TestAListingGoesOnPastEmptyPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const empty = "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>"
+		pages := map[string]string{
+			"":  fmt.Sprintf(empty, "a"),
+			"a": fmt.Sprintf(empty, "b"),
+			"b": "<IsTruncated>false</IsTruncated><Contents><Key>log/9</Key></Contents>",
+		}
+		bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", pages[r.FormValue("continuation-token")])
+		})
+		if page, err := bucket.List(t.Context(), "log/", ""); err != nil || len(page.Entries) != 1 || page.More {
+			t.Errorf("%+v, %v", page, err)
+		}
+		for _, leadsNowhere := range []string{"", "b"} {
+			pages["b"] = fmt.Sprintf(empty, leadsNowhere)
+			if page, err := bucket.List(t.Context(), "log/", ""); err == nil {
+				t.Errorf("with the token %q: %+v", leadsNowhere, page)
+			}
+		}
+	})
+}
