@@ -92,3 +92,36 @@ func TestAStrangerGetsASmallAnswerCheaply(t *testing.T) {
 		}
 	}
 }
+
+func TestWhoeverChoosesAnUploadsTypeCannotSpellAnotherRequestInIt(t *testing.T) {
+	const rule = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
+	_, c := withBucket(t)
+	for _, forged := range []struct{ path, parameter string }{{"/bkt", "lifecycle"}, {"/bkt/other", "uploadId"}} {
+		signed, err := url.ParseQuery(signatureV2("PUT", "image/png\n4000000000\n"+forged.path+"?"+forged.parameter+"=", "", "/bkt/photo"))
+		must(t, err)
+		signed.Set(forged.parameter, "\n"+signed.Get("Expires")+"\n/bkt/photo")
+		signed.Set("Expires", "4000000000")
+		c.bare("PUT "+forged.path+"?"+signed.Encode(), rule, "Content-Type: image/png").is("400 InvalidArgument").says("ArgumentName: " + forged.parameter)
+	}
+	c.bare("PUT /bkt?lifecycle=x&"+signatureV2("PUT", "", "", "/bkt?lifecycle=x"), rule).is("400 InvalidArgument")
+	c.do("GET /bkt?lifecycle", "").is("404 NoSuchLifecycleConfiguration")
+}
+
+func TestVersion2SignsEveryLineOfTheType(t *testing.T) {
+	_, c := withBucket(t)
+	r := c.as("").request("PUT /bkt/k?"+signatureV2("PUT", "image/png", "", "/bkt/k"), "x")
+	r.Header = http.Header{"Content-Type": {"image/png", "text/html"}}
+	response, err := c.http.Do(r)
+	must(t, err)
+	read(t, "two types", response).is("403 SignatureDoesNotMatch")
+}
+
+func TestAURLAndAHeaderCannotNameDifferentSources(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("PUT /bkt/payroll", "secret").is("200")
+	c.do("PUT /bkt/readme", "harmless").is("200")
+	line := "PUT /bkt/mine?x-amz-copy-source=bkt/payroll&" + signatureV2("PUT", "", "x-amz-copy-source:bkt/payroll\n", "/bkt/mine")
+	c.bare(line, "", "X-Amz-Copy-Source: bkt/readme").is("403 SignatureDoesNotMatch")
+	c.bare(line, "", "X-Amz-Copy-Source: ").is("403 SignatureDoesNotMatch")
+	c.bare(line, "", "X-Amz-Copy-Source: bkt/payroll").is("200")
+}

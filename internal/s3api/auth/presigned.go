@@ -44,8 +44,12 @@ func hoist(r Request) error {
 		hoisted[header] = values
 	}
 	for header, values := range hoisted {
-		if sent := r.Header.Get(header); !isAmz(header) && sent != "" && sent != values[0] {
-			return s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch) // the URL was made for another type or MD5
+		// A request that says two things is refused, or it could be logged as one and served as the other.
+		// Only the URL's promise about the payload is ever read.
+		sent := allLines(r.Header, header)
+		given := sent != "" || isAmz(header) && r.Header[header] != nil // curl drops a type by sending an empty one
+		if given && sent != strings.Join(values, ",") && header != payloadHeader {
+			return s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 		}
 		r.Header[header] = values
 	}

@@ -58,9 +58,9 @@ func (v *Verifier) checkV2(r Request, accessKey, date, signature string) (Identi
 		return Identity{}, err
 	}
 	if name := swallowingParameter(r); name != "" {
-		return Identity{}, s3err.InvalidArgumentError{ArgumentName: Escape(name, ""), Description: "Signature Version 2 cannot tell this parameter from two"}
+		return Identity{}, s3err.InvalidArgumentError{ArgumentName: Escape(name, ""), Description: "Signature Version 2 cannot tell this parameter from other parts of a request"}
 	}
-	head := r.Method + "\n" + r.Header.Get("Content-Md5") + "\n" + r.Header.Get("Content-Type") + "\n" +
+	head := r.Method + "\n" + allLines(r.Header, "Content-Md5") + "\n" + allLines(r.Header, "Content-Type") + "\n" +
 		date + "\n" + amzHeadersV2(r.Header)
 	var toSign string
 	for _, path := range pathsV2(r) {
@@ -89,11 +89,14 @@ func pathsV2(r Request) []string {
 	return paths
 }
 
+// allLines is a header as it is signed. A line that was left out could be added by anybody.
+func allLines(h http.Header, name string) string { return strings.Join(h.Values(name), ",") }
+
 func amzHeadersV2(h http.Header) string {
 	values := map[string]string{}
 	for name := range h {
 		if isAmz(name) {
-			values[strings.ToLower(name)] = strings.Join(h[name], ",")
+			values[strings.ToLower(name)] = allLines(h, name)
 		}
 	}
 	var b strings.Builder
@@ -123,26 +126,36 @@ func subresourcesV2(r Request) string {
 	return "?" + strings.Join(signed, "&")
 }
 
-// swallowingParameter returns a signed parameter that reads as several, if there is one.
-// Version 2 signs them unescaped, so "?response-expires=0&tagging" has the same signature
-// as a download whose one parameter has the value "0&tagging".
+// swallowingParameter returns a signed parameter that reads as more than itself, if there is one.
 func swallowingParameter(r Request) string {
 	for name, values := range r.Query {
-		if !signedInV2(name) {
-			continue
-		}
-		if strings.ContainsAny(name, "&=") {
+		if signedInV2(name) && slices.ContainsFunc(values, func(value string) bool { return swallows(name, value) }) {
 			return name
-		}
-		for _, value := range values {
-			for _, rest := range strings.Split(value, "&")[1:] {
-				if swallowed, _, _ := strings.Cut(rest, "="); signedInV2(swallowed) {
-					return name
-				}
-			}
 		}
 	}
 	return ""
+}
+
+// swallows reports whether a parameter's signed text could have been made for something else.
+//
+// Version 2 signs parameters unescaped, on its last line. So "?response-expires=0&tagging" has
+// the same signature as a download whose one parameter has the value "0&tagging". Worse, whoever
+// chooses the type of a presigned upload can spell a whole other request in it, and hide
+// the real one's lines in a value. With no line break in any part, each line has one meaning.
+func swallows(name, value string) bool {
+	if strings.ContainsAny(name, "&=?\n") || strings.Contains(value, "\n") || value != "" && !hasValueInV2(name) {
+		return true
+	}
+	for _, rest := range strings.Split(value, "&")[1:] {
+		if swallowed, _, _ := strings.Cut(rest, "="); signedInV2(swallowed) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasValueInV2(name string) bool {
+	return slices.Contains([]string{"partNumber", "select-type", "uploadId", "versionId"}, name) || strings.HasPrefix(name, "response-")
 }
 
 // signedInV2 must cover every parameter that selects an operation we serve:
