@@ -77,7 +77,7 @@ func (c *call) readBucketConfiguration() (tags map[string]string, err error) {
 	var configuration struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
-		Tags               []tag     `xml:"Tags>Tag"`
+		Tags               tagSet
 		Others             []element `xml:",any"`
 	}
 	if err := decodeXML(text, &configuration); err != nil {
@@ -89,7 +89,7 @@ func (c *call) readBucketConfiguration() (tags map[string]string, err error) {
 	if place := configuration.LocationConstraint; place != "" && place != c.config.Region {
 		return nil, s3err.GetInvalidLocationConstraintErr(place)
 	}
-	return tagMap(configuration.Tags, maxBucketTags)
+	return tagMap(configuration.Tags.Tag, maxBucketTags)
 }
 
 func (c *call) headBucket() error {

@@ -88,9 +88,11 @@ func parseChosenParts(text []byte) ([]object.ChosenPart, error) {
 		}
 		parts[i] = object.ChosenPart{Number: *p.PartNumber, ETag: unquoted(*p.ETag)}
 		for _, other := range p.Others {
-			if strings.HasPrefix(other.XMLName.Local, "Checksum") && other.Text != "" {
-				parts[i].Checksum = other.Text
+			second := other.Text != "" && parts[i].Checksum != "" // a part has only one
+			if second || !strings.HasPrefix(other.XMLName.Local, "Checksum") {
+				return nil, errMalformedXML()
 			}
+			parts[i].Checksum += other.Text
 		}
 	}
 	return parts, nil

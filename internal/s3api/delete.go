@@ -47,7 +47,7 @@ type deleteRequest struct {
 type doomedObject struct {
 	Key                          string
 	VersionID                    string `xml:"VersionId"`
-	ETag, LastModifiedTime, Size string
+	ETag, LastModifiedTime, Size *string
 	Others                       []element `xml:",any"` // perhaps a condition
 }
 
@@ -59,7 +59,17 @@ type deleteOutcome struct {
 }
 
 func (o doomedObject) deletion() (object.Deletion, error) {
-	asked, err := deleteCondition(o.ETag, o.LastModifiedTime, o.Size)
+	var given [3]string
+	for i, condition := range []*string{o.ETag, o.LastModifiedTime, o.Size} {
+		if condition == nil {
+			continue
+		}
+		if *condition == "" {
+			return object.Deletion{}, errInvalidArgument("Object", "", "The condition cannot be read")
+		}
+		given[i] = *condition
+	}
+	asked, err := deleteCondition(given[0], given[1], given[2])
 	return object.Deletion{Key: o.Key, If: asked}, cmp.Or(err, refuseElements(o.Others), checkKey(o.Key), checkVersionID(cmp.Or(o.VersionID, nullVersion)))
 }
 

@@ -38,7 +38,10 @@ type lifecycleRule struct {
 		NewerNoncurrentVersions *int32
 	}
 	// Read only to be refused.
-	Transition, NoncurrentVersionTransition []struct{ Date *string }
+	Transition, NoncurrentVersionTransition []struct {
+		Date   *string
+		Others []element `xml:",any"`
+	}
 
 	Others []element `xml:",any"`
 }

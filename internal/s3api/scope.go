@@ -130,7 +130,7 @@ func (c *call) sharesByHeader() bool {
 // scopeOfDeletion judges one of the objects of a DeleteObjects.
 func (c *call) scopeOfDeletion(o doomedObject) error {
 	actions := []string{"DeleteObject"}
-	if o.ETag != "" {
+	if o.ETag != nil {
 		actions = append(actions, "GetObject")
 	}
 	if !c.mayUse(c.bucketName, o.Key, o.VersionID != "", actions...) {

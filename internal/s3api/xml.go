@@ -9,6 +9,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/strictxml"
 )
 
 // maxElements bounds what decoding can allocate: an empty element is a few
@@ -16,7 +17,7 @@ import (
 const maxElements = 10 * object.MaxParts
 
 func decodeXML(text []byte, document any) error {
-	if bytes.Count(text, []byte("<")) > maxElements || xml.Unmarshal(text, document) != nil {
+	if bytes.Count(text, []byte("<")) > maxElements || strictxml.Unmarshal(text, document) != nil {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	return nil
@@ -48,11 +49,7 @@ type account struct {
 
 func accountOf(name string) *account { return &account{ID: name, DisplayName: name} }
 
-// element is an element whose name is not known in advance.
-type element struct {
-	XMLName xml.Name
-	Text    string `xml:",chardata"`
-}
+type element = strictxml.Element
 
 // checksumElement is, for example, <ChecksumCRC32>, or nil if there is no checksum.
 func checksumElement(sum object.Checksum) *element {

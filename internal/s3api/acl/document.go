@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/versity/versitygw/s3err"
+
+	"mayfly/internal/s3api/strictxml"
 )
 
 const maxGrants = 100
@@ -53,7 +55,7 @@ func (l List) Document(owner string) Document {
 // Parse reads the list in a document. Ownership cannot be given away.
 func Parse(text []byte, owner string) (List, error) {
 	var d Document
-	if xml.Unmarshal(text, &d) != nil || len(d.List.Grants) > maxGrants {
+	if strictxml.Unmarshal(text, &d) != nil || len(d.List.Grants) > maxGrants {
 		return nil, s3err.GetAPIError(s3err.ErrMalformedACL)
 	}
 	if d.Owner.ID != "" && d.Owner.ID != owner {
