@@ -35,10 +35,12 @@ func (c *call) completeUpload() error {
 	}
 	c.setEncryption(v.Attributes)
 	return c.replyXML("CompleteMultipartUploadResult", struct {
-		Location, Bucket, Key, ETag string
-		Checksum                    *element
-		ChecksumType                string `xml:",omitempty"`
-	}{c.location(), c.bucketName, c.key, quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
+		Location, Bucket string
+		Key              keyText `xml:",omitempty"`
+		ETag             string
+		Checksum         *element
+		ChecksumType     string `xml:",omitempty"`
+	}{c.location(), c.bucketName, c.echoedKey(), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
 }
 
 func (c *call) location() string {

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -33,6 +34,9 @@ func (c *call) parseListing(limitName, after string) (l listing, err error) {
 	if c.query.Has("encoding-type") && l.encoding != "url" {
 		return l, errInvalidArgument("encoding-type", l.encoding, "Invalid Encoding Method specified in Request")
 	}
+	if delimiter := c.query.Get("delimiter"); !utf8.ValidString(delimiter) { // it would cut a character, which no answer can spell
+		return l, errInvalidArgument("delimiter", auth.Escape(delimiter, ""), "The delimiter is not valid UTF-8")
+	}
 	l.Query = object.Query{Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), After: after, Limit: min(l.asked, object.MaxPage)}
 	return l, nil
 }
@@ -56,22 +60,22 @@ func parseCount(name, text string, fallback int) (int, error) {
 	return int(n), nil
 }
 
-func (l listing) spell(key string) string {
+func (l listing) spell(key string) keyText {
 	if l.encoding == "" {
-		return key
+		return keyText(key)
 	}
-	return auth.Escape(key, "/*")
+	return keyText(auth.Escape(key, "/*"))
 }
 
 // pageFields are the elements that all listings of keys share.
 type pageFields struct {
-	Prefix       string
-	Delimiter    string `xml:",omitempty"`
-	EncodingType string `xml:",omitempty"`
+	Prefix       keyText
+	Delimiter    keyText `xml:",omitempty"`
+	EncodingType string  `xml:",omitempty"`
 	IsTruncated  bool
 }
 
-type commonPrefix struct{ Prefix string }
+type commonPrefix struct{ Prefix keyText }
 
 func (l listing) fields(truncated bool) pageFields {
 	return pageFields{l.spell(l.Prefix), l.spell(l.Delimiter), l.encoding, truncated}
@@ -86,7 +90,7 @@ func (l listing) prefixes(names []string) []commonPrefix {
 }
 
 type listedObject struct {
-	Key               string
+	Key               keyText
 	VersionID         string `xml:"VersionId,omitempty"`
 	IsLatest          bool   `xml:",omitempty"`
 	LastModified      string
@@ -121,11 +125,11 @@ type objectListing struct {
 	pageFields
 	MaxKeys int
 
-	Marker     *string // in version 1
-	NextMarker string  `xml:",omitempty"`
+	Marker     *keyText // in version 1
+	NextMarker keyText  `xml:",omitempty"`
 
-	KeyCount              *int   // in version 2
-	StartAfter            string `xml:",omitempty"`
+	KeyCount              *int    // in version 2
+	StartAfter            keyText `xml:",omitempty"`
 	ContinuationToken     *string
 	NextContinuationToken string `xml:",omitempty"`
 
@@ -146,10 +150,10 @@ func (c *call) listObjects() error {
 	}
 	out := objectListing{Name: c.bucketName, pageFields: l.fields(page.Truncated), MaxKeys: l.asked, Marker: new(l.spell(l.After)),
 		Contents: l.objects(page.Items, accountOf(c.bucket.Owner)), CommonPrefixes: l.prefixes(page.Prefixes)}
-	if l.encoding != "" {
+	if l.encoding != "" && !strings.ContainsFunc(l.Prefix, forbiddenInXML) {
 		// In version 1 boto3 does not decode the prefix, and other SDKs do. Escaping
 		// only what decoding would change suits both.
-		out.Prefix = strings.NewReplacer("%", "%25", "+", "%2B").Replace(l.Prefix)
+		out.Prefix = keyText(strings.NewReplacer("%", "%25", "+", "%2B").Replace(l.Prefix))
 	}
 	if page.Truncated && l.Delimiter != "" { // otherwise the last key is the marker
 		out.NextMarker = l.spell(page.Next)
@@ -206,10 +210,10 @@ type versionListing struct {
 	Name string
 	pageFields
 	MaxKeys             int
-	KeyMarker           string
-	VersionIDMarker     string `xml:"VersionIdMarker"`
-	NextKeyMarker       string `xml:",omitempty"`
-	NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
+	KeyMarker           keyText
+	VersionIDMarker     string  `xml:"VersionIdMarker"`
+	NextKeyMarker       keyText `xml:",omitempty"`
+	NextVersionIDMarker string  `xml:"NextVersionIdMarker,omitempty"`
 	Version             []listedObject
 	CommonPrefixes      []commonPrefix
 }
@@ -245,17 +249,17 @@ type uploadListing struct {
 	Bucket string
 	pageFields
 	MaxUploads         int
-	KeyMarker          string
+	KeyMarker          keyText
 	UploadIDMarker     string `xml:"UploadIdMarker"`
-	NextKeyMarker      string
+	NextKeyMarker      keyText
 	NextUploadIDMarker string `xml:"NextUploadIdMarker"`
 	Upload             []listedUpload
 	CommonPrefixes     []commonPrefix
 }
 
 type listedUpload struct {
-	Key               string
-	UploadID          string `xml:"UploadId"`
+	Key               keyText `xml:",omitempty"`
+	UploadID          string  `xml:"UploadId"`
 	Initiator         *account
 	Owner             *account
 	StorageClass      string
@@ -265,7 +269,7 @@ type listedUpload struct {
 }
 
 func (c *call) describeUpload(u object.Upload) listedUpload {
-	return listedUpload{Key: u.Key, UploadID: u.ID, Initiator: accountOf(u.Initiator), Owner: accountOf(u.Initiator),
+	return listedUpload{Key: c.echoedKey(), UploadID: u.ID, Initiator: accountOf(u.Initiator), Owner: accountOf(u.Initiator),
 		StorageClass: storageClass, ChecksumAlgorithm: u.Checksum.Algorithm, ChecksumType: u.Checksum.Type}
 }
 

@@ -33,9 +33,10 @@ func (c *call) createUpload() (err error) {
 	c.set("x-amz-checksum-type", u.Checksum.Type)
 	c.setEncryption(u.Attributes)
 	return c.replyXML("InitiateMultipartUploadResult", struct {
-		Bucket, Key string
-		UploadID    string `xml:"UploadId"`
-	}{c.bucketName, c.key, id})
+		Bucket   string
+		Key      keyText `xml:",omitempty"`
+		UploadID string  `xml:"UploadId"`
+	}{c.bucketName, c.echoedKey(), id})
 }
 
 // uploadChecksum settles the algorithm and type of a new upload's checksum.

@@ -3,8 +3,10 @@ package s3api
 import (
 	"bytes"
 	"encoding/xml"
+	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -57,4 +59,38 @@ func checksumElement(sum object.Checksum) *element {
 		return nil
 	}
 	return &element{XMLName: xml.Name{Local: "Checksum" + sum.Algorithm}, Text: sum.Value}
+}
+
+// keyText is a key, or a part of one, in an answer. encoding/xml would write U+FFFD for a character that
+// XML 1.0 forbids, and so name another key. S3 writes a reference, which a client either reads rightly
+// or refuses. It can then ask for encoding-type=url.
+type keyText string
+
+func (t keyText) MarshalXML(e *xml.Encoder, start xml.StartElement) error {
+	var out strings.Builder
+	written := 0
+	for at, r := range t {
+		if forbiddenInXML(r) {
+			_ = xml.EscapeText(&out, []byte(t[written:at])) // a builder takes everything
+			fmt.Fprintf(&out, "&#x%x;", r)
+			written = at + utf8.RuneLen(r)
+		}
+	}
+	_ = xml.EscapeText(&out, []byte(t[written:]))
+	return e.EncodeElement(struct {
+		Text string `xml:",innerxml"`
+	}{out.String()}, start)
+}
+
+func forbiddenInXML(r rune) bool {
+	return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xfffe || r == 0xffff
+}
+
+// echoedKey is the request's own key, for an answer that repeats it. Clients cannot ask for
+// such answers to be encoded, so a key that their parsers would refuse is left out.
+func (c *call) echoedKey() keyText {
+	if strings.ContainsFunc(c.key, forbiddenInXML) {
+		return ""
+	}
+	return keyText(c.key)
 }

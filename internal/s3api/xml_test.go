@@ -64,3 +64,23 @@ func TestAnEmptyConditionInABatchDeletesNothing(t *testing.T) {
 		c.do("GET /bkt/k", "").holds("x")
 	}
 }
+
+func TestNoAnswerRenamesAKey(t *testing.T) {
+	const odd, spelt = "b%1B%EF%BF%BF%26%C3%A9", "b&#x1b;&#xffff;&amp;é"
+	_, c := withBucket(t)
+	for _, key := range []string{odd + "/x", odd + "1", "c"} {
+		c.do("PUT /bkt/"+key, "x").is("200")
+	}
+	created := c.do("POST /bkt/"+odd+"?uploads", "").is("200").says("Key: ")
+	upload := "/bkt/" + odd + "?uploadId=" + created.all("UploadId")
+	c.do("GET /bkt?delimiter=/&max-keys=2", "").says("Key: "+spelt+"1", "Prefix:  "+spelt+"/", "NextMarker: "+spelt+"1")
+	c.do("GET /bkt?marker="+odd+"1", "").says("Key: c", "Marker: "+spelt+"1")
+	c.do("GET /bkt?encoding-type=url&prefix="+odd+"1", "").says("Key: "+odd+"1", "Prefix: "+odd+"1")
+	c.do("GET /bkt?list-type=2&prefix="+odd+"1&start-after="+odd, "").says("Key: "+spelt+"1", "Prefix: "+spelt+"1", "StartAfter: "+spelt)
+	c.do("GET /bkt?versions&max-keys=1", "").says("Key: "+spelt+"/x", "NextKeyMarker: "+spelt+"/x")
+	c.do("GET /bkt?uploads", "").says("Key: "+spelt, "NextKeyMarker: "+spelt)
+	c.do("GET /bkt?delimiter=%C3", "").is("400 InvalidArgument")
+	c.do("PUT "+upload+"&partNumber=1", "y").is("200")
+	c.do("GET "+upload, "").is("200").says("Key: ")
+	c.do("POST "+upload, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etagOf("y")+"</ETag></Part></CompleteMultipartUpload>").is("200").says("Key: ")
+}
