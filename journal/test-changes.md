@@ -610,3 +610,8 @@ includes reads that memory served, so the rule would excuse a store that kept no
 
 A replacement as strict would cap the store's own bucket alone, and count only the writes to it. Until there is one, **seed 10048 counts as failed**, and [the final pass](fourth-round-check.md#the-final-pass)
 judges each backlog beside a linked bucket by the old arithmetic too. Runs without `--linked` are judged as before. The rule was put back after the final pass.
+
+## A part that is sent again beside a Complete
+
+`TestCompleteLosesToAPartSentAgainOrAnAbort` sent the same bytes again and wanted `InvalidPart`, which is [the bug](bug-complete-beside-a-repeated-part.md).
+It now sends other bytes, with the same checks, and a new test wants success for the same bytes.

@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"fmt"
+	"hash"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -32,6 +34,9 @@ func (c *call) completeUpload() error {
 	v, err := c.store.Complete(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"), asked.parts, c.writeCondition(), asked.digest)
 	if err != nil {
 		return err
+	}
+	if !asked.describes(v) { // another Complete came first
+		return object.ErrNoSuchUpload
 	}
 	c.setEncryption(v.Attributes)
 	return c.replyXML("CompleteMultipartUploadResult", struct {
@@ -100,6 +105,34 @@ func parseChosenParts(text []byte) ([]object.ChosenPart, error) {
 	return parts, nil
 }
 
+// describes reports whether v is the object that was asked for. The store recognises a repeated
+// Complete by its parts' numbers alone, since a version keeps its parts' ETags only within its own.
+func (asked completion) describes(v object.Version) bool {
+	etags := md5.New()
+	for i, p := range asked.parts {
+		raw, err := hex.DecodeString(p.ETag)
+		kept := v.Parts[i].Checksum.Value
+		if err != nil || len(raw) != md5.Size || p.Checksum != "" && kept != "" && p.Checksum != kept {
+			return false
+		}
+		etags.Write(raw)
+	}
+	return v.ETag == multipartETag(etags, len(asked.parts)) && asked.hasSize(v.Size) && asked.hasChecksum(v.Checksum)
+}
+
+func multipartETag(etags hash.Hash, parts int) string {
+	return fmt.Sprintf("%x-%d", etags.Sum(nil), parts)
+}
+
+func (asked completion) hasSize(size int64) bool {
+	return asked.size == "" || asked.size == strconv.FormatInt(size, 10)
+}
+
+func (asked completion) hasChecksum(sum object.Checksum) bool {
+	bare, _, _ := strings.Cut(sum.Value, "-")
+	return slices.Contains([]string{"", sum.Value, bare}, asked.checksum.Value)
+}
+
 // digest computes the object's ETag and checksum, and holds them to what was asked.
 func (asked completion) digest(u object.Upload, parts []object.Part) (object.Digest, error) {
 	etags := md5.New()
@@ -112,12 +145,12 @@ func (asked completion) digest(u object.Upload, parts []object.Part) (object.Dig
 		etags.Write(raw)
 		size += p.Size
 	}
-	if asked.size != "" && asked.size != strconv.FormatInt(size, 10) {
+	if !asked.hasSize(size) {
 		return object.Digest{}, errInvalidRequest(fmt.Sprintf(
 			"The provided 'x-amz-mp-object-size' header value %s does not match what was computed: %d", asked.size, size))
 	}
 	sum, err := asked.wholeChecksum(u.Checksum, parts)
-	return object.Digest{ETag: fmt.Sprintf("%x-%d", etags.Sum(nil), len(parts)), Checksum: sum}, err
+	return object.Digest{ETag: multipartETag(etags, len(parts)), Checksum: sum}, err
 }
 
 func (asked completion) wholeChecksum(sum object.Checksum, parts []object.Part) (_ object.Checksum, err error) {
@@ -144,8 +177,7 @@ func (asked completion) wholeChecksum(sum object.Checksum, parts []object.Part) 
 	if err != nil {
 		return sum, err
 	}
-	bare, _, _ := strings.Cut(sum.Value, "-")
-	if want := asked.checksum.Value; want != "" && want != sum.Value && want != bare {
+	if !asked.hasChecksum(sum) {
 		return sum, s3err.GetChecksumBadDigestErr(algorithm)
 	}
 	return sum, nil

@@ -176,3 +176,15 @@ func TestAMadeUpUploadIDNeverReachesTheLog(t *testing.T) {
 		t.Errorf("the log grew from %d entries to %d", before, after)
 	}
 }
+
+func TestARepeatedCompleteMustDescribeTheObjectThatWasMade(t *testing.T) {
+	_, c := withBucket(t)
+	upload := c.begin()
+	c.do("PUT "+upload+"&partNumber=1", "mine").is("200")
+	c.do("PUT "+upload+"&partNumber=1", "theirs").is("200")
+	c.do("POST "+upload, chosen(1, "theirs")).is("200")
+	c.do("POST "+upload, chosen(1, "theirs"), "X-Amz-Mp-Object-Size: 6").is("200")
+	c.do("POST "+upload, chosen(1, "mine")).is("404 NoSuchUpload")
+	c.do("POST "+upload, chosen(1, "theirs"), "X-Amz-Mp-Object-Size: 4").is("404 NoSuchUpload")
+	c.do("POST "+upload, chosen(1, "theirs"), "X-Amz-Checksum-Crc32: "+checksum(payload.CRC32, "mine")).is("404 NoSuchUpload")
+}

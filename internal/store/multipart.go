@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"mayfly/internal/backing"
@@ -35,17 +36,43 @@ func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (object.Version, error) {
 
 	content, _ := object.UploadContent(id)
-	u, uploaded, err := s.partRecords(ctx, b, key, id, 0, object.MaxParts)
-	if errors.Is(err, object.ErrNoSuchUpload) {
-		return s.completed(ctx, b, key, content, chosen)
+	var refused []object.Part
+	for range maxRereads {
+		u, uploaded, err := s.partRecords(ctx, b, key, id, 0, object.MaxParts)
+		if errors.Is(err, object.ErrNoSuchUpload) {
+			return s.completed(ctx, b, key, content, chosen)
+		}
+		if err != nil {
+			return object.Version{}, err
+		}
+		parts, err := pick(uploaded, chosen)
+		if err != nil {
+			return object.Version{}, err
+		}
+		if slices.EqualFunc(parts, refused, sameAttempt) {
+			return object.Version{}, object.ErrInvalidPart
+		}
+		v, err := s.completeFrom(ctx, b, key, u, parts, c, finish)
+		if !errors.Is(err, object.ErrInvalidPart) {
+			return v, err
+		}
+		// The log refuses attempts that have been replaced since we read them, even by the same bytes.
+		refused = parts
 	}
-	if err != nil {
-		return object.Version{}, err
-	}
-	parts, err := pick(uploaded, chosen)
-	if err != nil {
-		return object.Version{}, err
-	}
+	return object.Version{}, fmt.Errorf("%w: the parts keep being sent again", object.ErrUnavailable)
+}
+
+// maxRereads is a round number that was not measured.
+const maxRereads = 8
+
+func sameAttempt(a, b object.Part) bool { return a.Blob == b.Blob }
+
+// completeFrom commits a version that is made of these very attempts at its parts.
+func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string, u object.Upload, parts []object.Part, c object.Condition,
+	finish func(object.Upload, []object.Part) (object.Digest, error)) (_ object.Version, err error) {
+
+	id := u.ID
+	content, _ := object.UploadContent(id)
 	v := object.Version{
 		Key: key, Modified: now(), Attributes: u.Attributes, Parts: parts,
 		Content: content, Blobs: catalog.BlobsOf(parts...), Inline: parts[0].Inline,

@@ -75,12 +75,27 @@ func TestCompleteKeepsTheChosenPartsAndReleasesAllElse(t *testing.T) {
 	})
 }
 
+func TestCompleteTakesAPartThatIsSentAgainWithTheSameBytes(t *testing.T) {
+	run(t, func(f fixture) {
+		u := f.upload()
+		first := u.send(1, large(1))
+		_, err := u.complete(object.Condition{}, sync.OnceFunc(func() { u.send(1, large(1)) }), first)
+		f.want(err, nil)
+		f.holds("k", large(1))
+		f.released(first.Blob)
+
+		u = f.upload()
+		_, err = u.complete(object.Condition{}, func() { u.send(1, large(2)) }, u.send(1, large(2)))
+		f.want(err, object.ErrUnavailable) // which clients repeat
+	})
+}
+
 func TestCompleteLosesToAPartSentAgainOrAnAbort(t *testing.T) {
 	run(t, func(f fixture) {
 		u := f.upload()
 		first := u.send(1, large(1))
 		var second object.Part
-		_, err := u.complete(object.Condition{}, func() { second = u.send(1, large(1)) }, first)
+		_, err := u.complete(object.Condition{}, func() { second = u.send(1, large(2)) }, first)
 		f.want(err, object.ErrInvalidPart)
 		_, err = u.complete(object.Condition{}, func() { f.want(f.Abort(f.t.Context(), f.b, "k", u.id), nil) }, second)
 		f.want(err, object.ErrNoSuchUpload)
