@@ -24,7 +24,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
 
@@ -158,7 +160,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 }
 
 func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Path == ReadyPath {
+	if asksReadiness(r) {
 		ignoreBody(w, r, func() { a.tellReadiness(w) })
 		return
 	}
@@ -176,6 +178,14 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	} else {
 		a.write(w, r, request)
 	}
+}
+
+// asksReadiness tells a probe from a request for a key. No bucket has ReadyPath's first name, but a
+// host name with a dot may hold the bucket, and the path is then a key like any other.
+func asksReadiness(r *http.Request) bool {
+	host := (&url.URL{Host: r.Host}).Hostname()
+	mayNameBucket := strings.Contains(host, ".") && net.ParseIP(host) == nil
+	return r.URL.Path == ReadyPath && !mayNameBucket && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 }
 
 func (a *Agent) tellReadiness(w http.ResponseWriter) {

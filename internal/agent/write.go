@@ -109,6 +109,8 @@ type upload struct {
 	r       *http.Request
 	control *http.ResponseController
 
+	continued bool // the client has been sent 100 Continue
+
 	// sending is nil until the body is being sent, and is closed when that stops. In
 	// between, the fields below belong to the goroutine that sends.
 	sending   chan struct{}
@@ -143,6 +145,7 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 			return response, err
 		}
 		u.w.WriteHeader(http.StatusContinue)
+		u.continued = true
 	}
 	if !u.ended {
 		u.sending = make(chan struct{})
@@ -205,9 +208,11 @@ func (u *upload) sentAll() bool { return !u.stillSending() && u.ended && u.sendE
 
 func (u *upload) clientFailed() bool { return !u.stillSending() && u.clientErr != nil }
 
-// prepareAnswer tells a client whose body has not been read that the connection will close.
+// prepareAnswer tells a client whose body has not been read that the connection will close. So it does
+// one that was not told to continue, even with an empty body: botocore would misread the next answer.
 func (u *upload) prepareAnswer() {
-	if u.stillSending() || !u.ended {
+	awaitsContinue := u.r.Header.Get("Expect") != "" && !u.continued
+	if u.stillSending() || !u.ended || awaitsContinue {
 		u.w.Header().Set("Connection", "close")
 	}
 }

@@ -199,3 +199,28 @@ func TestATrustingAgentSignsADeleteObjectsForAVirtualHost(t *testing.T) {
 	s := newSite(t, options{gateways: 1, trust: true})
 	s.do("POST /?delete", []byte("<Delete><Object><Key>k</Key></Object></Delete>"), "As: cloud", "Host: bkt.localhost").is(200)
 }
+
+func TestThePathOfReadinessIsAKeyOnAVirtualHost(t *testing.T) {
+	s := newSite(t, options{gateways: 1, trust: true})
+	s.do("PUT "+agent.ReadyPath, []byte("bytes"), "Host: bkt.localhost").is(200)
+	s.do("GET /bkt"+agent.ReadyPath, nil).is(200).holds([]byte("bytes"))
+	s.do("GET "+agent.ReadyPath, nil, "As: nobody", "Host: bkt.localhost:1").is(200).holds([]byte("bytes"))
+	s.do("PUT "+agent.ReadyPath, []byte("bytes")).is(404)
+}
+
+// After a final answer in place of 100 Continue, botocore misreads the next one on that connection.
+func TestARefusedEmptyBodyIsToldToContinueOrItsConnectionCloses(t *testing.T) {
+	s := newSite(t, options{gateways: 1, trust: true})
+	for _, r := range []*http.Request{
+		s.request("PUT /absent/k", nil, "Expect: 100-continue"),
+		s.request("PUT /bkt/k", nil, "Expect: 100-continue", "Origin: null"), // which the agent itself refuses
+	} {
+		c := s.dial()
+		must(t, r.Write(c))
+		first, err := http.ReadResponse(bufio.NewReader(c), r)
+		must(t, err)
+		if first.StatusCode != http.StatusContinue && !first.Close {
+			t.Errorf("%s: got %d first, on a connection that is kept", r.URL.Path, first.StatusCode)
+		}
+	}
+}

@@ -18,7 +18,7 @@ import (
 func (c *call) begin(status int) {
 	c.served.Status = status
 	c.served.FirstByte = time.Since(c.start)
-	if c.r.ContentLength == 0 && status < 300 && strings.EqualFold(c.header("Expect"), "100-continue") {
+	if c.r.ContentLength == 0 && strings.EqualFold(c.header("Expect"), "100-continue") {
 		// net/http skips this for an empty body, and botocore then misreads the
 		// next answer on the connection.
 		c.sendInterim(http.StatusContinue)

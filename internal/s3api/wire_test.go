@@ -289,3 +289,15 @@ func BenchmarkGet(b *testing.B) {
 		}
 	}
 }
+
+func TestAnEmptyBodyIsToldToContinueEvenIfItIsRefused(t *testing.T) {
+	_, c := withBucket(t)
+	conn, r := c.dial(), c.request("PUT /absent/k", "", "Expect: 100-continue")
+	must(t, r.Write(conn))
+	answers := bufio.NewReader(conn)
+	for _, want := range []string{"100", "404 NoSuchBucket"} {
+		response, err := http.ReadResponse(answers, r)
+		must(t, err)
+		read(t, "an empty PUT", response).is(want)
+	}
+}
