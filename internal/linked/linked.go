@@ -10,7 +10,7 @@
 //   - a change is sent once, and the bucket gets its last byte only when the caller has vouched
 //     for all of it, so a wrong body never becomes an object (upload.go);
 //   - nothing more of a change is sent once it has been given up (conn.go);
-//   - no key reaches outside its bucket, or changes an immutable object, however it is spelt (asPath);
+//   - no key or parameter reaches outside its bucket, or changes an immutable object, however it is spelt (paths.go);
 //   - nothing is changed unless a client asked for it. The collector has no way into this package;
 //   - a bucket is used only once it is known not to be Mayfly's own (vet.go);
 //   - no answer that is passed on tells a client of the link's credentials (send.go).
@@ -31,7 +31,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -100,17 +99,6 @@ func (l Link) Admits(user string, write bool) bool {
 // immutable reports whether a key is spelt with an immutable prefix.
 func (l Link) immutable(key string) bool {
 	return slices.ContainsFunc(l.ImmutablePrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
-}
-
-// asPath is what a key means to a server that keeps its objects as files. To S3, "/b" and "a/../b"
-// are keys like any other, but to such a server both are "b". We cannot tell which kind a link leads
-// to, so a rule about keys has to hold for both meanings.
-func asPath(key string) string { return path.Clean("./" + key) }
-
-// leavesBucket reports whether a key, taken as a path, names the bucket itself or something outside it.
-func leavesBucket(key string) bool {
-	first, _, _ := strings.Cut(asPath(key), "/")
-	return key != "" && (first == "." || first == "..")
 }
 
 // Config is what a Set needs from its gateway.

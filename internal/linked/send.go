@@ -83,7 +83,7 @@ func statusOf(err error) int {
 // Ask sends a request that changes nothing. The answer is a success or a 304, and its body must
 // be closed. An error is a Refusal, or wraps object.ErrUnavailable or object.ErrBusy.
 func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
-	if err := b.admit(ctx, r.Key); err != nil {
+	if err := b.admit(ctx, r); err != nil {
 		return nil, err
 	}
 	return b.ask(ctx, r)

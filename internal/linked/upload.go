@@ -43,10 +43,10 @@ type Body struct {
 // which it does not touch after it has returned. After object.ErrUnavailable or object.ErrBusy the
 // change may or may not have happened. A key under an immutable prefix is never changed.
 func (b *Bucket) Change(ctx context.Context, r Request, body Body) (*http.Response, error) {
-	if b.immutable(r.Key) || b.immutable(asPath(r.Key)) {
+	if b.frozen(r.Key) {
 		return nil, Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
 	}
-	if err := b.admit(ctx, r.Key); err != nil {
+	if err := b.admit(ctx, r); err != nil {
 		return nil, err
 	}
 	if body.Size == 0 {

@@ -104,10 +104,10 @@ func (b *Bucket) readRecord(ctx context.Context, key string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(answer.Body, maxRecord))
 }
 
-// admit holds a request back until the link is open, and refuses a key that might lead elsewhere.
-func (b *Bucket) admit(ctx context.Context, key string) error {
-	if leavesBucket(key) {
-		return Refusal{http.StatusForbidden, "AccessDenied", "Some servers would take this key for a path that leads out of the bucket."}
+// admit holds a request back until the link is open, and refuses one that might lead elsewhere.
+func (b *Bucket) admit(ctx context.Context, r Request) error {
+	if err := r.checkPaths(); err != nil {
+		return err
 	}
 	select {
 	case <-b.vetted:

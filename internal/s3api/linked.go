@@ -72,8 +72,10 @@ func (c *call) serveLinked(r route) error {
 	if c.query.Has("versionId") {
 		return errLinkedVersions()
 	}
-	if r.subresource == "uploadId" && c.query.Get("uploadId") == "" { // a server might act on the object instead
-		return object.ErrNoSuchUpload
+	if r.name == "UploadPart" || c.query.Has("partNumber") { // without one, a server might act on the object instead
+		if _, err := c.partNumber(); err != nil {
+			return err
+		}
 	}
 	switch c.served.Operation {
 	case "GetObject", "HeadObject":

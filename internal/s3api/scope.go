@@ -45,7 +45,7 @@ func (c *call) mayUse(bucket, key string, versioned bool, actions ...string) boo
 // to S3, "run/../private" is a key under "run/". A linked bucket may be on a server, or behind a
 // proxy, that takes it for a path.
 func (c *call) mayBeRewritten(bucket, name string) bool {
-	rooted := "/" + name
+	rooted := "/" + strings.ReplaceAll(name, `\`, "/")
 	return c.config.Linked.Find(bucket) != nil && (strings.Contains(rooted, "//") || strings.Contains(rooted+"/", "/./") || strings.Contains(rooted+"/", "/../"))
 }
 

@@ -1,0 +1,37 @@
+package s3api_test
+
+import (
+	"net/url"
+	"testing"
+)
+
+func TestNoValueThatAServerMightTakeForAPathIsPassedOn(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /bkt/k", "new").is("200")
+	before := c.requests.Load()
+	for _, id := range []string{"../../../other", "..", ".", "/", "id/1", `..\other`, "%2e%2e", "id\x00"} {
+		id = url.QueryEscape(id)
+		for _, method := range []string{"GET", "POST", "DELETE"} {
+			c.do(method+" /refs/k?uploadId="+id, "").is("404 NoSuchUpload")
+		}
+		c.do("PUT /refs/k?partNumber=1&uploadId="+id, "x").is("404 NoSuchUpload")
+		c.do("PUT /refs/k?partNumber=1&uploadId="+id, "", "X-Amz-Copy-Source: /bkt/k").is("404 NoSuchUpload")
+		c.do("GET /refs?uploads&key-marker=k&upload-id-marker="+id, "").is("400 InvalidArgument")
+	}
+	for _, number := range []string{"", "=", "=../1", "=0", "=10001"} {
+		c.do("PUT /refs/k?uploadId=1&partNumber"+number, "x").is("400 InvalidArgument")
+		c.do("GET /refs/k?partNumber"+number, "").is("400 InvalidArgument")
+	}
+	c.do("PUT /refs/k?uploadId=1", "x").is("400 InvalidArgument")
+	for _, prefix := range []string{"../other/", "a/../../", ".sgwtmp/"} {
+		c.do("GET /refs?prefix="+prefix, "").is("403 AccessDenied")
+	}
+	for _, key := range []string{"..%5Cother%5Ck", "fixed%5Ck", "/fixed/", ".sgwtmp/multipart/hash/id/1"} {
+		c.do("PUT /refs/"+key, "x").is("403 AccessDenied")
+	}
+	if n := c.requests.Load() - before; n != 0 {
+		t.Errorf("%d requests reached the bucket", n)
+	}
+	c.do("GET /refs?prefix=..", "").is("200")
+}
