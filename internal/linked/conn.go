@@ -42,14 +42,15 @@ func newTransport(dial func(ctx context.Context, network, address string) (net.C
 	return &http.Transport{DialContext: dialGuarded, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, DisableCompression: true}
 }
 
-// guardedConn writes nothing more of a request that has been abandoned.
+// guardedConn writes nothing more for a request that has ended or been abandoned. That includes
+// TLS's farewell, which a server may take for the end of the body.
 type guardedConn struct {
 	net.Conn
 	user atomic.Pointer[exchange] // the latest to have been given the connection
 }
 
 func (c *guardedConn) Write(p []byte) (int, error) {
-	if x := c.user.Load(); x != nil && x.abandoned != nil && x.abandoned() {
+	if x := c.user.Load(); x != nil && (x.ctx.Err() != nil || x.abandoned != nil && x.abandoned()) {
 		x.end(nil) // or the transport would try another connection
 		return 0, context.Canceled
 	}

@@ -3,6 +3,7 @@ package linked
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -24,18 +25,7 @@ func TestConnectionsAreGuardedBeneathTLS(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	set, err := New(t.Context(), Config{
-		Links:  []Link{{Bucket: "refs", Endpoint: server.URL, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
-		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler),
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	b := set.Find("refs")
-	b.transport.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
-	if err := b.Vet(t.Context(), "epochs/1", "STORE-ID"); err != nil {
-		t.Fatal(err)
-	}
+	b := linkTo(t, server.URL, new(net.Dialer).DialContext, server.Client().Transport.(*http.Transport).TLSClientConfig)
 	for _, abandoned := range []bool{true, false} {
 		_, err := b.DeleteMany(t.Context(), []object.Deletion{{Key: "k"}}, func() bool { return abandoned })
 		if errors.Is(err, object.ErrUnavailable) != abandoned {
@@ -76,21 +66,52 @@ func TestAChangeThatIsAbandonedWhileItWaitsForTheCoresIsNotCompleted(t *testing.
 		}
 		return queueingConn{conn.(*net.TCPConn), func() { abandoned.Store(true) }}, nil
 	}
+	b := linkTo(t, server.URL, dial, nil)
+	_, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k", Abandoned: abandoned.Load},
+		Body{Reader: bytes.NewReader(make([]byte, size)), Size: size, Vouch: func() (string, error) { return "", nil }})
+	server.Close()
+	if !abandoned.Load() || stored.Load() {
+		t.Errorf("abandoned: %v, stored: %v, error: %v", abandoned.Load(), stored.Load(), err)
+	}
+}
+
+func TestABodyThatFailsIsBrokenOffWithoutTLSsFarewell(t *testing.T) {
+	begun, ended := make(chan struct{}), make(chan error, 1)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			defer conn.Close()
+			close(begun)
+			_, err := io.Copy(io.Discard, conn)
+			ended <- err
+		}
+	}))
+	defer server.Close()
+	b := linkTo(t, server.URL, new(net.Dialer).DialContext, server.Client().Transport.(*http.Transport).TLSClientConfig)
+	wrong := errors.New("the body is wrong")
+	_, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"},
+		Body{Reader: bytes.NewReader(make([]byte, 2*step)), Size: 2 * step, Vouch: func() (string, error) {
+			<-begun
+			return "", wrong
+		}})
+	if err != wrong || <-ended == nil {
+		t.Errorf("the change gave %v, and the server saw its body end well", err)
+	}
+}
+
+// linkTo returns an open link to the bucket "refs" at an endpoint.
+func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, string) (net.Conn, error), trust *tls.Config) *Bucket {
 	set, err := New(t.Context(), Config{
-		Links:  []Link{{Bucket: "refs", Endpoint: server.URL, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
+		Links:  []Link{{Bucket: "refs", Endpoint: endpoint, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
 		Region: "us-east-1", Dial: dial, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	b := set.Find("refs")
+	b.transport.TLSClientConfig = trust
 	if err := b.Vet(t.Context(), "epochs/1", "STORE-ID"); err != nil {
 		t.Fatal(err)
 	}
-	_, err = b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k", Abandoned: abandoned.Load},
-		Body{Reader: bytes.NewReader(make([]byte, size)), Size: size, Vouch: func() (string, error) { return "", nil }})
-	server.Close()
-	if !abandoned.Load() || stored.Load() {
-		t.Errorf("abandoned: %v, stored: %v, error: %v", abandoned.Load(), stored.Load(), err)
-	}
+	return b
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -59,17 +58,7 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 					go serve(theirs)
 					return pipe{ours}, nil
 				}
-				set, err := New(t.Context(), Config{
-					Links:  []Link{{Bucket: "refs", Endpoint: "http://bucket", AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
-					Region: "us-east-1", Dial: dial, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
-				})
-				if err != nil {
-					t.Fatal(err)
-				}
-				b := set.Find("refs")
-				if err := b.Vet(t.Context(), "epochs/1", "STORE-ID"); err != nil {
-					t.Fatal(err)
-				}
+				b := linkTo(t, "http://bucket", dial, nil)
 				answer, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"},
 					Body{Reader: strings.NewReader("body"), Size: 4, Vouch: func() (string, error) { return "", nil }})
 				if err == nil {

@@ -5,7 +5,8 @@ package linked
 // The problem: a body is known to be right only once all of it has arrived, and a gateway has no
 // room to hold gigabytes until then. So a body is passed on as it comes, except for its last step,
 // which is held back until the caller has vouched for the whole. If the caller does not, the
-// connection is broken, and S3 discards a body that is shorter than its Content-Length.
+// connection is broken, and S3 discards a body that is shorter than its Content-Length. Not every
+// server does, so each body also carries a hash or a checksum that a part of it would not match.
 
 import (
 	"cmp"

@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"net/http"
 	"net/url"
 	"testing"
 )
@@ -34,4 +35,27 @@ func TestNoValueThatAServerMightTakeForAPathIsPassedOn(t *testing.T) {
 		t.Errorf("%d requests reached the bucket", n)
 	}
 	c.do("GET /refs?prefix=..", "").is("200")
+}
+
+// A proxy may turn a broken connection into one that ends politely, and versitygw then stores what it has.
+func TestEveryBodyReachesALinkedBucketWithAChecksum(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /bkt/k", "body").is("200")
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.Header.Get("X-Amz-Trailer") == "" {
+			t.Errorf("PUT %s has no checksum", r.URL)
+		}
+		return false
+	})
+	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+	for _, target := range []string{"/refs/k", upload + "&partNumber=1"} {
+		c.do("PUT "+target, "", "X-Amz-Copy-Source: /bkt/k").is("200").says("ChecksumCRC32: ")
+		c.do("PUT "+target, "body").is("200").has("x-amz-checksum-crc32: ")
+	}
+	c.do("POST "+upload, onePart(etagOf("body"))).is("200")
+}
+
+func onePart(etag string) string {
+	return "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
 }

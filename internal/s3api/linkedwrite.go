@@ -4,6 +4,7 @@ package s3api
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
@@ -46,6 +47,14 @@ func (c *call) passUpload(r route) error {
 // sendToLinked has the bucket store bytes, if they keep the promise and the client still waits.
 func (c *call) sendToLinked(request linked.Request, promise payload.Promise, from io.Reader) (*http.Response, error) {
 	c.served.BytesStored = promise.Size
+	unchecked := promise.Size > 0 && promise.Algorithm == "" && promise.SHA256() == "" && request.Header.Get("Content-Md5") == ""
+	if unchecked { // the bucket could not tell a body that was cut short or damaged
+		algorithm, err := c.algorithmOfLinkedUpload()
+		if err != nil {
+			return nil, err
+		}
+		promise.Algorithm = cmp.Or(algorithm, payload.CRC32)
+	}
 	received := promise.Open(from)
 	received.Share(c.hashing, &c.md5s)
 	defer received.Close()
@@ -65,7 +74,12 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 		}
 		return verified.Checksum, c.stillWanted()
 	}
-	return c.link.Change(c.ctx, request, body)
+	answer, err := c.link.Change(c.ctx, request, body)
+	if err == nil && unchecked { // a client might repeat it in a Complete, which the bucket would refuse
+		answer.Header.Del(promise.Algorithm.Header())
+		answer.Header.Del("X-Amz-Checksum-Type")
+	}
+	return answer, err
 }
 
 // stillWanted keeps a gateway that was paused from making a change that its client has given up.
@@ -183,6 +197,9 @@ func (c *call) copyToLinked(r route) error {
 
 // algorithmOfLinkedUpload is that of the checksum which the bucket wants with each part, if any.
 func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
+	if !c.query.Has("uploadId") {
+		return "", nil
+	}
 	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
 	algorithm, _ := payload.ParseAlgorithm(name) // versitygw spells none as "null"
 	return algorithm, err
