@@ -165,10 +165,11 @@ func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page
 }
 
 // DeleteMany returns a Refusal or nil for each deletion. It sends each by itself, because not
-// every server honours conditions in a batch. abandoned is as in a Request.
+// every server honours conditions in a batch. abandoned is as in a Request. If one deletion fails, the
+// others are still waited for, or they could take effect after the caller has been answered.
 func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, abandoned func() bool) ([]error, error) {
 	refusals := make([]error, len(deletions))
-	err := inParallel(ctx, len(deletions), func(ctx context.Context, i int) error {
+	err := inParallel(ctx, len(deletions), func(_ context.Context, i int) error {
 		request := Request{Method: http.MethodDelete, Key: deletions[i].Key, Header: deleteHeader(deletions[i].If), Abandoned: abandoned}
 		answer, err := b.Change(ctx, request, Body{Vouch: func() (string, error) { return "", ctx.Err() }})
 		switch {

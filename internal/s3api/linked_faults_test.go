@@ -1,9 +1,12 @@
 package s3api_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestNoValueThatAServerMightTakeForAPathIsPassedOn(t *testing.T) {
@@ -58,4 +61,34 @@ func TestEveryBodyReachesALinkedBucketWithAChecksum(t *testing.T) {
 
 func onePart(etag string) string {
 	return "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
+}
+
+func TestABatchOfDeletesIsAnsweredOnlyWhenNoneIsUnderWay(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/slow", "x").is("200")
+	c.direct.do("PUT /refs/throttled", "x").is("200")
+	arrived := make(chan struct{})
+	var applied atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		switch r.Method + " " + r.URL.Path {
+		case "DELETE /refs/throttled":
+			<-arrived
+			refuse(w, http.StatusServiceUnavailable, "SlowDown")
+		case "DELETE /refs/slow":
+			close(arrived)
+			time.Sleep(500 * time.Millisecond)
+			applied.Store(true)
+		}
+		return r.Method == http.MethodDelete
+	})
+	c.do("POST /refs?delete", "<Delete><Object><Key>slow</Key></Object><Object><Key>throttled</Key></Object></Delete>").is("503 SlowDown")
+	if !applied.Load() {
+		t.Error("the batch was answered while one of its deletes was under way")
+	}
+}
+
+func refuse(w http.ResponseWriter, status int, code string) {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
 }
