@@ -6,7 +6,7 @@
 //     bucket does not answer. Only a key under an immutable prefix is spared that (object.go);
 //   - a read never mixes versions. Memory holds an object under an id that is derived from all
 //     that tells it from other versions, and bytes from the bucket count only if they come
-//     with the same marks (origin.go);
+//     with the same marks (origin.go), once no other version can get those (young.go);
 //   - a change is sent once, and the bucket gets its last byte only when the caller has vouched
 //     for all of it, so a wrong body never becomes an object (upload.go);
 //   - nothing more of a change is sent once it has been given up (conn.go);

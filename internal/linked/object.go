@@ -36,6 +36,10 @@ type Object struct {
 	Header http.Header
 	// Origin is for Set.Hold, without which the blob cannot be read.
 	Origin string
+	// Young means that the blob cannot be read without a wait. See young.go.
+	Young bool
+
+	origin origin
 }
 
 // Lookup returns what a key held at some moment during the call. Under an immutable prefix it
@@ -57,7 +61,7 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		return nil, b.unavailable(errors.New("it gives no size or no ETag, so versions cannot be told apart"))
 	}
 	found := b.describe(key, answer.Header, answer.ContentLength)
-	if b.immutable(key) && b.immutable(asPath(key)) {
+	if b.lasting(key) {
 		b.remembered.Add(found.Version.Key, found)
 	}
 	return found, nil
@@ -76,7 +80,7 @@ func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 	if size > 0 {
 		v.Blobs = []stripe.Blob{stripe.LinkedBlob(v.Content, size, o.Shape)}
 	}
-	return &Object{Version: v, Header: h, Origin: encoded}
+	return &Object{Version: v, Header: h, Origin: encoded, Young: b.isYoung(key, h), origin: o}
 }
 
 // checksumOf picks the first by name, so that every gateway derives the same id if there are several.

@@ -141,7 +141,7 @@ func (s *Set) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, er
 		return nil, fmt.Errorf("%s is not linked on this gateway", o.Place)
 	}
 	first := int64(id.Index)*stripe.LinkedBlob(id.Content, o.Size, o.Shape).Stride() + int64(span.Start())
-	body, err := b.readRange(ctx, o, nil, first, int64(span.Size()))
+	body, err := b.readSettled(ctx, o, nil, first, int64(span.Size()))
 	if !errors.Is(err, object.ErrChanged) {
 		return body, err
 	}
@@ -150,11 +150,11 @@ func (s *Set) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, er
 		return nil, err
 	}
 	// A versioned bucket still has the bytes. Naming the version needs a right that the link may lack, so it comes second.
-	return b.readRange(ctx, o, url.Values{"versionId": {o.VersionID}}, first, int64(span.Size()))
+	return b.readSettled(ctx, o, url.Values{"versionId": {o.VersionID}}, first, int64(span.Size()))
 }
 
 // readRange does not rely on the bucket to honour If-Match or Range, but checks what it says that it sends.
-func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {
+func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {
 	bytes := fmt.Sprintf("%d-%d", first, first+length-1)
 	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Query: query, Header: http.Header{"Range": {"bytes=" + bytes}, "If-Match": {o.ETag}}})
 	if statusOf(err) != 0 {
@@ -169,5 +169,5 @@ func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, firs
 		answer.Body.Close()
 		return nil, object.ErrChanged
 	}
-	return answer.Body, nil
+	return answer, nil
 }

@@ -8,7 +8,6 @@ package s3api
 // operations, parameters and headers are passed on, and nothing that configures the bucket or grants access.
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -18,7 +17,6 @@ import (
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
-	"mayfly/internal/store"
 )
 
 const (
@@ -100,58 +98,6 @@ func (c *call) serveLinked(r route) error {
 }
 
 func errLinkedVersions() error { return errNotImplemented("versions in a linked bucket") }
-
-// readLinked serves an object through the data path. If the object changes before the first byte
-// is in hand, the request is passed on instead, which succeeds however often the key is written.
-func (c *call) readLinked(r route) error {
-	if c.query.Has("partNumber") { // only the bucket knows where the parts begin
-		return c.passRead(r)
-	}
-	if !parseTime(c.header("If-Range")).IsZero() { // the bucket does not say whether that second saw two versions
-		c.r.Header.Del("Range")
-	}
-	before := c.w.Header().Clone()
-	err := r.serve(c)
-	_, unexplained := errors.AsType[linked.Refusal](err) // the answer to a HEAD does not say why
-	if !unexplained && !errors.Is(err, object.ErrChanged) {
-		return err
-	}
-	for name := range c.w.Header() {
-		if before[name] == nil { // it is about the old version, or is the ticket for it
-			delete(c.w.Header(), name)
-		}
-	}
-	if c.header("If-Range") != "" {
-		c.r.Header.Del("Range") // it was meant for the old version at best
-	}
-	return c.passRead(r)
-}
-
-// resolveLinked is resolve for a linked bucket, which may be the source of a copy.
-func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, error) {
-	if !link.Admits(c.user.Name, false) {
-		return nil, errAccessDenied()
-	}
-	found, err := link.Lookup(c.ctx, key)
-	if err != nil {
-		return nil, err
-	}
-	v := found.Version
-	v.Headers = storedHeaders(found.Header)
-	v.Metadata, _ = metadataOf(found.Header)
-	isCopy := c.r.Method == http.MethodPut
-	if !isCopy {
-		c.returnHeaders(found.Header, c.linkedWords.reported)
-	}
-	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
-	if copiesTags && found.Header.Get("X-Amz-Tagging-Count") != "" {
-		v.Tags, err = link.Tags(c.ctx, key)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin)), nil
-}
 
 // linkedBuckets are those that the caller may use.
 func (c *call) linkedBuckets() (buckets []object.Bucket) {

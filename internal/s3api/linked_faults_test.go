@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"sync/atomic"
@@ -91,4 +92,51 @@ func TestABatchOfDeletesIsAnsweredOnlyWhenNoneIsUnderWay(t *testing.T) {
 func refuse(w http.ResponseWriter, status int, code string) {
 	w.WriteHeader(status)
 	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+}
+
+func TestAnObjectOfThisSecondIsReadWithOneRequestAndNotKept(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.fresh.Store(true)
+	c.direct.do("PUT /refs/k", "whole").is("200")
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Range") == "bytes=0-4" {
+			t.Error("the data path asked for the object")
+		}
+		return false
+	})
+	c.do("GET /refs/k", "").is("200").holds("whole")
+	c.do("GET /refs/k", "", "Range: bytes=2-", "If-Range: "+etagOf("whole")).is("206").holds("ole")
+	c.do("GET /refs/k", "", "Range: bytes=2-", "If-Range: "+etagOf("other")).is("200").holds("whole")
+	c.do("GET /refs/k", "", "Range: bytes=9-", "If-Range: "+etagOf("other")).is("200").holds("whole")
+	upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").all("UploadId")
+	c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-Range: bytes=1-2").says("ETag: " + etagOf("ho"))
+}
+
+// A program rewrites the server's file in place, which changes no mark within the second.
+func TestMemoryGetsNoBytesOfAnObjectUntilItsSecondHasPassed(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	written := time.Now().UTC()
+	var gets atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		now, body := written, "old"
+		if r.Method == http.MethodGet && gets.Add(1) > 1 {
+			now, body = written.Add(2*time.Second), "new"
+		}
+		w.Header().Set("ETag", `"1"`)
+		w.Header().Set("Last-Modified", written.Format(http.TimeFormat))
+		w.Header().Set("Date", now.Format(http.TimeFormat))
+		io.WriteString(w, body)
+		return true
+	})
+	found, err := c.links.Find("refs").Lookup(t.Context(), "k")
+	must(t, err)
+	defer c.links.Hold(found.Origin)()
+	body, err := c.links.ReadSpan(t.Context(), found.Version.Blobs[0].Stripe(0).Whole())
+	must(t, err)
+	defer body.Close()
+	if got, _ := io.ReadAll(body); string(got) != "new" {
+		t.Errorf("memory was given %q", got)
+	}
 }

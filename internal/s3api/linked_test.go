@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -19,6 +20,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/s3api"
@@ -33,6 +35,8 @@ type linkRig struct {
 	direct   client
 	links    *linked.Set
 	requests atomic.Int64 // that have reached the linked bucket
+	// fresh has the bucket say that each object was written in this very second. Otherwise none was.
+	fresh atomic.Bool
 	// meddle, if set, sees each of them first, and may answer it.
 	meddle atomic.Pointer[func(w http.ResponseWriter, r *http.Request) (answered bool)]
 }
@@ -78,6 +82,14 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.Transport = rig.direct.http.Transport
 	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelWarn)
+	proxy.ModifyResponse = func(answer *http.Response) error {
+		now := time.Now().Add(5 * time.Second).UTC().Format(http.TimeFormat)
+		if rig.fresh.Load() {
+			now = cmp.Or(answer.Header.Get("Last-Modified"), now)
+		}
+		answer.Header.Set("Date", now)
+		return nil
+	}
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		rig.requests.Add(1)
 		if meddle := rig.meddle.Load(); meddle == nil || !(*meddle)(w, r) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"mayfly/internal/datapath/trace"
@@ -17,6 +18,9 @@ type Reading struct {
 	linked  string // the origin of a linked object
 	tier    Tier
 	release func()
+
+	// Source, if set, is where Open gets a linked object's bytes, in place of the data path.
+	Source func(ctx context.Context, offset, length int64) (io.ReadCloser, error)
 }
 
 // Get resolves a key, in one linearizable read of the catalog.
@@ -53,6 +57,13 @@ func (r *Reading) Open(ctx context.Context, offset, length int64, intent Intent)
 	if len(v.Blobs) == 0 {
 		return inlineStream{bytes.NewReader(v.Inline[offset:][:length]), r}, nil
 	}
+	if r.Source != nil {
+		body, err := r.Source(ctx, offset, length)
+		if err != nil {
+			return nil, err
+		}
+		return heldStream{plainStream{body}, r}, nil
+	}
 	stream, err := r.tier.Open(ctx, v.Blobs, offset, length, intent)
 	if err != nil {
 		return nil, err
@@ -78,6 +89,10 @@ type inlineStream struct {
 	*bytes.Reader
 	*Reading
 }
+
+type plainStream struct{ io.ReadCloser }
+
+func (s plainStream) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, s.ReadCloser) }
 
 type heldStream struct {
 	Stream

@@ -138,8 +138,8 @@ func TestTheCheckerCatches(t *testing.T) {
 			func (b *Bucket) lookupAfresh(`},
 			linkedRun, validate.RuleLinearizable},
 		{"a linked read that goes on in a new version of the same size", bug{"internal/linked/origin.go",
-			"func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {",
-			`func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {
+			"func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {",
+			`func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {
 				if now, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: o.Key}); err == nil {
 					now.Body.Close()
 					o.marks = marksOf(now.Header, o.Size)
