@@ -186,9 +186,19 @@ func codeOptionalFence(c *coder, fence **Fence) {
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
 func Grows(op Op) bool {
-	switch op.(type) {
+	switch op := op.(type) {
+	case SetBucket:
+		return addsAnything(op.Settings)
 	case CreateBucket, Put, Copy, SetObject, CreateUpload, PutPart, AnnouncePart:
 		return true
 	}
 	return false
+}
+
+// addsAnything is false of settings that only remove tags or rules, or make something private.
+func addsAnything(s object.Settings) bool {
+	acl := s.ACL != nil && *s.ACL != ""
+	tags := s.Tags != nil && len(*s.Tags) > 0
+	rules := s.Lifecycle != nil && len(*s.Lifecycle) > 0
+	return acl || tags || rules
 }
