@@ -21,11 +21,6 @@ import (
 
 // partSize and parallelParts are round numbers that were not measured.
 const (
-	manifestPrefix = "checkpoints/"
-	partPrefix     = "checkpoint-parts/"
-	// Every object of a checkpoint is stored twice, so that losing any one costs nothing.
-	copySuffix = ".copy"
-
 	// checkpointFormat stops a program that would ignore records. Earlier manifests have format 1.
 	checkpointFormat = 3
 	partSize         = 1 << 20 // before compression
@@ -168,7 +163,9 @@ func (m manifest) load(ctx context.Context, bucket backing.Bucket, c *catalog.Ca
 // deleted only after a newer exists, and that sorts later, so a listing cannot miss both.
 func newestKey(ctx context.Context, bucket backing.Bucket) (key string, err error) {
 	err = backing.Walk(ctx, bucket, manifestPrefix, "", func(e backing.Entry) error {
-		key = strings.TrimSuffix(e.Key, copySuffix)
+		if number, ok := numberIn(e.Key, manifestPrefix); ok {
+			key = numbered(manifestPrefix, number)
+		}
 		return nil
 	})
 	return key, err

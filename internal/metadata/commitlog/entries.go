@@ -12,11 +12,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
-const logPrefix = "log/"
-
 var errTaken = errors.New("another appender has this entry's number")
-
-func numbered(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }
 
 // createEntry returns nil if the bucket holds data as the entry of that number. Every
 // try sends the same bytes, so it does not matter which of them lands, or when.

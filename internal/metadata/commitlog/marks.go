@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -36,7 +35,6 @@ import (
 
 // These are round numbers that were not measured. See journal/lost-history.md.
 const (
-	markPrefix = "marks/"
 	// markEvery bounds the bill at four requests a second.
 	markEvery = 250 * time.Millisecond
 	// lastMarkLimit is how long a process puts off its exit for a mark.
@@ -61,24 +59,27 @@ func (m mark) key() string {
 }
 
 // newestMark returns the zero mark if the bucket has none.
-func newestMark(ctx context.Context, bucket backing.Bucket) (m mark, err error) {
-	page, err := bucket.List(ctx, markPrefix, "")
-	for _, e := range page.Entries {
-		countdown, ok := numberIn(e.Key, markPrefix)
-		_, text, _ := strings.Cut(e.Key, "-")
-		hash, _ := hex.DecodeString(text)
-		if ok && len(hash) == len(m.hash) {
-			return mark{math.MaxUint64 - countdown, catalog.Hash(hash)}, nil
+func newestMark(ctx context.Context, bucket backing.Bucket) (mark, error) {
+	for after := ""; ; {
+		page, err := bucket.List(ctx, markPrefix, after)
+		for _, e := range page.Entries {
+			if m, ok := parseMark(e.Key); ok {
+				return m, nil
+			}
+			after = e.Key
+		}
+		if err != nil || !page.More {
+			return mark{}, err
 		}
 	}
-	return m, err
 }
 
-// numberIn is the inverse of numbered, for a key that may go on after the number.
-func numberIn(key, prefix string) (uint64, bool) {
-	digits := strings.TrimPrefix(key, prefix)
-	number, err := strconv.ParseUint(digits[:min(len(digits), 20)], 10, 64)
-	return number, err == nil
+func parseMark(key string) (m mark, ok bool) {
+	countdown, rest, ok := cutNumber(key, markPrefix)
+	hash, _ := hex.DecodeString(strings.TrimPrefix(rest, "-"))
+	m.number = math.MaxUint64 - countdown
+	copy(m.hash[:], hash)
+	return m, ok && m.key() == key
 }
 
 // contradicts returns ErrIncomplete if entries, applied from a position, would reach the mark with

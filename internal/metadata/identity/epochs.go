@@ -68,7 +68,7 @@ func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error
 		}
 		name, opened := strings.CutSuffix(strings.TrimPrefix(entry.Key, epochPrefix), openedSuffix)
 		countdown, malformed := strconv.ParseUint(name, 10, 32)
-		if malformed != nil {
+		if malformed != nil || epochPrefix+name != epochKey(math.MaxUint32-countdown) {
 			continue
 		}
 		if e.lastKey == "" {

@@ -1,0 +1,26 @@
+package commitlog_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/store/storetest"
+)
+
+func TestForeignObjectsStopNoRebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 5)
+		for _, folder := range []string{"checkpoints/", "checkpoint-parts/", "log/", "marks/"} {
+			for _, name := range []string{"", "notes.txt", "2027", "00000000000000000009.bak", "9-00000000000000000000000000000000"} {
+				bucket := without(t, r)
+				must(t, bucket.Put(t.Context(), folder+name, []byte("Do not delete these.")))
+				same(t, r.Catalog, rebuilt(t, bucket))
+				if salvaged, err := commitlog.Salvage(t.Context(), bucket); err != nil || len(salvaged.Lost) > 0 {
+					t.Errorf("beside %s%s: %+v, %v", folder, name, salvaged, err)
+				}
+			}
+		}
+	})
+}
