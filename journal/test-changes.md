@@ -615,3 +615,7 @@ judges each backlog beside a linked bucket by the old arithmetic too. Runs witho
 
 `TestCompleteLosesToAPartSentAgainOrAnAbort` sent the same bytes again and wanted `InvalidPart`, which is [the bug](bug-complete-beside-a-repeated-part.md).
 It now sends other bytes, with the same checks, and a new test wants success for the same bytes.
+## A rebuild's scans
+
+`TestAClientInsideTheServerCanScan` held the scan without a stream, which was [the cause of a stuck rebuild](bug-slow-scan-stops-the-log.md) and is gone.
+`TestARebuildCanStreamItsScans` replaces it.

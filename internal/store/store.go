@@ -116,6 +116,9 @@ func (s *Store) SetBucket(ctx context.Context, b object.BucketRef, settings obje
 // DeleteBucket removes a bucket that has no objects. As on S3, open uploads do not
 // prevent it, and end with it. If it is refused, they are untouched.
 func (s *Store) DeleteBucket(ctx context.Context, b object.BucketRef) error {
+	if err := s.catalog.TrySearch(ctx, b.Name); err != nil {
+		return err
+	}
 	if err := s.commit(ctx, catalog.DeleteBucket{Bucket: b}); err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Query struct {
 	Limit    int
 	// Bulk marks upkeep that no client waits for. It may take seconds longer while a member fails.
 	Bulk bool
+	// Patient marks a scan that an entry needs. The log cannot go on without it, so it may take minutes.
+	Patient bool
 }
 
 // The most keys that KV.Get reads at a single revision, and their greatest length together.

@@ -114,6 +114,13 @@ func (c *Catalog) Bucket(ctx context.Context, name string) (object.Bucket, error
 	return parseBucket(values[0])
 }
 
+// TrySearch makes the search with which DeleteBucket is judged, within a lookup's time. That fails for
+// some minutes after millions of the bucket's keys were deleted, and in the log it would hold up all writes.
+func (c *Catalog) TrySearch(ctx context.Context, bucket string) error {
+	_, _, err := c.kv.Scan(ctx, Query{Range: under(versionKey(bucket, "")), Limit: 1})
+	return err
+}
+
 // Found is what one read tells of a key.
 type Found struct {
 	Bucket  object.Bucket

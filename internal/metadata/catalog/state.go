@@ -122,7 +122,7 @@ func (s *state) prescan(ranges []Range) error {
 	group.SetLimit(parallelScans)
 	for i, r := range ranges {
 		group.Go(func() (err error) {
-			pairs[i], more[i], err = s.kv.Scan(ctx, Query{Range: r, Limit: prescanPage})
+			pairs[i], more[i], err = s.kv.Scan(ctx, Query{Range: r, Limit: prescanPage, Patient: true})
 			return err
 		})
 	}
@@ -141,7 +141,7 @@ func (s *state) scan(r Range, limit int) (pairs []Pair, more bool, err error) {
 	if pairs, known := s.ranges[r]; known {
 		return pairs, false, nil
 	}
-	return s.kv.Scan(s.ctx, Query{Range: r, Limit: limit})
+	return s.kv.Scan(s.ctx, Query{Range: r, Limit: limit, Patient: true})
 }
 
 func within(ranges []Range, key string) bool {

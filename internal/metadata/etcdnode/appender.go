@@ -9,7 +9,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -63,7 +62,7 @@ func (s *server) duringEachTerm(ctx context.Context, duty func(context.Context))
 // s.localClient. Reads that the appender has given up on may still be running
 // when it returns, and only the front waits for such calls before etcd closes its database.
 func (l *incarnation) lead(ctx context.Context, s *server, appender *Appender) {
-	client, err := etcdclient.New(etcdclient.Config{Endpoints: []string{l.member.cfg.ClientAddress}, Dial: s.clients.dial})
+	client, err := l.throughFront(s)
 	if err != nil {
 		l.logger.Error("cannot append to the commit log", "error", err)
 		<-ctx.Done()

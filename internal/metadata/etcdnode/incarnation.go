@@ -244,7 +244,7 @@ func (l *incarnation) rebuild(ctx context.Context, s *server) {
 		termCtx, cancel := s.whileLeading(ctx)
 		err := l.open(termCtx, client)
 		if err == nil {
-			err = l.member.cfg.Rebuild(termCtx, client, l.epoch)
+			err = l.fill(termCtx, s)
 		}
 		cancel()
 		if err == nil {
@@ -257,4 +257,20 @@ func (l *incarnation) rebuild(ctx context.Context, s *server) {
 			pause = min(2*pause, maxRebuildPause)
 		}
 	}
+}
+
+// fill calls Config.Rebuild. s.localClient would not do for that: it has no streams,
+// and without one etcd counts every key that lies beyond a scan's limit.
+func (l *incarnation) fill(ctx context.Context, s *server) error {
+	client, err := l.throughFront(s)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return l.member.cfg.Rebuild(ctx, client.Client, l.epoch)
+}
+
+// throughFront returns a client that calls the server as a gateway does, but from inside the process.
+func (l *incarnation) throughFront(s *server) (*etcdclient.Client, error) {
+	return etcdclient.New(etcdclient.Config{Endpoints: []string{l.member.cfg.ClientAddress}, Dial: s.clients.dial})
 }

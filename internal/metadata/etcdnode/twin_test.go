@@ -43,7 +43,10 @@ func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
 	m, err := etcdnode.New(etcdnode.Config{
 		Name: "only", Dir: t.TempDir(), Members: map[string]string{"only": "127.0.0.1:2380"}, ClientAddress: listeners[1].Addr().String(),
 		Network: plain, Bucket: handover.NewWatch(bucket, quiet), TakeOver: takeOver, Logger: quiet,
-		Rebuild: func(context.Context, *clientv3.Client, uint64) error {
+		Rebuild: func(ctx context.Context, etcd *clientv3.Client, _ uint64) error {
+			if _, err := etcd.GetStream(ctx, "any"); err != nil && ctx.Err() == nil {
+				t.Errorf("a rebuild cannot stream, so each of its scans counts all the keys in its range: %v", err)
+			}
 			close(s.opened)
 			return nil
 		},
@@ -134,4 +137,9 @@ func TestACatalogThatMissedItsReplacementExits(t *testing.T) {
 	startSolo(t, bucket, true).expectOpen(t)
 	<-route.cut
 	first.expectExit(t, "another catalog has opened epoch 2")
+}
+
+func TestARebuildCanStreamItsScans(t *testing.T) {
+	t.Parallel()
+	startSolo(t, backingtest.New(), false).expectOpen(t)
 }

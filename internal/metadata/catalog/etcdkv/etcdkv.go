@@ -1,6 +1,6 @@
 // Package etcdkv keeps a catalog in etcd, within the request limits of an etcd
-// with default settings. Every call ends within seconds; one that etcd did not
-// answer fails with object.ErrUnavailable.
+// with default settings. Every call but a patient scan ends within seconds; one that
+// etcd did not answer fails with object.ErrUnavailable.
 package etcdkv
 
 import (
@@ -15,8 +15,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
@@ -27,8 +25,8 @@ import (
 // millions of keys pays for it.
 const DefaultPrefix = "mf/"
 
-// callTimeout, tryLimit, slowestBytes, retryPause, parallelGets and maxScanBytes are round numbers that were not
-// measured.
+// callTimeout, tryLimit, slowestBytes, retryPause, patientScan, parallelGets and maxScanBytes are round numbers that
+// were not measured.
 const (
 	// callTimeout outlasts an election.
 	callTimeout = 5 * time.Second
@@ -37,6 +35,8 @@ const (
 	tryLimit     = 700 * time.Millisecond
 	slowestBytes = 128 << 10 // a second
 	retryPause   = 25 * time.Millisecond
+	// etcd keeps deleted keys in its index for minutes, and a scan passes over all that lie in its way.
+	patientScan = time.Minute
 
 	// etcd allows 128 operations in a transaction and its parents together.
 	nestedWidth  = 64
@@ -59,9 +59,11 @@ func New(client *clientv3.Client, prefix string) *KV {
 	return kv
 }
 
-// persist repeats a call that is safe to repeat, until etcd answers.
-func persist(ctx context.Context, size int, call func(context.Context) error) error {
-	extra := time.Duration(size) * time.Second / slowestBytes
+// timeFor is how much longer a call may take for moving so many bytes.
+func timeFor(size int) time.Duration { return time.Duration(size) * time.Second / slowestBytes }
+
+// persist repeats a call that is safe to repeat, until etcd answers. Each try gets extra time.
+func persist(ctx context.Context, extra time.Duration, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*extra)
 	defer cancel()
 	for {
@@ -130,7 +132,7 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 	for i, key := range keys {
 		gets[i] = clientv3.OpGet(kv.prefix + key)
 	}
-	err = persist(ctx, max(len(keys)<<8, length(keys)), func(ctx context.Context) error {
+	err = persist(ctx, timeFor(max(len(keys)<<8, length(keys))), func(ctx context.Context) error {
 		reply, err := kv.client.Txn(ctx).Then(gets...).Commit()
 		if err != nil {
 			return err
@@ -151,19 +153,13 @@ func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, 
 	if q.Bulk {
 		ctx = etcdclient.Aside(ctx)
 	}
+	extra := timeFor(q.Limit << 4)
+	if q.Patient {
+		extra = patientScan
+	}
 	var found []*mvccpb.KeyValue
-	err = persist(ctx, q.Limit<<4, func(ctx context.Context) (err error) {
+	err = persist(ctx, extra, func(ctx context.Context) (err error) {
 		found, more, err = kv.stream(ctx, q)
-		if status.Code(err) != codes.Unimplemented {
-			return err
-		}
-		// A rebuild calls its member's etcd from inside the process, where there are no streams.
-		reply, err := kv.client.Get(ctx, kv.prefix+q.From,
-			clientv3.WithRange(kv.prefix+q.To), clientv3.WithRev(q.Revision), clientv3.WithLimit(int64(q.Limit)))
-		if err == nil {
-			found = reply.Kvs
-			more = reply.More
-		}
 		return err
 	})
 	if err != nil {
@@ -218,7 +214,7 @@ func (kv *KV) Write(ctx context.Context, b catalog.Batch) error {
 		guard = clientv3.Compare(clientv3.Value(kv.prefix+b.If.Key), "=", string(b.If.Value))
 	}
 	ops, size := kv.operations(b)
-	return persist(ctx, size, func(ctx context.Context) error {
+	return persist(ctx, timeFor(size), func(ctx context.Context) error {
 		reply, err := kv.client.Txn(ctx).If(guard).Then(ops...).Commit()
 		if err == nil && !reply.Succeeded {
 			return catalog.ErrConflict

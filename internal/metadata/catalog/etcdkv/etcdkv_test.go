@@ -9,26 +9,12 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/etcdkv"
 	"mayfly/internal/metadata/catalog/memkv"
 )
-
-// A member's rebuild calls its own etcd through an adapter, which serves no streams.
-func TestAClientInsideTheServerCanScan(t *testing.T) {
-	client := v3client.New(startEtcd(t).Server)
-	defer client.Close()
-	kv := etcdkv.New(client, etcdkv.DefaultPrefix)
-	writes := []catalog.Pair{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("2")}}
-	must(t, kv.Write(t.Context(), catalog.Batch{If: catalog.Pair{Key: "absent"}, Writes: writes}))
-	pairs, more, err := kv.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: "a", To: "z"}, Limit: 1})
-	if err != nil || len(pairs) != 1 || pairs[0].Key != "a" || !more {
-		t.Fatalf("got %v, more %v: %v", pairs, more, err)
-	}
-}
 
 // startEtcd runs one that has etcd's default limits, which are tighter than the members'.
 func startEtcd(t *testing.T) *embed.Etcd {
