@@ -619,3 +619,9 @@ It now sends other bytes, with the same checks, and a new test wants success for
 
 `TestAClientInsideTheServerCanScan` held the scan without a stream, which was [the cause of a stuck rebuild](bug-slow-scan-stops-the-log.md) and is gone.
 `TestARebuildCanStreamItsScans` replaces it.
+
+## A linked download that is overwritten
+
+`TestLinkedBuckets/a download never mixes versions` began its downloads at once after the write. So young an object is now
+[read with one request](bug-linked-versions-of-one-second.md), and the downloads finished whole, where the test expects them to break. It now waits
+three seconds first, so that it still tries the reading in ranges. What it demands is unchanged.

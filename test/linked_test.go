@@ -96,6 +96,7 @@ func (s linkedSite) warmReads(t *testing.T) {
 func (s linkedSite) overwriteInMidRead(t *testing.T) {
 	const size = 400 * mb
 	must(t, s.direct.put(t.Context(), "long", bytes.Repeat([]byte{'a'}, size)))
+	time.Sleep(3 * time.Second) // until it is no longer young, and is read in ranges
 	var bodies []io.Reader
 	for _, way := range s.ways[1:] {
 		object, err := way.GetObject(within(t, patience), &s3.GetObjectInput{Bucket: new(bucket), Key: new("long")})
