@@ -20,10 +20,8 @@
 package linked
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,6 +42,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"mayfly/internal/base/strictjson"
 	"mayfly/internal/stripe"
 )
 
@@ -73,9 +72,7 @@ func Load(file string) (links []Link, err error) {
 	if err != nil {
 		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&links)
+	err = strictjson.Unmarshal(text, &links)
 	return links, err
 }
 

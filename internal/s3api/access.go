@@ -53,6 +53,9 @@ func (c *call) authorizeAndServe(r route) error {
 	if !c.expected(c.bucket, expectedOwner) || !r.needs.ofObject && !c.may(c.bucket, c.bucket.ACL, r.needs.permission) {
 		return errAccessDenied()
 	}
+	if !r.needs.ofObject && !c.controls(c.bucket) {
+		c.guestNeeds = r.needs.permission
+	}
 	return r.serve(c)
 }
 

@@ -107,7 +107,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	origin.ReadID = c.served.RequestID
 	return planned, c.issueTicket(ticket.Ticket{
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
-		Expires: time.Now().Add(protocol.TicketLife(part.length)), Grantor: c.grantor,
+		Expires: time.Now().Add(protocol.TicketLife(part.length)), Grantor: c.grantor, Listed: c.user.Buckets != nil,
 	}, holder)
 }
 
@@ -142,7 +142,7 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 		c.served.Origin = t.Origin
 		c.served.AgentKey = c.identity.AccessKey
 	}
-	if err != nil || !c.keys.honours(t.Grantor) {
+	if err != nil || !c.keys.honours(t) {
 		return t, errAccessDenied()
 	}
 	return t, nil

@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"
@@ -55,6 +56,9 @@ type call struct {
 	held     int64          // of the budget for XML bodies
 	received *spool.Buffer  // the body, if it is needed whole
 	places   int64          // that it holds of Server.passing
+
+	// guestNeeds is set if only the bucket's ACL admitted the caller, and is what that must go on granting.
+	guestNeeds acl.Permission
 
 	// interim is held to send anything ahead of the outcome, which two goroutines may do.
 	interim    sync.Mutex

@@ -78,7 +78,7 @@ func (c *call) findCaller(accessKey, token string) (caller, error) {
 	if !c.start.Before(s.Expires) {
 		return caller{}, apiError(http.StatusBadRequest, "ExpiredToken", "The provided token has expired.")
 	}
-	from, stands := c.keys.grantors[s.Grantor]
+	from, stands := c.keys.find(s.Grantor, true)
 	if !stands {
 		return caller{}, s3err.GetInvalidAccessKeyIdErr(accessKey)
 	}
@@ -88,9 +88,6 @@ func (c *call) findCaller(accessKey, token string) (caller, error) {
 	}
 	return found, nil
 }
-
-// revoked reports whether the caller's key has left the users file since the request began.
-func (c *call) revoked() bool { return !c.keyring.Load().honours(c.grantor) }
 
 // sessionHolder begins the name under which an expiring key holds tickets. No access key has a colon.
 const sessionHolder = "session:"

@@ -42,10 +42,12 @@ func (r Role) fingerprint(of User) fingerprint {
 	return sha256.Sum256(fmt.Appendf(nil, "role %q", []string{of.AccessKey, of.SecretKey, r.Name, r.Issuer, r.Audience, r.Subject}))
 }
 
-// honours reports whether a grantor still stands. The zero user stands for anonymous requests.
-func (k *keyring) honours(f fingerprint) bool {
-	_, stands := k.grantors[f]
-	return stands || f == User{}.fingerprint()
+// find returns a grantor, if it still stands. Once a key has a list of roles, the expiring keys
+// that it issued outside them end, since it could not issue them now.
+func (k *keyring) find(f fingerprint, issued bool) (grantor, bool) {
+	g, stands := k.grantors[f]
+	outsideRoles := issued && g.role.Name == "" && g.user.Roles != nil
+	return g, stands && !outsideRoles
 }
 
 func newKeyring(users []User) (*keyring, error) {

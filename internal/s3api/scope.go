@@ -110,7 +110,9 @@ func (c *call) objectActions(r route, action string) []string {
 	if r.name == "PutObjectAcl" || creates && c.sharesByHeader() {
 		actions = append(actions, "PutObjectAcl", "GetObject")
 	}
-	if r.name == "GetObjectAttributes" || r.changes() && c.header("If-Match") != "" {
+	when := c.writeCondition()
+	comparesETags := when.Match != nil || slices.ContainsFunc(when.NoneMatch, func(etag string) bool { return etag != object.Any })
+	if r.name == "GetObjectAttributes" || r.changes() && comparesETags {
 		actions = append(actions, "GetObject")
 	}
 	return actions

@@ -8,10 +8,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/base/strictjson"
 )
 
 // usersCheck is how often the users file is read. Reading it, and not asking to be told of
@@ -19,7 +19,16 @@ import (
 // It is a round number that was not measured.
 const usersCheck = 2 * time.Second
 
-var errNoUsers = errors.New("no users: there is no default access key")
+// These are round numbers that were not measured.
+const (
+	usersReadLimit = 5 * time.Second
+	maxHungReads   = 1000
+)
+
+var (
+	errNoUsers   = errors.New("no users: there is no default access key")
+	errReadHangs = errors.New("reading it hangs")
+)
 
 // User is one access key.
 type User struct {
@@ -66,14 +75,10 @@ func LoadUsers(path string) ([]User, error) {
 	return users, nil
 }
 
-// parseUsers reads a JSON list of users. A field that it does not know, or that is given
-// twice, is an error, since a limit would otherwise be dropped in silence.
+// parseUsers reads a JSON list of users.
 func parseUsers(text []byte) (users []User, _ *keyring, _ error) {
-	if err := json.Unmarshal(text, &users, json.RejectUnknownMembers(true)); err != nil {
+	if err := strictjson.Unmarshal(text, &users); err != nil {
 		return nil, nil, err
-	}
-	if users == nil {
-		return nil, nil, errors.New("it must hold a list")
 	}
 	keys, err := newKeyring(users)
 	return users, keys, err
@@ -83,8 +88,9 @@ func parseUsers(text []byte) (users []User, _ *keyring, _ error) {
 // when half written, the users stay as they were. An empty list revokes them all.
 func (s *Server) WatchUsers(ctx context.Context, path string) error {
 	var loaded []byte
+	reads := make(chan struct{}, maxHungReads)
 	for {
-		text, err := os.ReadFile(path)
+		text, err := readInTime(path, reads)
 		if err == nil && (loaded == nil || !bytes.Equal(text, loaded)) {
 			err = s.replaceUsers(text)
 		}
@@ -95,6 +101,30 @@ func (s *Server) WatchUsers(ctx context.Context, path string) error {
 		if !sleep.For(ctx, usersCheck) {
 			return nil
 		}
+	}
+}
+
+// readInTime gives up on a read that hangs, as one does on a dead network disk. Such a read cannot
+// be ended, and keeps a thread and its place in reads.
+func readInTime(path string, reads chan struct{}) ([]byte, error) {
+	select {
+	case reads <- struct{}{}:
+	default:
+		return nil, errReadHangs
+	}
+	var text []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		text, err = os.ReadFile(path)
+		<-reads
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return text, err
+	case <-time.After(usersReadLimit):
+		return nil, errReadHangs
 	}
 }
 

@@ -32,6 +32,7 @@ func TestABrokenUsersFileChangesNothing(t *testing.T) {
 	_, ada := withBucket(t)
 	for _, text := range []string{
 		``, `null`, `[{` + adaFields, `[{` + adaFields + `}] leftovers`, `[{` + adaFields + `, "role": []}]`,
+		`[{` + adaFields + `, "buckets": null}]`, `[{` + adaFields + `, "read_only": null}]`, `[{` + adaFields + `, "roles": null}]`,
 		adaWithRole(`, "policy": null`), adaWithRole(`, "policy": {"Statement": []}`), adaWithRole(`}, {"name": "any"`),
 		adaWithRole(`, "issuer": "https://id.example", "audience": "a"`),
 		adaWithRole(`, "issuer": "http://id.example", "audience": "a", "subject": "*"`),

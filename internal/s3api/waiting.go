@@ -21,7 +21,6 @@ import (
 
 var (
 	errHungUp  = errors.New("it has closed its connection")
-	errRevoked = errors.New("its key has been revoked")
 	errNoReply = errors.New("its agent did not reply")
 )
 
@@ -39,8 +38,8 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 }
 
 func (c *call) checkWaiting() error {
-	if c.revoked() { // or a slow body would let a key write long after its revocation
-		return errRevoked
+	if err := c.checkRights(); err != nil {
+		return err
 	}
 	conn := c.r.Context().Value(connKey{}).(clientConn)
 	if c.header(protocol.AskHeader) != "" {

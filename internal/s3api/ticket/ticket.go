@@ -35,11 +35,14 @@ type Ticket struct {
 	Expires time.Time
 	// Grantor is the fingerprint of the key that signed the GET.
 	Grantor [sha256.Size]byte
-	Origin  Origin
+	// Listed means that this key had a list of buckets.
+	Listed bool `cbor:",omitempty"`
+	Origin Origin
 }
 
 // Origin names a request in the access log. A ticket carries that of its GET, so that the
-// bytes count for the GET's user, whichever gateway sends them. It grants nothing.
+// bytes count for the GET's user, whichever gateway sends them. It grants nothing, but the ticket
+// ends if that user may no longer read that key.
 type Origin struct {
 	User, AccessKey string
 	Bucket, Key     string // as the client gave them: not fit for a metric's label

@@ -1,0 +1,29 @@
+// Package strictjson reads an operator's file whole, or not at all. A limit that was
+// misspelt, given twice or left as null would otherwise be dropped in silence.
+package strictjson
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// Unmarshal refuses a field that is unknown, repeated or null, and text after the value.
+// Its error names the place.
+func Unmarshal(text []byte, into any) error {
+	if err := json.Unmarshal(text, into, json.RejectUnknownMembers(true)); err != nil {
+		return err
+	}
+	d := jsontext.NewDecoder(bytes.NewReader(text))
+	for {
+		token, err := d.ReadToken()
+		if err != nil { // the text is valid, so this is its end
+			return nil
+		}
+		if token.Kind() == 'n' {
+			return fmt.Errorf("null within %q: give a value, or leave the field out", d.StackPointer())
+		}
+	}
+}
