@@ -6,9 +6,10 @@
 package policy
 
 import (
+	"cmp"
+	"math/big"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
 // resourcePrefix begins the ARN of every bucket and object.
@@ -106,33 +107,34 @@ func (p patterns) match(text string) bool {
 
 // Match is IAM's wildcard: * stands for any run of characters, slashes too, and ? for one.
 //
-// When the text stops matching, only the last * is given one more character. Earlier ones
-// need never be tried again, so the time is at worst the product of the two lengths.
+// Any user can choose both arguments, so it never backtracks. It keeps one bit for each place in the pattern
+// that the text so far could have reached, and moves them all at once for each character.
 func Match(pattern, text string) bool {
-	var afterStar, untaken string
-	starred := false
-	for text != "" {
-		_, width := utf8.DecodeRuneInString(text)
-		switch {
-		case strings.HasPrefix(pattern, "*"):
-			starred = true
-			afterStar = pattern[1:]
-			untaken = text
-			pattern = afterStar
-		case strings.HasPrefix(pattern, "?"):
-			pattern = pattern[1:]
-			text = text[width:]
-		case strings.HasPrefix(pattern, text[:width]):
-			pattern = pattern[width:]
-			text = text[width:]
-		case starred:
-			_, width = utf8.DecodeRuneInString(untaken)
-			untaken = untaken[width:]
-			pattern = afterStar
-			text = untaken
-		default:
+	if prefix := strings.TrimRight(pattern, "*"); !strings.ContainsAny(prefix, "*?") { // as nearly all are
+		return text == pattern || prefix != pattern && strings.HasPrefix(text, prefix)
+	}
+	var stars, anyOne, reached, stayed, fitting big.Int
+	places := map[rune]*big.Int{'?': &anyOne} // that each character may leave
+	end := 0
+	for _, r := range pattern {
+		if r == '*' {
+			stars.SetBit(&stars, end, 1)
+			continue
+		}
+		if places[r] == nil {
+			places[r] = new(big.Int)
+		}
+		places[r].SetBit(places[r], end, 1)
+		end++
+	}
+	reached.SetInt64(1)
+	for _, r := range text {
+		stayed.And(&reached, &stars)
+		fitting.Or(&anyOne, cmp.Or(places[r], &anyOne))
+		reached.And(&reached, &fitting).Lsh(&reached, 1).Or(&reached, &stayed)
+		if reached.Sign() == 0 {
 			return false
 		}
 	}
-	return strings.Trim(pattern, "*") == ""
+	return reached.Bit(end) == 1
 }

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"mayfly/internal/s3api/policy"
@@ -90,4 +91,23 @@ func FuzzMatchAgreesWithARegularExpression(f *testing.F) {
 			t.Errorf("%q on %q: want %v", pattern, text, want)
 		}
 	})
+}
+
+// A pattern that nearly fits everywhere is timed against one that fails at once everywhere, so load does not matter.
+func TestNoPatternMakesMatchBacktrack(t *testing.T) {
+	text := strings.Repeat("a", 1024)
+	quickest := func(pattern string) time.Duration {
+		best := time.Hour
+		for range 200 {
+			began := time.Now()
+			policy.Match(pattern, text)
+			best = min(best, time.Since(began))
+		}
+		return best
+	}
+	for _, nearly := range []string{strings.Repeat("a", 500), strings.Repeat("a?", 250)} {
+		if dear, cheap := quickest("*"+nearly+"b"), quickest("*b"+nearly); dear > 20*cheap {
+			t.Errorf("%.8s: %v, against %v", nearly, dear, cheap)
+		}
+	}
 }
