@@ -91,6 +91,9 @@ func (h *home) loadSecrets() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", h.path(secretsFile), err)
 	}
+	if _, err := os.Lstat(h.path(usersFile)); !errors.Is(err, os.ErrNotExist) {
+		return err // from the first start on, the file is its owner's to edit
+	}
 	type user struct {
 		Name string `json:"name"`
 		keyPair
