@@ -21,9 +21,11 @@ save() {
 }
 
 # The secret starts as one user, because Secrets Manager cannot generate a list.
+# Nothing here parses it: the gateway must see every slip, to refuse and report it.
 fetch_users() {
 	local users
-	users=$(secret "$USERS" | jq -e '[.] | flatten(1)')
+	users=$(secret "$USERS")
+	[[ ! $users =~ ^[[:space:]]*\{ ]] || users="[$users]"
 	save users.json <<<"$users"
 }
 
