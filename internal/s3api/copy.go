@@ -33,7 +33,7 @@ type copyResult struct {
 
 func parseCopySource(header string) (bucket, key string, err error) {
 	path, version, hasVersion := strings.Cut(header, "?versionId=")
-	path, err = url.PathUnescape(path)
+	path, err = url.QueryUnescape(path) // as on S3, a plus is a space
 	if err != nil || !utf8.ValidString(path) {
 		return "", "", s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
 	}

@@ -181,3 +181,13 @@ func TestWhatIsUnsupportedChangesNothing(t *testing.T) {
 	c.do("PATCH /bkt/k", "lost").is("405 MethodNotAllowed")
 	c.do("GET /bkt/k", "").holds("kept")
 }
+
+func TestAPlusInACopysSourceIsASpace(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("PUT /bkt/lane%201", "space").is("200")
+	c.do("PUT /bkt/lane%2B1", "plus").is("200")
+	for source, want := range map[string]string{"lane+1": "space", "lane%201": "space", "lane%2B1": "plus"} {
+		c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/"+source).is("200")
+		c.do("GET /bkt/copy", "").holds(want)
+	}
+}
