@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"mayfly/internal/s3api/policy"
@@ -48,6 +49,24 @@ func (k *keyring) find(f fingerprint, issued bool) (grantor, bool) {
 	g, stands := k.grantors[f]
 	outsideRoles := issued && g.role.Name == "" && g.user.Roles != nil
 	return g, stands && !outsideRoles
+}
+
+// roleTrusting returns a role that trusts the issuer and an audience that a token names: the wanted one, if it does.
+func (k *keyring) roleTrusting(token string, wanted Role) Role {
+	issuer, audiences := webidentity.Claims(token)
+	trusts := func(r Role) bool {
+		named := r.Issuer == issuer || r.Issuer == "https://"+issuer // Google leaves out the scheme
+		return r.Issuer != "" && named && slices.Contains(audiences, r.Audience)
+	}
+	if trusts(wanted) {
+		return wanted
+	}
+	for _, g := range k.roles {
+		if trusts(g.role) {
+			return g.role
+		}
+	}
+	return Role{}
 }
 
 func newKeyring(users []User) (*keyring, error) {

@@ -2,8 +2,10 @@ package s3api_test
 
 import (
 	"context"
+	"encoding/base64"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -135,4 +137,17 @@ func TestAHungReadOfTheUsersFileIsReportedAndLeftBehind(t *testing.T) {
 	must(t, os.WriteFile(path+".new", []byte("["+bobEntry+"]"), 0o600))
 	must(t, os.Rename(path+".new", path))
 	await("nothing is revoked", func() bool { return ada.do("GET /", "").status == http.StatusForbidden })
+}
+
+func TestAStrangerCannotTellWhichRolesExist(t *testing.T) {
+	issuer := httptest.NewServer(http.NotFoundHandler())
+	defer issuer.Close()
+	_, ada := withBucket(t, issuesKeys)
+	ada.reload(adaWithRole(`, "issuer": "` + issuer.URL + `", "audience": "a", "subject": "*"`))
+	claims := base64.RawURLEncoding.EncodeToString([]byte(`{"iss": "` + issuer.URL + `", "aud": ["b", "a"]}`))
+	for token, want := range map[string]string{"junk": "400 InvalidIdentityToken", "e30." + claims + ".AA": "400 IDPCommunicationError"} {
+		for _, role := range []string{"any", "absent"} {
+			ada.bare("POST /", "Action=AssumeRoleWithWebIdentity&RoleArn="+role+"&WebIdentityToken="+token).is(want)
+		}
+	}
 }

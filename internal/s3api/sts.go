@@ -144,32 +144,43 @@ func (c *call) assumeRoleWithWebIdentity(form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	denied := errSTSDenied("Not authorized to perform sts:AssumeRoleWithWebIdentity")
 	from := c.keys.roles[name]
-	if from.role.Issuer == "" {
-		return nil, denied
-	}
 	token := strings.TrimSpace(form.Get("WebIdentityToken")) // SDKs send a file's last line break too
-	subject, err := c.webIdentities.Subject(c.ctx, token, from.role.Issuer, from.role.Audience)
+	// The token is judged first, and whatever role it asks for, so that a stranger learns of none.
+	trusting := c.keys.roleTrusting(token, from.role)
+	subject, err := c.webSubject(token, trusting)
 	if err != nil {
-		why := fmt.Sprintf("%.300v", err) // it may quote the stranger's token
-		c.webRefusals.Do(func() { c.config.Logger.Warn("a web identity was refused", "role", name, "error", why) })
+		return nil, err
 	}
-	switch {
-	case errors.Is(err, webidentity.ErrExpired):
-		return nil, apiError(http.StatusBadRequest, "ExpiredTokenException", "The web identity token has expired.")
-	case errors.Is(err, webidentity.ErrUnreachable):
-		return nil, apiError(http.StatusBadRequest, "IDPCommunicationError", "The identity provider could not be reached.")
-	case err != nil:
-		return nil, apiError(http.StatusBadRequest, "InvalidIdentityToken", "The web identity token could not be validated.")
-	case subject == "" || len(subject) > maxSubjectBytes || !policy.Match(from.role.Subject, subject):
-		return nil, denied
+	if trusting.Name != name || subject == "" || len(subject) > maxSubjectBytes || !policy.Match(from.role.Subject, subject) {
+		return nil, errSTSDenied("Not authorized to perform sts:AssumeRoleWithWebIdentity")
 	}
 	out, err := c.issue(form, from, session.Session{Role: name, Subject: subject})
 	out.Subject = subject
 	out.Audience = from.role.Audience
 	out.Provider = from.role.Issuer
 	return out, err
+}
+
+// webSubject verifies a token against the issuer and the audience of a role, which may be zero.
+func (c *call) webSubject(token string, trusting Role) (subject string, err error) {
+	if trusting.Issuer == "" {
+		err = errors.New("no role trusts its issuer and its audience")
+	} else {
+		subject, err = c.webIdentities.Subject(c.ctx, token, trusting.Issuer, trusting.Audience)
+	}
+	if err == nil {
+		return subject, nil
+	}
+	why := fmt.Sprintf("%.300v", err) // it may quote the stranger's token
+	c.webRefusals.Do(func() { c.config.Logger.Warn("a web identity was refused", "role", trusting.Name, "error", why) })
+	switch {
+	case errors.Is(err, webidentity.ErrExpired):
+		return "", apiError(http.StatusBadRequest, "ExpiredTokenException", "The web identity token has expired.")
+	case errors.Is(err, webidentity.ErrUnreachable):
+		return "", apiError(http.StatusBadRequest, "IDPCommunicationError", "The identity provider could not be reached.")
+	}
+	return "", apiError(http.StatusBadRequest, "InvalidIdentityToken", "The web identity token could not be validated.")
 }
 
 // roleName takes a role's name from the end of its ARN. The account and the path mean nothing here.

@@ -7,10 +7,13 @@ package webidentity
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -49,6 +52,30 @@ type issuer struct {
 	// Only the one discovery that is under way uses these.
 	provider *oidc.Provider
 	found    time.Time
+}
+
+// maxTokenHeader bounds what the library builds from a stranger's token, before it has checked anything.
+// It has room for a certificate, and is a round number that was not measured.
+const maxTokenHeader = 4 << 10
+
+// Claims returns the issuer and the audiences that a token names. Nothing vouches for them yet.
+func Claims(token string) (issuerURL string, audiences []string) {
+	parts := strings.SplitN(token, ".", 3)
+	if len(parts) < 3 || len(parts[0]) > maxTokenHeader {
+		return "", nil
+	}
+	text, _ := base64.RawURLEncoding.DecodeString(parts[1]) // what cannot be read names no issuer
+	var claims struct {
+		Iss string
+		Aud json.RawMessage
+	}
+	_ = json.Unmarshal(text, &claims)
+	var only string
+	if json.Unmarshal(claims.Aud, &only) == nil {
+		return claims.Iss, []string{only}
+	}
+	_ = json.Unmarshal(claims.Aud, &audiences)
+	return claims.Iss, audiences
 }
 
 // Subject returns the subject of a valid token.
