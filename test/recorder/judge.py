@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Checks a record of record.py against docs/testing/promise-list.md.
 
-    judge.py OUT [--plant stale|revived|byte|lost|late|twice]"""
-import collections, contextlib, glob, json, multiprocessing, os, re, sys, zlib
+    judge.py OUT [--plant stale|revived|byte|lost|late|twice] [--as-plain]"""
+import argparse, collections, contextlib, glob, json, multiprocessing, re, sys, zlib
 
 sys.dont_write_bytecode = True
 from record import KEYS, POOL
@@ -71,7 +71,10 @@ def both(item):
 
 
 def main():
-    out, plant = sys.argv[1], sys.argv[3] if len(sys.argv) > 3 else None
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("out"), parser.add_argument("--plant"), parser.add_argument("--as-plain", action="store_true")
+    args = parser.parse_args()
+    out, plant = args.out, args.plant
     notes = json.load(open(out + "/notes.json"))
     records = sorted((json.loads(line) for f in glob.glob(out + "/*.jsonl") for line in open(f)), key=lambda r: r["t0"])
     content = {e: tuple(r["content"]) for r in records for e in r.get("etags", ())}
@@ -159,7 +162,7 @@ def main():
             passes = among(r["match"], None) if a[0] == "DeleteObject" and "match" in r else test
             if "match_date" in r:  # a date may be refused if two versions share it, but must never take another one
                 if a[3] == 204 or unsure(a):
-                    add(a[1], a[2], among(*alike[r["match_date"]], None), [None], not unsure(a))
+                    add(a[1], a[2], ANY if args.as_plain else among(*alike[r["match_date"]], None), [None], not unsure(a))
             elif a[3] in (200, 204) or unsure(a):
                 add(a[1], a[2], passes, [value], not unsure(a))
             elif a[3] in (404, 412):
@@ -193,7 +196,7 @@ def main():
             if etag and etag != value:
                 report("P13 the ETag of an upload", r)
             if last[3] == 200 or any(map(unsure, tries)):
-                add(tries[0][1], last[2], among(r["source_match"]) if source == key else test, [value], last[3] == 200)
+                add(tries[0][1], last[2], among(r["source_match"]) if source == key and not args.as_plain else test, [value], last[3] == 200)
             elif source == key and last[3] in (404, 409, 412) or last[4] == "ConditionalRequestConflict" and test != ANY:
                 pass  # it lost a race, perhaps to a version with the same ETag
             elif last[3] == 412 or last[4] == "NoSuchKey":
@@ -308,7 +311,7 @@ def main():
     for what, cases in sorted(broken.items()):
         print(f"BROKEN {what}: {len(cases)}")
     if not plant:
-        json.dump(broken, open(out + "/broken.json", "w"), indent=1, ensure_ascii=False)
+        json.dump(broken, open(out + ("/broken-as-plain.json" if args.as_plain else "/broken.json"), "w"), indent=1, ensure_ascii=False)
     sys.exit(bool(broken))
 
 

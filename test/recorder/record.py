@@ -286,6 +286,7 @@ class Relay:
                 with contextlib.suppress(OSError):
                     while data := far.recv(MIB):
                         near.sendall(data)
+                with contextlib.suppress(OSError):
                     near.shutdown(socket.SHUT_RDWR)
             threading.Thread(target=back, daemon=True).start()
             while data := near.recv(MIB):
@@ -446,7 +447,7 @@ def main():
                  "bucket-flaky": [one("backing", "errors", "resets", "hangs", rate=.2), one("backing", "lost_replies", rate=.2)],
                  "majority": [one("catalog", "kill", "pause", "cut", "wipe", "rollback", count=rng.choice([2, 3]))],
                  "mild": [gateway(), member(), instances()], "wild": rng.sample([gateway(), gateway(), member(), agent(), bucket(), instances()], 4),
-                 "drain": [one("gateway", "drain")]}
+                 "drain": [one("gateway", "drain")], "member-stop": [one("catalog", "drain")]}
             if not args.gentle:
                 e.update({"skew": [one("gateway", "skew", by_s=120)], "relay": [one("relay", "stuck")], "relay-again": [one("relay", "stuck")],
                           "bucket-slow": [one("backing", "throttle", total_mb_s=20), one("instance", "kill", count=-1)],
