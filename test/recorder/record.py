@@ -334,6 +334,7 @@ def main():
     parser.add_argument("out"), parser.add_argument("seed", type=int), parser.add_argument("seconds", type=int), parser.add_argument("up", nargs="*")
     parser.add_argument("--gentle", action="store_true"), parser.add_argument("--skip", default="^$"), parser.add_argument("--only", default=""), parser.add_argument("--clients", type=int, default=28)
     parser.add_argument("--objects", type=int, default=0), parser.add_argument("--hold", type=float), parser.add_argument("--versitygw", action="store_true")
+    parser.add_argument("--upgrade-from")
     args = parser.parse_intermixed_args()
     if args.clients > 60:
         parser.error("at most 60 clients")
@@ -342,16 +343,25 @@ def main():
         server = ["--versitygw", subprocess.check_output(["go", "tool", "-C", "test/testdata/versitygw", "-n", "versitygw"], text=True).strip()]
     os.makedirs(args.out)
     rng, faults, notes = random.Random(args.seed), [], dict(argv=sys.argv[1:], began=time.time(), zero=now())
-    up = subprocess.Popen([MAYFLY, "up", "--dir", args.out + "/up", "--port", "0", "--gateways", "3", "--agents", "2", "--linked-bucket", "lnk", "--seed", str(args.seed),
-                           "--instance-memory", "128MiB", "--max-instances", "32", "--time-scale", "30", *server, *args.up], stdout=open(args.out + "/up.log", "w"), stderr=subprocess.STDOUT)
-    stop, workers = multiprocessing.Event(), []
-    try:
+
+    def start(program):
+        return subprocess.Popen([program, "up", "--dir", args.out + "/up", "--port", "0", "--gateways", "3", "--agents", "2", "--linked-bucket", "lnk", "--seed", str(args.seed),
+                                 "--instance-memory", "128MiB", "--max-instances", "32", "--time-scale", "30", *server, *args.up],
+                                stdout=open(args.out + "/up.log", "a"), stderr=subprocess.STDOUT)
+
+    def await_cluster():
+        """What cluster.json says, and every way in."""
         for _ in range(300):
             if os.path.exists(args.out + "/up/cluster.json"):
                 break
             time.sleep(.2)
         info = json.load(open(args.out + "/up/cluster.json"))
         os.environ.update(AWS_EC2_METADATA_DISABLED="true", **({"AWS_CA_BUNDLE": info["ca"]} if info.get("ca") else {}))
+        return info, [(f"gateway-{i}", u) for i, u in enumerate(info["s3"])] + [(f"agent-{i}", u) for i, u in enumerate(info["agents"])]
+
+    up, stop, workers = start(args.upgrade_from or MAYFLY), multiprocessing.Event(), []
+    try:
+        info, ways = await_cluster()
 
         def lab(method, path, data=None):
             try:
@@ -360,7 +370,6 @@ def main():
             except urllib.error.HTTPError as e:
                 print("the lab refused", data, e.read(), flush=True)
                 return {"victims": []}
-        ways = [(f"gateway-{i}", u) for i, u in enumerate(info["s3"])] + [(f"agent-{i}", u) for i, u in enumerate(info["agents"])]
         quick = botocore.config.Config(retries={"total_max_attempts": 1}, read_timeout=4)
         probe = lambda u: boto3.client("s3", "us-east-1", endpoint_url=u, aws_access_key_id=info["access_key"], aws_secret_access_key=info["secret_key"], config=quick)
         first = probe(ways[0][1])
@@ -463,6 +472,14 @@ def main():
         threading.Timer(.3, stop.set).start()
         episode("everything", ("gateway", "wipe", dict(count=-1)), ("catalog", "wipe", dict(count=-1)), ("instance", "kill", dict(count=-1)), ("backing", "kill", {}), seconds=1)
         [w.join(200) for w in workers]
+        crashes = 0
+        if args.upgrade_from:
+            crashes = lab("GET", "/stats")["nodes"]["crashes"]
+            up.terminate()
+            up.wait()
+            up = start(MAYFLY)
+            info, ways = await_cluster()
+            probes = [probe(u) for _, u in ways]
         with open(args.out + "/last.jsonl", "w") as out:
             for _ in range(2):
                 for way, url in ways:
@@ -477,6 +494,7 @@ def main():
                               env=dict(os.environ, AWS_ACCESS_KEY_ID=info["backing"]["access_key"], AWS_SECRET_ACCESS_KEY=info["backing"]["secret_key"],
                                        MAYFLY_CLUSTER_SECRET=json.load(open(args.out + "/up/secrets.json"))["cluster"]), capture_output=True, text=True, timeout=120)
         notes.update(stats=lab("GET", "/stats"), fsck=[fsck.returncode, fsck.stdout + fsck.stderr], faults=faults, ended=time.time())
+        notes["stats"]["nodes"]["crashes"] += crashes
         json.dump(notes, open(args.out + "/notes.json", "w"))
     finally:
         [w.kill() for w in workers]
