@@ -42,11 +42,15 @@ func (l clientListener) Accept() (net.Conn, error) {
 type clientConn struct {
 	*net.TCPConn
 	cheap net.Conn // the same socket, for reading and writing
+
+	headStart network.HeadStart
 }
 
 func (c *clientConn) Read(p []byte) (int, error) { return c.cheap.Read(p) }
 
-func (c *clientConn) Write(p []byte) (int, error) {
+func (c *clientConn) Write(p []byte) (int, error) { return c.headStart.WriteRest(p, c.write) }
+
+func (c *clientConn) write(p []byte) (int, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(stallLimit)) // a dead connection fails the write
 	return c.cheap.Write(p)
 }

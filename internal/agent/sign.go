@@ -89,6 +89,10 @@ func (s *signer) vouch(from *http.Request, r *request) error {
 	if asksSTS || strings.HasPrefix(r.header.Get("X-Amz-Security-Token"), session.TokenPrefix) {
 		return nil
 	}
+	// The agent may have been paused, so its own date does not say when the client sent the request.
+	if date := protocol.DateOf(r.header); date != "" {
+		r.header.Set(protocol.SignedHeader, date)
+	}
 	for _, name := range []string{"Authorization", "X-Amz-Date", "X-Amz-Security-Token", "X-Amz-Region-Set"} {
 		r.header.Del(name)
 	}

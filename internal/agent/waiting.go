@@ -8,16 +8,18 @@ package agent
 import (
 	"bytes"
 	"context"
-	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
 )
 
-var errClientLeft = errors.New("the client has closed its connection")
+// askLimit is how long a client's TCP may take to answer. A gateway waits no longer for the agent.
+const askLimit = 10 * time.Second
 
 type connKey struct{}
 
@@ -32,21 +34,38 @@ func (u *upload) nextAnswer(c *conn) (*http.Response, error) {
 		if err != nil || response.StatusCode != http.StatusProcessing {
 			return response, err
 		}
-		if err := u.replyWaiting(c); err != nil {
+		if err := u.replyWaiting(c, u.sendAhead); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (u *upload) replyWaiting(c *conn) error {
+func (u *upload) client() *clientConn { return u.r.Context().Value(connKey{}).(*clientConn) }
+
+func (u *upload) sendAhead() error { return u.client().headStart.SendAhead(u.r, u.client().write) }
+
+// sendSpace is sendAhead for an answer that has begun, and whose XML has yet to come.
+func (u *upload) sendSpace() error {
+	if _, err := io.WriteString(u.w, " "); err != nil {
+		return err
+	}
+	return u.control.Flush()
+}
+
+// replyWaiting passes the question on to the client's TCP, by the bytes that probe sends.
+func (u *upload) replyWaiting(c *conn, probe func() error) error {
 	if u.sending != nil {
 		<-u.sending // a gateway asks only once it has had the whole body
 	}
 	// An agent that was paused may hold a write that its own client has given up.
-	if network.HungUp(u.r.Context().Value(connKey{}).(net.Conn)) {
-		return errClientLeft
+	err := probe()
+	if err == nil {
+		err = network.AwaitAcknowledgement(u.client(), askLimit)
 	}
-	_, err := c.Write([]byte{protocol.Waiting})
+	if err != nil {
+		return fmt.Errorf("the client may have given up: %w", err)
+	}
+	_, err = c.Write([]byte{protocol.Waiting})
 	return err
 }
 
@@ -56,23 +75,30 @@ func (u *upload) withoutQuestions(c *conn, response *http.Response) io.Reader {
 	if response.ContentLength >= 0 {
 		return response.Body
 	}
-	return questionedBody{response.Body, func() error { return u.replyWaiting(c) }}
+	return &questionedBody{body: response.Body, reply: func() error { return u.replyWaiting(c, u.sendSpace) }}
 }
 
 // questionedBody is an answer's body without the questions in it, to which it replies.
 type questionedBody struct {
 	body  io.Reader
 	reply func() error
+	// asked puts the reply off until the next Read, when the client has been sent what came before
+	// the question. No space may come before an XML declaration.
+	asked bool
 }
 
-func (b questionedBody) Read(p []byte) (int, error) {
+func (b *questionedBody) Read(p []byte) (int, error) {
+	if b.asked {
+		b.asked = false
+		if err := b.reply(); err != nil {
+			return 0, err
+		}
+	}
 	n, err := b.body.Read(p)
 	at := bytes.IndexByte(p[:n], protocol.Waiting) // one at most: the gateway waits for the reply
 	if at < 0 {
 		return n, err
 	}
-	if err := b.reply(); err != nil {
-		return 0, err
-	}
+	b.asked = true
 	return at + copy(p[at:], p[at+1:n]), err
 }

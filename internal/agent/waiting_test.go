@@ -80,3 +80,11 @@ func TestAnObjectsBytesAreNotTakenForQuestions(t *testing.T) {
 	s.do("PUT /bkt/k", data).is(200)
 	s.do("GET /bkt/k", []byte("a body that nobody needs")).is(200).holds(data)
 }
+
+func TestAnAgentThatSignsAnewKeepsItsClientsDate(t *testing.T) {
+	s := newSite(t, options{gateways: 1, trust: true})
+	s.do("PUT /bkt/k", []byte("later")).is(200)
+	earlier := time.Now().Add(-time.Minute).UTC().Format("20060102T150405Z")
+	s.do("DELETE /bkt/k", nil, "As: nobody", "X-Amz-Date: "+earlier).is(503)
+	s.do("GET /bkt/k", nil).is(200)
+}

@@ -34,6 +34,9 @@ const (
 	// ErrOvertaken refuses a write that could undo a later one, because its client may have
 	// given it up. Sending it again works.
 	ErrOvertaken
+	// ErrSuperseded refuses a request that its client seems to have given up for a later one.
+	// Only a new request can succeed.
+	ErrSuperseded
 )
 
 func (r Refusal) Error() string {
@@ -70,6 +73,8 @@ func (r Refusal) Error() string {
 		return "the uploads of a deleted bucket of this name are still being dropped"
 	case ErrOvertaken:
 		return "a later write may have overtaken this one; send it again"
+	case ErrSuperseded:
+		return "a later request has superseded this one; if it is still wanted, sign and send it anew"
 	}
 	return fmt.Sprintf("refusal %d", uint8(r))
 }

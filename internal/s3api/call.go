@@ -113,12 +113,14 @@ func (c *call) run() error {
 	}
 	if route.changes() {
 		c.ctx = store.WithWaiting(c.ctx, c.checkWaiting)
+		c.ctx = store.WithOrigin(c.ctx, c.origin(), c.start)
 	}
 	err := c.serveInScope(route)
 	// Only a copy fails in this way, when its linked source is replaced under it. It has then changed nothing.
 	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.config.StallLimit/3; try++ {
 		err = c.serveInScope(route)
 	}
+	c.noteIfLate(err)
 	return err
 }
 

@@ -55,7 +55,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 
 type watchedConn struct {
 	net.Conn
-	replyCatcher
+	clientState
 	stall time.Duration
 
 	downloads *atomic.Int64 // on all connections
@@ -66,7 +66,11 @@ func (c *watchedConn) Read(p []byte) (int, error) { return c.read(c.Conn, p) }
 
 func (c *watchedConn) socket() net.Conn { return c.Conn }
 
-func (c *watchedConn) Write(p []byte) (int, error) {
+func (c *watchedConn) sendAhead(r *http.Request) error { return c.headStart.SendAhead(r, c.write) }
+
+func (c *watchedConn) Write(p []byte) (int, error) { return c.headStart.WriteRest(p, c.write) }
+
+func (c *watchedConn) write(p []byte) (int, error) {
 	n, err := c.WriteBuffers(&net.Buffers{p})
 	return int(n), err
 }

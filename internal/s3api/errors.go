@@ -67,6 +67,8 @@ func (c *call) translateRefusal(refusal object.Refusal) s3err.S3Error {
 		return s3err.GetAPIError(s3err.ErrEntityTooSmall)
 	case object.ErrCondemned, object.ErrOvertaken:
 		return errUnavailable()
+	case object.ErrSuperseded:
+		return apiError(http.StatusServiceUnavailable, "ServiceUnavailable", refusal.Error())
 	case object.ErrCatalogFull:
 		return apiError(http.StatusInsufficientStorage, "InsufficientStorage", refusal.Error())
 	case object.ErrTooLarge:

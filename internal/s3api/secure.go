@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 
 	"mayfly/internal/cluster/network/bulktls"
@@ -34,7 +35,7 @@ func (l secureListener) Accept() (net.Conn, error) {
 
 type secureConn struct {
 	*bulktls.Conn
-	replyCatcher
+	clientState
 	logger   *slog.Logger
 	greeting sync.Once
 }
@@ -44,6 +45,10 @@ func (c *secureConn) Read(p []byte) (int, error) {
 	c.greeting.Do(c.greet)
 	return c.read(c.Conn, p)
 }
+
+func (c *secureConn) sendAhead(r *http.Request) error { return c.headStart.SendAhead(r, c.Conn.Write) }
+
+func (c *secureConn) Write(p []byte) (int, error) { return c.headStart.WriteRest(p, c.Conn.Write) }
 
 func (c *secureConn) socket() net.Conn { return c.NetConn().(clientConn).socket() }
 

@@ -4,7 +4,8 @@ package s3api
 // asks before each commit (store.WithWaiting).
 //
 // An agent is asked, on the request's own connection, and only its reply counts. A client that
-// comes directly cannot be asked, so it counts as waiting unless it has closed its connection.
+// comes directly is asked through its TCP (network.HeadStart). Where a proxy or a forked child
+// answers in its place, the request itself may still tell: see origin.go.
 
 import (
 	"context"
@@ -20,8 +21,8 @@ import (
 )
 
 var (
-	errHungUp  = errors.New("it has closed its connection")
-	errNoReply = errors.New("its agent did not reply")
+	errUnfinished = errors.New("it has not sent its whole request")
+	errNoReply    = errors.New("its agent did not reply")
 )
 
 // clientConn is a connection as the server's listeners hand it out.
@@ -29,7 +30,19 @@ type clientConn interface {
 	// expectReply returns a channel that is closed when the agent's reply arrives.
 	expectReply() <-chan struct{}
 	socket() net.Conn
+	// sendAhead sends the next bytes of an answer whose status is not known yet.
+	sendAhead(*http.Request) error
+	lastLate() *lateRequest
 }
+
+// clientState is what a connection of either kind keeps about its client.
+type clientState struct {
+	replyCatcher
+	headStart network.HeadStart
+	late      lateRequest
+}
+
+func (s *clientState) lastLate() *lateRequest { return &s.late }
 
 type connKey struct{}
 
@@ -37,17 +50,44 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
+func (c *call) conn() clientConn { return c.r.Context().Value(connKey{}).(clientConn) }
+
+// checkWaiting reads what is left of the request's body, so only call it once that is no longer needed.
 func (c *call) checkWaiting() error {
 	if err := c.checkRights(); err != nil {
 		return err
 	}
-	conn := c.r.Context().Value(connKey{}).(clientConn)
+	conn := c.conn()
 	if c.header(protocol.AskHeader) != "" {
 		return c.askAgent(conn)
 	}
-	// net/http notices this too, but perhaps not yet in a process that has just been resumed.
-	if network.HungUp(conn.socket()) {
-		return errHungUp
+	if err := c.sendProbe(conn); err != nil {
+		return err
+	}
+	return network.AwaitAcknowledgement(conn.socket(), c.config.StallLimit/3)
+}
+
+// sendProbe sends something for the client's TCP to acknowledge.
+func (c *call) sendProbe(conn clientConn) error {
+	c.interim.Lock()
+	defer c.interim.Unlock()
+	if c.keptAlive {
+		if _, err := io.WriteString(c.w, " "); err != nil {
+			return err
+		}
+		return c.body.control.Flush()
+	}
+	if err := c.finishBody(); err != nil {
+		return err
+	}
+	return conn.sendAhead(c.r)
+}
+
+// finishBody comes before any question. A DELETE, for one, has had no reason to read its body.
+func (c *call) finishBody() error {
+	c.body.discard(time.Now().Add(c.config.StallLimit))
+	if c.body.err != io.EOF {
+		return errors.Join(errUnfinished, c.body.err)
 	}
 	return nil
 }
@@ -63,7 +103,7 @@ func (c *call) askAgent(conn clientConn) error {
 	case <-replied:
 		return nil
 	case <-c.ctx.Done():
-		return errHungUp
+		return network.ErrHungUp
 	case <-time.After(c.config.StallLimit / 3):
 		return errNoReply
 	}
@@ -79,10 +119,8 @@ func (c *call) sendQuestion(conn clientConn) (replied <-chan struct{}, err error
 		}
 		return replied, c.body.control.Flush()
 	}
-	// The reply follows the body, which a DELETE, for one, has had no reason to read.
-	c.body.discard(time.Now().Add(c.config.StallLimit))
-	if c.body.err != io.EOF {
-		return nil, errors.Join(errNoReply, c.body.err)
+	if err := c.finishBody(); err != nil {
+		return nil, err
 	}
 	replied = conn.expectReply()
 	c.sendInterim(http.StatusProcessing)

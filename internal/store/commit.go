@@ -10,7 +10,7 @@ import (
 )
 
 // maxOvertaken is how often a write may be overtaken before its client is told to try again.
-// A second time already takes a write of the same key that began after the first refusal.
+// The appender lets a loser go first at its next try, so a second time already takes a delay.
 // It is a round number that was not measured.
 const maxOvertaken = 16
 
@@ -39,12 +39,15 @@ func checkWaiting(ctx context.Context) error {
 // commitAll commits a client's ops, each by itself, so that none can take effect after a write
 // that was sent once the client had given up. catalog/fence.go explains why that holds.
 func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
+	if err := s.checkDate(ctx, ops...); err != nil {
+		return nil, err
+	}
 	results := make([]catalog.Result, len(ops))
 	places := make([]int, len(ops)) // in results, of the ops that are still to be sent
 	for i := range places {
 		places[i] = i
 	}
-	var fence catalog.Fence
+	fence := catalog.Fence{Origin: &requestOf(ctx).origin}
 	for try := 0; len(ops) > 0 && try < maxOvertaken; try++ {
 		// The order matters: the position is read first, and the client is asked afterwards.
 		snapshot, err := s.catalog.Snapshot(ctx)

@@ -82,6 +82,9 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		Bucket: b, Key: key, ID: id, Began: began,
 		Part: object.Part{Number: number, Size: body.Size, Blob: blob},
 	}
+	if err := s.checkDate(ctx, op); err != nil {
+		return object.Part{}, err
+	}
 
 	early := &announcement{}
 	if body.Size > object.MaxInline && body.Size <= maxAnnounced {

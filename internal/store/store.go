@@ -78,8 +78,16 @@ func now() time.Time { return time.UnixMilli(time.Now().UnixMilli()).UTC() }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
 func (s *Store) CreateBucket(ctx context.Context, b object.Bucket) error {
+	// A refused command overtakes like any other, so a stranger's must not reach the log.
+	old, err := s.catalog.Bucket(ctx, b.Name)
+	if err == nil && old.Owner != b.Owner {
+		return object.ErrBucketExists
+	}
+	if err != nil && !errors.Is(err, object.ErrNoSuchBucket) {
+		return err
+	}
 	b.Created = now()
-	err := s.commit(ctx, catalog.CreateBucket{Bucket: b})
+	err = s.commit(ctx, catalog.CreateBucket{Bucket: b})
 	if !errors.Is(err, object.ErrUploadsRemain) {
 		return err
 	}

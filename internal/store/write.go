@@ -32,6 +32,9 @@ type Body struct {
 
 // Put writes an object, if c holds of the key when the write is committed.
 func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a object.Attributes, c object.Condition, body Body) (object.Version, error) {
+	if err := s.checkDate(ctx, catalog.Put{Bucket: b, Version: object.Version{Key: key}}); err != nil {
+		return object.Version{}, err
+	}
 	// The commit is judged afresh. This look spares an upload that is bound to fail, and salvage
 	// takes it as proof that the condition held when the write began.
 	found, err := s.catalog.Lookup(ctx, b, key)

@@ -9,10 +9,12 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"net/http"
 	"time"
 )
 
@@ -55,7 +57,12 @@ const (
 	// answer that has begun. The agent says yes by sending that byte after the request's
 	// body, and never does so once it has given up. A gateway may ask several times.
 	AskHeader = HeaderPrefix + "Ask"
+	// SignedHeader holds the DateOf a client's request, if the agent has signed it anew.
+	SignedHeader = HeaderPrefix + "Signed"
 )
+
+// DateOf returns the date of a request that is signed in its headers, as it is spelt there.
+func DateOf(h http.Header) string { return cmp.Or(h.Get("X-Amz-Date"), h.Get("Date")) }
 
 // Waiting is a byte that no XML document holds, and that begins no request. See AskHeader.
 const Waiting = 0

@@ -24,3 +24,19 @@ func HungUp(conn net.Conn) bool {
 	})
 	return err != nil || info != nil && info.State != unix.BPF_TCP_ESTABLISHED
 }
+
+// delivered reports whether the other end's TCP has acknowledged all that was written to conn, or has reset it.
+func delivered(conn net.Conn) bool {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return true
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	var unacknowledged int
+	var failed error
+	err = raw.Control(func(fd uintptr) { unacknowledged, failed = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	return err == nil && failed == nil && unacknowledged == 0
+}

@@ -168,20 +168,33 @@ func kindOf(op Op) int {
 	return slices.IndexFunc(opKinds(), func(kind Op) bool { return reflect.TypeOf(kind) == reflect.TypeOf(op) })
 }
 
-func (c Command) needsThirdFormat() bool { return kindOf(c.Op) >= formerKinds }
+func (c Command) needsThirdFormat() bool { return c.hasOrigin() || kindOf(c.Op) >= formerKinds }
 
-// fenceFollows stands where a command's kind would, and no kind may be given its number.
-const fenceFollows = 127
+// These stand where a command's kind would, and no kind may be given their numbers.
+const (
+	fenceFollows           = 127
+	fenceWithOriginFollows = 126
+)
 
 // codeOptionalFence adds nothing to a command that has no fence, whose bytes are those of format 1.
 func codeOptionalFence(c *coder, fence **Fence) {
-	if c.reading && len(c.buf) > 0 && c.buf[0] == fenceFollows {
-		*fence = new(Fence)
+	if c.reading && len(c.buf) > 0 {
+		switch c.buf[0] {
+		case fenceFollows:
+			*fence = new(Fence)
+		case fenceWithOriginFollows:
+			*fence = &Fence{Origin: new(Origin)}
+		}
 	}
-	if *fence != nil {
+	switch {
+	case *fence == nil:
+		return
+	case (*fence).Origin == nil:
 		c.value(fenceFollows)
-		codeFence(c, *fence)
+	default:
+		c.value(fenceWithOriginFollows)
 	}
+	codeFence(c, *fence)
 }
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.

@@ -59,16 +59,52 @@ type Fence struct {
 	Began uint64
 	// Wanted had been applied at a moment when the client was still waiting for the answer.
 	Wanted uint64
+	// Origin is set in every fence of format 3, even if the request said nothing of itself. A command
+	// without one is from an older log, and is judged by the rules of its time.
+	Origin *Origin
 }
+
+func (c Command) hasOrigin() bool { return c.Fence != nil && c.Fence.Origin != nil }
 
 func codeFence(c *coder, f *Fence) {
 	number(c, &f.Began)
 	number(c, &f.Wanted)
+	if f.Origin != nil {
+		codeOrigin(c, f.Origin)
+	}
 }
 
-// subjects names what an op could undo, and what it could lose to an op that comes late.
-// The two differ where an op ends an upload or a bucket, along with what is in it.
+// Subjects names what the command could undo, and what it could lose to one that comes late.
+// A command without a fence has none.
+func (c Command) Subjects() (undoes, makes []string) {
+	switch {
+	case c.Fence == nil:
+		return nil, nil
+	case c.hasOrigin():
+		return subjects(c.Op)
+	}
+	return formerSubjects(c.Op)
+}
+
+// subjects adds, to those of format 2, what an op does not change but goes by. A late Copy must not
+// take a source that was written since, nor a late DeleteBucket a bucket that was emptied since.
 func subjects(op Op) (undoes, makes []string) {
+	undoes, makes = formerSubjects(op)
+	deletesIn := func(b object.BucketRef) string { return versionKey(b.Name, "") } // no key is empty
+	switch o := op.(type) {
+	case Copy:
+		undoes = append(undoes, versionKey(o.Source.From.Name, o.Source.FromKey))
+	case Delete:
+		makes = append(makes, deletesIn(o.Bucket))
+	case DeleteBucket:
+		undoes = append(undoes, deletesIn(o.Bucket))
+	}
+	return undoes, makes
+}
+
+// formerSubjects are the things that an op changes. What it undoes and what it makes
+// differ where it ends an upload or a bucket, along with what is in it.
+func formerSubjects(op Op) (undoes, makes []string) {
 	key := func(b object.BucketRef, key string) []string { return []string{versionKey(b.Name, key)} }
 	part := func(id string, number int) string { return partKeys + id + "/" + strconv.Itoa(number) }
 	anyPart := func(id string) string { return partKeys + id }
@@ -90,7 +126,7 @@ func subjects(op Op) (undoes, makes []string) {
 	case CreateUpload:
 		return nil, []string{uploadsOf(o.Bucket.Name)}
 	case AnnouncePart:
-		return subjects(PutPart(o))
+		return formerSubjects(PutPart(o))
 	case PutPart:
 		return []string{part(o.ID, o.Part.Number)}, []string{part(o.ID, o.Part.Number), anyPart(o.ID), uploadsOf(o.Bucket.Name)}
 	case Complete:
@@ -111,12 +147,10 @@ func beganKey(position uint64, subject string) string {
 	return beganAround(position) + string(sum[:16])
 }
 
-// keys returns the records that could refuse op, and those that it raises.
-func (f *Fence) keys(op Op) (checked, raised []string) {
-	if f == nil {
-		return nil, nil
-	}
-	undoes, makes := subjects(op)
+// fenceKeys returns the records that could refuse the command, and those that it raises.
+func (c Command) fenceKeys() (checked, raised []string) {
+	f := c.Fence
+	undoes, makes := c.Subjects()
 	for _, subject := range undoes {
 		checked = append(checked, beganKey(f.Wanted, subject), beganKey(f.Wanted+fenceSpan, subject))
 	}
@@ -137,15 +171,26 @@ func codeRecent(c *coder, r *recent) {
 	number(c, &r.replaced)
 }
 
-// plainWrite reports whether op replaces whatever its key holds, and returns its blobs.
-func plainWrite(op Op) (_ []stripe.Blob, plain bool) {
+// isPlainWrite reports whether op replaces whatever its key holds.
+func isPlainWrite(op Op) bool {
 	switch o := op.(type) {
 	case Put:
-		return o.Version.Blobs, reflect.ValueOf(o.If).IsZero()
+		return reflect.ValueOf(o.If).IsZero()
 	case Delete:
-		return nil, reflect.ValueOf(o.If).IsZero() && o.BucketStamp == 0
+		return reflect.ValueOf(o.If).IsZero() && o.BucketStamp == 0
 	}
-	return nil, false
+	return false
+}
+
+// broughtBy returns the blobs that nothing will name if op is not applied.
+func broughtBy(op Op) []stripe.Blob {
+	switch o := op.(type) {
+	case Put:
+		return o.Version.Blobs
+	case PutPart:
+		return BlobsOf(o.Part)
+	}
+	return nil
 }
 
 // isHarmless reports whether op is a Put that is bound to be refused, or a Delete that finds no version.
@@ -168,16 +213,21 @@ func (s *state) unlessOvertaken(c Command, apply func(*state) error) error {
 	if c.Fence == nil {
 		return apply(s)
 	}
+	if s.isSuperseded(c) {
+		s.release(broughtBy(c.Op))
+		return object.ErrSuperseded
+	}
+	s.noteOrigin(c)
 	if s.outlived(c.Fence.Wanted) {
 		return object.ErrOvertaken
 	}
-	checked, raised := c.Fence.keys(c.Op)
-	blobs, plain := plainWrite(c.Op)
+	checked, raised := c.fenceKeys()
+	plain := isPlainWrite(c.Op)
 	if others, found := s.latest(checked); found && others.began >= c.Fence.Wanted && !s.isHarmless(c.Op) {
 		if !plain || others.replaced <= c.Fence.Began {
 			return object.ErrOvertaken
 		}
-		s.release(blobs)
+		s.release(broughtBy(c.Op))
 		return nil
 	}
 	// A refused op is noted too, since it may be acknowledged: creating a bucket again is.

@@ -81,8 +81,10 @@ const (
 	shareKeys    = "s" // content; present only while it has more than one version
 	deletedKeys  = "t" // slot; the latest date of the deleted versions that hash to it
 	uploadKeys   = "u" // bucket / key NUL upload id
+	attemptKeys  = "v" // slot; the latest attempts at calls; see origin.go
 	beganKeys    = "w" // span of entries, hash of a subject; see fence.go
 	condemnedKey = "x" // content, attempt
+	signedKeys   = "y" // slot; the latest dates of signatures; see origin.go
 )
 
 func allRecords() Range { return Range{"a", "{"} }

@@ -64,8 +64,9 @@ func (s *state) fetchFor(entries []Entry) {
 	for _, e := range entries {
 		for _, command := range e.Commands {
 			keys = append(append(keys, command.ID.receiptKey()), command.Op.touches()...)
-			checked, raised := command.Fence.keys(command.Op)
+			checked, raised := command.fenceKeys()
 			keys = append(append(keys, checked...), raised...)
+			keys = append(keys, command.originKeys()...)
 			parts = append(parts, partsRead(command.Op)...)
 		}
 	}

@@ -53,7 +53,7 @@ func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *s
 	return &appender{
 		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, defaultDepth),
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		queue:  queue{wake: make(chan struct{}, 1)},
+		queue:  queue{wake: make(chan struct{}, 1), losers: losers{}},
 	}
 }
 
@@ -252,6 +252,7 @@ func (a *appender) land(ctx context.Context, from catalog.Head, flights []*fligh
 		// freed. Then the head has moved on, and Apply says so.
 		applied, err := a.apply(ctx, from, entries)
 		for _, f := range flights {
+			a.expectLosers(f.requests, applied)
 			f.requests = settle(f.requests, applied.Results)
 		}
 		done <- landing{applied.Head, err}

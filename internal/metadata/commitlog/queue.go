@@ -39,6 +39,7 @@ type queue struct {
 	mu       sync.Mutex
 	requests []request
 	size     int
+	losers   losers
 }
 
 // submit queues commands and waits for all their results.
@@ -87,7 +88,7 @@ func (q *queue) anyDue() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	return slices.ContainsFunc(q.requests, func(r request) bool { return !now.Before(r.due) })
+	return slices.ContainsFunc(q.requests, func(r request) bool { return !now.Before(r.due) && !q.losers.holdBack(r.Command) })
 }
 
 func (q *queue) add(requests []request) bool {
@@ -116,20 +117,29 @@ func (q *queue) putBack(requests []request) {
 	q.size = sizeOf(q.requests)
 }
 
-// take removes the oldest requests that are still wanted, up to the limits.
+// take removes the oldest requests that are still wanted and need not wait for a loser, up to the limits.
 func (q *queue) take(count, size int) []request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	var taken []request
+	var taken, held []request
 	for len(q.requests) > 0 && len(taken) < count && size > 0 {
 		r := q.requests[0]
 		q.requests[0] = request{}
 		q.requests = q.requests[1:]
-		q.size -= r.size
-		if r.caller.Err() == nil {
+		switch {
+		case r.caller.Err() != nil:
+			q.size -= r.size
+		case q.losers.holdBack(r.Command):
+			held = append(held, r)
+		default:
+			q.losers.welcome(r.Command)
 			taken = append(taken, r)
+			q.size -= r.size
 			size -= r.size
 		}
+	}
+	if len(held) > 0 {
+		q.requests = append(held, q.requests...)
 	}
 	return taken
 }

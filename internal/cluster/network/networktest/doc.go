@@ -1,0 +1,2 @@
+// Package networktest has faults for tests on real sockets. They work on Linux only.
+package networktest

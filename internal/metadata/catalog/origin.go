@@ -1,0 +1,188 @@
+package catalog
+
+// How a write that its client has given up is recognised although its connection looks alive.
+//
+// The fence (fence.go) relies on asking the client. A proxy answers in its client's place, and so
+// does a socket that a forked child keeps open. What is left to go by is the request itself:
+//
+//   - An SDK numbers the attempts of a call, and begins one only when it has given up those before.
+//     So once the log has judged an attempt, it refuses the earlier ones.
+//   - A signature has a date. The catalog keeps the latest for each signer and subject, and a gateway
+//     refuses a request that arrives after a write which was signed clearly later (SignedLater).
+//
+// Both only ever refuse, with an error that makes the client send a new request. So no clock
+// decides what a key holds.
+//
+// Nobody can tell when such a record is no longer needed, so the records are kept in two tables of
+// fixed size, which forget what was noted longest ago. See journal/bug-late-write-of-a-direct-client.md.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// A table remembers about half a million names, in 7 MB. Its shape is part of the format.
+const (
+	tableSlots = 1 << 14
+	slotDepth  = 32
+)
+
+// ClearlyLater is by how many seconds two dates must differ to show an order. Dates are
+// whole seconds, so two that differ by one may be a millisecond apart.
+const ClearlyLater = 2
+
+// Origin is what a client's request says of itself. Zero fields say nothing.
+type Origin struct {
+	// Call is a hash of the SDK's id for the call, of its user and of its target.
+	Call    uint64
+	Attempt uint64 // at that call, from 1
+	// Signer is a hash of who signed, and Signed is when, in Unix seconds. It is no later than the
+	// request's arrival, so that a client whose clock is fast holds up nobody.
+	Signer uint64
+	Signed uint64
+}
+
+func codeOrigin(c *coder, o *Origin) {
+	number(c, &o.Call)
+	number(c, &o.Attempt)
+	number(c, &o.Signer)
+	number(c, &o.Signed)
+}
+
+// place is where a table keeps the rank of a name: an attempt's number, or a date.
+type place struct {
+	slot string // the catalog's key
+	name [8]byte
+}
+
+func placeOf(table string, owner uint64, subject string) place {
+	sum := sha256.Sum256([]byte(ordered(owner) + subject))
+	slot := binary.BigEndian.Uint16(sum[:]) % tableSlots
+	return place{slot: table + string([]byte{byte(slot >> 8), byte(slot)}), name: [8]byte(sum[2:])}
+}
+
+// ranked is one name in a slot. A slot lists them from the oldest to the newest.
+type ranked struct {
+	name [8]byte
+	rank uint64
+}
+
+func codeSlot(c *coder, slot *[]ranked) {
+	c.onlyFormat(thirdFormat)
+	list(c, slot, func(c *coder, r *ranked) {
+		c.fixed(r.name[:])
+		number(c, &r.rank)
+	})
+}
+
+// rankIn returns 0 for a name that the slot lacks.
+func (p place) rankIn(slot []ranked) uint64 {
+	for _, r := range slot {
+		if r.name == p.name {
+			return r.rank
+		}
+	}
+	return 0
+}
+
+func (s *state) slotOf(p place) []ranked {
+	if slot := load(s, p.slot, codeSlot); slot != nil {
+		return *slot
+	}
+	return nil
+}
+
+func (s *state) raiseRank(p place, rank uint64) {
+	slot := s.slotOf(p)
+	if rank <= p.rankIn(slot) {
+		return
+	}
+	slot = slices.DeleteFunc(slot, func(r ranked) bool { return r.name == p.name })
+	slot = append(slot, ranked{p.name, rank})
+	s.put(p.slot, encode(slot[max(0, len(slot)-slotDepth):], codeSlot))
+}
+
+func (o Origin) attemptPlace() place { return placeOf(attemptKeys, o.Call, "") }
+
+func (o Origin) datePlaces(subjects []string) (places []place) {
+	if o.Signed == 0 {
+		return nil
+	}
+	for _, subject := range subjects {
+		places = append(places, placeOf(signedKeys, o.Signer, subject))
+	}
+	return places
+}
+
+// originKeys lists the records that isSuperseded and noteOrigin will read.
+func (c Command) originKeys() (keys []string) {
+	if !c.hasOrigin() {
+		return nil
+	}
+	o := c.Fence.Origin
+	if o.Attempt > 0 {
+		keys = append(keys, o.attemptPlace().slot)
+	}
+	_, makes := c.Subjects()
+	for _, p := range o.datePlaces(makes) {
+		keys = append(keys, p.slot)
+	}
+	return keys
+}
+
+// isSuperseded reports whether a later attempt at the same call has been judged.
+func (s *state) isSuperseded(c Command) bool {
+	if !c.hasOrigin() || c.Fence.Origin.Attempt == 0 {
+		return false
+	}
+	p := c.Fence.Origin.attemptPlace()
+	return p.rankIn(s.slotOf(p)) > c.Fence.Origin.Attempt
+}
+
+// noteOrigin counts a command whatever becomes of it, since its request was sent in any case.
+func (s *state) noteOrigin(c Command) {
+	if !c.hasOrigin() {
+		return
+	}
+	o := c.Fence.Origin
+	if o.Attempt > 1 { // a first attempt supersedes nothing
+		s.raiseRank(o.attemptPlace(), o.Attempt)
+	}
+	_, makes := c.Subjects()
+	for _, p := range o.datePlaces(makes) {
+		s.raiseRank(p, o.Signed)
+	}
+}
+
+// SignedLater reports whether ops could undo a write that the same signer signed clearly later.
+func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, error) {
+	var places []place
+	for _, op := range ops {
+		undoes, _ := subjects(op)
+		places = append(places, o.datePlaces(undoes)...)
+	}
+	keys := make([]string, len(places))
+	for i, p := range places {
+		keys[i] = p.slot
+	}
+	_, records, err := c.read(ctx, keys...)
+	if err != nil {
+		return false, err
+	}
+	for i, p := range places {
+		if records[i] == nil {
+			continue
+		}
+		slot, err := decode(records[i], codeSlot)
+		if err != nil {
+			return false, fmt.Errorf("catalog key %q: %w", p.slot, err)
+		}
+		if p.rankIn(slot) >= o.Signed+ClearlyLater {
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,19 @@
+package catalog
+
+import "testing"
+
+func TestATableForgetsOnlyWhatWasNotedLongestAgo(t *testing.T) {
+	s := newState(t.Context(), nil)
+	at := func(name byte) place { return place{slot: "slot", name: [8]byte{name}} }
+	s.put("slot", nil)
+	for name := range byte(slotDepth) {
+		s.raiseRank(at(name), 5)
+	}
+	s.raiseRank(at(0), 6)
+	s.raiseRank(at(2), 4)
+	s.raiseRank(at(slotDepth), 5)
+	slot := s.slotOf(at(0))
+	if len(slot) != slotDepth || at(0).rankIn(slot) != 6 || at(1).rankIn(slot) != 0 || at(2).rankIn(slot) != 5 {
+		t.Errorf("the slot holds %v", slot)
+	}
+}

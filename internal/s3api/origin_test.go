@@ -1,0 +1,130 @@
+package s3api_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"mayfly/internal/s3api"
+)
+
+// signedAt is request, by a clock that shows the given time.
+func (c client) signedAt(date time.Time, line, body string, headers ...string) *http.Request {
+	r := c.as("").request(line, body, headers...)
+	key := aws.Credentials{AccessKeyID: c.key, SecretAccessKey: c.key + "-secret"}
+	must(c.t, v4.NewSigner().SignHTTP(c.t.Context(), key, r, "UNSIGNED-PAYLOAD", "s3", "us-east-1", date))
+	return r
+}
+
+// sendAlone sends a request on a connection of its own, which stays open as a proxy's does.
+func (c client) sendAlone(r *http.Request) answer {
+	conn := c.dial()
+	must(c.t, r.Write(conn))
+	response, err := http.ReadResponse(bufio.NewReader(conn), r)
+	must(c.t, err)
+	return read(c.t, r.Method+" "+r.URL.Path, response)
+}
+
+// lateWrite is a request that would change the key "k".
+type lateWrite struct {
+	line, body string
+	headers    []string
+}
+
+func lateWrites() map[string]lateWrite {
+	return map[string]lateWrite{
+		"put":         {line: "PUT /bkt/k", body: "given up"},
+		"delete":      {line: "DELETE /bkt/k"},
+		"copy":        {line: "PUT /bkt/k", headers: []string{"X-Amz-Copy-Source: bkt/source"}},
+		"delete many": {line: "POST /bkt?delete", body: "<Delete><Object><Key>k</Key></Object></Delete>"},
+	}
+}
+
+func TestAnEarlierAttemptAtACallIsRefusedAfterALaterOne(t *testing.T) {
+	for name, w := range lateWrites() {
+		t.Run(name, func(t *testing.T) {
+			_, c := withBucket(t)
+			c.do("PUT /bkt/source", "given up").is("200")
+			date := time.Now()
+			attempt := func(call string, number int) answer {
+				numbering := []string{"Amz-Sdk-Invocation-Id: " + call, fmt.Sprintf("Amz-Sdk-Request: ttl=x; attempt=%d; max=5", number)}
+				return c.sendAlone(c.signedAt(date, w.line, w.body, append(numbering, w.headers...)...))
+			}
+			succeeded := fmt.Sprint(attempt("a", 3).status)
+			c.sendAlone(c.signedAt(date, "PUT /bkt/k", "later")).is("200")
+			attempt("a", 1)
+			attempt("a", 2)
+			c.do("GET /bkt/k", "").is("200").holds("later")
+			attempt("b", 1).is(succeeded)
+			if c.do("GET /bkt/k", "").body == "later" {
+				t.Error("another call changed nothing")
+			}
+		})
+	}
+}
+
+func TestAWriteIsRefusedAfterOneThatWasSignedClearlyLater(t *testing.T) {
+	for name, w := range lateWrites() {
+		t.Run(name, func(t *testing.T) {
+			_, c := withBucket(t)
+			before := time.Now().Add(-time.Minute)
+			c.sendAlone(c.signedAt(before, "PUT /bkt/source", "given up")).is("200")
+			c.sendAlone(c.signedAt(before.Add(2*time.Second), "PUT /bkt/k", "later")).is("200")
+			c.sendAlone(c.signedAt(before, w.line, w.body, w.headers...)).is("503 ServiceUnavailable")
+			c.do("GET /bkt/k", "").is("200").holds("later")
+		})
+	}
+}
+
+func TestDatesRefuseNothingElse(t *testing.T) {
+	_, c := withBucket(t, func(config *s3api.Config) {
+		config.Users = append(config.Users, s3api.User{Name: "ada", AccessKey: "ada-too", SecretKey: "ada-too-secret"})
+	})
+	before := time.Now().Add(-time.Minute)
+	c.sendAlone(c.signedAt(before.Add(time.Second), "PUT /bkt/k", "")).is("200")
+	c.sendAlone(c.signedAt(before, "PUT /bkt/k", "a second may be a millisecond")).is("200")
+	c.do("PUT /bkt/k", "").is("200")
+	c.sendAlone(c.signedAt(before, "PUT /bkt/other", "another key")).is("200")
+	c.sendAlone(c.as("ada-too").signedAt(before, "PUT /bkt/k", "another signer")).is("200")
+	c.sendAlone(c.signedAt(time.Now().Add(10*time.Minute), "PUT /bkt/k", "a fast clock")).is("200")
+	c.do("PUT /bkt/k", "holds up nobody").is("200")
+}
+
+func TestASlowUploadIsNotRefusedForWhatWasSignedMeanwhile(t *testing.T) {
+	_, c := withBucket(t)
+	slow := c.signedAt(time.Now().Add(-time.Minute), "PUT /bkt/k", "slow", "Expect: 100-continue")
+	conn := c.dial()
+	in := bufio.NewReader(conn)
+	sendHead(t, conn, slow)
+	receive(t, in).is("100")
+	c.do("PUT /bkt/k", "meanwhile").is("200")
+	_, err := io.WriteString(conn, "slow")
+	must(t, err)
+	receive(t, in).is("200")
+	c.do("GET /bkt/k", "").holds("slow")
+}
+
+func TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "on time").is("200")
+	conn := c.dial()
+	in := bufio.NewReader(conn)
+	attempt := func() answer {
+		must(t, c.signedAt(time.Now().Add(-5*time.Minute), "PUT /bkt/k", "behind").Write(conn))
+		return receive(t, in)
+	}
+	attempt().is("503 ServiceUnavailable")
+	// A machine that stalls for a second between signing and sending needs another.
+	for attempts := 2; attempt().status != http.StatusOK; attempts++ {
+		if attempts == 5 {
+			t.Fatal("it is refused for as long as its clock is behind")
+		}
+	}
+	c.do("GET /bkt/k", "").holds("behind")
+}

@@ -1,0 +1,97 @@
+package store_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/store"
+)
+
+func TestACopyThatWasGivenUpDoesNotTakeALaterSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		const later = 3 // the sizes of "k" and "source" are 1 and 2
+		_ = copying(pausedFor(t, func() { must(t, putting("source", later)(t.Context(), s)) }, errors.New("gone")), s)
+		target, err := s.Head(t.Context(), s.full, "k")
+		must(t, err)
+		if target.Size == later {
+			t.Error("the target was replaced by bytes that were written after the copy had been given up")
+		}
+	})
+}
+
+// The bucket had objects for as long as the client waited, so the DeleteBucket was bound to be refused.
+func TestADeleteBucketThatWasGivenUpDoesNotTakeABucketThatWasEmptiedSince(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		_ = s.DeleteBucket(pausedFor(t, func() {
+			must(t, deleting("k")(t.Context(), s))
+			must(t, deleting("source")(t.Context(), s))
+		}, errors.New("gone")), s.full)
+		if err := completing(t.Context(), s); err != nil {
+			t.Errorf("an upload whose part was acknowledged cannot be completed: %v", err)
+		}
+	})
+}
+
+func TestASupersededAttemptReleasesItsBytes(t *testing.T) {
+	for name, w := range map[string]write{"put": putting("new", striped), "part": puttingPart(2, striped)} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				must(t, w(store.WithOrigin(t.Context(), catalog.Origin{Call: 7, Attempt: 2}, time.Now()), s))
+				err := w(store.WithOrigin(t.Context(), catalog.Origin{Call: 7, Attempt: 1}, time.Now()), s)
+				if err != object.ErrSuperseded {
+					t.Errorf("the first attempt got %v", err)
+				}
+				released, err := s.Catalog.Released(t.Context(), 0, 10)
+				must(t, err)
+				if len(released) != 1 {
+					t.Errorf("it released %v", released)
+				}
+			})
+		})
+	}
+}
+
+// The client takes 20 ms to say that it still waits, and a newcomer writes the key every 3 ms.
+func TestAWriteThatLostARaceWinsTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		var newcomers errgroup.Group
+		for i := range 1000 {
+			newcomers.Go(func() error {
+				time.Sleep(time.Duration(i) * 3 * time.Millisecond)
+				return putting("k", 3)(t.Context(), s)
+			})
+		}
+		asked := 0
+		distant := store.WithWaiting(t.Context(), func() error {
+			asked++
+			time.Sleep(20 * time.Millisecond)
+			return nil
+		})
+		if err := tagging("distant")(distant, s); err != nil || asked != 2 {
+			t.Errorf("it got %v, after %d questions", err, asked)
+		}
+		must(t, newcomers.Wait())
+	})
+}
+
+func TestAStrangersCreateBucketOvertakesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		stranger := func() {
+			if err := s.CreateBucket(t.Context(), object.Bucket{BucketRef: s.empty, Owner: "stranger"}); err != object.ErrBucketExists {
+				t.Errorf("the stranger got %v", err)
+			}
+		}
+		must(t, taggingBucket("the owner's")(pausedFor(t, stranger, errors.New("asked again")), s))
+	})
+}

@@ -1,0 +1,25 @@
+# A write that a direct client gave up undid a later one
+
+**State:** fixed, but for a request that nothing tells from a new one. **Found by:** the soak (seed 41031), and review of ced245f.
+
+**How it showed.** A client timed out, repeated its call, and went on. The first attempt then arrived, and revived a delete or undid a PUT. With boto3's default retries the caller saw only
+successes. A cut of a few seconds was enough, as was a proxy, or a paused gateway or agent beneath a client that had forked.
+
+**Cause.** A client counted as waiting unless its FIN had arrived.
+
+**Fix.** Three things, each of which is enough.
+
+1. Before each commit the gateway, or the agent, sends the first bytes of the status line, and waits until the client's TCP acknowledges them (`network.HeadStart`). A closed socket resets instead.
+   There are bytes for seven questions, and a write that has used them up gets 503. [Racing writers](bug-racing-writers-are-refused.md) need two.
+2. A command carries its SDK's id and attempt, and the log refuses an attempt once it has judged a later one.
+3. The catalog keeps the latest date of a signature for each signer and key. A request that arrives after a write which was signed 2 s or more later gets 503. An agent that signs anew passes its client's date on.
+   A client whose clock is behind looks the same, so its next attempt on that connection, if it is just as far behind, is dated by its arrival.
+
+The attempts and dates are kept in tables of fixed size. A record for each write, kept for so many entries, would stay for good in a quiet store, and one for each part would outnumber the objects.
+[The promises](../docs/design/promises.md#a-write-that-its-client-gave-up) say exactly what remains.
+
+**Test.** In `internal/s3api`: `TestAWriteIsNotCommittedForAClientThatIsCutOff`, `TestAnEarlierAttemptAtACallIsRefusedAfterALaterOne` and `TestAWriteIsRefusedAfterOneThatWasSignedClearlyLater`.
+In `internal/agent`: `TestAnAgentDoesNotVouchForAClientThatIsCutOff` and `TestAnAgentThatSignsAnewKeepsItsClientsDate`. Each fails without the fix.
+
+**Cost.** One round trip to the client before each commit, and up to 40 ms more if its TCP delays the acknowledgement. One to three more records read and written with each commit, and up to 14 MB in the catalog and its checkpoints.
+One more read of the catalog for a request whose date is 2 s or more off. A 503 for a client whose clock is behind, as above. Format 3, and one header from agents.
