@@ -625,3 +625,10 @@ It now sends other bytes, with the same checks, and a new test wants success for
 `TestLinkedBuckets/a download never mixes versions` began its downloads at once after the write. So young an object is now
 [read with one request](bug-linked-versions-of-one-second.md), and the downloads finished whole, where the test expects them to break. It now waits
 three seconds first, so that it still tries the reading in ranges. What it demands is unchanged.
+## Entries have copies
+
+With [its copy](bug-last-entry-lost-without-a-mark.md) left, an entry is not lost. So every test that loses or damages an entry now does the same to the copy, and asserts what it did before:
+`without` and `TestDamageStopsARebuild` in `commitlog`, `TestACheckpointOvertakesARebuild` in the simulation, `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt`, and the checker's episodes `lost-entry`, `lost-tail` and `lost-entry-repaired`.
+The simulation draws the faults of a request for a copy by its key, as it does for an entry.
+
+`TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` allowed only listings while all is well. The leader's check now [reads too](bug-damaged-entry-goes-unnoticed.md), so the test also allows GETs of the one applied entry and its copy. A watchdog asks for the entry after that one, which still fails it.

@@ -156,7 +156,9 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 	e.makeBucket(t)
 
 	// While there is a catalog, fsck finds damage and mends it.
-	plant(t, c, c.Backing.Bucket, storedKeys(t, c, c.Backing.Bucket, "log/")[0], []byte("damaged"))
+	for _, folder := range []string{"log/", "log-copies/"} {
+		plant(t, c, c.Backing.Bucket, storedKeys(t, c, c.Backing.Bucket, folder)[0], []byte("damaged"))
+	}
 	var found fsckFindings
 	if direct(t, c, c.Etcd, &found, "fsck") == nil || found.History.Rebuilds {
 		t.Errorf("fsck says %+v", found)
@@ -174,7 +176,7 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 	must(t, e.put(t.Context(), "lost", []byte("lost")))
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
 	last := slices.Max(storedKeys(t, c, c.Backing.Bucket, "log/"))
-	lose(t, c, last)
+	lose(t, c, last, strings.Replace(last, "log/", "log-copies/", 1))
 	must(t, c.API.Heal(t.Context()))
 	labtest.Eventually(t, patience, func() error {
 		if _, reason := fetch(strings.TrimSuffix(c.Metrics[0], "metrics") + "readyz"); !strings.Contains(reason, last) {

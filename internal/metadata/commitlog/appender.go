@@ -18,7 +18,7 @@ import (
 // See journal/log-hedge.md for gap. The rest are round numbers that were not measured.
 const (
 	// gap is the least time between two entries that are on their way together.
-	// It bounds the bill at 100 requests a second.
+	// It bounds the bill at 100 entries, of two requests each, a second.
 	gap = 10 * time.Millisecond
 
 	firstBackoff = 10 * time.Millisecond
@@ -283,7 +283,7 @@ func (a *appender) abandon(p *pipeline) {
 // catchUp applies the entries beyond head, and answers the queued requests that are done.
 func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head, error) {
 	for more := true; more; {
-		entries, err := fetch(ctx, a.bucket, head.Number+1, a.depth+1)
+		entries, err := a.fetchBeyond(ctx, head)
 		if err != nil {
 			return head, err
 		}
@@ -297,6 +297,18 @@ func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head
 		}
 	}
 	return head, a.collectReceipts(ctx)
+}
+
+// fetchBeyond returns the next few entries, once they may be applied.
+func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) ([]catalog.Entry, error) {
+	run, err := fetch(ctx, a.bucket, head.Number+1, a.depth+1)
+	if err != nil || len(run.entries) == 0 {
+		return nil, err
+	}
+	if err := checkNotReplaced(ctx, a.bucket, head.Epoch); err != nil {
+		return nil, err
+	}
+	return run.entries, run.mend(ctx, a.bucket, head.Number)
 }
 
 func (a *appender) collectReceipts(ctx context.Context) error {

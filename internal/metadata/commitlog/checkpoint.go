@@ -104,7 +104,7 @@ func readEither[T any](ctx context.Context, bucket backing.Bucket, key string, p
 		if err == nil {
 			return parsed, nil
 		}
-		faults = append(faults, fmt.Sprintf("%s is unreadable (%v)", key, err))
+		faults = append(faults, unreadable(key, err))
 	}
 	return value, fmt.Errorf("%w: %s", ErrIncomplete, strings.Join(faults, ", and "))
 }

@@ -2,34 +2,62 @@ package commitlog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 )
 
+// An entry is stored twice, under logPrefix and under copyPrefix, and is applied only once both
+// objects hold it. So losing one, or any damage to one, costs nothing even a moment after the answer.
+//
+// Its appender creates both at the same time. It may die in between, and two rivals may win one each.
+// Whoever reads the pair next makes it whole (see mend), by two rules:
+//
+//  1. The original decides. A copy that differs was never applied, and is overwritten.
+//  2. A copy without an original tries for that number, like any other entry. Either the original
+//     is lost, or it never landed, and then it might as well have landed late.
+
 var errTaken = errors.New("another appender has this entry's number")
 
-// createEntry returns nil if the bucket holds data as the entry of that number. Every
-// try sends the same bytes, so it does not matter which of them lands, or when.
+// createEntry returns nil if the bucket holds data as the entry of that number, and as its copy.
 func createEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, latencies *backing.Latencies) error {
-	began := time.Now()
 	delay := hedgeDelay(latencies)
-	won, err := insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryCreateEntry(ctx, bucket, number, data) })
-	latencies.Note(time.Since(began))
+	var requests errgroup.Group
+	for _, key := range entryKeys(number) {
+		requests.Go(func() error {
+			began := time.Now()
+			err := create(ctx, bucket, key, data, delay)
+			latencies.Note(time.Since(began))
+			return err
+		})
+	}
+	return requests.Wait()
+}
+
+func entryKeys(number uint64) [2]string {
+	return [2]string{numbered(logPrefix, number), numbered(copyPrefix, number)}
+}
+
+// create returns nil if key now holds data, and errTaken if it holds anything else. Every
+// try sends the same bytes, so it does not matter which of them lands, or when.
+func create(ctx context.Context, bucket backing.Bucket, key string, data []byte, delay time.Duration) error {
+	won, err := insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryCreate(ctx, bucket, key, data) })
 	if err == nil && !won {
 		return errTaken
 	}
 	return err
 }
 
-// tryCreateEntry creates the entry unless it exists, and reports whether it now holds data.
-func tryCreateEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte) (won bool, err error) {
-	key := numbered(logPrefix, number)
+func tryCreate(ctx context.Context, bucket backing.Bucket, key string, data []byte) (won bool, err error) {
 	if err := bucket.Create(ctx, key, data); !errors.Is(err, backing.ErrExists) {
 		return err == nil, err
 	}
@@ -37,43 +65,145 @@ func tryCreateEntry(ctx context.Context, bucket backing.Bucket, number uint64, d
 	return bytes.Equal(found, data), err
 }
 
-// fetch returns up to count consecutive entries, stopping at the first that is missing.
-func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) ([]catalog.Entry, error) {
-	entries := make([]*catalog.Entry, count)
-	errs := make([]error, count)
-	var requests sync.WaitGroup
-	for i := range count {
-		requests.Go(func() { entries[i], errs[i] = fetchOne(ctx, bucket, first+uint64(i)) })
+// stored is one of an entry's two objects.
+type stored struct {
+	exists bool
+	data   []byte
+	entry  *catalog.Entry // nil unless it is sound
+	damage error
+}
+
+// pair is what the bucket holds under one number.
+type pair struct {
+	number         uint64
+	original, copy stored
+}
+
+// entry returns nil if the log has no entry of this number, and ErrIncomplete if it has one that cannot be read.
+func (p pair) entry() (*catalog.Entry, error) {
+	e := cmp.Or(p.original.entry, p.copy.entry)
+	if e == nil && p.original.exists {
+		return nil, fmt.Errorf("%s: %w: %w", numbered(logPrefix, p.number), ErrIncomplete, p.original.damage)
 	}
-	requests.Wait()
-	var run []catalog.Entry
-	for i, e := range entries {
-		if errs[i] != nil {
-			return nil, fmt.Errorf("%s: %w", numbered(logPrefix, first+uint64(i)), errs[i])
-		}
-		if e == nil {
-			break
-		}
-		run = append(run, *e)
+	return e, nil
+}
+
+func (p pair) differs() bool {
+	return p.original.entry != nil && p.copy.entry != nil && !bytes.Equal(p.original.data, p.copy.data)
+}
+
+func readPair(ctx context.Context, bucket backing.Bucket, number uint64) (pair, error) {
+	var objects [2]stored
+	var requests errgroup.Group
+	for i, key := range entryKeys(number) {
+		requests.Go(func() (err error) {
+			objects[i], err = readStored(ctx, bucket, key, number)
+			return err
+		})
 	}
-	return run, nil
+	err := requests.Wait()
+	return pair{number, objects[0], objects[1]}, err
+}
+
+func readStored(ctx context.Context, bucket backing.Bucket, key string, number uint64) (stored, error) {
+	s, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (stored, error) {
+		data, err := bucket.Get(ctx, key)
+		if errors.Is(err, backing.ErrNotFound) {
+			return stored{}, nil
+		}
+		return stored{exists: true, data: data}, err
+	})
+	if err != nil {
+		return stored{}, fmt.Errorf("%s: %w", key, err)
+	}
+	if !s.exists {
+		return s, nil
+	}
+	e, err := catalog.DecodeEntry(s.data)
+	switch {
+	case err != nil:
+		s.damage = err
+	case e.Number != number:
+		s.damage = fmt.Errorf("it holds entry %d", e.Number)
+	default:
+		s.entry = &e
+	}
+	return s, nil
 }
 
 // fetchOne returns nil if there is no such entry.
 func fetchOne(ctx context.Context, bucket backing.Bucket, number uint64) (*catalog.Entry, error) {
-	data, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (*[]byte, error) {
-		data, err := bucket.Get(ctx, numbered(logPrefix, number))
-		if errors.Is(err, backing.ErrNotFound) {
-			return nil, nil
-		}
-		return &data, err
-	})
-	if data == nil || err != nil {
+	p, err := readPair(ctx, bucket, number)
+	if err != nil {
 		return nil, err
 	}
-	e, err := catalog.DecodeEntry(*data)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrIncomplete, err)
+	return p.entry()
+}
+
+// fetched is some consecutive entries, and the objects that they were read from.
+type fetched struct {
+	entries []catalog.Entry
+	pairs   []pair
+}
+
+// fetch returns up to count consecutive entries, stopping at the first that is missing. It changes nothing.
+func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) (run fetched, err error) {
+	pairs := make([]pair, count)
+	errs := make([]error, count)
+	var requests sync.WaitGroup
+	for i := range count {
+		requests.Go(func() { pairs[i], errs[i] = readPair(ctx, bucket, first+uint64(i)) })
 	}
-	return &e, nil
+	requests.Wait()
+	for i, p := range pairs {
+		e, damage := p.entry()
+		if err := cmp.Or(errs[i], damage); err != nil {
+			return fetched{}, err
+		}
+		if e == nil {
+			break
+		}
+		run.entries = append(run.entries, *e)
+		run.pairs = append(run.pairs, p)
+	}
+	return run, nil
+}
+
+// mend makes the entries fit to be applied. After errTaken they must be fetched again.
+// The log is known to have been applied up to the given number.
+func (f fetched) mend(ctx context.Context, bucket backing.Bucket, applied uint64) error {
+	var requests errgroup.Group
+	for _, p := range f.pairs {
+		requests.Go(func() error { return p.mend(ctx, bucket, applied) })
+	}
+	return requests.Wait()
+}
+
+func (p pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64) error {
+	switch {
+	case !p.original.exists:
+		return create(ctx, bucket, numbered(logPrefix, p.number), p.copy.data, maxHedgeDelay)
+	case p.original.entry == nil:
+		return nil // the copy serves, and the leading gateway will repair this
+	case p.differs() && p.number <= applied:
+		return nil // either may have taken a lost object's place, so both are left to the operator
+	case p.differs(), p.copy.entry == nil:
+		_, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (any, error) {
+			return nil, bucket.Put(ctx, numbered(copyPrefix, p.number), p.original.data)
+		})
+		return err
+	}
+	return nil
+}
+
+// listEntries returns, in order, the numbers from from > 0 on that have an original or a copy.
+func listEntries(ctx context.Context, bucket backing.Bucket, from uint64) ([]uint64, error) {
+	originals, err := listNumbers(ctx, bucket, logPrefix, from)
+	if err != nil {
+		return nil, err
+	}
+	copies, err := listNumbers(ctx, bucket, copyPrefix, from)
+	numbers := append(originals, copies...)
+	slices.Sort(numbers)
+	return slices.Compact(numbers), err
 }

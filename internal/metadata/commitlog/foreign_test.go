@@ -12,7 +12,7 @@ func TestForeignObjectsStopNoRebuild(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
 		grow(t, r, 5)
-		for _, folder := range []string{"checkpoints/", "checkpoint-parts/", "log/", "marks/"} {
+		for _, folder := range []string{"checkpoints/", "checkpoint-parts/", "log/", "log-copies/", "epoch-starts/", "marks/"} {
 			for _, name := range []string{"", "notes.txt", "2027", "00000000000000000009.bak", "9-00000000000000000000000000000000"} {
 				bucket := without(t, r)
 				must(t, bucket.Put(t.Context(), folder+name, []byte("Do not delete these.")))

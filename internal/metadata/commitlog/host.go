@@ -50,7 +50,7 @@ type HostConfig struct {
 	Bucket backing.Bucket
 	Others OtherMembers
 	Logger *slog.Logger
-	// Depth is the most entries on their way to the bucket at once. Zero is the default.
+	// Depth is the most entries on their way to the bucket at once. Zero is the default, and the most that is safe (see takeover.go).
 	Depth int
 }
 

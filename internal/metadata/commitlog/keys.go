@@ -11,7 +11,9 @@ import (
 // backups and the markers of folders, so a key counts only if it has exactly the form of ours.
 const (
 	logPrefix      = "log/"
+	copyPrefix     = "log-copies/"
 	markPrefix     = "marks/"
+	startPrefix    = "epoch-starts/"
 	manifestPrefix = "checkpoints/"
 	partPrefix     = "checkpoint-parts/"
 	// Every object of a checkpoint is stored twice, so that losing any one costs nothing.

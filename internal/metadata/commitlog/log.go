@@ -4,7 +4,8 @@
 // effect when it is applied to the catalog. The package guarantees that
 //
 //   - a commit is answered only once the catalog shows it applied, and only an
-//     entry that the bucket holds is ever applied;
+//     entry that the bucket holds twice is ever applied (see entries.go);
+//   - a catalog that has been replaced commits nothing more (see takeover.go);
 //   - a commit takes effect at most once, however it is retried or forwarded;
 //   - a commit that ends in an error may still take effect, whole, later;
 //   - the newest checkpoint and the entries after it rebuild the catalog;
@@ -72,8 +73,9 @@ type Log struct {
 	cfg         Config
 	spareMarker *marker
 
-	atRisk  atomic.Bool
-	repairs atomic.Int64
+	atRisk   atomic.Bool
+	repairs  atomic.Int64
+	rotation rotation
 
 	// background holds the ops of CommitInBackground.
 	background chan catalog.Op

@@ -29,8 +29,8 @@ import (
 // and the rebuild ends at 7. With a mark at 8 or 9, entry 8 is lost.
 //
 // No commit waits for its mark. The appender dies with the catalog, so the gateway that sent a
-// commit writes a spare mark if the catalog falls silent just afterwards. One loss cannot be known:
-// that of an entry from the last moments before that gateway and the whole catalog died together.
+// commit writes a spare mark if the catalog falls silent just afterwards. Until an entry has a mark,
+// it is its copy that shows it (see entries.go).
 // See journal/lost-history.md.
 
 // These are round numbers that were not measured. See journal/lost-history.md.
@@ -122,7 +122,7 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		return 0, err
 	}
 	applied := slices.Max(append(checkpoints, newest.number))
-	later, err := listNumbers(ctx, bucket, logPrefix, from)
+	later, err := listEntries(ctx, bucket, from)
 	if err != nil || len(later) == 0 {
 		return applied, err
 	}

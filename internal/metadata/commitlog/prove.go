@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
@@ -26,7 +23,7 @@ type Proof struct {
 	Entry    uint64 `json:"log_entry"`
 	Records  int64  `json:"records"`
 	// Faults says what is missing, damaged or different. A fault in one copy
-	// of a checkpoint's object is listed too, although the rebuild succeeds.
+	// of an object is listed too, although the rebuild succeeds.
 	Faults []string `json:"faults"`
 }
 
@@ -37,15 +34,11 @@ func Prove(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) (P
 	if err != nil {
 		return Proof{}, err
 	}
-	m, missing, err := survey(ctx, bucket, snapshot.Head.Number)
+	_, faults, err := survey(ctx, bucket, snapshot.Head.Number, func(all []item) []item { return all })
 	if err != nil {
 		return Proof{}, err
 	}
-	damaged, err := m.damagedObjects(ctx, bucket)
-	if err != nil {
-		return Proof{}, err
-	}
-	proof := Proof{Faults: append(append([]string{}, missing...), damaged...)}
+	proof := Proof{Faults: append([]string{}, faults...)}
 	err = proof.rebuildAndCompare(ctx, live, bucket)
 	proof.Rebuilds = err == nil
 	if errors.Is(err, ErrIncomplete) || errors.Is(err, errDiffers) {
@@ -66,7 +59,7 @@ func (p *Proof) rebuildAndCompare(ctx context.Context, live *catalog.Catalog, bu
 		if err != nil {
 			return err
 		}
-		if err := (recovery{catalog: trial, bucket: bucket, epoch: round, last: want.Head.Number}).run(ctx); err != nil {
+		if err := (recovery{catalog: trial, bucket: bucket, epoch: round, last: want.Head.Number, trial: true}).run(ctx); err != nil {
 			return err
 		}
 		got, err := trial.Snapshot(ctx)
@@ -109,45 +102,4 @@ func (p *Proof) compare(ctx context.Context, live, trial *catalog.Snapshot) erro
 		return fmt.Errorf("%w, with the further record %q", errDiffers, extra.Key)
 	}
 	return nil
-}
-
-// damagedObjects reads both copies of everything, where a rebuild is content with one.
-func (m manifest) damagedObjects(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
-	if m == (manifest{}) {
-		return nil, nil
-	}
-	var mu sync.Mutex
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelParts)
-	check := func(key string, parse func([]byte) error) {
-		for _, key := range bothCopies(key) {
-			reads.Go(func() error {
-				data, err := bucket.Get(ctx, key)
-				if errors.Is(err, backing.ErrNotFound) {
-					return nil // the survey knows whether it should be there
-				}
-				if err != nil {
-					return err
-				}
-				if err := parse(data); err != nil {
-					mu.Lock()
-					defer mu.Unlock()
-					faults = append(faults, fmt.Sprintf("%s is unreadable (%v)", key, err))
-				}
-				return nil
-			})
-		}
-	}
-	check(numbered(manifestPrefix, m.Position.Number), func(data []byte) error {
-		_, err := parseManifest(data)
-		return err
-	})
-	for i := range m.Parts {
-		check(m.partKey(i), func(data []byte) error {
-			_, err := parsePart(data)
-			return err
-		})
-	}
-	err = reads.Wait()
-	return faults, err
 }

@@ -23,8 +23,8 @@ var ErrIncomplete = errors.New("the bucket does not hold the store's whole histo
 // Recover brings a catalog to the end of the log, and makes it ready under
 // epoch, which counts from 1. The catalog may be empty, half built or out of date.
 //
-// The caller vouches that no catalog of an earlier epoch can still apply an
-// entry. Every step is a compare-and-swap on the head, so several callers may
+// The caller has marked the epoch as opened, so no catalog of an earlier one can append once
+// this has returned (see takeover.go). Every step is a compare-and-swap on the head, so several callers may
 // work at once, and any may crash. After an error, call it again.
 //
 // After ErrIncomplete the catalog stays unready, until the missing objects are
@@ -54,7 +54,7 @@ func (r recovery) run(ctx context.Context) error {
 		if errors.Is(err, ErrIncomplete) {
 			err = r.refuse(ctx, err)
 		}
-		if err != nil && !errors.Is(err, catalog.ErrConflict) {
+		if err != nil && !contended(err) {
 			return err
 		}
 	}
@@ -78,6 +78,7 @@ type recovery struct {
 	bucket  backing.Bucket
 	epoch   uint64
 	last    uint64 // the entry after which to stop, if the log goes further
+	trial   bool   // the catalog will not serve, and nothing is written to the bucket
 }
 
 // headAt is the head of this recovery's catalog, while it is not ready.
@@ -126,14 +127,18 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	}
 	for batch := firstReplayBatch; ; batch = min(4*batch, maxReplayBatch) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
-		entries, err := fetch(ctx, r.bucket, head.Number+1, count)
+		run, err := fetch(ctx, r.bucket, head.Number+1, count)
 		if err != nil {
 			return err
 		}
+		entries := run.entries
 		ended := len(entries) < count
 		loss := known.contradicts(head.Position, entries)
 		if loss == nil && ended {
 			loss = checkEnd(ctx, r.bucket, head.Number+uint64(len(entries))+1)
+		}
+		if loss == nil && !r.trial {
+			loss = r.secure(ctx, run, known, head.Number+uint64(len(entries)), ended)
 		}
 		// If a checkpoint has covered these numbers by now, a missing entry may have
 		// been truncated, and one that is there may be a paused gateway's forgery.
@@ -154,6 +159,15 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 			return r.catalog.Move(ctx, head, ready)
 		}
 	}
+}
+
+// secure makes a run of entries, which ends at last, fit to be applied. If the log has ended there, it keeps it so.
+func (r recovery) secure(ctx context.Context, run fetched, known mark, last uint64, ended bool) error {
+	err := run.mend(ctx, r.bucket, known.number)
+	if err != nil || !ended || r.epoch == 1 {
+		return err
+	}
+	return stopOlderAppenders(ctx, r.bucket, last+1)
 }
 
 // covered reports whether a checkpoint includes the entry of that number.

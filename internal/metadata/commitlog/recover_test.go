@@ -117,7 +117,7 @@ func TestDamageStopsARebuild(t *testing.T) {
 		for _, key := range []string{under(r, "log/")[0], under(r, "checkpoint-parts/")[0], under(r, "checkpoints/")[0]} {
 			good, err := r.Backing.Get(t.Context(), key)
 			must(t, err)
-			copies := under(r, key)
+			copies := slices.Concat(under(r, key), under(r, strings.Replace(key, "log/", "log-copies/", 1)))
 			for _, at := range []int{len(good) / 3, len(good) / 2} {
 				bad := slices.Clone(good)
 				bad[at] ^= 1

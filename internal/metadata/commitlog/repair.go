@@ -45,7 +45,7 @@ func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
 			return err
 		}
 	}
-	m, faults, err := survey(ctx, l.cfg.Bucket, at.Number)
+	m, faults, err := survey(ctx, l.cfg.Bucket, at.Number, l.rotation.next)
 	if err != nil {
 		return err
 	}
@@ -107,8 +107,8 @@ func (l *Log) Repair(ctx context.Context) error {
 }
 
 // survey returns the newest checkpoint, and says what is missing of it and of the entries
-// from there to last. It goes by listings, and reads nothing but the manifest.
-func survey(ctx context.Context, bucket backing.Bucket, last uint64) (m manifest, faults []string, err error) {
+// from there to last. It also reads the items that are chosen, and says which are damaged.
+func survey(ctx context.Context, bucket backing.Bucket, last uint64, choose func([]item) []item) (m manifest, faults []string, err error) {
 	for {
 		m, err = newestCheckpoint(ctx, bucket)
 		if errors.Is(err, ErrIncomplete) {
@@ -116,6 +116,11 @@ func survey(ctx context.Context, bucket backing.Bucket, last uint64) (m manifest
 		}
 		if err == nil {
 			faults, err = missingSince(ctx, bucket, m, last)
+		}
+		if err == nil {
+			var damaged []string
+			damaged, err = inspect(ctx, bucket, choose(m.itemsUpTo(last)))
+			faults = append(faults, damaged...)
 		}
 		if err != nil || len(faults) == 0 {
 			return m, nil, err
@@ -129,9 +134,10 @@ func survey(ctx context.Context, bucket backing.Bucket, last uint64) (m manifest
 }
 
 func missingSince(ctx context.Context, bucket backing.Bucket, m manifest, last uint64) (faults []string, err error) {
-	var entries, parts, manifests []string
+	var entries, copies, parts, manifests []string
 	for number := m.Position.Number + 1; number <= last && len(entries) < maxSurveyed; number++ {
 		entries = append(entries, numbered(logPrefix, number))
+		copies = append(copies, numbered(copyPrefix, number))
 	}
 	for i := range m.Parts {
 		parts = append(parts, bothCopies(m.partKey(i))...)
@@ -148,7 +154,7 @@ func missingSince(ctx context.Context, bucket backing.Bucket, m manifest, last u
 	for _, group := range []struct {
 		prefix string
 		keys   []string
-	}{{manifestPrefix, manifests}, {m.Folder + "/", parts}, {logPrefix, entries}} {
+	}{{manifestPrefix, manifests}, {m.Folder + "/", parts}, {logPrefix, entries}, {copyPrefix, copies}} {
 		missing, err := absent(ctx, bucket, group.prefix, group.keys)
 		if err != nil {
 			return nil, err

@@ -256,7 +256,7 @@ func (m mark) chainThrough(run []catalog.Entry) map[uint64]bool {
 
 // survivors returns the readable entries after the checkpoint, in order.
 func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
-	numbers, err := listNumbers(ctx, s.bucket, logPrefix, s.number+1)
+	numbers, err := listEntries(ctx, s.bucket, s.number+1)
 	if err != nil {
 		return nil, err
 	}

@@ -92,20 +92,31 @@ func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) e
 	if err := bucket.Put(ctx, kept); err != nil {
 		return err
 	}
+	if err := truncateCopies(ctx, bucket, at.Number); err != nil {
+		return err
+	}
 	for _, r := range []catalog.Range{
 		{From: manifestPrefix, To: numbered(manifestPrefix, at.Number)},
 		{From: partPrefix, To: numbered(partPrefix, at.Number)},
 		{From: logPrefix, To: numbered(logPrefix, at.Number+1)},
 	} {
-		if err := deleteRange(ctx, bucket, r.From, "", r.To); err != nil {
+		if err := deleteRange(ctx, bucket, r.From, "", r.To, nil); err != nil {
 			return err
 		}
 	}
-	return deleteRange(ctx, bucket, markPrefix, kept, markPrefix+"~") // older marks sort later
+	return deleteRange(ctx, bucket, markPrefix, kept, markPrefix+"~", nil) // older marks sort later
 }
 
-// deleteRange deletes the keys under prefix that lie strictly between after and end.
-func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end string) error {
+func truncateCopies(ctx context.Context, bucket backing.Bucket, last uint64) error {
+	taken, err := keptTaken(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	return deleteRange(ctx, bucket, copyPrefix, "", numbered(copyPrefix, last+1), taken)
+}
+
+// deleteRange deletes the keys under prefix that lie strictly between after and end. Those that are spared are emptied instead.
+func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end string, spared map[string]bool) error {
 	for {
 		page, err := bucket.List(ctx, prefix, after)
 		if err != nil {
@@ -114,8 +125,14 @@ func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end 
 		var keys []string
 		for _, e := range page.Entries {
 			after = e.Key
-			if e.Key < end {
+			switch {
+			case e.Key >= end:
+			case !spared[e.Key]:
 				keys = append(keys, e.Key)
+			case e.Size > 0:
+				if err := bucket.Put(ctx, e.Key); err != nil {
+					return err
+				}
 			}
 		}
 		for batch := range slices.Chunk(keys, deleteBatch) {

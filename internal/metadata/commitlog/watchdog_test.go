@@ -46,7 +46,8 @@ func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 			t.Fatalf("after the repair: %v, and %v", busy.Err(), idle.Err())
 		}
 		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
-			if c.Op != "list" { // a watchdog never lists, and the leader's check for lost objects only does
+			// The leader's check lists, and reads the one entry that is applied. A watchdog does neither.
+			if checks := c.Op == "list" || c.Op == "get" && (c.Key == entryKey(1) || c.Key == copyKey(1)); !checks {
 				t.Errorf("a request to the bucket while all was well: %+v", c)
 			}
 			return backingtest.None

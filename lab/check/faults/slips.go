@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"time"
 
@@ -125,7 +126,7 @@ func (s *scene) lose(prefix string, choose func([]string) []string) map[string][
 		s.fail(fmt.Errorf("the bucket has nothing under %s to lose", prefix))
 		return nil
 	}
-	record.Victims = choose(keys)
+	record.Victims = s.withCopies(choose(keys))
 	bucket, lost := s.bucket(s.Cluster.Backing.Bucket), map[string][]byte{}
 	for _, key := range record.Victims {
 		data, err := bucket.Get(s.ctx, key)
@@ -140,6 +141,14 @@ func (s *scene) lose(prefix string, choose func([]string) []string) map[string][
 	record.Began = s.Recorder.Now()
 	s.Recorder.Update(func(h *history.History) { h.Faults = append(h.Faults, record) })
 	return lost
+}
+
+// withCopies adds the copies of those keys that are entries of the log. With its copy left, an entry is not lost.
+func (s *scene) withCopies(keys []string) []string {
+	copies := slices.DeleteFunc(s.keys("log-copies/"), func(key string) bool {
+		return !slices.Contains(keys, "log/"+path.Base(key))
+	})
+	return slices.Concat(keys, copies)
 }
 
 func (s *scene) keys(prefix string) (keys []string) {

@@ -175,6 +175,9 @@ func (h *history) finish() error {
 		return err
 	}
 	live, _ := h.dump()
+	if err := h.entriesAreStoredTwice(live.at.Number); err != nil {
+		return err
+	}
 	h.replaceCatalog()
 	time.Sleep(5 * time.Second)
 	if rebuilt, err := h.dump(); err != nil || !rebuilt.matches(live) {
@@ -201,6 +204,23 @@ func (h *history) serves() error {
 		if err := h.gateway(i).store.Delete(h.ctx, h.ref, "other", object.Condition{}); err != nil {
 			return fmt.Errorf("gateway %d does not write after the faults: %w", i, err)
 		}
+	}
+	return nil
+}
+
+// entriesAreStoredTwice checks the copy of each entry that has been applied, and that a rebuild needs.
+func (h *history) entriesAreStoredTwice(applied uint64) error {
+	for number := applied; number > 0; number-- {
+		original, _ := h.bucket.Get(h.ctx, fmt.Sprintf("log/%020d", number))
+		copied, _ := h.bucket.Get(h.ctx, fmt.Sprintf("log-copies/%020d", number))
+		if original != nil && bytes.Equal(original, copied) {
+			continue
+		}
+		newer, _ := h.bucket.List(h.ctx, "checkpoints/", fmt.Sprintf("checkpoints/%020d~", number-1))
+		if len(newer.Entries) == 0 {
+			return fmt.Errorf("entry %d was applied, and the bucket does not hold it twice", number)
+		}
+		break
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type remoteBucket struct {
 }
 
 func viaBucket[T any](ctx context.Context, b remoteBucket, verb, key string, perform func(context.Context) (T, error)) (T, error) {
-	if !strings.HasPrefix(key, "log/") { // the other keys are random, and must not steer the dice
+	if !strings.HasPrefix(key, "log/") && !strings.HasPrefix(key, "log-copies/") { // the other keys are random, and must not steer the dice
 		key = ""
 	}
 	return call(ctx, b.from, "bucket "+verb+" "+key, 30*time.Millisecond, 80*time.Millisecond, func() (T, error) {

@@ -34,13 +34,13 @@ func overtake(forged bool) (*history, error) {
 	first := fmt.Sprintf("log/%020d", 1)
 	truncate := sync.OnceFunc(func() {
 		commitlog.WriteCheckpoint(h.ctx, h.bucket, old.Head.Position, old.Records)
-		h.bucket.Delete(h.ctx, first, fmt.Sprintf("log/%020d", 2))
+		h.bucket.Delete(h.ctx, first, fmt.Sprintf("log/%020d", 2), fmt.Sprintf("log-copies/%020d", 1), fmt.Sprintf("log-copies/%020d", 2))
 		if forged { // a paused appender wakes, and wins the freed number
 			h.bucket.Create(h.ctx, first, (&catalog.Entry{Number: 1}).Seal())
 		}
 	})
 	h.bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
-		if c.Op == "get" && strings.HasPrefix(c.Key, "log/") {
+		if c.Op == "get" && strings.HasPrefix(c.Key, "log") {
 			truncate()
 		}
 		return backingtest.None

@@ -25,6 +25,8 @@ var plantedBugs = []plantedBug{
 		"return err == nil, err\n	}\n	found", "return true, nil\n	}\n	found"},
 	{"send a commit again under a new id", "../deliver.go",
 		"if !sleep.For(ctx, pause) {", "offer.Commands = append([]catalog.Command(nil), offer.Commands...); offer.Commands[0].ID.Nonce[0]++; if !sleep.For(ctx, pause) {"},
+	{"apply an entry that has no copy", "../entries.go",
+		"case p.differs(), p.copy.entry == nil:", "case false:"},
 	{"refuse a write of unknown fate", "../log.go",
 		`confirmed: %w", object.ErrUnavailable`, `confirmed: %w", object.ErrPreconditionFailed`},
 	// The check for lost entries would stop this bug too, so that is left out as well.

@@ -1,0 +1,144 @@
+package commitlog_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/identity"
+	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
+)
+
+func copyKey(number uint64) string { return fmt.Sprintf("log-copies/%020d", number) }
+
+func TestLosingOrDamagingOneObjectOfAnEntryCostsNothingEvenWithoutAMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 5)
+		grow(t, r, 5)
+		for _, key := range under(r, "log") {
+			lost := without(t, r, "marks/")
+			must(t, lost.Delete(t.Context(), key))
+			left := lost.Keys()
+			proof, err := commitlog.Prove(t.Context(), r.Catalog, lost)
+			if err != nil || !proof.Rebuilds || len(proof.Faults) != 1 || !slices.Equal(left, lost.Keys()) {
+				t.Fatalf("without %s, a trial says %+v, %v, and leaves %v", key, proof, err, lost.Keys())
+			}
+			same(t, r.Catalog, rebuilt(t, lost))
+			if !slices.Contains(lost.Keys(), key) {
+				t.Errorf("the rebuild did not put %s back", key)
+			}
+
+			damaged := without(t, r, "marks/")
+			must(t, damaged.Put(t.Context(), key, []byte("damaged")))
+			same(t, r.Catalog, rebuilt(t, damaged))
+		}
+	})
+}
+
+func TestNoCommitIsAnsweredBeforeItsCopyIsStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if strings.HasPrefix(c.Key, "log-copies/") && c.Op != "get" {
+				return backingtest.Fail
+			}
+			return backingtest.None
+		})
+		if _, err := r.CommitLog.Commit(t.Context(), catalog.Collected{}); err == nil {
+			t.Fatal("the commit was answered")
+		}
+	})
+}
+
+func TestARivalsCopyGivesWayToTheEntryThatWon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		synctest.Wait()
+		must(t, r.Backing.Put(t.Context(), copyKey(1), (&catalog.Entry{Number: 1}).Seal()))
+		must(t, r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+		bucket := without(t, r, "marks/")
+		must(t, bucket.Delete(t.Context(), entryKey(1)))
+		same(t, r.Catalog, rebuilt(t, bucket))
+	})
+}
+
+func TestTheLeaderRepairsDamageByItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		for i, prefix := range []string{"log/", "log-copies/", "checkpoint-parts/", "checkpoints/"} {
+			for range 70 { // more than one check reads
+				_, err := r.CommitLog.Commit(t.Context(), catalog.Collected{})
+				must(t, err)
+			}
+			grow(t, r, 5) // and everything has been seen whole
+			keys := under(r, prefix)
+			if len(keys) == 0 {
+				t.Fatalf("there is nothing under %s", prefix)
+			}
+			must(t, r.Backing.Put(t.Context(), slices.Max(keys), []byte("damaged")))
+			time.Sleep(time.Minute)
+			if health := r.CommitLog.Health(); health != (commitlog.Health{Repairs: int64(i + 1)}) {
+				t.Fatalf("after damage under %s: %+v", prefix, health)
+			}
+		}
+	})
+}
+
+// openEpoch does what a new catalog's members do before they rebuild.
+func openEpoch(t *testing.T, bucket backing.Bucket) uint64 {
+	epochs, err := identity.ReadEpochs(t.Context(), bucket)
+	must(t, err)
+	record, err := epochs.Append(t.Context(), bucket, identity.EpochRecord{})
+	must(t, err)
+	_, err = identity.MarkOpened(t.Context(), bucket, record.Epoch)
+	must(t, err)
+	return record.Epoch
+}
+
+func TestAReplacedCatalogAcknowledgesNothing(t *testing.T) {
+	for _, unapplied := range []uint64{0, 1, 12} { // the entries that the old catalog had sent when it was cut off
+		for _, written := range []int{0, 1, 20_000} { // by the new one; the last is enough for a truncation
+			synctest.Test(t, func(t *testing.T) {
+				old := storetest.New(t)
+				openEpoch(t, old.Backing)
+				grow(t, old, 5)
+				head, err := old.Catalog.Head(t.Context())
+				must(t, err)
+				for i := range unapplied {
+					e := catalog.Entry{Number: head.Number + 1 + i}
+					must(t, old.Backing.Put(t.Context(), entryKey(e.Number), e.Seal()))
+				}
+
+				twin := catalog.New(memkv.New())
+				must(t, commitlog.Recover(t.Context(), twin, old.Backing, openEpoch(t, old.Backing)))
+				log := storetest.StartLog(t, twin, old.Backing)
+				for batch := range slices.Chunk(slices.Repeat([]catalog.Op{catalog.Collected{}}, written), 1000) {
+					_, err := log.CommitAll(t.Context(), batch)
+					must(t, err)
+				}
+				time.Sleep(time.Minute)
+				if _, err := old.Backing.Get(t.Context(), entryKey(head.Number+1)); written > 1 && !errors.Is(err, backing.ErrNotFound) {
+					t.Fatal("the log was not truncated")
+				}
+
+				if _, err := old.CommitLog.Commit(t.Context(), catalog.Collected{}); err == nil {
+					t.Errorf("with %d entries unapplied and %d commands written since, the old catalog commits", unapplied, written)
+				}
+				_, err = log.Commit(t.Context(), catalog.Collected{})
+				must(t, err)
+				same(t, twin, rebuilt(t, without(t, old)))
+			})
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+)
+
+// A listing shows what is lost, but only reading shows what is damaged. A rebuild is content with
+// one sound copy of each object, so there is time to read them in rotation, a few at each check.
+
+// These are round numbers that were not measured.
+const (
+	// One check reads items of this weight. An entry weighs 1.
+	weightPerCheck = 32
+	partWeight     = 16
+	// parallelItems bounds what is being read at once.
+	parallelItems = 16
+)
+
+// item is an entry, a manifest or a part, with its copy.
+type item struct {
+	weight int
+	// damage says what is wrong with those of its objects that exist.
+	damage func(context.Context, backing.Bucket) ([]string, error)
+}
+
+// itemsUpTo returns all that a rebuild from this checkpoint up to an entry reads.
+func (m manifest) itemsUpTo(last uint64) (items []item) {
+	if m != (manifest{}) {
+		items = append(items, checkpointItem(1, numbered(manifestPrefix, m.Position.Number), parseManifest))
+	}
+	for i := range m.Parts {
+		items = append(items, checkpointItem(partWeight, m.partKey(i), parsePart))
+	}
+	for number := m.Position.Number + 1; number <= last && len(items) < maxSurveyed; number++ {
+		items = append(items, entryItem(number))
+	}
+	return items
+}
+
+func checkpointItem[T any](weight int, key string, parse func([]byte) (T, error)) item {
+	return item{weight, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
+		for _, key := range bothCopies(key) {
+			data, err := bucket.Get(ctx, key)
+			if errors.Is(err, backing.ErrNotFound) {
+				continue // the survey knows whether it should be there
+			}
+			if err != nil {
+				return nil, err
+			}
+			if _, err := parse(data); err != nil {
+				faults = append(faults, unreadable(key, err))
+			}
+		}
+		return faults, nil
+	}}
+}
+
+func entryItem(number uint64) item {
+	return item{1, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
+		p, err := readPair(ctx, bucket, number)
+		keys := entryKeys(number)
+		for i, s := range []stored{p.original, p.copy} {
+			if s.damage != nil {
+				faults = append(faults, unreadable(keys[i], s.damage))
+			}
+		}
+		if p.differs() {
+			faults = append(faults, keys[0]+" differs from "+keys[1])
+		}
+		return faults, err
+	}}
+}
+
+func unreadable(key string, err error) string { return fmt.Sprintf("%s is unreadable (%v)", key, err) }
+
+// inspect reads items, and says what is damaged.
+func inspect(ctx context.Context, bucket backing.Bucket, items []item) ([]string, error) {
+	found := make([][]string, len(items))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelItems)
+	for i, it := range items {
+		reads.Go(func() (err error) {
+			found[i], err = it.damage(ctx, bucket)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	faults := slices.Concat(found...)
+	return faults[:min(len(faults), maxFaults)], nil
+}
+
+// rotation is a round of reading. It ends with the items that there were at its start, so that a growing log cannot prolong it.
+type rotation struct{ done, total int }
+
+// next returns the items whose turn it is.
+func (r *rotation) next(all []item) []item {
+	if r.done >= min(r.total, len(all)) {
+		*r = rotation{total: len(all)}
+	}
+	first := r.done
+	for weight := 0; r.done < len(all) && weight < weightPerCheck; r.done++ {
+		weight += all[r.done].weight
+	}
+	return all[first:r.done]
+}

@@ -1,0 +1,63 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/identity"
+)
+
+// A catalog may be replaced while it still runs: it was cut off, and an operator took it for dead.
+// Its head never moves by the new catalog's entries, so the compare-and-swap cannot stop its appender.
+// It could win a number that the new catalog has used and truncated, and acknowledge a write that no
+// rebuild will ever read. Three rules prevent that, with no clock and no request in the usual path:
+//
+//  1. Before it applies an entry that it did not win outright, an appender looks for a later epoch.
+//  2. A rebuild, which follows the opening of its epoch, takes the copy's key of the first free number.
+//     So no older appender wins that number outright, and none gets beyond it.
+//  3. An appender sends at most defaultDepth entries beyond its head, so an older one needs that number
+//     next, or one of those just before. Truncation leaves the copies' keys of all these taken.
+
+var errReplaced = errors.New("this catalog has been replaced, and may append no more")
+
+// checkNotReplaced is rule 1. It must come after the entries were read.
+func checkNotReplaced(ctx context.Context, bucket backing.Bucket, epoch uint64) error {
+	epochs, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (identity.Epochs, error) {
+		return identity.ListEpochs(ctx, bucket)
+	})
+	if err == nil && epochs.Opened > epoch {
+		return fmt.Errorf("%w: it is in epoch %d, and epoch %d has been opened", errReplaced, epoch, epochs.Opened)
+	}
+	return err
+}
+
+// stopOlderAppenders is rule 2. It returns errTaken if an entry has come to have that number.
+func stopOlderAppenders(ctx context.Context, bucket backing.Bucket, free uint64) error {
+	key := numbered(copyPrefix, free)
+	err := create(ctx, bucket, key, nil, maxHedgeDelay)
+	if errors.Is(err, errTaken) {
+		var taken stored
+		taken, err = readStored(ctx, bucket, key, free)
+		if taken.entry != nil {
+			return errTaken
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return bucket.Put(ctx, numbered(startPrefix, free))
+}
+
+// keptTaken returns the copies' keys of rule 3.
+func keptTaken(ctx context.Context, bucket backing.Bucket) (map[string]bool, error) {
+	starts, err := listNumbers(ctx, bucket, startPrefix, 1)
+	keys := map[string]bool{}
+	for _, start := range starts {
+		for back := range min(start, defaultDepth+1) {
+			keys[numbered(copyPrefix, start-back)] = true
+		}
+	}
+	return keys, err
+}

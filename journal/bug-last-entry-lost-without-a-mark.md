@@ -1,0 +1,13 @@
+# If the log's last entry was lost before it had a mark, an acknowledged delete reappeared
+
+**State:** fixed. **Found by:** review of ced245f.
+
+**How it showed.** A key was deleted, all nodes were killed at once, and the last object under `log/` was removed. The rebuild served the key again. During an outage of the bucket the window was as long as the outage.
+
+**Cause.** Marks are written after the answer, so for a moment nothing but the entry itself showed that it had been applied.
+
+**Fix.** Each entry has [a whole copy](../docs/design/format.md#the-copy-of-an-entry), which is created at the same time, and nothing is applied until both are there. The copy has one key for each number. With a key for each rival's copy, a rebuild could not tell which had won, and would have to refuse although nothing was lost. So a loser's copy is overwritten before the winner is applied. One lost or damaged object now costs nothing, and needs no salvage.
+
+**Test.** `TestLosingOrDamagingOneObjectOfAnEntryCostsNothingEvenWithoutAMark`, `TestNoCommitIsAnsweredBeforeItsCopyIsStored` and `TestARivalsCopyGivesWayToTheEntryThatWon` in `internal/metadata/commitlog`, which fail without the fix. Each run of the simulation checks that what was applied is stored twice, and has a planted bug for it.
+
+**Cost.** Format 3. Twice the requests and the storage for the log, also in a rebuild. A commit waits for the slower of two requests; not measured on a cluster.
