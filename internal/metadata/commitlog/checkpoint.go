@@ -66,12 +66,19 @@ type Records func(ctx context.Context, visit func(catalog.Pair) error) error
 
 // WriteCheckpoint stores the records that a catalog had at a position.
 func WriteCheckpoint(ctx context.Context, bucket backing.Bucket, at catalog.Position, records Records) error {
-	m := manifest{Format: checkpointFormat, Position: at, Folder: numbered(partPrefix, at.Number) + "/" + rand.Text()}
-	if err := m.writeParts(ctx, bucket, records); err != nil {
+	m, err := prepareCheckpoint(ctx, bucket, partPrefix, at, records)
+	if err != nil {
 		return err
 	}
-	m.CRC = m.checksum()
 	return m.write(ctx, bucket)
+}
+
+// prepareCheckpoint stores the parts under prefix, and returns the manifest that is yet to be written.
+func prepareCheckpoint(ctx context.Context, bucket backing.Bucket, prefix string, at catalog.Position, records Records) (manifest, error) {
+	m := manifest{Format: checkpointFormat, Position: at, Folder: numbered(prefix, at.Number) + "/" + rand.Text()}
+	err := m.writeParts(ctx, bucket, records)
+	m.CRC = m.checksum()
+	return m, err
 }
 
 // write stores those copies of the manifest that the bucket lacks.
@@ -161,9 +168,10 @@ func (m manifest) load(ctx context.Context, bucket backing.Bucket, c *catalog.Ca
 
 // newestKey returns the key of the newest manifest, or "". An old manifest is
 // deleted only after a newer exists, and that sorts later, so a listing cannot miss both.
+// An empty object is no manifest: see callOffSalvage.
 func newestKey(ctx context.Context, bucket backing.Bucket) (key string, err error) {
 	err = backing.Walk(ctx, bucket, manifestPrefix, "", func(e backing.Entry) error {
-		if number, ok := numberIn(e.Key, manifestPrefix); ok {
+		if number, ok := numberIn(e.Key, manifestPrefix); ok && e.Size > 0 {
 			key = numbered(manifestPrefix, number)
 		}
 		return nil

@@ -173,6 +173,7 @@ func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) 
 // The log is known to have been applied up to the given number.
 func (f fetched) mend(ctx context.Context, bucket backing.Bucket, applied uint64) error {
 	var requests errgroup.Group
+	requests.Go(func() error { return callOffSalvage(ctx, bucket, claimsAmong(f.entries)) })
 	for _, p := range f.pairs {
 		requests.Go(func() error { return p.mend(ctx, bucket, applied) })
 	}

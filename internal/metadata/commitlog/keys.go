@@ -16,6 +16,8 @@ const (
 	startPrefix    = "epoch-starts/"
 	manifestPrefix = "checkpoints/"
 	partPrefix     = "checkpoint-parts/"
+	// Salvage keeps its parts apart, because those under partPrefix show that their number was applied.
+	salvagePrefix = "salvage-parts/"
 	// Every object of a checkpoint is stored twice, so that losing any one costs nothing.
 	copySuffix = ".copy"
 
@@ -43,7 +45,7 @@ func cutNumber(key, prefix string) (number uint64, rest string, ok bool) {
 func numberIn(key, prefix string) (uint64, bool) {
 	number, rest, ok := cutNumber(key, prefix)
 	switch prefix {
-	case partPrefix:
+	case partPrefix, salvagePrefix:
 		return number, ok && partName.MatchString(rest)
 	case manifestPrefix:
 		return number, ok && (rest == "" || rest == copySuffix)

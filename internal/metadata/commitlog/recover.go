@@ -110,7 +110,7 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error {
 	err := m.load(ctx, r.bucket, r.catalog, head)
 	if errors.Is(err, ErrIncomplete) {
-		if replaced, err := r.covered(ctx, m.Position.Number+1); replaced || err != nil {
+		if replaced, err := covered(ctx, r.bucket, m.Position.Number+1); replaced || err != nil {
 			return err
 		}
 	}
@@ -142,7 +142,7 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		}
 		// If a checkpoint has covered these numbers by now, a missing entry may have
 		// been truncated, and one that is there may be a paused gateway's forgery.
-		if covered, err := r.covered(ctx, head.Number+1); covered || err != nil {
+		if covered, err := covered(ctx, r.bucket, head.Number+1); covered || err != nil {
 			return err
 		}
 		if loss != nil {
@@ -171,7 +171,7 @@ func (r recovery) secure(ctx context.Context, run fetched, known mark, last uint
 }
 
 // covered reports whether a checkpoint includes the entry of that number.
-func (r recovery) covered(ctx context.Context, number uint64) (bool, error) {
-	key, err := newestKey(ctx, r.bucket)
+func covered(ctx context.Context, bucket backing.Bucket, number uint64) (bool, error) {
+	key, err := newestKey(ctx, bucket)
 	return key >= numbered(manifestPrefix, number), err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +32,9 @@ type Salvaged struct {
 	bucket   backing.Bucket
 	catalog  *catalog.Catalog
 	salvager *catalog.Salvager
-	number   uint64 // of the last entry that has been replayed, or is known to be lost
+	number   uint64          // of the last entry that has been replayed, or is known to be lost
+	taken    map[uint64]bool // the numbers that have an entry, readable or not
+	claims   []catalog.Entry // of earlier salvages
 }
 
 // Discard is one blob that a key or its upload once had.
@@ -88,32 +89,6 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []
 	return s, err
 }
 
-// Accept stores the salvaged catalog as the newest checkpoint, from which every rebuild then
-// starts. No catalog of the store may be serving: stillStuck is asked at the last moment.
-// The old log stays until the next checkpoint.
-func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
-	if len(s.Ownerless) > 0 {
-		return fmt.Errorf("nothing was changed: these buckets need an owner: %s", strings.Join(s.Ownerless, ", "))
-	}
-	snapshot, err := s.catalog.Snapshot(ctx)
-	if err != nil {
-		return err
-	}
-	// The number lies beyond every trace of the old history, and beyond any entry still on its
-	// way. Writes that began before it are refused, since their tombstones may be among the lost.
-	at := snapshot.Head.Position
-	at.Number = s.number + catalog.CommandLife
-	at.Horizon = at.Number
-	// Stamps must not repeat, so this is the most commands that so many entries can hold.
-	at.Stamp = at.Number * maxBatch
-	return WriteCheckpoint(ctx, s.bucket, at, func(ctx context.Context, visit func(catalog.Pair) error) error {
-		if err := snapshot.Records(ctx, visit); err != nil {
-			return err
-		}
-		return stillStuck()
-	})
-}
-
 // GiveBucketsTo makes an account the owner of the Ownerless buckets, which are private.
 func (s *Salvaged) GiveBucketsTo(ctx context.Context, account string) error {
 	if err := s.salvager.SetOwner(ctx, s.Ownerless, account, time.Now()); err != nil {
@@ -162,6 +137,7 @@ func (s *Salvaged) replay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.claims = claimsAmong(entries)
 	s.salvager.Foresee(entries)
 	for _, run := range unbrokenRuns(entries) {
 		if run[0].Number > max(s.number, applied)+1 {
@@ -227,7 +203,7 @@ func endOfLongestChain(run []catalog.Entry) (end mark) {
 	lengths := map[catalog.Hash]int{}
 	for _, e := range run {
 		lengths[e.Hash] = lengths[e.Previous] + 1
-		if lengths[e.Hash] >= lengths[end.hash] {
+		if lengths[e.Hash] >= lengths[end.hash] && !isClaim(e) {
 			end = mark{e.Number, e.Hash}
 		}
 	}
@@ -278,7 +254,9 @@ func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
 		return nil, err
 	}
 	var entries []catalog.Entry
+	s.taken = map[uint64]bool{}
 	for i, e := range found {
+		s.taken[numbers[i]] = damaged[i] || e != nil
 		if damaged[i] {
 			s.Lost = append(s.Lost, numbered(logPrefix, numbers[i])+", which is unreadable")
 		}

@@ -21,10 +21,17 @@ import (
 // begun to delete it. So the newest folder is taken whose parts show that they are all there. Failing
 // that, the newest is taken behind which the log was truncated, since that checkpoint was once whole.
 func guessManifest(ctx context.Context, bucket backing.Bucket, known manifest) (manifest, error) {
-	folders, err := partFolders(ctx, bucket)
+	folders, err := partFolders(ctx, bucket, partPrefix)
 	if err != nil {
 		return manifest{}, err
 	}
+	salvaged, err := acceptedSalvages(ctx, bucket)
+	if err != nil {
+		return manifest{}, err
+	}
+	folders = slices.SortedFunc(slices.Values(append(folders, salvaged...)), func(a, b manifest) int {
+		return cmp.Or(cmp.Compare(b.Position.Number, a.Position.Number), cmp.Compare(b.Parts, a.Parts))
+	}) // the newest first, and of those the largest
 	folders = slices.DeleteFunc(folders, func(m manifest) bool {
 		return m.Position.Number < known.Position.Number || m.Folder == known.Folder
 	})
@@ -47,21 +54,41 @@ func guessManifest(ctx context.Context, bucket backing.Bucket, known manifest) (
 	return manifest{}, nil
 }
 
-// partFolders returns a manifest for each folder of parts, the newest first, and of those the
-// largest. Of the position it knows only the number.
-func partFolders(ctx context.Context, bucket backing.Bucket) ([]manifest, error) {
+// acceptedSalvages returns the folders of the salvages that were not called off, and whose number has been reached.
+func acceptedSalvages(ctx context.Context, bucket backing.Bucket) (accepted []manifest, err error) {
+	folders, err := partFolders(ctx, bucket, salvagePrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range folders {
+		applied, err := lastKnownApplied(ctx, bucket, m.Position.Number)
+		if err != nil {
+			return nil, err
+		}
+		decision, err := bucket.Get(ctx, numbered(manifestPrefix, m.Position.Number))
+		if err != nil && !errors.Is(err, backing.ErrNotFound) {
+			return nil, err
+		}
+		calledOff := err == nil && len(decision) == 0
+		if applied >= m.Position.Number && !calledOff {
+			accepted = append(accepted, m)
+		}
+	}
+	return accepted, nil
+}
+
+// partFolders returns a manifest for each folder of parts under prefix. Of the position it knows only the number.
+func partFolders(ctx context.Context, bucket backing.Bucket, prefix string) ([]manifest, error) {
 	folders := map[string]manifest{}
-	err := backing.Walk(ctx, bucket, partPrefix, "", func(e backing.Entry) error {
-		number, ok := numberIn(e.Key, partPrefix)
+	err := backing.Walk(ctx, bucket, prefix, "", func(e backing.Entry) error {
+		number, ok := numberIn(e.Key, prefix)
 		part, err := strconv.Atoi(strings.TrimSuffix(path.Base(e.Key), copySuffix))
 		if ok && err == nil {
 			folders[path.Dir(e.Key)] = manifest{Position: catalog.Position{Number: number}, Folder: path.Dir(e.Key), Parts: part + 1}
 		}
 		return nil
 	})
-	return slices.SortedFunc(maps.Values(folders), func(a, b manifest) int {
-		return cmp.Or(cmp.Compare(b.Position.Number, a.Position.Number), cmp.Compare(b.Parts, a.Parts))
-	}), err
+	return slices.Collect(maps.Values(folders)), err
 }
 
 // isWhole reports whether every part can be read, and the last is really the last.
