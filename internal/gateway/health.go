@@ -27,11 +27,14 @@ const (
 // ready says why requests should go to another gateway. An outage of the instances, or of
 // the bucket for everybody, is no reason: all gateways share them, and reads can outlive either.
 func (g *gateway) ready() error {
+	wentBack := g.catalog.WentBack()
 	obstacle := g.obstacle.Load()
 	loss := g.bucketWatch.loss.Load()
 	switch {
 	case g.draining.Load():
 		return errors.New("draining")
+	case wentBack != nil:
+		return fmt.Errorf("%w: put the later objects back and restart the members, or accept the loss; then restart this gateway", wentBack)
 	case obstacle != nil:
 		return errors.New("the catalog cannot be rebuilt (see mayfly salvage --help): " + *obstacle)
 	case !g.catalogServes.Load():

@@ -9,7 +9,8 @@
 //   - conditions are judged on the state just before their command;
 //   - a write that its client gave up does nothing once a later one has been judged (fence.go);
 //   - every read is linearizable, and fails with object.ErrUnavailable unless
-//     the head, read in the same transaction, says that the catalog is whole.
+//     the head, read in the same transaction, says that the catalog is whole;
+//   - no read succeeds once a rebuild is seen to lack an entry that was applied (memory.go).
 //
 // docs/design/format.md describes the records.
 package catalog
@@ -26,10 +27,11 @@ import (
 
 // Head says how far the catalog has got. The zero Head is that of an empty KV.
 type Head struct {
-	Epoch   uint64 // tells this catalog from those that it replaces
-	Ready   bool   // it has been rebuilt up to the log's end, and may answer
-	Loading string // the checkpoint that is being loaded, if one is
-	Store   uint64 // tells this store's catalogs from those of other stores
+	Epoch   uint64  // tells this catalog from those that it replaces
+	Ready   bool    // it has been rebuilt up to the log's end, and may answer
+	Loading string  // the checkpoint that is being loaded, if one is
+	Store   uint64  // tells this store's catalogs from those of other stores
+	Opening Opening // set when it becomes ready
 	Position
 }
 
@@ -76,6 +78,8 @@ type Catalog struct {
 	measured time.Time
 	seen     uint64    // an entry that had been applied
 	seenAt   time.Time // when that was asked
+	furthest Sighting
+	wentBack error
 }
 
 // New returns the catalog that kv holds.

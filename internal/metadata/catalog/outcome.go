@@ -8,9 +8,10 @@ type Outcome struct {
 	Busy bool
 	// Results holds one result for each command, unless Busy is set.
 	Results []Result
-	// Number and Hash are those of a head at which the commands had been applied.
-	Number uint64
-	Hash   Hash
+	// Opening, Number and Hash are those of a head at which the commands had been applied.
+	Opening Opening
+	Number  uint64
+	Hash    Hash
 	// Released lists blobs that recent entries have released, whoever sent their commands.
 	Released []stripe.Blob
 }
@@ -24,6 +25,7 @@ func DecodeOutcome(data []byte) (Outcome, error) { return decode(data, codeOutco
 func codeOutcome(c *coder, o *Outcome) {
 	c.flag(&o.Busy)
 	list(c, &o.Results, codeNestedResult)
+	codeOpening(c, &o.Opening)
 	number(c, &o.Number)
 	c.fixed(o.Hash[:])
 	list(c, &o.Released, func(c *coder, b *stripe.Blob) {

@@ -36,6 +36,7 @@ func (c *Catalog) Snapshot(ctx context.Context) (*Snapshot, error) {
 // read fetches keys and the head in one round trip.
 func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte, error) {
 	asked := time.Now()
+	before := c.Furthest()
 	values, revision, err := c.kv.Get(ctx, append(keys, headKey)...)
 	if err != nil {
 		return nil, nil, err
@@ -46,6 +47,9 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 	}
 	if expected := c.Store(); err == nil && expected != 0 && head.Store != expected {
 		err = ErrOtherStore
+	}
+	if err == nil {
+		err = c.Follows(before, Sighting{head.Opening, head.Number})
 	}
 	if err != nil {
 		return nil, nil, err

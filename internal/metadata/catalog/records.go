@@ -223,6 +223,7 @@ func codeHead(c *coder, h *Head) {
 	number(c, &h.Objects)
 	number(c, &h.Bytes)
 	number(c, &h.Store)
+	codeOpening(c, &h.Opening)
 }
 
 func codeResult(c *coder, r *Result) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/backing"
@@ -43,6 +44,7 @@ type appender struct {
 	logger    *slog.Logger
 	latencies backing.Latencies // of its entries
 	marker    *marker
+	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
 	queue
 
 	releasedMu sync.Mutex
@@ -76,6 +78,9 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
 	outcome := catalog.Outcome{Results: results, Number: applied.number, Hash: applied.hash, Released: a.released}
+	if opening := a.opening.Load(); opening != nil {
+		outcome.Opening = *opening
+	}
 	a.released = nil
 	return outcome, nil
 }
@@ -157,6 +162,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 		return err
 	}
 	p.head = snapshot.Head
+	a.opening.Store(new(p.head.Opening))
 	a.marker.note(p.head.Position) // an earlier appender may have died before it wrote its mark
 	if surprised {
 		p.depth = 1 // until it wins a number: entries sent after a lost one are void

@@ -38,9 +38,13 @@ type Members interface {
 // deliver sends commands until an appender answers or ctx ends.
 func (l *Log) deliver(ctx context.Context, offer Offer) ([]catalog.Result, error) {
 	for pause := firstBackoff; ; pause = min(2*pause, maxResendPause) {
+		before := l.cfg.Catalog.Furthest()
 		outcome, err := l.cfg.Members.Submit(ctx, offer)
 		if err == nil && outcome.Busy {
 			return nil, object.ErrBusy
+		}
+		if err == nil && len(offer.Commands) > 0 { // an offer of nothing is answered without a look at the catalog
+			err = l.cfg.Catalog.Follows(before, catalog.Sighting{Opening: outcome.Opening, Number: outcome.Number})
 		}
 		if err == nil {
 			l.spareMarker.note(catalog.Position{Number: outcome.Number, Hash: outcome.Hash})

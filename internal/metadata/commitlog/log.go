@@ -130,6 +130,9 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, ops []catalog.Op) ([]catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
+	if err := l.cfg.Catalog.WentBack(); err != nil {
+		return nil, err
+	}
 	seen, err := l.cfg.Catalog.RecentEntry(ctx, seenFor)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
@@ -156,6 +157,7 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		if ended || head.Number >= r.last {
 			ready := head
 			ready.Ready = true
+			ready.Opening = catalog.Opening{Number: head.Number, Nonce: rand.Uint64()}
 			return r.catalog.Move(ctx, head, ready)
 		}
 	}

@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"fmt"
+
+	"mayfly/internal/object"
+)
+
+// A bucket that is put back to an earlier state looks whole, and a rebuild serves it. Only
+// those who saw the later state can tell. A rebuild reaches the end of the log, so each catalog
+// must have opened at or beyond every entry that an earlier one showed. Comparing heads would
+// not do, since new writes soon pass the old number.
+
+// Opening tells one rebuilt catalog from every other, even of the same epoch.
+type Opening struct {
+	Number uint64 // the last entry that the rebuild applied
+	Nonce  uint64
+}
+
+func codeOpening(c *coder, o *Opening) {
+	number(c, &o.Number)
+	number(c, &o.Nonce)
+}
+
+// Sighting says that a catalog had applied an entry.
+type Sighting struct {
+	Opening Opening
+	Number  uint64
+}
+
+// Furthest returns the furthest that this process has seen the log applied. Take it before a request, for Follows.
+func (c *Catalog) Furthest() Sighting {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.furthest
+}
+
+// Follows takes note of what a request has found. It returns an error, now and for ever,
+// if that catalog was rebuilt without an entry that had been seen before the request.
+func (c *Catalog) Follows(before, found Sighting) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	lacksEntries := found.Opening != before.Opening && found.Opening.Number < before.Number
+	if lacksEntries && c.wentBack == nil {
+		c.wentBack = fmt.Errorf("%w: the bucket has gone back to an earlier state: the catalog was rebuilt up to entry %d, but this process has seen entry %d",
+			object.ErrUnavailable, found.Opening.Number, before.Number)
+	}
+	if found.Number > c.furthest.Number {
+		c.furthest = found
+	}
+	return c.wentBack
+}
+
+// WentBack returns the error of Follows, with which every read now fails, or nil.
+func (c *Catalog) WentBack() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wentBack
+}

@@ -1,0 +1,66 @@
+package commitlog_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
+)
+
+// replaceable is the KV of whichever members a gateway reaches.
+type replaceable struct{ catalog.KV }
+
+func TestAGatewayNeverServesAnEarlierStateThanItHasSeen(t *testing.T) {
+	for name, see := range map[string]func(*storetest.Rig, *catalog.Catalog) error{
+		"in a read": func(r *storetest.Rig, gateway *catalog.Catalog) error {
+			_, err := r.CommitLog.Commit(context.Background(), catalog.Collected{})
+			_, readErr := gateway.Snapshot(context.Background())
+			return errors.Join(err, readErr)
+		},
+		"only in the answer to its commit": func(r *storetest.Rig, gateway *catalog.Catalog) error {
+			host := commitlog.NewHost(commitlog.HostConfig{Bucket: r.Backing, Others: alone})
+			host.Admit(0)
+			ctx, stop := context.WithCancel(context.Background())
+			defer stop()
+			go host.Lead(ctx, catalog.New(r.KV))
+			_, err := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: r.Backing, Members: host}).Commit(ctx, catalog.Collected{})
+			return err
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := storetest.New(t)
+			grow(t, r, 5)
+			earlier := without(t, r)
+			members := &replaceable{r.KV}
+			gateway := catalog.New(members)
+			must(t, see(r, gateway))
+
+			rebuildFrom := func(bucket *backingtest.Fake) *catalog.Catalog {
+				members.KV = memkv.New()
+				c := catalog.New(members.KV)
+				must(t, commitlog.Recover(t.Context(), c, bucket, 1))
+				return c
+			}
+			log := storetest.StartLog(t, rebuildFrom(earlier), earlier)
+			for range 5 { // other gateways write, and pass the number that this one has seen
+				_, err := log.Commit(t.Context(), catalog.Collected{})
+				must(t, err)
+			}
+			for _, when := range []string{"after the rebuild", "after the next"} {
+				if _, err := gateway.Bucket(t.Context(), "b"); !errors.Is(err, object.ErrUnavailable) {
+					t.Errorf("with an entry seen %s, %s a read gives %v", name, when, err)
+				}
+				rebuildFrom(earlier)
+			}
+		})
+	}
+}
+
+var alone = commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
