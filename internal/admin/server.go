@@ -31,6 +31,7 @@ import (
 	"mayfly/internal/admin/residency"
 	"mayfly/internal/admin/status"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/connlimit"
 )
 
 // These are round numbers that were not measured.
@@ -74,14 +75,15 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 		return err
 	}
 	if c.TLS != nil {
-		listener = tls.NewListener(listener, c.TLS)
+		listener = secureListener{listener, c.TLS}
 	}
 	open := http.NewServeMux()
 	open.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") })
 	open.HandleFunc("GET /readyz", c.readiness)
-	open.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	open.Handle("GET /metrics", inTurns(promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{})))
 	open.Handle("/", c.guard(c.guarded(network.IsLoopback(address))))
-	return network.ServeHTTP(ctx, listener, &http.Server{Handler: open, IdleTimeout: time.Minute}, c.Logger)
+	server := &http.Server{Handler: asStranger(open), IdleTimeout: time.Minute}
+	return network.ServeWith(ctx, server, c.Logger, func() error { return connlimit.Serve(server, listener, maxConnections) })
 }
 
 func (c Config) guarded(onLoopback bool) http.Handler {
@@ -92,7 +94,7 @@ func (c Config) guarded(onLoopback bool) http.Handler {
 		w.Header().Set("Content-Type", "application/json")
 		json.NewEncoder(w).Encode(Status{c.Status(r.Context()), c.Lab != nil})
 	})
-	mux.Handle("GET /metrics/users", promhttp.HandlerFor(c.UserMetrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.Handle("GET /metrics/users", inTurns(promhttp.HandlerFor(c.UserMetrics, promhttp.HandlerOpts{})))
 	mux.HandleFunc("POST /api/v1/residency", c.residency)
 	mux.HandleFunc("POST /api/v1/examine", c.examine)
 	if c.Lab != nil {
@@ -144,6 +146,7 @@ func (c Config) guard(next http.Handler) http.Handler {
 			// Someone else's DNS name, pointed at 127.0.0.1.
 			http.Error(w, "without a password this port answers only to a loopback address", http.StatusForbidden)
 		default:
+			welcome(w, r)
 			w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
 			next.ServeHTTP(w, r)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/admission"
 )
 
@@ -60,7 +61,11 @@ type watchedConn struct {
 
 	downloads *atomic.Int64 // on all connections
 	crowded   atomic.Bool   // the socket has its limit for a crowd
+	writing   connlimit.Silence
 }
+
+// Writing lets a full server find the readers that have stalled.
+func (c *watchedConn) Writing() *connlimit.Silence { return &c.writing }
 
 func (c *watchedConn) Read(p []byte) (int, error) { return c.read(c.Conn, p) }
 
@@ -79,6 +84,8 @@ func (c *watchedConn) write(p []byte) (int, error) {
 // deadline for the whole call would punish a slow client for the size of our writes.
 func (c *watchedConn) WriteBuffers(buffers *net.Buffers) (written int64, err error) {
 	c.adaptToCrowd()
+	c.writing.Begin()
+	defer c.writing.End()
 	for idle := 0; idle < stallChecks; idle++ {
 		err = c.SetWriteDeadline(time.Now().Add(c.stall / stallChecks))
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"net/http"
 	"strconv"
+	"time"
 
 	"mayfly/internal/object"
 )
@@ -97,7 +98,7 @@ func (c *call) deleteObjects() error {
 	}
 	var out struct{ Deleted, Error []deleteOutcome }
 	for i, o := range request.Object {
-		outcome := deleteOutcome{Key: o.Key, VersionID: o.VersionID}
+		outcome := deleteOutcome{Key: quotable(o.Key), VersionID: quotable(o.VersionID)}
 		if failures[i] != nil {
 			why := c.translate(failures[i]).BaseError()
 			outcome.Code = why.Code
@@ -108,6 +109,30 @@ func (c *call) deleteObjects() error {
 		}
 	}
 	return c.replyXML("DeleteResult", out)
+}
+
+// quotable cuts text that is far too long to be a key, and leaves it too long.
+func quotable(text string) string { return text[:min(len(text), 2*maxKeyBytes)] }
+
+// auditBatch logs a DeleteObjects before its answer is sent, and lets its keys go. They may take
+// megabytes, which only the budget for documents counts, and the client may never read.
+func (c *call) auditBatch(status, size int) {
+	if c.served.Deleted == nil && c.served.Attempted == nil {
+		return
+	}
+	line := c.served
+	c.served.Deleted = nil
+	c.served.Attempted = nil
+	if c.config.Audit == nil {
+		return
+	}
+	line.Status = status
+	line.BytesIn = c.body.total
+	line.BytesOut = int64(size)
+	line.Duration = time.Since(c.start)
+	line.FirstByte = line.Duration
+	c.config.Audit(line)
+	c.audited = true
 }
 
 // deleteEach returns one error, or nil, for each object.

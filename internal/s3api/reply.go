@@ -78,8 +78,8 @@ func (c *call) replyXML(root string, document any) error {
 
 // send answers with a document. It fails only before the answer has begun.
 func (c *call) send(status int, document []byte) error {
-	c.releaseDocuments()
 	if c.keptAlive {
+		c.releaseDocuments()
 		c.conclude(status, document)
 		return nil
 	}
@@ -89,6 +89,8 @@ func (c *call) send(status int, document []byte) error {
 		return err
 	}
 	defer release()
+	c.auditBatch(status, size)
+	c.releaseDocuments()
 	c.set("Content-Type", "application/xml")
 	c.set("Content-Length", strconv.Itoa(size))
 	c.begin(status)
@@ -122,6 +124,9 @@ func (c *call) fail(err error) {
 	// for those that do listen, and then read on.
 	// net/http would wait for a small body before it answers. A stranger's may never come.
 	stranger := c.user.Name == ""
+	if stranger {
+		connlimit.Dismiss(c.r) // before the answer, which it may never read
+	}
 	unread := c.body.err == nil && (stranger || c.r.ContentLength < 0 || c.r.ContentLength-c.body.total > smallRemainder || c.header("Expect") != "")
 	if unread && errors.Is(err, object.ErrBusy) && c.header("Expect") == "" {
 		// This sender does not ask first, so each of its tries costs a body. Keep them few.
@@ -137,9 +142,6 @@ func (c *call) fail(err error) {
 		c.begin(answer.StatusCode()) // there is room for the status alone
 	}
 	if unread && c.body.control.Flush() == nil {
-		if stranger {
-			connlimit.Dismiss(c.r)
-		}
 		c.body.discard(c.drainDeadline())
 	}
 }

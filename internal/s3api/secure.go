@@ -3,11 +3,15 @@ package s3api
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"mayfly/internal/cluster/network/bulktls"
 )
@@ -16,13 +20,14 @@ import (
 // the handshake only for a *tls.Conn, so these do it themselves, and report a failure as it would.
 type secureListener struct {
 	net.Listener
-	logger *slog.Logger
+	logger   *slog.Logger
+	failures *rate.Sometimes // strangers cause them, so only some are logged
 }
 
 func newSecureListener(plain net.Listener, config *tls.Config, logger *slog.Logger) secureListener {
 	config = config.Clone()
 	config.NextProtos = []string{"http/1.1"} // as on S3: parallel ranges should not share one connection
-	return secureListener{bulktls.NewListener(plain, config), logger}
+	return secureListener{bulktls.NewListener(plain, config), logger, &rate.Sometimes{Interval: time.Second}}
 }
 
 func (l secureListener) Accept() (net.Conn, error) {
@@ -30,13 +35,14 @@ func (l secureListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &secureConn{Conn: conn.(*bulktls.Conn), logger: l.logger}, nil
+	return &secureConn{Conn: conn.(*bulktls.Conn), logger: l.logger, failures: l.failures}, nil
 }
 
 type secureConn struct {
 	*bulktls.Conn
 	clientState
 	logger   *slog.Logger
+	failures *rate.Sometimes
 	greeting sync.Once
 }
 
@@ -58,7 +64,8 @@ func (c *secureConn) greet() {
 	if err == nil {
 		return
 	}
-	c.logger.Warn("a TLS handshake failed", "client", c.RemoteAddr(), "error", err)
+	why := fmt.Sprintf("%.300v", err) // it may quote the stranger
+	c.failures.Do(func() { c.logger.Warn("a TLS handshake failed", "client", c.RemoteAddr(), "error", why) })
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 	}

@@ -209,7 +209,7 @@ func checkVersionID(id string) error {
 // refuseElements refuses a document that has elements for which we have no field.
 func refuseElements(unknown []element) error {
 	if len(unknown) > 0 {
-		return errNotImplemented("the element " + unknown[0].XMLName.Local + " here")
+		return errNotImplemented("the element " + quotable(unknown[0].XMLName.Local) + " here")
 	}
 	return nil
 }

@@ -138,3 +138,16 @@ func TestStrangersCannotCrowdUsersOutOfTheLog(t *testing.T) {
 		}
 	})
 }
+
+func TestAUserCannotOutrunAWorkingDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, finish := start(t, &disk{room: math.MaxInt})
+		for range 20 {
+			l.Add(Entry{User: "ada", Operation: "DeleteObjects", Attempted: []string{strings.Repeat(">", 1<<20)}})
+		}
+		add(l, 1)
+		if r := finish(); r.Users["ada"].Requests != 21 || r.LostLines > 0 {
+			t.Errorf("the log says %+v", r)
+		}
+	})
+}

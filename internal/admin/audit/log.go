@@ -20,6 +20,8 @@ const (
 	// maxWaiting bounds the bytes of the lines that wait for the disk. As much again may be on its way there.
 	maxWaiting  = 8 << 20
 	writePeriod = 100 * time.Millisecond
+	// stuckAfter is how long one write may take before the disk counts as stuck. It was not measured.
+	stuckAfter = 800 * time.Millisecond
 	// lastWriteLimit is how long a stuck disk may delay the end of the process.
 	lastWriteLimit = 2 * time.Second
 	warningPeriod  = time.Minute
@@ -34,6 +36,7 @@ type Log struct {
 
 	mu          sync.Mutex
 	waiting     []byte
+	lastTaken   time.Time // when Run last emptied waiting
 	lastWarning time.Time
 
 	// These belong to Run.
@@ -43,34 +46,52 @@ type Log struct {
 
 // NewLog registers the count of lost lines.
 func NewLog(out io.Writer, gateway string, registry prometheus.Registerer, logger *slog.Logger) *Log {
-	l := &Log{out: out, gateway: gateway, logger: logger}
+	l := &Log{out: out, gateway: gateway, logger: logger, lastTaken: time.Now()}
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "mayfly_access_log_lost_lines_total", Help: "Requests that the access log lacks, because its disk was full, broken or too slow.",
 	}, func() float64 { return float64(l.lost.Load()) }))
 	return l
 }
 
-// Add never waits for the disk.
+// Add never waits for a disk that is stuck. But if lines come faster than a working disk takes them,
+// a user's line waits for room, or a user could choose to leave none.
 func (l *Log) Add(e Entry) {
 	line := encode(e)
+	stranger := e.User == ""
 	room := maxWaiting
-	if e.User == "" { // anybody can cause such lines, so they must leave room for those of users
+	if stranger { // anybody can cause such lines, so they must leave room for those of users
 		room /= 2
 	}
-	l.mu.Lock()
-	fits := len(l.waiting)+len(line) <= room
-	if fits {
-		l.waiting = append(l.waiting, line...)
-	}
-	l.mu.Unlock()
-	if !fits {
-		l.lose(1, "the disk is stuck or too slow")
+	for {
+		added, stuck := l.tryAdd(line, room)
+		if added {
+			return
+		}
+		if stuck || stranger {
+			l.lose(1, "the disk is stuck or too slow")
+			return
+		}
+		time.Sleep(writePeriod / 10)
 	}
 }
 
+// tryAdd lets the last line pass the limit, so that short ones cannot starve a long one.
+func (l *Log) tryAdd(line []byte, room int) (added, stuck bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) >= room {
+		return false, time.Since(l.lastTaken) > stuckAfter
+	}
+	l.waiting = append(l.waiting, line...)
+	return true, false
+}
+
 func encode(line any) []byte {
-	text, _ := json.Marshal(line) // it holds only strings, numbers and the time of day
-	return append(text, '\n')
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false) // which would make a key up to six times as long
+	_ = encoder.Encode(line)     // it holds only strings, numbers and the time of day
+	return text.Bytes()
 }
 
 func (l *Log) lose(lines int, cause string) {
@@ -106,6 +127,7 @@ func (l *Log) writeWaiting() {
 	l.mu.Lock()
 	lines := l.waiting
 	l.waiting = nil
+	l.lastTaken = time.Now()
 	l.mu.Unlock()
 
 	if lost := l.lost.Load(); lost > l.admitted {

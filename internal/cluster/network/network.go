@@ -105,7 +105,7 @@ func (n *Network) ListenForNodes(address string) (net.Listener, error) {
 	if err != nil || n.identity == nil {
 		return listener, err
 	}
-	return tls.NewListener(listener, n.serverTLS(tls.RequireAndVerifyClientCert, "h2")), nil
+	return listenForProven(listener, n.serverTLS(tls.RequireAndVerifyClientCert, "h2")), nil
 }
 
 // ListenForInstances listens for function instances. They hold no certificate,

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"mayfly/internal/cluster/network"
 )
@@ -104,5 +105,25 @@ func TestWhoGetsIn(t *testing.T) {
 		if got := len(greeting) > 0; got != c.want {
 			t.Errorf("%s: connected %v", name, got)
 		}
+	}
+}
+
+func TestStrangersHandshakesMakeRoomAndNeverReachTheServer(t *testing.T) {
+	node := must(network.New(network.Config{InternalTLS: true, ClusterSecret: secret}, "127.0.0.1:1"))
+	address := greet(t, must(node.ListenForNodes("127.0.0.1:0"))) // which serves one connection at a time
+	var strangers []net.Conn
+	for range 300 {
+		conn := must(net.Dial("tcp", address))
+		defer conn.Close()
+		strangers = append(strangers, conn)
+	}
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 20 * time.Second}, "tcp", address, node.ClientTLS())
+	if err != nil {
+		t.Fatalf("a node got %v", err)
+	}
+	defer conn.Close()
+	_ = strangers[0].SetDeadline(time.Now().Add(2 * time.Second))
+	if _, err := strangers[0].Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the oldest stranger got %v, and was not closed", err)
 	}
 }

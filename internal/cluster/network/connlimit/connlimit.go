@@ -4,7 +4,8 @@
 //   - there are never more connections than the limit;
 //   - a connection with no request under way never keeps a newcomer out. When the server is
 //     full, the one that has waited longest for a request is closed to make room;
-//   - nor does one whose request has been dismissed, while the rest of its body is awaited;
+//   - nor does one whose request has been dismissed, and there are never more than 1,024 of those;
+//   - if all have requests, the one whose client has been silent for longest makes room (silence.go);
 //   - a request's head is given up soon after its 256th line. net/http limits only the
 //     bytes, and 32 KiB of tiny headers take about twenty times that much memory.
 //
@@ -13,6 +14,7 @@ package connlimit
 
 import (
 	"bytes"
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -21,10 +23,12 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// See journal/strangers.md for maxHeadLines. readAheadLimit is a round number that was not measured.
+// See journal/strangers.md for maxHeadLines. readAheadLimit and maxDismissed are round numbers that were not measured.
 const (
+	maxDismissed = 1024
 	maxHeadLines = 256
 	// net/http reads ahead into a buffer of readAheadBuffer bytes. What it has there when a
 	// request ends is the start of the next head, and has not been counted. Filling only
@@ -46,7 +50,17 @@ type connKey struct{}
 
 // Dismiss says that a request need not be finished: it has had its answer, or is a stranger's and changes nothing.
 // From then on its connection may be closed to make room, like an idle one.
-func Dismiss(r *http.Request) { r.Context().Value(connKey{}).(*conn).offerRoom() }
+func Dismiss(r *http.Request) {
+	c := connOf(r)
+	if loser := c.listener.dismiss(c); loser != nil {
+		loser.socket().Close()
+	}
+}
+
+// Keep undoes Dismiss, once a stranger has shown its key.
+func Keep(r *http.Request) { connOf(r).joinLine(nil) }
+
+func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn) }
 
 // Serve is server.Serve with at most limit connections. It sets the server's ConnState, and wraps
 // its Handler and any ConnContext, which is still given inner's connections.
@@ -60,7 +74,7 @@ func Serve(server *http.Server, inner net.Listener, limit int) error {
 		return context.WithValue(ctx, connKey{}, c)
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Context().Value(connKey{}).(*conn).beginRequest()
+		connOf(r).beginRequest()
 		handler.ServeHTTP(w, r)
 	})
 	server.ConnState = func(c net.Conn, state http.ConnState) {
@@ -68,16 +82,18 @@ func Serve(server *http.Server, inner net.Listener, limit int) error {
 			c.(*conn).awaitRequest()
 		}
 	}
-	return server.Serve(&listener{Listener: inner, limit: limit, open: map[*conn]*list.Element{}})
+	return server.Serve(&listener{Listener: inner, limit: limit, open: map[*conn]bool{}})
 }
 
 type listener struct {
 	net.Listener
 	limit int
 
-	mu      sync.Mutex
-	open    map[*conn]*list.Element // each one's place in waiting, or nil while it has a request
-	waiting list.List               // of *conn, the longest wait first
+	mu   sync.Mutex
+	open map[*conn]bool
+	// These two lines are of *conn, the longest wait first. A connection with a request under way is in neither.
+	waiting   list.List // for a request
+	dismissed list.List
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -86,10 +102,13 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &conn{Conn: accepted.(Conn), listener: l}
+		c := &conn{Conn: accepted.(Conn), listener: l, writing: new(Silence)}
+		if socket, ok := c.socket().(writesItself); ok {
+			c.writing = socket.Writing()
+		}
 		loser := l.admit(c)
 		if loser != nil {
-			loser.closeSocket()
+			loser.socket().Close()
 		}
 		if loser != c {
 			return c, nil
@@ -98,17 +117,57 @@ func (l *listener) Accept() (net.Conn, error) {
 }
 
 // admit returns the connection that must be closed, if the server is full. That is c itself if
-// all the others have requests: an SDK retries this at once, and would hang in the backlog.
+// all the others have requests that move: an SDK retries this at once, and would hang in the backlog.
 func (l *listener) admit(c *conn) (loser *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.open[c] = l.waiting.PushBack(c)
+	l.open[c] = true
+	l.move(c, &l.waiting)
 	if len(l.open) <= l.limit {
 		return nil
 	}
-	loser = l.waiting.Remove(l.waiting.Front()).(*conn)
-	delete(l.open, loser)
+	loser = l.waiting.Front().Value.(*conn)
+	if first := l.dismissed.Front(); first != nil && (loser == c || first.Value.(*conn).joined.Before(loser.joined)) {
+		loser = first.Value.(*conn)
+	}
+	if loser == c {
+		loser = cmp.Or(l.longestSilent(), c)
+	}
+	l.forget(loser)
 	return loser
+}
+
+// dismiss returns the connection that must be closed, if too many have been dismissed.
+func (l *listener) dismiss(c *conn) (loser *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.move(c, &l.dismissed)
+	if l.dismissed.Len() <= maxDismissed {
+		return nil
+	}
+	loser = l.dismissed.Front().Value.(*conn)
+	l.forget(loser)
+	return loser
+}
+
+// move puts c at the end of another line, or of none. The caller holds the lock.
+func (l *listener) move(c *conn, line *list.List) {
+	if !l.open[c] || c.line == line {
+		return
+	}
+	if c.line != nil {
+		c.line.Remove(c.place)
+	}
+	c.line = line
+	if line != nil {
+		c.place = line.PushBack(c)
+		c.joined = time.Now()
+	}
+}
+
+func (l *listener) forget(c *conn) {
+	l.move(c, nil)
+	delete(l.open, c)
 }
 
 type conn struct {
@@ -116,32 +175,35 @@ type conn struct {
 	listener *listener
 	serving  atomic.Bool  // a request's head has been read, and its answer has not ended
 	lines    atomic.Int64 // read since the last request
+
+	// These belong to the listener's lock.
+	line   *list.List
+	place  *list.Element
+	joined time.Time
+
+	reading Silence
+	writing *Silence
+	// These belong to whoever reads the body, and count from the client's last progress.
+	waited   time.Duration
+	progress int
 }
 
 func (c *conn) beginRequest() {
 	c.serving.Store(true)
-	l := c.listener
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if place := l.open[c]; place != nil {
-		l.waiting.Remove(place)
-		l.open[c] = nil
-	}
+	c.waited = 0
+	c.joinLine(nil)
 }
 
 func (c *conn) awaitRequest() {
 	c.lines.Store(0)
 	c.serving.Store(false)
-	c.offerRoom()
+	c.joinLine(&c.listener.waiting)
 }
 
-func (c *conn) offerRoom() {
-	l := c.listener
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if place, open := l.open[c]; open && place == nil {
-		l.open[c] = l.waiting.PushBack(c)
-	}
+func (c *conn) joinLine(line *list.List) {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	c.listener.move(c, line)
 }
 
 // Read judges a head's lines only when more are asked for, because the read that ends a
@@ -151,7 +213,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		p = p[:min(len(p), readAheadLimit)]
 	}
 	if c.serving.Load() {
-		return c.Conn.Read(p)
+		return c.readBody(p)
 	}
 	if c.lines.Load() > maxHeadLines {
 		return 0, errTooManyLines
@@ -166,18 +228,14 @@ func (c *conn) Close() error {
 	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if place := l.open[c]; place != nil {
-		l.waiting.Remove(place)
-	}
-	delete(l.open, c)
+	l.forget(c)
 	return err
 }
 
-// closeSocket never blocks, whereas closing a TLS connection may.
-func (c *conn) closeSocket() {
+// socket is what lies under any TLS. Closing it never blocks, whereas closing a TLS connection may.
+func (c *conn) socket() net.Conn {
 	if secure, ok := c.Conn.(interface{ NetConn() net.Conn }); ok {
-		secure.NetConn().Close()
-	} else {
-		c.Conn.Close()
+		return secure.NetConn()
 	}
+	return c.Conn
 }

@@ -100,3 +100,80 @@ func TestLinesAreLimitedInEachHeadAndInNoBody(t *testing.T) {
 		t.Errorf("a head of 1,000 lines got %v", response)
 	}
 }
+
+// crowd serves with handle, and returns a function that sends a request and waits until it is being served.
+func crowd(t *testing.T, limit int, handle http.HandlerFunc) (send func(request string) *client) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &http.Server{Handler: handle}
+	go Serve(server, l, limit)
+	t.Cleanup(func() { server.Close() })
+	return func(request string) *client {
+		conn, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		c := &client{conn, bufio.NewReader(conn)}
+		if c.ask(request) == nil {
+			return nil
+		}
+		return c
+	}
+}
+
+func begin(w http.ResponseWriter) {
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
+	_ = control.Flush()
+}
+
+func TestASilentClientMakesRoomButNotOneThatWaitsForTheServer(t *testing.T) {
+	for name, wait := range map[string]http.HandlerFunc{
+		"sender": func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) },
+		"reader": func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 64<<20)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			answer := make(chan struct{})
+			send := crowd(t, 2, func(w http.ResponseWriter, r *http.Request) {
+				begin(w)
+				if r.ContentLength > 0 {
+					wait(w, r)
+				} else {
+					<-answer
+				}
+			})
+			patient := send(put(0))
+			send(put(1))
+			for deadline := time.Now().Add(20 * time.Second); send(put(0)) == nil; time.Sleep(100 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal("a silent client keeps newcomers out")
+				}
+			}
+			close(answer)
+			if _, err := patient.in.ReadByte(); err != nil {
+				t.Errorf("the client that waited for the server got %v", err)
+			}
+		})
+	}
+}
+
+func TestDismissedRequestsAreFewerThanTheLimit(t *testing.T) {
+	send := crowd(t, 1<<20, func(w http.ResponseWriter, r *http.Request) {
+		Dismiss(r)
+		begin(w)
+		_, _ = io.Copy(io.Discard, r.Body)
+	})
+	first := send(put(1))
+	for range 1024 {
+		send(put(1))
+	}
+	_ = first.SetDeadline(time.Now().Add(10 * time.Second))
+	if _, err := first.in.ReadByte(); err != io.EOF {
+		t.Errorf("the oldest of 1,025 got %v, and was not closed", err)
+	}
+}
