@@ -58,7 +58,10 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	bucket := handover.NewWatch(opened, logger)
+	ctx, exit := context.WithCancelCause(ctx)
+	defer exit(nil)
+	way := identity.NewWay(opened, identity.At(c.Bucket), exit)
+	bucket := handover.NewWatch(way.Bucket, logger)
 	vetted := backing.WithVetting(backing.WithRetry(bucket), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
@@ -69,7 +72,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	m, err = etcdnode.New(etcdnode.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
-		Network: nw, Bucket: bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
+		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger),
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)

@@ -38,7 +38,8 @@ func (f durableFlags) withStore(ctx context.Context, use func(durableStore) erro
 		return err
 	}
 	defer etcd.Close()
-	bucket := backing.WithRetry(bare)
+	// The first request that fails ends the command.
+	bucket := backing.WithRetry(identity.NewWay(bare, identity.At(f.Bucket), func(error) {}).Bucket)
 	cat, err := f.catalogOf(ctx, etcd, bucket)
 	if err != nil {
 		return err

@@ -33,6 +33,8 @@ type Config struct {
 
 // S3 is a Bucket reached through the S3 API. Each call is sent once.
 type S3 struct {
+	config    Config
+	transport *transport
 	bucket    *string
 	client    *s3.Client
 	presigner *s3.PresignClient
@@ -41,11 +43,12 @@ type S3 struct {
 
 // NewS3 returns a client for the bucket, without contacting it.
 func NewS3(c Config) *S3 {
-	b := &S3{bucket: &c.Bucket}
+	b := &S3{config: c, bucket: &c.Bucket}
+	b.transport = newTransport(c, b.probe)
 	options := s3.Options{
 		Region:                     c.Region,
 		Credentials:                c.Credentials,
-		HTTPClient:                 newTransport(c, b.probe),
+		HTTPClient:                 b.transport,
 		Retryer:                    aws.NopRetryer{},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,

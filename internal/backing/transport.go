@@ -29,20 +29,24 @@ type transport struct {
 	stall  time.Duration
 	stalls *stallDetector
 	probe  func() // sends a small request through this transport
+
+	mu          sync.Mutex
+	lastDialled time.Time
 }
 
 func newTransport(c Config, probe func()) *transport {
 	stall := cmp.Or(c.Stall, defaultStall)
-	return &transport{
+	t := &transport{
 		stall: stall, stalls: &stallDetector{stall: stall}, probe: probe,
 		http: &http.Transport{
-			DialContext:         c.Dial,
 			MaxIdleConnsPerHost: idleConnections,
 			IdleConnTimeout:     idleLifetime,
 			TLSHandshakeTimeout: defaultStall,
 			DisableCompression:  true,
 		},
 	}
+	t.http.DialContext = t.dating(c.Dial)
+	return t
 }
 
 func (t *transport) Do(request *http.Request) (*http.Response, error) {
@@ -53,7 +57,7 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 		cancel(cause)
 	}
 	f := t.stalls.begin(time.Now(), request.ContentLength)
-	request = request.WithContext(ctx)
+	request = request.WithContext(withConnectionCheck(ctx, cancel))
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = &sentBody{request.Body, t.stalls, f}
 	}

@@ -35,6 +35,7 @@ import (
 	"mayfly/internal/metadata/catalog/etcdkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
+	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
@@ -61,10 +62,12 @@ type gateway struct {
 	catalogState atomic.Pointer[health.Catalog]
 	// admitted is closed once the gateway may join the cluster: see verifyStore.
 	admitted chan struct{}
+	// stranger is set once the bucket's address has led to another store.
+	stranger atomic.Pointer[error]
 
 	// connect
 	network     *network.Network
-	bareBucket  backing.Bucket // without the wrappers that bucket has
+	way         *identity.Way // without the wrappers that bucket has
 	bucket      *backing.Vetted
 	bucketWatch *bucketWatch
 	etcd        *etcdclient.Client
@@ -146,8 +149,8 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	g.bareBucket = bucket
-	watched := backing.WithWatching(backing.WithMetrics(bucket, g.registry))
+	g.way = identity.NewWay(bucket, identity.At(g.config.Bucket), g.noteStranger)
+	watched := backing.WithWatching(backing.WithMetrics(g.way.Bucket, g.registry))
 	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))), bucket)
 	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, logger: g.logger}
 

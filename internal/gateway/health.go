@@ -104,7 +104,7 @@ func (g *gateway) watchCatalog(ctx context.Context) error {
 func (g *gateway) observations() health.Observations {
 	trouble := g.hub.Trouble()
 	o := health.Observations{
-		BucketVersioned: backing.Versioned(g.bareBucket),
+		BucketVersioned: backing.Versioned(g.way.Bare),
 		LinkedTrouble:   g.linked.Trouble(),
 		Catalog:         *g.catalogState.Load(),
 		Functions: health.Functions{

@@ -14,10 +14,13 @@ import (
 
 // These are round numbers that were not measured.
 const (
-	askAgainAfter = 100 * time.Millisecond
+	askAgainAfter   = 100 * time.Millisecond
+	proveAgainAfter = 500 * time.Millisecond
 	// recheckEvery only decides how soon the gateway exits if its catalog is swapped
 	// for another store's. No call goes to that one at any time.
 	recheckEvery = time.Second
+	// proveEvery is how long a gateway may go on after its address alone has come to lead to a copy of the bucket.
+	proveEvery = 10 * time.Second
 )
 
 // verifyStore lets the gateway join the cluster, and then write, once its catalog and its
@@ -25,7 +28,7 @@ const (
 //
 // A gateway that was given the bucket in the very words that the catalog has recorded joins
 // at once, so that it can serve reads during an outage of the bucket. Even that one writes
-// and deletes nothing until the bucket has named the same store.
+// and deletes nothing until the bucket has named the same store, and the catalog has seen its writes.
 func (g *gateway) verifyStore(ctx context.Context) error {
 	inCatalog := g.awaitCatalogStore(ctx)
 	if inCatalog.ID == "" {
@@ -49,11 +52,69 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if err := identity.Match(inCatalog, inBucket); err != nil {
 		return err
 	}
+	if err := g.awaitProof(ctx); err != nil {
+		return fmt.Errorf("the catalog belongs to %v, and this gateway was given %v: %w", inCatalog, inBucket, err)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
 	admit()
 	if err := g.bucket.Vet(ctx, g.logger); err != nil {
 		return err
 	}
 	return g.watchStore(ctx, inBucket)
+}
+
+// awaitProof waits until the catalog has seen what this gateway writes, on every server.
+// It fails if the catalog does not, or if the bucket rejects this gateway.
+func (g *gateway) awaitProof(ctx context.Context) error {
+	for {
+		err := g.prove(ctx)
+		if err == nil {
+			err = g.way.Label(ctx)
+		}
+		switch {
+		case err == nil, ctx.Err() != nil:
+			return nil
+		case errors.Is(err, identity.ErrUnseen), errors.Is(err, backing.ErrRejected):
+			return err
+		}
+		g.logger.Warn("waiting until the catalog sees what this gateway writes", "error", err)
+		sleep.For(ctx, proveAgainAfter)
+	}
+}
+
+func (g *gateway) prove(ctx context.Context) error {
+	return identity.Prove(ctx, g.way.Bucket, func(ctx context.Context, question []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		return g.etcd.Witness(ctx, question)
+	})
+}
+
+// keepProving repeats the proof until ctx ends.
+func (g *gateway) keepProving(ctx context.Context) error {
+	for sleep.For(ctx, proveEvery) {
+		if !g.bucket.Passed() {
+			continue
+		}
+		if err := g.prove(ctx); errors.Is(err, identity.ErrUnseen) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *gateway) noteStranger(err error) { g.stranger.Store(&err) }
+
+// leaveStranger fails once the bucket's address has led to another store. No request goes to that one.
+func (g *gateway) leaveStranger(ctx context.Context) error {
+	for sleep.For(ctx, askAgainAfter) {
+		if err := g.stranger.Load(); err != nil {
+			return *err
+		}
+	}
+	return nil
 }
 
 // awaitCatalogStore returns a store without an id only if ctx has ended.

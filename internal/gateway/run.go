@@ -56,6 +56,8 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	defer drained()
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { return g.verifyStore(ctx) })
+	parts.Go(func() error { return g.keepProving(ctx) })
+	parts.Go(func() error { return g.leaveStranger(ctx) })
 	parts.Go(g.onceAdmitted(ctx, g.roster.Run))
 	parts.Go(func() error { return g.peerServer.Serve(ctx, l.peer) })
 	parts.Go(func() error { return g.hub.Serve(ctx, l.link) })

@@ -105,6 +105,7 @@ func (l *incarnation) run(ctx context.Context) error {
 	if appender := l.member.cfg.Appender; appender != nil {
 		etcdclient.HandleCommits(s.rpc, appender.Commit)
 	}
+	etcdclient.HandleWitness(s.rpc, l.member.witnessForGateway)
 	go s.rpc.Serve(s.clients) // returns only once stopped
 	l.server.Store(s)
 	defer l.server.Store(nil)

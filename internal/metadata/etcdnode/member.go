@@ -38,6 +38,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/etcdnode/handover"
@@ -69,6 +70,8 @@ type Config struct {
 	Network *network.Network
 	// Bucket must also carry the requests of Rebuild and of the Appender.
 	Bucket *handover.Watch
+	// Servers is Bucket without its wrappers, for backing.Servers.
+	Servers backing.Bucket
 	// Store says where Bucket is. Its id is left empty.
 	Store identity.Store
 	// Secret is the cluster's, and may be empty.
@@ -96,6 +99,7 @@ type Member struct {
 
 	bucketTrouble atomic.Pointer[string] // as in Status
 	silent        sync.Map               // whether each other member, by name, failed its last poll
+	proofs        proofs
 }
 
 // New checks cfg.
@@ -122,6 +126,7 @@ func New(cfg Config) (*Member, error) {
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
 	m.store.Store(&cfg.Store)
+	m.proofs.byName = map[string]*proof{}
 	m.bucketTrouble.Store(new(""))
 	return m, nil
 }
@@ -209,6 +214,9 @@ func (m *Member) found(ctx context.Context, d *decider, others []Status) {
 func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func() bool) (*EpochRecord, error) {
 	epochs, err := m.readEpochs(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := holdsTheirStore(epochs, founders); err != nil {
 		return nil, err
 	}
 	if outsiders(epochs, founders) {

@@ -66,6 +66,10 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		m.serveTrial(w, r)
 		return
 	}
+	if r.URL.Path == witnessPath && r.Method == http.MethodPost {
+		m.serveWitness(w, r)
+		return
+	}
 	if m.cfg.Appender != nil && strings.HasPrefix(r.URL.Path, rpc.PathPrefix) {
 		m.cfg.Appender.Peers.ServeHTTP(w, r)
 		return

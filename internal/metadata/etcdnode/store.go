@@ -47,7 +47,10 @@ func (m *Member) readEpochs(ctx context.Context) (identity.Epochs, error) {
 // fellows returns the status of the other members that serve the same store. It ends
 // the process if this member is the one that was given the wrong bucket.
 func (m *Member) fellows(ctx context.Context) []Status {
-	others := m.poll(ctx)
+	return m.proven(ctx, m.ofSameStore(ctx, m.poll(ctx)))
+}
+
+func (m *Member) ofSameStore(ctx context.Context, others []Status) []Status {
 	fellows, rightful := sortOut(m.Status(), others, len(m.cfg.Members))
 	if rightful == nil {
 		return fellows
@@ -65,6 +68,17 @@ func (m *Member) fellows(ctx context.Context) []Status {
 		err = identity.Match(rightful.Store, m.Status().Store)
 	}
 	m.fail(err)
+	return nil
+}
+
+// holdsTheirStore keeps a member that has restarted from opening a new store in an empty
+// bucket, while a fellow remembers the store that was there.
+func holdsTheirStore(epochs identity.Epochs, founders []Status) error {
+	for _, s := range founders {
+		if s.Store.ID != "" && s.Store.ID != epochs.Last.Store {
+			return fmt.Errorf("%w: member %s has seen %v there", backing.ErrNotOurs, s.Name, s.Store)
+		}
+	}
 	return nil
 }
 

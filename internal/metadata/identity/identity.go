@@ -4,7 +4,8 @@
 // A store gets a random id when its first catalog opens. The bucket keeps that id
 // in the record of every epoch (see Epochs), and each catalog keeps a copy. A
 // gateway, a catalog member, `mayfly salvage` and `mayfly fsck` all compare the two
-// before they write or delete anything, and exit if they differ.
+// before they write or delete anything, and exit if they differ. From then on, a Way
+// sees to it that their requests still reach that store.
 //
 // See journal/store-identity.md.
 package identity

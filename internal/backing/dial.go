@@ -1,0 +1,68 @@
+package backing
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http/httptrace"
+	"time"
+)
+
+// datedConn is a connection that knows when it was made.
+type datedConn struct {
+	net.Conn
+	dialled time.Time
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// dating returns a dialler whose connections are datedConns.
+func (t *transport) dating(dial dialFunc) dialFunc {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.lastDialled = time.Now().Add(time.Nanosecond) // later than any look so far, however coarse the clock
+		return datedConn{conn, t.lastDialled}, nil
+	}
+}
+
+func (t *transport) dialledAfter(moment time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lastDialled.After(moment)
+}
+
+// connectionCheck decides whether a request may use a connection.
+type connectionCheck func(ctx context.Context, dialled time.Time) error
+
+type connectionCheckKey struct{}
+
+// beforeSending returns a context in which no byte of a request is sent until check has passed.
+func beforeSending(ctx context.Context, check connectionCheck) context.Context {
+	return context.WithValue(ctx, connectionCheckKey{}, check)
+}
+
+// withConnectionCheck makes net/http apply the check that ctx carries, if any.
+func withConnectionCheck(ctx context.Context, cancel context.CancelCauseFunc) context.Context {
+	check, wanted := ctx.Value(connectionCheckKey{}).(connectionCheck)
+	if !wanted {
+		return ctx
+	}
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		conn := got.Conn
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn()
+		}
+		if err := check(ctx, conn.(datedConn).dialled); err != nil {
+			cancel(err)
+			conn.Close() // net/http would write the request before it looks at the context
+		}
+	}})
+}

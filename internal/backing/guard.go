@@ -1,0 +1,137 @@
+package backing
+
+// A bucket's address can come to lead elsewhere while a node runs: to a server whose disk is not
+// mounted, say, or to another store. So a node keeps looking at whose bucket it has (lookout.go),
+// and each request waits for a look that is recent enough:
+//
+//   - No request is sent on a connection before a look has passed through a younger one.
+//   - No delete is sent before a look that began after the call has passed.
+//   - No answer counts without a look that began in the second before it. For Create, which
+//     commits, the look must also have begun with the call. The two are sent side by side.
+//
+// A server that is replaced breaks its connections, so the first rule keeps every request from its
+// successor. The others are for what changes behind an open connection, as behind a proxy.
+// Ranges are checked by their readers, so only the answer that one is missing waits for a look.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+)
+
+// lookLife is how long a look vouches for answers. It is a round number that was not measured.
+const lookLife = time.Second
+
+// ErrNotOurs means that the bucket's address does not lead to this node's store now.
+var ErrNotOurs error = notOurs{}
+
+// notOurs is a kind of ErrUnreachable.
+type notOurs struct{}
+
+func (notOurs) Error() string { return "the backing bucket does not hold this store" }
+func (notOurs) Unwrap() error { return ErrUnreachable }
+
+// Recogniser returns nil if one server, which has that place in the list, holds the node's store,
+// and ErrNotOurs if it does not. It should ask for the same key each time, which is cheap.
+type Recogniser func(ctx context.Context, place int, server Bucket) error
+
+// WithGuard refuses requests unless recognise finds that they reach the right bucket.
+// It takes a bucket as Flags.Open returned it.
+func WithGuard(bare Bucket, recognise Recogniser) Bucket {
+	var all []Bucket
+	for place, server := range servers(bare) {
+		all = append(all, guarded{server, &lookout{server: server, recognise: func(ctx context.Context, b Bucket) error {
+			return recognise(ctx, place, b)
+		}}})
+	}
+	return Spread(all...)
+}
+
+// Servers returns the separate buckets that Spread has joined, or else b alone.
+func Servers(b Bucket) []Bucket {
+	if joined, ok := b.(spread); ok {
+		return joined
+	}
+	return []Bucket{b}
+}
+
+type guarded struct {
+	Bucket
+	lookout *lookout
+}
+
+// send makes a request, and returns its answer once a look that began at since or later has passed.
+func (g guarded) send(ctx context.Context, since time.Time, request func(context.Context) error) error {
+	if err := g.lookout.prepare(ctx, since); err != nil {
+		return err
+	}
+	var connected time.Time
+	err := request(beforeSending(ctx, func(ctx context.Context, dialled time.Time) error {
+		connected = dialled
+		return g.lookout.await(ctx, dialled)
+	}))
+	answered := err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists)
+	if !answered {
+		return err
+	}
+	return g.vouch(ctx, latest(since, connected, time.Now().Add(-lookLife)), err)
+}
+
+// vouch returns an answer once a look that began at since or later has passed.
+func (g guarded) vouch(ctx context.Context, since time.Time, answer error) error {
+	switch err := g.lookout.await(ctx, since); {
+	case err == nil:
+		return answer
+	case FateUnknown(err):
+		return err
+	default: // the look was turned away, but the request was not
+		return fmt.Errorf("the bucket's answer could not be confirmed: %v", err)
+	}
+}
+
+// lately is early enough for a look to be back before the last one has expired.
+func lately() time.Time { return time.Now().Add(-lookLife / 2) }
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+func (g guarded) Put(ctx context.Context, key string, body ...[]byte) error {
+	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, body...) })
+}
+
+func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {
+	return g.send(ctx, time.Now(), func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
+}
+
+func (g guarded) Delete(ctx context.Context, keys ...string) error {
+	if err := g.lookout.await(ctx, time.Now()); err != nil {
+		return err
+	}
+	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Delete(ctx, keys...) })
+}
+
+func (g guarded) Get(ctx context.Context, key string) (data []byte, err error) {
+	err = g.send(ctx, lately(), func(ctx context.Context) error {
+		data, err = g.Bucket.Get(ctx, key)
+		return err
+	})
+	return data, err
+}
+
+func (g guarded) List(ctx context.Context, prefix, after string) (page Page, err error) {
+	err = g.send(ctx, lately(), func(ctx context.Context) error {
+		page, err = g.Bucket.List(ctx, prefix, after)
+		return err
+	})
+	return page, err
+}
+
+func (g guarded) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	body, err := g.Bucket.GetRange(ctx, key, offset, length)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPastEnd) {
+		return nil, g.vouch(ctx, time.Now(), err)
+	}
+	return body, err
+}

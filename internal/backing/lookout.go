@@ -1,0 +1,180 @@
+package backing
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// These are round numbers that were not measured.
+const (
+	// lookSpacing is the least time between looks, for each that is under way.
+	lookSpacing = 10 * time.Millisecond
+	// lookAgainAfter is when a look is late, so that another begins beside it. It grows likewise.
+	lookAgainAfter = 100 * time.Millisecond
+	lookLimit      = 2 * defaultStall
+)
+
+// lookout looks at whose bucket one server holds, whenever a request needs to know. Requests share looks.
+type lookout struct {
+	server    *S3
+	recognise func(context.Context, Bucket) error
+	seen      atomic.Pointer[seenObject]
+
+	mu sync.Mutex
+	// eyes has connections of its own, all dialled after eyesOpened.
+	eyes       *S3
+	eyesOpened time.Time
+	underWay   int
+	// These say when the latest look began, the latest that passed, and the latest that failed.
+	began, passed, failed time.Time
+	failure               error
+	astray                bool          // the latest look to tell found no store, or another
+	ended                 chan struct{} // closed when a look ends
+}
+
+// prepare begins a look unless one has begun at since or later. While the address is known
+// to lead astray, it waits for that look, so that nothing is sent there.
+func (l *lookout) prepare(ctx context.Context, since time.Time) error {
+	l.mu.Lock()
+	astray := l.astray
+	if l.began.Before(since) {
+		l.lookIfDue(since)
+	}
+	l.mu.Unlock()
+	if astray {
+		return l.await(ctx, since)
+	}
+	return nil
+}
+
+// await returns the verdict of a look that began at since or later.
+func (l *lookout) await(ctx context.Context, since time.Time) error {
+	for {
+		l.mu.Lock()
+		passed := !l.passed.Before(since) && !l.astray
+		failed := !l.failed.Before(since)
+		failure := l.failure
+		if passed || failed {
+			l.mu.Unlock()
+			if passed {
+				return nil
+			}
+			return failure
+		}
+		again := l.lookIfDue(since)
+		ended := l.ended
+		l.mu.Unlock()
+		select {
+		case <-ended:
+		case <-time.After(again):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// lookIfDue begins a look for a request that needs one from since on, unless the last
+// has only just begun. It returns when to ask again. The caller holds l.mu.
+func (l *lookout) lookIfDue(since time.Time) time.Duration {
+	spacing := lookSpacing
+	if !l.began.Before(since) {
+		spacing = lookAgainAfter
+	}
+	due := l.began.Add(max(time.Duration(l.underWay)*spacing, time.Microsecond))
+	if wait := time.Until(due); wait > 0 {
+		return wait
+	}
+	l.began = time.Now()
+	if l.eyes == nil || l.server.transport.dialledAfter(l.eyesOpened) {
+		l.reopenEyes()
+	}
+	if l.ended == nil {
+		l.ended = make(chan struct{})
+	}
+	l.underWay++
+	go l.look(l.began, l.eyes)
+	return lookAgainAfter
+}
+
+// reopenEyes leaves connections that may lead elsewhere than the server's newest.
+func (l *lookout) reopenEyes() {
+	if l.eyes != nil {
+		l.eyes.transport.http.CloseIdleConnections()
+	}
+	l.eyes = NewS3(l.server.config)
+	l.eyesOpened = time.Now()
+}
+
+func (l *lookout) look(began time.Time, eyes *S3) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookLimit)
+	defer cancel()
+	err := l.recognise(ctx, WithRetry(remembering{eyes, &l.seen}))
+	if errors.Is(err, ErrNotFound) {
+		err = errors.New(err.Error()) // or a request would take it for its own answer
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.underWay--
+	close(l.ended)
+	l.ended = make(chan struct{})
+	switch {
+	case err == nil && l.astray && !began.Before(l.failed):
+		// Connections that were made meanwhile may still lead to the wrong place.
+		l.server.transport.http.CloseIdleConnections()
+		l.astray = false
+		l.passed = began
+	case err == nil:
+		l.passed = latest(l.passed, began)
+	case !began.Before(l.failed):
+		l.failed = began
+		l.failure = err
+		l.astray = l.astray || errors.Is(err, ErrNotOurs)
+	}
+	if l.astray {
+		l.eyesOpened = time.Time{}
+		eyes.transport.http.CloseIdleConnections()
+	}
+}
+
+type seenObject struct {
+	key, etag string
+	data      []byte
+}
+
+// remembering does not fetch its last object again while that is unchanged.
+// So a look has no body, and does not queue behind uploads at a slow bucket.
+type remembering struct {
+	*S3
+	seen *atomic.Pointer[seenObject]
+}
+
+func (r remembering) Get(ctx context.Context, key string) ([]byte, error) {
+	in := &s3.GetObjectInput{Bucket: r.bucket, Key: &key}
+	seen := r.seen.Load()
+	if seen != nil && seen.key == key && seen.etag != "" {
+		in.IfNoneMatch = &seen.etag
+	}
+	out, err := r.client.GetObject(ctx, in)
+	if in.IfNoneMatch != nil && statusOf(err) == http.StatusNotModified {
+		return seen.data, nil
+	}
+	if err != nil {
+		return nil, classify("get", key, err)
+	}
+	defer out.Body.Close()
+	data, err := io.ReadAll(out.Body)
+	if err != nil {
+		return nil, classify("get", key, err)
+	}
+	r.seen.Store(&seenObject{key, aws.ToString(out.ETag), data})
+	return data, nil
+}

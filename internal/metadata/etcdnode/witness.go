@@ -1,0 +1,126 @@
+package etcdnode
+
+// This file is a member's part in identity.Prove. It is the witness for gateways, and for other
+// members. It also proves its own way to each member that was given the bucket in other words,
+// before it joins that one or founds an epoch with it.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/identity"
+)
+
+const (
+	witnessPath = "/witness"
+	// proofTimeout is a round number that was not measured.
+	proofTimeout = 3 * recordTimeout
+)
+
+// witnessForGateway leaves the answer to the leader, whose bucket takes the log.
+func (m *Member) witnessForGateway(ctx context.Context, question []byte) ([]byte, error) {
+	if leader, known := m.OtherLeader(); known {
+		return m.askWitness(ctx, leader, question)
+	}
+	return identity.Testify(ctx, m.cfg.Servers, question)
+}
+
+func (m *Member) serveWitness(w http.ResponseWriter, r *http.Request) {
+	question, _ := io.ReadAll(io.LimitReader(r.Body, maxStatusBytes)) // part of one is malformed
+	answer, err := identity.Testify(r.Context(), m.cfg.Servers, question)
+	if err != nil {
+		http.Error(w, "this member cannot use the bucket", http.StatusBadGateway)
+		return
+	}
+	_, _ = w.Write(answer) // the caller hung up
+}
+
+func (m *Member) askWitness(ctx context.Context, address string, question []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, m.scheme()+"://"+address+witnessPath, bytes.NewReader(question))
+	if err != nil {
+		return nil, err
+	}
+	response, err := m.polls.Transport.RoundTrip(request) // the bucket may outlast a poll
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the member at %s answers %s", address, response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
+}
+
+// proofs remembers, by each other member's name, how the proof to its present process stands.
+type proofs struct {
+	mu     sync.Mutex
+	byName map[string]*proof
+}
+
+type proof struct {
+	boot    string
+	done    chan struct{}
+	verdict error // valid once done is closed
+}
+
+// proven returns those of others that are known to have this member's very bucket. It ends
+// the process if one that has been in an epoch has another, and this member has been in none.
+func (m *Member) proven(ctx context.Context, others []Status) []Status {
+	self := m.Status()
+	return slices.DeleteFunc(others, func(other Status) bool {
+		if self.Store.SameAddress(other.Store) {
+			return false
+		}
+		p := m.proofTo(ctx, other)
+		select {
+		case <-p.done:
+		default:
+			return true
+		}
+		if errors.Is(p.verdict, identity.ErrUnseen) && other.Highest > 0 && self.Highest == 0 {
+			m.fail(fmt.Errorf("%w: member %s has %v, and this one has %v", p.verdict, other.Name, other.Store, self.Store))
+		}
+		return p.verdict != nil
+	})
+}
+
+// proofTo begins a proof to another member, unless one has a verdict or is under way.
+func (m *Member) proofTo(ctx context.Context, other Status) *proof {
+	m.proofs.mu.Lock()
+	defer m.proofs.mu.Unlock()
+	if p := m.proofs.byName[other.Name]; p != nil && p.boot == other.Boot {
+		return p
+	}
+	p := &proof{boot: other.Boot, done: make(chan struct{})}
+	m.proofs.byName[other.Name] = p
+	go func() {
+		p.verdict = m.prove(ctx, other)
+		if p.verdict != nil {
+			m.cfg.Logger.Warn("another member is not known to have the same bucket", "other", other.Name, "error", p.verdict)
+		}
+		if p.verdict == nil || errors.Is(p.verdict, identity.ErrUnseen) {
+			close(p.done)
+			return
+		}
+		sleep.For(ctx, refusalPause)
+		m.proofs.mu.Lock()
+		defer m.proofs.mu.Unlock()
+		delete(m.proofs.byName, other.Name)
+	}()
+	return p
+}
+
+func (m *Member) prove(ctx context.Context, other Status) error {
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	return identity.Prove(ctx, m.cfg.Servers, func(ctx context.Context, question []byte) ([]byte, error) {
+		return m.askWitness(ctx, m.cfg.Members[other.Name], question)
+	})
+}

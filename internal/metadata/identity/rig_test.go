@@ -1,0 +1,115 @@
+package identity_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"google.golang.org/grpc/test/bufconn"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/identity"
+)
+
+// server speaks S3 in memory, on the fake clock. Its disk can be changed while it runs.
+type server struct {
+	disk     atomic.Pointer[backingtest.Fake]
+	listener *bufconn.Listener
+}
+
+func startServer(t *testing.T, disk *backingtest.Fake) *server {
+	s := &server{listener: bufconn.Listen(1 << 16)}
+	s.disk.Store(disk)
+	web := &http.Server{Handler: s}
+	go web.Serve(s.listener)
+	t.Cleanup(func() {
+		time.Sleep(time.Minute) // for the looks under way
+		web.Close()
+	})
+	return s
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	time.Sleep(20 * time.Millisecond)
+	disk := s.disk.Load()
+	key := strings.TrimPrefix(r.URL.Path, "/bucket/")
+	switch {
+	case r.Method == http.MethodPut:
+		disk.Put(r.Context(), key, body)
+	case r.Method == http.MethodPost:
+		disk.Delete(r.Context(), regexp.MustCompile("<Key>(.*)</Key>").FindStringSubmatch(string(body))[1])
+		io.WriteString(w, "<DeleteResult/>")
+	case r.URL.Query().Has("list-type"):
+		page, _ := disk.List(r.Context(), r.FormValue("prefix"), "")
+		io.WriteString(w, "<ListBucketResult>")
+		for _, entry := range page.Entries {
+			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", entry.Key)
+		}
+		io.WriteString(w, "</ListBucketResult>")
+	default:
+		data, err := disk.Get(r.Context(), key)
+		if err != nil {
+			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+			return
+		}
+		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, data))
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(string(data)))
+	}
+}
+
+// address leads new connections to a server. Open ones stay where they are.
+type address struct{ atomic.Pointer[server] }
+
+func addressOf(s *server) *address {
+	a := &address{}
+	a.Store(s)
+	return a
+}
+
+// node is a Way, and what it was told to exit for.
+type node struct {
+	*identity.Way
+	exit atomic.Pointer[error]
+}
+
+func startNode(t *testing.T, addresses ...*address) *node {
+	var servers []backing.Bucket
+	for _, a := range addresses {
+		servers = append(servers, backing.NewS3(backing.Config{
+			Endpoint: "http://s3.test", Region: "us-east-1", Bucket: "bucket",
+			Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
+			Dial:        func(ctx context.Context, _, _ string) (net.Conn, error) { return a.Load().listener.DialContext(ctx) },
+		}))
+	}
+	n := &node{}
+	n.Way = identity.NewWay(backing.Spread(servers...), identity.Store{Bucket: "bucket"}, func(err error) { n.exit.Store(&err) })
+	must(t, n.Bucket.Put(t.Context(), "first"))
+	time.Sleep(time.Millisecond)
+	return n
+}
+
+// newStore returns the disk of a store with an id of its own, and one entry.
+func newStore(t *testing.T) *backingtest.Fake {
+	disk := backingtest.New()
+	_, err := identity.Epochs{}.Append(t.Context(), disk, identity.EpochRecord{})
+	must(t, err)
+	must(t, disk.Put(t.Context(), "log/1"))
+	return disk
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,120 @@
+package identity
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"mayfly/internal/backing"
+)
+
+// Way is one node's way to the bucket. The first store that it finds there is the node's for life.
+// While the address leads to none, or to another, every request fails with backing.ErrNotOurs.
+type Way struct {
+	// Bucket carries all of the node's requests.
+	Bucket backing.Bucket
+	// Bare is Bucket without its guard, for the functions of package backing that need that.
+	Bare backing.Bucket
+
+	at       Store
+	exit     func(error)
+	known    atomic.Pointer[sighted]
+	labelled atomic.Bool
+}
+
+// sighted is a store's id, and an epoch record that has it.
+type sighted struct{ id, key string }
+
+// NewWay guards the bucket that at names. If it comes to hold another store, exit is told.
+// If it holds none, the node stays: were its members to restart, they would open a new store there.
+func NewWay(bare backing.Bucket, at Store, exit func(error)) *Way {
+	w := &Way{Bare: bare, at: at, exit: exit}
+	w.Bucket = backing.WithGuard(bare, w.recognise)
+	return w
+}
+
+func (w *Way) recognise(ctx context.Context, place int, server backing.Bucket) error {
+	if place > 0 {
+		return w.findLabel(ctx, place, server)
+	}
+	if known := w.known.Load(); known != nil {
+		body, err := server.Get(ctx, known.key)
+		if err != nil && !errors.Is(err, backing.ErrNotFound) {
+			return err
+		}
+		var record EpochRecord
+		if json.Unmarshal(body, &record) == nil && record.Store == known.id {
+			return nil
+		}
+	}
+	return w.readID(ctx, server)
+}
+
+func (w *Way) readID(ctx context.Context, server backing.Bucket) error {
+	known := w.known.Load()
+	epochs, err := ReadEpochs(ctx, server)
+	found := &sighted{epochs.Last.Store, epochs.lastKey}
+	switch {
+	case err != nil:
+		return err
+	case found.id == "" && known == nil:
+		return nil // no store has been founded yet
+	case found.id == "":
+		return fmt.Errorf("%w: %v has nothing under %s any more: is its disk mounted?", backing.ErrNotOurs, w.named(known.id), epochPrefix)
+	}
+	w.known.CompareAndSwap(nil, found)
+	if id := w.known.Load().id; id != found.id {
+		w.exit(fmt.Errorf("%w: this node belongs to %v, but that address now leads to store %s", ErrMismatch, w.named(id), found.id))
+		return fmt.Errorf("%w: it holds store %s", backing.ErrNotOurs, found.id)
+	}
+	w.known.Store(found)
+	return nil
+}
+
+func (w *Way) named(id string) Store {
+	store := w.at
+	store.ID = id
+	return store
+}
+
+// labelKey marks a server as one of the store's. Only the first has epoch records.
+func (w *Way) labelKey(place int) string {
+	return fmt.Sprintf("probe/server-%s-%d", w.known.Load().id, place)
+}
+
+func (w *Way) findLabel(ctx context.Context, place int, server backing.Bucket) error {
+	if !w.labelled.Load() {
+		return nil
+	}
+	_, err := server.Get(ctx, w.labelKey(place))
+	if errors.Is(err, backing.ErrNotFound) {
+		return fmt.Errorf("%w: server %d of %v lacks %s: is its disk mounted?", backing.ErrNotOurs, place+1, w.at, w.labelKey(place))
+	}
+	return err
+}
+
+// Label extends the guard to every server of several. A gateway calls it once it has proved
+// that they are the catalog's. The first server is labelled last, and then none is ever again.
+func (w *Way) Label(ctx context.Context) error {
+	servers := backing.Servers(w.Bucket)
+	if len(servers) == 1 {
+		return nil
+	}
+	_, err := servers[0].Get(ctx, w.labelKey(0))
+	if errors.Is(err, backing.ErrNotFound) {
+		err = w.writeLabels(ctx, servers)
+	}
+	w.labelled.Store(err == nil)
+	return err
+}
+
+func (w *Way) writeLabels(ctx context.Context, servers []backing.Bucket) error {
+	for place := len(servers) - 1; place >= 0; place-- {
+		if err := servers[place].Put(ctx, w.labelKey(place), []byte("This server is part of a store.\n")); err != nil {
+			return err
+		}
+	}
+	return nil
+}

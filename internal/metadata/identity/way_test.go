@@ -1,0 +1,103 @@
+package identity_test
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/identity"
+)
+
+func TestNoRequestFollowsAnAddressToAnotherStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		other := newStore(t)
+		before := other.Keys()
+		a := addressOf(startServer(t, newStore(t)))
+		n := startNode(t, a)
+		a.Store(startServer(t, other))
+
+		// One of these gets the open connection. The others must dial.
+		var requests sync.WaitGroup
+		for range 3 {
+			requests.Go(func() { n.Bucket.Put(t.Context(), "ab/segment") })
+			requests.Go(func() { n.Bucket.Create(t.Context(), "log/2") })
+			requests.Go(func() { n.Bucket.Delete(t.Context(), "log/1") })
+		}
+		requests.Wait()
+		if after := other.Keys(); !slices.Equal(before, after) {
+			t.Errorf("the other store had %v, and has %v", before, after)
+		}
+		if err := n.exit.Load(); err == nil || !errors.Is(*err, identity.ErrMismatch) {
+			t.Error("the node does not exit")
+		}
+	})
+}
+
+func TestAChangeBehindAnOpenConnectionIsNoticedAtOnceByCommitsAndDeletes(t *testing.T) {
+	for name, change := range map[string]func(*testing.T, backing.Bucket) error{
+		"create": func(t *testing.T, b backing.Bucket) error { return b.Create(t.Context(), "log/2") },
+		"delete": func(t *testing.T, b backing.Bucket) error { return b.Delete(t.Context(), "log/1") },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startServer(t, newStore(t))
+			n := startNode(t, addressOf(s))
+			other := newStore(t)
+			s.disk.Store(other)
+			if err := change(t, n.Bucket); !errors.Is(err, backing.ErrNotOurs) || !slices.Contains(other.Keys(), "log/1") {
+				t.Errorf("%s: %v, and the other store has %v", name, err, other.Keys())
+			}
+		})
+	}
+}
+
+func TestAnEmptyBucketIsRefusedUntilTheStoreIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		own := newStore(t)
+		s := startServer(t, own)
+		n := startNode(t, addressOf(s))
+		s.disk.Store(backingtest.New())
+		time.Sleep(time.Second)
+
+		_, getErr := n.Bucket.Get(ctx, "log/1")
+		_, rangeErr := n.Bucket.GetRange(ctx, "ab/segment", 0, 1)
+		_, listErr := n.Bucket.List(ctx, "log/", "")
+		for i, err := range []error{getErr, rangeErr, listErr, n.Bucket.Put(ctx, "ab/segment"), n.Bucket.Create(ctx, "log/2")} {
+			if !errors.Is(err, backing.ErrNotOurs) || errors.Is(err, backing.ErrNotFound) {
+				t.Errorf("request %d: %v", i, err)
+			}
+		}
+		if written := s.disk.Load().Keys(); len(written) > 0 || n.exit.Load() != nil {
+			t.Errorf("wrote %v, exits: %v", written, n.exit.Load() != nil)
+		}
+
+		s.disk.Store(own)
+		time.Sleep(time.Second)
+		must(t, n.Bucket.Create(ctx, "log/2"))
+	})
+}
+
+func TestOneOfSeveralServersThatComesUpEmptyIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := addressOf(startServer(t, newStore(t)))
+		second := startServer(t, backingtest.New())
+		running := startNode(t, first, addressOf(second))
+		must(t, running.Label(t.Context()))
+		must(t, backing.Servers(running.Bucket)[1].Put(t.Context(), "ab/segment"))
+
+		second.disk.Store(backingtest.New())
+		restarted := startNode(t, first, addressOf(second))
+		must(t, restarted.Label(t.Context()))
+		time.Sleep(time.Second)
+		for _, n := range []*node{running, restarted} {
+			if err := backing.Servers(n.Bucket)[1].Put(t.Context(), "ab/segment"); !errors.Is(err, backing.ErrNotOurs) {
+				t.Errorf("a write to the empty server: %v", err)
+			}
+		}
+	})
+}
