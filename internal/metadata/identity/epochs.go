@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/stripe"
 )
 
 const (
@@ -45,7 +47,7 @@ type EpochRecord struct {
 
 // Epochs is what a bucket says about its catalogs.
 type Epochs struct {
-	// Last is the newest epoch record. It is zero in a new bucket.
+	// Last is the newest epoch record that is not damaged. It is zero in a new bucket.
 	Last EpochRecord
 	// Opened is the newest epoch that is known to have had a leader, or 0.
 	Opened uint64
@@ -53,6 +55,8 @@ type Epochs struct {
 	Challenges []string
 
 	lastKey string
+	records []string // the keys of all records and their copies, the newest first
+	newest  uint64   // the highest epoch that has one
 }
 
 // LastKey is where the bucket holds Last.
@@ -71,9 +75,8 @@ func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error
 		if malformed != nil || epochPrefix+name != epochKey(math.MaxUint32-countdown) {
 			continue
 		}
-		if e.lastKey == "" {
-			e.lastKey = entry.Key
-		}
+		e.records = append(e.records, entry.Key)
+		e.newest = max(e.newest, math.MaxUint32-countdown)
 		if opened {
 			e.Opened = max(e.Opened, math.MaxUint32-countdown)
 		}
@@ -81,21 +84,28 @@ func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error
 	return e, err
 }
 
-// ReadEpochs is ListEpochs, and reads the newest epoch record too.
+// ReadEpochs is ListEpochs, and reads the newest epoch record too. It passes over one that is
+// damaged: an epoch that has served has a copy, and the records before have the same id.
 func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 	e, err := ListEpochs(ctx, bucket)
-	if err != nil || e.lastKey == "" {
+	if err != nil {
 		return e, err
 	}
-	body, err := bucket.Get(ctx, e.lastKey)
-	if err == nil {
-		err = json.Unmarshal(body, &e.Last)
-	}
-	if err == nil && e.Last.Format > StoreFormat {
-		err = fmt.Errorf("the store has format %d, and this version of Mayfly reads up to format %d", e.Last.Format, StoreFormat)
-	}
-	if err != nil {
-		return Epochs{}, fmt.Errorf("%s: %w", e.lastKey, err)
+	for _, key := range e.records {
+		body, err := bucket.Get(ctx, key)
+		if err != nil {
+			return Epochs{}, fmt.Errorf("%s: %w", key, err)
+		}
+		var record EpochRecord
+		err = json.Unmarshal(body, &record)
+		if record.Format > StoreFormat {
+			return Epochs{}, fmt.Errorf("%s: the store has format %d, and this version of Mayfly reads up to format %d", key, record.Format, StoreFormat)
+		}
+		if err == nil {
+			e.Last = record
+			e.lastKey = key
+			break
+		}
 	}
 	return e, nil
 }
@@ -105,7 +115,12 @@ func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochRecord) (*EpochRecord, error) {
 	record.Format = StoreFormat
 	record.Store = e.Last.Store
-	record.Epoch = e.Last.Epoch + 1
+	record.Epoch = e.newest + 1
+	if e.lastKey == "" {
+		if err := checkVacant(ctx, bucket); err != nil {
+			return nil, err
+		}
+	}
 	if record.Store == "" {
 		record.Store = rand.Text()
 	}
@@ -113,6 +128,29 @@ func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochR
 		return nil, fmt.Errorf("record epoch %d: %w", record.Epoch, err)
 	}
 	return &record, nil
+}
+
+// checkVacant fails if a bucket without epoch records has a store's bytes and nothing of its log. A copy
+// is like that while it is being made. A new store there would sweep the bytes, and be overwritten by the rest.
+func checkVacant(ctx context.Context, bucket backing.Bucket) error {
+	page, err := bucket.List(ctx, "", "")
+	if err != nil {
+		return err
+	}
+	found := slices.IndexFunc(page.Entries, func(e backing.Entry) bool {
+		_, isSegment := stripe.ParseSegmentKey(e.Key)
+		return isSegment || strings.HasPrefix(e.Key, "checkpoint-parts/")
+	})
+	if found < 0 {
+		return nil
+	}
+	for _, prefix := range []string{"log/", "marks/"} {
+		if history, err := bucket.List(ctx, prefix, ""); err != nil || len(history.Entries) > 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("the bucket has part of a store, such as %s, but neither its id nor its log: "+
+		"finish copying it, check the order of --backing-endpoint, or empty it", page.Entries[found].Key)
 }
 
 // MarkOpened records that an epoch has had a leader, and returns its epoch record.

@@ -1,0 +1,47 @@
+package identity_test
+
+import (
+	"testing"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/identity"
+	"mayfly/internal/stripe"
+)
+
+func TestNoStoreIsFoundedOnPartOfAnother(t *testing.T) {
+	segment := stripe.NewBlob(stripe.NewContentID(), 1<<20, stripe.Shape{Data: 10, Rows: 64}).SegmentKeys()[0]
+	for _, c := range []struct {
+		keys    []string
+		founded bool
+	}{
+		{[]string{"README", "probe/trial"}, true},
+		{[]string{segment}, false},
+		{[]string{"checkpoint-parts/1/a/0", "checkpoints/1"}, false},
+		{[]string{segment, "log/1"}, true},
+		{[]string{"checkpoint-parts/1/a/0", "checkpoints/1", "marks/1"}, true},
+	} {
+		bucket := backingtest.New()
+		for _, key := range c.keys {
+			must(t, bucket.Put(t.Context(), key))
+		}
+		if _, err := (identity.Epochs{}).Append(t.Context(), bucket, identity.EpochRecord{}); c.founded != (err == nil) {
+			t.Errorf("beside %v: %v", c.keys, err)
+		}
+	}
+}
+
+func TestADamagedEpochRecordIsPassedOver(t *testing.T) {
+	ctx := t.Context()
+	bucket := newStore(t)
+	first, err := identity.MarkOpened(ctx, bucket, 1)
+	must(t, err)
+	must(t, bucket.Put(ctx, "epochs/4294967294"))
+	must(t, bucket.Put(ctx, "epochs/4294967293", []byte(`{"format": 3, "sto`)))
+
+	epochs, err := identity.ReadEpochs(ctx, bucket)
+	must(t, err)
+	next, err := epochs.Append(ctx, bucket, identity.EpochRecord{})
+	if err != nil || next.Store != first.Store || next.Epoch != 3 {
+		t.Errorf("after store %s, the next epoch is %+v, %v", first.Store, next, err)
+	}
+}
