@@ -43,7 +43,7 @@ e720583 is kept in `catalog/testdata`, and must give the same records, byte for 
 - `If-Unmodified-Since` on a read, and `x-amz-if-match-last-modified-time`, still compare whole seconds, as on S3. Being strict there
   would give 412 to a client that quotes the current version's own date, and nothing that it could do would help. On a write,
   `If-Unmodified-Since` is refused with 501.
-- A client that quotes its own clock, and not a date that it was given, can still get a stale 304 if the writer's clock was behind.
+- A client that quotes its own clock, and not a date that it was given, could get a stale 304 if the writer's clock was behind. [The bucket's clock is now a second witness](bug-one-wrong-clock.md).
 
 ## Testing it with wrong clocks
 

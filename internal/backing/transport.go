@@ -29,6 +29,7 @@ type transport struct {
 	stall  time.Duration
 	stalls *stallDetector
 	probe  func() // sends a small request through this transport
+	clock  Clock
 
 	mu          sync.Mutex
 	lastDialled time.Time
@@ -62,6 +63,7 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 		request.Body = &sentBody{request.Body, t.stalls, f}
 	}
 	stop := t.watch(f, abandon)
+	sent := time.Now()
 	response, err := t.http.RoundTrip(request)
 	stop()
 	t.stalls.end(time.Now(), f, err == nil)
@@ -69,6 +71,7 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 		cancel(err)
 		return nil, context.Cause(ctx)
 	}
+	t.clock.note(sent, response.Header)
 	watchdog := time.AfterFunc(t.stall, func() { abandon(ErrStalled) })
 	watchdog.Stop()
 	response.Body = &receivedBody{response.Body, watchdog, t.stall, cancel}

@@ -70,6 +70,7 @@ type gateway struct {
 	way         *identity.Way // without the wrappers that bucket has
 	bucket      *backing.Vetted
 	bucketWatch *bucketWatch
+	clock       *backing.Clock
 	etcd        *etcdclient.Client
 	roster      *membership.Roster
 	peerServer  *rpc.Server
@@ -149,6 +150,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	g.clock = backing.ClockOf(bucket)
 	g.way = identity.NewWay(bucket, identity.At(g.config.Bucket), g.noteStranger)
 	watched := backing.WithWatching(backing.WithMetrics(g.way.Bucket, g.registry))
 	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))), bucket)
@@ -209,10 +211,10 @@ func (g *gateway) buildStore() {
 		Leads: g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
 	})
 	g.watchdog = commitlog.NewWatchdog(g.commits)
-	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier}})
+	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier}, Clock: g.clock})
 	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
-		InUse: g.store.InUse, Abandoned: g.store.Abandoned(),
+		InUse: g.store.InUse, Abandoned: g.store.Abandoned(), Clock: g.clock,
 		TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.logger,
 	})
 }
@@ -239,7 +241,7 @@ func (g *gateway) buildFront() error {
 		Store: g.store, Directory: g.keeper, Hub: g.hub, Roster: g.roster, Server: g.peerServer, Client: g.peerClient,
 	})
 	g.s3, err = s3api.New(s3api.Config{
-		Store: g.store, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
+		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },

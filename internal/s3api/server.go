@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/spool"
@@ -62,7 +63,8 @@ const (
 // Config says what to serve, and to whom.
 type Config struct {
 	Store  *store.Store
-	Linked *linked.Set // nil for none
+	Linked *linked.Set    // nil for none
+	Clock  *backing.Clock // nil for this machine's alone
 	// MemoryLimit is that of the whole process, and 2 GB if zero. It bounds the requests that are passed on to linked buckets.
 	MemoryLimit int64
 	Users       []User

@@ -14,7 +14,7 @@ import (
 
 // CreateUpload opens a multipart upload, and returns its id.
 func (s *Store) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
-	u.Initiated = now()
+	u.Initiated = s.now()
 	u.ID = object.NewUploadID(u.Initiated, stripe.NewContentID())
 	return u.ID, s.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
 }
@@ -74,7 +74,7 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	id := u.ID
 	content, _ := object.UploadContent(id)
 	v := object.Version{
-		Key: key, Modified: now(), Attributes: u.Attributes, Parts: parts,
+		Key: key, Modified: s.now(), Attributes: u.Attributes, Parts: parts,
 		Content: content, Blobs: catalog.BlobsOf(parts...), Inline: parts[0].Inline,
 	}
 	for _, p := range parts {

@@ -132,7 +132,7 @@ func (s *Store) announceAtEnd(ctx context.Context, op catalog.AnnouncePart, body
 		if err != nil {
 			return err
 		}
-		a.part.Modified = now()
+		a.part.Modified = s.now()
 		op.Part = a.part
 		return s.commit(ctx, op)
 	}

@@ -17,6 +17,7 @@ import (
 	"io"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
@@ -52,6 +53,7 @@ type Config struct {
 	Catalog   *catalog.Catalog
 	CommitLog *commitlog.Log
 	Tier      Tier
+	Clock     *backing.Clock // nil for this machine's alone
 }
 
 // Store is safe for concurrent use, and no answer rests on state that outlives a request.
@@ -59,6 +61,7 @@ type Store struct {
 	catalog *catalog.Catalog
 	log     *commitlog.Log
 	tier    Tier
+	clock   *backing.Clock
 	inUse   *inUse
 	guesses *guesses
 
@@ -68,13 +71,14 @@ type Store struct {
 // New returns a Store.
 func New(cfg Config) *Store {
 	return &Store{
-		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, inUse: newInUse(), guesses: newGuesses(),
+		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, clock: cfg.Clock, inUse: newInUse(), guesses: newGuesses(),
 		abandoned: make(chan catalog.Attempt, maxAbandoned),
 	}
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.
-func now() time.Time { return time.UnixMilli(time.Now().UnixMilli()).UTC() }
+// It takes the later of two clocks: a date that was too early would expire early, and hide a change from If-Modified-Since.
+func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Later().UnixMilli()).UTC() }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
 func (s *Store) CreateBucket(ctx context.Context, b object.Bucket) error {
@@ -86,7 +90,7 @@ func (s *Store) CreateBucket(ctx context.Context, b object.Bucket) error {
 	if err != nil && !errors.Is(err, object.ErrNoSuchBucket) {
 		return err
 	}
-	b.Created = now()
+	b.Created = s.now()
 	err = s.commit(ctx, catalog.CreateBucket{Bucket: b})
 	if !errors.Is(err, object.ErrUploadsRemain) {
 		return err

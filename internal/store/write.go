@@ -93,7 +93,7 @@ func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInl
 		s.tier.Forget(catalog.BlobsOf(part))
 		return part, fmt.Errorf("storing the body: %w", err)
 	}
-	part.Modified = now()
+	part.Modified = s.now()
 	return part, nil
 }
 
@@ -115,7 +115,7 @@ func (s *Store) abandon(part object.Part) {
 // Copy makes key share another key's bytes, in one step. Of the new version it
 // returns the key, size, time and digest.
 func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
-	op := catalog.Copy{Bucket: b, Key: key, If: c, Source: from, Time: now()}
+	op := catalog.Copy{Bucket: b, Key: key, If: c, Source: from, Time: s.now()}
 	result, err := s.commitOne(ctx, op)
 	if err != nil {
 		return object.Version{}, err

@@ -71,6 +71,8 @@ type Config struct {
 	InUse func(context.Context) ([]stripe.ContentID, error)
 	// Abandoned yields this gateway's blobs that no commit has named or will name.
 	Abandoned <-chan catalog.Attempt
+	// Clock keeps a fast machine from expiring anything early. It may be nil.
+	Clock *backing.Clock
 	// TimeScale shortens the pauses between passes, and lifecycle rules' days.
 	TimeScale float64
 	// SweepLimit is the share of the bucket that a sweep may take for orphans. Zero is DefaultSweepLimit.

@@ -62,7 +62,7 @@ func (c *Collector) expire(ctx context.Context) error {
 	if err := c.dropAbandoned(ctx, snapshot); err != nil {
 		return err
 	}
-	today := calendar{now: time.Now(), day: c.scaled(24*time.Hour, time.Second)}
+	today := calendar{now: c.cfg.Clock.Earlier(), day: c.scaled(24*time.Hour, time.Second)}
 	return snapshot.Buckets(ctx, func(b object.Bucket) error {
 		if err := c.expireObjects(ctx, snapshot, b, today); err != nil {
 			return err

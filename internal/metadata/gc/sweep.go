@@ -141,7 +141,7 @@ func (c *Collector) condemnAbandoned(ctx context.Context) error {
 // findSuspects also returns how many segments it has looked at.
 func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
 	began := time.Now()
-	cutoff := began.Add(-c.scaled(orphanAge, leastOrphanAge))
+	cutoff := c.cfg.Clock.Earlier().Add(-c.scaled(orphanAge, leastOrphanAge))
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return nil, 0, err

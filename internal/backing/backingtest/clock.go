@@ -1,0 +1,28 @@
+package backingtest
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
+	"mayfly/internal/backing"
+)
+
+// ClockAhead returns the Clock of a node whose bucket's time is ahead of its own by so much.
+func ClockAhead(t testing.TB, ahead time.Duration) *backing.Clock {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Date", time.Now().Add(ahead).UTC().Format(http.TimeFormat))
+	}))
+	defer server.Close()
+	bucket := backing.NewS3(backing.Config{
+		Endpoint: server.URL, Region: "us-east-1", Bucket: "bucket", Stall: time.Hour,
+		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
+	})
+	if _, err := bucket.Get(t.Context(), "key"); err != nil {
+		t.Fatal(err)
+	}
+	return backing.ClockOf(bucket)
+}
