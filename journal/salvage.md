@@ -35,6 +35,8 @@ The cause is the same in all three. The log holds requests and not outcomes, and
 - [Fences](abandoned-writes.md) are judged as usual. A write that a lost entry could have overtaken is applied and reported, and one that is overtaken now is reported too.
 - Void entries stay void. The chain of hashes is followed backwards from the newest mark, where the first version applied them all.
 
+Since [a later review](bug-salvage-carries-out-what-never-happened.md), a copy or a condition for which there is no such evidence is left out, and [doubtful bytes are kept](bug-salvage-of-a-lost-move.md).
+
 Every refusal is reported, and so is every command that was applied on a state which a lost entry could have changed.
 
 Bytes have a defence of their own, which does not depend on these rules being right. Salvage throws away the collector's queue, so only the sweep

@@ -632,3 +632,11 @@ With [its copy](bug-last-entry-lost-without-a-mark.md) left, an entry is not los
 The simulation draws the faults of a request for a copy by its key, as it does for an entry.
 
 `TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` allowed only listings while all is well. The leader's check now [reads too](bug-damaged-entry-goes-unnoticed.md), so the test also allows GETs of the one applied entry and its copy. A watchdog asks for the entry after that one, which still fails it.
+
+## Salvage leaves out what it cannot know
+
+`TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` demanded that a copy or a conditional delete be applied whenever no lost entry had in fact changed its keys. Salvage cannot know that, so the demand pinned
+[the wrong behaviour](bug-salvage-carries-out-what-never-happened.md). Now such a request may be left out unless it names a stamp from before the loss, or follows a PUT of that key after the last loss. It must still be reported.
+Two demands are new, and the old code fails both: no key holds what it never held, and what any key had in the end is still there unless its own entry is lost. The objects that the report names as kept are set aside before the comparison.
+
+In `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` the lost write now has segments, and salvage must name them.

@@ -16,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/gc"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -173,7 +174,7 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 	}
 
 	must(t, e.put(t.Context(), "kept", []byte("kept")))
-	must(t, e.put(t.Context(), "lost", []byte("lost")))
+	must(t, e.put(t.Context(), "lost", randomBytes(mb)))
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
 	last := slices.Max(storedKeys(t, c, c.Backing.Bucket, "log/"))
 	lose(t, c, last, strings.Replace(last, "log/", "log-copies/", 1))
@@ -191,7 +192,11 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 		t.Errorf("before the loss was accepted: %v", err)
 	}
 
-	must(t, direct(t, c, c.Etcd, &salvaged, "salvage", "--accept-loss"))
+	var report struct{ Unnamed []gc.Leak }
+	must(t, direct(t, c, c.Etcd, &report, "salvage", "--accept-loss"))
+	if len(report.Unnamed) != 1 {
+		t.Errorf("salvage names %v as the bytes of the lost write", report.Unnamed)
+	}
 	e.eventuallyHolds(t, "kept", []byte("kept"))
 	expectGone(t, e, "lost")
 	must(t, e.put(t.Context(), "new", randomBytes(mb)))

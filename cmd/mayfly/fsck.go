@@ -15,9 +15,9 @@ import (
 
 type fsckCommand struct {
 	durableFlags
-	MinAge      time.Duration `default:"10m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks."`
-	SkipRebuild bool          `help:"Leave out the trial rebuild, which needs about as much memory as the catalog is large."`
-	Repair      bool          `help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
+	MinAge      time.Duration `default:"1m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks. The sweep waits for the default."`
+	SkipRebuild bool          `xor:"history" help:"Leave out the trial rebuild, which needs about as much memory as the catalog is large."`
+	Repair      bool          `xor:"history" help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
 	outputFlags
 }
 

@@ -117,3 +117,10 @@ func TestFlagsBeatTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 	expect("environment")
 	expect("flag", "--source-address=flag")
 }
+
+func TestFsckRefusesToRepairWithoutLooking(t *testing.T) {
+	err := run(t.Context(), []string{"fsck", "--repair", "--skip-rebuild", "--backing-bucket=b", "--etcd=:"}, io.Discard)
+	if err == nil || !strings.Contains(err.Error(), "--skip-rebuild") {
+		t.Errorf("fsck says %v", err)
+	}
+}

@@ -5,9 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
+	"slices"
+	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/gc"
 )
 
 type salvageCommand struct {
@@ -18,8 +23,8 @@ type salvageCommand struct {
 }
 
 func (*salvageCommand) Help() string {
-	return `Is for a catalog that refuses to rebuild, because the bucket has lost an entry of
-the log or both copies of a checkpoint's object. The best cure is to put that object
+	return `Is for a catalog that refuses to rebuild, because the bucket has lost both copies
+of an entry of the log or of a checkpoint's object. The best cure is to put that object
 back, from a backup or an earlier version: the rebuild then goes on by itself.
 
 Otherwise this command pieces together what is left, and says what is lost. With
@@ -28,12 +33,13 @@ that. Whatever the lost entries did is undone: acknowledged writes are gone, and
 deleted keys are back.
 
 Read what it prints before you accept. A "Doubt" is a later request whose outcome may
-have depended on what is lost. "Discarded" bytes are in the bucket, but no key will
-have them, so the next sweep deletes them. An "Ownerless" bucket keeps its objects, but
-has lost its owner and its settings, and needs --bucket-owner.
+have depended on what is lost, or a lifecycle rule, which must be set again. "Kept"
+bytes may have been some key's, and get a new name. "Discarded" and "Unnamed" bytes are
+in the bucket, but no key will have them, so the next sweep deletes them. The lost writes'
+are among the unnamed. An "Ownerless" bucket keeps its objects, but has lost its owner
+and its settings, and needs --bucket-owner.
 
-Afterwards run "mayfly fsck". It lists the keys whose bytes are gone, and the bytes
-of the lost writes, which the next sweep deletes.
+Afterwards run "mayfly fsck". It lists the keys whose bytes are gone.
 
 Example:
 
@@ -59,7 +65,11 @@ func (c *salvageCommand) salvage(ctx context.Context, s durableStore, out io.Wri
 	if err != nil {
 		return err
 	}
-	if err := c.print(out, salvaged, func(w io.Writer) { printSalvaged(w, salvaged) }); err != nil {
+	report, err := reportOn(ctx, salvaged, s.bucket)
+	if err != nil {
+		return err
+	}
+	if err := c.print(out, report, func(w io.Writer) { printSalvaged(w, report) }); err != nil {
 		return err
 	}
 	switch {
@@ -76,13 +86,38 @@ func (c *salvageCommand) salvage(ctx context.Context, s durableStore, out io.Wri
 	return salvaged.Accept(ctx, stuck)
 }
 
-func printSalvaged(w io.Writer, s *commitlog.Salvaged) {
+// salvageReport is what salvage prints.
+type salvageReport struct {
+	*commitlog.Salvaged
+	// Unnamed lists the bytes that the bucket holds, and that nothing which survives names.
+	Unnamed []gc.Leak `json:"unnamed"`
+}
+
+// reportOn looks for the lost writes' bytes now, because the sweep may begin as soon as the loss is accepted.
+func reportOn(ctx context.Context, salvaged *commitlog.Salvaged, bucket backing.Bucket) (salvageReport, error) {
+	const anyAge = 24 * time.Hour // ahead, for the bucket's clock may be
+	audit, err := gc.Audit(ctx, salvaged.Catalog(), bucket, time.Now().Add(anyAge))
+	discarded := map[string]bool{}
+	for _, d := range salvaged.Discarded {
+		discarded[path.Dir(d.Segment)] = true
+	}
+	unnamed := slices.DeleteFunc(audit.Leaks, func(leak gc.Leak) bool { return discarded[path.Dir(leak.Example)] })
+	return salvageReport{salvaged, unnamed}, err
+}
+
+func printSalvaged(w io.Writer, s salvageReport) {
 	for _, lost := range s.Lost {
 		fmt.Fprintf(w, "Lost\t%s\n", lost)
 	}
 	fmt.Fprintf(w, "Left\t%d objects, %v\n", s.Objects, bytesize.Size(s.Bytes))
 	for _, d := range s.Doubts {
 		fmt.Fprintf(w, "Doubt\t%s of %q in entry %d: %s\n", d.Op, d.Bucket+"/"+d.Key, d.Entry, d.Outcome)
+	}
+	for _, k := range s.Kept {
+		fmt.Fprintf(w, "Kept\t%v that %q had, as %q\n", bytesize.Size(k.Bytes), k.From, k.To)
+	}
+	for _, leak := range s.Unnamed {
+		fmt.Fprintf(w, "Unnamed\t%v, such as %s\n", bytesize.Size(leak.Bytes), leak.Example)
 	}
 	for _, d := range s.Discarded {
 		fmt.Fprintf(w, "Discarded\t%v that %q had, starting at %s\n", bytesize.Size(d.Bytes), d.Bucket+"/"+d.Key, d.Segment)

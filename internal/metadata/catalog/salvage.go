@@ -19,7 +19,9 @@ import (
 //
 //   - a command is not refused merely because a lost entry prepared the way for it, where the
 //     command itself shows what its sender saw (salvage_judge.go has the rules);
-//   - a command whose outcome may differ from the first time is reported as a Doubt;
+//   - a command whose outcome may differ from the first time is reported as a Doubt, and a copy or a
+//     condition that rests on a key which a lost entry may have changed leaves its own key as it was;
+//   - bytes that some key may have had in the end are kept, if under another name (salvage_keep.go);
 //   - the catalog that results tells the collector to delete nothing, and every blob that a
 //     command names or releases is either kept or reported as Dropped.
 //
@@ -33,6 +35,8 @@ type Salvager struct {
 	// exact is the last stamp before the first loss. A stamp counts commands, so each
 	// later one is lower than it was the first time, by a number that is not known.
 	exact uint64
+	// lostCommands says that some entry is missing, and not only records of the checkpoint.
+	lostCommands bool
 	// lacksRecords says that the checkpoint was not whole.
 	lacksRecords bool
 
@@ -46,9 +50,11 @@ type Salvager struct {
 	closed    map[stripe.ContentID]bool   // the uploads that were completed or aborted
 	displaced map[stripe.Blob]bool        // the attempts at parts that a later attempt replaced
 
-	standIns map[object.BucketRef]bool // the buckets that were made up, because commands name them
-	doubts   []Doubt
-	dropped  []Dropped
+	restamped map[object.BucketRef]bool // the buckets that have been given their first incarnation again
+	standIns  map[object.BucketRef]bool // the buckets that were made up, because commands name them
+	doubts    []Doubt
+	dropped   []Dropped
+	strays    []Stray
 }
 
 // Doubt is a command that may have had another outcome the first time.
@@ -78,7 +84,7 @@ type Findings struct {
 // Its head may lack everything but the number.
 func NewSalvager(ctx context.Context, c *Catalog, whole bool) (*Salvager, error) {
 	r := &Salvager{
-		catalog: c, lacksRecords: !whole, doubts: []Doubt{}, standIns: map[object.BucketRef]bool{},
+		catalog: c, lacksRecords: !whole, doubts: []Doubt{}, standIns: map[object.BucketRef]bool{}, restamped: map[object.BucketRef]bool{},
 		seenAlive: map[object.BucketRef]uint64{}, deleted: map[string]uint64{},
 		tried: map[string]uint64{}, written: map[string]uint64{}, abandoned: map[string]bool{},
 		settled: map[string]bool{}, closed: map[stripe.ContentID]bool{}, displaced: map[stripe.Blob]bool{},
@@ -124,6 +130,7 @@ func (r *Salvager) lose(entry uint64) {
 // something is lost. If it may have been void after all, each of its commands is reported.
 func (r *Salvager) Apply(ctx context.Context, e Entry, mayBeVoid bool) error {
 	if e.Previous != r.head.Hash || mayBeVoid && r.lost == 0 {
+		r.lostCommands = r.lostCommands || e.Number > r.head.Number+1
 		r.lose(e.Number - 1)
 	}
 	a := applier{

@@ -46,21 +46,35 @@ func (o rejudged) applyAfterLoss(s *state) error {
 	r.findBucket(s, bucket)
 
 	certain := !o.mayBeVoid && sentAfter(o.command, r.lost) && r.isCertain(op)
+	risk := r.before(s, op)
 	overtaken := true
 	err := s.unlessOvertaken(o.command, func(s *state) error {
 		overtaken = false
 		return r.judge(s, op, o.command.ID.Seen)
 	})
+	withheld := false
+	if !overtaken {
+		withheld = r.after(s, op, risk, err)
+	}
 	switch {
+	case withheld:
+		r.doubt(entry, op, "left out, because it rests on a key that a lost entry may have changed")
 	case overtaken:
 		r.doubt(entry, op, "left out, because another write overtook it")
 	case err != nil:
 		r.doubt(entry, op, "refused: "+err.Error())
 	case !certain:
-		r.doubt(entry, op, "applied")
+		r.doubt(entry, op, applied(op))
 	}
-	r.settle(op, entry, certain && !overtaken && err == nil)
+	r.settle(op, entry, certain && !overtaken && !withheld && err == nil || risk.refusedAlike(op, err))
 	return err
+}
+
+func applied(op Op) string {
+	if o, ok := op.(CreateBucket); ok {
+		return "applied, so its owner is " + o.Bucket.Owner
+	}
+	return "applied"
 }
 
 // sentAfter reports whether a command was sent, and its client still waiting, after an entry had been
@@ -154,11 +168,17 @@ func (r *Salvager) findBucket(s *state, ref object.BucketRef) {
 		return
 	}
 	b := load(s, bucketKey(ref.Name), codeBucket)
+	// Stamps are now too low. If this one is not, a lost entry made the bucket, and refused the creation that survives.
+	usurped := b != nil && r.lostCommands && !r.standIns[b.BucketRef] && !r.restamped[b.BucketRef] && r.exact < ref.Incarnation && ref.Incarnation <= b.Incarnation
 	switch {
+	case usurped:
+		b = &object.Bucket{BucketRef: ref}
+		r.standIns[ref] = true
 	case b != nil && b.Incarnation == ref.Incarnation:
 		return
 	case b != nil && !r.standIns[b.BucketRef] && r.exact < b.Incarnation && b.Incarnation < ref.Incarnation:
 		b.Incarnation = ref.Incarnation // it was created after the loss, with too low a stamp
+		r.restamped[ref] = true
 	case ref.Incarnation > r.exact, b == nil && r.lacksRecords:
 		b = &object.Bucket{BucketRef: ref} // its creation is lost, and with it its owner
 		r.standIns[ref] = true

@@ -23,6 +23,8 @@ type Salvaged struct {
 	Bytes   int64    `json:"bytes"`
 	// Doubts lists the commands that may have had another outcome the first time.
 	Doubts []catalog.Doubt `json:"doubts"`
+	// Kept lists the versions that a key may have had in the end, and that are now under another name.
+	Kept []catalog.Kept `json:"kept"`
 	// Discarded lists the bytes that the bucket holds and that surviving entries name,
 	// but that no key or upload has now. The sweep will delete them.
 	Discarded []Discard `json:"discarded"`
@@ -73,7 +75,16 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []
 	if err := s.load(ctx, m); err != nil {
 		return nil, err
 	}
+	ofCheckpoint := len(s.Lost)
 	if err := s.replay(ctx); err != nil {
+		return nil, err
+	}
+	if len(s.Lost) > ofCheckpoint {
+		if err := s.salvager.DropRules(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.keepStrays(ctx); err != nil {
 		return nil, err
 	}
 	findings, err := s.salvager.Finish(ctx)
@@ -85,9 +96,12 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []
 	s.Bytes = head.Bytes
 	s.Doubts = findings.Doubts
 	s.Ownerless = findings.Ownerless
-	s.Discarded, err = stillStored(ctx, bucket, findings.Dropped)
+	s.Discarded, err = discards(ctx, bucket, findings.Dropped)
 	return s, err
 }
+
+// Catalog returns the salvaged catalog, to be read.
+func (s *Salvaged) Catalog() *catalog.Catalog { return s.catalog }
 
 // GiveBucketsTo makes an account the owner of the Ownerless buckets, which are private.
 func (s *Salvaged) GiveBucketsTo(ctx context.Context, account string) error {
@@ -275,29 +289,4 @@ func (s *Salvaged) noteLostUpTo(number uint64) {
 		s.Lost = append(s.Lost, numbered(logPrefix, first)+" to "+numbered(logPrefix, number))
 	}
 	s.number = max(s.number, number)
-}
-
-// stillStored leaves out the blobs that were collected before the catalog was lost, as most were.
-func stillStored(ctx context.Context, bucket backing.Bucket, dropped []catalog.Dropped) ([]Discard, error) {
-	all := make([]Discard, len(dropped))
-	stored := make([]bool, len(dropped))
-	looks, ctx := errgroup.WithContext(ctx)
-	looks.SetLimit(maxReplayBatch)
-	for i, d := range dropped {
-		all[i] = Discard{Bucket: d.Bucket, Key: d.Key, Bytes: d.Blob.Size, Segment: d.Blob.SegmentKeys()[0]}
-		looks.Go(func() (err error) {
-			stored[i], err = exists(ctx, bucket, all[i].Segment)
-			return err
-		})
-	}
-	if err := looks.Wait(); err != nil {
-		return nil, err
-	}
-	discards := []Discard{}
-	for i, d := range all {
-		if stored[i] {
-			discards = append(discards, d)
-		}
-	}
-	return discards, nil
 }

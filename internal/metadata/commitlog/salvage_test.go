@@ -30,7 +30,8 @@ type history struct {
 	entries [][]step // the steps of entry n are at n-1; a void entry has none
 	uploads []upload
 	serial  int
-	fenced  bool // as logs have been since commands got fences
+	held    map[string]bool // each name and ETag that were ever together
+	fenced  bool            // as logs have been since commands got fences
 }
 
 // step is a command, and what the test needs to know about it. A name is "bucket/key", or "bucket/".
@@ -49,7 +50,7 @@ type upload struct {
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.New(memkv.New()), objects: map[string][]byte{}}
+	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.New(memkv.New()), objects: map[string][]byte{}, held: map[string]bool{}}
 	h.head = catalog.Head{Epoch: 1, Ready: true}
 	must(t, h.catalog.Move(t.Context(), catalog.Head{}, h.head))
 	return h
@@ -77,6 +78,7 @@ func (h *history) appendEntry(n int) {
 		steps[i].applied = results[s.ID].Err() == nil
 	}
 	h.entries = append(h.entries, steps)
+	h.noteWhatIsHeld()
 	for _, s := range steps {
 		if op, ok := s.Op.(catalog.DeleteBucket); ok {
 			drops, err := h.catalog.Abandoned(h.t.Context(), op.Bucket.Name)
@@ -300,6 +302,7 @@ type outcome struct {
 	report    commitlog.Salvaged
 	got, want map[string]string
 	kept      map[stripe.Blob]bool
+	aside     []string // what the report says is kept under another name
 }
 
 func (h *history) lose(lost ...uint64) outcome {
@@ -308,6 +311,7 @@ func (h *history) lose(lost ...uint64) outcome {
 	o.report = report
 	o.got, o.kept = contents(h.t, c)
 	o.want, _ = contents(h.t, h.catalog)
+	o.setAsideWhatIsKept()
 	if releases, err := c.Released(h.t.Context(), 0, 1); err != nil || len(releases) > 0 {
 		o.fail("the collector is told to delete %v, %v", releases, err)
 	}
@@ -374,14 +378,24 @@ func (o outcome) expectEveryDiscardIsTold() {
 
 // expectOnlyLostWritesAreLost checks that a name differs only if a lost entry wrote it, or a command
 // that read such a name. A PUT, with any condition, or a completed upload makes a key whole again.
-// An expiry may be left to the collector to repeat.
+// An expiry may be left to the collector to repeat, and a copy or a condition that rests on an unknown key may be left out.
 func (o outcome) expectOnlyLostWritesAreLost() {
 	o.t.Helper()
 	hurt := map[string]bool{}
+	known := map[string]bool{}   // the names that a PUT has written since the last loss, and nothing since
+	touched := map[string]bool{} // since the first loss
+	lostToCome := 0
+	o.steps(func(_ step, lost bool) {
+		if lost {
+			lostToCome++
+		}
+	})
 	afterLoss := false
 	o.steps(func(s step, lost bool) {
 		if lost {
 			afterLoss = true
+			lostToCome--
+			touched[s.name] = true
 			hurt[s.name] = hurt[s.name] || s.applied
 			return
 		}
@@ -389,14 +403,20 @@ func (o outcome) expectOnlyLostWritesAreLost() {
 		case catalog.Put, catalog.Complete:
 			hurt[s.name] = hurt[s.name] && !s.applied
 		case catalog.Copy:
-			hurt[s.name] = hurt[s.source] || hurt[s.name] && (s.guarded || !s.applied)
+			// Nothing shows what a copy read or replaced, unless it names an earlier stamp or follows a write of that key.
+			stamped := op.Source.FromIf.Stamp != 0 && !touched[s.source]
+			unfounded := afterLoss && (!stamped && !known[s.source] || s.guarded && !known[s.name])
+			hurt[s.name] = unfounded || hurt[s.source] || hurt[s.name] && (s.guarded || !s.applied)
 		case catalog.Delete:
-			hurt[s.name] = afterLoss && op.BucketStamp != 0 || hurt[s.name] && s.guarded
+			hurt[s.name] = afterLoss && (op.BucketStamp != 0 || s.guarded && !known[s.name]) || hurt[s.name] && s.guarded
 		case catalog.DeleteBucket:
 			for name, isHurt := range hurt {
 				hurt[s.name] = hurt[s.name] || isHurt && strings.HasPrefix(name, s.name)
 			}
 		}
+		_, isPut := s.Op.(catalog.Put)
+		known[s.name] = isPut && s.applied && lostToCome == 0
+		touched[s.name] = afterLoss
 	})
 	o.expectSameBut(hurt)
 }
@@ -421,6 +441,8 @@ func TestSalvageOfRandomHistoriesWithoutEachEntryInTurn(t *testing.T) {
 						o.expectEveryDiscardIsTold()
 						if !races {
 							o.expectOnlyLostWritesAreLost()
+							o.expectNoKeyHoldsWhatItNeverHeld()
+							o.expectSurvivingWritesAreKept()
 						}
 					}
 				}
