@@ -142,3 +142,26 @@ func TestAReplacedCatalogAcknowledgesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := checkpointed(t)
+		openEpoch(t, r.Backing)
+		keys := r.Backing.Keys()
+		afterEpochs := slices.Index(keys, slices.Max(under(r, "epochs/"))) + 1
+		for _, firstLeftOut := range []string{keys[afterEpochs], "log/", "marks/"} {
+			bucket := copyWhere(t, r, func(key string) bool { return key < firstLeftOut })
+			stuck := expectRefusal(t, bucket, "has not ended")
+			for _, key := range keys {
+				data, err := r.Backing.Get(t.Context(), key)
+				must(t, errors.Join(err, bucket.Put(t.Context(), key, data)))
+			}
+			must(t, commitlog.Recover(t.Context(), stuck, bucket, 1))
+			same(t, r.Catalog, stuck)
+		}
+
+		same(t, r.Catalog, rebuilt(t, without(t, r, "whole/end.copy")))
+		bucket := without(t, r, "whole/")
+		acceptLoss(t, bucket, expectRefusal(t, bucket, "whole/end"), "whole/end")
+	})
+}

@@ -90,6 +90,9 @@ func (r recovery) headAt(p catalog.Position) catalog.Head {
 // step moves the head on by one stage: emptied, loaded, replayed. The checkpoint
 // is looked up after the head was read, so nobody goes back to an older one.
 func (r recovery) step(ctx context.Context, head catalog.Head) error {
+	if err := checkWhole(ctx, r.bucket); err != nil {
+		return err
+	}
 	newest, err := newestCheckpoint(ctx, r.bucket)
 	if err != nil {
 		return err
@@ -166,10 +169,18 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 // secure makes a run of entries, which ends at last, fit to be applied. If the log has ended there, it keeps it so.
 func (r recovery) secure(ctx context.Context, run fetched, known mark, last uint64, ended bool) error {
 	err := run.mend(ctx, r.bucket, known.number)
-	if err != nil || !ended || r.epoch == 1 {
+	if err != nil || !ended {
 		return err
 	}
-	return stopOlderAppenders(ctx, r.bucket, last+1)
+	if r.epoch > 1 {
+		if err := stopOlderAppenders(ctx, r.bucket, last+1); err != nil {
+			return err
+		}
+	}
+	if err := writeLastKeys(ctx, r.bucket); err != nil {
+		return err
+	}
+	return r.bucket.Put(ctx, numbered(startPrefix, last+1))
 }
 
 // covered reports whether a checkpoint includes the entry of that number.

@@ -95,6 +95,9 @@ func (l *Log) repairLoss(ctx context.Context, faults []string) error {
 
 // Repair writes a checkpoint, after which no rebuild needs anything that the bucket held before.
 func (l *Log) Repair(ctx context.Context) error {
+	if err := writeLastKeys(ctx, l.cfg.Bucket); err != nil {
+		return err
+	}
 	// A command that does nothing gives the new checkpoint a higher number than the damaged one.
 	if _, err := l.Commit(ctx, catalog.Collected{}); err != nil {
 		return err
@@ -154,7 +157,7 @@ func missingSince(ctx context.Context, bucket backing.Bucket, m manifest, last u
 	for _, group := range []struct {
 		prefix string
 		keys   []string
-	}{{manifestPrefix, manifests}, {m.Folder + "/", parts}, {logPrefix, entries}, {copyPrefix, copies}} {
+	}{{manifestPrefix, manifests}, {m.Folder + "/", parts}, {logPrefix, entries}, {copyPrefix, copies}, {wholePrefix, lastKeys()}} {
 		missing, err := absent(ctx, bucket, group.prefix, group.keys)
 		if err != nil {
 			return nil, err

@@ -83,8 +83,8 @@ func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 	if err := create(ctx, s.bucket, numbered(manifestPrefix, at.Number), m.marshal(), maxHedgeDelay); err != nil {
 		return orOvertaken(err)
 	}
-	if err := m.write(ctx, s.bucket); err != nil {
-		return fmt.Errorf("the loss is accepted, but the manifest has no copy yet: %w", err)
+	if err := errors.Join(m.write(ctx, s.bucket), writeLastKeys(ctx, s.bucket)); err != nil {
+		return fmt.Errorf("the loss is accepted, but run salvage again if the rebuild does not go on: %w", err)
 	}
 	return nil
 }

@@ -44,13 +44,10 @@ func stopOlderAppenders(ctx context.Context, bucket backing.Bucket, free uint64)
 			return errTaken
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return bucket.Put(ctx, numbered(startPrefix, free))
+	return err
 }
 
-// keptTaken returns the copies' keys of rule 3.
+// keptTaken returns the copies' keys of rule 3. Each rebuild notes its first free number under startPrefix.
 func keptTaken(ctx context.Context, bucket backing.Bucket) (map[string]bool, error) {
 	starts, err := listNumbers(ctx, bucket, startPrefix, 1)
 	keys := map[string]bool{}

@@ -1,0 +1,37 @@
+package commitlog
+
+import (
+	"context"
+	"fmt"
+
+	"mayfly/internal/backing"
+)
+
+// Tools copy a bucket in the order of its keys. A copy that has not ended lacks the log's last entries, and
+// also the marks that would show it, so it looks like a whole, earlier state. Therefore each rebuild writes
+// two objects that sort last, and then one under startPrefix, which sorts before the log and the epochs.
+// A bucket that has the one and neither of the others is not whole.
+
+func lastKeys() []string { return bothCopies(wholePrefix + "end") }
+
+func writeLastKeys(ctx context.Context, bucket backing.Bucket) error {
+	for _, key := range lastKeys() {
+		if err := bucket.Put(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkWhole returns ErrIncomplete for such a copy.
+func checkWhole(ctx context.Context, bucket backing.Bucket) error {
+	starts, err := listNumbers(ctx, bucket, startPrefix, 1)
+	if err != nil || len(starts) == 0 {
+		return err
+	}
+	missing, err := absent(ctx, bucket, wholePrefix, lastKeys())
+	if err != nil || len(missing) < len(lastKeys()) {
+		return err
+	}
+	return fmt.Errorf("%w: %s is missing, and so is its copy, as in a copy of the bucket that has not ended", ErrIncomplete, missing[0])
+}
