@@ -640,3 +640,6 @@ The simulation draws the faults of a request for a copy by its key, as it does f
 Two demands are new, and the old code fails both: no key holds what it never held, and what any key had in the end is still there unless its own entry is lost. The objects that the report names as kept are set aside before the comparison.
 
 In `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` the lost write now has segments, and salvage must name them.
+
+The tests of parts in `store` give the log's fault to the entries' copies too, and not the segments' fault. Their `rest` also waits for requests that are asleep in the slow bucket:
+`TestAPartIsRefusedUnlessTheBucketTakesBothItsSegmentsAndItsRecord` ended in the fake clock's panic about such requests, after all its checks had passed.

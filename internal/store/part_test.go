@@ -19,7 +19,7 @@ const trip = 50 * time.Millisecond
 func (f fixture) slowBucket(segments, log backingtest.Fault) {
 	f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
 		time.Sleep(trip)
-		if strings.HasPrefix(c.Key, "log/") {
+		if strings.HasPrefix(c.Key, "log") {
 			return log
 		}
 		return segments
@@ -30,6 +30,7 @@ func (f fixture) slowBucket(segments, log backingtest.Fault) {
 func (f fixture) rest() {
 	time.Sleep(time.Minute)
 	f.Backing.SetHook(nil)
+	time.Sleep(trip) // a test may not end while a request sleeps
 }
 
 // lists checks one page of the upload's parts.
