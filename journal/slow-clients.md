@@ -129,7 +129,7 @@ A dump of the victim's goroutines every second, the kernel's counters and `perf`
 3. **The garbage collector ran without a pause** beside the mixed crowd, on 3.5 cores, while no bytes moved. Up to 600 MB of idle buffers counted as live, which with the
    crowd's own few hundred kilobytes each reached the memory limit. Idle buffers are now dropped when the live heap leaves the collector less than its slack. In the next run that spell cost 0.6 of a core.
 4. **The crowd's readers, when they need the bucket,** kept up to 3,700 small ranged GETs under way, with 1,000 connections being dialled. On full cores the instances seem late,
-   so the bucket is asked too, which fills the cores further. Now 32 such requests for each core may await their answers (`backing.WithRangesInTurn`).
+   so the bucket is asked too, which fills the cores further. Now 32 such requests for each core may await their answers (now `backing.WithTurns`).
    With `--only '^slow-get'` and everything held to four of the cores, the longest stall beside readers that stop was 5.2 to 7.4 s in six runs without that, and 3.5 and 2.8 s with it.
    **All eight of those runs failed.** The bound softens this collapse and does not prevent it.
 

@@ -643,3 +643,8 @@ In `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` the lost write now has
 
 The tests of parts in `store` give the log's fault to the entries' copies too, and not the segments' fault. Their `rest` also waits for requests that are asleep in the slow bucket:
 `TestAPartIsRefusedUnlessTheBucketTakesBothItsSegmentsAndItsRecord` ended in the fake clock's panic about such requests, after all its checks had passed.
+## Ranged GETs are no longer all sent after 2 s
+
+`TestRangesWaitForTheirTurnButNotForEver` required that the requests in line be sent to a bucket that hangs, after 2 s. That is what
+[swamped a slow bucket](bug-reads-fail-at-the-rate-limit.md). Its replacement of the same name has twenty windowfuls in line in place of five requests. It requires the same
+width for a first and a second crowd, that a cancelled request is never sent, and that all have failed within 16 s. Not yet checked by somebody else.

@@ -75,7 +75,11 @@ func (r retrying) Delete(ctx context.Context, keys ...string) error {
 }
 
 func passing(err error) bool {
-	return !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrRejected) && !errors.Is(err, ErrUnreachable)
+	return !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrRejected) && !errors.Is(err, ErrUnreachable) && !errors.Is(err, errThrottledTooLong)
+}
+
+func newPauses() *backoff.ExponentialBackOff {
+	return &backoff.ExponentialBackOff{InitialInterval: firstBackoff, Multiplier: 2, MaxInterval: maxBackoff, RandomizationFactor: 0.5}
 }
 
 // retry makes at least two attempts, since the first may be a long transfer
@@ -83,7 +87,7 @@ func passing(err error) bool {
 func retry(ctx context.Context, worthRepeating func(error) bool, attempt func() error) error {
 	var unknown error
 	start := time.Now()
-	pauses := backoff.ExponentialBackOff{InitialInterval: firstBackoff, Multiplier: 2, MaxInterval: maxBackoff, RandomizationFactor: 0.5}
+	pauses := newPauses()
 	for try := 1; ; try++ {
 		err := attempt()
 		if err == nil || errors.Is(err, ErrNotFound) {

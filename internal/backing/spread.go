@@ -26,11 +26,10 @@ func Spread(buckets ...Bucket) Bucket {
 }
 
 func (s spread) index(key string) int {
-	first, _, _ := strings.Cut(key, "/")
-	if len(first) != 2 {
+	if !isSegment(key) {
 		return 0
 	}
-	return int(crc32.ChecksumIEEE([]byte(first)) % uint32(len(s)))
+	return int(crc32.ChecksumIEEE([]byte(key[:2])) % uint32(len(s)))
 }
 
 func (s spread) Put(ctx context.Context, key string, body ...[]byte) error {

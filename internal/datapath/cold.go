@@ -28,6 +28,17 @@ const (
 
 func (m Miss) String() string { return [misses]string{"absent", "unlocated", "lost", "late"}[m] }
 
+// noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket
+// is behind, and the fetch has no turn there, it is held up. The caller holds f.mu.
+func (f *fetcher) noteNeedOfBucket() {
+	needed := &f.wanted[0].origin.needsBucket
+	if needed.Load() || f.stripe.ID.Linked() || !f.race.NeedsBucket() {
+		return
+	}
+	needed.Store(true)
+	f.heldUp = !f.inTurn && f.bucketIsBehind()
+}
+
 // readBucket reads one data column of the pieces [from, end).
 func (f *fetcher) readBucket(column, from, end int, why Miss) {
 	next := from

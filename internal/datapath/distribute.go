@@ -18,6 +18,8 @@ const (
 	maxRestoring  = 128 << 20
 	maxRefills    = 4096
 	refillTimeout = time.Minute
+	// maxSlowRestores go on while the bucket is behind. They take from its readers now, and spare it later.
+	maxSlowRestores = 2
 )
 
 // linkOverloaded reports whether copies into memory should be left out for now. They are more than
@@ -98,18 +100,39 @@ func (t *Tier) put(ctx context.Context, s stripe.Stripe, target fleet.Target, al
 // Restore reads a stripe, from memory if it can and else from the bucket, and
 // puts back whatever columns the directory finds missing.
 func (t *Tier) Restore(ctx context.Context, s stripe.Stripe) error {
+	err := t.restore(ctx, s, false)
+	if err != errHeldUp {
+		return err
+	}
+	if err := t.slowRestores.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer t.slowRestores.Release(1)
+	for err == errHeldUp && ctx.Err() == nil { // it may have joined a fetch that had no turn
+		err = t.restore(ctx, s, true)
+	}
+	return err
+}
+
+// restore is one try. Without a turn, it gives up if the bucket holds it up.
+func (t *Tier) restore(ctx context.Context, s stripe.Stripe, inTurn bool) error {
 	if err := t.restoring.Acquire(ctx, int64(s.Size)); err != nil {
 		return err
 	}
 	defer t.restoring.Release(int64(s.Size))
-	pieces, err := t.acquire(ctx, cut(s.Whole(), pieceRows), demand{wait: true, peek: true, due: time.Now().Add(upkeepSlack)})
+	pieces, err := t.acquire(ctx, cut(s.Whole(), pieceRows), demand{wait: true, peek: true, inTurn: inTurn, due: time.Now().Add(upkeepSlack)})
 	if err != nil {
 		return err
 	}
 	defer t.pieces.release(pieces...)
 	var data grid
 	for _, p := range pieces {
-		if err := p.await(ctx); err != nil {
+		if inTurn {
+			err = p.await(ctx)
+		} else {
+			err = p.awaitUnlessHeldUp(ctx)
+		}
+		if err != nil {
 			return err
 		}
 		data = append(data, p.columns)

@@ -54,14 +54,14 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 		return
 	}
 	pieces[0].origin.timeline.Enter(trace.Wake, time.Now())
-	left, err := t.newFetcher(ctx, pieces, holders, miss, d.due).run()
+	left, err := t.newFetcher(ctx, pieces, holders, miss, d).run()
 	// A linked bucket has been asked repeatedly already, and its readers are promised a refusal within 10 s.
 	linkIsDown := pieces[0].span.Stripe.ID.Linked() && errors.Is(err, object.ErrUnavailable)
-	if len(left) > 0 && ctx.Err() == nil && !linkIsDown {
+	if len(left) > 0 && ctx.Err() == nil && !linkIsDown && err != errHeldUp {
 		location, miss := t.locate(ctx, left[0].span.Stripe, fleet.Use{Peek: d.peek})
-		left, err = t.newFetcher(ctx, left, location.Holders, miss, d.due).run()
+		left, err = t.newFetcher(ctx, left, location.Holders, miss, d).run()
 	}
-	if !errors.Is(err, object.ErrChanged) {
+	if !errors.Is(err, object.ErrChanged) && err != errHeldUp {
 		err = fmt.Errorf("%w: %v", ErrUnavailable, cmp.Or(err, ctx.Err()))
 	}
 	for _, p := range left {
@@ -104,6 +104,7 @@ type fetcher struct {
 	stripe     stripe.Stripe
 	wanted     []*piece
 	due        time.Time
+	inTurn     bool
 	assembling sync.WaitGroup
 
 	mu       sync.Mutex
@@ -115,15 +116,16 @@ type fetcher struct {
 	done     []bool
 	miss     Miss
 	err      error
+	heldUp   bool // the try has ended because it needs a bucket that is behind
 	// readingLinked is by piece. See linked.go.
 	readingLinked []bool
 }
 
-func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, due time.Time) *fetcher {
+func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, d demand) *fetcher {
 	s := pieces[0].span.Stripe
 	width := int(s.Data) + stripe.MaxParity
 	f := &fetcher{
-		Tier: t, due: due, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
+		Tier: t, due: d.due, inTurn: d.inTurn, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
 		holders: make([]fleet.Holder, width), sessions: make([]*link.Session, width), readingLinked: make([]bool, len(pieces)),
 	}
 	f.ctx, f.end = context.WithCancel(ctx)
@@ -138,7 +140,7 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.
 		}
 	}
 	f.race = hedge.New(time.Now(), hedge.Plan{
-		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: due, HedgeDelay: t.hedgeDelay(),
+		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: d.due, HedgeDelay: t.hedgeDelay(),
 	})
 	return f
 }
@@ -163,6 +165,9 @@ func (f *fetcher) run() (left []*piece, err error) {
 			left = append(left, p)
 		}
 	}
+	if f.heldUp {
+		return left, errHeldUp
+	}
 	return left, f.err
 }
 
@@ -172,6 +177,11 @@ func (f *fetcher) update(change func()) {
 	defer f.mu.Unlock()
 	change()
 	if f.ctx.Err() != nil {
+		return
+	}
+	f.noteNeedOfBucket()
+	if f.heldUp {
+		f.end()
 		return
 	}
 	now := time.Now()

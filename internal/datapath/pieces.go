@@ -26,71 +26,6 @@ const (
 	crowdedWait = 8 * time.Second
 )
 
-// piece is a span's bytes, on their way or verified. All readers that want the
-// same span at the same time share one. Spans name immutable bytes, so sharing
-// and caching can never be stale.
-type piece struct {
-	span    stripe.Span
-	ready   chan struct{} // closed once columns or err is set
-	columns [][]byte      // data only
-	err     error
-	origin  *origin
-
-	// Guarded by the table's lock.
-	readers int
-	holds   int           // those of its readers that only keep it for a later range; see ahead.go
-	job     *job          // nil once ready
-	charge  int64         // against the readers' budget
-	cached  bool          // counted against the cache instead
-	idle    *list.Element // in the cache, with no reader
-}
-
-func (p *piece) await(ctx context.Context) error {
-	began := time.Now()
-	defer func() { trace.FromContext(ctx).Waited(&p.origin.timeline, began, time.Now()) }()
-	select {
-	case <-p.ready:
-		return p.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// arrived reports whether the piece's bytes are in hand.
-func (p *piece) arrived() bool {
-	select {
-	case <-p.ready:
-		return p.err == nil
-	default:
-		return false
-	}
-}
-
-func sizeOf(pieces []*piece) (size int64) {
-	for _, p := range pieces {
-		size += int64(p.span.Size())
-	}
-	return size
-}
-
-// job is the pieces of one stripe that are fetched together.
-type job struct {
-	pieces []*piece
-	wanted int // unfinished pieces that have a reader
-	cancel context.CancelFunc
-	origin *origin
-}
-
-// demand is how much a reader needs some pieces.
-type demand struct {
-	wait bool      // it cannot go on without them; otherwise they are read-ahead
-	due  time.Time // see due.go
-	peek bool      // it is not a client, so this is not a use of the stripe
-	// divisible means that a few rows from firstRow on will do, if it has to wait for the spans.
-	divisible bool
-	firstRow  int
-}
-
 // pieceTable holds all pieces, within a budget for readers and another for the cache.
 type pieceTable struct {
 	buffers           *buffer.Pool
@@ -174,7 +109,7 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	if c.pieces == nil {
 		pt.waiting = slices.DeleteFunc(pt.waiting, func(other *pieceRequest) bool { return other == c })
 		pt.serveWaiting()
-		return nil, cmp.Or(ctx.Err(), ErrBusy)
+		return nil, cmp.Or(context.Cause(ctx), ErrBusy)
 	}
 	return c.pieces, nil
 }
@@ -207,11 +142,14 @@ func (pt *pieceTable) hasWaiters() bool {
 	return len(pt.waiting) > 0
 }
 
-// crowded reports whether the line for memory is full.
-func (pt *pieceTable) crowded() bool {
+// longestWait is how long the first in the line for memory has stood there.
+func (pt *pieceTable) longestWait() time.Duration {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	return len(pt.waiting) > 0 && time.Since(pt.waiting[0].since) >= crowdedWait
+	if len(pt.waiting) == 0 {
+		return 0
+	}
+	return time.Since(pt.waiting[0].since)
 }
 
 // grant gives a request its pieces, unless that would take the readers past limit.
@@ -312,6 +250,7 @@ func (pt *pieceTable) finish(p *piece, columns [][]byte, err error) {
 	close(p.ready)
 	if err != nil {
 		pt.unlist(p)
+		pt.refund(p)
 	}
 	if p.readers == 0 {
 		pt.discard(p)

@@ -219,6 +219,8 @@ type origin struct {
 	ticket  uint64 // set by then; 0 if there was no answer
 	// absent is set by then if the answer was that memory lacks the stripe.
 	absent atomic.Bool
+	// needsBucket is set once the fetch cannot do without the store's own bucket.
+	needsBucket atomic.Bool
 }
 
 // precedes reports whether the fetch can be waited for by one with the given ticket,

@@ -68,6 +68,8 @@ type Stream struct {
 	stripes                    stripeWalk
 	// cold is set once memory has turned out to lack some of the range.
 	cold bool
+	// heldUp is set once the bucket has been too slow for its read-ahead. See ration.go.
+	heldUp bool
 	// How long the reader has taken over what it was given lately.
 	paceBytes, paceSeconds float64
 	closed                 bool
@@ -76,7 +78,7 @@ type Stream struct {
 	readyAt   time.Time     // when the client was last offered bytes from the read-ahead
 	slow      bool          // the client is not keeping up
 	spooled   *spool.Buffer // bytes that count as given, and come before the read-ahead
-	rampStart int64         // a slow stream fetches little more than it has given since this offset
+	rampStart int64         // a slow or held-up stream fetches little more than it has given since this offset
 }
 
 // class sorts streams by length. Each class shares read-ahead among its own, so that
@@ -111,7 +113,7 @@ type part struct {
 // returns once the first bytes are in hand, so that a failure can still be told
 // to the client.
 func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (*Stream, error) {
-	if t.pieces.crowded() {
+	if t.pieces.longestWait() >= crowdedWait {
 		return nil, ErrBusy
 	}
 	s := t.newStream(ctx, blobs, offset, length, intent)
@@ -131,9 +133,14 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent) (stop func()) {
 	s := t.newStream(context.Background(), blobs, offset, length, intent)
 	if s.class != long || s.skim {
-		_ = s.topUp(min(s.readAheadSize(), 2*t.cfg.Shape.StripeSize()), false) // only waiting can fail
+		_ = s.topUp(s.ctx, min(s.readAheadSize(), 2*t.cfg.Shape.StripeSize()), false) // only waiting can fail
 	}
-	return func() { s.shed(0) }
+	letGo := sync.OnceFunc(func() { s.shed(0) })
+	tooLong := time.AfterFunc(heldUpAfter, letGo) // or it would keep what a held-up stream gives back
+	return func() {
+		tooLong.Stop()
+		letGo()
+	}
 }
 
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
@@ -178,23 +185,40 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 	if time.Since(s.readyAt) < slowAfter {
 		s.setSlow(false)
 	}
-	if err := s.topUp(s.readAheadSize(), true); err != nil {
+	if err := s.awaitHead(); err != nil {
 		return nil, err
-	}
-	if s.turnsCold() {
-		s.cold = true
-		// Memory may have run short meanwhile, and then this gives up the read-ahead and waits in line.
-		if err := s.topUp(s.readAheadSize(), true); err != nil {
-			return nil, err
-		}
 	}
 	head := s.ahead[0]
-	if err := head.piece.await(s.ctx); err != nil {
-		return nil, err
-	}
 	s.cells = head.piece.span.Cells(s.cells[:0], head.piece.columns, head.from, head.from+min(limit, head.to-head.from))
 	s.awaitClient()
 	return s.cells, nil
+}
+
+// awaitHead returns nil once the next bytes are in hand.
+func (s *Stream) awaitHead() error {
+	began := time.Now()
+	ctx := s.ctx
+	if len(s.ahead) == 0 || !s.ahead[0].piece.arrived() {
+		if s.watch != nil {
+			s.watch.Stop() // it is not the client that keeps the stream waiting now
+		}
+		var stop func()
+		ctx, stop = withSilenceLimit(ctx)
+		defer stop()
+	}
+	err := s.topUp(ctx, s.readAheadSize(), true)
+	if err == nil && s.turnsCold() {
+		s.cold = true
+		// Memory may have run short meanwhile, and then this gives up the read-ahead and waits in line.
+		err = s.topUp(ctx, s.readAheadSize(), true)
+	}
+	if err == nil {
+		err = s.ahead[0].piece.awaitUnlessHeldUp(ctx)
+	}
+	for err == errHeldUp {
+		err = s.fetchInTurn(ctx, began)
+	}
+	return err
 }
 
 // turnsCold reports whether a long stream has just learnt that memory lacks part of its
@@ -246,6 +270,9 @@ func (s *Stream) readAheadSize() int64 {
 	if wanted > whole/8 {
 		distance = max(distance, min(whole, budget/16))
 	}
+	if s.heldUp { // or it would again ask for far more than comes before it gives up
+		distance = min(distance, whole+(s.given-s.rampStart)/4)
+	}
 	if s.skim {
 		distance = min(distance, firstSkim+s.given-s.start)
 	}
@@ -254,7 +281,7 @@ func (s *Stream) readAheadSize() int64 {
 
 // topUp fetches up to distance ahead, a stripe at a time if it can. With wait, it waits
 // for room rather than leave the read-ahead empty.
-func (s *Stream) topUp(distance int64, wait bool) error {
+func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 	if s.tier.pieces.scarce() && s.fetched-s.given > 4*distance {
 		s.shed(distance) // it turned out slow, and others need the room
 	}
@@ -273,22 +300,31 @@ func (s *Stream) topUp(distance int64, wait bool) error {
 		if rows == pieceRows && s.takesWholePieces() {
 			span = widen(span)
 		}
-		pieces, err := s.tier.acquire(s.ctx, cut(span, rows), d)
+		pieces, err := s.tier.acquire(ctx, cut(span, rows), d)
 		if pieces == nil {
 			return err
 		}
 		if wait { // a guess does not wait, and leaves early pieces held for the real read
 			s.tier.pieces.endHolds(pieces)
 		}
-		last := pieces[len(pieces)-1].span
-		to = min(to, last.Start()+last.Size())
-		for _, p := range pieces {
-			first := p.span.Start()
-			s.ahead = append(s.ahead, part{piece: p, from: max(from-first, 0), to: min(to-first, p.span.Size()), due: d.due})
-		}
-		s.fetched = at + int64(to)
+		s.extend(pieces, at, from, to, d.due)
 	}
 	return nil
+}
+
+// extend adds to the read-ahead what pieces hold of the bytes [from, to) of their stripe, which
+// starts at that offset in the object. It takes over the pieces.
+func (s *Stream) extend(pieces []*piece, at int64, from, to int, due time.Time) {
+	for _, p := range pieces {
+		first := p.span.Start()
+		if first >= to {
+			s.tier.pieces.release(p)
+			continue
+		}
+		end := min(to-first, p.span.Size())
+		s.ahead = append(s.ahead, part{piece: p, from: max(from-first, 0), to: end, due: due})
+		s.fetched = at + int64(first+end)
+	}
 }
 
 // takesWholePieces reports whether the stream fetches a little beyond the ends of its

@@ -56,6 +56,10 @@ type Config struct {
 	// Cores is the line in which coding takes turns with the rest of the process's bulk work. It may be nil.
 	Cores  *turns.Line
 	Logger *slog.Logger
+	// Gateways, if set, says how many gateways share the bucket.
+	Gateways func() int
+	// ReadsAreThrottled, if set, reports whether the bucket is at its rate limit.
+	ReadsAreThrottled func() bool
 }
 
 // Tier is one gateway's data path.
@@ -68,9 +72,12 @@ type Tier struct {
 	inbound, outbound *pace.Link
 	downloads         downloadTracker
 	uploads           *admission.Gate
+	bucketLine        *bucketLine
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
 	refills   *semaphore.Weighted
+	// slowRestores bounds the restores that read a bucket which is behind.
+	slowRestores *semaphore.Weighted
 
 	silentPeers silentPeers
 	usualWake   atomic.Int64 // a moving average, in nanoseconds
@@ -122,6 +129,7 @@ func New(cfg Config) *Tier {
 	cfg.Spool = cmp.Or(cfg.Spool, &spool.Disk{})
 	uploads := admission.NewGate(memory * 20 / 100)
 	uploads.DiskHasRoom = cfg.Spool.HasRoom
+	uploads.Gateways = cfg.Gateways
 	t := &Tier{
 		cfg: cfg, buffers: buffers,
 		inbound:   pace.New(usableShare*cfg.LinkRate, fetchBurst),
@@ -131,6 +139,8 @@ func New(cfg Config) *Tier {
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
 		refills:   semaphore.NewWeighted(maxRefills),
 
+		bucketLine:   newBucketLine(readMemory/2, cfg.ReadsAreThrottled),
+		slowRestores: semaphore.NewWeighted(maxSlowRestores),
 		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}
 	shareMethod.Handle(cfg.Peers.Server, t.share)

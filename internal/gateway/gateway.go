@@ -71,6 +71,7 @@ type gateway struct {
 	bucket      *backing.Vetted
 	bucketWatch *bucketWatch
 	clock       *backing.Clock
+	bucketTurns *backing.InTurn
 	etcd        *etcdclient.Client
 	roster      *membership.Roster
 	peerServer  *rpc.Server
@@ -153,7 +154,8 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.clock = backing.ClockOf(bucket)
 	g.way = identity.NewWay(bucket, identity.At(g.config.Bucket), g.noteStranger)
 	watched := backing.WithWatching(backing.WithMetrics(g.way.Bucket, g.registry))
-	g.bucket = backing.WithVetting(backing.WithRangesInTurn(backing.WithRetry(backing.WithHedging(watched))), bucket)
+	g.bucketTurns = backing.WithTurns(backing.WithHedging(watched))
+	g.bucket = backing.WithVetting(backing.WithRetry(g.bucketTurns), bucket)
 	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, logger: g.logger}
 
 	g.etcd, err = links.Connect(g.network)
@@ -191,6 +193,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
 		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger,
+		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled,
 	})
 	return nil
 }

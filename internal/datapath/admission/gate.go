@@ -47,6 +47,8 @@ type Gate struct {
 	// DiskHasRoom says whether a sender that is not known to be slow can safely be received
 	// on disk. By default it always can. Change it only before the first use.
 	DiskHasRoom func() bool
+	// Gateways, if set, says how many gates share the bucket. Set it before the first use.
+	Gateways func() int
 
 	mu      sync.Mutex
 	queue   *queue
@@ -139,8 +141,13 @@ type Writer struct {
 // NewWriter starts a write of size bytes. Writes that name the same job share its
 // place in line. Close the writer when it asks for no more turns.
 func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
+	gateways := 1
+	if g.Gateways != nil {
+		gateways = g.Gateways()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.queue.limiter.gateways = gateways
 	j := g.jobs[jobName]
 	if j == nil {
 		g.lastJob++
@@ -255,11 +262,7 @@ func (p *Pass) AwaitTurn(ctx context.Context) error {
 
 // Uploaded ends the turn, and says whether the bucket took the bytes.
 func (p *Pass) Uploaded(taken bool) {
-	var bytes int64
-	if taken {
-		bytes = p.size
-	}
-	p.writer.gate.update(func(q *queue) { q.uploaded(time.Now(), p, bytes) })
+	p.writer.gate.update(func(q *queue) { q.uploaded(time.Now(), p, taken) })
 }
 
 // Leave gives the memory back.

@@ -21,8 +21,9 @@ const (
 // world is two gates in front of a bucket that shares its bandwidth equally among
 // the uploads under way. As with a real one, an upload cannot be taken back.
 type world struct {
-	gates   [2]*Gate
+	gates   []*Gate
 	segment int64 // if set, a stripe goes up in segments of that size, all at once, as in the tier
+	givesUp bool  // a write fails once its client has waited for maxStall
 	stopped atomic.Bool
 	writers sync.WaitGroup
 
@@ -35,7 +36,7 @@ type world struct {
 }
 
 func newWorld(memory int64) *world {
-	return &world{gates: [2]*Gate{NewGate(memory), NewGate(memory)}, rate: 1e12, finished: map[string]float64{}}
+	return &world{gates: []*Gate{NewGate(memory), NewGate(memory)}, rate: 1e12, finished: map[string]float64{}}
 }
 
 func (w *world) with(change func()) {
@@ -74,10 +75,16 @@ func (l load) String() string {
 }
 
 // write does as the tier does.
-func (w *world) write(g *Gate, client, job string, l load) error {
+func (w *world) write(g *Gate, client, job string, l load) (err error) {
 	writer := g.NewWriter(client, job, l.size)
 	var uploads sync.WaitGroup
-	defer uploads.Wait()
+	var givenUp atomic.Bool
+	defer func() {
+		uploads.Wait()
+		if givenUp.Load() {
+			err = ErrFull
+		}
+	}()
 	defer writer.Close()
 	for left := l.size; left > 0; left -= stripeSize {
 		size := min(left, stripeSize)
@@ -91,13 +98,34 @@ func (w *world) write(g *Gate, client, job string, l load) error {
 			pass.Leave()
 			return err
 		}
+		stallLeft := writer.StallLeft()
 		uploads.Go(func() {
-			w.upload(size)
-			pass.Uploaded(true)
+			taken := w.uploadWithin(stallLeft, size)
+			givenUp.CompareAndSwap(false, !taken)
+			pass.Uploaded(taken)
 			pass.Leave()
 		})
 	}
 	return nil
+}
+
+// uploadWithin reports whether an upload ended before its write was given up.
+func (w *world) uploadWithin(limit time.Duration, size int64) bool {
+	if !w.givesUp {
+		w.upload(size)
+		return true
+	}
+	ended := make(chan struct{})
+	w.writers.Go(func() {
+		w.upload(size)
+		close(ended)
+	})
+	select {
+	case <-ended:
+		return true
+	case <-time.After(limit):
+		return false
+	}
 }
 
 func (w *world) start(client string, l load) {
@@ -107,7 +135,7 @@ func (w *world) start(client string, l load) {
 				errs := make([]error, l.parts)
 				var parts sync.WaitGroup
 				for part := range errs {
-					parts.Go(func() { errs[part] = w.write(w.gates[i%2], client, fmt.Sprint(client, i, "/", n), l) })
+					parts.Go(func() { errs[part] = w.write(w.gates[i%len(w.gates)], client, fmt.Sprint(client, i, "/", n), l) })
 				}
 				parts.Wait()
 				w.with(func() {

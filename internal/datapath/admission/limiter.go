@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// See journal/admission-control.md for horizon, calmHeadroom and slowHeadroom. slowFor is a round number that was not
+// See journal/admission-control.md for horizon, calmHeadroom and slowHeadroom. The rest are round numbers that were not
 // measured.
 const (
 	// horizon is the queue that the limit allows at the bucket. A longer one adds
@@ -14,7 +14,12 @@ const (
 	// The limit is this much wider than what the bucket has shown it can take.
 	calmHeadroom = 96 << 20
 	slowHeadroom = 20 << 20
-	// slowFor is how long a slow upload is remembered.
+	// All gateways together have no more headroom than so many would have. What they have in flight when
+	// the bucket falls to 20 MB/s then arrives before their clients give up.
+	headroomsInAll = 3
+	// leastHeadroom lets small uploads pass each other, however many gateways there are.
+	leastHeadroom = 4 << 20
+	// slowFor is the least time for which a slow upload is remembered.
 	slowFor = 5 * time.Second
 )
 
@@ -22,43 +27,65 @@ const (
 // round of uploads, and some headroom: so it widens with every quick round, and
 // narrows as soon as one is overdue, without waiting for a slow upload to end.
 type uploadLimiter struct {
-	started   []time.Time   // of the uploads under way, oldest first
-	recent    []delivery    // within the round, oldest first
+	gateways  int           // that share the bucket
+	started   []upload      // those under way, oldest first, unless they are known to hang
+	recent    []upload      // within the round, oldest first
 	delivered int64         // their sum
 	round     time.Duration // somewhat more than uploads take of late, up to the horizon
 	slowUntil time.Time
 }
 
-type delivery struct {
+// upload is one that began at that time, or that ended then.
+type upload struct {
 	at   time.Time
 	size int64
 }
 
-func (w *uploadLimiter) start(now time.Time) { w.started = append(w.started, now) }
+func (w *uploadLimiter) start(now time.Time, size int64) {
+	w.started = append(w.started, upload{now, size})
+}
 
-// end notes that the upload which began then has delivered so many bytes.
-func (w *uploadLimiter) end(now, began time.Time, size int64) {
-	i := slices.Index(w.started, began)
-	w.started = slices.Delete(w.started, i, i+1)
-	if size == 0 {
-		return
+// end notes that an upload is over, and whether the bucket took it.
+func (w *uploadLimiter) end(now time.Time, u upload, taken bool) {
+	i := slices.Index(w.started, u)
+	if i < 0 {
+		return // it hung by itself, which says nothing of the bucket
 	}
-	took := now.Sub(began)
+	w.started = slices.Delete(w.started, i, i+1)
+	took := now.Sub(u.at)
+	if took > horizon {
+		// One that failed counts too. If all that was in flight ran out of time together, the
+		// bucket would otherwise seem idle, and be sent as much again.
+		w.slowUntil = now.Add(max(slowFor, took))
+	} else if taken {
+		w.noteQuick(now, u)
+	}
+	if taken {
+		w.deliver(now, u.size, took)
+	}
+}
+
+// noteQuick ends the memory of slow uploads. It also stops counting those that are overdue, and
+// that this one has passed though it is of like size: they hang, and the bucket is not slow.
+func (w *uploadLimiter) noteQuick(now time.Time, quick upload) {
+	w.slowUntil = now
+	if now.Sub(quick.at) < horizon/4 {
+		w.started = slices.DeleteFunc(w.started, func(u upload) bool { return now.Sub(u.at) > horizon && u.size <= 2*quick.size })
+	}
+}
+
+func (w *uploadLimiter) deliver(now time.Time, size int64, took time.Duration) {
 	if took > horizon { // slow uploads end in a crowd, which is no sign of speed
 		size = int64(float64(size) * horizon.Seconds() / took.Seconds())
 	}
-	w.recent = append(w.recent, delivery{now, size})
+	w.recent = append(w.recent, upload{now, size})
 	w.delivered += size
 	w.round = min(horizon, max(took*5/4, w.round*7/8))
-	w.slowUntil = now
-	if took > horizon {
-		w.slowUntil = now.Add(slowFor)
-	}
 }
 
 // slow reports whether uploads are queueing at the bucket.
 func (w *uploadLimiter) slow(now time.Time) bool {
-	return now.Before(w.slowUntil) || len(w.started) > 0 && now.Sub(w.started[0]) > horizon
+	return now.Before(w.slowUntil) || len(w.started) > 0 && now.Sub(w.started[0].at) > horizon
 }
 
 // lagging is steadier than slow. A full bucket takes about the horizon for each
@@ -71,7 +98,7 @@ func (w *uploadLimiter) strained(now time.Time) bool { return w.slow(now) || w.r
 
 // keepingUp reports whether the bucket is not strained, and no upload under way suggests that it soon will be.
 func (w *uploadLimiter) keepingUp(now time.Time) bool {
-	return !w.strained(now) && (len(w.started) == 0 || now.Sub(w.started[0]) < horizon/2)
+	return !w.strained(now) && (len(w.started) == 0 || now.Sub(w.started[0].at) < horizon/2)
 }
 
 func (w *uploadLimiter) size(now time.Time) int64 {
@@ -79,8 +106,9 @@ func (w *uploadLimiter) size(now time.Time) int64 {
 		w.delivered -= w.recent[0].size
 		w.recent = w.recent[1:]
 	}
+	headroom := int64(calmHeadroom)
 	if w.slow(now) {
-		return w.delivered + slowHeadroom
+		headroom = slowHeadroom
 	}
-	return w.delivered + calmHeadroom
+	return w.delivered + max(leastHeadroom, headroom*headroomsInAll/int64(max(headroomsInAll, w.gateways)))
 }

@@ -166,7 +166,7 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 		}
 		q.turns.withdraw(p)
 		q.turns.use(p, p.size)
-		q.limiter.start(now)
+		q.limiter.start(now, p.size)
 		q.hold(p, p.size, false)
 		p.began = now
 		p.writer.job.begun = true
@@ -264,10 +264,10 @@ func (q *queue) hold(p *Pass, bytes int64, unbegun bool) {
 	q.unbegun += p.unbegun
 }
 
-// uploaded ends a turn in which the bucket took so many bytes.
-func (q *queue) uploaded(now time.Time, p *Pass, bytes int64) {
+// uploaded ends a turn.
+func (q *queue) uploaded(now time.Time, p *Pass, taken bool) {
 	q.turns.use(p, -p.size)
-	q.limiter.end(now, p.began, bytes)
+	q.limiter.end(now, upload{p.began, p.size}, taken)
 	p.writer.job.finishedOne = true
 }
 

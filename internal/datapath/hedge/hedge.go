@@ -7,7 +7,10 @@
 // the caller reports what happened, and performs what Step returns.
 package hedge
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // overdue is how long an answer may take before an idle holder is asked as
 // well. It is about twice what an instance needs to send a piece's column. A
@@ -209,6 +212,11 @@ func (r *Race) Over() bool {
 		}
 	}
 	return true
+}
+
+// NeedsBucket reports whether some piece has too few holders left to do without the bucket.
+func (r *Race) NeedsBucket() bool {
+	return slices.ContainsFunc(r.pieces, func(p piece) bool { return p.open() && (p.have|r.live).count() < r.need })
 }
 
 // Awake reports that a holder is listening.

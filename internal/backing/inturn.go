@@ -1,0 +1,145 @@
+package backing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"mayfly/internal/base/sleep"
+)
+
+// See journal/slow-clients.md for getsPerCore. The rest are round numbers that were not measured.
+const (
+	// getsPerCore ranged GETs, of 40 ms each, are about as many as a core can serve.
+	getsPerCore = 32
+	// fewestGets is one request for each data column of a stripe.
+	fewestGets = 10
+	// longWait, for a GET's answer or for more of its body, shows a queue at the bucket. It is well
+	// under the stall limit, so the queue is gone before any request is taken for hung.
+	longWait = defaultStall / 3
+
+	fewestPuts, mostPuts = 4, 1024
+
+	// A window holds still when one GET in three is refused, or one PUT in five.
+	// The log's entries share the PUTs' rate limit, so four in five of those pass at once.
+	getGrowth, putGrowth = 0.5, 0.25
+
+	// throttledLimit is how long a request goes on asking a bucket that says to slow down.
+	throttledLimit = 20 * time.Second
+)
+
+// errThrottledTooLong has been repeated enough.
+var errThrottledTooLong = fmt.Errorf("%w, and has for %v", ErrThrottled, throttledLimit)
+
+// InTurn is a bucket that is sent no more requests for segments than it can take.
+//
+// The problem: when instances are lost, every read becomes ten GETs. Sent all at once and
+// repeated one by one, they keep the bucket at its rate limit, and nearly every read has one GET
+// that runs out of tries. PUTs do the same to the commit log.
+//
+// So ranged GETs and the PUTs of segments each pass through a window, which follows the bucket.
+// The others wait here in order of arrival, which costs the bucket nothing. One that is throttled
+// keeps its place, and is sent again. Whatever else is asked of the bucket, such as a checkpoint or
+// a probe, does not wait. See journal/bug-reads-fail-at-the-rate-limit.md.
+type InTurn struct {
+	Bucket
+	gets, puts *window
+}
+
+// WithTurns puts the windows in front of a bucket. Put it inside WithRetry.
+func WithTurns(b Bucket) *InTurn {
+	return &InTurn{
+		Bucket: b,
+		gets:   newWindow(fewestGets, float64(getsPerCore*runtime.GOMAXPROCS(0)), getGrowth),
+		puts:   newWindow(fewestPuts, mostPuts, putGrowth),
+	}
+}
+
+// ReadsAreThrottled reports whether the bucket has just refused a ranged GET for its rate limit.
+func (b *InTurn) ReadsAreThrottled() bool { return b.gets.throttledLately() }
+
+// GetRange implements Bucket. The turn lasts until the body is closed.
+func (b *InTurn) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	body := &bodyInTurn{window: b.gets}
+	err := sendInTurn(ctx, b.gets, func() (err error) {
+		began := time.Now()
+		body.ReadCloser, err = b.Bucket.GetRange(ctx, key, offset, length)
+		body.longestWait = time.Since(began)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+type bodyInTurn struct {
+	io.ReadCloser
+	window      *window
+	longestWait time.Duration
+	leave       sync.Once
+}
+
+func (b *bodyInTurn) Read(p []byte) (int, error) {
+	began := time.Now()
+	n, err := b.ReadCloser.Read(p)
+	b.longestWait = max(b.longestWait, time.Since(began))
+	return n, err
+}
+
+func (b *bodyInTurn) Close() error {
+	defer b.leave.Do(func() { b.window.leaveServed(b.longestWait < longWait) })
+	return b.ReadCloser.Close()
+}
+
+// Put implements Bucket.
+func (b *InTurn) Put(ctx context.Context, key string, body ...[]byte) error {
+	put := func() error { return b.Bucket.Put(ctx, key, body...) }
+	if !isSegment(key) {
+		return put()
+	}
+	err := sendInTurn(ctx, b.puts, put)
+	if err == nil {
+		b.puts.leaveServed(true) // package admission follows the bucket's bandwidth
+	}
+	return err
+}
+
+// isSegment goes by the two hexadecimal digits that begin a segment's key, and no other.
+func isSegment(key string) bool { return strings.IndexByte(key, '/') == 2 }
+
+// sendInTurn sends a request when the window has room, and again for as long as it is throttled.
+// If it returns nil, the request still has its turn.
+func sendInTurn(ctx context.Context, w *window, send func() error) error {
+	arrived := time.Now()
+	pauses := newPauses()
+	for {
+		if err := w.enter(ctx, arrived); err != nil {
+			return err
+		}
+		began := time.Now()
+		err := send()
+		if ctx.Err() == nil {
+			w.note(began, err)
+		}
+		if err == nil {
+			return nil
+		}
+		throttled := errors.Is(err, ErrThrottled)
+		if throttled {
+			sleep.For(ctx, pauses.NextBackOff()) // in its turn, or the next in line would be sent at once
+		}
+		w.leave()
+		switch {
+		case !throttled || ctx.Err() != nil:
+			return err
+		case time.Since(arrived) > throttledLimit:
+			return errThrottledTooLong
+		}
+	}
+}

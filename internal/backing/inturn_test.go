@@ -1,0 +1,163 @@
+package backing_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+)
+
+// asAGatewayHasIt wraps a bucket as each gateway does.
+func asAGatewayHasIt(b backing.Bucket) backing.Bucket { return backing.WithRetry(backing.WithTurns(b)) }
+
+// rateLimited returns a bucket that answers in 50 ms, and refuses what is beyond so many requests a second.
+func rateLimited(t *testing.T, perSecond int) *backingtest.Fake {
+	fake, limit := backingtest.New(), rate.NewLimiter(rate.Limit(perSecond), perSecond/10)
+	if err := fake.Put(t.Context(), "00/segment", []byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	fake.SetHook(func(backingtest.Call) backingtest.Fault {
+		defer time.Sleep(50 * time.Millisecond)
+		if limit.Allow() {
+			return backingtest.None
+		}
+		return backingtest.Throttle
+	})
+	return fake
+}
+
+func readSegment(ctx context.Context, b backing.Bucket) error {
+	body, err := b.GetRange(ctx, "00/segment", 0, 1)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.ReadAll(body)
+	return err
+}
+
+func TestNoReadFailsAtTheRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, perSecond = 3000, 200
+		fake, began := rateLimited(t, perSecond), time.Now()
+		gateways := []backing.Bucket{asAGatewayHasIt(fake), asAGatewayHasIt(fake)}
+		var failed atomic.Int64
+		var all sync.WaitGroup
+		for i := range reads {
+			all.Go(func() {
+				if readSegment(t.Context(), gateways[i%2]) != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		all.Wait()
+		if took := time.Since(began); failed.Load() > 0 || took > reads/perSecond*time.Second*5/4 {
+			t.Errorf("%d reads failed, and they took %v", failed.Load(), took)
+		}
+	})
+}
+
+func TestSegmentsLeaveRoomForTheLogAtTheRateLimit(t *testing.T) {
+	for _, gateways := range []int{2, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			const perSecond, length = 100, 20 * time.Second
+			fake := rateLimited(t, perSecond)
+			writing, stop := context.WithTimeout(t.Context(), length)
+			defer stop()
+			var stored atomic.Int64
+			var writers sync.WaitGroup
+			for range gateways {
+				gateway := asAGatewayHasIt(fake)
+				for range 1000 / gateways {
+					writers.Go(func() {
+						for writing.Err() == nil {
+							if gateway.Put(writing, "00/segment") == nil {
+								stored.Add(1)
+							}
+						}
+					})
+				}
+			}
+			entries := 0
+			for ; writing.Err() == nil; entries++ {
+				time.Sleep(100 * time.Millisecond)
+				if err := backing.WithRetry(fake).Create(t.Context(), fmt.Sprint("log/", entries)); err != nil {
+					t.Errorf("with %d gateways: %v", gateways, err)
+				}
+			}
+			writers.Wait()
+			if entries < 40 || stored.Load() < perSecond*int64(length/time.Second)*8/10 {
+				t.Errorf("%d gateways stored %d segments, beside %d entries", gateways, stored.Load(), entries)
+			}
+		})
+	}
+}
+
+func TestABucketThatOnlyThrottlesIsGivenUpInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fake, began := backingtest.New(), time.Now()
+		fake.SetHook(func(backingtest.Call) backingtest.Fault { return backingtest.Throttle })
+		err := asAGatewayHasIt(fake).Put(t.Context(), "00/segment")
+		if took := time.Since(began); !errors.Is(err, backing.ErrThrottled) || took > 25*time.Second {
+			t.Errorf("%v after %v", err, took)
+		}
+	})
+}
+
+// silent is a bucket whose GETs stall as the transport has them.
+type silent struct {
+	backing.Bucket
+	calls *atomic.Int64
+}
+
+func (s silent) GetRange(context.Context, string, int64, int64) (io.ReadCloser, error) {
+	s.calls.Add(1)
+	time.Sleep(4 * time.Second)
+	return nil, backing.ErrStalled
+}
+
+func TestRangesWaitForTheirTurnButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int64
+		bucket, width := asAGatewayHasIt(silent{calls: &calls}), int64(32*runtime.GOMAXPROCS(0))
+		for range 2 { // the second crowd finds the window as the first did
+			calls.Store(0)
+			began := time.Now()
+			var reads sync.WaitGroup
+			read := func(ctx context.Context, want error) {
+				reads.Go(func() {
+					if err := readSegment(ctx, bucket); !errors.Is(err, want) {
+						t.Errorf("got %v, want %v", err, want)
+					}
+				})
+			}
+			for range 20 * width {
+				read(t.Context(), backing.ErrStalled)
+			}
+			synctest.Wait()
+			unwanted, cancel := context.WithCancel(t.Context())
+			read(unwanted, context.Canceled)
+			synctest.Wait()
+			cancel()
+			time.Sleep(3 * time.Second)
+			if calls.Load() != width {
+				t.Errorf("while it hung, the bucket had %d calls, want %d", calls.Load(), width)
+			}
+			reads.Wait()
+			if took := time.Since(began); took > 16*time.Second {
+				t.Errorf("the last failed after %v", took)
+			}
+		}
+	})
+}

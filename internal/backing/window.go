@@ -1,0 +1,138 @@
+package backing
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"mayfly/internal/base/bydue"
+)
+
+// These are round numbers that were not measured.
+const (
+	// silenceLimit is nearly two stalled attempts. After it, the requests in line fail without being sent.
+	silenceLimit = defaultStall * 7 / 4
+	// throttleMemory outlasts the pause between two attempts.
+	throttleMemory = 2 * maxBackoff
+)
+
+// window bounds the requests of one kind that are under way. It narrows by one for each that the
+// bucket throttles or keeps waiting, and widens by a fraction for each that it serves. So a burst
+// that the bucket refuses closes it within one round trip.
+type window struct {
+	narrowest, widest float64
+	growth            float64
+
+	mu        sync.Mutex
+	width     float64
+	running   int
+	waiting   []*place // in order of arrival, and with those that have left
+	heard     time.Time
+	silent    time.Time // when the first request since then was sent that stalled; zero if none
+	throttled time.Time
+}
+
+// place is one request in line.
+type place struct {
+	arrived time.Time
+	verdict chan error
+	left    bool
+}
+
+func newWindow(narrowest, widest, growth float64) *window {
+	return &window{narrowest: narrowest, widest: widest, growth: growth, width: widest}
+}
+
+// update makes a change, and then lets in as many as there is room for.
+func (w *window) update(change func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change()
+	for len(w.waiting) > 0 && w.running < int(w.width) {
+		next := w.waiting[0]
+		w.waiting = w.waiting[1:]
+		if !next.left {
+			w.running++
+			next.verdict <- nil
+		}
+	}
+}
+
+// enter waits for a turn. If it returns nil, call leave.
+func (w *window) enter(ctx context.Context, arrived time.Time) error {
+	p := &place{arrived: arrived, verdict: make(chan error, 1)}
+	w.update(func() { w.waiting = bydue.Insert(w.waiting, p, func(p *place) time.Time { return p.arrived }) })
+	select {
+	case err := <-p.verdict:
+		return err
+	case <-ctx.Done():
+	}
+	w.update(func() { p.left = true })
+	select {
+	case err := <-p.verdict:
+		if err == nil {
+			w.leave()
+		}
+	default:
+	}
+	return context.Cause(ctx)
+}
+
+func (w *window) leave() { w.update(func() { w.running-- }) }
+
+// leaveServed is leave for a request that the bucket has served, promptly or not.
+func (w *window) leaveServed(promptly bool) {
+	w.update(func() {
+		if promptly {
+			w.width = min(w.widest, w.width+w.growth)
+		} else {
+			w.narrow()
+		}
+		w.running--
+	})
+}
+
+// note learns from the outcome of a request that was sent at began, and still has its turn.
+func (w *window) note(began time.Time, err error) {
+	w.update(func() {
+		now := time.Now()
+		if FateUnknown(err) && !errors.Is(err, ErrNotFound) {
+			w.noteFailure(now, began, err)
+			return
+		}
+		w.heard = now
+		w.silent = time.Time{}
+		if errors.Is(err, ErrThrottled) {
+			w.throttled = now
+			w.narrow()
+		}
+	})
+}
+
+// noteFailure turns the line away if the bucket is gone. Each windowful would otherwise
+// need seconds to find that out for itself. Failures that come at once empty the line anyway.
+func (w *window) noteFailure(now, began time.Time, err error) {
+	if !errors.Is(err, ErrStalled) {
+		return
+	}
+	if w.heard.After(began) {
+		w.narrow()
+	} else if w.silent.IsZero() {
+		w.silent = began
+	}
+	if errors.Is(err, ErrUnreachable) || !w.silent.IsZero() && now.Sub(w.silent) >= silenceLimit {
+		for _, p := range w.waiting {
+			p.verdict <- ErrUnreachable
+		}
+		w.waiting = nil
+	}
+}
+
+func (w *window) narrow() { w.width = max(w.narrowest, min(w.width, float64(w.running))-1) }
+
+func (w *window) throttledLately() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.throttled) < throttleMemory
+}

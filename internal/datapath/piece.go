@@ -1,0 +1,77 @@
+package datapath
+
+import (
+	"container/list"
+	"context"
+	"time"
+
+	"mayfly/internal/datapath/trace"
+	"mayfly/internal/stripe"
+)
+
+// piece is a span's bytes, on their way or verified. All readers that want the
+// same span at the same time share one. Spans name immutable bytes, so sharing
+// and caching can never be stale.
+type piece struct {
+	span    stripe.Span
+	ready   chan struct{} // closed once columns or err is set
+	columns [][]byte      // data only
+	err     error
+	origin  *origin
+
+	// Guarded by the table's lock.
+	readers int
+	holds   int           // those of its readers that only keep it for a later range; see ahead.go
+	job     *job          // nil once ready
+	charge  int64         // against the readers' budget
+	cached  bool          // counted against the cache instead
+	idle    *list.Element // in the cache, with no reader
+}
+
+func (p *piece) await(ctx context.Context) error {
+	began := time.Now()
+	defer func() { trace.FromContext(ctx).Waited(&p.origin.timeline, began, time.Now()) }()
+	select {
+	case <-p.ready:
+		return p.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// arrived reports whether the piece's bytes are in hand.
+func (p *piece) arrived() bool {
+	select {
+	case <-p.ready:
+		return p.err == nil
+	default:
+		return false
+	}
+}
+
+func sizeOf(pieces []*piece) (size int64) {
+	for _, p := range pieces {
+		size += int64(p.span.Size())
+	}
+	return size
+}
+
+// job is the pieces of one stripe that are fetched together.
+type job struct {
+	pieces []*piece
+	wanted int // unfinished pieces that have a reader
+	cancel context.CancelFunc
+	origin *origin
+}
+
+// demand is how much a reader needs some pieces.
+type demand struct {
+	wait bool      // it cannot go on without them; otherwise they are read-ahead
+	due  time.Time // see due.go
+	peek bool      // it is not a client, so this is not a use of the stripe
+	// inTurn means that it may use the bucket even if that is behind. See ration.go.
+	inTurn bool
+	// divisible means that a few rows from firstRow on will do, if it has to wait for the spans.
+	divisible bool
+	firstRow  int
+}

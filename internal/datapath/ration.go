@@ -1,0 +1,296 @@
+package datapath
+
+// This file shares a bucket that is slower than its readers, or does not answer.
+//
+// The problem: a stream takes the memory for whole stripes before it knows where they are. If the
+// bucket must send them and is slow, a hundred such streams hold all the memory for a long time.
+// Reads of what instances hold then fail, and so do those at the back of the line.
+//
+// So a stream that the bucket holds up gives back all that it has, and waits in the bucketLine,
+// where it costs nothing. In its turn it fetches one ration, and then it goes to the back. Rations
+// are small enough that every stream has one in a few seconds, and the turns under way have half
+// of the memory at most.
+//
+// For example, 200 clients want 8 MiB each from a bucket that sends 30 MB/s.
+//
+//  1. Eighty get memory, and wait for the bucket. After 2 s they give up, and join the line.
+//  2. The other 120 get memory now. They find that they need the bucket, and join the line at once.
+//  3. A quarter of them have a turn at a time. The first ration is one row, of 160 kB. Rations
+//     grow until a turn takes 2 s, so each client gets 1.2 MB in every 8 s.
+//
+// Linked buckets are other buckets, and take no part in this.
+// See journal/bug-cold-reads-fail-hot-ones.md.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"mayfly/internal/base/bydue"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/datapath/trace"
+	"mayfly/internal/stripe"
+)
+
+// These are round numbers that were not measured.
+const (
+	// heldUpAfter is how long a reader waits for the bucket before it gives back its memory.
+	heldUpAfter = 2 * time.Second
+	// A turn should take turnLength, and one stream in turnsPerRound has one.
+	turnLength             = 2 * time.Second
+	turnsPerRound          = 4
+	fewestTurns, mostTurns = 8, 256
+	// longestTurn ends a turn whose ration was cut for a much faster bucket.
+	longestTurn = turnsPerRound * turnLength
+	// rationGrowth is the most by which one turn multiplies the ration.
+	rationGrowth = 4
+	// quickTurn says that a whole round would not have held anybody up.
+	quickTurn = heldUpAfter / turnsPerRound
+	// leastRation is rounded up to a row. A stream that has no more than lastRows left takes them
+	// together, since a short range often lies across two.
+	leastRation = 128 << 10
+	lastRows    = 2
+	// headStart puts a download that has begun before one that has not, which can still be refused.
+	headStart = 8 * time.Second
+	// deadTurn is how long a turn takes to fail if the bucket is gone, and not just one segment.
+	deadTurn = 5 * time.Second
+	// maxSilence is the longest that a stream waits for its next bytes. Clients are promised 30 s.
+	maxSilence = 28 * time.Second
+)
+
+var (
+	// errHeldUp tells a reader to give back its pieces, and to come again in its turn.
+	errHeldUp  = errors.New("the bucket is behind")
+	errSilence = fmt.Errorf("%w: no bytes came for %v", ErrBusy, maxSilence)
+)
+
+// bucketLine gives turns at the bucket to the streams that it has held up.
+type bucketLine struct {
+	memory int64 // for the turns under way
+	// throttled reports whether the bucket is short of requests, and not of bandwidth.
+	throttled func() bool
+
+	mu       sync.Mutex
+	waiting  []*turn               // in order of due time
+	byStart  map[stripe.Span]*turn // the same, by their first rows
+	running  int
+	used     int64
+	ration   int64
+	served   time.Time // when a turn last brought its bytes
+	strained time.Time // when one last was slow, or brought less than was wanted
+}
+
+// turn is one fetch from the bucket. Streams that wait for the same rows share it.
+type turn struct {
+	span    stripe.Span // what is wanted, until it is cut to the ration
+	isCut   bool
+	due     time.Time
+	decided chan struct{} // closed once began or err is set
+	began   time.Time
+	err     error
+	streams int
+}
+
+func newBucketLine(memory int64, throttled func() bool) *bucketLine {
+	return &bucketLine{memory: memory, throttled: throttled, byStart: map[stripe.Span]*turn{}}
+}
+
+// behind reports whether the bucket has lately been too slow for its readers. It is not enough
+// that the line is in use, or steady traffic would keep it so for ever.
+func (l *bucketLine) behind() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.strained) < heldUpAfter || l.running > 0 && time.Since(l.served) > quickTurn
+}
+
+func firstRowOf(span stripe.Span) stripe.Span {
+	span.To = span.From + 1
+	return span
+}
+
+// enter waits for a turn, whose span begins where wanted does. If it returns one, call leave.
+func (l *bucketLine) enter(ctx context.Context, wanted stripe.Span, due time.Time) (*turn, error) {
+	l.mu.Lock()
+	if l.running == 0 && time.Since(l.strained) >= heldUpAfter {
+		l.ration = leastRation // nothing is known of the bucket's speed any more
+		l.strained = time.Now()
+	}
+	t := l.byStart[firstRowOf(wanted)]
+	if t == nil {
+		t = &turn{span: wanted, due: due, decided: make(chan struct{})}
+		l.byStart[firstRowOf(wanted)] = t
+		l.waiting = bydue.Insert(l.waiting, t, func(t *turn) time.Time { return t.due })
+	}
+	t.streams++
+	l.serve()
+	l.mu.Unlock()
+	select {
+	case <-t.decided:
+		if t.err != nil {
+			return nil, t.err
+		}
+		return t, nil
+	case <-ctx.Done():
+		l.leave(t, ctx.Err())
+		return nil, context.Cause(ctx)
+	}
+}
+
+// serve starts as many turns as there is room for.
+func (l *bucketLine) serve() {
+	for len(l.waiting) > 0 {
+		t := l.waiting[0]
+		span := cutToRation(t.span, l.ration)
+		turns := min(max(fewestTurns, (l.running+len(l.waiting))/turnsPerRound), mostTurns)
+		if l.running >= turns || l.running > 0 && l.used+int64(span.Size()) > l.memory {
+			return
+		}
+		l.waiting = l.waiting[1:]
+		delete(l.byStart, firstRowOf(span))
+		l.running++
+		l.used += int64(span.Size())
+		t.isCut = span != t.span
+		t.span = span
+		t.began = time.Now()
+		close(t.decided)
+	}
+}
+
+func cutToRation(span stripe.Span, ration int64) stripe.Span {
+	if span.To-span.From > lastRows {
+		span.To = min(span.To, span.From+max(1, int(ration)/span.Stripe.RowSize()))
+	}
+	return span
+}
+
+// leave ends one stream's part in a turn, whose fetch has ended with err.
+func (l *bucketLine) leave(t *turn, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.serve()
+	t.streams--
+	switch {
+	case t.streams > 0 || t.err != nil:
+	case t.began.IsZero():
+		l.waiting = slices.DeleteFunc(l.waiting, func(other *turn) bool { return other == t })
+		delete(l.byStart, firstRowOf(t.span))
+	default:
+		l.running--
+		l.used -= int64(t.span.Size())
+		l.learn(t, err)
+	}
+}
+
+// learn sets the ration by how a turn went. If the bucket is gone, it fails all that wait.
+func (l *bucketLine) learn(t *turn, err error) {
+	took := time.Since(t.began)
+	if t.isCut || took > quickTurn {
+		l.strained = time.Now()
+	}
+	switch {
+	case err == nil:
+		l.served = time.Now()
+		l.ration = l.nextRation(int64(t.span.Size()), took)
+	case errors.Is(err, errHeldUp) && took >= longestTurn:
+		l.ration = leastRation
+	case errors.Is(err, ErrUnavailable) && took >= deadTurn && l.served.Before(t.began):
+		for _, other := range l.waiting {
+			other.err = err
+			close(other.decided)
+		}
+		l.waiting = nil
+		clear(l.byStart)
+	}
+}
+
+// nextRation is what the bucket would send in turnLength. Under a rate limit a turn takes as
+// long whatever its size, so smaller rations would only need more of them.
+func (l *bucketLine) nextRation(size int64, took time.Duration) int64 {
+	if took < quickTurn || l.throttled != nil && l.throttled() {
+		return max(l.ration, rationGrowth*size)
+	}
+	inTime := max(leastRation, size*int64(turnLength)/int64(took))
+	if took < turnLength {
+		return max(l.ration, inTime) // the turn may have wanted less than the ration
+	}
+	return min(l.ration, inTime)
+}
+
+// bucketIsBehind reports whether a fetch that needs the bucket must have a turn. A long wait for
+// memory counts too: a bucket can be too slow for a crowd though it holds up no one reader for long.
+func (t *Tier) bucketIsBehind() bool {
+	return t.bucketLine.behind() || t.pieces.longestWait() >= heldUpAfter
+}
+
+// awaitUnlessHeldUp waits for a piece. It returns errHeldUp if that takes too long, and it is
+// the bucket that must send it.
+func (p *piece) awaitUnlessHeldUp(ctx context.Context) error {
+	for limit := heldUpAfter; !p.arrived(); limit = heldUpAfter / 4 {
+		waiting, cancel := context.WithTimeoutCause(ctx, limit, errHeldUp)
+		err := p.await(waiting)
+		cancel()
+		if err != errHeldUp || p.origin.needsBucket.Load() {
+			return err
+		}
+	}
+	return nil
+}
+
+// withSilenceLimit returns a context that ends after maxSilence. It counts seconds one by
+// one, so that a pause of this process is not taken for silence.
+func withSilenceLimit(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	first := time.AfterFunc(time.Second, func() { // most waits are over before this
+		for waited := time.Second; waited < maxSilence && ctx.Err() == nil; waited += time.Second {
+			sleep.For(ctx, time.Second)
+		}
+		cancel(errSilence)
+	})
+	return ctx, func() {
+		first.Stop()
+		cancel(nil)
+	}
+}
+
+// fetchInTurn gives up the stream's read-ahead, and puts one ration in its place, all of which has arrived.
+func (s *Stream) fetchInTurn(ctx context.Context, due time.Time) error {
+	s.shed(0)
+	s.heldUp = true
+	s.rampStart = s.given
+	if s.given > s.start {
+		due = due.Add(-headStart)
+	}
+	st, at := s.stripes.locate(s.fetched)
+	from, to := int(s.fetched-at), int(min(s.end-at, int64(st.Size)))
+	joined := time.Now()
+	turn, err := s.tier.bucketLine.enter(ctx, st.Cover(from, to), due)
+	trace.FromContext(ctx).Since(joined, trace.Bucket)
+	if err != nil {
+		return err
+	}
+	pieces, err := s.tier.acquire(ctx, cut(turn.span, pieceRows), demand{wait: true, due: due, inTurn: true})
+	if err == nil {
+		err = turn.await(ctx, pieces)
+		s.extend(pieces, at, from, to, time.Now())
+	}
+	s.tier.bucketLine.leave(turn, err)
+	return err
+}
+
+// await waits for all of a turn's pieces.
+func (t *turn) await(ctx context.Context, pieces []*piece) error {
+	if t.span.To-t.span.From > lastRows {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, t.began.Add(longestTurn), errHeldUp)
+		defer cancel()
+	}
+	for _, p := range pieces {
+		if err := p.await(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,202 @@
+package datapath_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/datapath"
+	"mayfly/internal/fleet"
+	"mayfly/internal/fleet/link"
+	"mayfly/internal/stripe"
+)
+
+// narrowBucket sends so many bytes a second in all, and nothing if that is zero.
+type narrowBucket struct {
+	backing.Bucket
+	mu   sync.Mutex
+	rate float64
+	free time.Time
+	sent int
+}
+
+func (b *narrowBucket) setRate(rate float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.rate = rate
+}
+
+// pace returns when n more bytes have had time to pass.
+func (b *narrowBucket) pace(ctx context.Context, n int) error {
+	b.mu.Lock()
+	wait, err := 8*time.Second, backing.ErrStalled // two attempts
+	if b.rate > 0 {
+		wait, err = max(0, time.Until(b.free))+time.Duration(float64(n)/b.rate*float64(time.Second)), nil
+		b.free = time.Now().Add(wait)
+		b.sent += n
+	}
+	b.mu.Unlock()
+	select {
+	case <-time.After(wait + 1): // the race detector can crash on a fake timer that is due at once
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (b *narrowBucket) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if err := b.pace(ctx, 0); err != nil {
+		return nil, err
+	}
+	body, err := b.Bucket.GetRange(ctx, key, offset, length)
+	return narrowBody{body, ctx, b}, err
+}
+
+type narrowBody struct {
+	io.ReadCloser
+	ctx    context.Context
+	bucket *narrowBucket
+}
+
+func (b narrowBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p[:min(len(p), 16<<10)])
+	if failure := b.bucket.pace(b.ctx, n); failure != nil {
+		return 0, failure
+	}
+	return n, err
+}
+
+// noInstances is a directory of a fleet that has lost them all.
+type noInstances struct{ *directory }
+
+func (noInstances) Locate(context.Context, stripe.Stripe, fleet.Use) (fleet.Location, error) {
+	return fleet.Location{}, nil
+}
+
+const coldReaders, coldSize = 40, 40 * 4 * stripe.MaxCell
+
+// newBucketRig has a stripe for each reader, all in the bucket alone, and memory for eight. It needs no sockets.
+func newBucketRig(t *testing.T, rate float64) (*rig, *narrowBucket) {
+	bucket := &narrowBucket{Bucket: backingtest.New(), rate: rate}
+	logger := slog.New(slog.DiscardHandler)
+	r := &rig{T: t, data: make([]byte, coldReaders*coldSize), Tier: datapath.New(datapath.Config{
+		Bucket: bucket, Hub: link.New(link.Config{Logger: logger}), Directory: noInstances{&directory{}},
+		Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: 64 << 20, Logger: logger,
+	})}
+	rand.NewChaCha8([32]byte{}).Read(r.data)
+	for i := range coldReaders {
+		r.blobs = append(r.blobs, r.NewBlob(stripe.NewContentID(), coldSize))
+		r.must(r.Write(t.Context(), r.blobs[i], "client", bytes.NewReader(r.data[i*coldSize:])))
+	}
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
+	return r, bucket
+}
+
+// readWithoutHanging reads a range, and fails the test if it ever waits 30 s for a byte.
+func (r *rig) readWithoutHanging(offset, length int64) error {
+	heard := time.Now()
+	checkSilence := func() {
+		if waited := time.Since(heard); waited >= 30*time.Second {
+			r.Errorf("a reader waited for %v", waited)
+		}
+		heard = time.Now()
+	}
+	defer checkSilence()
+	s, err := r.Open(r.Context(), r.blobs, offset, length, datapath.Intent{})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	got := make([]byte, 1<<20)
+	for want := r.data[offset:][:length]; len(want) > 0 && err == nil; {
+		var n int
+		n, err = s.Read(got)
+		checkSilence()
+		if !bytes.HasPrefix(want, got[:n]) {
+			return errors.New("wrong bytes")
+		}
+		want = want[n:]
+	}
+	return err
+}
+
+func TestASlowBucketFailsNoReadAndLeavesMemoryForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, bucket := newBucketRig(t, 1e6)
+		var readers sync.WaitGroup
+		for i := range int64(2 * coldReaders) { // two of each stripe, one from a little way in
+			readers.Go(func() {
+				if err := r.readWithoutHanging(i/2*coldSize+i%2, coldSize-i%2*coldSize/2); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(3 * time.Second)
+		for range 10 {
+			if r.ShortOfMemory() {
+				t.Error("a read from instances would have to wait for memory")
+			}
+			time.Sleep(3 * time.Second)
+		}
+		readers.Wait()
+		if bucket.sent > len(r.data)*5/4 {
+			t.Errorf("the bucket sent %d bytes of %d", bucket.sent, len(r.data))
+		}
+		r.settle()
+	})
+}
+
+func TestInAnOutageColdReadsFailInTimeAndLeaveMemoryForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, bucket := newBucketRig(t, 0)
+		var readers sync.WaitGroup
+		for i := range int64(coldReaders) {
+			readers.Go(func() {
+				if err := r.readWithoutHanging(i*coldSize, coldSize); !errors.Is(err, datapath.ErrUnavailable) {
+					t.Errorf("got %v", err)
+				}
+			})
+		}
+		time.Sleep(3 * time.Second)
+		if r.ShortOfMemory() {
+			t.Error("a read from instances would have to wait for memory")
+		}
+		readers.Wait()
+		bucket.setRate(1e9)
+		r.must(r.readAll())
+		r.settle()
+	})
+}
+
+func TestOneLongReadUsesASlowBucketWellAndSpeedsUpWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, bucket := newBucketRig(t, 200e3)
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			if err := r.readWithoutHanging(0, int64(len(r.data))); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(time.Minute)
+		if served := r.Stats().ServedBytes; served < 10e6 {
+			t.Errorf("the reader got %d bytes of the 12 MB that the bucket could send", served)
+		}
+		bucket.setRate(100e6)
+		recovered := time.Now()
+		reader.Wait()
+		if took := time.Since(recovered); took > 3*time.Second {
+			t.Errorf("the rest took %v", took)
+		}
+		r.settle()
+	})
+}

@@ -1,0 +1,14 @@
+# At the bucket's rate limit the commit log starves
+
+**State:** fixed. **Found by:** review of ced245f.
+
+**How it showed.** With the bucket at 105 writes a second and 1,000 writers of 20 kB, writes got ServiceUnavailable in place of SlowDown, deletes failed, and gateways turned unready.
+
+**Cause.** Admission bounds bytes, and not requests. A thousand segments were each repeated by themselves, so the bucket refused nineteen requests in twenty, the log's entries among them.
+
+**Fix.** The PUTs of segments pass through [a window](bug-reads-fail-at-the-rate-limit.md) as well, which holds still when one request in five is throttled. A throttled one goes back
+in line, so a burst is over after one round trip. Entries, checkpoints and probes do not wait in it.
+
+**Test.** `TestSegmentsLeaveRoomForTheLogAtTheRateLimit` in `internal/backing`, with two gateways and with eight, which fails without the fix.
+
+**Cost.** A write to a bucket that only throttles is refused after 20 s, where it was 5 s.
