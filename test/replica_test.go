@@ -1,41 +1,28 @@
 package test
 
 import (
-	"bytes"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
-	"sync"
 	"testing"
 
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
 )
 
-// replicaOf returns the endpoint of a perfect replica: it has whatever the original has, and keeps its own writes.
+// replicaOf returns the endpoint of a perfect replica. It has whatever the original has, but a node's tokens stay with it.
 func replicaOf(t *testing.T, endpoint string) string {
 	original, err := url.Parse(endpoint)
 	must(t, err)
-	reads := httputil.NewSingleHostReverseProxy(original)
-	var written sync.Map
+	proxy := httputil.NewSingleHostReverseProxy(original)
 	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		own, found := written.Load(r.URL.Path)
-		switch {
-		case r.Method == http.MethodPut:
-			if !strings.Contains(r.URL.Path, "/probe/") {
-				t.Errorf("%s was written to the replica", r.URL.Path)
-			}
-			written.Store(r.URL.Path, body)
-		case r.Method == http.MethodPost:
-			io.WriteString(w, "<DeleteResult/>")
-		case found:
-			io.Copy(w, bytes.NewReader(own.([]byte)))
-		default:
-			reads.ServeHTTP(w, r)
+		if r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "/probe/") {
+			t.Errorf("%s was written to the replica", r.URL.Path)
+		}
+		if !strings.Contains(r.URL.Path, "/probe/token-") {
+			proxy.ServeHTTP(w, r)
 		}
 	}))
 	t.Cleanup(replica.Close)

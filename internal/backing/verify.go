@@ -1,6 +1,7 @@
 package backing
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -33,12 +34,23 @@ type Vetted struct {
 // bare is b without its wrappers, as Flags.Open returned it.
 func WithVetting(b, bare Bucket) *Vetted { return &Vetted{b, servers(bare), make(chan struct{})} }
 
-// Vet tries until the bucket gives a verdict or ctx ends. It fails if the bucket is unfit.
+// Vet is Examine, and then Pass.
 func (v *Vetted) Vet(ctx context.Context, logger *slog.Logger) error {
+	err := v.Examine(ctx, logger)
+	if err == nil && ctx.Err() == nil {
+		v.Pass()
+	}
+	return err
+}
+
+// Pass lets writes and deletes through. It may be called once.
+func (v *Vetted) Pass() { close(v.passed) }
+
+// Examine tries until the bucket gives a verdict or ctx ends. It fails if the bucket is unfit.
+func (v *Vetted) Examine(ctx context.Context, logger *slog.Logger) error {
 	for {
 		switch err := v.verify(ctx); {
 		case err == nil:
-			close(v.passed)
 			return nil
 		case errors.Is(err, ErrUnconditional), errors.Is(err, ErrUnchecked), errors.Is(err, ErrRejected):
 			return err
@@ -53,11 +65,11 @@ func (v *Vetted) Vet(ctx context.Context, logger *slog.Logger) error {
 
 func (v *Vetted) verify(ctx context.Context) error {
 	var checks errgroup.Group
-	checks.Go(func() error { return verifyCreate(ctx, v.Bucket) })
 	for _, server := range v.servers {
 		checks.Go(func() error { return server.verifyChecksums(ctx) })
 	}
-	return checks.Wait()
+	err := verifyCreate(ctx, v.Bucket)
+	return cmp.Or(err, checks.Wait())
 }
 
 // Passed reports whether Vet has succeeded.

@@ -52,6 +52,9 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if err := identity.Match(inCatalog, inBucket); err != nil {
 		return err
 	}
+	if err := g.bucket.Examine(ctx, g.logger); err != nil {
+		return err
+	}
 	if err := g.awaitProof(ctx); err != nil {
 		return fmt.Errorf("the catalog belongs to %v, and this gateway was given %v: %w", inCatalog, inBucket, err)
 	}
@@ -59,9 +62,7 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 		return nil
 	}
 	admit()
-	if err := g.bucket.Vet(ctx, g.logger); err != nil {
-		return err
-	}
+	g.bucket.Pass()
 	return g.watchStore(ctx, inBucket)
 }
 

@@ -70,7 +70,7 @@ type Config struct {
 	Network *network.Network
 	// Bucket must also carry the requests of Rebuild and of the Appender.
 	Bucket *handover.Watch
-	// Servers is Bucket without its wrappers, for backing.Servers.
+	// Servers is Bucket without its wrappers, for backing.Servers. Nil stands for Bucket.
 	Servers backing.Bucket
 	// Store says where Bucket is. Its id is left empty.
 	Store identity.Store
@@ -122,6 +122,9 @@ func New(cfg Config) (*Member, error) {
 		if err := cfg.Network.CheckLink(address); err != nil {
 			return nil, err
 		}
+	}
+	if cfg.Servers == nil {
+		cfg.Servers = cfg.Bucket
 	}
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
