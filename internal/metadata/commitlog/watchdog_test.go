@@ -28,8 +28,8 @@ func watched(t *testing.T, test func(t *testing.T, r *storetest.Rig, busy, idle 
 func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 	const next = "log/00000000000000000001"
 	watched(t, func(t *testing.T, r *storetest.Rig, busy, idle *commitlog.Watchdog) {
-		if err := r.Backing.Put(t.Context(), next, []byte("no entry")); err != nil {
-			t.Fatal(err)
+		for _, key := range []string{next, copyKey(1)} {
+			must(t, r.Backing.Put(t.Context(), key, []byte("no entry")))
 		}
 		busy.Suspect()
 		time.Sleep(20 * time.Second)
@@ -38,7 +38,7 @@ func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 				t.Fatalf("with an entry that cannot be applied: %v", err)
 			}
 		}
-		if err := r.Backing.Delete(t.Context(), next); err != nil {
+		if err := r.Backing.Delete(t.Context(), next, copyKey(1)); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(10 * time.Second)
