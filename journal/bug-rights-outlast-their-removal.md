@@ -14,3 +14,6 @@ its role's policy, a copy's source, and for a guest the bucket's ACL. A change t
 `internal/s3api` fail without the fix.
 
 **Cost.** A guest's change takes one more read of the catalog. An upload that outlasts its key, or any edit of its role's policy, must be sent again.
+
+**A gap that was left.** The owner's change of the ACL could land between a guest's last check and its commit. So a guest's command is flagged, and the log refuses it if the ACL was set after its gateway
+read the log's position. The gateway then checks again. `TestAGuestIsJudgedAgainIfTheACLChangesJustBeforeItsCommit` in `internal/store` fails without that. It costs a flag in format 3.

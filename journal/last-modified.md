@@ -37,6 +37,8 @@ e720583 is kept in `catalog/testdata`, and must give the same records, byte for 
 
 ## What it does not do
 
+Conditions that name a version by its date [have been mended since](bug-condition-by-date-takes-a-later-version.md).
+
 - **The date rises or stands still; it does not rise with every version.** After a write through a gateway that is ten minutes
   fast, the key's date stands still for ten minutes, and gets no 304. A gateway that is over 15 minutes off refuses signed requests,
   which bounds this.

@@ -52,7 +52,7 @@ func (s site) command(program, arguments string) *exec.Cmd {
 	command.Dir = s.t.TempDir()
 	command.Env = []string{
 		"AWS_ACCESS_KEY_ID=" + siteKey, "AWS_SECRET_ACCESS_KEY=" + siteSecret, "MAYFLY_CLUSTER_SECRET=" + siteSecret,
-		"ROOT_ACCESS_KEY=" + siteKey, "ROOT_SECRET_KEY=" + siteSecret,
+		"ROOT_ACCESS_KEY=" + siteKey, "ROOT_SECRET_KEY=" + siteSecret, "MAYFLY_SECRET_KEY=" + siteSecret,
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
@@ -208,28 +208,52 @@ const (
 
 // startCluster runs three members, a gateway and the stand-in for Lambda, and waits until they serve.
 func (s site) startCluster() (kill func()) {
-	users := filepath.Join(s.t.TempDir(), "users.json")
-	must(s.t, os.WriteFile(users, fmt.Appendf(nil, `[{"name": "a", "access_key": %q, "secret_key": %q}]`, siteKey, siteSecret), 0o600))
 	kills := []func(){s.startScheduler("")}
 	for i := range 3 {
-		kills = append(kills, s.start(2380+i, "mayfly", fmt.Sprintf("catalog --name m%d --dir catalog --peer-listen IP:238%[1]d --client-listen IP:237%[1]d", i)+
-			" --members m0=IP:2380,m1=IP:2381,m2=IP:2382"+siteBucket))
+		kills = append(kills, s.start(2380+i, "mayfly", memberArguments(i)))
 	}
-	kills = append(kills, s.start(9090, "mayfly", "gateway --name g --users-file "+users+siteBucket+siteCatalog+
-		" --lambda-endpoint http://IP:9300 --max-instances 16 --instance-memory 64MiB"+
-		" --s3-listen IP:9000 --admin-listen IP:9090 --peer-listen IP:9400 --link-listen IP:9500"))
-	labtest.Eventually(s.t, patience, func() error {
-		if status, reason := fetch(s.url(9090) + "/readyz"); status != http.StatusOK {
-			return fmt.Errorf("the gateway says %q", reason)
-		}
-		return nil
-	})
+	kills = append(kills, s.start(9090, "mayfly", s.gatewayArguments(0)))
+	s.awaitGateway(0)
 	return func() {
 		for _, kill := range slices.Backward(kills) {
 			kill()
 		}
 	}
 }
+
+func memberArguments(i int) string {
+	return fmt.Sprintf("catalog --name m%d --dir catalog --peer-listen IP:238%[1]d --client-listen IP:237%[1]d", i) +
+		" --members m0=IP:2380,m1=IP:2381,m2=IP:2382" + siteBucket
+}
+
+// gatewayArguments are those of a gateway that serves S3 on port 9000+i, and its operators on 9090+i.
+func (s site) gatewayArguments(i int) string {
+	users := filepath.Join(s.t.TempDir(), "users.json")
+	must(s.t, os.WriteFile(users, fmt.Appendf(nil, `[{"name": "a", "access_key": %q, "secret_key": %q}]`, siteKey, siteSecret), 0o600))
+	return "gateway --users-file " + users + siteBucket + siteCatalog + " --lambda-endpoint http://IP:9300 --max-instances 16 --instance-memory 64MiB" +
+		fmt.Sprintf(" --name g%d --s3-listen IP:900%[1]d --admin-listen IP:909%[1]d --peer-listen IP:940%[1]d --link-listen IP:950%[1]d", i)
+}
+
+func (s site) awaitGateway(i int) {
+	s.t.Helper()
+	labtest.Eventually(s.t, patience, func() error {
+		if status, reason := fetch(s.url(9090+i) + "/readyz"); status != http.StatusOK {
+			return fmt.Errorf("the gateway says %q", reason)
+		}
+		return nil
+	})
+}
+
+// startBucket runs versitygw with these buckets.
+func (s site) startBucket(names ...string) {
+	s.start(9200, versitygw(s.t), "--port IP:9200 --quiet posix "+s.t.TempDir())
+	for _, name := range names {
+		_, err := s.client(9200).CreateBucket(s.t.Context(), &s3.CreateBucketInput{Bucket: &name})
+		must(s.t, err)
+	}
+}
+
+func (s site) client(port int) endpoint { return dial(s.url(port), siteRegion, siteKey, siteSecret) }
 
 func putInParts(t *testing.T, e endpoint, key string, data []byte) {
 	upload, err := e.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: &key})

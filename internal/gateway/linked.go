@@ -19,8 +19,6 @@ import (
 // askOrigin asks a gateway where a linked object is.
 const askOrigin rpc.Method[stripe.ContentID, string] = "LinkedOrigin"
 
-var errNameTaken = errors.New("a bucket of that name exists in Mayfly, and the link would hide it: empty and delete that one first")
-
 // buildLinks makes the clients for the linked buckets, if there are any.
 func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	config := linked.Config{
@@ -42,6 +40,7 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	if name := g.config.Bucket.BackingBucket; g.linked.Find(name) != nil {
 		return fmt.Errorf("linked bucket %q: %w", name, linked.ErrOwnBucket)
 	}
+	askLinks.Handle(g.peerServer, g.tellLinks)
 	askOrigin.Handle(g.peerServer, func(_ context.Context, content *stripe.ContentID) (*string, error) {
 		return new(g.linked.Origin(*content)), nil
 	})
@@ -72,26 +71,29 @@ func (g *gateway) askOthersForOrigin(ctx context.Context, content stripe.Content
 // meanwhile. It returns an error for a link that must not be served.
 func (g *gateway) watchLinks(ctx context.Context) error {
 	watching, ctx := errgroup.WithContext(ctx)
+	watching.Go(func() error { return g.freeNames(ctx) })
 	for _, b := range g.linked.All() {
-		watching.Go(func() error {
-			if err := g.watchLink(ctx, b); err != nil {
+		named := func(err error) error {
+			if err != nil {
 				return fmt.Errorf("linked bucket %q: %w", b.Bucket, err)
 			}
 			return nil
-		})
+		}
+		watching.Go(func() error { return named(g.watchLink(ctx, b)) })
+		watching.Go(func() error { return named(g.keepName(ctx, b.Bucket)) })
 	}
 	return watching.Wait()
 }
 
-// watchLink first needs one answer from the catalog, and one from the store's own bucket.
+// watchLink first needs the name to be reserved, and one answer from the store's own bucket.
 // Their outages are reported elsewhere.
 func (g *gateway) watchLink(ctx context.Context, b *linked.Bucket) error {
 	for ; ctx.Err() == nil; sleep.For(ctx, probePeriod) {
-		_, err := g.catalog.Bucket(ctx, b.Bucket)
-		if err == nil {
-			return errNameTaken
+		err := g.reserveName(ctx, b.Bucket)
+		if errors.Is(err, errNameTaken) {
+			return err
 		}
-		if !errors.Is(err, object.ErrNoSuchBucket) {
+		if err != nil {
 			continue
 		}
 		epochs, err := identity.ReadEpochs(ctx, g.bucket)

@@ -15,7 +15,7 @@ type Condition struct {
 	NoneMatch []string
 
 	// Times are compared in whole seconds, as HTTP writes them. A version that
-	// shares its second with an earlier one counts as modified since that second.
+	// shares its second with an earlier one counts as modified since that second, and not at it.
 	ModifiedSince   time.Time // ignored if NoneMatch is set
 	UnmodifiedSince time.Time // ignored if Match is set
 	ModifiedAt      time.Time
@@ -37,13 +37,12 @@ func (c Condition) Check(v *Version) error {
 }
 
 func (c Condition) holds(v *Version) bool {
-	modified := v.Modified.Unix()
 	switch {
 	case len(c.Match) > 0 && !matches(c.Match, v.ETag),
 		matches(c.NoneMatch, v.ETag),
-		len(c.Match) == 0 && !c.UnmodifiedSince.IsZero() && modified > c.UnmodifiedSince.Unix(),
+		len(c.Match) == 0 && !c.UnmodifiedSince.IsZero() && v.modifiedSince(c.UnmodifiedSince),
 		len(c.NoneMatch) == 0 && !c.ModifiedSince.IsZero() && !v.modifiedSince(c.ModifiedSince),
-		!c.ModifiedAt.IsZero() && modified != c.ModifiedAt.Unix(),
+		!c.ModifiedAt.IsZero() && (!v.DatedAt(c.ModifiedAt) || v.SharesSecond()),
 		c.Size != nil && *c.Size != v.Size,
 		c.Stamp != 0 && c.Stamp != v.Stamp:
 		return false

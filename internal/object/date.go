@@ -19,6 +19,26 @@ func DateAfter(previous, proposed time.Time) time.Time {
 	return proposed
 }
 
+// DistinctDateAfter is DateAfter, but moves on to the start of the next second rather than share one.
+// So that dates do not run ahead, it does that only from the proposal's own second, or from a date
+// that a clock gave, which is one that is neither marked nor at the start of its second.
+func DistinctDateAfter(previous, proposed time.Time) time.Time {
+	date := DateAfter(previous, proposed)
+	fromAClock := !marked(previous) && previous.Nanosecond() != 0
+	if marked(date) && (fromAClock || proposed.Unix() == previous.Unix()) {
+		return NextSecond(date)
+	}
+	return date
+}
+
+// NextSecond returns the start of the second after a date's.
+func NextSecond(date time.Time) time.Time { return date.Truncate(time.Second).Add(time.Second) }
+
+// DatedAt reports whether a date is given, and is in the same second as v's.
+func (v *Version) DatedAt(date time.Time) bool {
+	return !date.IsZero() && v.Modified.Unix() == date.Unix()
+}
+
 func marked(date time.Time) bool { return time.Duration(date.Nanosecond()) >= sharedSecond }
 
 // SharesSecond reports whether an earlier version of the key may have had the same
@@ -27,7 +47,7 @@ func (v *Version) SharesSecond() bool { return marked(v.Modified) }
 
 // modifiedSince reports whether v may be newer than a copy dated since.
 func (v *Version) modifiedSince(since time.Time) bool {
-	if v.Modified.Unix() == since.Unix() {
+	if v.DatedAt(since) {
 		return v.SharesSecond()
 	}
 	return v.Modified.Unix() > since.Unix()

@@ -28,6 +28,9 @@ type Part struct {
 	Blob   stripe.Blob
 	Inline []byte
 
+	// SourceStamp is set if the part was copied from the upload's own key, and is that version's stamp.
+	SourceStamp uint64
+
 	// Unconfirmed means that the log does not say whether the bucket holds all of Blob.
 	Unconfirmed bool
 }

@@ -3,11 +3,13 @@ package s3api_test
 import (
 	"context"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
@@ -87,4 +89,20 @@ func TestResumedReadsHoldNoneOfTheBudgetForDocuments(t *testing.T) {
 			t.Fatalf("%d resumed reads left no room for another", i)
 		}
 	}
+}
+
+// An agent of 662a557 passes any other 421 on to its client.
+func TestAReadThatIsTurnedAwaySaysSoAsOlderAgentsExpect(t *testing.T) {
+	s, c := withBucket(t, servesAgents)
+	c.do("PUT /bkt/k", strings.Repeat("x", protocol.UsualBlock)).is("200")
+	fail := opener(func(context.Context, bool) (store.Stream, error) { return nil, object.ErrBusy }) // sooner than the bytes would go
+	s.tier.open.Store(&fail)
+	for range 10_000 {
+		got := c.do("GET /bkt/k", "", protocol.HolderHeader+": ada", protocol.SpillHeader+": 1")
+		if got.status == http.StatusMisdirectedRequest {
+			got.has("Mayfly-Crowded: 8388608")
+			return
+		}
+	}
+	t.Fatal("no read was turned away")
 }

@@ -96,6 +96,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 		return nil, errAccessDenied()
 	}
 	if err := from.condition.Check(&reading.Version); err != nil {
+		c.store.RedateIfRefused(c.ctx, err, from.bucket.BucketRef, from.key, from.condition)
 		reading.Close()
 		return nil, err
 	}
@@ -254,6 +255,9 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	defer stream.Close()
 	body, release := c.upload(payload.Promise{Size: wanted.length, Algorithm: payload.Algorithm(u.Checksum.Algorithm)}, u.Attributes, stream)
 	defer release()
+	if reading.Bucket.Name == c.bucketName && reading.Version.Key == c.key {
+		body.SourceStamp = reading.Version.Stamp
+	}
 	stop := c.keepAlive()
 	part, err := c.store.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	stop()

@@ -196,7 +196,8 @@ func identifies(validator string, v object.Version) bool {
 
 func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	asked := readCondition(c.r.Header, "")
-	if (object.Condition{Match: asked.Match, UnmodifiedSince: asked.UnmodifiedSince}).Check(&v) != nil {
+	if err := (object.Condition{Match: asked.Match, UnmodifiedSince: asked.UnmodifiedSince}).Check(&v); err != nil {
+		c.store.RedateIfRefused(c.ctx, err, c.bucket.BucketRef, c.key, asked)
 		if asked.Match != nil {
 			return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 		}

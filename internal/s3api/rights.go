@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/store"
 )
 
 var errRightsEnded = errors.New("its key has expired, or has lost rights that it had")
@@ -60,6 +61,7 @@ func (c *call) checkGuest() error {
 	if c.guestNeeds == "" {
 		return nil
 	}
+	store.NoteGuest(c.ctx)
 	now, err := c.store.Bucket(c.ctx, c.bucketName)
 	if err == nil && !c.may(now, now.ACL, c.guestNeeds) {
 		return errRightsEnded

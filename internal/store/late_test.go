@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
 )
 
 func TestACopyThatWasGivenUpDoesNotTakeALaterSource(t *testing.T) {
@@ -94,4 +96,54 @@ func TestAStrangersCreateBucketOvertakesNothing(t *testing.T) {
 		}
 		must(t, taggingBucket("the owner's")(pausedFor(t, stranger, errors.New("asked again")), s))
 	})
+}
+
+// A CopyObject that computes a checksum is a plain Put, and its answer holds the date that Put returns.
+func TestAWriteThatGivesWayIsToldADateOfItsOwn(t *testing.T) {
+	for name, c := range map[string]struct{ meanwhile, afterwards write }{
+		"to a put":    {putting("k", 9), deleting("other")},
+		"to a delete": {deleting("k"), putting("k", 9)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				time.Sleep(time.Minute)
+				later := func() { must(t, amid(1, c.meanwhile, 0)(t.Context(), s)) }
+				told, err := s.Put(pausedFor(t, later, nil), s.full, "k", object.Attributes{}, object.Condition{}, storetest.Body([]byte("copy")))
+				must(t, err)
+				must(t, c.afterwards(t.Context(), s))
+				now, err := s.Head(t.Context(), s.full, "k")
+				must(t, err)
+				if (object.Condition{ModifiedSince: told.Modified}).Check(&now) != nil {
+					t.Errorf("the writer was told %v, and another version counts as not modified since", told.Modified)
+				}
+			})
+		})
+	}
+}
+
+// The owner's change began first, so it does not overtake the guest's as a later write would.
+func TestAGuestIsJudgedAgainIfTheACLChangesJustBeforeItsCommit(t *testing.T) {
+	setting := func(acl string) write {
+		return func(ctx context.Context, s *scene) error { return s.SetBucket(ctx, s.full, object.Settings{ACL: &acl}) }
+	}
+	for name, w := range map[string]write{"acl": setting("the guest's"), "put": putting("k", 3), "delete": deleting("k"), "part": puttingPart(2, 3)} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				resume, removed := make(chan struct{}), make(chan error)
+				go func() { removed <- setting("private")(pausedFor(t, func() { <-resume }, nil), s) }()
+				synctest.Wait()
+				must(t, deleting("other")(t.Context(), s))
+				guest := store.WithOrigin(pausedFor(t, func() {
+					close(resume)
+					must(t, <-removed)
+				}, errors.New("no longer allowed")), catalog.Origin{}, time.Now())
+				store.NoteGuest(guest)
+				if err := w(guest, s); !errors.Is(err, object.ErrUnavailable) {
+					t.Errorf("the guest's write ended in %v", err)
+				}
+			})
+		})
+	}
 }

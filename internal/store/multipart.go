@@ -84,6 +84,10 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	if err != nil {
 		return object.Version{}, err
 	}
+	c, err = requireSource(c, parts)
+	if err != nil {
+		return object.Version{}, err
+	}
 	// The confirmations of the last parts are usually ahead of us in the log. See part.go.
 	err = s.commitComplete(ctx, b, id, &v, c)
 	if errors.Is(err, object.ErrInvalidPart) && slices.ContainsFunc(parts, unconfirmed) {
@@ -94,6 +98,24 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 		err = s.commitComplete(ctx, b, id, &v, c)
 	}
 	return v, err
+}
+
+// requireSource adds to c that the key still holds the version from which parts were copied, if any were.
+// A copy onto itself must not undo a write or a delete that landed while its parts were being copied.
+func requireSource(c object.Condition, parts []object.Part) (object.Condition, error) {
+	for _, p := range parts {
+		if p.SourceStamp == 0 {
+			continue
+		}
+		if c.Stamp != 0 && c.Stamp != p.SourceStamp {
+			return c, object.ErrPreconditionFailed
+		}
+		c.Stamp = p.SourceStamp
+		if c.Match == nil {
+			c.Match = []string{object.Any} // a stamp alone would accept an absent key
+		}
+	}
+	return c, nil
 }
 
 func (s *Store) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition) error {

@@ -32,6 +32,10 @@ func WithOrigin(ctx context.Context, origin catalog.Origin, arrived time.Time) c
 	return context.WithValue(ctx, requestKey{}, r)
 }
 
+// NoteGuest says that the request of WithOrigin rests on its bucket's ACL, which the function given
+// to WithWaiting reads. If the ACL changes before the commit, that function is called again.
+func NoteGuest(ctx context.Context) { requestOf(ctx).origin.Guest = true }
+
 func requestOf(ctx context.Context) *request {
 	if r, given := ctx.Value(requestKey{}).(*request); given {
 		return r

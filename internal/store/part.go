@@ -45,6 +45,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -87,7 +88,7 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	}
 
 	early := &announcement{}
-	if body.Size > object.MaxInline && body.Size <= maxAnnounced {
+	if body.Size > object.MaxInline && body.Size <= maxAnnounced && body.SourceStamp == 0 {
 		body, early = s.announceAtEnd(ctx, catalog.AnnouncePart(op), body)
 	}
 	// A tiny first part is too small to be followed, so it is a whole tiny object.
@@ -100,6 +101,7 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, err
 	}
 	op.Part.Number = number
+	op.Part.SourceStamp = body.SourceStamp
 
 	announced, err := early.wait()
 	if err != nil {
@@ -195,7 +197,7 @@ func (s *Store) Parts(ctx context.Context, b object.BucketRef, key, id string, a
 	limit = min(limit, object.MaxParts)
 	u, parts, err = s.partRecords(ctx, b, key, id, after, limit+1)
 	if err == nil && slices.ContainsFunc(parts, unconfirmed) {
-		parts, err = s.existingParts(ctx, b, key, id, after)
+		parts, err = s.existingParts(backing.RequireEncryption(ctx, u.Encryption()), b, key, id, after)
 	}
 	return u, parts[:min(limit, len(parts))], len(parts) > limit, err
 }

@@ -25,6 +25,8 @@ type Body struct {
 	// Encryption, if set, is what the bucket must confirm for each segment. Even a tiny body then gets a
 	// segment, because the log's bytes are written again into checkpoints, and onto the catalog's disks.
 	Encryption object.Encryption
+	// SourceStamp is for a part that is copied from its upload's own key. See object.Part.
+	SourceStamp uint64
 	// Finish checks that Size bytes have been read, that the body ends there, and
 	// that it is what the client meant to send. It is called before the commit.
 	Finish func() (object.Digest, error)
@@ -117,6 +119,7 @@ func (s *Store) abandon(part object.Part) {
 func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
 	op := catalog.Copy{Bucket: b, Key: key, If: c, Source: from, Time: s.now()}
 	result, err := s.commitOne(ctx, op)
+	s.RedateIfRefused(ctx, err, from.From, from.FromKey, from.FromIf)
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -130,7 +133,9 @@ func (s *Store) SetObject(ctx context.Context, b object.BucketRef, key string, c
 
 // Delete removes a key. An absent key counts as deleted, whatever the condition.
 func (s *Store) Delete(ctx context.Context, b object.BucketRef, key string, c object.Condition) error {
-	return s.commit(ctx, catalog.Delete{Bucket: b, Key: key, If: c})
+	err := s.commit(ctx, catalog.Delete{Bucket: b, Key: key, If: c})
+	s.RedateIfRefused(ctx, err, b, key, c)
+	return err
 }
 
 // DeleteMany deletes each key by itself, and returns an error, or nil, for each.
@@ -147,6 +152,7 @@ func (s *Store) DeleteMany(ctx context.Context, b object.BucketRef, deletions []
 	gone := 0
 	for i, r := range results {
 		errs[i] = r.Err()
+		s.RedateIfRefused(ctx, errs[i], b, deletions[i].Key, deletions[i].If)
 		if r.Refusal == object.ErrNoSuchBucket || r.Refusal == object.ErrBucketReplaced {
 			gone++
 		}

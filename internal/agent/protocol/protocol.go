@@ -77,6 +77,8 @@ const (
 	SlackHeader = HeaderPrefix + "Slack"
 	// PlanHeader holds a Plan. The answer then has no body, and its other headers are the client's.
 	PlanHeader = HeaderPrefix + "Plan"
+	// CrowdedHeader comes with a 421, and is the length of the read. Agents of 662a557 go by it, and not by the status.
+	CrowdedHeader = HeaderPrefix + "Crowded"
 )
 
 // SmallBody is a round number that was not measured.

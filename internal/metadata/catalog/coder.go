@@ -32,6 +32,8 @@ type coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
+	// third is set within a command that has a fence of format 3, where a part has one more field.
+	third bool
 	// When reading, found is the record's format, and known the one that it is being read as.
 	found, known byte
 }

@@ -37,6 +37,7 @@ func opKinds() []Op {
 		Collected{}, Condemn{}, scanningHorizon{},
 		Put{}, Copy{}, Delete{}, Complete{}, DeleteBucket{}, DropUpload{}, Horizon{},
 		AnnouncePart{}, ConfirmPart{},
+		Redate{}, ExpireUpload{}, LinkName{}, UnlinkName{},
 	}
 }
 
@@ -150,6 +151,7 @@ func codeCommand(c *coder, command *Command) {
 	number(c, &command.ID.Seen)
 	c.fixed(command.ID.Nonce[:])
 	codeOptionalFence(c, &command.Fence)
+	c.third = command.hasOrigin()
 	if !c.reading {
 		c.value(uint64(kindOf(command.Op)))
 		command.Op.code(c)

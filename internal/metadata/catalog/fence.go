@@ -80,10 +80,25 @@ func (c Command) Subjects() (undoes, makes []string) {
 	switch {
 	case c.Fence == nil:
 		return nil, nil
-	case c.hasOrigin():
-		return subjects(c.Op)
+	case !c.hasOrigin():
+		return formerSubjects(c.Op)
 	}
-	return formerSubjects(c.Op)
+	undoes, makes = subjects(c.Op)
+	if c.Fence.Origin.Guest {
+		bucket, _ := target(c.Op)
+		undoes = append(undoes, aclOf(bucket.Name))
+	}
+	return undoes, makes
+}
+
+func aclOf(bucket string) string { return bucketKey(bucket) + "/acl" }
+
+// overtakeGuests makes a new ACL overtake every guest's command that was allowed by the old one, whenever
+// it began. Its gateway then judges it again, and so a guest cannot undo its own removal.
+func (s *state) overtakeGuests(op Op) {
+	if o, sets := op.(SetBucket); sets && o.Settings.ACL != nil && s.third {
+		s.raise([]string{beganKey(s.head.Number, aclOf(o.Bucket.Name))}, recent{began: s.head.Number})
+	}
 }
 
 // subjects adds, to those of format 2, what an op does not change but goes by. A late Copy must not
@@ -210,6 +225,7 @@ func (s *state) isHarmless(op Op) bool {
 func (s *state) perform(c Command) error { return s.unlessOvertaken(c, c.Op.apply) }
 
 func (s *state) unlessOvertaken(c Command, apply func(*state) error) error {
+	s.third = c.hasOrigin()
 	if c.Fence == nil {
 		return apply(s)
 	}
@@ -227,7 +243,7 @@ func (s *state) unlessOvertaken(c Command, apply func(*state) error) error {
 		if !plain || others.replaced <= c.Fence.Began {
 			return object.ErrOvertaken
 		}
-		s.release(broughtBy(c.Op))
+		s.giveWay(c.Op)
 		return nil
 	}
 	// A refused op is noted too, since it may be acknowledged: creating a bucket again is.
@@ -237,7 +253,16 @@ func (s *state) unlessOvertaken(c Command, apply func(*state) error) error {
 		own.replaced = c.Fence.Began
 	}
 	s.raise(raised, own)
+	s.overtakeGuests(c.Op)
 	return err
+}
+
+// giveWay acknowledges a plain write as made just before the one that overtook it.
+func (s *state) giveWay(op Op) {
+	s.release(broughtBy(op))
+	if put, isPut := op.(Put); isPut && s.third {
+		s.dateReplaced(put)
+	}
 }
 
 func (s *state) outlived(position uint64) bool { return position+fenceSpan <= s.head.Number }

@@ -75,6 +75,7 @@ const (
 	headKey      = "@" // sorts before the rest, so that they can be cleared without it
 	bucketKeys   = "b" // bucket
 	releaseKeys  = "g" // id
+	linkKeys     = "l" // the name of a linked bucket
 	versionKeys  = "o" // bucket / key
 	partKeys     = "p" // content, number
 	receiptKeys  = "r" // entry last seen by the sender, command id

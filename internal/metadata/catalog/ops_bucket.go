@@ -5,14 +5,17 @@ import "mayfly/internal/object"
 // CreateBucket makes a bucket. The catalog chooses its incarnation.
 type CreateBucket struct{ Bucket object.Bucket }
 
-func (o CreateBucket) code(c *coder) Op  { codeBucket(c, &o.Bucket); return o }
-func (o CreateBucket) touches() []string { return []string{bucketKey(o.Bucket.Name)} }
+func (o CreateBucket) code(c *coder) Op { codeBucket(c, &o.Bucket); return o }
+
+func (o CreateBucket) touches() []string {
+	return []string{bucketKey(o.Bucket.Name), linkKey(o.Bucket.Name)}
+}
 
 func (o CreateBucket) apply(s *state) error {
 	switch old := load(s, bucketKey(o.Bucket.Name), codeBucket); {
 	case old != nil && old.Owner == o.Bucket.Owner:
 		return object.ErrBucketOwned
-	case old != nil:
+	case old != nil, s.get(linkKey(o.Bucket.Name)) != nil: // no name was reserved before format 3
 		return object.ErrBucketExists
 	case !s.empty(uploadsOf(o.Bucket.Name)):
 		return object.ErrUploadsRemain

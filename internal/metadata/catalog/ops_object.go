@@ -16,7 +16,7 @@ func (s *state) replaceable(b object.BucketRef, key string, c object.Condition) 
 	if err != nil {
 		return nil, err
 	}
-	return old, c.Check(old)
+	return old, s.holds(c, old)
 }
 
 // Put makes a version of new content the key's. If it is refused, its blobs are released.
@@ -94,7 +94,7 @@ func (o Copy) apply(s *state) error {
 	if s.undated {
 		v.Modified = v.Modified.Truncate(time.Second) // so that it never counts as sharing its second
 	}
-	if err := o.Source.FromIf.Check(v); err != nil {
+	if err := s.holds(o.Source.FromIf, v); err != nil {
 		return err
 	}
 	old, err := s.replaceable(o.Bucket, o.Key, o.If)
@@ -151,7 +151,7 @@ func (o SetObject) touches() []string { return objectKeys(o.Bucket, o.Key) }
 func (o SetObject) apply(s *state) error {
 	v, err := s.existing(o.Bucket, o.Key)
 	if err == nil {
-		err = o.If.Check(v)
+		err = s.holds(o.If, v)
 	}
 	if err != nil {
 		return err
@@ -194,7 +194,7 @@ func (o Delete) apply(s *state) error {
 	if o.BucketStamp != 0 && o.BucketStamp != b.Stamp {
 		return object.ErrPreconditionFailed
 	}
-	if err := o.If.Check(old); err != nil {
+	if err := s.holds(o.If, old); err != nil {
 		return err
 	}
 	s.replace(b.Name, o.Key, old, nil)

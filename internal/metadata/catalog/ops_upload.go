@@ -38,6 +38,8 @@ func partsRead(op Op) []Range {
 		id = op.Op.ID
 	case Abort:
 		id = op.ID
+	case ExpireUpload:
+		id = op.ID
 	case DropUpload:
 		id = op.ID
 	}
@@ -99,6 +101,9 @@ func (o PutPart) code(c *coder) Op {
 	c.text(&o.Key)
 	c.hash(&o.ID)
 	codePart(c, &o.Part)
+	if c.third {
+		number(c, &o.Part.SourceStamp)
+	}
 	number(c, &o.Began)
 	return o
 }
@@ -171,7 +176,7 @@ func (o Complete) apply(s *state) error {
 	if slices.ContainsFunc(chosen, func(p object.Part) bool { return p.Unconfirmed }) {
 		return object.ErrInvalidPart
 	}
-	if err := o.If.Check(old); err != nil {
+	if err := s.holds(o.If, old); err != nil {
 		return err
 	}
 	s.release(BlobsOf(unused...))
@@ -217,6 +222,29 @@ func (o Abort) apply(s *state) error {
 	s.release(BlobsOf(s.parts(content)...))
 	s.closeUpload(o.Bucket.Name, o.Key, o.ID, content)
 	return nil
+}
+
+// ExpireUpload is Abort for a lifecycle rule, which it must not outlive.
+type ExpireUpload struct {
+	Abort
+	BucketStamp uint64
+}
+
+func (o ExpireUpload) code(c *coder) Op {
+	o.Abort = o.Abort.code(c).(Abort)
+	number(c, &o.BucketStamp)
+	return o
+}
+
+func (o ExpireUpload) apply(s *state) error {
+	b, err := s.bucket(o.Bucket)
+	if err != nil {
+		return err
+	}
+	if b.Stamp != o.BucketStamp {
+		return object.ErrPreconditionFailed
+	}
+	return o.Abort.apply(s)
 }
 
 // DropUpload is Abort for an upload that a deleted bucket has left behind.

@@ -43,6 +43,8 @@ type Origin struct {
 	// request's arrival, so that a client whose clock is fast holds up nobody.
 	Signer uint64
 	Signed uint64
+	// Guest means that only the bucket's ACL allows the request. Its gateway has read that after Wanted.
+	Guest bool
 }
 
 func codeOrigin(c *coder, o *Origin) {
@@ -50,6 +52,7 @@ func codeOrigin(c *coder, o *Origin) {
 	number(c, &o.Attempt)
 	number(c, &o.Signer)
 	number(c, &o.Signed)
+	c.flag(&o.Guest)
 }
 
 // place is where a table keeps the rank of a name: an attempt's number, or a date.

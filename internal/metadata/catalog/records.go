@@ -181,10 +181,15 @@ func codeUpload(c *coder, u *object.Upload) {
 }
 
 // codePartRecord gives an unconfirmed part a format of its own, so that a program which
-// would take it for a durable part refuses it.
+// would take it for a durable part refuses it. So has one with a source, which is never announced.
 func codePartRecord(c *coder, p *object.Part) {
 	c.otherFormat(unconfirmedPartFormat, &p.Unconfirmed)
+	hasSource := p.SourceStamp != 0
+	c.otherFormat(thirdFormat, &hasSource)
 	codePart(c, p)
+	if hasSource {
+		number(c, &p.SourceStamp)
+	}
 }
 
 func codePart(c *coder, p *object.Part) {

@@ -122,6 +122,8 @@ func target(op Op) (object.BucketRef, string) {
 		return o.Bucket, o.Version.Key
 	case Abort:
 		return o.Bucket, o.Key
+	case ExpireUpload:
+		return o.Bucket, o.Key
 	}
 	return object.BucketRef{}, ""
 }
@@ -149,7 +151,12 @@ func (r *Salvager) judge(s *state, op Op, seen uint64) error {
 		if max(o.If.Stamp, o.BucketStamp) > r.exact {
 			return object.ErrPreconditionFailed
 		}
+	case ExpireUpload:
+		if o.BucketStamp > r.exact { // likewise
+			return object.ErrPreconditionFailed
+		}
 	case Complete:
+		o.If.Stamp = r.translateStamp(s, o.Bucket, o.Version.Key, o.If.Stamp, seen)
 		return r.complete(s, o)
 	case DeleteBucket, deleteIdleBucket:
 		bucket, _ := target(op)

@@ -42,6 +42,7 @@ type state struct {
 	size   int
 
 	undated  bool          // the current op is of a kind that leaves dates alone
+	third    bool          // the current command has a fence of format 3
 	copied   *Copied       // by the current op
 	dated    time.Time     // the version that the current op made
 	released []stripe.Blob // by the pending writes

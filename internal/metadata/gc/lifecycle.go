@@ -98,7 +98,8 @@ func (c *Collector) abortUploads(ctx context.Context, snapshot *catalog.Snapshot
 		if !today.aborts(b.Lifecycle, u) {
 			return nil
 		}
-		return aborts.add(ctx, catalog.Abort{Bucket: b.BucketRef, Key: u.Key, ID: u.ID})
+		abort := catalog.Abort{Bucket: b.BucketRef, Key: u.Key, ID: u.ID}
+		return aborts.add(ctx, catalog.ExpireUpload{Abort: abort, BucketStamp: b.Stamp})
 	})
 	if err != nil {
 		return err

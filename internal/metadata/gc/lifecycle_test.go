@@ -7,6 +7,7 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 )
 
 func (r *rig) setRules(rules ...object.Rule) {
@@ -99,4 +100,23 @@ func TestTheUploadsOfADeletedBucketAreCollected(t *testing.T) {
 	r.expire()
 	r.collect()
 	r.expectSegments(0)
+}
+
+// The rule is removed, and a part acknowledged, between the collector's snapshot and its commit.
+func TestAnAbortDoesNotOutliveItsRule(t *testing.T) {
+	r := newRig(t) // a day lasts a second
+	id := r.upload("key")
+	r.setRules(object.Rule{AbortAfterDays: 1})
+	time.Sleep(2 * time.Second)
+	r.log.before = func() {
+		r.setRules()
+		_, err := r.PutPart(t.Context(), r.bucket, "key", id, 2, storetest.Body(data()))
+		r.must(err)
+	}
+	if r.expire(); r.log.before != nil {
+		t.Fatal("the upload was not judged old")
+	}
+	if _, _, _, err := r.Parts(t.Context(), r.bucket, "key", id, 0, 10); err != nil {
+		t.Errorf("a part that was acknowledged after the rule's removal is gone: %v", err)
+	}
 }

@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"context"
+	"strings"
+
+	"mayfly/internal/object"
+)
+
+// Gateways learn of linked buckets from their own files, and those differ while a link is rolled out.
+// So a linked bucket's name is recorded in the log, where it and CreateBucket exclude each other.
+
+// LinkName reserves a name for a linked bucket, unless a bucket has it.
+type LinkName struct{ Name string }
+
+func (o LinkName) code(c *coder) Op  { c.text(&o.Name); return o }
+func (o LinkName) touches() []string { return []string{bucketKey(o.Name)} }
+
+func (o LinkName) apply(s *state) error {
+	if s.get(bucketKey(o.Name)) != nil {
+		return object.ErrBucketExists
+	}
+	s.put(linkKey(o.Name), encode(s.head.Stamp, codeLinkStamp))
+	return nil
+}
+
+// UnlinkName frees a name, unless it has been reserved again since its sender read it.
+type UnlinkName struct {
+	Name  string
+	Stamp uint64 // of the LinkName
+}
+
+func (o UnlinkName) code(c *coder) Op {
+	c.text(&o.Name)
+	number(c, &o.Stamp)
+	return o
+}
+
+func (o UnlinkName) touches() []string { return []string{linkKey(o.Name)} }
+
+func (o UnlinkName) apply(s *state) error {
+	stamp := load(s, linkKey(o.Name), codeLinkStamp)
+	if stamp == nil || *stamp != o.Stamp {
+		return object.ErrPreconditionFailed
+	}
+	s.put(linkKey(o.Name), nil)
+	return nil
+}
+
+func linkKey(name string) string { return linkKeys + name }
+
+func codeLinkStamp(c *coder, stamp *uint64) {
+	c.onlyFormat(thirdFormat)
+	number(c, stamp)
+}
+
+// IsLinked reports whether a name is reserved.
+func (c *Catalog) IsLinked(ctx context.Context, name string) (bool, error) {
+	_, values, err := c.read(ctx, linkKey(name))
+	return err == nil && values[0] != nil, err
+}
+
+// LinkedNames visits the op that would free each reserved name.
+func (s *Snapshot) LinkedNames(ctx context.Context, visit func(UnlinkName)) error {
+	return s.each(ctx, under(linkKeys), func(p Pair) error {
+		stamp, err := decode(p.Value, codeLinkStamp)
+		if err == nil {
+			visit(UnlinkName{Name: strings.TrimPrefix(p.Key, linkKeys), Stamp: stamp})
+		}
+		return err
+	})
+}

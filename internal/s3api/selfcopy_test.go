@@ -1,0 +1,50 @@
+package s3api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestACopyOntoItselfInPartsUndoesNothing(t *testing.T) {
+	const tagging = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+	for name, k := range map[string]struct{ line, body, completion, read, holds string }{
+		"another key is written": {"PUT /bkt/other", "", "200", "200", "old"},
+		"it is deleted":          {"DELETE /bkt/k", "", "404 NoSuchKey", "404 NoSuchKey", ""},
+		"it is overwritten":      {"PUT /bkt/k", "new", "412 PreconditionFailed", "200", "new"},
+		"it is tagged":           {"PUT /bkt/k?tagging", tagging, "412 PreconditionFailed", "200", "old"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, c := withBucket(t)
+			c.do("PUT /bkt/k", "old").is("200")
+			upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").is("200").all("UploadId")
+			etag := c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: bkt/k").is("200").all("ETag")
+			c.do(k.line, k.body)
+			parts := fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", etag)
+			c.do("POST "+upload, parts).is(k.completion)
+			c.do("POST "+upload, parts).is(k.completion)
+			if got := c.do("GET /bkt/k", "").is(k.read); k.holds != "" {
+				got.holds(k.holds)
+			}
+		})
+	}
+}
+
+func TestADownloadThatIsResumedByDateDoesNotMixVersions(t *testing.T) {
+	_, c := withBucket(t)
+	resume := func(date string) answer {
+		return c.do("GET /bkt/k", "", "Range: bytes=1-", "If-Unmodified-Since: "+date)
+	}
+	date := func() string { return c.do("HEAD /bkt/k", "").header.Get("Last-Modified") }
+	c.do("PUT /bkt/k", "v0").is("200")
+	for i := 1; i <= 5; i++ {
+		earlier := date()
+		c.do("PUT /bkt/k", fmt.Sprint("v", i)).is("200")
+		resume(earlier).is("412 PreconditionFailed")
+	}
+	for deadline := time.Now().Add(20 * time.Second); resume(date()).body != "5"; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the holder of the current version cannot go on")
+		}
+	}
+}

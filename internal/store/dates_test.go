@@ -1,0 +1,72 @@
+package store_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// byDate has each way to change the store on the condition that "k" still is the version of some date.
+func byDate(t *testing.T, s *scene) map[string]func(time.Time) error {
+	return map[string]func(time.Time) error{
+		"delete": func(date time.Time) error {
+			return s.Delete(t.Context(), s.full, "k", object.Condition{ModifiedAt: date})
+		},
+		"delete many": func(date time.Time) error {
+			errs, err := s.DeleteMany(t.Context(), s.full, []object.Deletion{{Key: "k", If: object.Condition{ModifiedAt: date}}})
+			must(t, err)
+			return errs[0]
+		},
+		"copy": func(date time.Time) error {
+			from := object.Copy{From: s.full, FromKey: "k", FromIf: object.Condition{UnmodifiedSince: date}}
+			_, err := s.Copy(t.Context(), s.full, "target", object.Condition{}, from)
+			return err
+		},
+	}
+}
+
+// dateOf returns the Last-Modified of "k".
+func dateOf(t *testing.T, s *scene) time.Time {
+	v, err := s.Head(t.Context(), s.full, "k")
+	must(t, err)
+	return v.Modified.Truncate(time.Second)
+}
+
+func TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn(t *testing.T) {
+	for name := range byDate(t, nil) {
+		for _, overwrites := range []int{1, 2, 20} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				attempt := byDate(t, s)[name]
+				var earlier time.Time
+				for range overwrites {
+					earlier = dateOf(t, s)
+					must(t, putting("k", 3)(t.Context(), s))
+				}
+				if ahead := time.Until(dateOf(t, s)); ahead > time.Second {
+					t.Errorf("after %d overwrites the date is %v ahead", overwrites, ahead)
+				}
+				time.Sleep(time.Second)
+				for range 2 {
+					if err := attempt(earlier); err != object.ErrPreconditionFailed {
+						t.Fatalf("%s after %d overwrites: an earlier version's date gets %v", name, overwrites, err)
+					}
+					time.Sleep(time.Second)
+				}
+				if err := attempt(dateOf(t, s)); err != nil {
+					t.Errorf("%s after %d overwrites: the current version's date gets %v", name, overwrites, err)
+				}
+			})
+		}
+	}
+}
+
+func TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		must(t, putting("k", 3)(t.Context(), s))
+		must(t, byDate(t, s)["delete"](dateOf(t, s)))
+	})
+}

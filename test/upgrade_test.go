@@ -1,0 +1,204 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"mayfly/lab/cluster/labtest"
+)
+
+var earlier = flag.String("earlier", "", "paths of earlier releases' mayfly programs, with commas between them, to upgrade from")
+
+// This fixture holds the keys of the others. Eight clients raced for each, so its log has writes that were overtaken.
+func TestAStoreOfFormatTwoOpens(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := labtest.StartIn(t, dir)
+	replaceStore(t, c, "testdata/bucket-ced245f.zip")
+	must(t, c.Stop())
+	expectFixture(t, labtest.StartIn(t, dir))
+}
+
+// upgrade is a site whose nodes run one program or another, and clients that never stop writing.
+type upgrade struct {
+	site
+	running map[int]func() // kills the node on a port
+	acked   atomic.Int64
+}
+
+func (u *upgrade) stop(ports ...int) {
+	for _, port := range ports {
+		if kill := u.running[port]; kill != nil {
+			kill()
+		}
+	}
+}
+
+func (u *upgrade) member(i int, program string) {
+	u.stop(2380 + i)
+	u.running[2380+i] = u.start(2380+i, program, memberArguments(i))
+}
+
+func (u *upgrade) gateway(i int, program string) {
+	u.stop(9090 + i)
+	u.running[9090+i] = u.start(9090+i, program, u.gatewayArguments(i))
+}
+
+func (u *upgrade) startAll(program string) {
+	for i := range 3 {
+		u.member(i, program)
+	}
+	for i := range 2 {
+		u.gateway(i, program)
+		u.awaitGateway(i)
+	}
+}
+
+func (u *upgrade) awaitWrites() {
+	u.t.Helper()
+	want := u.acked.Load() + 100
+	labtest.Eventually(u.t, patience, func() error {
+		if u.acked.Load() < want {
+			return fmt.Errorf("%d more writes are to be acknowledged", want-u.acked.Load())
+		}
+		return nil
+	})
+}
+
+// write puts new keys and deletes every third, until ctx ends. It returns what was acknowledged, with nil for a delete.
+func (u *upgrade) write(ctx context.Context, e endpoint, prefix string) map[string][]byte {
+	held := map[string][]byte{}
+	for n := 0; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		n++
+		key, data := fmt.Sprint(prefix, n), randomBytes(100+n%2*50_000)
+		if e.put(ctx, key, data) != nil {
+			continue
+		}
+		u.acked.Add(1)
+		if n%3 != 0 {
+			held[key] = data
+		} else if _, err := e.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: &key}); err == nil {
+			held[key] = nil
+		}
+	}
+	return held
+}
+
+// asTheGuideSays stops every node first.
+func (u *upgrade) asTheGuideSays() {
+	u.stop(9090, 9091, 2380, 2381, 2382)
+	u.startAll("mayfly")
+}
+
+// oneAtATime is what an operator does by mistake, and the CDK stack by itself. It leaves an old gateway beside new members for a while.
+func (u *upgrade) oneAtATime() {
+	u.gateway(0, "mayfly")
+	for i := range 3 {
+		u.member(i, "mayfly")
+		time.Sleep(5 * time.Second)
+	}
+	u.awaitGateway(0)
+	u.awaitWrites()
+	if err := u.client(9001).put(within(u.t, patience), "through an old gateway", nil); err == nil {
+		u.t.Error("an old gateway has written beside new members")
+	}
+	u.gateway(1, "mayfly")
+	u.awaitGateway(1)
+}
+
+// The programs are built from the project's history, which not every checkout has. See CONTRIBUTING.md.
+func TestAnUpgradeUnderLoadLosesNothing(t *testing.T) {
+	t.Parallel()
+	for old := range strings.FieldsFuncSeq(*earlier, func(r rune) bool { return r == ',' }) {
+		for name, steps := range map[string]func(*upgrade){"as the guide says": (*upgrade).asTheGuideSays, "one at a time": (*upgrade).oneAtATime} {
+			t.Run(old+", "+name, func(t *testing.T) {
+				u := &upgrade{site: newSite(t), running: map[int]func(){}}
+				u.startBucket("mayfly")
+				u.startAll(old)
+				u.client(9000).makeBucket(t)
+				ways := append(u.oldAgent(old), u.client(9000), u.client(9001))
+				u.expectNoLoss(ways, func() { steps(u) })
+				u.expectRefusal(old)
+			})
+		}
+	}
+}
+
+// oldAgent starts one, unless that release had none. It runs on through the upgrade.
+func (u *upgrade) oldAgent(old string) []endpoint {
+	help, _ := u.command(old, "--help").CombinedOutput() // its status does not matter
+	if !bytes.Contains(help, []byte("agent")) {
+		return nil
+	}
+	u.start(9010, old, "agent --gateway http://IP:9000 --listen IP:9010 --access-key "+siteKey)
+	return []endpoint{u.client(9010)}
+}
+
+func (u *upgrade) expectNoLoss(ways []endpoint, during func()) {
+	t := u.t
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var writers sync.WaitGroup
+	held := make([]map[string][]byte, 2*len(ways))
+	for i := range held {
+		writers.Go(func() { held[i] = u.write(ctx, ways[i/2], fmt.Sprint(i, "/")) })
+	}
+	u.awaitWrites()
+	during()
+	u.awaitWrites()
+	stop()
+	writers.Wait()
+	for i, keys := range held {
+		labtest.Eventually(t, patience, func() error { return ways[i/2].put(t.Context(), "afterwards", randomBytes(mb)) })
+		for key, data := range keys {
+			err := ways[i/2].holds(t.Context(), key, data)
+			if data != nil && err != nil || data == nil && httpStatus(err) != http.StatusNotFound {
+				t.Errorf("%s, of which %d bytes were acknowledged: %v", key, len(data), err)
+			}
+		}
+	}
+	t.Logf("%d writes were acknowledged", u.acked.Load())
+	if output, err := u.command("mayfly", "fsck "+siteBucket+siteCatalog).CombinedOutput(); err != nil {
+		t.Errorf("fsck: %v: %s", err, output)
+	}
+}
+
+// expectRefusal tries to go back, and then forward again.
+func (u *upgrade) expectRefusal(old string) {
+	t := u.t
+	u.stop(9090, 9091, 2380, 2381, 2382)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer log.Close()
+	for i := range 3 {
+		member := u.command(old, memberArguments(i))
+		member.Stderr = log
+		must(t, member.Start())
+		u.running[2380+i] = func() {
+			_ = member.Process.Kill() // fails only if it has ended
+			_ = member.Wait()
+		}
+		t.Cleanup(u.running[2380+i])
+	}
+	labtest.Eventually(t, patience, func() error {
+		said, err := os.ReadFile(log.Name())
+		if err == nil && !bytes.Contains(said, []byte("has format 3")) {
+			err = fmt.Errorf("the old members do not name the format:\n%.2000s", said)
+		}
+		return err
+	})
+	u.asTheGuideSays()
+	must(t, u.client(9000).put(t.Context(), "at last", nil))
+}
