@@ -45,9 +45,13 @@ func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 		if busy.Err() != nil || idle.Err() != nil {
 			t.Fatalf("after the repair: %v, and %v", busy.Err(), idle.Err())
 		}
+		head, err := r.Catalog.Head(t.Context())
+		must(t, err)
 		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
-			// The leader's check lists, and reads the one entry that is applied. A watchdog does neither.
-			if checks := c.Op == "list" || c.Op == "get" && (c.Key == entryKey(1) || c.Key == copyKey(1)); !checks {
+			// The leader's check lists, and reads the entries that are applied. A watchdog does neither.
+			key := strings.Replace(c.Key, "log-copies/", "log/", 1)
+			applied := entryKey(1) <= key && key <= entryKey(head.Number)
+			if checks := c.Op == "list" || c.Op == "get" && applied; !checks {
 				t.Errorf("a request to the bucket while all was well: %+v", c)
 			}
 			return backingtest.None
