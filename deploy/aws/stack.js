@@ -192,6 +192,12 @@ export class MayflyStack extends Stack {
     allow(role, ['s3:ListBucket', 's3:GetBucketVersioning', 's3:ListBucketVersions'], [this.bucket.bucketArn]);
     allow(role, ['s3:GetObject', 's3:PutObject', 's3:DeleteObject'], [this.bucket.arnForObjects('*')]);
     allow(role, ['secretsmanager:GetSecretValue'], [this.clusterSecret.secretArn]);
+    // An object stays under the key that it was written with, whatever kmsKey is now. So the role
+    // may decrypt with any key, but only through S3 and for this bucket.
+    allow(role, ['kms:Decrypt'], [`arn:${this.partition}:kms:${this.region}:*:key/*`], {
+      StringEquals: { 'kms:ViaService': `s3.${this.region}.amazonaws.com` },
+      StringLike: { 'kms:EncryptionContext:aws:s3:arn': [this.bucket.bucketArn, this.bucket.arnForObjects('*')] },
+    });
     if (this.key) {
       allow(role, ['kms:GenerateDataKey', 'kms:Decrypt'], [this.key.keyArn]);
     }

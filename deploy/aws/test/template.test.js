@@ -130,9 +130,25 @@ test('linked buckets and a KMS key add only their own rights', () => {
   assert.deepEqual(s3.filter((right) => /Put|Delete|Abort/.test(right) && right.includes('references')), []);
   assert.deepEqual(rights(other.statements('memberrole'), 's3'), rights(statements('memberrole'), 's3'));
   for (const role of ['gatewayrole', 'memberrole']) {
-    assert.deepEqual(rights(other.statements(role), 'kms'), [`kms:GenerateDataKey ${kmsKey}`, `kms:Decrypt ${kmsKey}`]);
+    assert.deepEqual(rights(other.statements(role), 'kms'), [...rights(statements(role), 'kms'), `kms:GenerateDataKey ${kmsKey}`, `kms:Decrypt ${kmsKey}`]);
   }
   assert.throws(() => synth({ linkedBuckets: [{ bucket: 'b', secret_key: 'secret' }] }), /readable in the template/);
+});
+
+test('nodes can read what an earlier KMS key holds, but only through S3 and in their own bucket', () => {
+  for (const role of ['gatewayrole', 'memberrole']) {
+    assert.deepEqual(rights(statements(role), 'kms'), ['kms:Decrypt arn:partition:kms:us-east-1:*:key/*']);
+    assert.deepEqual(statements(role).find((s) => s.Action === 'kms:Decrypt').Condition, {
+      StringEquals: { 'kms:ViaService': 's3.us-east-1.amazonaws.com' },
+      StringLike: { 'kms:EncryptionContext:aws:s3:arn': ['bucket.arn', 'bucket.arn/*'] },
+    });
+  }
+});
+
+test('systemd never gives a node up', () => {
+  for (const node of ['agent', 'catalog', 'gateway']) {
+    assert.match(read(`../../mayfly-${node}.service`).split('[Service]')[0], /^StartLimitIntervalSec=0$/m);
+  }
 });
 
 test('the stack is tagged with the name of its fleet', () => {
