@@ -650,3 +650,9 @@ The tests of parts in `store` give the log's fault to the entries' copies too, a
 width for a first and a second crowd, that a cancelled request is never sent, and that all have failed within 16 s. Not yet checked by somebody else.
 
 `TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` also plants its unreadable object under the copy's key. With that key free, the next commit takes it and is applied, so commits were stuck only if the appender happened to look first, and the test failed once.
+## The audit's sizes, and the stack's rights to keys
+
+- `storetest.Tier` now stores a blob's columns with their checksums, as the real tier does, because `fsck` compares sizes. So `TestAudit` expects a segment's true size
+  where it expected the object's. It is as exact as before.
+- "linked buckets and a KMS key add only their own rights" expected no right to any other key, which was [the bug](bug-stack-forgets-the-earlier-key.md). It still compares the whole list,
+  and a new test pins the added right and its conditions.

@@ -18,6 +18,7 @@ type fsckCommand struct {
 	MinAge      time.Duration `default:"1m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks. The sweep waits for the default."`
 	SkipRebuild bool          `xor:"history" help:"Leave out the trial rebuild, which needs about as much memory as the catalog is large."`
 	Repair      bool          `xor:"history" help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
+	Read        bool          `help:"Also read every segment, and verify its checksums. That downloads the whole store."`
 	outputFlags
 }
 
@@ -39,10 +40,10 @@ First it rebuilds a catalog in memory from the bucket alone, and compares that w
 the live one, record by record. It fails if they differ, or if any object of the log
 or the checkpoint is missing or damaged.
 
-Then it lists the whole bucket. It checks that segments exist, and does not read
-them. It fails if any is missing. Leaks only cost storage, and gateways sweep them
-up by themselves. On a versioned bucket it also counts the old versions, which
-nothing sweeps up.
+Then it lists the whole bucket. It checks that segments exist and have the right
+size, and with --read that they have the right bytes. It fails if any does not.
+Leaks only cost storage, and gateways sweep them up by themselves. On a versioned
+bucket it also counts the old versions, which nothing sweeps up.
 
 Examples:
 
@@ -61,8 +62,12 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 			return err
 		}
 	}
+	audit := gc.Audit
+	if c.Read {
+		audit = gc.AuditBytes
+	}
 	var err error
-	found.Report, err = gc.Audit(ctx, s.catalog, s.bucket, time.Now().Add(-c.MinAge))
+	found.Report, err = audit(ctx, s.catalog, s.bucket, time.Now().Add(-c.MinAge))
 	if err != nil {
 		return err
 	}
@@ -81,7 +86,7 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 	}
 	switch {
 	case found.DamagedCount > 0:
-		return fmt.Errorf("%d objects or uploads have segments missing from the bucket", found.DamagedCount)
+		return fmt.Errorf("%d objects or uploads have segments that are missing from the bucket, or spoilt", found.DamagedCount)
 	case found.History != nil && len(found.History.Faults) > 0:
 		return fmt.Errorf("do not restart the catalog before mayfly fsck --repair has mended this: %s", strings.Join(found.History.Faults, "; "))
 	}
@@ -147,8 +152,9 @@ func printAudit(w io.Writer, r gc.Report) {
 		fmt.Fprintf(w, "\t  %v, such as %s\n", bytesize.Size(leak.Bytes), leak.Example)
 	}
 	fmt.Fprintf(w, "Missing\t%d segments\n", r.MissingSegments)
+	fmt.Fprintf(w, "Spoilt\t%d segments\n", r.SpoiltSegments)
 	for _, d := range r.Damaged {
-		fmt.Fprintf(w, "\t  %d of %q", d.Missing, d.Bucket+"/"+d.Key)
+		fmt.Fprintf(w, "\t  %d of %q", d.Missing+d.Spoilt, d.Bucket+"/"+d.Key)
 		if d.Upload != "" {
 			fmt.Fprintf(w, ", upload %s", d.Upload)
 		}

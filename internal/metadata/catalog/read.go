@@ -269,6 +269,16 @@ func (s *Snapshot) Blobs(ctx context.Context, visit func(stripe.Blob) error) err
 	return err
 }
 
+// LostObjects returns how many of the objects that the log has made, by the head's count, have no record.
+func (s *Snapshot) LostObjects(ctx context.Context) (int64, error) {
+	lost := s.Head.Objects
+	err := s.each(ctx, under(versionKeys), func(Pair) error {
+		lost--
+		return nil
+	})
+	return lost, err
+}
+
 // UnconfirmedBlobs visits those of Blobs that the bucket may rightly lack.
 func (s *Snapshot) UnconfirmedBlobs(ctx context.Context, visit func(stripe.Blob)) error {
 	return visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error {

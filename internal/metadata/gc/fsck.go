@@ -32,9 +32,11 @@ type Report struct {
 	Leaks  []Leak `json:"leaks"`
 
 	// MissingSegments are needed, and not in the bucket. That is lost data.
-	MissingSegments int64    `json:"missing_segments"`
-	DamagedCount    int64    `json:"damaged_count"`
-	Damaged         []Damage `json:"damaged"`
+	MissingSegments int64 `json:"missing_segments"`
+	// SpoiltSegments are needed, and have the wrong size or, if they were read, wrong bytes. That is lost data too.
+	SpoiltSegments int64    `json:"spoilt_segments"`
+	DamagedCount   int64    `json:"damaged_count"`
+	Damaged        []Damage `json:"damaged"`
 }
 
 // Amount measures segments in the bucket.
@@ -54,25 +56,35 @@ type Leak struct {
 	Example string `json:"example"` // one of its segments
 }
 
-// Damage is an object, or an open upload, with segments missing.
+// Damage is an object, or an open upload, with segments missing or spoilt.
 type Damage struct {
 	Bucket  string `json:"bucket"`
 	Key     string `json:"key"`
 	Upload  string `json:"upload,omitempty"`
 	Missing int64  `json:"missing_segments"`
+	Spoilt  int64  `json:"spoilt_segments"`
 }
 
 // Audit changes nothing, and may run beside live traffic: it lists the bucket
 // between two snapshots. A blob is missing only if both need it, and leaked only
 // if neither names it and it was last written before cutoff. It checks that
-// segments exist, and does not read them. It holds about 150 bytes for each blob.
+// segments exist and have their sizes, and does not read them. It holds about 200 bytes for each blob.
 func Audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cutoff time.Time) (Report, error) {
+	return audit(ctx, cat, bucket, cutoff, false)
+}
+
+// AuditBytes is Audit, and also reads every segment and verifies it against its writer's checksums.
+func AuditBytes(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cutoff time.Time) (Report, error) {
+	return audit(ctx, cat, bucket, cutoff, true)
+}
+
+func audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cutoff time.Time, read bool) (Report, error) {
 	books := ledger{}
 	before, err := cat.Snapshot(ctx)
 	if err != nil {
 		return Report{}, err
 	}
-	if err := before.Blobs(ctx, func(b stripe.Blob) error { books.of(attemptOf(b)).namedBefore = true; return nil }); err != nil {
+	if err := before.Blobs(ctx, func(b stripe.Blob) error { books.of(attemptOf(b)).expect(b); return nil }); err != nil {
 		return Report{}, err
 	}
 	// The segments of an unconfirmed part may arrive after the listing, or never.
@@ -83,6 +95,9 @@ func Audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cut
 		books.of(a).found(e, cutoff)
 		return nil
 	})
+	if err == nil && read {
+		err = books.verify(ctx, bucket)
+	}
 	if err != nil {
 		return Report{}, err
 	}
@@ -105,6 +120,8 @@ type ledger map[catalog.Attempt]*account
 
 // account is what the audit knows of one blob.
 type account struct {
+	blob                    stripe.Blob // if namedBefore
+	spoilt                  int64       // segments
 	stored                  Amount
 	example                 string // unless namedBefore
 	namedBefore, namedAfter bool
@@ -118,11 +135,18 @@ func (l ledger) of(a catalog.Attempt) *account {
 	return l[a]
 }
 
+func (a *account) expect(b stripe.Blob) {
+	a.blob = b
+	a.namedBefore = true
+}
+
 func (a *account) found(e backing.Entry, cutoff time.Time) {
 	a.stored.add(Amount{1, e.Size})
 	a.recent = a.recent || e.Modified.After(cutoff)
 	if !a.namedBefore {
 		a.example = e.Key
+	} else if hasWrongSize(a.blob, e) {
+		a.spoilt++
 	}
 }
 
@@ -150,13 +174,15 @@ func (r *Report) check(owner Damage, blobs []stripe.Blob, books ledger) {
 		if a.namedBefore { // or else the listing may have passed before it was written
 			missing := max(0, int64(len(b.SegmentKeys()))-a.stored.Segments)
 			owner.Missing += missing
+			owner.Spoilt += a.spoilt
 			if !a.needed { // copies share their blobs
 				r.MissingSegments += missing
+				r.SpoiltSegments += a.spoilt
 			}
 		}
 		a.needed = true
 	}
-	if owner.Missing == 0 {
+	if owner.Missing+owner.Spoilt == 0 {
 		return
 	}
 	r.DamagedCount++

@@ -13,8 +13,9 @@
 // what is garbage. The one exception concerns a gateway that has fallen silent:
 // see census.
 //
-// All this trusts the catalog. In case that is wrong, a sweep stops when an
-// implausible share of the bucket looks unreferenced: see brake. What a writer has
+// All this trusts the catalog. In case that is wrong, a sweep stops when it has fewer objects than the
+// log has made, or an implausible share of the bucket looks unreferenced: see checkCatalog and brake.
+// What a writer has
 // given up before any commit does not count towards that: see condemnAbandoned.
 package gc
 

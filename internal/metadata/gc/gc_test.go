@@ -206,7 +206,7 @@ func TestAudit(t *testing.T) {
 
 	got, err := Audit(t.Context(), r.Catalog, r.Backing, cutoff)
 	r.must(err)
-	one := Amount{1, int64(len(data()))}
+	one := Amount{1, lost.Blobs[0].Segments()[0].Size}
 	if got.Objects != 3 || got.Uploads != 1 || got.Live.Segments != 2 || got.Released != one || got.Recent != one || got.Leaked != one ||
 		got.MissingSegments != 1 || got.DamagedCount != 2 || got.Damaged[0] != (Damage{Bucket: "b", Key: "lost", Missing: 1}) {
 		t.Errorf("%+v", got)

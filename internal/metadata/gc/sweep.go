@@ -46,6 +46,13 @@ const (
 // suspects are blobs that the catalog did not name, with their segments' keys.
 type suspects map[catalog.Attempt][]string
 
+func (s suspects) segments() (count int) {
+	for _, keys := range s {
+		count += len(keys)
+	}
+	return count
+}
+
 func attemptOf(b stripe.Blob) catalog.Attempt {
 	return catalog.Attempt{Content: b.Content, Attempt: b.Attempt}
 }
@@ -67,6 +74,9 @@ func (c *Collector) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkCatalog(ctx, found); err != nil {
+		return err
+	}
 	if err := c.brake(ctx, found, listed); err != nil || len(found) == 0 {
 		return err
 	}
@@ -83,6 +93,25 @@ func (c *Collector) spareInUse(ctx context.Context, found suspects) error {
 	used, err := c.census.take(ctx)
 	maps.DeleteFunc(found, func(a catalog.Attempt, _ []string) bool { return used[a.Content] })
 	return err
+}
+
+// checkCatalog fails, and raises the alert, if the catalog has lost the record of even one object.
+// Any suspect may then be that object's, also one that was condemned just after its commit.
+func (c *Collector) checkCatalog(ctx context.Context, found suspects) error {
+	if len(found) == 0 {
+		return nil
+	}
+	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	lost, err := snapshot.LostObjects(ctx)
+	if err != nil || lost <= 0 {
+		return err
+	}
+	c.held.Store(int64(found.segments()))
+	c.cfg.Logger.Error("the sweep has stopped, because the catalog lacks objects that its log has made: restart all members, which rebuilds it", "objects", lost)
+	return errors.New("the catalog has lost references")
 }
 
 // brake spares the suspects if they are too many to believe, and raises or clears the alert.
@@ -104,10 +133,7 @@ func (c *Collector) brake(ctx context.Context, found suspects, listed int) error
 			return err
 		}
 	}
-	segments := 0
-	for _, keys := range doubtful {
-		segments += len(keys)
-	}
+	segments := doubtful.segments()
 	limit := cmp.Or(c.cfg.SweepLimit, DefaultSweepLimit)
 	if len(doubtful) < alwaysPlausible || float64(segments) <= limit*float64(listed) {
 		c.held.Store(0)

@@ -67,7 +67,7 @@ func Body(data []byte) store.Body {
 	}}
 }
 
-// Tier keeps a blob whole in the bucket, under the key of its first segment.
+// Tier keeps all of a blob's columns in the bucket under the key of its first segment. So a small blob is stored as it really is.
 type Tier struct{ Bucket backing.Bucket }
 
 // NewBlob implements store.Tier.
@@ -86,7 +86,7 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ string, body io.Rea
 	if _, err := io.ReadFull(body, data); err != nil {
 		return err
 	}
-	if err := t.Bucket.Put(ctx, blob.SegmentKeys()[0], data); err != nil {
+	if err := t.Bucket.Put(ctx, blob.SegmentKeys()[0], deal(blob, data)...); err != nil {
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
 	return nil
@@ -105,13 +105,36 @@ func (t Tier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
 func (t Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
 	parts := make([][]byte, len(blobs))
 	for i, blob := range blobs {
-		var err error
-		parts[i], err = t.Bucket.Get(ctx, blob.SegmentKeys()[0])
+		stored, err := t.Bucket.Get(ctx, blob.SegmentKeys()[0])
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 		}
+		parts[i] = gather(blob, stored)
 	}
 	return stream{bytes.NewReader(slices.Concat(parts...)[offset:][:length])}, nil
+}
+
+func deal(blob stripe.Blob, data []byte) (all [][]byte) {
+	for i := range blob.Stripes() {
+		s := blob.Stripe(i)
+		columns := slices.Collect(slices.Chunk(make([]byte, int(s.Data)*s.ChunkSize()), s.ChunkSize()))
+		s.Whole().Deal(data[:s.Size], columns)
+		data = data[s.Size:]
+		all = append(all, columns...)
+	}
+	return all
+}
+
+// gather is the inverse of deal.
+func gather(blob stripe.Blob, stored []byte) []byte {
+	var cells [][]byte
+	for i := range blob.Stripes() {
+		s := blob.Stripe(i)
+		size := int(s.Data) * s.ChunkSize()
+		cells = s.Whole().Cells(cells, slices.Collect(slices.Chunk(stored[:size], s.ChunkSize())), 0, int(s.Size))
+		stored = stored[size:]
+	}
+	return slices.Concat(cells...)
 }
 
 // Prefetch implements store.Tier.

@@ -1,0 +1,76 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/stripe"
+)
+
+// parallelReads is a round number that was not measured.
+const parallelReads = 32
+
+// hasWrongSize reports whether a listed segment of a blob is not as long as its writer made it.
+func hasWrongSize(b stripe.Blob, e backing.Entry) bool {
+	id, _ := stripe.ParseSegmentKey(e.Key)
+	if int(id.Index) >= b.Stripes() {
+		return false
+	}
+	return slices.ContainsFunc(b.Stripe(int(id.Index)).Segments(), func(s stripe.Segment) bool { return s.Key == e.Key && s.Size != e.Size })
+}
+
+// verify reads the blobs that the first snapshot named, and counts their spoilt segments afresh.
+func (l ledger) verify(ctx context.Context, bucket backing.Bucket) error {
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelReads)
+	for _, a := range l {
+		if !a.namedBefore || ctx.Err() != nil {
+			continue
+		}
+		a.spoilt = 0
+		for i := range a.blob.Stripes() {
+			reads.Go(func() error {
+				spoilt, err := spoiltSegments(ctx, bucket, a.blob.Stripe(i))
+				mu.Lock()
+				defer mu.Unlock()
+				a.spoilt += spoilt
+				return err
+			})
+		}
+	}
+	return reads.Wait()
+}
+
+// spoiltSegments leaves a missing segment to the listing: it may have been collected since.
+func spoiltSegments(ctx context.Context, bucket backing.Bucket, s stripe.Stripe) (count int64, _ error) {
+	for _, segment := range s.Segments() {
+		data, err := bucket.Get(ctx, segment.Key)
+		switch {
+		case errors.Is(err, backing.ErrNotFound):
+		case err != nil:
+			return count, err
+		case !sound(s, segment, data):
+			count++
+		}
+	}
+	return count, nil
+}
+
+func sound(s stripe.Stripe, segment stripe.Segment, data []byte) bool {
+	if int64(len(data)) != segment.Size {
+		return false
+	}
+	for column := segment.From; column < segment.To; column++ {
+		if !s.Whole().Verify(column, data[:s.ChunkSize()]) {
+			return false
+		}
+		data = data[s.ChunkSize():]
+	}
+	return true
+}
