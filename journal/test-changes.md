@@ -656,3 +656,9 @@ width for a first and a second crowd, that a cancelled request is never sent, an
   where it expected the object's. It is as exact as before.
 - "linked buckets and a KMS key add only their own rights" expected no right to any other key, which was [the bug](bug-stack-forgets-the-earlier-key.md). It still compares the whole list,
   and a new test pins the added right and its conditions.
+
+## The upgrade to format 3
+
+Review had a case that upgraded gateways from 662a557 one at a time beneath a running agent, and wanted no read to fail. Old and new gateways [no longer serve together](bug-mixed-versions.md), and the guide now stops all nodes.
+`TestAnUpgradeUnderLoadLosesNothing` takes its place. It keeps the old agent running and writing through that upgrade, and through one that is rolled by mistake, and then reads every acknowledged key through it.
+`TestTheStoredFormatIsUnchanged` now counts its ops against the kinds of format 2. The later kinds have entries of their own in `testdata`.
