@@ -662,3 +662,13 @@ width for a first and a second crowd, that a cancelled request is never sent, an
 Review had a case that upgraded gateways from 662a557 one at a time beneath a running agent, and wanted no read to fail. Old and new gateways [no longer serve together](bug-mixed-versions.md), and the guide now stops all nodes.
 `TestAnUpgradeUnderLoadLosesNothing` takes its place. It keeps the old agent running and writing through that upgrade, and through one that is rolled by mistake, and then reads every acknowledged key through it.
 `TestTheStoredFormatIsUnchanged` now counts its ops against the kinds of format 2. The later kinds have entries of their own in `testdata`.
+## Linked changes begin with a HEAD
+
+A change of a linked key now [looks at the key first](bug-linked-late-write.md), and three tests in `internal/s3api` took every request for the change itself.
+`AWrongBodyNeverReachesALinkedBucketWhole` now counts whole PUTs, and `ABatchOfDeletesStopsOnceItIsNoLongerWanted` counts DELETEs, and revokes the key at the first of those. Their limits are the same.
+`AChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel` lets that HEAD through, or the PUT would never be sent.
+
+## The checker allows what the lock of a linked key costs
+
+A change of a linked key may get SlowDown for 60 s after one of unknown fate, and any may after a rebuild. The checker now excuses exactly that (`lockedKeys` in `lab/check/validate`),
+which `TestThePromisesHoldWithTheDefaultCache` meets when it kills a gateway. In return `--retries --linked` now holds linked keys to `RuleNotUndone`, which never judged them.

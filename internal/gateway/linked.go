@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/linked"
+	"mayfly/internal/linked/keylock"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -23,6 +24,10 @@ const askOrigin rpc.Method[stripe.ContentID, string] = "LinkedOrigin"
 func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	config := linked.Config{
 		Region: g.config.Bucket.Region, Dial: g.network.Dial, AskOthers: g.askOthersForOrigin, Logger: g.logger,
+		Spool: g.spool,
+		Lock: func(ctx context.Context, names []string, effect string) (linked.Hold, error) {
+			return keylock.Take(ctx, g.etcd, names, effect)
+		},
 		// The tier is built later, because it reads from the links.
 		Shape: func(size int64) stripe.Shape { return g.tier.PartShape(1, size) },
 		Pace:  func(ctx context.Context, bytes int64) { g.tier.PassThrough(ctx, bytes) },
@@ -72,6 +77,10 @@ func (g *gateway) askOthersForOrigin(ctx context.Context, content stripe.Content
 func (g *gateway) watchLinks(ctx context.Context) error {
 	watching, ctx := errgroup.WithContext(ctx)
 	watching.Go(func() error { return g.freeNames(ctx) })
+	watching.Go(func() error { // even without links, or a rebuild would count only from when one is added
+		keylock.Sweep(ctx, g.etcd)
+		return nil
+	})
 	for _, b := range g.linked.All() {
 		named := func(err error) error {
 			if err != nil {

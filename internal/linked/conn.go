@@ -3,15 +3,13 @@ package linked
 // This file keeps a change that has been given up from reaching the bucket later, as far as a gateway can.
 //
 // The problem: a client whose write has failed sends it again, and goes on. If the first copy arrives
-// after that, it undoes what came later. The store's own log refuses such a copy, but a linked bucket
-// cannot. On our side, there are two places where one could wait:
+// after that, it undoes what came later. order.go keeps later changes back while that may
+// happen, and this file sees to it that it seldom may. On our side, there are two places where one could wait:
 //
 //  1. In the kernel, which goes on sending what was written to a socket even after it is closed, and
 //     so delivers it when a cut heals. Our sockets discard what they hold when they are closed.
 //  2. In a gateway that is paused after it has seen that the client waits. So we look at the client
 //     once more before each write to a socket. A pause between that look and the write is not caught.
-//
-// A bucket that has received a change may also apply it late. journal/fifth-review.md says why nothing closes these gaps.
 
 import (
 	"context"
@@ -21,6 +19,8 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"mayfly/internal/base/sleep"
 )
 
 const (
@@ -28,6 +28,8 @@ const (
 	idleLifetime = 15 * time.Second
 	// idleConnections is a round number that was not measured.
 	idleConnections = 1024
+	// answerTime is ample for reading an answer that has arrived already. It was not measured.
+	answerTime = time.Second
 )
 
 func newTransport(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
@@ -50,11 +52,31 @@ type guardedConn struct {
 }
 
 func (c *guardedConn) Write(p []byte) (int, error) {
-	if x := c.user.Load(); x != nil && (x.ctx.Err() != nil || x.abandoned != nil && x.abandoned()) {
-		x.end(nil) // or the transport would try another connection
+	x := c.user.Load()
+	if x == nil {
+		return c.Conn.Write(p)
+	}
+	if !x.admitWrite() {
 		return 0, context.Canceled
 	}
-	return c.Conn.Write(p)
+	n, err := c.Conn.Write(p)
+	if err != nil { // a bucket that refuses early hangs up, and the transport would report this error in place of its answer
+		sleep.For(x.ctx, answerTime)
+	}
+	return n, err
+}
+
+// admitWrite notes a delivery before it looks whether the exchange has ended. So whoever ends it,
+// and then finds no delivery, knows that there will be none.
+func (x *exchange) admitWrite() bool {
+	if x.ctx.Err() != nil || x.abandoned != nil && x.abandoned() {
+		x.end(nil) // or the transport would try another connection
+		return false
+	}
+	if x.final.Load() {
+		x.delivered.Store(true)
+	}
+	return x.ctx.Err() == nil
 }
 
 // guarded returns the exchange's context, in a form that makes it the user of whichever connection it is given.

@@ -12,7 +12,9 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"mayfly/internal/datapath/spool"
 	"mayfly/internal/object"
 )
 
@@ -27,7 +29,7 @@ func TestConnectionsAreGuardedBeneathTLS(t *testing.T) {
 	defer server.Close()
 	b := linkTo(t, server.URL, new(net.Dialer).DialContext, server.Client().Transport.(*http.Transport).TLSClientConfig)
 	for _, abandoned := range []bool{true, false} {
-		_, err := b.DeleteMany(t.Context(), []object.Deletion{{Key: "k"}}, func() bool { return abandoned })
+		_, err := b.DeleteMany(t.Context(), []object.Deletion{{Key: "k"}}, clientThat(func() bool { return abandoned }), time.Time{})
 		if errors.Is(err, object.ErrUnavailable) != abandoned {
 			t.Errorf("abandoned is %v, and the error is %v", abandoned, err)
 		}
@@ -67,8 +69,7 @@ func TestAChangeThatIsAbandonedWhileItWaitsForTheCoresIsNotCompleted(t *testing.
 		return queueingConn{conn.(*net.TCPConn), func() { abandoned.Store(true) }}, nil
 	}
 	b := linkTo(t, server.URL, dial, nil)
-	_, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k", Abandoned: abandoned.Load},
-		Body{Reader: bytes.NewReader(make([]byte, size)), Size: size, Vouch: func() (string, error) { return "", nil }})
+	_, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"}, bodyOf(bytes.NewReader(make([]byte, size)), size), clientThat(abandoned.Load))
 	server.Close()
 	if !abandoned.Load() || stored.Load() {
 		t.Errorf("abandoned: %v, stored: %v, error: %v", abandoned.Load(), stored.Load(), err)
@@ -93,7 +94,7 @@ func TestABodyThatFailsIsBrokenOffWithoutTLSsFarewell(t *testing.T) {
 		Body{Reader: bytes.NewReader(make([]byte, 2*step)), Size: 2 * step, Vouch: func() (string, error) {
 			<-begun
 			return "", wrong
-		}})
+		}}, patientClient())
 	if err != wrong || <-ended == nil {
 		t.Errorf("the change gave %v, and the server saw its body end well", err)
 	}
@@ -104,6 +105,7 @@ func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, st
 	set, err := New(t.Context(), Config{
 		Links:  []Link{{Bucket: "refs", Endpoint: endpoint, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
 		Region: "us-east-1", Dial: dial, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
+		Spool: new(spool.Disk), Lock: func(context.Context, []string, string) (Hold, error) { return idleHold{}, nil },
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -114,4 +116,19 @@ func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, st
 		t.Fatal(err)
 	}
 	return b
+}
+
+type idleHold struct{}
+
+func (idleHold) Good() bool       { return true }
+func (idleHold) Release([]string) {}
+
+func clientThat(abandoned func() bool) Client {
+	return Client{Wanted: func([]string) error { return nil }, Abandoned: abandoned}
+}
+
+func patientClient() Client { return clientThat(func() bool { return false }) }
+
+func bodyOf(from io.Reader, size int64) Body {
+	return Body{Reader: from, Size: size, Vouch: func() (string, error) { return "", nil }, Digest: func() string { return "" }}
 }

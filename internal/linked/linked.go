@@ -1,5 +1,5 @@
 // Package linked makes existing buckets appear at Mayfly's endpoint. Such a bucket stays
-// the truth: Mayfly keeps nothing about it in its own bucket or in its catalog.
+// the truth: Mayfly keeps no record of what it holds.
 //
 // It guarantees that:
 //   - a read is never stale. Each one asks the bucket what its key holds now, and fails if the
@@ -7,9 +7,9 @@
 //   - a read never mixes versions. Memory holds an object under an id that is derived from all
 //     that tells it from other versions, and bytes from the bucket count only if they come
 //     with the same marks (origin.go), once no other version can get those (young.go);
-//   - a change is sent once, and the bucket gets its last byte only when the caller has vouched
+//   - a change takes effect once at most, and the bucket gets its last byte only when the caller has vouched
 //     for all of it, so a wrong body never becomes an object (upload.go);
-//   - nothing more of a change is sent once it has been given up (conn.go);
+//   - a change that failed undoes no later one (order.go), and nothing more of it is sent once it has been given up (conn.go);
 //   - no key or parameter reaches outside its bucket, or changes an immutable object, however it is spelt (paths.go);
 //   - nothing is changed unless a client asked for it. The collector has no way into this package;
 //   - a bucket is used only once it is known not to be Mayfly's own (vet.go);
@@ -43,6 +43,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/base/strictjson"
+	"mayfly/internal/datapath/spool"
 	"mayfly/internal/stripe"
 )
 
@@ -110,7 +111,10 @@ type Config struct {
 	Pace func(ctx context.Context, bytes int64)
 	// AskOthers returns what Set.Origin returns on any other gateway.
 	AskOthers func(ctx context.Context, content stripe.ContentID) string
-	Logger    *slog.Logger
+	// Lock is keylock.Take.
+	Lock   func(ctx context.Context, names []string, effect string) (Hold, error)
+	Spool  *spool.Disk
+	Logger *slog.Logger
 }
 
 // Set is a gateway's linked buckets. It is safe for concurrent use. A nil Set has none.
@@ -128,6 +132,7 @@ type Bucket struct {
 	credentials aws.CredentialsProvider
 	signer      *v4.Signer
 	transport   *http.Transport
+	clock       clock
 	complaints  rate.Sometimes
 	remembered  *lru.Cache[string, *Object] // by key, and only under immutable prefixes
 

@@ -168,43 +168,6 @@ func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page
 	return page, err
 }
 
-// DeleteMany returns a Refusal or nil for each deletion. It sends each by itself, because not
-// every server honours conditions in a batch. abandoned is as in a Request. If one deletion fails, the
-// others are still waited for, or they could take effect after the caller has been answered.
-func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, abandoned func() bool) ([]error, error) {
-	refusals := make([]error, len(deletions))
-	err := inParallel(ctx, len(deletions), func(_ context.Context, i int) error {
-		request := Request{Method: http.MethodDelete, Key: deletions[i].Key, Header: deleteHeader(deletions[i].If), Abandoned: abandoned}
-		answer, err := b.Change(ctx, request, Body{Vouch: func() (string, error) { return "", ctx.Err() }})
-		switch {
-		case err == nil:
-			return answer.Body.Close()
-		case statusOf(err) != 0:
-			refusals[i] = err
-			return nil
-		}
-		return err
-	})
-	return refusals, err
-}
-
-func deleteHeader(asked object.Condition) http.Header {
-	h := http.Header{}
-	for _, etag := range asked.Match {
-		if etag != object.Any {
-			etag = `"` + etag + `"`
-		}
-		h.Add("If-Match", etag)
-	}
-	if !asked.ModifiedAt.IsZero() {
-		h.Set("X-Amz-If-Match-Last-Modified-Time", asked.ModifiedAt.UTC().Format(http.TimeFormat))
-	}
-	if asked.Size != nil {
-		h.Set("X-Amz-If-Match-Size", strconv.FormatInt(*asked.Size, 10))
-	}
-	return h
-}
-
 // inParallel calls do for each number below count, and cancels the rest at the first error.
 func inParallel(ctx context.Context, count int, do func(ctx context.Context, i int) error) error {
 	running, ctx := errgroup.WithContext(ctx)

@@ -39,6 +39,8 @@ const (
 	// completionStall applies once the answer to a POST has begun. A bucket that is joining
 	// the parts of an upload sends only a space now and then.
 	completionStall = 25 * time.Second
+	// joinStall takes the place of slowStall for a Complete, since some servers join the parts in silence.
+	joinStall = 5 * time.Minute
 
 	complaintGap = 10 * time.Second
 	maxErrorBody = 16 << 10
@@ -56,9 +58,8 @@ type Request struct {
 	Key    string // empty for the bucket itself
 	Query  url.Values
 	Header http.Header
-	// Abandoned, if set, is asked just before each write to the bucket's socket, and ends the request
-	// by returning true. It must not block, and may be called even after the request has ended.
-	Abandoned func() bool
+
+	expires bool // its signature is good for signatureLife only
 }
 
 // Refusal is a bucket's definite answer that a request was wrong, and changed nothing.
@@ -86,7 +87,31 @@ func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
 	if err := b.admit(ctx, r); err != nil {
 		return nil, err
 	}
+	if r.Method == http.MethodHead {
+		return b.head(ctx, r)
+	}
 	return b.ask(ctx, r)
+}
+
+// head is ask for a HEAD, whose refusal has no code. The key may be absent or the whole bucket, and the
+// request may be wrong or the link's credentials. So a small GET of the same thing has to tell.
+func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
+	answer, err := b.ask(ctx, r)
+	if !slices.Contains([]int{http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound}, statusOf(err)) {
+		return answer, err
+	}
+	probe := Request{Method: http.MethodGet, Key: r.Key, Header: http.Header{"Range": {"bytes=0-0"}}}
+	if r.Key == "" {
+		probe = Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}, "max-keys": {"1"}}}
+	}
+	answer, why := b.ask(ctx, probe)
+	switch {
+	case why == nil: // it has been written since
+		answer.Body.Close()
+	case statusOf(why) == 0:
+		return nil, why
+	}
+	return nil, err
 }
 
 // ask makes at least two attempts, since the first may have met a dead connection.
@@ -115,9 +140,17 @@ type exchange struct {
 	end       context.CancelCauseFunc
 	stall     time.Duration
 	watchdog  *time.Timer
-	abandoned func() bool // see Request.Abandoned
+	abandoned func() bool   // see Client.Abandoned
+	patience  time.Duration // of a change, with a bucket that answers other requests
 	// progress counts a change's steps, and its answer.
 	progress atomic.Int64
+
+	// final means that the next write to the socket may complete the request, and delivered that one may have.
+	final, delivered atomic.Bool
+	// concluded means that the bucket has done all that it will do, and refusal is what it said against it.
+	concluded bool
+	refusal   Refusal
+	broken    bool // the connection failed by itself
 }
 
 func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange {
@@ -128,10 +161,11 @@ func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange
 }
 
 // newChange returns an exchange that waits for a slow bucket, but not for a silent one.
-func (b *Bucket) newChange(ctx context.Context) *exchange {
-	x := &exchange{Bucket: b, stall: changeStall}
+func (b *Bucket) newChange(ctx context.Context, abandoned func() bool, patience time.Duration) *exchange {
+	x := &exchange{Bucket: b, stall: changeStall, abandoned: abandoned, patience: patience}
 	x.ctx, x.end = context.WithCancelCause(ctx)
 	x.watchdog = time.AfterFunc(changeStall, x.outwait)
+	x.watchdog.Stop() // until there is something to send
 	return x
 }
 
@@ -143,7 +177,7 @@ func (x *exchange) giveUp() {
 // outwait deals with a change that shows no progress. Sockets hold megabytes of a body, so a slow
 // bucket may be taking it all the while. To give up then would waste what the bucket has taken.
 func (x *exchange) outwait() {
-	deadline := time.Now().Add(slowStall - changeStall)
+	deadline := time.Now().Add(x.patience - changeStall)
 	for seen := x.progress.Load(); x.progress.Load() == seen && x.ctx.Err() == nil; sleep.For(x.ctx, changeStall) {
 		if time.Now().After(deadline) {
 			x.end(errSlow)
@@ -174,22 +208,25 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 	answer, err := x.roundTrip(r, bodyHash, sent, length)
 	if err != nil {
 		defer x.close()
+		x.broken = x.ctx.Err() == nil
 		if context.Cause(x.ctx) == errSlow {
 			return nil, errSlow
 		}
 		return nil, x.unavailable(cmp.Or(context.Cause(x.ctx), err))
 	}
 	x.noteProgress()
+	x.clock.note(answer.Header)
 	body := watchedBody{body: answer.Body, exchange: x, stall: readStall}
 	if r.Method == http.MethodPost {
 		body.stall = completionStall
 	}
 	answer.Body = body
-	if answer.StatusCode/100 == 2 || answer.StatusCode == http.StatusNotModified {
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	if answer.StatusCode/100 == 2 || answer.StatusCode == http.StatusNotModified && reads {
 		return answer, nil
 	}
 	defer answer.Body.Close()
-	return nil, x.explain(answer)
+	return nil, x.explain(answer.StatusCode, answer.Body)
 }
 
 // roundTrip follows no redirect, and leaves "." and ".." in a key as they are.
@@ -207,21 +244,25 @@ func (x *exchange) roundTrip(r Request, bodyHash string, body io.ReadCloser, len
 	request.Header.Set("X-Amz-Content-Sha256", bodyHash)
 	key, err := x.credentials.Retrieve(x.ctx)
 	if err == nil {
-		err = x.signer.SignHTTP(x.ctx, key, request, bodyHash, "s3", x.Region, time.Now())
+		err = x.signer.SignHTTP(x.ctx, key, request, bodyHash, "s3", x.Region, x.dateFor(r))
 	}
 	if err != nil {
 		return nil, err
 	}
-	x.abandoned = r.Abandoned
 	return x.transport.RoundTrip(request.WithContext(x.guarded()))
 }
 
 // explain keeps only the code and the message of an error, because S3 quotes the request and its
 // credentials in the rest. What is wrong with the link is the operator's business, not the client's.
-func (x *exchange) explain(answer *http.Response) error {
-	refusal := Refusal{Status: answer.StatusCode}
-	_ = xml.NewDecoder(io.LimitReader(answer.Body, maxErrorBody)).Decode(&refusal) // the answer to a HEAD has no body
+func (x *exchange) explain(status int, document io.Reader) error {
+	if status == http.StatusNotModified { // how some servers refuse a change for its If-None-Match
+		status = http.StatusPreconditionFailed
+	}
+	refusal := Refusal{Status: status}
+	_ = xml.NewDecoder(io.LimitReader(document, maxErrorBody)).Decode(&refusal) // the answer to a HEAD has no body
 	refusal.Code = cmp.Or(refusal.Code, strings.ReplaceAll(http.StatusText(refusal.Status), " ", ""))
+	x.refusal = refusal
+	x.concluded = status < 500 || status == http.StatusNotImplemented || refusal.Code == "SlowDown"
 	faultsOfTheLink := []string{
 		"InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken", "AuthorizationHeaderMalformed", "RequestTimeTooSkewed",
 		"NoSuchBucket",

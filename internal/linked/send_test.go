@@ -59,8 +59,7 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 					return pipe{ours}, nil
 				}
 				b := linkTo(t, "http://bucket", dial, nil)
-				answer, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"},
-					Body{Reader: strings.NewReader("body"), Size: 4, Vouch: func() (string, error) { return "", nil }})
+				answer, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"}, bodyOf(strings.NewReader("body"), 4), patientClient())
 				if err == nil {
 					answer.Body.Close()
 				}

@@ -3,14 +3,16 @@ package linked
 // This file sends changes.
 //
 // The problem: a body is known to be right only once all of it has arrived, and a gateway has no
-// room to hold gigabytes until then. So a body is passed on as it comes, except for its last step,
-// which is held back until the caller has vouched for the whole. If the caller does not, the
+// room to hold gigabytes until then. So a body is passed on as it comes, except for its last bytes,
+// which are held back until the caller has vouched for the whole. If the caller does not, the
 // connection is broken, and S3 discards a body that is shorter than its Content-Length. Not every
 // server does, so each body also carries a hash or a checksum that a part of it would not match.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +24,9 @@ import (
 // step is how much of a body is held at a time, and so what a slow client costs.
 // It is a round number that was not measured.
 const step = 64 << 10
+
+// maxAnswer is far more than the answer to any change.
+const maxAnswer = 64 << 10
 
 var errAnswered = errors.New("the bucket has answered")
 
@@ -38,29 +43,97 @@ type Body struct {
 	// Vouch is called when all Size bytes have been read, and returns the trailer's value.
 	// Unless it succeeds, the change does not happen.
 	Vouch func() (trailer string, err error)
+	// Digest is called after Vouch, and returns a hash of the bytes.
+	Digest func() string
 }
 
-// Change sends a request once, and answers as Ask does. It also returns any error of the body's,
-// which it does not touch after it has returned. After object.ErrUnavailable or object.ErrBusy the
-// change may or may not have happened. A key under an immutable prefix is never changed.
-func (b *Bucket) Change(ctx context.Context, r Request, body Body) (*http.Response, error) {
-	if b.frozen(r.Key) {
-		return nil, Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
+// change sends a request once, and takes the whole of its answer.
+func (x *exchange) change(r Request, body Body) (*http.Response, error) {
+	defer x.close()
+	send := x.sendInSteps
+	if body.Size <= step {
+		send = x.sendAtOnce
 	}
-	if err := b.admit(ctx, r); err != nil {
+	answer, err := send(r, body)
+	if err != nil {
 		return nil, err
 	}
-	if body.Size == 0 {
-		return b.changeWithoutBody(ctx, r, body)
+	document, err := io.ReadAll(io.LimitReader(answer.Body, maxAnswer))
+	answer.Body.Close()
+	if err != nil {
+		return nil, x.unavailable(err)
 	}
+	if r.completes() {
+		if err := x.checkCompletion(document); err != nil {
+			return nil, err
+		}
+	}
+	x.concluded = true
+	answer.Body = io.NopCloser(bytes.NewReader(document))
+	return answer, nil
+}
+
+// inDoubt reports whether a change that has returned may yet take effect.
+func (x *exchange) inDoubt() bool { return x.delivered.Load() && !x.concluded }
+
+// cutOff reports whether the bucket hung up before it had the whole change, as it may when it refuses early.
+func (x *exchange) cutOff() bool { return x.broken && !x.delivered.Load() }
+
+// checkCompletion finds out what became of a Complete, whose status is sent before the work is done.
+func (x *exchange) checkCompletion(document []byte) error {
+	var root struct {
+		XMLName xml.Name
+		Code    string
+	}
+	if err := xml.Unmarshal(document, &root); err != nil {
+		return x.unavailable(err)
+	}
+	if root.XMLName.Local != "Error" {
+		return nil
+	}
+	statuses := map[string]int{
+		"InvalidPart": 400, "InvalidPartOrder": 400, "EntityTooSmall": 400, "BadDigest": 400, "InvalidRequest": 400, "AccessDenied": 403,
+		"NoSuchUpload": 404, "NoSuchKey": 404, "ConditionalRequestConflict": 409, "PreconditionFailed": 412,
+	}
+	return x.explain(cmp.Or(statuses[root.Code], http.StatusInternalServerError), bytes.NewReader(document))
+}
+
+// sendAtOnce begins the request only when it has been vouched for, so that the signature is as new as can be.
+func (x *exchange) sendAtOnce(r Request, body Body) (*http.Response, error) {
+	data := make([]byte, body.Size)
+	if body.Size > 0 {
+		if _, err := io.ReadFull(body.Reader, data); err != nil {
+			return nil, err
+		}
+	}
+	checksum, err := body.Vouch()
+	if err != nil {
+		return nil, err
+	}
+	if body.Trailer != "" {
+		r.Header.Set(body.Trailer, checksum)
+		body.Trailer = ""
+	}
+	if body.Size > 0 {
+		body.Reader = bytes.NewReader(data)
+		return x.sendInSteps(r, body)
+	}
+	x.final.Store(true)
+	x.watchdog.Reset(x.stall)
+	return x.send(r, cmp.Or(body.SHA256, unsignedBody), http.NoBody, 0)
+}
+
+func (x *exchange) sendInSteps(r Request, body Body) (*http.Response, error) {
 	bodyHash := cmp.Or(body.SHA256, unsignedBody)
 	length := body.Size
 	if body.Trailer != "" {
 		bodyHash = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
 		length = body.announceChunks(r.Header)
+		if strings.Contains(x.root.Hostname(), ".amazonaws.com") { // other servers need no label, and versitygw would store it
+			r.Header.Set("Content-Encoding", strings.TrimSuffix("aws-chunked,"+r.Header.Get("Content-Encoding"), ","))
+		}
 	}
 
-	x := b.newChange(ctx)
 	from, to := io.Pipe()
 	var answer *http.Response
 	var sendErr error
@@ -78,59 +151,66 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body) (*http.Respon
 	}
 	to.CloseWithError(err)
 	<-answered
+	x.broken = x.broken && err == errAnswered
 	switch {
 	case err == nil, err == errAnswered && sendErr != nil:
 		return answer, sendErr
 	case sendErr == nil:
 		answer.Body.Close()
-		return nil, b.unavailable(errors.New("it accepted a body that it had not been sent"))
+		return nil, x.unavailable(errors.New("it accepted a body that it had not been sent"))
 	}
 	return nil, err
 }
 
-func (b *Bucket) changeWithoutBody(ctx context.Context, r Request, body Body) (*http.Response, error) {
-	checksum, err := body.Vouch()
-	if err != nil {
-		return nil, err
-	}
-	if body.Trailer != "" {
-		r.Header.Set(body.Trailer, checksum)
-	}
-	return b.newChange(ctx).send(r, cmp.Or(body.SHA256, unsignedBody), http.NoBody, 0)
-}
-
-// pour writes the body a step at a time. It returns errAnswered if the bucket takes no more.
+// pour writes the body as it comes, so that the bucket sees even a slow client's progress.
+// It returns errAnswered if the bucket takes no more.
 func (x *exchange) pour(to io.Writer, body Body) error {
 	buffer := make([]byte, min(step, body.Size))
-	for left := body.Size; left > 0; {
+	for sent := int64(0); sent < body.Size; {
 		x.noteProgress()
-		data := buffer[:min(step, left)]
-		if _, err := io.ReadFull(body.Reader, data); err != nil {
+		restOfStep := int(min(step-sent%step, body.Size-sent))
+		n, err := io.ReadAtLeast(body.Reader, buffer[:restOfStep], 1)
+		if err != nil {
 			return err
 		}
-		left -= int64(len(data))
-		x.Pace(x.ctx, len(data))
+		x.Pace(x.ctx, n)
+		last := sent+int64(n) == body.Size
+		cut := n
 		var checksum string
-		if left == 0 {
-			var err error
+		if last {
+			cut-- // a large write may wait for the cores after the last look at the client, and a single byte does not
 			checksum, err = body.Vouch()
 			if err != nil {
 				return err
 			}
 		}
-		x.watchdog.Reset(x.stall)
-		before, after := body.framing(len(data), left == 0, checksum)
-		cut := len(data)
-		if left == 0 {
-			cut-- // a large write may wait for the cores after the last look at the client, and a single byte does not
+		before, after := body.framing(restOfStep, last, checksum)
+		if sent%step != 0 {
+			before = ""
 		}
-		for _, bytes := range [][]byte{[]byte(before), data[:cut], data[cut:], []byte(after)} {
-			if len(bytes) == 0 {
-				continue
-			}
-			if _, err := to.Write(bytes); err != nil {
-				return errAnswered
-			}
+		if n < restOfStep {
+			after = ""
+		}
+		x.watchdog.Reset(x.stall)
+		if err := writeEach(to, []byte(before), buffer[:cut]); err != nil {
+			return err
+		}
+		x.final.Store(last)
+		if err := writeEach(to, buffer[cut:n], []byte(after)); err != nil {
+			return err
+		}
+		sent += int64(n)
+	}
+	return nil
+}
+
+func writeEach(to io.Writer, pieces ...[]byte) error {
+	for _, piece := range pieces {
+		if len(piece) == 0 {
+			continue
+		}
+		if _, err := to.Write(piece); err != nil {
+			return errAnswered
 		}
 	}
 	return nil
@@ -151,7 +231,6 @@ func (body Body) framing(size int, last bool, checksum string) (before, after st
 
 // announceChunks adds the headers of aws-chunked, and returns the body's length in that encoding.
 func (body Body) announceChunks(h http.Header) (length int64) {
-	h.Set("Content-Encoding", strings.TrimSuffix("aws-chunked,"+h.Get("Content-Encoding"), ","))
 	h.Set("X-Amz-Decoded-Content-Length", strconv.FormatInt(body.Size, 10))
 	h.Set("X-Amz-Trailer", body.Trailer)
 	fullSteps := (body.Size - 1) / step

@@ -24,8 +24,6 @@ const (
 	settleTime = 2 * time.Second
 	// settleGap is how often a range of a young object is asked for again. It was not measured.
 	settleGap = 500 * time.Millisecond
-	// maxSkew is how far S3 lets a signature's date be from its clock.
-	maxSkew = 15 * time.Minute
 )
 
 // isYoung reports whether a later version might yet get the date that an answer has. The clock of a server's

@@ -207,7 +207,7 @@ func (c *call) promise() (payload.Promise, error) {
 
 func (c *call) report() {
 	c.releaseDocuments()
-	c.passing.Release(c.places)
+	c.releasePlaces()
 	c.served.BytesIn = c.body.total
 	c.served.Duration = time.Since(c.start)
 	if c.config.Observe != nil && !c.unobserved {

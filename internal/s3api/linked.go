@@ -114,9 +114,6 @@ func (c *call) linkedBuckets() (buckets []object.Bucket) {
 // linkedRequest is the client's request, less all that is not listed.
 func (c *call) linkedRequest(r route) (linked.Request, error) {
 	request := linked.Request{Method: c.r.Method, Key: c.key, Query: url.Values{}, Header: http.Header{}}
-	if r.changes() {
-		request.Abandoned = c.hangUpCheck()
-	}
 	for name := range c.query {
 		if name == r.subresource && name != "" || c.vocabulary.parameters[c.served.Operation].has(name) {
 			request.Query.Set(name, c.query.Get(name))
@@ -144,16 +141,27 @@ func (c *call) beginPassing(r route) (linked.Request, error) {
 	if err := c.takePlaces(1); err != nil {
 		return linked.Request{}, err
 	}
-	return c.linkedRequest(r)
+	request, err := c.linkedRequest(r)
+	if err == nil && r.changes() {
+		err = c.store.ExpectLinked(c.ctx, c.link.Names(request))
+	}
+	return request, err
 }
 
+// takePlaces takes them in place of any that an earlier try holds.
 func (c *call) takePlaces(count int) error {
+	c.releasePlaces()
 	taken := c.passing.TryAcquire(int64(count))
 	if !taken {
 		return object.ErrBusy
 	}
-	c.places += int64(count)
+	c.places = int64(count)
 	return nil
+}
+
+func (c *call) releasePlaces() {
+	c.passing.Release(c.places)
+	c.places = 0
 }
 
 func (c *call) passRead(r route) error {

@@ -82,14 +82,17 @@ func TestABatchOfDeletesStopsOnceItIsNoLongerWanted(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
 	revoke := sync.OnceFunc(func() { c.reload(`[{"name": "bob", "access_key": "bob", "secret_key": "bob-secret"}]`) })
-	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
-		revoke()
+	var deletes atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodDelete {
+			deletes.Add(1)
+			revoke()
+		}
 		w.WriteHeader(http.StatusNoContent)
 		return true
 	})
-	before := c.requests.Load()
 	c.do("POST /refs?delete", "<Delete>"+strings.Repeat("<Object><Key>k</Key></Object>", 200)+"</Delete>").is("503 ServiceUnavailable")
-	if n := c.requests.Load() - before; n > 32 {
+	if n := deletes.Load(); n > 32 {
 		t.Errorf("%d deletes were sent", n)
 	}
 }
@@ -134,12 +137,14 @@ func TestAnAbandonedChangeIsNotSentEvenAfterItWasVouchedFor(t *testing.T) {
 	c.direct.do("PUT /refs/k", "later").is("200")
 	for method, text := range map[string]string{http.MethodDelete: "", http.MethodPut: strings.Repeat("x", 200_000)} {
 		var left atomic.Bool // the client leaves just after it has been seen to wait
-		request := linked.Request{Method: method, Key: "k", Abandoned: left.Load}
-		body := linked.Body{Reader: strings.NewReader(text), Size: int64(len(text)), Vouch: func() (string, error) {
+		request := linked.Request{Method: method, Key: "k"}
+		body := linked.Body{Reader: strings.NewReader(text), Size: int64(len(text)),
+			Vouch: func() (string, error) { return "", nil }, Digest: func() string { return "" }}
+		client := linked.Client{Abandoned: left.Load, Wanted: func([]string) error {
 			left.Store(true)
-			return "", nil
+			return nil
 		}}
-		if _, err := c.links.Find("refs").Change(t.Context(), request, body); !errors.Is(err, object.ErrUnavailable) {
+		if _, err := c.links.Find("refs").Change(t.Context(), request, body, client); !errors.Is(err, object.ErrUnavailable) {
 			t.Errorf("%s: got %v", method, err)
 		}
 		c.do("GET /refs/k", "").holds("later")
@@ -168,6 +173,9 @@ func TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel(t *testing.T) {
 	c := newLinkRig(t)
 	givenUp, received := make(chan struct{}), make(chan error)
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodHead && r.URL.Path == "/refs/k" { // the cut begins after the look at the key
+			return false
+		}
 		<-givenUp
 		if r.Method == http.MethodPut { // the gateway's HEADs hang too, but have no body
 			_, err := io.Copy(io.Discard, r.Body)

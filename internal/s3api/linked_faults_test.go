@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,14 +48,18 @@ func TestEveryBodyReachesALinkedBucketWithAChecksum(t *testing.T) {
 	c := newLinkRig(t)
 	c.do("PUT /bkt/k", "body").is("200")
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodPut && r.Header.Get("X-Amz-Trailer") == "" {
+		if r.Method == http.MethodPut && r.Header.Get("X-Amz-Trailer")+r.Header.Get("X-Amz-Checksum-Crc32") == "" {
 			t.Errorf("PUT %s has no checksum", r.URL)
+		}
+		if label := r.Header.Get("Content-Encoding"); label != "" {
+			t.Errorf("PUT %s is labelled %s, which versitygw would store", r.URL, label)
 		}
 		return false
 	})
 	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
 	for _, target := range []string{"/refs/k", upload + "&partNumber=1"} {
 		c.do("PUT "+target, "", "X-Amz-Copy-Source: /bkt/k").is("200").says("ChecksumCRC32: ")
+		c.do("PUT "+target, strings.Repeat("x", 200_000)).is("200")
 		c.do("PUT "+target, "body").is("200").has("x-amz-checksum-crc32: ")
 	}
 	c.do("POST "+upload, onePart(etagOf("body"))).is("200")

@@ -22,6 +22,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
@@ -34,6 +35,7 @@ type linkRig struct {
 	client
 	direct   client
 	links    *linked.Set
+	locks    *memoryLocks
 	requests atomic.Int64 // that have reached the linked bucket
 	// fresh has the bucket say that each object was written in this very second. Otherwise none was.
 	fresh atomic.Bool
@@ -75,7 +77,9 @@ func newLinkRig(t *testing.T) *linkRig {
 }
 
 func newUnvettedLinkRig(t *testing.T) *linkRig {
-	rig := &linkRig{direct: newSite(t).gateway()}
+	rig := &linkRig{locks: &memoryLocks{}, direct: newSite(t).gateway(func(c *s3api.Config) {
+		c.Users = append(c.Users, s3api.User{Name: "ada", AccessKey: "link", SecretKey: "link-secret"})
+	})}
 	rig.direct.do("PUT /refs", "").is("200")
 	target, err := url.Parse(rig.direct.url)
 	must(t, err)
@@ -101,10 +105,11 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 	s := newSite(t)
 	rig.links, err = linked.New(t.Context(), linked.Config{
 		Links: []linked.Link{{
-			Bucket: "refs", Endpoint: front.URL, AccessKey: "ada", SecretKey: "ada-secret",
+			Bucket: "refs", Endpoint: front.URL, AccessKey: "link", SecretKey: "link-secret",
 			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"},
 		}},
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
+		Lock: rig.locks.take, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 	})
 	must(t, err)
@@ -226,7 +231,7 @@ func TestAWrongBodyNeverReachesALinkedBucketWhole(t *testing.T) {
 	c := newLinkRig(t)
 	var whole atomic.Int64
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool { // a bucket that checks nothing
-		if _, err := io.Copy(io.Discard, r.Body); err == nil {
+		if _, err := io.Copy(io.Discard, r.Body); err == nil && r.Method == http.MethodPut {
 			whole.Add(1)
 		}
 		return true

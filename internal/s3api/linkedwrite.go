@@ -9,12 +9,10 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -37,7 +35,7 @@ func (c *call) passUpload(r route) error {
 	if err != nil {
 		return err
 	}
-	answer, err := c.sendToLinked(request, promise, from)
+	answer, err := c.sendToLinked(request, promise, from, c.linkedClient())
 	if err != nil {
 		return err
 	}
@@ -45,7 +43,7 @@ func (c *call) passUpload(r route) error {
 }
 
 // sendToLinked has the bucket store bytes, if they keep the promise and the client still waits.
-func (c *call) sendToLinked(request linked.Request, promise payload.Promise, from io.Reader) (*http.Response, error) {
+func (c *call) sendToLinked(request linked.Request, promise payload.Promise, from io.Reader, client linked.Client) (*http.Response, error) {
 	c.served.BytesStored = promise.Size
 	unchecked := promise.Size > 0 && promise.Algorithm == "" && promise.SHA256() == "" && request.Header.Get("Content-Md5") == ""
 	if unchecked { // the bucket could not tell a body that was cut short or damaged
@@ -67,14 +65,13 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 	if promise.Algorithm != "" {
 		request.Header.Set("X-Amz-Sdk-Checksum-Algorithm", string(promise.Algorithm))
 	}
-	body.Vouch = func() (string, error) {
-		verified, err := received.Verify()
-		if err != nil {
-			return "", err
-		}
-		return verified.Checksum, c.stillWanted()
+	var verified payload.Digest
+	body.Vouch = func() (_ string, err error) {
+		verified, err = received.Verify()
+		return verified.Checksum, err
 	}
-	answer, err := c.link.Change(c.ctx, request, body)
+	body.Digest = func() string { return verified.ETag }
+	answer, err := c.link.Change(c.ctx, request, body, client)
 	if err == nil && unchecked { // a client might repeat it in a Complete, which the bucket would refuse
 		answer.Header.Del(promise.Algorithm.Header())
 		answer.Header.Del("X-Amz-Checksum-Type")
@@ -82,20 +79,13 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 	return answer, err
 }
 
-// stillWanted keeps a gateway that was paused from making a change that its client has given up.
-// Unlike the store, a linked bucket has no fence for a pause that begins after this: see hangUpCheck.
-func (c *call) stillWanted() error {
-	if err := c.checkWaiting(); err != nil {
-		return fmt.Errorf("%w: the client is not waiting: %v", object.ErrUnavailable, err)
+// linkedClient is the caller, as one who may give a change up. An agent closes its connection before it answers a write with an error.
+func (c *call) linkedClient() linked.Client {
+	socket := c.conn().socket()
+	return linked.Client{
+		Wanted:    func(names []string) error { return c.store.AdmitLinked(c.ctx, names) },
+		Abandoned: func() bool { return network.HungUp(socket) },
 	}
-	return nil
-}
-
-// hangUpCheck returns the last look at the client, which is taken just before bytes leave for the
-// bucket. An agent closes its connection before it answers a write with an error.
-func (c *call) hangUpCheck() func() bool {
-	socket := c.r.Context().Value(connKey{}).(clientConn).socket()
-	return func() bool { return network.HungUp(socket) }
 }
 
 // passDocument passes on a change whose body is XML or nothing, once that has been verified.
@@ -116,14 +106,31 @@ func (c *call) passDocument(r route) error {
 		request.Header = http.Header{"Content-Md5": {contentMD5(text)}}
 	}
 	hash := sha256.Sum256(text)
-	answer, err := c.link.Change(c.ctx, request, linked.Body{
+	body := linked.Body{
 		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]),
-		Vouch: func() (string, error) { return "", c.stillWanted() },
-	})
+		Vouch: func() (string, error) { return "", nil }, Digest: func() string { return string(hash[:]) },
+	}
+	if r.name == "CompleteMultipartUpload" {
+		return c.completeLinked(request, body)
+	}
+	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())
 	if err != nil {
 		return err
 	}
 	return c.relay(answer)
+}
+
+// completeLinked keeps its client waiting while the bucket joins the parts.
+func (c *call) completeLinked(request linked.Request, body linked.Body) error {
+	stop := c.keepAlive()
+	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())
+	stop()
+	if err != nil {
+		return err
+	}
+	document, _ := io.ReadAll(answer.Body) // it is in memory
+	c.returnHeaders(answer.Header, c.linkedWords.returned)
+	return c.send(answer.StatusCode, bytes.TrimSpace(document))
 }
 
 func contentMD5(text []byte) string {
@@ -139,19 +146,12 @@ func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 	if err := c.takePlaces(min(len(deletions), linked.ParallelKeys)); err != nil {
 		return nil, err
 	}
+	defer c.releasePlaces() // its answer may be long, and may never be read
 	c.releaseDocuments()
-	var outcomes []error
-	for round := range slices.Chunk(deletions, linked.ParallelKeys) { // all of them take seconds, in which a client may give up
-		if err := c.stillWanted(); err != nil {
-			return nil, err
-		}
-		refusals, err := c.link.DeleteMany(c.ctx, round, c.hangUpCheck())
-		if err != nil {
-			return nil, err
-		}
-		outcomes = append(outcomes, refusals...)
-	}
-	return outcomes, nil
+	client := c.linkedClient()
+	hungUp := client.Abandoned
+	client.Abandoned = func() bool { return hungUp() || c.checkRights() != nil } // all of them take seconds
+	return c.link.DeleteMany(c.ctx, deletions, client, time.Now().Add(c.config.StallLimit/2))
 }
 
 // copyToLinked reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
@@ -184,7 +184,7 @@ func (c *call) copyToLinked(r route) error {
 	}
 	defer stream.Close()
 	stop := c.keepAlive()
-	answer, err := c.sendToLinked(request, promise, stream)
+	answer, err := c.sendToLinked(request, promise, stream, c.linkedClient())
 	stop()
 	if err != nil {
 		return err

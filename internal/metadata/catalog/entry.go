@@ -38,6 +38,7 @@ func opKinds() []Op {
 		Put{}, Copy{}, Delete{}, Complete{}, DeleteBucket{}, DropUpload{}, Horizon{},
 		AnnouncePart{}, ConfirmPart{},
 		Redate{}, ExpireUpload{}, LinkName{}, UnlinkName{},
+		50: ChangeLinked{},
 	}
 }
 

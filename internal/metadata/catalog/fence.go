@@ -113,6 +113,9 @@ func subjects(op Op) (undoes, makes []string) {
 		makes = append(makes, deletesIn(o.Bucket))
 	case DeleteBucket:
 		undoes = append(undoes, deletesIn(o.Bucket))
+	case ChangeLinked:
+		makes = []string{linkKey(o.Name)}
+		undoes = makes
 	}
 	return undoes, makes
 }

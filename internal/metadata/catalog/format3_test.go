@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +24,14 @@ func TestOriginsAndTheirKindsHaveFormatThree(t *testing.T) {
 		e := Entry{Commands: []Command{{Fence: new(Fence), Op: Collected{}}, command}}
 		if first := e.Seal()[0]; first != 3 {
 			t.Errorf("an entry with %T has format %d", command.Op, first)
+		}
+	}
+}
+
+func TestTheKindsForLinkedBucketsKeepTheirBytes(t *testing.T) {
+	for want, op := range map[string]Op{"\x32\x0cb/k": ChangeLinked{"b/k"}} {
+		if got := encode(Command{Op: op}, codeCommand); !strings.HasSuffix(string(got), want) {
+			t.Errorf("%T is %q", op, got)
 		}
 	}
 }

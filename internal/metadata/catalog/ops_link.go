@@ -47,6 +47,14 @@ func (o UnlinkName) apply(s *state) error {
 	return nil
 }
 
+// ChangeLinked says that a client is about to change a key or a part in a linked bucket. It changes
+// nothing here. What counts is its fence, by which the log refuses a request that was given up.
+type ChangeLinked struct{ Name string }
+
+func (o ChangeLinked) code(c *coder) Op { c.text(&o.Name); return o }
+func (ChangeLinked) touches() []string  { return nil }
+func (ChangeLinked) apply(*state) error { return nil }
+
 func linkKey(name string) string { return linkKeys + name }
 
 func codeLinkStamp(c *coder, stamp *uint64) {

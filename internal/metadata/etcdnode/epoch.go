@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -147,6 +149,9 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	if err != nil || bound.ID != "" {
 		return err
 	}
+	if err := l.standInForLocks(ctx, etcd); err != nil {
+		return err
+	}
 	record, err := identity.MarkOpened(ctx, cfg.Bucket, l.epoch)
 	if err != nil {
 		return err
@@ -154,4 +159,15 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	store := cfg.Store
 	store.ID = record.Store
 	return identity.Bind(ctx, etcd, store)
+}
+
+// standInForLocks holds back the changes of linked keys if an earlier catalog has served, whose locks are lost.
+// It comes before this epoch is marked as opened, which would hide that.
+func (l *incarnation) standInForLocks(ctx context.Context, etcd clientv3.KV) error {
+	epochs, err := identity.ListEpochs(ctx, l.member.cfg.Bucket)
+	if err != nil || epochs.Opened == 0 || epochs.Opened == l.epoch {
+		return err
+	}
+	_, err = etcd.Put(ctx, etcdclient.RebuiltPrefix+strconv.FormatUint(l.epoch, 10), "")
+	return err
 }

@@ -28,17 +28,25 @@ var errGaveUp = errors.New("the client's own timeout")
 // It is the only writer of its key.
 type retrier struct {
 	*client
-	keys   int // that it has left behind
+	prefix string // of its keys
+	keys   int    // that it has left behind
 	exists bool
 }
 
 func (t *Traffic) startRetriers(ctx context.Context) {
+	t.startRetriersUnder(ctx, "")
+	if t.config.Linked {
+		t.startRetriersUnder(ctx, t.linkedPrefix())
+	}
+}
+
+func (t *Traffic) startRetriersUnder(ctx context.Context, prefix string) {
 	for i := range retriersPerEndpoint * len(t.gateways) {
-		r := &retrier{client: t.newClient(i)}
+		r := &retrier{client: t.newClient(i), prefix: prefix}
 		t.repeat(func() history.Op { return r.turn(ctx) })
 	}
 	for i := range quittersPerEndpoint * len(t.gateways) {
-		r := &retrier{client: t.newClient(i)}
+		r := &retrier{client: t.newClient(i), prefix: prefix}
 		t.repeat(func() history.Op { return r.quittersTurn(ctx) })
 	}
 }
@@ -89,7 +97,7 @@ func (c *client) moveTo(gateway int) { c.gateway, c.s3 = gateway, c.gateways[gat
 
 // nextWrite is the first try of a DELETE if the last write was a PUT, and else of a PUT.
 func (r *retrier) nextWrite() history.Op {
-	op := history.Op{Key: fmt.Sprintf("retried/%d/%d", r.id, r.keys), Try: 1}
+	op := history.Op{Key: fmt.Sprintf("%sretried/%d/%d", r.prefix, r.id, r.keys), Try: 1}
 	if !r.exists {
 		op.Version = r.contents.fresh(r.between(16, 200*kiB), false)
 	}

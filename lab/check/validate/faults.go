@@ -15,6 +15,7 @@ const (
 	divertLimit   = 10 * time.Second // for agents' writes to avoid a gateway that has lost only the bucket
 	recoveryLimit = 20 * time.Second
 	rewarmLimit   = 20 * time.Second
+	lockLimit     = 60 * time.Second // for a linked key, after a write of unknown fate or a rebuild
 	hangLimit     = 30 * time.Second
 )
 
@@ -24,6 +25,7 @@ type activeFaults struct {
 	memoryFault spans // of instances or the scheduler
 	nodeFault   spans // of a gateway or a member, with the time to recover
 	victim      map[string]spans
+	struck      map[string]spans // as victim, without the time to recover
 	paused      map[string]spans
 	throttled   spans
 	slowClients spans
@@ -38,7 +40,7 @@ type activeFaults struct {
 }
 
 func newActiveFaults(faults []history.Fault) *activeFaults {
-	w := &activeFaults{victim: map[string]spans{}, paused: map[string]spans{}}
+	w := &activeFaults{victim: map[string]spans{}, struck: map[string]spans{}, paused: map[string]spans{}}
 	// No answer may depend on a clock, so a wrong one excuses nothing.
 	faults = slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return f.Action == labapi.Skew })
 	for i, f := range faults {
@@ -72,6 +74,7 @@ func newActiveFaults(faults []history.Fault) *activeFaults {
 func (w *activeFaults) addVictims(f history.Fault) {
 	for _, name := range f.Victims {
 		w.victim[name] = w.victim[name].with(f.Asked, f.Undone+recoveryLimit)
+		w.struck[name] = w.struck[name].with(f.Asked, f.Undone)
 		if f.Action == labapi.Pause {
 			w.paused[name] = w.paused[name].with(f.Asked, f.Undone)
 		}

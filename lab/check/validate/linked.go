@@ -56,7 +56,7 @@ func countLinked(ops []history.Op) (l Linked) {
 }
 
 // linkedWrites returns when each linked key may have changed. A write that failed may still
-// be on its way, since a linked bucket has no fence. It is taken to land within hangLimit.
+// be on its way, for as long as no later one has been acknowledged. It is taken to land within hangLimit.
 func linkedWrites(ops []history.Op) map[string]spans {
 	writes := map[string]spans{}
 	for i := range ops {
@@ -77,6 +77,29 @@ func linkedWrites(ops []history.Op) map[string]spans {
 // The old bytes are then gone from the bucket.
 func (t table) replacedUnder(op *history.Op) bool {
 	return op.Outcome == history.Broken && t.linkedWrites[op.Key].touch(op)
+}
+
+// lockedKeys returns when each linked key may be held for a change whose fate its gateway did not learn,
+// or could not tell. A change that was itself refused for that prolongs nothing.
+func (w *activeFaults) lockedKeys(ops []history.Op) map[string]spans {
+	locked := map[string]spans{}
+	for i := range ops {
+		op := &ops[i]
+		if !op.Linked() || op.Bypass || op.Kind.Reads() {
+			continue
+		}
+		unknown := op.Outcome == history.Failed && (op.Code != "SlowDown" || w.throttled.touch(op))
+		if unknown || w.struck[op.Endpoint()].touch(op) && op.Code != "SlowDown" {
+			locked[op.Key] = locked[op.Key].with(op.Call, op.Return+lockLimit)
+		}
+	}
+	return locked
+}
+
+// metLock reports whether a linked change got the SlowDown that such a change allows, or a rebuild of the catalog.
+func (t table) metLock(op *history.Op) bool {
+	_, rebuilt := t.faults.catalogOutage.first(op.Call-lockLimit, op.Return)
+	return op.Linked() && !op.Kind.Reads() && op.Code == "SlowDown" && (rebuilt || t.locked[op.Key].touch(op))
 }
 
 // checkLinkedRead holds that a linked read asks its bucket, even if memory has the object.

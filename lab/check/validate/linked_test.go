@@ -56,6 +56,28 @@ func TestTheTableForALinkedBucket(t *testing.T) {
 	}
 }
 
+func TestALinkedKeyMayBeRefusedOnlyForAMinuteAfterAWriteOfUnknownFate(t *testing.T) {
+	killed := fault(labapi.RoleGateway, labapi.Kill, "gateway-0")
+	for name, c := range map[string]struct {
+		key, code string
+		at        float64
+		excused   bool
+	}{
+		"soon":          {"k", "SlowDown", 150, true},
+		"too late":      {"k", "SlowDown", 165, false},
+		"another key":   {"other", "SlowDown", 150, false},
+		"another error": {"k", "ServiceUnavailable", 150, false},
+	} {
+		unknown, refused := put(101, 102, 503), put(c.at, c.at+1, 503)
+		unknown.Key = history.LinkedPrefix + "k"
+		refused.Key = history.LinkedPrefix + c.key
+		refused.Code = c.code
+		if got := broken(run(killed, unknown, refused), Demands{}); slices.Contains(got, RuleWritesSucceed) == c.excused {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
 func TestExpiringKeys(t *testing.T) {
 	var (
 		served  = get(120, 121, 200)

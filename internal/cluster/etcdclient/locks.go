@@ -1,0 +1,8 @@
+package etcdclient
+
+const (
+	// LockPrefix is where package keylock keeps the locks of linked keys.
+	LockPrefix = "mayfly/locks/"
+	// RebuiltPrefix, followed by the epoch, is a lock on all of them, with which a rebuilt catalog begins.
+	RebuiltPrefix = LockPrefix + "rebuilt/"
+)

@@ -1,0 +1,74 @@
+package linked
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// DeleteMany returns a Refusal or nil for each deletion, or object.ErrBusy for one that was not begun by the
+// deadline. It sends each by itself, because not every server honours conditions in a batch. They share one
+// lock, and one question to the client. If one fails, those that are under way are still waited for.
+func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, client Client, deadline time.Time) ([]error, error) {
+	outcomes := make([]error, len(deletions))
+	changes := make([]*change, len(deletions)) // nil if it is refused here
+	var names []string
+	for i, d := range deletions {
+		r := Request{Method: http.MethodDelete, Key: d.Key, Header: deleteHeader(d.If)}
+		outcomes[i] = b.admitChange(ctx, r)
+		if outcomes[i] == nil {
+			changes[i] = &change{Bucket: b, request: r, client: client, enter: noChecks}
+			names = append(names, b.Names(r)...)
+		} else if statusOf(outcomes[i]) == 0 {
+			return nil, outcomes[i]
+		}
+	}
+	if names == nil {
+		return outcomes, nil
+	}
+	hold, err := b.set.config.Lock(ctx, names, deletes)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { hold.Release(b.namesInDoubt(changes...)) }()
+	if err := client.Wanted(names); err != nil {
+		return nil, err
+	}
+	err = inParallel(ctx, len(changes), func(others context.Context, i int) error {
+		switch {
+		case changes[i] == nil:
+		case others.Err() != nil, i >= ParallelKeys && time.Now().After(deadline):
+			outcomes[i] = object.ErrBusy
+		default:
+			changes[i].hold.Store(&hold)
+			_, outcomes[i] = changes[i].run(context.WithoutCancel(ctx))
+			if statusOf(outcomes[i]) == 0 {
+				return outcomes[i]
+			}
+		}
+		return nil
+	})
+	return outcomes, err
+}
+
+func noChecks() (string, error) { return "", nil }
+
+func deleteHeader(asked object.Condition) http.Header {
+	h := http.Header{}
+	for _, etag := range asked.Match {
+		if etag != object.Any {
+			etag = `"` + etag + `"`
+		}
+		h.Add("If-Match", etag)
+	}
+	if !asked.ModifiedAt.IsZero() {
+		h.Set("X-Amz-If-Match-Last-Modified-Time", asked.ModifiedAt.UTC().Format(http.TimeFormat))
+	}
+	if asked.Size != nil {
+		h.Set("X-Amz-If-Match-Size", strconv.FormatInt(*asked.Size, 10))
+	}
+	return h
+}

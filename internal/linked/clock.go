@@ -1,0 +1,49 @@
+package linked
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// maxSkew is how far S3 lets a signature's date be from its clock.
+const maxSkew = 15 * time.Minute
+
+// clock follows a bucket's time by the dates of its answers. It is never ahead of the bucket, and about a second behind.
+type clock struct {
+	last atomic.Pointer[clockReading]
+	// expired is when a signature last ended under a body that could not be sent again.
+	expired atomic.Pointer[time.Time]
+}
+
+type clockReading struct{ theirs, ours time.Time }
+
+func (c *clock) note(h http.Header) {
+	if date, err := http.ParseTime(h.Get("Date")); err == nil {
+		c.last.Store(&clockReading{theirs: date, ours: time.Now()})
+	}
+}
+
+func (c *clock) now() time.Time {
+	last := c.last.Load()
+	if last == nil {
+		return time.Now()
+	}
+	return last.theirs.Add(time.Since(last.ours))
+}
+
+// expiredLately suggests a proxy that takes a whole upload before it shows the signature to the bucket.
+// A slow upload would never get through it with a signature that ends soon.
+func (c *clock) expiredLately() bool {
+	when := c.expired.Load()
+	return when != nil && time.Since(*when) < maxSkew
+}
+
+// dateFor is the date to sign a request with. One that is to expire is dated so far back that it will soon be too
+// old. A presigned URL could say that outright, but it can carry neither a body's hash nor a trailer.
+func (b *Bucket) dateFor(r Request) time.Time {
+	if r.expires {
+		return b.clock.now().Add(signatureLife - maxSkew)
+	}
+	return time.Now()
+}

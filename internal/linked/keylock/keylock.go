@@ -1,0 +1,246 @@
+// Package keylock lets one change of a linked key at a time be on its way to the bucket, across all gateways.
+//
+// It guarantees that once a Hold has said that it is good, no change with another effect gets a good
+// Hold on any of its names for Silence, unless it has released that name. That is so across
+// a change of the catalog's leader, and across a rebuild, which forgets every lock.
+//
+// Each name has a line of entries in the catalog's etcd, in the order of their creation. A change waits
+// until it is at the front, and rewrites its entries twice a second to show that it lives. Any gateway
+// removes an entry that it has seen unchanged for lapseTime. Only the lengths of times are compared, each
+// on one machine. etcd's leases are not used, because every election begins them anew.
+//
+// A rebuilt catalog starts with one entry that is ahead of all lines, and that lapses like any other.
+// See journal/bug-linked-late-write.md.
+package keylock
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/object"
+)
+
+const (
+	// Silence is how long a request has to take effect, or to die, after its last byte was sent.
+	Silence = 30 * time.Second
+	// goodTime is how long a Hold stays good without a renewal. It outlasts an election.
+	goodTime = 15 * time.Second
+	// lapseTime, with two sweepPeriods, must stay under the 60 s for which a key may be refused.
+	lapseTime = goodTime + Silence
+
+	// These are round numbers that were not measured.
+	renewPeriod = 500 * time.Millisecond
+	sweepPeriod = 2 * time.Second
+	callTimeout = 5 * time.Second
+	// A change waits for stuckTime behind one that shows no life, and otherwise for waitTime. That is
+	// less than the 20 s for which S3 keeps an upload's connection while no bytes come.
+	stuckTime = 2 * time.Second
+	waitTime  = 15 * time.Second
+	// A waiting change looks again after lookGap for each change that is ahead of it, of which there may be longestLine.
+	lookGap     = 4 * time.Millisecond
+	longestLine = 256
+)
+
+var (
+	errStuck     = fmt.Errorf("%w: an earlier change of this key may still be on its way to the bucket", object.ErrBusy)
+	errCrowded   = fmt.Errorf("%w: too many changes of this key are waiting", object.ErrBusy)
+	errForgotten = fmt.Errorf("%w: the catalog has forgotten this change", object.ErrUnavailable)
+)
+
+// Hold is a change's place in the lines of its names.
+type Hold struct {
+	etcd   clientv3.KV
+	id     string
+	names  []string
+	effect string
+
+	renewed atomic.Pointer[time.Time] // when the last write of the entries that succeeded was sent
+	stop    context.CancelFunc
+}
+
+// Take waits until no other change of the names can take effect. Changes with the same effect, unless
+// that is empty, need not wait for each other: whichever lands last, the key holds the same.
+// There may be up to 1,000 names. An error wraps object.ErrBusy or object.ErrUnavailable.
+func Take(ctx context.Context, etcd clientv3.KV, names []string, effect string) (*Hold, error) {
+	h := &Hold{etcd: etcd, id: rand.Text(), names: slices.Compact(slices.Sorted(slices.Values(names))), effect: effect}
+	var renewing context.Context
+	renewing, h.stop = context.WithCancel(context.WithoutCancel(ctx))
+	err := h.join(ctx)
+	if err == nil {
+		go h.renew(renewing)
+		err = h.await(ctx)
+	}
+	if err != nil {
+		h.Release(nil)
+		return nil, err
+	}
+	return h, nil
+}
+
+// Good reports whether bytes may still be sent. It does not block.
+func (h *Hold) Good() bool { return time.Since(*h.renewed.Load()) < goodTime }
+
+// Release gives up all names but those in doubt, which are left to lapse. Nothing more may be sent.
+func (h *Hold) Release(inDoubt []string) {
+	h.stop()
+	var deletes []clientv3.Op
+	for _, name := range h.names {
+		if !slices.Contains(inDoubt, name) {
+			deletes = append(deletes, clientv3.OpDelete(h.entry(name)))
+		}
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = insist(context.Background(), waitTime, func(ctx context.Context) error { // or else they lapse
+			_, err := h.etcd.Txn(ctx).Then(nested(deletes)...).Commit()
+			return err
+		})
+	}()
+	select {
+	case <-done:
+	case <-time.After(time.Second): // the client need not wait for an election
+	}
+}
+
+func line(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return etcdclient.LockPrefix + hex.EncodeToString(sum[:16]) + "/"
+}
+
+func (h *Hold) entry(name string) string { return line(name) + h.id }
+
+// nested groups ops so that a transaction stays within etcd's limit of 128.
+func nested(ops []clientv3.Op) (groups []clientv3.Op) {
+	for group := range slices.Chunk(ops, 64) {
+		groups = append(groups, clientv3.OpTxn(nil, group, nil))
+	}
+	return groups
+}
+
+// write puts the entries if the first one's version compares so with 0. An entry that exists keeps its place.
+// A Hold that has not been good may have lost some, and so is never good again.
+func (h *Hold) write(ctx context.Context, comparison string) error {
+	var puts []clientv3.Op
+	for _, name := range h.names {
+		puts = append(puts, clientv3.OpPut(h.entry(name), h.effect))
+	}
+	sent := time.Now()
+	result, err := h.etcd.Txn(ctx).If(clientv3.Compare(clientv3.Version(h.entry(h.names[0])), comparison, 0)).Then(nested(puts)...).Commit()
+	if err == nil && result.Succeeded && h.Good() {
+		h.renewed.Store(&sent)
+	}
+	return err
+}
+
+// join enters all lines in one step, so that two changes are in the same order in each, and cannot wait for each other.
+func (h *Hold) join(ctx context.Context) error {
+	h.renewed.Store(new(time.Now()))
+	return insist(ctx, callTimeout, func(ctx context.Context) error { return h.write(ctx, "=") })
+}
+
+func (h *Hold) renew(ctx context.Context) {
+	for sleep.For(ctx, renewPeriod) {
+		_ = insist(ctx, callTimeout, func(ctx context.Context) error { return h.write(ctx, ">") }) // Good tells
+	}
+}
+
+// await counts only its own pauses as the other's silence, since nobody can renew during an election.
+func (h *Hold) await(ctx context.Context) error {
+	var seen int64 // the revision of the last sign of life
+	var silence time.Duration
+	for began := time.Now(); ; {
+		ahead, err := h.ahead(ctx)
+		if err != nil || len(ahead) == 0 {
+			return err
+		}
+		quietest := slices.MinFunc(ahead, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+		if quietest.ModRevision != seen {
+			seen = quietest.ModRevision
+			silence = 0
+		}
+		waiting := countChanges(ahead)
+		switch {
+		case silence > stuckTime:
+			return errStuck
+		case waiting > longestLine, time.Since(began) > waitTime:
+			return errCrowded
+		}
+		pause := max(lookGap, time.Duration(waiting)*lookGap, silence/16)
+		silence += pause
+		sleep.For(ctx, pause)
+	}
+}
+
+// countChanges goes by the fact that a change makes all its entries at once.
+func countChanges(entries []*mvccpb.KeyValue) int {
+	revisions := map[int64]bool{}
+	for _, e := range entries {
+		revisions[e.CreateRevision] = true
+	}
+	return len(revisions)
+}
+
+// ahead returns the entries that this change must wait for.
+func (h *Hold) ahead(ctx context.Context) (entries []*mvccpb.KeyValue, err error) {
+	reads := []clientv3.Op{clientv3.OpGet(etcdclient.RebuiltPrefix, clientv3.WithPrefix())}
+	for _, name := range h.names {
+		reads = append(reads, clientv3.OpGet(line(name), clientv3.WithPrefix()))
+	}
+	var result *clientv3.TxnResponse
+	err = insist(ctx, callTimeout, func(ctx context.Context) (err error) {
+		result, err = h.etcd.Txn(ctx).Then(nested(reads)...).Commit()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var lines [][]*mvccpb.KeyValue
+	for _, group := range result.Responses {
+		for _, read := range group.GetResponseTxn().Responses {
+			lines = append(lines, read.GetResponseRange().Kvs)
+		}
+	}
+	entries = lines[0]
+	for i, name := range h.names {
+		all := lines[i+1]
+		own := slices.IndexFunc(all, func(e *mvccpb.KeyValue) bool { return string(e.Key) == h.entry(name) })
+		if own < 0 {
+			return nil, errForgotten
+		}
+		for _, e := range all {
+			alike := h.effect != "" && string(e.Value) == h.effect
+			if e.CreateRevision < all[own].CreateRevision && !alike {
+				entries = append(entries, e)
+			}
+		}
+	}
+	return entries, nil
+}
+
+// insist repeats a call, which must be harmless to repeat, until it succeeds or the time is up.
+func insist(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for {
+		err := call(ctx)
+		if err == nil {
+			return nil
+		}
+		if !sleep.For(ctx, 10*lookGap) {
+			return fmt.Errorf("%w: the catalog holds the locks of linked keys: %v", object.ErrUnavailable, err)
+		}
+	}
+}

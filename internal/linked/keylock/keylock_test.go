@@ -1,0 +1,119 @@
+package keylock
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/object"
+)
+
+func mustTake(t *testing.T, etcd clientv3.KV, effect string, names ...string) *Hold {
+	t.Helper()
+	hold, err := Take(t.Context(), etcd, names, effect)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return hold
+}
+
+func mustBeRefused(t *testing.T, etcd clientv3.KV, effect string, names ...string) {
+	t.Helper()
+	if _, err := Take(t.Context(), etcd, names, effect); !errors.Is(err, object.ErrBusy) {
+		t.Fatalf("%v: got %v", names, err)
+	}
+}
+
+// sweepAt has a sweeper look at each of those times after its first look.
+func sweepAt(t *testing.T, etcd clientv3.KV, between func(), times ...time.Duration) {
+	start := time.Now()
+	s := sweeper{etcd: etcd}
+	for _, passed := range append([]time.Duration{0}, times...) {
+		s.now = func() time.Time { return start.Add(passed) }
+		if err := insist(t.Context(), time.Minute, s.pass); err != nil {
+			t.Fatal(err)
+		}
+		between()
+	}
+}
+
+func TestOneChangeOfANameAtATime(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	var inside atomic.Int64
+	var changes sync.WaitGroup
+	for i := range 12 {
+		changes.Go(func() {
+			hold, err := Take(t.Context(), etcd, [][]string{{"a", "b"}, {"b", "a", "b"}, {"b"}}[i%3], "")
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			if inside.Add(1) != 1 {
+				t.Error("two changes hold one name")
+			}
+			time.Sleep(5 * time.Millisecond)
+			inside.Add(-1)
+			hold.Release(nil)
+		})
+	}
+	changes.Wait()
+}
+
+func TestANameInDoubtAdmitsOnlyTheSameEffectUntilItLapses(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	names := []string{"k", "other"}
+	for len(names) < object.MaxPage {
+		names = append(names, strconv.Itoa(len(names)))
+	}
+	mustTake(t, etcd, "put", names...).Release([]string{"k"})
+	mustTake(t, etcd, "delete", "other").Release(nil)
+	mustTake(t, etcd, "put", "k").Release(nil)
+	sweepAt(t, etcd, func() {}, lapseTime-time.Millisecond)
+	mustBeRefused(t, etcd, "delete", "k")
+	sweepAt(t, etcd, func() {}, lapseTime)
+	mustTake(t, etcd, "delete", "k").Release(nil)
+}
+
+func TestOnlyAHoldThatIsNotRenewedLapsesAndThenForGood(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	hold := mustTake(t, etcd, "", "k")
+	hold.stop() // its gateway is paused
+	renew := func() bool {
+		before := hold.renewed.Load()
+		if err := insist(t.Context(), time.Minute, func(ctx context.Context) error { return hold.write(ctx, ">") }); err != nil {
+			t.Fatal(err)
+		}
+		return hold.renewed.Load() != before
+	}
+	sweepAt(t, etcd, func() {
+		if !renew() {
+			t.Error("a hold that was renewed has lapsed")
+		}
+	}, lapseTime, 2*lapseTime)
+	sweepAt(t, etcd, func() {}, lapseTime)
+	if renew() {
+		t.Error("a hold that had lapsed was renewed")
+	}
+}
+
+func TestARebuiltCatalogRefusesEveryNameUntilAllLocksWouldHaveLapsed(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	if _, err := etcd.Put(t.Context(), etcdclient.RebuiltPrefix+"2", ""); err != nil {
+		t.Fatal(err)
+	}
+	mustBeRefused(t, etcd, "", "k")
+	sweepAt(t, etcd, func() {}, lapseTime)
+	mustTake(t, etcd, "", "k").Release(nil)
+}

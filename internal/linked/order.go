@@ -1,0 +1,273 @@
+package linked
+
+// This file keeps a change that failed from undoing a later one.
+//
+// The problem: a request can reach the bucket long after its client was answered 503, because its gateway
+// was paused or the network held it. By then the client has repeated it, and gone on to other changes of
+// the key. The bucket knows nothing of their order. Three things stop the first request:
+//
+//  1. A lock (package keylock). A change takes it before its last byte, and only then makes sure that it is
+//     still wanted, as a write to the store's own buckets does.
+//     It keeps the lock until the bucket has answered. If no answer comes, the lock stays
+//     until 30 s after anything can have been sent, and other changes of that key get SlowDown.
+//  2. A signature that ends within those 30 s. A request that has not begun by then never will. One
+//     that has begun, and whose sender is silent, is ended by S3 after 20 s.
+//  3. A condition: the key must still have the ETag that it had, or still be absent. That is for a server
+//     which waits longer than the lock lasts. It cannot see that a key has changed, and has changed back.
+//
+// The condition is ours, so the client must not hear that it failed. The change is then sent again under
+// the lock, from a copy of its body. See journal/bug-linked-late-write.md.
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+const (
+	// signatureLife is well within keylock.Silence, and longer than a bucket takes to look at a request.
+	signatureLife = 20 * time.Second
+	// maxSends is how often a change is sent while others write its key directly. It was not measured.
+	maxSends = 5
+	// deletes is the effect of every delete, whatever its conditions.
+	deletes = "delete"
+)
+
+var errOvertaken = fmt.Errorf("%w: the key was changed by others while this change was being sent", object.ErrBusy)
+
+// Hold is a lock on some names, as package keylock gives it.
+type Hold interface {
+	Good() bool
+	Release(inDoubt []string)
+}
+
+// Client is whoever waits for a change, and may give it up.
+type Client struct {
+	// Wanted is called once, before anything can take effect, while the names of what is to be changed are
+	// locked. There may be none. It must fail if a change that the client sent after giving this one up may have been made.
+	Wanted func(names []string) error
+	// Abandoned is asked just before each write to the bucket's socket, and ends the request
+	// by returning true. It must not block, and may be called even after the request has ended.
+	Abandoned func() bool
+}
+
+// change is one change on its way to the bucket, which may take several requests.
+type change struct {
+	*Bucket
+	request Request
+	body    Body
+	client  Client
+	kept    *keptBody
+
+	// enter checks the body, takes the lock and asks the client, the first time that it is called.
+	enter func() (trailer string, err error)
+	hold  atomic.Pointer[Hold]
+	// unconditional is set once the bucket has said that it does not know conditions.
+	unconditional bool
+	inDoubt       bool // a request may yet take effect
+}
+
+// Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
+// the client's, and does not touch the body after it has returned. After object.ErrUnavailable or
+// object.ErrBusy the change may or may not have happened. A key under an immutable prefix is never changed.
+func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client) (*http.Response, error) {
+	if err := b.admitChange(ctx, r); err != nil {
+		return nil, err
+	}
+	// Once the change may be sent, its answer is awaited even if the client leaves, or the key would stay locked.
+	sending, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	detach := context.AfterFunc(ctx, stop)
+	defer detach()
+
+	c := &change{Bucket: b, request: r, body: body, client: client}
+	c.enter = sync.OnceValues(func() (string, error) {
+		defer detach()
+		trailer, err := body.Vouch()
+		if err != nil {
+			return "", err
+		}
+		return trailer, c.lock(ctx)
+	})
+	defer c.unlock()
+	return c.run(sending)
+}
+
+func (b *Bucket) admitChange(ctx context.Context, r Request) error {
+	if b.frozen(r.Key) {
+		return Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
+	}
+	return b.admit(ctx, r)
+}
+
+func (r Request) completes() bool { return r.Method == http.MethodPost && r.Query.Has("uploadId") }
+
+// replaces reports whether a change makes or deletes a version.
+func (r Request) replaces() bool { return len(r.Query) == 0 || r.completes() }
+
+// Names returns what a change could undo: a key, a part, or nothing if it begins or aborts an upload.
+func (b *Bucket) Names(r Request) []string {
+	key := b.Bucket + "/" + asPath(r.Key)
+	switch {
+	case r.replaces(), r.Query.Has("tagging"):
+		return []string{key}
+	case r.Query.Has("partNumber"):
+		number, _ := strconv.Atoi(r.Query.Get("partNumber")) // it has many spellings
+		return []string{fmt.Sprintf("%s/%s/%d", r.Query.Get("uploadId"), key, number)}
+	}
+	return nil
+}
+
+// effect is the same only for changes that leave the same behind. So a client's second try need not wait for
+// its first to lapse. A Complete has none: versitygw acknowledges a second one while the first is still at work.
+func (c *change) effect() string {
+	r := c.request
+	switch {
+	case r.completes():
+		return ""
+	case r.replaces() && r.Method == http.MethodDelete:
+		return deletes
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %q %q", r.Method, r.Key, r.Query, r.Header, c.body.Digest()))
+	return string(sum[:])
+}
+
+func (c *change) lock(ctx context.Context) error {
+	names := c.Names(c.request)
+	if names != nil {
+		hold, err := c.set.config.Lock(ctx, names, c.effect())
+		if err != nil {
+			return err
+		}
+		c.hold.Store(&hold)
+	}
+	return c.client.Wanted(names)
+}
+
+func (c *change) unlock() {
+	if hold := c.hold.Load(); hold != nil {
+		(*hold).Release(c.namesInDoubt(c))
+	}
+}
+
+func (b *Bucket) namesInDoubt(changes ...*change) (names []string) {
+	for _, c := range changes {
+		if c != nil && c.inDoubt {
+			names = append(names, b.Names(c.request)...)
+		}
+	}
+	return names
+}
+
+func (c *change) mustStop() bool {
+	hold := c.hold.Load()
+	return hold != nil && !(*hold).Good() || c.client.Abandoned()
+}
+
+// run sends the change until it has an outcome that is the client's business.
+func (c *change) run(ctx context.Context) (*http.Response, error) {
+	c.kept = keep(c.set.config.Spool, c.body, c.request.replaces())
+	defer c.kept.close()
+	for range maxSends {
+		answer, err := c.try(ctx)
+		if err != errOvertaken {
+			return answer, err
+		}
+		if err := c.kept.rewind(); err != nil {
+			return nil, err
+		}
+		if _, err := c.enter(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, errOvertaken
+}
+
+// try returns errOvertaken if nothing has happened, and another try may succeed.
+func (c *change) try(ctx context.Context) (*http.Response, error) {
+	r := c.request
+	r.Header = http.Header{}
+	maps.Copy(r.Header, c.request.Header)
+	pinned, err := c.pin(ctx, r.Header)
+	if err != nil {
+		return nil, err
+	}
+	if pinned && r.Method == http.MethodDelete && r.Header.Get("If-None-Match") != "" {
+		return c.deleteAbsent()
+	}
+	r.expires = c.kept.whole() || !c.clock.expiredLately()
+	body := c.body
+	body.Reader = c.kept
+	body.Vouch = c.enter
+	patience := slowStall
+	if r.completes() {
+		patience = joinStall
+	}
+	x := c.newChange(ctx, c.mustStop, patience)
+	answer, err := x.change(r, body)
+	c.inDoubt = x.inDoubt()
+	switch status := statusOf(err); {
+	case pinned && status == http.StatusNotImplemented:
+		c.unconditional = true
+		return nil, errOvertaken
+	case r.expires && x.refusal.Code == "RequestTimeTooSkewed":
+		if !c.kept.whole() {
+			c.clock.expired.Store(new(time.Now()))
+		}
+		return nil, errOvertaken
+	case pinned && failsCondition(err), pinned && x.cutOff():
+		return nil, errOvertaken
+	}
+	return answer, err
+}
+
+// pin adds the condition that the key is as it is now, unless the client has given one as narrow.
+func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error) {
+	match := strings.Join(h.Values("If-Match"), ",")
+	if !c.request.replaces() || c.unconditional || h.Get("If-None-Match") != "" || match != "" && match != object.Any {
+		return false, nil
+	}
+	head := c.ask // it need not be explained, if the change will be sent anyway
+	if c.request.Method == http.MethodDelete {
+		head = c.head
+	}
+	answer, err := head(ctx, Request{Method: http.MethodHead, Key: c.request.Key})
+	switch {
+	case statusOf(err) == http.StatusNotFound && match == "":
+		h.Set("If-None-Match", object.Any)
+		return true, nil
+	case statusOf(err) != 0: // the bucket will say the same of the change, and say why
+		return false, nil
+	case err != nil:
+		return false, err
+	}
+	defer answer.Body.Close()
+	etag := answer.Header.Get("ETag")
+	if etag != "" {
+		h.Set("If-Match", etag)
+	}
+	return etag != "", nil
+}
+
+func failsCondition(err error) bool {
+	refusal, _ := errors.AsType[Refusal](err)
+	return refusal.Status == http.StatusPreconditionFailed || refusal.Code == "ConditionalRequestConflict" || refusal.Code == "NoSuchKey"
+}
+
+// deleteAbsent sends nothing, since no condition could keep it from a later version. The key must have been seen absent under the lock.
+func (c *change) deleteAbsent() (*http.Response, error) {
+	if c.hold.Load() == nil {
+		return nil, errOvertaken
+	}
+	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+}

@@ -1,0 +1,37 @@
+package store
+
+// The log does not know what a linked bucket holds. But it can tell, for a change there as for any
+// other write, whether its client has given it up. linked/order.go does the rest.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"mayfly/internal/metadata/catalog"
+)
+
+// ExpectLinked is called when the request for a change of those names arrives, before its body is taken in.
+func (s *Store) ExpectLinked(ctx context.Context, names []string) error {
+	return s.checkDate(ctx, changesOf(names)...)
+}
+
+// AdmitLinked fails if the client may have given a change up, and gone on to another
+// that was admitted already. The caller must hold the locks of the names.
+func (s *Store) AdmitLinked(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return checkWaiting(ctx)
+	}
+	results, err := s.commitAll(ctx, changesOf(names))
+	for _, result := range results {
+		err = cmp.Or(err, result.Err())
+	}
+	return err
+}
+
+func changesOf(names []string) (ops []catalog.Op) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		ops = append(ops, catalog.ChangeLinked{Name: name})
+	}
+	return ops
+}
