@@ -71,6 +71,7 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
 		request = request.with(protocol.HolderHeader, *a.signer.holder.Load())
+		request.header.Set(protocol.AgentHeader, a.signer.agent)
 		defer a.budget.join(r.URL.Path)()
 		if inBlocks && !a.budget.crowded() {
 			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))

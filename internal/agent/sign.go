@@ -3,9 +3,12 @@ package agent
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -29,6 +32,7 @@ const (
 type signer struct {
 	v4     *v4.Signer
 	region string
+	agent  string // for protocol.AgentHeader
 
 	current atomic.Pointer[aws.Credentials] // empty until keepKey has got one, unless the flags gave it
 	holder  atomic.Pointer[string]          // under which gateways give it tickets
@@ -36,6 +40,9 @@ type signer struct {
 
 func newSigner(c Config) *signer {
 	s := &signer{v4: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }), region: c.Region}
+	host, _ := os.Hostname() // without one, agents that listen alike count as one
+	place := sha256.Sum256([]byte(host + " " + c.Listen))
+	s.agent = hex.EncodeToString(place[:protocol.MaxAgentName/2])
 	s.current.Store(&aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey})
 	s.holder.Store(&c.AccessKey)
 	return s
@@ -45,7 +52,7 @@ func (s *signer) key() aws.Credentials { return *s.current.Load() }
 
 // own returns one of the agent's own calls, signed.
 func (s *signer) own(method, address, path, body string) request {
-	r := request{method: method, host: address, body: body, header: http.Header{payloadHeader: {unsignedPayload}}}
+	r := request{method: method, host: address, body: body, header: http.Header{payloadHeader: {unsignedPayload}, protocol.AgentHeader: {s.agent}}}
 	if body != "" {
 		r.header.Set("Content-Length", strconv.Itoa(len(body)))
 	}
@@ -56,7 +63,7 @@ func (s *signer) own(method, address, path, body string) request {
 // greeting asks for a gateway's status. The challenge is signed, so a stranger who receives
 // this request cannot use it to have other challenges answered.
 func (s *signer) greeting(address, challenge string, key aws.Credentials) request {
-	r := request{method: http.MethodGet, host: address, header: http.Header{payloadHeader: {unsignedPayload}}}
+	r := request{method: http.MethodGet, host: address, header: http.Header{payloadHeader: {unsignedPayload}, protocol.AgentHeader: {s.agent}}}
 	s.sign(&r, url.URL{Path: protocol.StatusPath, RawQuery: protocol.ChallengeParameter + "=" + challenge}, key)
 	return r
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"net"
 	"strconv"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/stripe"
 )
 
 // touchLimit is how long a gateway may go without word from the catalog before it
@@ -22,10 +25,21 @@ const agentNotice = time.Second
 
 // drainDelay is how long a draining gateway goes on accepting requests.
 func (g *gateway) drainDelay() time.Duration {
-	if g.hasAgents.Load() {
+	if g.firstAgent.Load() != nil {
 		return max(g.config.DrainDelay, agentNotice)
 	}
 	return g.config.DrainDelay
+}
+
+// renewalRound is the longest that an agent takes to renew every lease: its pause, and one call's limit, and a little more.
+const renewalRound = 12 * time.Second
+
+// inUse cannot say what is in use until agents have had time to renew the leases that an earlier process held.
+func (g *gateway) inUse(ctx context.Context) ([]stripe.ContentID, error) {
+	if first := g.firstAgent.Load(); first != nil && time.Since(*first) < renewalRound {
+		return nil, errors.New("agents may not have renewed their leases here yet")
+	}
+	return g.store.InUse(ctx)
 }
 
 func (g *gateway) agentConfig() s3api.AgentConfig {
@@ -33,7 +47,7 @@ func (g *gateway) agentConfig() s3api.AgentConfig {
 }
 
 func (g *gateway) agentStatus() protocol.Status {
-	g.hasAgents.Store(true)
+	g.firstAgent.CompareAndSwap(nil, new(time.Now()))
 	status := protocol.Status{Address: g.config.s3Address(), Draining: g.draining.Load()}
 	if tag := g.storeTag.Load(); tag != 0 {
 		status.Cluster = strconv.FormatUint(tag, 16)

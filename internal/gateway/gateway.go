@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -52,8 +53,8 @@ type gateway struct {
 	cores turns.Line
 	// storeTag names the store to agents. It is zero until the gateway is admitted.
 	storeTag atomic.Uint64
-	// hasAgents is set once an agent has asked for this gateway's status.
-	hasAgents atomic.Bool
+	// firstAgent is when an agent first asked for this gateway's status, or nil.
+	firstAgent atomic.Pointer[time.Time]
 	// catalogServes is what the last probe found.
 	catalogServes atomic.Bool
 	// obstacle is why the last probe found the catalog's rebuild stuck, or nil.
@@ -217,7 +218,7 @@ func (g *gateway) buildStore() {
 	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier}, Clock: g.clock})
 	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
-		InUse: g.store.InUse, Abandoned: g.store.Abandoned(), Clock: g.clock,
+		Self: g.roster.Self(), Register: g.bucket, InUse: g.inUse, Abandoned: g.store.Abandoned(), Clock: g.clock,
 		TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.logger,
 	})
 }

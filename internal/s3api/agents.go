@@ -57,6 +57,7 @@ func (c *call) serveAgent() error {
 func (c *call) tellStatus() error {
 	c.unobserved = true
 	c.polled = true
+	c.store.HeardFrom(c.agentName())
 	status := c.config.Agents.Status()
 	status.Holder = c.holder()
 	text, err := json.Marshal(status)
@@ -67,6 +68,15 @@ func (c *call) tellStatus() error {
 		_, _ = c.w.Write(text) // an agent that has left needs no answer
 	}
 	return err
+}
+
+// agentName tells the agent that sent this request from others, and is empty if it did not say.
+func (c *call) agentName() string {
+	name := c.header(protocol.AgentHeader)
+	if len(name) > protocol.MaxAgentName {
+		return ""
+	}
+	return name
 }
 
 // ticketHolder names the agent that forwarded this GET, if one did.
@@ -123,7 +133,7 @@ func (c *call) turnAwayCrowd(e store.Excerpt) error {
 }
 
 func (c *call) issueTicket(t ticket.Ticket, holder string) error {
-	c.store.Lease(t.Excerpt)
+	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
 	text, err := c.config.Agents.Tickets.Seal(t, holder)
 	c.set(protocol.TicketHeader, text)
 	c.set(protocol.SlackHeader, strconv.FormatInt(t.Slack.Milliseconds(), 10))
@@ -176,7 +186,7 @@ func (c *call) resumeRead() error {
 	if err != nil || length < 1 || length > t.Length-offset {
 		return errInvalidRequest("The length is outside the ticket's bytes.")
 	}
-	c.store.Lease(t.Excerpt)
+	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
 	if t.Linked != "" {
 		defer c.config.Linked.Hold(t.Linked)()
 	}

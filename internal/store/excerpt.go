@@ -1,15 +1,9 @@
 package store
 
 import (
-	"time"
-
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
-
-// leaseTime is the least time for which Lease keeps a content. Agents renew far more often.
-// It is a round number that was not measured.
-const leaseTime = 30 * time.Second
 
 // leastBlock is the fewest bytes that are worth a request of their own. It is a round number that was not measured.
 const leastBlock = 4 << 20
@@ -60,9 +54,6 @@ func (r *Reading) Blocks(offset, length int64) (first int64, lengths []int64) {
 	return first, lengths
 }
 
-// Lease keeps an excerpt's bytes from being collected for a while, if they are still there.
-func (s *Store) Lease(e Excerpt) { s.inUse.lease(e.Blobs[0].Content, time.Now()) }
-
 // Resume is Get for an excerpt. It asks the catalog nothing, so it may only carry
 // on a read that began with Get. If every lease on the bytes lapsed in between, they
 // may have been collected. The read then fails: it cannot yield other bytes.
@@ -72,31 +63,4 @@ func (s *Store) Resume(e Excerpt) *Reading {
 		v.Size += b.Size
 	}
 	return &Reading{Version: v, tier: s.tier, release: s.inUse.hold(v.Content)}
-}
-
-// leases is a set of contents that forgets each after leaseTime, or up to a second
-// more. It holds no more than this gateway can be asked for in that time.
-type leases struct {
-	until map[stripe.ContentID]time.Time
-	swept time.Time
-}
-
-func (l *leases) add(content stripe.ContentID, now time.Time) {
-	l.sweep(now)
-	if l.until == nil {
-		l.until = map[stripe.ContentID]time.Time{}
-	}
-	l.until[content] = now.Add(leaseTime)
-}
-
-func (l *leases) sweep(now time.Time) {
-	if now.Sub(l.swept) < time.Second {
-		return
-	}
-	l.swept = now
-	for content, until := range l.until {
-		if now.After(until) {
-			delete(l.until, content)
-		}
-	}
 }

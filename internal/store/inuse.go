@@ -15,11 +15,11 @@ type inUse struct {
 	mu      sync.Mutex
 	counts  map[stripe.ContentID]int
 	lookups map[chan struct{}]bool // reads that do not know their content yet
-	leases  leases                 // reads that may be resumed here or elsewhere
+	lessees lessees                // reads that may be resumed here or elsewhere
 }
 
 func newInUse() *inUse {
-	return &inUse{counts: map[stripe.ContentID]int{}, lookups: map[chan struct{}]bool{}}
+	return &inUse{counts: map[stripe.ContentID]int{}, lookups: map[chan struct{}]bool{}, lessees: lessees{named: map[string]*lessee{}}}
 }
 
 // hold marks a content as in use until release is first called.
@@ -35,12 +35,6 @@ func (p *inUse) hold(content stripe.ContentID) (release func()) {
 			delete(p.counts, content)
 		}
 	})
-}
-
-func (p *inUse) lease(content stripe.ContentID, now time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.leases.add(content, now)
 }
 
 // lookingUp marks a read from before its lookup until it holds what it found.
@@ -74,6 +68,5 @@ func (s *Store) InUse(ctx context.Context) ([]stripe.ContentID, error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.leases.sweep(time.Now())
-	return slices.AppendSeq(slices.Collect(maps.Keys(p.counts)), maps.Keys(p.leases.until)), nil
+	return slices.AppendSeq(p.lessees.contents(time.Now()), maps.Keys(p.counts)), nil
 }

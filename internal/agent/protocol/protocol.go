@@ -40,10 +40,16 @@ const ChallengeParameter = "challenge"
 // to its client, or from it.
 const HeaderPrefix = "Mayfly-"
 
+// MaxAgentName is the longest AgentHeader.
+const MaxAgentName = 32
+
 // Headers of requests.
 const (
 	// HolderHeader asks for a ticket, and names who may use it: see Status.Holder.
 	HolderHeader = HeaderPrefix + "Holder"
+	// AgentHeader tells agents apart, so that a gateway lets an agent's leases run out only while
+	// it hears from that one. An agent that is restarted in its place has the same name.
+	AgentHeader = HeaderPrefix + "Agent"
 	// BlockHeader allows the gateway to answer with a plan in place of the body. It is the number
 	// of the block whose home the gateway is: a body that lies within that block needs no plan.
 	BlockHeader = HeaderPrefix + "Block"

@@ -11,6 +11,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -27,7 +28,12 @@ const (
 	beat     = 300 * time.Millisecond
 	// Short enough for a second try, at another member, within one lease.
 	callTimeout = 700 * time.Millisecond
+	// nameWait is several times what the entry of a dead gateway lasts, even across an election.
+	nameWait = 4 * leaseTTL
 )
+
+// ErrNameTaken ends a gateway whose name another one goes on using.
+var ErrNameTaken = errors.New("another live gateway has this --name")
 
 // Gateway is one live gateway.
 type Gateway struct {
@@ -109,18 +115,29 @@ func (r *Roster) Drain() {
 }
 
 // Run keeps the entry and the list fresh until ctx ends, then withdraws the entry.
+// It fails only with ErrNameTaken.
 func (r *Roster) Run(ctx context.Context) error {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	watcher.Go(func() { r.watch(ctx) })
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
+	var takenFor time.Duration // counted in beats, so that a pause of this process is no evidence
 	for {
-		if err := r.refresh(ctx); err != nil {
+		err := r.refresh(ctx)
+		if !errors.Is(err, ErrNameTaken) {
+			takenFor = 0
+		} else if takenFor > nameWait {
+			return err
+		}
+		if err != nil {
 			r.logger.Debug("roster not refreshed", "error", err)
 		}
 		select {
 		case <-ticker.C:
+			takenFor += beat
 		case <-r.nudge:
 		case <-ctx.Done():
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
@@ -142,6 +159,9 @@ func (r *Roster) refresh(ctx context.Context) error {
 		return err
 	}
 	members, leased, err := r.list(ctx)
+	if err == nil {
+		err = checkName(self, members)
+	}
 	if err == nil && !(leased && slices.Contains(members, self)) {
 		err = r.register(ctx, self)
 		if err == nil {
@@ -152,6 +172,20 @@ func (r *Roster) refresh(ctx context.Context) error {
 		return err
 	}
 	r.publish(members, start)
+	return nil
+}
+
+// checkName fails if another gateway has self's name. One that had self's address too is dead, and is replaced at once.
+func checkName(self Gateway, members []Gateway) error {
+	for _, m := range members {
+		if m.Name != self.Name || m.Peer == self.Peer {
+			continue
+		}
+		if m.Draining {
+			return fmt.Errorf("waiting for the gateway at %s to give up its name", m.Peer)
+		}
+		return fmt.Errorf("%w: %s, at %s", ErrNameTaken, m.Name, m.Peer)
+	}
 	return nil
 }
 

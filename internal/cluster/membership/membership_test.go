@@ -2,6 +2,7 @@ package membership_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -77,4 +78,19 @@ func TestAGatewayPutsItselfBack(t *testing.T) {
 	}
 	b, _ := join(t, etcd, "b")
 	await(t, b, a.Self(), b.Self())
+}
+
+func TestTheLaterOfTwoGatewaysWithOneNameExits(t *testing.T) {
+	etcd := etcdtest.Start(t).Client
+	// An entry without a lease stands for a first gateway that renews its own without fail.
+	const first = `{"name": "a", "peer": "first:1"}`
+	if _, err := etcd.Put(t.Context(), "roster/a", first); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	later := membership.New(etcd, membership.Gateway{Name: "a", Peer: "later:1"}, slog.New(slog.DiscardHandler))
+	if err := later.Run(ctx); !errors.Is(err, membership.ErrNameTaken) || len(later.Members()) > 0 {
+		t.Errorf("it ended with %v, and had joined %v", err, later.Members())
+	}
 }

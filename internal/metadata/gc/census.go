@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"syscall"
 	"time"
@@ -18,7 +19,7 @@ import (
 // See journal/garbage.md for absenceLimit. The rest are round numbers that were not measured.
 const (
 	// absenceLimit is how long a gateway that is out of the roster, and silent,
-	// holds up collection. No client waits that long for its next byte.
+	// holds up all collection. After that, it holds up only what it may be reading.
 	absenceLimit = 30 * time.Second
 	// settleTime lets the other gateways register after the catalog has been away.
 	settleTime = 2 * time.Second
@@ -30,7 +31,23 @@ const (
 
 const inUse rpc.Method[struct{}, inUseReply] = "InUse"
 
-type inUseReply struct{ Contents []stripe.ContentID }
+type inUseReply struct {
+	Contents []stripe.ContentID
+	Boot     string // of the gateway that answers
+}
+
+// headcount is what some gateways have in use.
+type headcount struct {
+	used     map[stripe.ContentID]bool
+	answered map[string]bool // by boot
+}
+
+func (h *headcount) add(reply *inUseReply) {
+	h.answered[reply.Boot] = true
+	for _, content := range reply.Contents {
+		h.used[content] = true
+	}
+}
 
 var errUnsettled = errors.New("the list of gateways has not settled")
 
@@ -45,18 +62,19 @@ type Roster interface {
 // The roster alone is too quick to forget: a gateway drops out of it after a
 // pause of two seconds, and all do when the catalog is rebuilt. So one that has
 // left must still answer, until it has been silent for absenceLimit. If it wakes
-// after that, a read that it was serving may fail, and its unfinished writes be
-// refused. Neither can give a wrong answer.
+// after that, its unfinished writes may be refused. Its reads are spared by absent.go.
 type census struct {
 	roster Roster
 	peers  *rpc.Client
 
 	mu   sync.Mutex
 	roll roll
+	// lastListed is when each gateway was last in the roster, by its boot, for longestSilence.
+	lastListed map[string]time.Time
 }
 
 func newCensus(r Roster, peers *rpc.Client) *census {
-	return &census{roster: r, peers: peers, roll: roll{known: map[string]entry{}}}
+	return &census{roster: r, peers: peers, roll: roll{known: map[string]entry{}}, lastListed: map[string]time.Time{}}
 }
 
 // follow runs on every gateway, so that whichever collects next knows who left.
@@ -69,23 +87,29 @@ func (c *census) follow(ctx context.Context) {
 func (c *census) observe() ([]entry, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.roll.observe(time.Now(), c.roster.Members(), c.roster.Registered())
+	now := time.Now()
+	members := c.roster.Members()
+	for _, m := range members {
+		c.lastListed[m.Boot] = now
+	}
+	maps.DeleteFunc(c.lastListed, func(_ string, listed time.Time) bool { return now.Sub(listed) > longestSilence })
+	return c.roll.observe(now, members, c.roster.Registered())
 }
 
 // take returns the contents in use anywhere, or fails if that cannot be known.
-func (c *census) take(ctx context.Context) (map[stripe.ContentID]bool, error) {
+func (c *census) take(ctx context.Context) (headcount, error) {
 	if !sleep.For(ctx, rosterLag) {
-		return nil, ctx.Err()
+		return headcount{}, ctx.Err()
 	}
 	gateways, settled := c.observe()
 	if !settled {
-		return nil, errUnsettled
+		return headcount{}, errUnsettled
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var (
 		asking   sync.WaitGroup
-		used     = map[stripe.ContentID]bool{}
+		count    = headcount{used: map[stripe.ContentID]bool{}, answered: map[string]bool{}}
 		failures []error
 	)
 	for _, g := range gateways {
@@ -96,16 +120,21 @@ func (c *census) take(ctx context.Context) (map[stripe.ContentID]bool, error) {
 			switch {
 			case err == nil:
 				c.roll.answered(time.Now(), g.Name)
-				for _, content := range reply.Contents {
-					used[content] = true
-				}
+				count.add(reply)
 			case g.listed || !errors.Is(err, syscall.ECONNREFUSED): // or else it is plainly dead
 				failures = append(failures, fmt.Errorf("ask %s what it has in use: %w", g.Name, err))
 			}
 		})
 	}
 	asking.Wait()
-	return used, errors.Join(failures...)
+	return count, errors.Join(failures...)
+}
+
+// mayHaveReturned reports whether a gateway was in the roster after a moment, or could have been unseen.
+func (c *census) mayHaveReturned(boot string, after time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roll.blindAt.After(after) || c.lastListed[boot].After(after)
 }
 
 // roll decides whom to ask. It does no I/O and reads no clock.

@@ -25,11 +25,11 @@ func (c *Collector) collect(ctx context.Context) error {
 		if err != nil || len(releases) == 0 {
 			return err
 		}
-		used, err := c.census.take(ctx)
+		needed, err := c.needed(ctx)
 		if err != nil {
 			return err
 		}
-		for r := range rounds(releases, used) {
+		for r := range rounds(releases, needed) {
 			if err := c.finish(ctx, r); err != nil {
 				return err
 			}
@@ -62,11 +62,11 @@ type round struct {
 }
 
 // rounds groups the releases that are not in use.
-func rounds(releases []catalog.Release, used map[stripe.ContentID]bool) func(yield func(round) bool) {
+func rounds(releases []catalog.Release, needed func(stripe.Blob) bool) func(yield func(round) bool) {
 	return func(yield func(round) bool) {
 		var r round
 		for _, release := range releases {
-			if slices.ContainsFunc(release.Blobs, func(b stripe.Blob) bool { return used[b.Content] }) {
+			if slices.ContainsFunc(release.Blobs, needed) {
 				continue
 			}
 			r.releases = append(r.releases, release.ID)

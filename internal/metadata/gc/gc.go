@@ -10,8 +10,8 @@
 //
 // Every step is safe to repeat, to abandon, and to run on two gateways at once,
 // so choosing one collector only saves work. Clocks say when to look, never
-// what is garbage. The one exception concerns a gateway that has fallen silent:
-// see census.
+// what is garbage. The one exception concerns a gateway that has been silent for
+// hours: see census and absent.go.
 //
 // All this trusts the catalog. In case that is wrong, a sweep stops when it has fewer objects than the
 // log has made, or an implausible share of the bucket looks unreferenced: see checkCatalog and brake.
@@ -32,6 +32,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/stripe"
@@ -67,6 +68,9 @@ type Config struct {
 	Roster    Roster
 	Peers     *rpc.Client
 	Server    *rpc.Server
+	// Self is this gateway. Register is the bucket in which gateways say that they run. If it is nil, none do.
+	Self     membership.Gateway
+	Register backing.Bucket
 	// InUse lists the contents that this gateway is reading or writing. It must
 	// cover every read whose catalog lookup began before the call.
 	InUse func(context.Context) ([]stripe.ContentID, error)
@@ -98,6 +102,7 @@ type Collector struct {
 	census  *census
 	deletes *rate.Limiter
 	horizon horizon
+	reserve reserve
 	// abandoned has been taken from cfg.Abandoned, and is not known to be in the log yet.
 	abandoned []catalog.Attempt
 
@@ -108,7 +113,7 @@ type Collector struct {
 func New(cfg Config) *Collector {
 	inUse.Handle(cfg.Server, func(ctx context.Context, _ *struct{}) (*inUseReply, error) {
 		contents, err := cfg.InUse(ctx)
-		return &inUseReply{contents}, err
+		return &inUseReply{contents, cfg.Self.Boot}, err
 	})
 	return &Collector{
 		cfg:     cfg,
@@ -132,6 +137,9 @@ func (c *Collector) Run(ctx context.Context) error {
 		{name: "expire", run: c.expire, pause: c.scaled(20*time.Second, time.Second), scans: true},
 	} {
 		passes.Go(func() { c.repeat(ctx, p) })
+	}
+	if c.cfg.Register != nil {
+		passes.Go(func() { stayRegistered(ctx, c.cfg.Register, c.cfg.Self) })
 	}
 	c.census.follow(ctx)
 	passes.Wait()

@@ -90,8 +90,8 @@ func (c *Collector) sweep(ctx context.Context) error {
 }
 
 func (c *Collector) spareInUse(ctx context.Context, found suspects) error {
-	used, err := c.census.take(ctx)
-	maps.DeleteFunc(found, func(a catalog.Attempt, _ []string) bool { return used[a.Content] })
+	count, err := c.census.take(ctx)
+	maps.DeleteFunc(found, func(a catalog.Attempt, _ []string) bool { return count.used[a.Content] })
 	return err
 }
 
@@ -172,8 +172,7 @@ func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	named := newBlobFilter(snapshot.Head.Objects + snapshot.Head.Bytes/object.MinPartSize)
-	err = snapshot.Blobs(ctx, func(b stripe.Blob) error { named.add(attemptOf(b)); return nil })
+	named, err := namedIn(ctx, snapshot)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -250,6 +249,12 @@ func walkSegments(ctx context.Context, bucket backing.Bucket, listings int, visi
 type blobFilter struct {
 	seed  maphash.Seed
 	words []uint64
+}
+
+func namedIn(ctx context.Context, snapshot *catalog.Snapshot) (*blobFilter, error) {
+	named := newBlobFilter(snapshot.Head.Objects + snapshot.Head.Bytes/object.MinPartSize)
+	err := snapshot.Blobs(ctx, func(b stripe.Blob) error { named.add(attemptOf(b)); return nil })
+	return named, err
 }
 
 func newBlobFilter(blobs int64) *blobFilter {

@@ -1,0 +1,112 @@
+package gc
+
+// This file spares what a silent gateway may be reading, without stopping collection.
+//
+// Such a gateway cannot reach the catalog, so it can only be reading what it had found before. None
+// of that has been collected since, so any later snapshot names it, as an object or as a release.
+// What that snapshot does not name was written afterwards, and can go.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"mayfly/internal/stripe"
+)
+
+// absentTimeout is short, since a gateway that misses it loses nothing. It is a round number that was not measured.
+const absentTimeout = time.Second
+
+// askAbsent asks the registered gateways that are no longer on the roll, and adds their contents to count.
+// It returns the boots of those that are silent, and strikes out the dead.
+func (c *Collector) askAbsent(ctx context.Context, count *headcount) (silent []string, _ error) {
+	if c.cfg.Register == nil {
+		return nil, nil
+	}
+	registered, err := readRegister(ctx, c.cfg.Register)
+	if err != nil {
+		return nil, err
+	}
+	absent := slices.DeleteFunc(registered, func(r registration) bool { return count.answered[r.boot] })
+	replies, failures := c.askAll(ctx, absent)
+	var dead []string
+	for i, r := range absent {
+		switch {
+		case failures[i] == nil && replies[i].Boot == r.boot:
+			count.add(replies[i])
+		case failures[i] == nil, errors.Is(failures[i], syscall.ECONNREFUSED), c.cfg.Clock.Earlier().Sub(r.renewed) > longestSilence:
+			dead = append(dead, r.key)
+		default:
+			silent = append(silent, r.boot)
+		}
+	}
+	if len(dead) > 0 {
+		err = c.cfg.Register.Delete(ctx, dead...)
+	}
+	return silent, err
+}
+
+func (c *Collector) askAll(ctx context.Context, gateways []registration) ([]*inUseReply, []error) {
+	ctx, cancel := context.WithTimeout(ctx, absentTimeout)
+	defer cancel()
+	replies := make([]*inUseReply, len(gateways))
+	failures := make([]error, len(gateways))
+	var asking sync.WaitGroup
+	for i, g := range gateways {
+		asking.Go(func() { replies[i], failures[i] = inUse.Call(ctx, c.cfg.Peers, g.peer, &struct{}{}) })
+	}
+	asking.Wait()
+	return replies, failures
+}
+
+// reserve is what existed once some gateways had fallen silent.
+type reserve struct {
+	silent []string // their boots
+	taken  time.Time
+	blobs  *blobFilter
+}
+
+// needed returns a test of whether any gateway may be reading a blob that has been released.
+func (c *Collector) needed(ctx context.Context) (func(stripe.Blob) bool, error) {
+	count, err := c.census.take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	silent, err := c.askAbsent(ctx, &count)
+	if err == nil {
+		err = c.reserveFor(ctx, silent)
+	}
+	reserved := c.reserve.blobs
+	return func(b stripe.Blob) bool {
+		return count.used[b.Content] || reserved != nil && reserved.mayHave(attemptOf(b))
+	}, err
+}
+
+// reserveFor keeps the last reserve only if each of the gateways has been silent ever since that was taken.
+func (c *Collector) reserveFor(ctx context.Context, silent []string) error {
+	if len(silent) == 0 {
+		c.reserve = reserve{}
+		return nil
+	}
+	uncovered := func(boot string) bool {
+		return !slices.Contains(c.reserve.silent, boot) || c.census.mayHaveReturned(boot, c.reserve.taken)
+	}
+	if !slices.ContainsFunc(silent, uncovered) {
+		return nil
+	}
+	taken := time.Now()
+	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	blobs, err := namedIn(ctx, snapshot)
+	if err != nil {
+		return err
+	}
+	c.reserve = reserve{silent, taken, blobs}
+	c.cfg.Logger.Warn("a gateway is silent, so only what is written from now on is collected", "entries", registerPrefix, "boots", silent)
+	return nil
+}

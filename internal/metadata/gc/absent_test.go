@@ -1,0 +1,64 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"mayfly/internal/stripe"
+)
+
+func (r *rig) register(boot, peer string) {
+	r.collector.cfg.Register = r.Backing
+	r.must(r.Backing.Put(r.t.Context(), registerPrefix+boot+"-"+url.QueryEscape(peer)))
+}
+
+func TestAReadIsSparedWhileItsGatewayIsSilentThoughTheCollectorNeverKnewIt(t *testing.T) {
+	r := newRig(t)
+	var awake atomic.Bool
+	// The roll would keep a gateway that it had once seen, so this one is never in its roster.
+	elsewhere := &rig{Rig: r.Rig, t: t, roster: &fakeRoster{}}
+	elsewhere.addGateway("paused", func(context.Context) ([]stripe.ContentID, error) {
+		if !awake.Load() {
+			return nil, errors.New("no answer")
+		}
+		return nil, nil
+	})
+	r.register("PAUSED", elsewhere.roster.Members()[0].Peer)
+	old := r.put("old", nil)
+	r.delete("old")
+	r.collect()
+	r.expectSegments(1)
+
+	r.put("new", nil)
+	r.delete("new")
+	r.collect()
+	r.expectSegments(1)
+	if !slices.Contains(r.Backing.Keys(), old.Blobs[0].SegmentKeys()[0]) {
+		t.Error("the old object went, and the new one stayed")
+	}
+
+	awake.Store(true)
+	r.collect()
+	r.expectSegments(0)
+}
+
+func TestTheRegisterForgetsTheDead(t *testing.T) {
+	r := newRig(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(errors.Join(err, listener.Close()))
+	r.register("REFUSES", listener.Addr().String())
+	r.register("REPLACED", r.roster.Members()[0].Peer)
+	r.put("key", nil)
+	r.delete("key")
+	r.collect()
+	r.expectSegments(0)
+	if keys := r.Backing.Keys(); slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key, registerPrefix) }) {
+		t.Errorf("the bucket holds %v", keys)
+	}
+}

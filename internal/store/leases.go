@@ -1,0 +1,127 @@
+package store
+
+// A lease keeps a content for an agent's download, which may go on at any gateway. It runs out
+// in the agent's own time, which passes only while this gateway hears from that agent. So a pause
+// of either, or a cut between them, ends no lease before its ticket ends.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"mayfly/internal/stripe"
+)
+
+// These are round numbers that were not measured.
+const (
+	// leaseTime is the least time for which Lease keeps a content. Agents renew far more often.
+	leaseTime = 30 * time.Second
+	// longestGap is the most that one word from an agent adds to its time. It polls twice a second.
+	longestGap = time.Second
+	// maxLessees agents have a time of their own. The leases of any more run out in real time.
+	maxLessees = 4096
+)
+
+// Lease keeps an excerpt's bytes from being collected for a while, if they are still there.
+// While the agent is silent, they are kept for as long as life. Agents of earlier versions have no name.
+func (s *Store) Lease(agent string, e Excerpt, life time.Duration) {
+	s.inUse.mu.Lock()
+	defer s.inUse.mu.Unlock()
+	s.inUse.lessees.lease(agent, e.Blobs[0].Content, life, time.Now())
+}
+
+// HeardFrom notes that an agent is running, and so has had the chance to renew its leases.
+func (s *Store) HeardFrom(agent string) {
+	s.inUse.mu.Lock()
+	defer s.inUse.mu.Unlock()
+	if l := s.inUse.lessees.named[agent]; l != nil {
+		l.hear(time.Now())
+	}
+}
+
+// lessees holds the leases of all agents. It reads no clock.
+type lessees struct {
+	named    map[string]*lessee
+	nameless leases
+	swept    time.Time
+}
+
+type lessee struct {
+	leases
+	ownTime time.Time
+	heard   time.Time
+	ends    time.Time // with the last of its tickets
+}
+
+func (l *lessee) hear(now time.Time) {
+	l.ownTime = l.ownTime.Add(min(now.Sub(l.heard), longestGap))
+	l.heard = now
+}
+
+func (all *lessees) lease(agent string, content stripe.ContentID, life time.Duration, now time.Time) {
+	all.sweep(now)
+	l := all.named[agent]
+	if l == nil && (agent == "" || len(all.named) >= maxLessees) {
+		all.nameless.add(content, now)
+		return
+	}
+	if l == nil {
+		l = &lessee{ownTime: now, heard: now}
+		all.named[agent] = l
+	}
+	l.hear(now)
+	l.add(content, l.ownTime)
+	if ends := now.Add(life); ends.After(l.ends) {
+		l.ends = ends
+	}
+}
+
+func (all *lessees) sweep(now time.Time) {
+	if now.Sub(all.swept) < time.Second {
+		return
+	}
+	all.swept = now
+	all.nameless.sweep(now)
+	for agent, l := range all.named {
+		l.sweep(l.ownTime)
+		if len(l.until) == 0 || now.After(l.ends) {
+			delete(all.named, agent)
+		}
+	}
+}
+
+func (all *lessees) contents(now time.Time) []stripe.ContentID {
+	all.sweep(now)
+	contents := slices.Collect(maps.Keys(all.nameless.until))
+	for _, l := range all.named {
+		contents = slices.AppendSeq(contents, maps.Keys(l.until))
+	}
+	return contents
+}
+
+// leases is a set of contents that forgets each after leaseTime, or up to a second
+// more. It holds no more than this gateway can be asked for in that time.
+type leases struct {
+	until map[stripe.ContentID]time.Time
+	swept time.Time
+}
+
+func (l *leases) add(content stripe.ContentID, now time.Time) {
+	l.sweep(now)
+	if l.until == nil {
+		l.until = map[stripe.ContentID]time.Time{}
+	}
+	l.until[content] = now.Add(leaseTime)
+}
+
+func (l *leases) sweep(now time.Time) {
+	if now.Sub(l.swept) < time.Second {
+		return
+	}
+	l.swept = now
+	for content, until := range l.until {
+		if now.After(until) {
+			delete(l.until, content)
+		}
+	}
+}
