@@ -7,6 +7,8 @@ import (
 	"net/url"
 
 	"github.com/aws/aws-sdk-go-v2/config"
+
+	"mayfly/internal/base/awsconfig"
 )
 
 // Flags is embedded in every command that needs the bucket.
@@ -19,7 +21,7 @@ type Flags struct {
 // Open finds credentials as every AWS program does (environment, profile,
 // machine role), and returns a client without contacting the bucket.
 func (f Flags) Open(ctx context.Context, dial func(ctx context.Context, network, address string) (net.Conn, error)) (Bucket, error) {
-	found, err := config.LoadDefaultConfig(ctx, config.WithRegion(f.Region))
+	found, err := awsconfig.Load(ctx, config.WithRegion(f.Region))
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/config"
+
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
+	"mayfly/internal/base/awsconfig"
 )
 
 // Each running invocation holds a connection, so a busy gateway has thousands.
@@ -23,7 +25,7 @@ const idleInvokeLifetime = 90 * time.Second
 // LambdaClients returns a client for each endpoint, or one for AWS itself. They
 // set no deadline: an invocation is silent for as long as it runs.
 func (f FunctionFlags) LambdaClients(ctx context.Context, region string, dial func(context.Context, string, string) (net.Conn, error)) ([]*lambda.Client, error) {
-	found, err := config.LoadDefaultConfig(ctx, config.WithRegion(region))
+	found, err := awsconfig.Load(ctx, config.WithRegion(region))
 	if err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/base/strictjson"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/stripe"
@@ -184,7 +185,7 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	if l.AccessKey != "" {
 		return b, nil
 	}
-	found, err := config.LoadDefaultConfig(ctx, config.WithRegion(l.Region), config.WithSharedConfigProfile(l.Profile))
+	found, err := awsconfig.Load(ctx, config.WithRegion(l.Region), config.WithSharedConfigProfile(l.Profile))
 	b.credentials = found.Credentials
 	return b, err
 }

@@ -1,0 +1,28 @@
+// Package awsconfig finds credentials as every AWS program does, but never waits for them without a limit.
+//
+// All requests share one renewal, which none of them can cancel. So one call to a container's
+// endpoint or to STS that got no answer would stop every request, for good.
+package awsconfig
+
+import (
+	"context"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
+)
+
+// callLimit bounds one call to a source of credentials. It is a round number that was not measured.
+const callLimit = 3 * time.Second
+
+// Load is config.LoadDefaultConfig. The result's HTTP client is for credentials: replace it for other calls.
+func Load(ctx context.Context, options ...func(*config.LoadOptions) error) (aws.Config, error) {
+	client := awshttp.NewBuildableClient().WithTimeout(callLimit)
+	options = append(options,
+		config.WithHTTPClient(client),
+		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }),
+	)
+	return config.LoadDefaultConfig(ctx, options...)
+}
