@@ -14,7 +14,8 @@ const reachKey = "probe/reach"
 // node need not probe, and so that a probe which is merely slow is not taken for an outage.
 type Watched struct {
 	Bucket
-	answers, rejections atomic.Uint64
+	answers, rejections         atomic.Uint64
+	writesBegun, writesAnswered atomic.Uint64
 }
 
 // Evidence counts reads and writes. Only the difference between two has a meaning.
@@ -22,6 +23,8 @@ type Evidence struct {
 	// Answers show that the bucket serves this node, though perhaps by asking it to slow down.
 	Answers    uint64
 	Rejections uint64
+	// Reads do not show that writes get through, so those are also counted apart.
+	WritesBegun, WritesAnswered uint64
 }
 
 // WithWatching counts the outcomes of reads and writes. Put it inside WithRetry, so that
@@ -30,12 +33,15 @@ func WithWatching(b Bucket) *Watched { return &Watched{Bucket: b} }
 
 // Evidence returns the counts so far.
 func (w *Watched) Evidence() Evidence {
-	return Evidence{Answers: w.answers.Load(), Rejections: w.rejections.Load()}
+	return Evidence{
+		Answers: w.answers.Load(), Rejections: w.rejections.Load(),
+		WritesBegun: w.writesBegun.Load(), WritesAnswered: w.writesAnswered.Load(),
+	}
 }
 
 func (w *Watched) count(err error) error {
 	switch {
-	case err == nil, errors.Is(err, ErrNotFound), errors.Is(err, ErrExists), errors.Is(err, ErrThrottled):
+	case isAnswer(err):
 		w.answers.Add(1)
 	case errors.Is(err, ErrRejected):
 		w.rejections.Add(1)
@@ -43,14 +49,27 @@ func (w *Watched) count(err error) error {
 	return err
 }
 
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, ErrThrottled)
+}
+
+func (w *Watched) write(request func() error) error {
+	w.writesBegun.Add(1)
+	err := request()
+	if isAnswer(err) {
+		w.writesAnswered.Add(1)
+	}
+	return w.count(err)
+}
+
 // Put implements Bucket.
 func (w *Watched) Put(ctx context.Context, key string, body ...[]byte) error {
-	return w.count(w.Bucket.Put(ctx, key, body...))
+	return w.write(func() error { return w.Bucket.Put(ctx, key, body...) })
 }
 
 // Create implements Bucket.
 func (w *Watched) Create(ctx context.Context, key string, body ...[]byte) error {
-	return w.count(w.Bucket.Create(ctx, key, body...))
+	return w.write(func() error { return w.Bucket.Create(ctx, key, body...) })
 }
 
 // Get implements Bucket.

@@ -14,19 +14,26 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
 )
 
-// See journal/gateway-without-bucket.md for reachPeriod. reachTimeout is a round number that was not measured.
+// See journal/gateway-without-bucket.md for reachPeriod. The rest are round numbers that were not measured.
 const (
 	reachPeriod = time.Second
 	// reachTimeout leaves room for a probe's requests to be retried and hedged.
 	reachTimeout = 1500 * time.Millisecond
+
+	// writesVanishAfter is how many checks in a row find no write answered before reads stop counting as proof.
+	writesVanishAfter = 3
+	// noticeTime is long enough for every gateway to notice an outage, and to say so in the roster.
+	noticeTime = 7 * time.Second
 
 	askProbe rpc.Method[struct{}, struct{}] = "ProbeBucket"
 )
@@ -40,19 +47,25 @@ type bucketWatch struct {
 	logger    *slog.Logger
 
 	seen backing.Evidence // at the start of the last check
-	loss atomic.Pointer[bucketLoss]
+	// unanswered counts the checks since a write began, while none has been answered.
+	unanswered int
+	loss       atomic.Pointer[bucketLoss]
 }
 
 // bucketLoss is why a gateway cannot use the bucket.
 type bucketLoss struct {
 	cause error
 	alone bool // another gateway can
+	since time.Time
 }
 
 func (r *bucketWatch) check(ctx context.Context) {
 	var loss *bucketLoss
 	if err := r.probe(ctx); err != nil {
-		loss = &bucketLoss{cause: err, alone: r.othersCan(ctx)}
+		loss = &bucketLoss{cause: err, alone: r.othersCan(ctx), since: time.Now()}
+		if before := r.loss.Load(); before != nil {
+			loss.since = before.since
+		}
 	}
 	if ctx.Err() != nil {
 		return
@@ -71,17 +84,27 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	earlier := r.seen
 	now := r.evidence()
 	r.seen = now
+	if now.WritesAnswered > earlier.WritesAnswered {
+		r.unanswered = 0
+	} else if r.unanswered > 0 || now.WritesBegun > earlier.WritesBegun {
+		r.unanswered++
+	}
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	var err error
 	switch {
-	case now.Rejections > earlier.Rejections || r.loss.Load() != nil:
+	case now.Rejections > earlier.Rejections || r.loss.Load() != nil || r.unanswered > 1:
 		err = backing.ProbeBoth(ctx, r.bucket)
 	case now.Answers == earlier.Answers:
 		err = backing.ProbeRead(ctx, r.bucket)
 		r.seen.Answers = r.evidence().Answers // or the next check would take this probe for traffic
 	}
-	merelySlow := !errors.Is(err, backing.ErrRejected) && r.evidence().Answers > now.Answers
+	after := r.evidence()
+	served := after.Answers > now.Answers
+	if r.unanswered >= writesVanishAfter {
+		served = after.WritesAnswered > now.WritesAnswered
+	}
+	merelySlow := served && !errors.Is(err, backing.ErrRejected)
 	if merelySlow {
 		return nil
 	}
@@ -94,6 +117,7 @@ func (g *gateway) watchBucket(ctx context.Context) error {
 		if g.bucket.Passed() {
 			g.bucketWatch.check(ctx)
 		}
+		g.roster.SetNoBucket(!g.bucket.Passed() || g.bucketWatch.loss.Load() != nil)
 	}
 	return nil
 }
@@ -123,5 +147,13 @@ func (g *gateway) othersReachBucket(ctx context.Context) bool {
 			return true
 		}
 	}
-	return false
+	return g.roster.Registered() && othersKeepBucket(g.bucketWatch.loss.Load(), g.config.Name, members)
+}
+
+// othersKeepBucket is for a gateway that cannot ask the others. By now they would have said so, had they lost the bucket too.
+func othersKeepBucket(loss *bucketLoss, self string, members []membership.Gateway) bool {
+	if loss == nil || time.Since(loss.since) < noticeTime {
+		return false
+	}
+	return slices.ContainsFunc(members, func(m membership.Gateway) bool { return m.Name != self && !m.Draining && !m.NoBucket })
 }

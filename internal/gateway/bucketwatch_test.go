@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/cluster/membership"
 )
 
 // moodyBucket gives each kind of request a fixed outcome.
@@ -74,5 +76,36 @@ func TestOnlyAnIdleGatewayProbesAndItDoesNotWrite(t *testing.T) {
 	}
 	if bucket.gets != 2 || bucket.puts != 1 {
 		t.Errorf("one client's write and two idle periods made %d reads and %d writes", bucket.gets, bucket.puts)
+	}
+}
+
+func TestTheBucketIsLostIfWritesVanishThoughReadsAreAnswered(t *testing.T) {
+	bucket := moodyBucket{put: backing.ErrStalled}
+	r := newReach(&bucket, true)
+	_ = r.bucket.Put(t.Context(), "a client's")
+	for i := range 2 * writesVanishAfter {
+		_, _ = r.bucket.Get(t.Context(), "a client's")
+		r.check(t.Context())
+		if lost := r.loss.Load() != nil; lost != (i+1 >= writesVanishAfter) {
+			t.Errorf("after %d checks, lost is %v", i+1, lost)
+		}
+	}
+	bucket.put = nil
+	r.check(t.Context())
+	if loss := r.loss.Load(); loss != nil {
+		t.Errorf("writes are answered again, and still %+v", loss)
+	}
+}
+
+func TestAGatewayThatCannotAskGoesByTheRoster(t *testing.T) {
+	lasting := &bucketLoss{since: time.Now().Add(-2 * noticeTime)}
+	fresh := &bucketLoss{since: time.Now().Add(time.Hour)}
+	members := []membership.Gateway{{Name: "self"}, {Name: "other"}}
+	if !othersKeepBucket(lasting, "self", members) || othersKeepBucket(fresh, "self", members) {
+		t.Error("the roster counts once the others have had time to notice, and only then")
+	}
+	members[1].NoBucket = true
+	if othersKeepBucket(lasting, "self", members) {
+		t.Error("an outage for all is taken for this gateway's alone")
 	}
 }

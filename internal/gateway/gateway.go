@@ -163,7 +163,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	self := membership.Gateway{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address()}
+	self := membership.Gateway{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address(), NoBucket: true}
 	g.roster = membership.New(g.etcd.Client, self, g.logger)
 	g.peerServer = rpc.NewServer(links.ClusterSecret)
 	g.peerClient = rpc.NewClient(g.network, links.ClusterSecret)

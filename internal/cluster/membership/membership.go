@@ -7,6 +7,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -43,6 +44,7 @@ type Gateway struct {
 	S3       string `json:"s3"`   // host:port that agents dial
 	Boot     string `json:"boot"` // set by New; differs after every restart
 	Draining bool   `json:"draining,omitempty"`
+	NoBucket bool   `json:"no_bucket,omitempty"` // it cannot use the bucket
 }
 
 // Roster registers one gateway and follows the others.
@@ -79,12 +81,30 @@ func (r *Roster) Members() []Gateway {
 	return r.members
 }
 
-// First reports whether no other gateway ranks above this one. They rank by name, the draining ones last.
+// First reports whether no other gateway ranks above this one. They rank by name, but those
+// that are draining come later, and those without the bucket last.
 func (r *Roster) First() bool {
 	self := r.Self()
 	return !slices.ContainsFunc(r.Members(), func(m Gateway) bool {
-		return m.Name != self.Name && !m.Draining && (self.Draining || m.Name < self.Name)
+		return m.Name != self.Name && cmp.Or(m.handicap()-self.handicap(), cmp.Compare(m.Name, self.Name)) < 0
 	})
+}
+
+func (g Gateway) handicap() int {
+	switch {
+	case g.NoBucket:
+		return 2
+	case g.Draining:
+		return 1
+	}
+	return 0
+}
+
+// SetNoBucket tells the others, with the next beat, whether this gateway has lost the bucket.
+func (r *Roster) SetNoBucket(lost bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.self.NoBucket = lost
 }
 
 // Changed returns a channel that closes at the next change of Members.

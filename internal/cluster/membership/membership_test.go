@@ -94,3 +94,18 @@ func TestTheLaterOfTwoGatewaysWithOneNameExits(t *testing.T) {
 		t.Errorf("it ended with %v, and had joined %v", err, later.Members())
 	}
 }
+
+func TestAGatewayWithoutTheBucketIsNotFirst(t *testing.T) {
+	etcd := etcdtest.Start(t).Client
+	a, _ := join(t, etcd, "a")
+	b, _ := join(t, etcd, "b")
+	for _, c := range []struct{ aLost, bLost, aFirst bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
+		a.SetNoBucket(c.aLost)
+		b.SetNoBucket(c.bLost)
+		await(t, a, a.Self(), b.Self())
+		await(t, b, a.Self(), b.Self())
+		if a.First() != c.aFirst || b.First() == c.aFirst {
+			t.Errorf("%+v: a is first: %v, and b: %v", c, a.First(), b.First())
+		}
+	}
+}
