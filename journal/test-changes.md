@@ -672,3 +672,7 @@ A change of a linked key now [looks at the key first](bug-linked-late-write.md),
 
 A change of a linked key may get SlowDown for 60 s after one of unknown fate, and any may after a rebuild. The checker now excuses exactly that (`lockedKeys` in `lab/check/validate`),
 which `TestThePromisesHoldWithTheDefaultCache` meets when it kills a gateway. In return `--retries --linked` now holds linked keys to `RuleNotUndone`, which never judged them.
+## A failed part that was announced is now condemned
+
+`TestWritesThatFailedBeforeTheirCommitDoNotStopTheSweep` required that such a part is not abandoned, which is [what stopped the sweep](bug-failed-commits-stop-the-sweep.md).
+That one condition is gone, and the rest is unchanged. What it guarded, that the bytes of a committed part stay, is now asserted directly by `TestAFailedWriteThatWasCommittedKeepsItsBytes`.

@@ -105,6 +105,7 @@ func (g *gateway) observations() health.Observations {
 	trouble := g.hub.Trouble()
 	o := health.Observations{
 		BucketVersioned: backing.Versioned(g.way.Bare),
+		GarbageTrouble:  g.collector.Trouble(time.Now()),
 		LinkedTrouble:   g.linked.Trouble(),
 		Catalog:         *g.catalogState.Load(),
 		Functions: health.Functions{

@@ -95,20 +95,19 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	op.Part, err = s.receive(ctx, blob, body, number == 1)
 	if err != nil {
 		early.abandon()
-		if early.cancel == nil { // it was never announced
-			s.abandon(op.Part)
-		}
+		s.abandon(op.Part)
 		return object.Part{}, err
 	}
 	op.Part.Number = number
 	op.Part.SourceStamp = body.SourceStamp
 
 	announced, err := early.wait()
-	if err != nil {
-		return object.Part{}, err
+	if err == nil && !announced {
+		err = s.commit(ctx, op)
 	}
-	if !announced {
-		return op.Part, s.commit(ctx, op)
+	s.abandonUnlessJudged(op.Part, err)
+	if err != nil || !announced {
+		return op.Part, err
 	}
 	s.log.CommitInBackground(catalog.Confirmation(early.part))
 	return early.part, nil

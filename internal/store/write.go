@@ -60,6 +60,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 		Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
 	}
 	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: found.Entry}, &v)
+	s.abandonUnlessJudged(part, err)
 	return v, err
 }
 
@@ -99,11 +100,20 @@ func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInl
 	return part, nil
 }
 
-// Abandoned yields blobs that may have segments in the bucket, and whose writes failed before any
-// commit was sent for them. So they are garbage whatever the catalog says.
+// Abandoned yields blobs that may have segments in the bucket, and whose writes have failed. No
+// client was told that they are stored. Condemning one does nothing to it if its commit got there first.
 func (s *Store) Abandoned() <-chan catalog.Attempt { return s.abandoned }
 
-// abandon takes note of a part that no commit has named or will name.
+// abandonUnlessJudged abandons a part whose commit has failed, unless the log has seen to its bytes.
+func (s *Store) abandonUnlessJudged(part object.Part, err error) {
+	refusal, refused := errors.AsType[object.Refusal](err)
+	judged := refused && refusal != object.ErrOvertaken && refusal != object.ErrSuperseded
+	if err != nil && !judged {
+		s.abandon(part)
+	}
+}
+
+// abandon takes note of a part whose write has failed.
 func (s *Store) abandon(part object.Part) {
 	if part.Blob == (stripe.Blob{}) {
 		return

@@ -48,6 +48,8 @@ type Observations struct {
 	DegradedStripes int
 	HistoryAtRisk   bool
 	SweepHeld       int64 // segments
+	// GarbageTrouble is why the collector keeps failing, or empty.
+	GarbageTrouble string
 }
 
 // Catalog is the catalog as one gateway sees it.
@@ -134,6 +136,7 @@ func Judge(o Observations) []Problem {
 	l.addIf(len(silent) > 0 && !noCatalog, MemberDown, "%d of %d catalog members answer; no word from %s", members-len(silent), members, strings.Join(silent, ", "))
 	l.addIf(len(o.Catalog.WithoutBucket) > 0 && !noBucket, MemberWithoutBucket, "Catalog member %s cannot use the bucket", strings.Join(o.Catalog.WithoutBucket, " and "))
 	l.addIf(o.Catalog.Fullness >= nearlyFull && !full, CatalogNearlyFull, "The catalog is %.0f %% full", 100*o.Catalog.Fullness)
+	l.addIf(o.GarbageTrouble != "" && !noBucket && !noCatalog, GarbageStays, "Deleted bytes stay in the bucket and are billed, because the collector keeps failing: %s", o.GarbageTrouble)
 	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
 	l.addIf(o.UsersError != "", UsersFileBroken, "No key can be revoked, because the users file cannot be used: %s", o.UsersError)
 

@@ -42,6 +42,7 @@ const (
 	UsersFileBroken      Kind = "users-file-broken"
 	HistoryAtRisk        Kind = "history-at-risk"
 	SweepStopped         Kind = "sweep-stopped"
+	GarbageStays         Kind = "garbage-stays"
 	RequestsFailing      Kind = "requests-failing"
 	Recovering           Kind = "recovering"
 )
@@ -51,7 +52,7 @@ func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked,
-		GatewayNotReady, UsersFileBroken, HistoryAtRisk, SweepStopped, RequestsFailing, Recovering,
+		GatewayNotReady, UsersFileBroken, HistoryAtRisk, SweepStopped, GarbageStays, RequestsFailing, Recovering,
 	}
 }
 
@@ -110,6 +111,8 @@ func (k Kind) advice() (Severity, string) {
 		return Critical, "Do not restart catalog members. Run `mayfly fsck --repair`."
 	case SweepStopped:
 		return Critical, "Find out why with `mayfly fsck`. Raise --sweep-limit only if it is all garbage."
+	case GarbageStays:
+		return Warning, "Mend any other problem first. Check that the gateways have the right s3:DeleteObject, and reach each other."
 	case RequestsFailing:
 		return Critical, "Mend any other problem first. If there is none, the gateway's log has each failure, and SlowDown means that it or the bucket is overloaded."
 	case Recovering:

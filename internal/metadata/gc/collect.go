@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"slices"
+	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -15,7 +16,36 @@ const (
 	releasePage = 10_000
 	// A round deletes about this many segments before it records its progress.
 	roundSegments = 10_000
+	// troubleAfter outlasts the wait for a silent gateway.
+	troubleAfter = time.Minute
 )
+
+// failure is a run of collections that have all failed.
+type failure struct {
+	since time.Time
+	last  error
+}
+
+// Trouble says why nothing has been collected for a long time, or is empty.
+func (c *Collector) Trouble(now time.Time) string {
+	if f := c.failure.Load(); f != nil && now.Sub(f.since) > troubleAfter {
+		return f.last.Error()
+	}
+	return ""
+}
+
+func (c *Collector) collectAndNote(ctx context.Context) error {
+	err := c.collect(ctx)
+	switch earlier := c.failure.Load(); {
+	case err == nil:
+		c.failure.Store(nil)
+	case earlier == nil:
+		c.failure.Store(&failure{time.Now(), err})
+	default:
+		c.failure.Store(&failure{earlier.since, err})
+	}
+	return err
+}
 
 // collect works through the catalog's queue of released blobs. Nothing names
 // them or can again, so only reads that began before the release stand in the way.

@@ -16,7 +16,7 @@
 // All this trusts the catalog. In case that is wrong, a sweep stops when it has fewer objects than the
 // log has made, or an implausible share of the bucket looks unreferenced: see checkCatalog and brake.
 // What a writer has
-// given up before any commit does not count towards that: see condemnAbandoned.
+// given up does not count towards that: see condemnAbandoned.
 package gc
 
 import (
@@ -74,7 +74,7 @@ type Config struct {
 	// InUse lists the contents that this gateway is reading or writing. It must
 	// cover every read whose catalog lookup began before the call.
 	InUse func(context.Context) ([]stripe.ContentID, error)
-	// Abandoned yields this gateway's blobs that no commit has named or will name.
+	// Abandoned yields this gateway's blobs whose writes have failed.
 	Abandoned <-chan catalog.Attempt
 	// Clock keeps a fast machine from expiring anything early. It may be nil.
 	Clock *backing.Clock
@@ -103,6 +103,7 @@ type Collector struct {
 	deletes *rate.Limiter
 	horizon horizon
 	reserve reserve
+	failure atomic.Pointer[failure] // nil if the last collection succeeded
 	// abandoned has been taken from cfg.Abandoned, and is not known to be in the log yet.
 	abandoned []catalog.Attempt
 
@@ -131,7 +132,7 @@ func (c *Collector) Stats() Stats {
 func (c *Collector) Run(ctx context.Context) error {
 	var passes sync.WaitGroup
 	for _, p := range []pass{
-		{name: "collect", run: c.collect, pause: c.scaled(5*time.Second, 500*time.Millisecond)},
+		{name: "collect", run: c.collectAndNote, pause: c.scaled(5*time.Second, 500*time.Millisecond)},
 		{name: "condemn", run: c.condemnAbandoned, pause: c.scaled(time.Second, 500*time.Millisecond), everywhere: true},
 		{name: "sweep", run: c.sweep, pause: c.scaled(5*time.Minute, 5*time.Second), scans: true},
 		{name: "expire", run: c.expire, pause: c.scaled(20*time.Second, time.Second), scans: true},
@@ -160,6 +161,7 @@ func (c *Collector) repeat(ctx context.Context, p pass) {
 		pause = p.pause
 		if !p.everywhere && !c.cfg.CommitLog.Leads() {
 			c.held.Store(0) // the alert is the leader's to raise
+			c.failure.Store(nil)
 			continue
 		}
 		began := time.Now()

@@ -309,8 +309,8 @@ func TestWritesThatFailedBeforeTheirCommitDoNotStopTheSweep(t *testing.T) {
 		}
 		return backingtest.None
 	})
-	if _, err := r.PutPart(t.Context(), r.bucket, "open", id, 2, storetest.Body(data())); err == nil || len(r.Abandoned()) > 0 {
-		t.Errorf("a part that was announced gave %v, and %d were abandoned", err, len(r.Abandoned()))
+	if _, err := r.PutPart(t.Context(), r.bucket, "open", id, 2, storetest.Body(data())); err == nil {
+		t.Error("a part whose segment went unanswered was acknowledged")
 	}
 	r.Backing.SetHook(nil)
 	r.sweep()
