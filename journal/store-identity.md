@@ -76,7 +76,7 @@ One or two runs each, on a busy shared machine.
   those 3 s. Both then serve, until about 2 s after the first reaches the bucket again. Closing that would take the lease.
 - An earlier version's outside etcd answers no challenge, so [moving from one](no-outside-etcd.md) rests on the operator's word.
 - A charter of e720583 records only the members' names, and those members answer no challenge. So the first start after the upgrade goes by names alone.
-- A copy of the bucket under the same name, on another server, passes for the original.
+- A copy of the bucket under the same name, on another server, passed for the original. [Nodes now prove that they share one](bug-copy-of-the-bucket.md).
 
 ## Wrong guesses
 

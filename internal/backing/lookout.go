@@ -3,13 +3,11 @@ package backing
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
@@ -163,18 +161,12 @@ func (r remembering) Get(ctx context.Context, key string) ([]byte, error) {
 	if seen != nil && seen.key == key && seen.etag != "" {
 		in.IfNoneMatch = &seen.etag
 	}
-	out, err := r.client.GetObject(ctx, in)
+	data, etag, err := r.get(ctx, in)
 	if in.IfNoneMatch != nil && statusOf(err) == http.StatusNotModified {
 		return seen.data, nil
 	}
-	if err != nil {
-		return nil, classify("get", key, err)
+	if err == nil {
+		r.seen.Store(&seenObject{key, etag, data})
 	}
-	defer out.Body.Close()
-	data, err := io.ReadAll(out.Body)
-	if err != nil {
-		return nil, classify("get", key, err)
-	}
-	r.seen.Store(&seenObject{key, aws.ToString(out.ETag), data})
-	return data, nil
+	return data, err
 }

@@ -108,16 +108,21 @@ func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum 
 
 // Get implements Bucket.
 func (b *S3) Get(ctx context.Context, key string) ([]byte, error) {
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key})
+	data, _, err := b.get(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key})
+	return data, err
+}
+
+func (b *S3) get(ctx context.Context, in *s3.GetObjectInput) (data []byte, etag string, _ error) {
+	out, err := b.client.GetObject(ctx, in)
 	if err != nil {
-		return nil, classify("get", key, err)
+		return nil, "", classify("get", *in.Key, err)
 	}
 	defer out.Body.Close()
-	data, err := io.ReadAll(out.Body)
+	data, err = io.ReadAll(out.Body)
 	if err != nil {
-		return nil, classify("get", key, err)
+		return nil, "", classify("get", *in.Key, err)
 	}
-	return data, nil
+	return data, aws.ToString(out.ETag), nil
 }
 
 // GetRange implements Bucket.

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -37,4 +39,18 @@ func TestALeaseRunsOutOnlyWhileItsAgentIsHeard(t *testing.T) {
 		expect(5*time.Second, "paused", "gone")
 		expect(life, "running")
 	})
+}
+
+func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
+	content := stripe.ContentID{1}
+	var shared Config // all that a gateway's processes have in common
+	New(shared).Lease("paused", Excerpt{Blobs: []stripe.Blob{{Content: content}}}, time.Hour)
+	contents, err := New(shared).InUse(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Contains(contents, content) {
+		err = errors.New("the restarted gateway does not know of the lease")
+	}
+	knownissue.Expect(t, "bug-lease-lost-in-a-pause.md", err)
 }

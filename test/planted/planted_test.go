@@ -73,8 +73,8 @@ func TestTheCheckerCatches(t *testing.T) {
 			s.guesses.learn(name{b.Name, key}, found.Version)
 			if guessed && found.Version != nil && g.Size >= found.Version.Size { found.Version.Blobs = g.blobs }`},
 			"--only=instances-kill", validate.RuleRightBytes},
-		{"collecting a segment under a running read", bug{"internal/metadata/gc/collect.go",
-			"return used[b.Content]", "return false"},
+		{"collecting a segment under a running read", bug{"internal/metadata/gc/absent.go",
+			"return count.used[b.Content] ||", "return len(count.used) < 0 ||"},
 			"--only=instances-kill --duration=50s", validate.RuleReadsSucceed},
 		{"collecting a segment that a copy shares", bug{"internal/metadata/catalog/ops_object.go",
 			"s.share(v.Content, +1)", "s.share(v.Content, 0)"},

@@ -1,10 +1,12 @@
 package gc
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 )
 
@@ -46,4 +48,16 @@ func TestTheSweepTakesNothingFromACatalogThatHasLostOneObject(t *testing.T) {
 		t.Errorf("the sweep gives %v, and %+v", err, r.collector.Stats())
 	}
 	r.expectSegments(2)
+}
+
+func TestTheSweepTakesNothingFromACatalogThatHasLostOnePart(t *testing.T) {
+	r := newRig(t)
+	r.upload("open")
+	r.must(r.KV.Write(t.Context(), catalog.Batch{If: catalog.Pair{Key: "absent"}, Clears: []catalog.Range{{From: "p", To: "q"}}}))
+	r.sweep()
+	var failure error
+	if r.collector.Stats().OrphanSegments > 0 {
+		failure = errors.New("the part's segment was swept")
+	}
+	knownissue.Expect(t, "bug-sweep-trusts-the-catalog-for-parts.md", failure)
 }

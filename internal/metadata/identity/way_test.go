@@ -10,6 +10,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -100,4 +101,24 @@ func TestOneOfSeveralServersThatComesUpEmptyIsRefused(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		original := newStore(t)
+		s := startServer(t, original)
+		n := startNode(t, addressOf(s))
+		replica := backingtest.New()
+		for _, key := range original.Keys() {
+			data, err := original.Get(t.Context(), key)
+			must(t, errors.Join(err, replica.Put(t.Context(), key, data)))
+		}
+		s.disk.Store(replica)
+		time.Sleep(2 * time.Second)
+		if n.Bucket.Put(t.Context(), "ab/segment") == nil {
+			failure = errors.New("a segment that only the copy holds counts as durable")
+		}
+	})
+	knownissue.Expect(t, "bug-gateway-led-to-a-copy.md", failure)
 }
