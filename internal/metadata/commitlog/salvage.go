@@ -61,6 +61,9 @@ func Salvage(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
 	if err != nil || len(s.Lost) == 0 {
 		return s, err
 	}
+	if whole, err := salvageFromOlder(ctx, bucket, m); whole != nil || err != nil {
+		return whole, err
+	}
 	// The history may only seem broken because a later checkpoint has lost its manifest.
 	guessed, err := guessManifest(ctx, bucket, m)
 	if err != nil || guessed == (manifest{}) {

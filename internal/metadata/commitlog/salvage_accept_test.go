@@ -2,6 +2,7 @@ package commitlog_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -153,4 +154,25 @@ func TestASalvagedCheckpointCanItselfBeSalvaged(t *testing.T) {
 			t.Errorf("%d objects are left, without %v", s.salvaged.Objects, s.salvaged.Lost)
 		}
 	})
+}
+
+func TestSalvageLosesNothingThatAnOlderCheckpointAndTheLogStillHold(t *testing.T) {
+	for _, older := range []int{5, 20_000} { // the first is too few for a checkpoint
+		synctest.Test(t, func(t *testing.T) {
+			r := storetest.New(t)
+			grow(t, r, older)
+			grow(t, r, 5)
+			bucket := without(t, r)
+			now, err := r.Catalog.Snapshot(t.Context())
+			must(t, err)
+			must(t, commitlog.WriteCheckpoint(t.Context(), bucket, now.Head.Position, now.Records))
+			parts := fmt.Sprintf("checkpoint-parts/%020d", now.Head.Number)
+			must(t, backing.Walk(t.Context(), bucket, parts, "", func(e backing.Entry) error { return bucket.Delete(t.Context(), e.Key) }))
+
+			s := acceptLoss(t, bucket, expectRefusal(t, bucket, parts), "checkpoint")
+			if s.Head.Objects != now.Head.Objects {
+				t.Errorf("%d of %d objects are left", s.Head.Objects, now.Head.Objects)
+			}
+		})
+	}
 }

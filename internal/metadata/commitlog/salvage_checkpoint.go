@@ -14,6 +14,49 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
+// salvageFromOlder returns nil unless an older checkpoint, or the start of the log, leads without any loss
+// to where a newer one was. A bucket that was put together from a backup may hold all of that.
+func salvageFromOlder(ctx context.Context, bucket backing.Bucket, newest manifest) (*Salvaged, error) {
+	numbers, err := listNumbers(ctx, bucket, manifestPrefix, 1)
+	if err != nil || len(numbers) == 0 {
+		return nil, err
+	}
+	last, err := newestKey(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range slices.Backward(slices.Compact(append([]uint64{0}, numbers...))) {
+		m, usable, err := olderStart(ctx, bucket, number)
+		if err != nil {
+			return nil, err
+		}
+		if !usable || m == newest && number > 0 {
+			continue
+		}
+		s, err := salvageFrom(ctx, bucket, m, nil)
+		if err != nil {
+			return nil, err
+		}
+		if len(s.Lost) == 0 && numbered(manifestPrefix, s.number) >= last {
+			s.Lost = []string{"some of the newest checkpoint, but no write: older objects make it good"}
+			return s, nil
+		}
+	}
+	return nil, nil
+}
+
+// olderStart returns the manifest of that number, if it can be read and the log goes on from there.
+func olderStart(ctx context.Context, bucket backing.Bucket, number uint64) (m manifest, usable bool, err error) {
+	next, err := fetchOne(ctx, bucket, number+1)
+	if err == nil && next != nil && number > 0 {
+		m, err = readEither(ctx, bucket, numbered(manifestPrefix, number), parseManifest)
+	}
+	if errors.Is(err, ErrIncomplete) {
+		return m, false, nil
+	}
+	return m, next != nil, err
+}
+
 // guessManifest stands in for a lost manifest, of a checkpoint that is no older than the one that
 // is known. It returns the zero manifest if no folder of parts can be trusted.
 //
