@@ -70,8 +70,9 @@ var ErrNotReady = fmt.Errorf("%w: the catalog is being rebuilt from the bucket",
 
 // Catalog reads and changes the catalog in one KV. It caches nothing that decides an answer.
 type Catalog struct {
-	kv    KV
-	store atomic.Uint64
+	kv     KV
+	store  atomic.Uint64
+	opened atomic.Uint64 // see NoteOpened
 
 	mu       sync.Mutex
 	full     bool
@@ -94,6 +95,12 @@ var ErrOtherStore = fmt.Errorf("%w: the catalog is not known to belong to this b
 // Expect makes every later read fail unless the head has this store's tag. The head is read
 // with every key and guards every write, so this holds even if the KV is swapped for another.
 func (c *Catalog) Expect(store uint64) { c.store.Store(store) }
+
+// ErrReplaced is the answer of a catalog that still runs, although a later one has been opened.
+var ErrReplaced = fmt.Errorf("%w: another catalog has taken over the bucket: stop this one's members and gateways", object.ErrUnavailable)
+
+// NoteOpened makes reads fail unless the catalog is of this epoch, the newest that the bucket shows, or of a later one.
+func (c *Catalog) NoteOpened(epoch uint64) { c.opened.Store(epoch) }
 
 // Store returns the tag given to Expect, or 0.
 func (c *Catalog) Store() uint64 { return c.store.Load() }

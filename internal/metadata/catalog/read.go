@@ -37,6 +37,7 @@ func (c *Catalog) Snapshot(ctx context.Context) (*Snapshot, error) {
 func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte, error) {
 	asked := time.Now()
 	before := c.Furthest()
+	opened := c.opened.Load()
 	values, revision, err := c.kv.Get(ctx, append(keys, headKey)...)
 	if err != nil {
 		return nil, nil, err
@@ -47,6 +48,9 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 	}
 	if expected := c.Store(); err == nil && expected != 0 && head.Store != expected {
 		err = ErrOtherStore
+	}
+	if err == nil && head.Epoch < opened {
+		err = ErrReplaced
 	}
 	if err == nil {
 		err = c.Follows(before, Sighting{head.Opening, head.Number})
