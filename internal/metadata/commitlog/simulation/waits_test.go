@@ -159,6 +159,9 @@ func TestAFaultOfTheAppenderStallsTheOthersUnderThreeSeconds(t *testing.T) {
 		},
 		"refused by the bucket":      only("member-0", "bucket", 0),
 		"cut from the bucket":        only("member-0", "bucket", 10*time.Second),
+		"refused only the log":       only("member-0", "bucket create log/", 0),
+		"cut from the log alone":     only("member-0", "bucket create log/", 10*time.Second),
+		"refused only the copies":    only("member-0", "bucket create log-copies/", 0),
 		"cut from the other members": func(w *world) { w.leader().estrange(6 * time.Second) },
 	})
 }

@@ -44,9 +44,21 @@ const (
 	ownTries    = 3
 	ownTryEvery = 100 * time.Millisecond
 
-	// trialKey is created by the first trial, and stays.
-	trialKey = "probe/trial"
+	// A folder is shut to this member once so many of its writes in a row have had no answer.
+	shutAfter = 12
+
+	// trialName sorts before the entries' numbers.
+	trialName = "-trial"
 )
+
+// folders are those that every commit writes to. A policy or a proxy may refuse a member just one, so a trial writes to each.
+func folders() [2]string { return [2]string{"log/", "log-copies/"} }
+
+// tally counts one member's writes to a folder.
+type tally struct {
+	answered   atomic.Uint64
+	unanswered atomic.Uint64 // begun since the last answer
+}
 
 // Council is the leader's view of the other members.
 type Council interface {
@@ -65,6 +77,7 @@ type Watch struct {
 
 	inDoubt atomic.Bool
 	writes  atomic.Uint64 // counts those that the bucket has answered
+	tallies [2]tally      // by folders
 }
 
 // NewWatch returns a Watch that makes no request of its own until there is a doubt.
@@ -88,6 +101,7 @@ func (w *Watch) InDoubt() bool { return w.inDoubt.Load() }
 func (w *Watch) settle(ctx context.Context, council Council) {
 	began := time.Now()
 	writes := w.writes.Load()
+	answered := [2]uint64{w.tallies[0].answered.Load(), w.tallies[1].answered.Load()}
 	voters := council.Voters()
 	if len(voters) == 0 {
 		return
@@ -104,7 +118,7 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 	if err == nil || ctx.Err() != nil {
 		return
 	}
-	onlySlow := w.writes.Load() > writes && !errors.Is(err, backing.ErrRejected)
+	onlySlow := w.writes.Load() > writes && !errors.Is(err, backing.ErrRejected) && !w.anyFolderShut(answered)
 	if onlySlow {
 		w.inDoubt.Store(false)
 		return
@@ -116,16 +130,31 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 	}
 }
 
-// Try makes one write and one listing. If the bucket answers both, that clears any doubt.
+// anyFolderShut reports whether a folder is shut, and has had no answer since it had the given number.
+func (w *Watch) anyFolderShut(answered [2]uint64) bool {
+	for i := range w.tallies {
+		if t := &w.tallies[i]; t.answered.Load() == answered[i] && t.unanswered.Load() >= shutAfter {
+			return true
+		}
+	}
+	return false
+}
+
+// Try makes a write to each folder, and one listing. If the bucket answers them all, that clears any doubt.
 func (w *Watch) Try(ctx context.Context) error {
 	var requests errgroup.Group
+	for _, folder := range folders() {
+		key := folder + trialName
+		requests.Go(func() error {
+			err := w.count(key, func() error { return w.Bucket.Create(ctx, key, []byte("A catalog member is trying the bucket.\n")) })
+			if err == nil || errors.Is(err, backing.ErrExists) {
+				go w.tidy(context.WithoutCancel(ctx), key)
+			}
+			return failure(err)
+		})
+	}
 	requests.Go(func() error {
-		err := w.Bucket.Create(ctx, trialKey, []byte("Catalog members try the bucket on this object.\n"))
-		w.countWrite(err)
-		return failure(err)
-	})
-	requests.Go(func() error {
-		_, err := w.Bucket.List(ctx, trialKey, "")
+		_, err := w.Bucket.List(ctx, folders()[0]+trialName, "")
 		return failure(err)
 	})
 	err := requests.Wait()
@@ -133,6 +162,12 @@ func (w *Watch) Try(ctx context.Context) error {
 		w.inDoubt.Store(false)
 	}
 	return err
+}
+
+func (w *Watch) tidy(ctx context.Context, key string) {
+	ctx, cancel := context.WithTimeout(ctx, othersLimit)
+	defer cancel()
+	_ = w.Bucket.Delete(ctx, key) // or else the next trial or truncation does
 }
 
 // firstToPass begins n trials, so far apart, and returns the number of the first that passes within limit.

@@ -161,3 +161,19 @@ func TestAHealthyLeaderAsksForNoTrial(t *testing.T) {
 		t.Errorf("%d trials", c.trials.Load())
 	}
 }
+
+func TestALeaderWhoseWritesAloneTakeSecondsHandsOver(t *testing.T) {
+	crawling := func(ctx context.Context, _ bool) error {
+		sleep.For(ctx, 4*time.Second)
+		return ctx.Err()
+	}
+	mending := func(ctx context.Context, writes bool) error { // until the leader's answers flow; the fake clock starts on the hour
+		if time.Now().Unix()%3600 < 10 {
+			return broken(ctx, writes)
+		}
+		return nil
+	}
+	if c, lasted := lead(t, crawling, mending, mending); c.successor == "" || lasted > 13*time.Second {
+		t.Errorf("handed over to %q after %v", c.successor, lasted)
+	}
+}
