@@ -67,6 +67,14 @@ func (cfg Config) draft() EpochRecord {
 	return c
 }
 
+// setup sums up the draft. Members with different ones never share an epoch: the one at a new address would
+// not remove the voter that it replaces, the others would not poll it, and no epoch record would have it.
+func (cfg Config) setup() string {
+	c := cfg.draft()
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", c.Members, c.Addresses, c.SecretHash))
+	return hex.EncodeToString(sum[:8])
+}
+
 // mayFollow returns errSecondCatalog unless next is the catalog that wrote last,
 // or the operator has promised (takeOver) that that one is gone.
 func mayFollow(last, next EpochRecord, takeOver bool) error {

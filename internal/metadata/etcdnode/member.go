@@ -110,6 +110,9 @@ func New(cfg Config) (*Member, error) {
 	if _, ok := cfg.Members[cfg.Name]; !ok {
 		return nil, fmt.Errorf("--name %q is not among --members", cfg.Name)
 	}
+	if host, _, err := net.SplitHostPort(cfg.ClientAddress); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return nil, fmt.Errorf("other members cannot dial %q: give --client-advertise HOST:PORT", cfg.ClientAddress)
+	}
 	names := map[string]string{}
 	for name, address := range cfg.Members {
 		if _, _, err := net.SplitHostPort(address); err != nil {
@@ -168,6 +171,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 func (m *Member) Status() Status {
 	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load(), Store: *m.store.Load()}
 	s.Format = identity.StoreFormat
+	s.Setup = m.cfg.setup()
 	s.BucketTrouble = *m.bucketTrouble.Load()
 	if l := m.incarnation.Load(); l != nil && !l.over() {
 		s.Epoch = l.epoch

@@ -157,6 +157,9 @@ func (m *Member) ask(ctx context.Context, address string) (s Status, err error) 
 	if err == nil && s.Format != identity.StoreFormat {
 		err = fmt.Errorf("the member at %s runs a version of Mayfly that does not write format %d", address, identity.StoreFormat)
 	}
+	if err == nil && s.Setup != m.cfg.setup() {
+		err = fmt.Errorf("the member at %s was given other --members or another cluster secret: restart all with the same", address)
+	}
 	return s, err
 }
 

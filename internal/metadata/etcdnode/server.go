@@ -50,6 +50,9 @@ const (
 	// maxLearners leaves room for requests that outlived their sender.
 	maxLearners = 16
 
+	// handshakeLimit bounds the wait for a client's first bytes, during which the server cannot stop. It was not measured.
+	handshakeLimit = 3 * time.Second
+
 	// epochShift gives every epoch a range of revisions of its own.
 	epochShift = 40
 )
@@ -167,7 +170,7 @@ func newServer(cfg config.ServerConfig, epoch uint64) (*server, error) {
 	s := &server{
 		etcd:    etcd,
 		peers:   etcdhttp.NewPeerHandler(cfg.Logger, etcd),
-		rpc:     v3rpc.Server(etcd, nil, nil, grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes)),
+		rpc:     v3rpc.Server(etcd, nil, nil, grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit)),
 		clients: newHandoff(),
 	}
 	return s, nil

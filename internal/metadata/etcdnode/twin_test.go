@@ -24,6 +24,7 @@ type solo struct {
 	ended  chan struct{}
 	err    error // valid once ended is closed
 	stop   func()
+	client string // its address
 }
 
 func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
@@ -38,7 +39,7 @@ func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
 			t.Fatal(err)
 		}
 	}
-	s := &solo{opened: make(chan struct{}), ended: make(chan struct{})}
+	s := &solo{opened: make(chan struct{}), ended: make(chan struct{}), client: listeners[1].Addr().String()}
 	quiet := slog.New(slog.DiscardHandler)
 	m, err := etcdnode.New(etcdnode.Config{
 		Name: "only", Dir: t.TempDir(), Members: map[string]string{"only": "127.0.0.1:2380"}, ClientAddress: listeners[1].Addr().String(),

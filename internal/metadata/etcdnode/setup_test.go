@@ -1,0 +1,132 @@
+package etcdnode_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/etcdnode"
+	"mayfly/internal/metadata/etcdnode/handover"
+)
+
+func loopbackPort(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func memberConfig(t *testing.T, name string, members map[string]string, bucket backing.Bucket) etcdnode.Config {
+	plain, err := network.New(network.Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	quiet := slog.New(slog.DiscardHandler)
+	return etcdnode.Config{
+		Name: name, Dir: t.TempDir(), Members: members, Network: plain, Bucket: handover.NewWatch(bucket, quiet), Logger: quiet,
+		Rebuild: func(context.Context, *clientv3.Client, uint64) error { return nil },
+	}
+}
+
+// serveHere runs a member in this process until the test ends.
+func serveHere(t *testing.T, cfg etcdnode.Config, peers net.Listener) *etcdnode.Member {
+	clients := loopbackPort(t)
+	cfg.ClientAddress = clients.Addr().String()
+	m, err := etcdnode.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ended := make(chan error)
+	go func() { ended <- m.Serve(t.Context(), peers, clients) }()
+	t.Cleanup(func() { <-ended })
+	return m
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// hints passes on each line of a log that has the words.
+type hints struct {
+	words string
+	found chan struct{}
+}
+
+func (h hints) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), h.words) {
+		select {
+		case h.found <- struct{}{}:
+		default:
+		}
+	}
+	return len(line), nil
+}
+
+func TestAMemberAtANewAddressJoinsNoneWhoHaveTheOldOne(t *testing.T) {
+	t.Parallel()
+	bucket := backingtest.New()
+	a, b, moved := loopbackPort(t), loopbackPort(t), loopbackPort(t)
+	members := func(third string) map[string]string {
+		return map[string]string{"a": a.Addr().String(), "b": b.Addr().String(), "c": third}
+	}
+	first := serveHere(t, memberConfig(t, "a", members("127.0.0.1:1"), bucket), a)
+	serveHere(t, memberConfig(t, "b", members("127.0.0.1:1"), bucket), b)
+	eventually(t, "two members serve", func() bool { return first.Status().Led })
+
+	told := hints{"other --members", make(chan struct{}, 1)}
+	cfg := memberConfig(t, "c", members(moved.Addr().String()), bucket)
+	cfg.TakeOver = true
+	cfg.Logger = slog.New(slog.NewTextHandler(told, nil))
+	replacement := serveHere(t, cfg, moved)
+	joined := func() bool { return replacement.Status().Highest > 0 }
+	eventually(t, "it joins, or says why not", func() bool { return len(told.found) > 0 || joined() })
+	if joined() {
+		t.Error("it has joined, beside the voter that it replaces")
+	}
+}
+
+func TestAMemberRefusesAClientAddressThatOthersCannotDial(t *testing.T) {
+	for _, address := range []string{":2379", "0.0.0.0:2379", "[::]:2379"} {
+		cfg := memberConfig(t, "only", map[string]string{"only": "127.0.0.1:2380"}, backingtest.New())
+		cfg.ClientAddress = address
+		if _, err := etcdnode.New(cfg); err == nil || !strings.Contains(err.Error(), "--client-advertise") {
+			t.Errorf("%s: %v", address, err)
+		}
+	}
+}
+
+// Left to itself, gRPC waits two minutes.
+func TestASilentConnectionDoesNotKeepAMemberFromStopping(t *testing.T) {
+	t.Parallel()
+	s := startSolo(t, backingtest.New(), false)
+	s.expectOpen(t)
+	eventually(t, "the server has greeted a connection", func() bool {
+		conn, err := net.Dial("tcp", s.client)
+		if err != nil {
+			return false
+		}
+		t.Cleanup(func() { conn.Close() })
+		_, err = conn.Read(make([]byte, 1))
+		return err == nil
+	})
+	began := time.Now()
+	s.stop()
+	if took := time.Since(began); took > time.Minute {
+		t.Errorf("stopping took %v", took)
+	}
+}
