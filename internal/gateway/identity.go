@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,8 +51,13 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return nil
 	}
-	if err := identity.Match(inCatalog, inBucket); err != nil {
-		return err
+	mismatch := identity.Match(inCatalog, inBucket)
+	if mismatch != nil && inBucket.ID != "" && !inCatalog.SameAddress(inBucket) {
+		// Nothing is admitted yet, and perhaps only the address that answered first is wrong.
+		inCatalog, mismatch = g.awaitCatalogOf(ctx, inBucket)
+	}
+	if mismatch != nil || ctx.Err() != nil {
+		return mismatch
 	}
 	if err := g.bucket.Examine(ctx, g.logger); err != nil {
 		return err
@@ -133,6 +140,32 @@ func (g *gateway) awaitCatalogStore(ctx context.Context) identity.Store {
 	}
 }
 
+// awaitCatalogOf waits for a member of the store in the bucket. It fails once most addresses lead to another.
+func (g *gateway) awaitCatalogOf(ctx context.Context, inBucket identity.Store) (identity.Store, error) {
+	g.etcd.KeepTo(inBucket)
+	for sleep.For(ctx, askAgainAfter) {
+		if err := g.outnumbered(inBucket); err != nil {
+			return identity.Store{}, err
+		}
+		probe, cancel := context.WithTimeout(ctx, recheckEvery)
+		store, err := identity.InCatalog(probe, g.etcd)
+		cancel()
+		if err == nil && store.Is(inBucket) {
+			return store, nil
+		}
+	}
+	return identity.Store{}, nil
+}
+
+// outnumbered returns an error if most of the catalog's addresses lead to another store.
+func (g *gateway) outnumbered(inBucket identity.Store) error {
+	strangers := slices.Collect(maps.Values(g.etcd.Strangers()))
+	if 2*len(strangers) > len(g.config.Links.Etcd) {
+		return identity.Match(strangers[0], inBucket)
+	}
+	return nil
+}
+
 // awaitBucketStore waits out an outage. It fails only if the bucket rejects this gateway.
 func (g *gateway) awaitBucketStore(ctx context.Context) (identity.Store, error) {
 	for {
@@ -153,12 +186,12 @@ func (g *gateway) awaitBucketStore(ctx context.Context) (identity.Store, error) 
 func (g *gateway) watchStore(ctx context.Context, inBucket identity.Store) error {
 	var logged map[string]identity.Store
 	for sleep.For(ctx, recheckEvery) {
+		if err := g.outnumbered(inBucket); err != nil {
+			return err
+		}
 		strangers := g.etcd.Strangers()
 		for address, store := range strangers {
 			mismatch := identity.Match(store, inBucket)
-			if 2*len(strangers) > len(g.config.Links.Etcd) {
-				return mismatch
-			}
 			if logged[address] != store {
 				g.logger.Error("an address in --etcd leads to another store, and is not used", "address", address, "error", mismatch)
 			}

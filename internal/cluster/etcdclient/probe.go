@@ -74,6 +74,8 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 			if admitted {
 				e.answered.Store(new(time.Now()))
 				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked})
+			} else {
+				r.drop(conn)
 			}
 		case status.Code(err) == codes.DeadlineExceeded, conn.GetState() != connectivity.Ready:
 			return

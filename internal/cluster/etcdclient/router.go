@@ -109,7 +109,7 @@ func (r *router) passed(p proof) {
 	r.latest = p
 }
 
-// drop stops using a connection that is about to be closed.
+// drop stops using a connection that is about to be closed, or that leads to another store.
 func (r *router) drop(conn *grpc.ClientConn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -16,7 +16,7 @@ import (
 //  3. No call uses a connection until a probe on it has found the client's own store.
 //
 // The client's own store is the first that any member names. Whether that is the store in
-// the bucket is for the caller to check, once, with identity.InCatalog.
+// the bucket is for the caller to check, once, with identity.InCatalog, and to correct with KeepTo.
 
 // storeCheck keeps a client to one store.
 type storeCheck struct {
@@ -49,6 +49,15 @@ func (c *storeCheck) forget(address string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.strangers, address)
+}
+
+// KeepTo makes store the client's own. Calls may go to the former one for as long as a probe takes,
+// so the caller must not have begun to rely on them, and waits until identity.InCatalog names store.
+func (c *Client) KeepTo(store identity.Store) {
+	c.stores.mu.Lock()
+	defer c.stores.mu.Unlock()
+	c.stores.own = store
+	maps.DeleteFunc(c.stores.strangers, func(_ string, named identity.Store) bool { return store.Is(named) })
 }
 
 // Strangers returns the addresses at which another store's catalog answers now, and those stores.

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/metadata/identity"
+)
+
+func startCatalog(t *testing.T) (address string, store identity.Store) {
+	etcd := etcdtest.Start(t)
+	members, listErr := etcd.MemberList(t.Context())
+	store, err := identity.InCatalog(t.Context(), etcd)
+	if err := errors.Join(listErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimPrefix(members.Members[0].ClientURLs[0], "http://"), store
+}
+
+func TestAStartingGatewayOutlivesAWrongAddressThatAnswersFirst(t *testing.T) {
+	ours, inBucket := startCatalog(t)
+	theirs, _ := startCatalog(t)
+	for _, c := range []struct {
+		addresses []string
+		want      error
+	}{{[]string{ours, theirs}, nil}, {[]string{theirs}, identity.ErrMismatch}} {
+		var reachable atomic.Bool
+		etcd, err := etcdclient.New(etcdclient.Config{Endpoints: c.addresses, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if address == ours && !reachable.Load() {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer etcd.Close()
+		g := &gateway{etcd: etcd}
+		g.config.Links.Etcd = c.addresses
+		first := g.awaitCatalogStore(t.Context())
+		reachable.Store(true)
+		found, err := g.awaitCatalogOf(t.Context(), inBucket)
+		if first.Is(inBucket) || !errors.Is(err, c.want) || err == nil && !found.Is(inBucket) {
+			t.Errorf("with %v, first %v answered, and then %v: %v", c.addresses, first, found, err)
+		}
+	}
+}
