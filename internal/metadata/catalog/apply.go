@@ -12,14 +12,20 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// receiptSweep is a round number that was not measured.
-const receiptSweep = 64 // entries between sweeps of old receipts
+// These are round numbers that were not measured.
+const (
+	receiptSweep = 64  // entries between sweeps of old receipts
+	fetchWindow  = 128 // commands whose records are read together
+	// MaxReleased bounds the released blobs that wait for a reply to carry them. Any
+	// beyond it stay in the instances' memory until they have gone unused for long enough.
+	MaxReleased = 100_000
+)
 
 // Applied is what Apply got done. It is valid even beside an error.
 type Applied struct {
 	Head     Head
 	Results  map[CommandID]Result
-	Released []stripe.Blob
+	Released []stripe.Blob // the first MaxReleased
 }
 
 // Apply applies consecutive entries to a catalog whose head is from, and
@@ -43,10 +49,15 @@ type applier struct {
 	*state
 	done    Applied
 	pending map[CommandID]Result
+
+	toCome  []Command // the current one first
+	fetched int       // how many of those the state has read for
 }
 
 func (a *applier) entries(entries []Entry) error {
-	a.fetchFor(entries)
+	for _, e := range entries {
+		a.toCome = append(a.toCome, e.Commands...)
+	}
 	for _, e := range entries {
 		if err := a.entry(e); err != nil {
 			return err
@@ -66,9 +77,13 @@ func (a *applier) entry(e Entry) error {
 					return err
 				}
 			}
+			a.fetchAhead()
 			a.pending[command.ID] = a.command(command, e.Number)
+			a.pass(1)
 		}
 		a.head.Hash = e.Hash
+	} else {
+		a.pass(len(e.Commands))
 	}
 	a.head.Number = e.Number
 	a.forgetOutlived()
@@ -76,6 +91,22 @@ func (a *applier) entry(e Entry) error {
 		a.clear(Range{receiptsAt(e.Number - CommandLife - receiptSweep), receiptsAt(e.Number - CommandLife)})
 	}
 	return a.err
+}
+
+// fetchAhead reads what the next few commands need, unless that is done. A small command can
+// name a large record, so reading for all at once could take gigabytes.
+func (a *applier) fetchAhead() {
+	if a.fetched > 0 {
+		return
+	}
+	a.forgetIfLarge()
+	a.fetched = min(len(a.toCome), fetchWindow)
+	a.fetchFor(a.toCome[:a.fetched])
+}
+
+func (a *applier) pass(commands int) {
+	a.toCome = a.toCome[commands:]
+	a.fetched = max(0, a.fetched-commands)
 }
 
 func (a *applier) command(command Command, entry uint64) Result {
@@ -105,7 +136,8 @@ func (a *applier) flush() error {
 		return err
 	}
 	a.done.Head = a.head
-	a.done.Released = append(a.done.Released, a.released...)
+	room := MaxReleased - len(a.done.Released)
+	a.done.Released = append(a.done.Released, a.released[:min(room, len(a.released))]...)
 	maps.Copy(a.done.Results, a.pending)
 
 	a.absorbBatch()

@@ -23,6 +23,8 @@ const (
 	parallelScans = 32
 	// A read that fails is tried again in this many pieces.
 	prefetchSplit = 32
+	// What was read is forgotten once it passes this. It was not measured either.
+	maxRemembered = 16 << 20
 )
 
 // state is the catalog as ops see it: the KV, overlaid with writes not yet sent.
@@ -58,24 +60,34 @@ func (s *state) check(err error) {
 	}
 }
 
-// fetchFor reads, in two rounds, nearly all that entries will need and that is not known yet.
-func (s *state) fetchFor(entries []Entry) {
+// fetchFor reads, in two rounds, nearly all that commands will need and that is not known yet.
+func (s *state) fetchFor(commands []Command) {
 	var keys []string
 	var parts []Range
-	for _, e := range entries {
-		for _, command := range e.Commands {
-			keys = append(append(keys, command.ID.receiptKey()), command.Op.touches()...)
-			checked, raised := command.fenceKeys()
-			keys = append(append(keys, checked...), raised...)
-			keys = append(keys, command.originKeys()...)
-			parts = append(parts, partsRead(command.Op)...)
-		}
+	for _, command := range commands {
+		keys = append(append(keys, command.ID.receiptKey()), command.Op.touches()...)
+		checked, raised := command.fenceKeys()
+		keys = append(append(keys, checked...), raised...)
+		keys = append(keys, command.originKeys()...)
+		parts = append(parts, partsRead(command.Op)...)
 	}
 	scanned := make(chan error)
 	go func() { scanned <- s.prescan(parts) }()
 	s.prefetch(keys)
 	s.prefetch(s.sharesOf(keys))
 	s.check(<-scanned)
+}
+
+// forgetIfLarge drops the records that have been read if they are many or large, and the ranges in any case.
+func (s *state) forgetIfLarge() {
+	size := 0
+	for _, value := range s.stored {
+		size += len(value)
+	}
+	if size > maxRemembered || len(s.stored) > MaxBatchWrites {
+		clear(s.stored)
+	}
+	clear(s.ranges)
 }
 
 // sharesOf returns the keys that count the copies of the versions that are stored at keys.

@@ -24,10 +24,6 @@ const (
 
 	firstBackoff = 10 * time.Millisecond
 	maxBackoff   = 400 * time.Millisecond
-
-	// maxReleased bounds the released blobs that wait for a reply to carry them. Any
-	// beyond it stay in the instances' memory until they have gone unused for long enough.
-	maxReleased = 100_000
 )
 
 // appender turns queued requests into entries.
@@ -271,7 +267,7 @@ func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catal
 	a.marker.note(applied.Head.Position)
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
-	room := maxReleased - len(a.released)
+	room := catalog.MaxReleased - len(a.released)
 	a.released = append(a.released, applied.Released[:min(room, len(applied.Released))]...)
 	return applied, err
 }
