@@ -676,3 +676,6 @@ which `TestThePromisesHoldWithTheDefaultCache` meets when it kills a gateway. In
 
 `TestWritesThatFailedBeforeTheirCommitDoNotStopTheSweep` required that such a part is not abandoned, which is [what stopped the sweep](bug-failed-commits-stop-the-sweep.md).
 That one condition is gone, and the rest is unchanged. What it guarded, that the bytes of a committed part stay, is now asserted directly by `TestAFailedWriteThatWasCommittedKeepsItsBytes`.
+## A planted rebuild, and gateways that remember
+
+The planted "rebuild that takes a lost entry for the end of the log" would now be stopped by [the gateways](bug-bucket-put-back.md), and give 503 where the checker must find a wrong answer. So the planted rebuild also claims to have reached every entry. Its flags and its rule are the same.

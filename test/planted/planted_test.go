@@ -109,8 +109,16 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a 304 for another version of the same second", bug{"internal/object/date.go",
 			"return v.SharesSecond()", "return false"},
 			"--clocks", validate.RuleLinearizable},
-		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/metadata/commitlog/marks.go",
-			"if err != nil || applied < missing {", "if err != nil || applied < missing || true {"},
+		// It also claims to have reached every entry, or gateways that have seen the lost one would refuse it.
+		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/metadata/commitlog/recover.go",
+			"if loss != nil {", `if loss != nil && ended {
+				applied, err := r.catalog.Apply(ctx, head, entries)
+				if err != nil { return err }
+				ready := applied.Head
+				ready.Ready, ready.Opening.Number = true, math.MaxUint64
+				return r.catalog.Move(ctx, applied.Head, ready)
+			}
+			if loss != nil {`},
 			"--slips", validate.RuleLinearizable},
 		// Without the hang-up to cancel it, the write always wins the race that it used to win now and then.
 		{"committing a write that its client has given up", bug{"internal/s3api/call.go",
