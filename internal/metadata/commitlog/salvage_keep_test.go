@@ -1,12 +1,14 @@
 package commitlog_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -134,4 +136,27 @@ func TestSalvageGivesNoBucketToOneWhoseCreationWasRefused(t *testing.T) {
 	if o := s.lose(1); o.got["a/"] != "heir" {
 		o.fail("the bucket belongs to %q", o.got["a/"])
 	}
+}
+
+// With another command before the lost creation, the incarnation no longer shows which creation it was.
+func TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost(t *testing.T) {
+	s := script{history: newHistory(t, 0)}
+	create := func(owner string) uint64 {
+		return s.commit("", catalog.CreateBucket{Bucket: object.Bucket{BucketRef: object.BucketRef{Name: "a"}, Owner: owner}})
+	}
+	lost := []uint64{s.commit("", catalog.Collected{}), create("owner")}
+	create("stranger")
+	b, err := s.catalog.Bucket(t.Context(), "a")
+	must(t, err)
+	s.bucket = b.BucketRef
+	s.commit("k", s.put("k"))
+	s.mark()
+	var failure error
+	if o := s.lose(lost...); o.got["a/"] == "stranger" {
+		if !strings.Contains(fmt.Sprint(o.report.Doubts), "its owner is stranger") {
+			o.fail("the report does not name the owner")
+		}
+		failure = errors.New("the bucket belongs to the stranger")
+	}
+	knownissue.Expect(t, "bug-salvage-gives-a-bucket-to-a-stranger.md", failure)
 }
