@@ -15,7 +15,7 @@ func TestMembersOfTwoFormatsTakeEachOtherForSilent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := New(Config{Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, Network: plain})
+	m, err := New(Config{Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, ClientAddress: "127.0.0.1:2", Network: plain})
 	if err != nil {
 		t.Fatal(err)
 	}
