@@ -34,7 +34,10 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 
 	j.origin.timeline.Enter(trace.Locate, time.Now())
 	first, last := j.pieces[0].span, j.pieces[len(j.pieces)-1].span
-	location, miss := t.locate(ctx, first.Stripe, fleet.Use{Peek: d.peek, Offer: t.offer(first, last)})
+	location, miss := fleet.Location{}, Absent
+	if !d.private {
+		location, miss = t.locate(ctx, first.Stripe, fleet.Use{Peek: d.peek, Offer: t.offer(first, last)})
+	}
 	j.origin.ticket = location.Referral.Ticket
 	j.origin.absent.Store(miss == Absent)
 	close(j.origin.located)
@@ -58,7 +61,10 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 	// A linked bucket has been asked repeatedly already, and its readers are promised a refusal within 10 s.
 	linkIsDown := pieces[0].span.Stripe.ID.Linked() && errors.Is(err, object.ErrUnavailable)
 	if len(left) > 0 && ctx.Err() == nil && !linkIsDown && err != errHeldUp {
-		location, miss := t.locate(ctx, left[0].span.Stripe, fleet.Use{Peek: d.peek})
+		var location fleet.Location
+		if !d.private {
+			location, miss = t.locate(ctx, left[0].span.Stripe, fleet.Use{Peek: d.peek})
+		}
 		left, err = t.newFetcher(ctx, left, location.Holders, miss, d).run()
 	}
 	if !errors.Is(err, object.ErrChanged) && err != errHeldUp {

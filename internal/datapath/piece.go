@@ -18,6 +18,7 @@ type piece struct {
 	columns [][]byte      // data only
 	err     error
 	origin  *origin
+	private bool // it is neither in the table nor in the cache
 
 	// Guarded by the table's lock.
 	readers int
@@ -69,6 +70,8 @@ type demand struct {
 	wait bool      // it cannot go on without them; otherwise they are read-ahead
 	due  time.Time // see due.go
 	peek bool      // it is not a client, so this is not a use of the stripe
+	// private means that its pieces come from the bucket alone, and are shared with nobody. See Intent.Stored.
+	private bool
 	// inTurn means that it may use the bucket even if that is behind. See ration.go.
 	inTurn bool
 	// divisible means that a few rows from firstRow on will do, if it has to wait for the spans.

@@ -65,6 +65,7 @@ func isWhole(span stripe.Span) bool { return span == widen(span) }
 // pieceRequest is a reader's request for the pieces of some spans of one stripe.
 type pieceRequest struct {
 	spans   []stripe.Span
+	private bool
 	start   func(context.Context, *job)
 	shorten func([]stripe.Span) []stripe.Span // if set, is applied when its turn in line comes
 	pieces  []*piece                          // once granted
@@ -77,7 +78,7 @@ type pieceRequest struct {
 // nobody else is. If there is no room for read-ahead it returns none.
 func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*piece, error) {
 	pt := t.pieces
-	c := &pieceRequest{spans: spans, due: d.due, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
+	c := &pieceRequest{spans: spans, private: d.private, due: d.due, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
 	limit := pt.budget
@@ -158,7 +159,9 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	pieces := make([]*piece, len(spans))
 	need := int64(0)
 	for i, span := range spans {
-		pieces[i] = pt.pieces[span]
+		if !c.private {
+			pieces[i] = pt.pieces[span]
+		}
 		if pieces[i] == nil {
 			need += int64(span.Size())
 		}
@@ -173,7 +176,10 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 		if p == nil {
 			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, charge: int64(spans[i].Size())}
 			pieces[i] = p
-			pt.pieces[p.span] = p
+			p.private = c.private
+			if !p.private {
+				pt.pieces[p.span] = p
+			}
 			j.pieces = append(j.pieces, p)
 		}
 		pt.addReader(p)
@@ -269,7 +275,7 @@ func (pt *pieceTable) release(pieces ...*piece) {
 		if p.readers > 0 {
 			continue
 		}
-		if p.job == nil && p.err == nil && !p.cached {
+		if p.job == nil && p.err == nil && !p.cached && !p.private {
 			p.cached = pt.makeRoom(int64(p.span.Size()))
 		}
 		switch {

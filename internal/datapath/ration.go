@@ -271,7 +271,7 @@ func (s *Stream) fetchInTurn(ctx context.Context, due time.Time) error {
 	if err != nil {
 		return err
 	}
-	pieces, err := s.tier.acquire(ctx, cut(turn.span, pieceRows), demand{wait: true, due: due, inTurn: true})
+	pieces, err := s.tier.acquire(ctx, cut(turn.span, pieceRows), demand{wait: true, due: due, inTurn: true, private: s.private})
 	if err == nil {
 		err = turn.await(ctx, pieces)
 		s.extend(pieces, at, from, to, time.Now())

@@ -56,6 +56,8 @@ type Stream struct {
 	ctx   context.Context
 	skim  bool
 	class class
+	// private is Intent.Stored.
+	private bool
 	// requestSlack is that of the client's request, of which the stream may be a part.
 	requestSlack time.Duration
 
@@ -146,7 +148,7 @@ func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
 		tier: t, ctx: ctx, stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
-		skim: intent.Skim, requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
+		skim: intent.Skim, private: intent.Stored, requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
 		start: offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
 }
@@ -295,7 +297,7 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 		span := st.Cover(from, to)
 		d := demand{
 			wait: wait && len(s.ahead) == 0, due: time.Now().Add(s.slack()),
-			divisible: true, firstRow: span.From,
+			divisible: true, firstRow: span.From, private: s.private,
 		}
 		if rows == pieceRows && s.takesWholePieces() {
 			span = widen(span)
@@ -331,7 +333,7 @@ func (s *Stream) extend(pieces []*piece, at int64, from, to int, due time.Time) 
 // range. Its pieces are then the same as those of the neighbouring ranges, and of readers
 // who cut the object elsewhere, so that all of them share one fetch.
 func (s *Stream) takesWholePieces() bool {
-	return !s.skim && !s.slow && s.end-s.start >= leastWidened
+	return !s.skim && !s.slow && !s.private && s.end-s.start >= leastWidened
 }
 
 // fetchEnd decides where a fetch of bytes [from, end) of a stripe stops, and how many

@@ -210,7 +210,7 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 			when.Match = []string{object.Any} // a stamp alone would accept an absent key
 		}
 	}
-	stream, err := reading.Open(c.ctx, 0, old.Size, store.Intent{})
+	stream, err := reading.Open(c.ctx, 0, old.Size, store.Intent{Stored: true})
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -248,7 +248,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 		return err
 	}
 	defer reading.Close()
-	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{})
+	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{Stored: true})
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ import (
 // site, which stands in for S3. ada may use it, bob may read it, and eve may do neither.
 type linkRig struct {
 	client
+	site     *site
 	direct   client
 	links    *linked.Set
 	locks    *memoryLocks
@@ -113,6 +114,7 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 	})
 	must(t, err)
+	rig.site = s
 	s.tier.Tier = linkedTier{s.tier.Tier, rig.links}
 	rig.client = s.gateway(func(c *s3api.Config) {
 		c.Linked = rig.links

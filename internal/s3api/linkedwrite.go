@@ -178,7 +178,7 @@ func (c *call) copyToLinked(r route) error {
 		return err
 	}
 	request.Header.Del("Content-Md5") // it is that of the copy's own, empty body
-	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{})
+	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{Stored: true})
 	if err != nil {
 		return err
 	}
