@@ -113,18 +113,19 @@ func (b *block) findSource(insist bool) error {
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
 		found, err := b.fetch(ctx, address, r, spill)
-		if err != nil || found.holds(length) || found.crowded() || found.gone() || found.refused() && !insist {
+		if err != nil || found.holds(length) || found.crowded() || found.gone() || found.refused() {
 			return found, err
 		}
 		found.close()
 		return nil, refusal(address, found.Response, found.whole)
 	}
 
+	plan := route.Search{Key: b.key, Begun: insist}
 	var found *answer
 	var err error
 	if quiet := b.source; quiet != nil {
 		b.source = nil // the search closes it, unless it wins
-		s := b.newSearch(b.ctx, b.key)
+		s := b.newSearch(b.ctx, plan)
 		s.start(quiet.address, func(ctx context.Context, _ string) (*answer, error) { return await(ctx, quiet) })
 		found, err = s.run(func(ctx context.Context, address string) (*answer, error) {
 			rival, err := resume(ctx, address, false)
@@ -134,7 +135,7 @@ func (b *block) findSource(insist bool) error {
 			return await(ctx, rival)
 		})
 	} else {
-		found, err = b.askHome(b.ctx, b.key, resume)
+		found, err = b.askHome(b.ctx, plan, resume)
 	}
 	if err != nil {
 		return err

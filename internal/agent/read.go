@@ -78,7 +78,7 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 		}
 	}
 	key := keyOf(r, block)
-	found, err := a.askHome(r.Context(), key, func(ctx context.Context, address string, spill bool) (*answer, error) {
+	found, err := a.askHome(r.Context(), route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
 		return a.fetch(ctx, address, request, spill)
 	})
 	switch {
@@ -126,11 +126,12 @@ func relay(w http.ResponseWriter, r *http.Request, found *answer) error {
 
 // askHome asks the gateway where the readers of a block meet. If they are too many there, it
 // asks one at random, which may not turn it away.
-func (a *Agent) askHome(ctx context.Context, key route.Key, ask func(ctx context.Context, address string, spill bool) (*answer, error)) (*answer, error) {
+func (a *Agent) askHome(ctx context.Context, plan route.Search, ask func(ctx context.Context, address string, spill bool) (*answer, error)) (*answer, error) {
 	search := func(key route.Key, spill bool) (*answer, error) {
-		return a.newSearch(ctx, key).run(func(ctx context.Context, address string) (*answer, error) { return ask(ctx, address, spill) })
+		plan.Key = key
+		return a.newSearch(ctx, plan).run(func(ctx context.Context, address string) (*answer, error) { return ask(ctx, address, spill) })
 	}
-	found, err := search(key, true)
+	found, err := search(plan.Key, true)
 	if err != nil || !found.crowded() {
 		return found, err
 	}

@@ -19,7 +19,9 @@ type attempt func(ctx context.Context, address string) (*answer, error)
 type search struct {
 	monitor *monitor
 	plan    route.Search
-	began   time.Time
+	// elapsed is as it was at the moment looked. See now.
+	elapsed time.Duration
+	looked  time.Time
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -32,15 +34,24 @@ type outcome struct {
 	err     error
 }
 
-func (a *Agent) newSearch(ctx context.Context, key route.Key) *search {
-	s := &search{monitor: a.monitor, plan: route.Search{Key: key}, began: time.Now(), outcomes: make(chan outcome)}
+func (a *Agent) newSearch(ctx context.Context, plan route.Search) *search {
+	s := &search{monitor: a.monitor, plan: plan, looked: time.Now(), outcomes: make(chan outcome)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
 }
 
+// now returns how long the search has run. It is called every lookAgain, so a much
+// longer gap is a pause of the agent, for which no gateway is to blame.
+func (s *search) now() time.Duration {
+	now := time.Now()
+	s.elapsed += min(now.Sub(s.looked), route.Tick)
+	s.looked = now
+	return s.elapsed
+}
+
 // start runs one attempt. If the search has ended by the time that it does, its answer is dropped.
 func (s *search) start(address string, try attempt) {
-	s.plan.Started(address, time.Since(s.began))
+	s.plan.Started(address, s.now())
 	go func() {
 		o := outcome{address: address}
 		o.answer, o.err = try(s.ctx, address)
@@ -61,7 +72,7 @@ func (s *search) run(try attempt) (*answer, error) {
 	var refused *answer
 	var failure error
 	for s.ctx.Err() == nil {
-		address, giveUp := s.plan.Next(s.monitor.view(), time.Since(s.began))
+		address, giveUp := s.plan.Next(s.monitor.view(), s.now())
 		if giveUp {
 			return s.giveUp(refused, failure)
 		}
@@ -75,7 +86,7 @@ func (s *search) run(try attempt) (*answer, error) {
 		case o := <-s.outcomes:
 			if o.err != nil {
 				failure = o.err
-				s.plan.Failed(o.address, time.Since(s.began))
+				s.plan.Failed(o.address, s.now())
 				continue
 			}
 			refused.close()
@@ -83,7 +94,7 @@ func (s *search) run(try attempt) (*answer, error) {
 				return o.answer, nil
 			}
 			refused = o.answer
-			s.plan.Refused(o.address, time.Since(s.began))
+			s.plan.Refused(o.address, s.now())
 		}
 	}
 	refused.close()
@@ -97,5 +108,5 @@ func (s *search) giveUp(refused *answer, failure error) (*answer, error) {
 	if failure == nil {
 		failure = s.monitor.lastProblem()
 	}
-	return nil, fmt.Errorf("no gateway answered in %v: %w", time.Since(s.began).Round(time.Second), failure)
+	return nil, fmt.Errorf("no gateway answered in %v: %w", s.elapsed.Round(time.Second), failure)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/agent/route"
 	"mayfly/internal/cluster/network/connlimit"
 )
 
@@ -63,7 +64,7 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 func (a *Agent) connect(r *http.Request) (*conn, error) {
 	part, _ := strconv.ParseUint(r.URL.Query().Get("partNumber"), 10, 64) // absent is 0
 	key := keyOf(r, max(part, 1)-1)                                       // a part usually becomes the block of that number
-	found, err := a.newSearch(r.Context(), key).run(func(ctx context.Context, address string) (*answer, error) {
+	found, err := a.newSearch(r.Context(), route.Search{Key: key}).run(func(ctx context.Context, address string) (*answer, error) {
 		c, err := a.pool.get(ctx, address)
 		if err != nil {
 			return nil, err

@@ -56,6 +56,8 @@ type Intent struct {
 	Skim bool
 	// Slack is what SlackOf gives for its request. It is needed only if the read is a part of that.
 	Slack time.Duration
+	// Begun says that the read goes on with a download, which a refusal would break.
+	Begun bool `cbor:"-"`
 	// Stored says that the bytes will be stored again, so they must come from the bucket. A hostile instance
 	// can forge a checksum, and whatever is in a cache or on another gateway may have come from one.
 	Stored bool `cbor:"-"`

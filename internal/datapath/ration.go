@@ -260,7 +260,7 @@ func (s *Stream) fetchInTurn(ctx context.Context, due time.Time) error {
 	s.shed(0)
 	s.heldUp = true
 	s.rampStart = s.given
-	if s.given > s.start {
+	if s.begun || s.given > s.start {
 		due = due.Add(-headStart)
 	}
 	st, at := s.stripes.locate(s.fetched)

@@ -56,8 +56,8 @@ type Stream struct {
 	ctx   context.Context
 	skim  bool
 	class class
-	// private is Intent.Stored.
-	private bool
+	// private and begun are Intent's Stored and Begun.
+	private, begun bool
 	// requestSlack is that of the client's request, of which the stream may be a part.
 	requestSlack time.Duration
 
@@ -115,7 +115,7 @@ type part struct {
 // returns once the first bytes are in hand, so that a failure can still be told
 // to the client.
 func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (*Stream, error) {
-	if t.pieces.longestWait() >= crowdedWait {
+	if !intent.Begun && t.pieces.longestWait() >= crowdedWait {
 		return nil, ErrBusy
 	}
 	s := t.newStream(ctx, blobs, offset, length, intent)
@@ -148,8 +148,9 @@ func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
 		tier: t, ctx: ctx, stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
-		skim: intent.Skim, private: intent.Stored, requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
-		start: offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
+		skim: intent.Skim, private: intent.Stored, begun: intent.Begun,
+		requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
+		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
 }
 

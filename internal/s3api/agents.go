@@ -195,6 +195,7 @@ func (c *call) resumeRead() error {
 	if err := c.turnAwayCrowd(reading.Excerpt(t.Offset+offset, length)); err != nil {
 		return err
 	}
+	t.Begun = offset > 0
 	stream, err := reading.Open(c.ctx, t.Offset+offset, length, t.Intent)
 	if errors.Is(err, object.ErrChanged) {
 		return apiError(http.StatusGone, "ObjectChanged", "The object was replaced or deleted while it was being read.")

@@ -32,12 +32,16 @@ const (
 //	0.7 s  A's probe is overdue, so A is silent: ask B too
 //	0.8 s  B answers, and the caller cancels A
 //
-// Times are measured from the start of the search.
+// Times are measured from the start of the search, and leave out any pause of the agent.
 type Search struct {
 	Key Key
+	// Begun says that the client has been promised a body, so that it is too late for a 503. To give
+	// up would break the download, and so gateways that refuse are asked again and again.
+	Begun bool
 
 	tries    map[string]try
 	refusals int
+	heard    time.Duration // when a gateway last refused, if Begun
 }
 
 type try struct {
@@ -60,8 +64,13 @@ func (s *Search) Started(address string, now time.Duration) { s.note(address, ru
 // Failed notes that a gateway gave no answer. It may be asked again.
 func (s *Search) Failed(address string, now time.Duration) { s.note(address, failed, now) }
 
-// Refused notes that a gateway answered 500 or 503, which the client could be told.
+// Refused notes that a gateway answered 500 or 503.
 func (s *Search) Refused(address string, now time.Duration) {
+	if s.Begun {
+		s.heard = now
+		s.Failed(address, now)
+		return
+	}
 	s.refusals++
 	s.note(address, refused, now)
 }
@@ -84,7 +93,7 @@ func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
 	switch {
 	case ready && !under.anyReady && under.count < mostRunning:
 		return next.Address, false
-	case !under.anyHope && (s.refusals > 0 && !found || now >= unreachableLimit):
+	case !under.anyHope && (s.refusals > 0 && !found || now-s.heard >= unreachableLimit):
 		return "", true
 	case found && (under.count == 0 || under.count == 1 && under.age >= hedgeAfter):
 		return next.Address, false

@@ -28,3 +28,23 @@ func TestTwoRefusalsReachTheClientWithinTenSecondsThoughAThirdGatewayIsStillTryi
 	}
 	t.Error("the search goes on after 10 s")
 }
+
+func TestADownloadThatHasBegunOutwaitsBusyGatewaysButNotAbsentOnes(t *testing.T) {
+	for name, c := range map[string]struct {
+		outcome func(*Search, string, time.Duration)
+		want    time.Duration
+	}{"busy": {(*Search).Refused, searchLimit}, "absent": {(*Search).Failed, unreachableLimit}} {
+		view, search := tableOf("a", "b").View(), Search{Begun: true}
+		now := time.Duration(0)
+		for giveUp := false; !giveUp; now += 50 * time.Millisecond {
+			var address string
+			address, giveUp = search.Next(view, now)
+			if address != "" {
+				c.outcome(&search, address, now)
+			}
+		}
+		if now.Round(time.Second) != c.want {
+			t.Errorf("%s gateways were given up after %v, want %v", name, now, c.want)
+		}
+	}
+}
