@@ -70,16 +70,14 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
-		request = request.with(protocol.HolderHeader, *a.signer.holder.Load())
-		request.header.Set(protocol.AgentHeader, a.signer.agent)
 		defer a.budget.join(r.URL.Path)()
 		if inBlocks && !a.budget.crowded() {
-			request.header.Set(protocol.BlockHeader, strconv.FormatUint(block, 10))
+			request = request.with(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}
 	}
 	key := keyOf(r, block)
 	found, err := a.askHome(r.Context(), route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
-		return a.fetch(ctx, address, request, spill)
+		return a.fetch(ctx, address, a.askingForTicket(request), spill)
 	})
 	switch {
 	case err != nil:
@@ -89,6 +87,17 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 		return a.download(w, r, found, key)
 	}
 	return relay(w, r, found)
+}
+
+// askingForTicket names the holder in a GET. Only a gateway can say who that is, so
+// a new agent does not know until a search has found one.
+func (a *Agent) askingForTicket(r request) request {
+	if r.method != http.MethodGet {
+		return r
+	}
+	r = r.with(protocol.HolderHeader, *a.signer.holder.Load())
+	r.header.Set(protocol.AgentHeader, a.signer.agent)
+	return r
 }
 
 // download serves an object's bytes. Its errors are those of readOnce.

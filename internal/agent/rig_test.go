@@ -68,6 +68,10 @@ type options struct {
 
 func newSite(t *testing.T, o options) *site {
 	t.Parallel()
+	return startSite(t, o)
+}
+
+func startSite(t *testing.T, o options) *site {
 	s := &site{t: t, http: &http.Client{Transport: &http.Transport{DisableCompression: true, ExpectContinueTimeout: time.Minute}}}
 	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), TrustLocal: o.trust}
 	seed := &url.URL{Scheme: "http"}
