@@ -117,7 +117,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	origin.ReadID = c.served.RequestID
 	return planned, c.issueTicket(ticket.Ticket{
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
-		Expires: time.Now().Add(protocol.TicketLife(part.length)), Grantor: c.grantor, Listed: c.user.Buckets != nil,
+		Expires: c.config.Clock.Later().Add(protocol.TicketLife(part.length)), Grantor: c.grantor, Listed: c.user.Buckets != nil,
 	}, holder)
 }
 
@@ -140,7 +140,8 @@ func (c *call) issueTicket(t ticket.Ticket, holder string) error {
 	return err
 }
 
-// readTicket returns the ticket in the body, if it has not ended. The memory for the body
+// readTicket returns the ticket in the body, if it has not ended by both clocks. It was dated by the
+// later of the issuer's two, so no gateway's clock can cut its life short. The memory for the body
 // is given back at once, because a resumed read lasts for as long as its client likes.
 func (c *call) readTicket() (ticket.Ticket, error) {
 	defer c.releaseDocuments()
@@ -148,7 +149,7 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 	if err != nil {
 		return ticket.Ticket{}, err
 	}
-	t, err := c.config.Agents.Tickets.Open(string(text), c.holder(), time.Now())
+	t, err := c.config.Agents.Tickets.Open(string(text), c.holder(), c.config.Clock.Earlier())
 	if err == nil {
 		c.served.Origin = t.Origin
 		c.served.AgentKey = c.identity.AccessKey

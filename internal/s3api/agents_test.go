@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
@@ -105,4 +106,24 @@ func TestAReadThatIsTurnedAwaySaysSoAsOlderAgentsExpect(t *testing.T) {
 		}
 	}
 	t.Fatal("no read was turned away")
+}
+
+func TestATicketIsGoodOnAGatewayWhoseClockIsFarFromItsIssuers(t *testing.T) {
+	s := newSite(t)
+	withBucketAhead := func(ahead time.Duration) client {
+		return s.gateway(servesAgents, func(c *s3api.Config) { c.Clock = backingtest.ClockAhead(t, ahead) })
+	}
+	sealer := ticket.Sealer{Secret: "secret"}
+	issued, err := sealer.Open(ticketForBob(withBucketAhead(10*time.Minute)), "bob", time.Now())
+	must(t, err)
+	// All gateways here have one clock. To one that is 20 minutes further on, the ticket looks so.
+	issued.Expires = issued.Expires.Add(-20 * time.Minute)
+	fast := withBucketAhead(-10 * time.Minute).as("bob")
+	for age, want := range map[time.Duration]string{0: "200", 13 * time.Minute: "200", 16 * time.Minute: "403 AccessDenied"} {
+		older := issued
+		older.Expires = issued.Expires.Add(-age)
+		text, err := sealer.Seal(older, "bob")
+		must(t, err)
+		fast.do("POST "+protocol.ResumePath, text, fromTheStart).is(want)
+	}
 }

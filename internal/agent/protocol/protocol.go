@@ -120,9 +120,8 @@ func Proof(secretKey, challenge string, status []byte) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// TicketLife is how long after its GET the ticket for a body ends. Nothing prolongs it. The
-// first 15 minutes allow for as much skew between clocks as signatures do, and the rest for
-// a client that reads 100 kB a second.
+// TicketLife is how long after its GET the ticket for a body ends. Nothing prolongs it. It is
+// a quarter of an hour, and the time that a client takes at 100 kB a second.
 func TicketLife(length int64) time.Duration {
 	return min(15*time.Minute+time.Duration(length/100_000)*time.Second, 6*time.Hour)
 }
