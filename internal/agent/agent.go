@@ -143,20 +143,11 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,
 		ConnContext: withConn, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
 	}
-	defer server.Close()
-	failed := make(chan error, 1)
-	go func() { failed <- connlimit.Serve(server, clientListener{l, &a.cores}, a.connections) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-	}
-	drain, cancel := context.WithTimeout(background, drainLimit)
-	defer cancel()
-	if server.Shutdown(drain) != nil {
+	cutOff, err := connlimit.Run(ctx, server, clientListener{l, &a.cores}, a.connections, drainLimit)
+	if cutOff {
 		a.logger.Warn("requests were still running at shutdown, and were cut off")
 	}
-	return nil
+	return err
 }
 
 func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
@@ -43,9 +44,11 @@ func (c *call) serveAgent() error {
 	}
 	switch c.r.Method + " " + c.r.URL.Path {
 	case "GET " + protocol.StatusPath:
+		connlimit.Watch(c.w, c.r)
 		return c.tellStatus()
 	case "POST " + protocol.RenewPath:
 		c.served.Operation = "RenewTicket"
+		connlimit.Watch(c.w, c.r)
 		return c.renewTicket()
 	case "POST " + protocol.ResumePath:
 		c.served.Operation = resumeOperation

@@ -20,7 +20,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -202,20 +201,11 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
-	failed := make(chan error, 1)
-	go func() { failed <- connlimit.Serve(server, l, maxConnections) }()
-	select {
-	case err := <-failed:
-		return errors.Join(err, server.Close())
-	case <-ctx.Done():
-	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainLimit)
-	defer cancel()
-	if server.Shutdown(drain) != nil {
+	cutOff, err := connlimit.Run(ctx, server, l, maxConnections, drainLimit)
+	if cutOff {
 		s.config.Logger.Warn("S3 requests were still running at shutdown, and were cut off")
-		return server.Close()
 	}
-	return nil
+	return err
 }
 
 func (s *Server) handle(w http.ResponseWriter, r *http.Request) {

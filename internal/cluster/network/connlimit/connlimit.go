@@ -7,7 +7,8 @@
 //   - nor does one whose request has been dismissed, and there are never more than 1,024 of those;
 //   - if all have requests, the one whose client has been silent for longest makes room (silence.go);
 //   - a request's head is given up soon after its 256th line. net/http limits only the
-//     bytes, and 32 KiB of tiny headers take about twenty times that much memory.
+//     bytes, and 32 KiB of tiny headers take about twenty times that much memory;
+//   - a client that is using its connection is told before a drain closes it (drain.go).
 //
 // See journal/strangers.md.
 package connlimit
@@ -65,6 +66,11 @@ func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn)
 // Serve is server.Serve with at most limit connections. It sets the server's ConnState, and wraps
 // its Handler and any ConnContext, which is still given inner's connections.
 func Serve(server *http.Server, inner net.Listener, limit int) error {
+	return server.Serve(prepare(server, inner, limit))
+}
+
+func prepare(server *http.Server, inner net.Listener, limit int) *listener {
+	l := &listener{Listener: inner, limit: limit, open: map[*conn]bool{}}
 	handler := server.Handler
 	connContext := server.ConnContext
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
@@ -75,6 +81,9 @@ func Serve(server *http.Server, inner net.Listener, limit int) error {
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		connOf(r).beginRequest()
+		if l.draining.Load() {
+			w.Header().Set("Connection", "close")
+		}
 		handler.ServeHTTP(w, r)
 	})
 	server.ConnState = func(c net.Conn, state http.ConnState) {
@@ -82,12 +91,13 @@ func Serve(server *http.Server, inner net.Listener, limit int) error {
 			c.(*conn).awaitRequest()
 		}
 	}
-	return server.Serve(&listener{Listener: inner, limit: limit, open: map[*conn]bool{}})
+	return l
 }
 
 type listener struct {
 	net.Listener
-	limit int
+	limit    int
+	draining atomic.Bool
 
 	mu   sync.Mutex
 	open map[*conn]bool
@@ -174,6 +184,7 @@ type conn struct {
 	Conn
 	listener *listener
 	serving  atomic.Bool  // a request's head has been read, and its answer has not ended
+	watching atomic.Bool  // its latest request was one for Watch
 	lines    atomic.Int64 // read since the last request
 
 	// These belong to the listener's lock.
@@ -190,6 +201,7 @@ type conn struct {
 
 func (c *conn) beginRequest() {
 	c.serving.Store(true)
+	c.watching.Store(false)
 	c.waited = 0
 	c.joinLine(nil)
 }

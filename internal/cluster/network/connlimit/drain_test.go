@@ -1,0 +1,73 @@
+package connlimit
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestADrainTellsClientsToLeaveAndAnswersWatchersToItsEnd(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	finish := make(chan struct{})
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/watch":
+			Watch(w, r)
+		case "/long":
+			_ = http.NewResponseController(w).Flush()
+			<-finish
+		}
+	})}
+	ctx, drain := context.WithCancel(t.Context())
+	defer drain()
+	ended := make(chan bool, 1)
+	go func() {
+		cutOff, _ := Run(ctx, server, l, 10, 20*time.Second)
+		ended <- cutOff
+	}()
+	clients := map[string]*client{}
+	ask := func(path string) *http.Response {
+		return clients[path].ask("GET " + path + " HTTP/1.1\r\nHost: h\r\n\r\n")
+	}
+	for _, path := range []string{"/long", "/watch", "/short"} {
+		c, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		clients[path] = &client{c, bufio.NewReader(c)}
+		ask(path)
+	}
+	drain()
+	awaitRefusal(l.Addr().String())
+	if answer := ask("/short"); answer == nil || !answer.Close {
+		t.Errorf("a kept connection got %v, want an answer that closes it", answer)
+	}
+	if answer := ask("/watch"); answer == nil || answer.Close {
+		t.Errorf("a watcher got %v, want an answer that keeps it", answer)
+	}
+	close(finish)
+	for ask("/watch") != nil {
+		time.Sleep(drainCheck)
+	}
+	if <-ended {
+		t.Error("a watcher kept the drain from ending")
+	}
+}
+
+func awaitRefusal(address string) {
+	for {
+		c, err := net.Dial("tcp", address)
+		if err != nil {
+			return
+		}
+		c.Close()
+		time.Sleep(drainCheck)
+	}
+}
