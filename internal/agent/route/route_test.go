@@ -185,3 +185,20 @@ func TestConsecutiveBlocksHaveDifferentHomesAndOnlyAnUnfitGatewaysMove(t *testin
 		t.Errorf("four consecutive blocks have %d homes", len(homes))
 	}
 }
+
+func TestAWriteOnAGatewayThatIsPausedWhileItDrainsIsAbandoned(t *testing.T) {
+	table := tableOf("a", "b")
+	pass(table, 1, func() { table.Answered("a", protocol.Status{InTouch: true, Draining: true}) })
+	pass(table, silentTicks, func() {}) // a probe hangs on the connection that was kept
+	table.Unanswered("a", false)
+	pass(table, 1, func() { table.Unanswered("a", true) })
+	if !table.View().Abandons("a") {
+		t.Error("a closed port excused a gateway that had stopped answering")
+	}
+	for _, table := range []*Table{tableOf("a", "b"), tableOf("a")} { // with no connection left to tell by
+		pass(table, forgottenTicks+1, func() { table.Unanswered("a", true) })
+		if !table.View().Abandons("a") {
+			t.Errorf("a write waits for ever behind a closed port: %v", table.View())
+		}
+	}
+}

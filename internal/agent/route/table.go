@@ -44,8 +44,10 @@ type record struct {
 	known   bool // it has answered as a gateway of this cluster
 	probing bool // a probe is under way
 	broken  bool // its last probe failed
-	closed  bool // its port refuses connections, so it is dead or is finishing its last requests
-	status  protocol.Status
+	// closed means that its port refuses connections, so it is dead or is finishing its last requests.
+	// That is no excuse for one that had fallen silent before: it was paused while it drained.
+	closed bool
+	status protocol.Status
 
 	silent   int // ticks since it should have answered
 	troubled int // ticks since it should have been in touch
@@ -89,7 +91,7 @@ func (t *Table) Unanswered(address string, closed bool) {
 	if r := t.gateways[address]; r != nil {
 		r.probing = false
 		r.broken = true
-		r.closed = closed
+		r.closed = closed && (r.closed || r.silent < silentTicks)
 	}
 }
 
@@ -123,7 +125,8 @@ func (t *Table) View() (view View) {
 		if r := t.gateways[address]; r.known {
 			failing := r.silent >= silentTicks || r.troubled >= troubledTicks
 			lost := r.silent >= lostTicks
-			view = append(view, Gateway{Address: address, Health: r.health(), failing: failing && !r.closed, lost: lost && !r.closed})
+			finishing := r.closed && r.silent < forgottenTicks
+			view = append(view, Gateway{Address: address, Health: r.health(), failing: failing && !finishing, lost: lost && !finishing})
 		}
 	}
 	return view

@@ -93,8 +93,8 @@ func (v View) Find(address string) Gateway {
 
 // Abandons reports whether to stop waiting for a write that a gateway has, and to
 // answer 503. That is so if the client's next try would fare better elsewhere, or if
-// the gateway is lost. One that merely drains is left to finish.
+// the gateway is lost or forgotten. One that merely drains is left to finish.
 func (v View) Abandons(address string) bool {
 	g := v.Find(address)
-	return g.lost || g.failing && v.AnyReady()
+	return !slices.Contains(v, g) || g.lost || g.failing && v.AnyReady()
 }
