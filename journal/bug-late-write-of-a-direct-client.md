@@ -13,7 +13,8 @@ successes. A cut of a few seconds was enough, as was a proxy, or a paused gatewa
    There are bytes for seven questions, and a write that has used them up gets 503. [Racing writers](bug-racing-writers-are-refused.md) need two.
 2. A command carries its SDK's id and attempt, and the log refuses an attempt once it has judged a later one.
 3. The catalog keeps the latest date of a signature for each signer and key. A request that arrives after a write which was signed 2 s or more later gets 503. An agent that signs anew passes its client's date on.
-   A client whose clock is behind looks the same, so its next attempt on that connection, if it is just as far behind, is dated by its arrival.
+   A client whose clock is behind looks the same, so once a connection's writes have been equally late for 2 s, they are dated by their arrival. The refusal takes those 2 s.
+   At first only a repeat of the same key counted. A tester showed that a client with eight threads then failed most of its calls, since its pool mixes keys and connections.
 
 The attempts and dates are kept in tables of fixed size. A record for each write, kept for so many entries, would stay for good in a quiet store, and one for each part would outnumber the objects.
 [The promises](../docs/design/promises.md#a-write-that-its-client-gave-up) say exactly what remains.
@@ -22,4 +23,4 @@ The attempts and dates are kept in tables of fixed size. A record for each write
 In `internal/agent`: `TestAnAgentDoesNotVouchForAClientThatIsCutOff` and `TestAnAgentThatSignsAnewKeepsItsClientsDate`. Each fails without the fix.
 
 **Cost.** One round trip to the client before each commit, and up to 40 ms more if its TCP delays the acknowledgement. One to three more records read and written with each commit, and up to 14 MB in the catalog and its checkpoints.
-One more read of the catalog for a request whose date is 2 s or more off. A 503 for a client whose clock is behind, as above. Format 3, and one header from agents.
+One more read of the catalog for a request whose date is 2 s or more off. A 503 for a client whose clock is behind, as above. Format 3, and two headers from agents.

@@ -74,6 +74,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger),
+		Examine: func(ctx context.Context) error { return vetted.Examine(ctx, logger) },
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)
 			if err != nil {

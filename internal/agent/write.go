@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -43,11 +44,13 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	keepOpen := context.AfterFunc(ctx, c.close)
 	go a.watchWrite(ctx, c.address, cancel)
 
-	response, err := u.exchange(c, request.with(protocol.AskHeader, "1"), a.buffers)
+	request = request.with(protocol.AskHeader, "1").with(protocol.LagHeader, cmp.Or(u.client().lag, "0"))
+	response, err := u.exchange(c, request, a.buffers)
 	if err != nil {
 		a.failWrite(ctx, u, c, err)
 		return
 	}
+	u.client().lag = response.Header.Get(protocol.LagHeader)
 	u.prepareAnswer()
 	copyHeaders(w, response)
 	w.WriteHeader(response.StatusCode)

@@ -15,6 +15,8 @@ type Upload struct {
 	Initiated time.Time
 	Attributes
 	Checksum Checksum // Algorithm and Type only
+	// Stamp is above that of every version from before the upload. It is 0 if an earlier release opened it.
+	Stamp uint64
 }
 
 // Part is the latest attempt at one part of an upload.
@@ -28,7 +30,7 @@ type Part struct {
 	Blob   stripe.Blob
 	Inline []byte
 
-	// SourceStamp is set if the part was copied from the upload's own key, and is that version's stamp.
+	// SourceStamp is set if the part was copied from the upload's own key, and is the stamp that Complete must find there.
 	SourceStamp uint64
 
 	// Unconfirmed means that the log does not say whether the bucket holds all of Blob.

@@ -121,7 +121,7 @@ func (c *call) run() error {
 	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.config.StallLimit/3; try++ {
 		err = c.serveInScope(route)
 	}
-	c.noteIfLate(err)
+	c.holdIfSuperseded(err)
 	return err
 }
 

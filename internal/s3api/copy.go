@@ -242,6 +242,20 @@ func (c *call) readSourceRange() (*store.Reading, span, error) {
 	return reading, wanted, nil
 }
 
+// requiredStamp is what Complete must find on the key if a part is copied from there, and otherwise 0.
+//
+// A client takes the size and the metadata before it opens the upload. So a source that is newer than the
+// upload would be cut to the old one's size. Unless the client names it, it gets a stamp that no version has.
+func (c *call) requiredStamp(u object.Upload, source *store.Reading) uint64 {
+	if source.Bucket.Name != c.bucketName || source.Version.Key != c.key {
+		return 0
+	}
+	if u.Stamp == 0 || c.header(copySourceHeader+"-If-Match") != "" {
+		return source.Version.Stamp
+	}
+	return min(source.Version.Stamp, u.Stamp)
+}
+
 func (c *call) copyPart(u object.Upload, number int) error {
 	reading, wanted, err := c.readSourceRange()
 	if err != nil {
@@ -255,9 +269,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	defer stream.Close()
 	body, release := c.upload(payload.Promise{Size: wanted.length, Algorithm: payload.Algorithm(u.Checksum.Algorithm)}, u.Attributes, stream)
 	defer release()
-	if reading.Bucket.Name == c.bucketName && reading.Version.Key == c.key {
-		body.SourceStamp = reading.Version.Stamp
-	}
+	body.SourceStamp = c.requiredStamp(u, reading)
 	stop := c.keepAlive()
 	part, err := c.store.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	stop()

@@ -15,20 +15,53 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
-// lateRequest is the last request on a connection that was refused as superseded.
+// provingTime is for how long the lag of a connection's writes must stay the same to count as a clock's.
+const provingTime = catalog.ClearlyLater * time.Second
+
+// lag is by how many seconds the dates of a connection's latest writes were before their arrival.
 //
-// A client whose clock is behind looks late with every request. But it reads the refusal, and tries
-// again on the same connection, just as far behind. A client that had given up would never use that
-// connection again. So such a second request is dated by its arrival.
-type lateRequest struct {
-	target uint64
-	lag    int64 // seconds from its date to its arrival
+// A client whose clock is behind looks late with every request, and must not be refused for ever. But it
+// reads its answers, and goes on using the connection, just as far behind. A client that had given a
+// request up would not. So once the lag has been steady for provingTime, requests are dated by their arrival.
+// An agent's connections are shared, so it keeps this for each of its clients (protocol.LagHeader).
+type lag struct {
+	seconds int64
+	since   int64 // the date of the first of those writes
 }
 
+// after returns the lag after one more write.
+func (l lag) after(signed, arrived int64) lag {
+	change := arrived - signed - l.seconds
+	if l.since != 0 && max(change, -change) <= 1 {
+		return l
+	}
+	return lag{seconds: arrived - signed, since: signed}
+}
+
+func (l lag) isClocks(signed int64) bool {
+	return max(l.seconds, -l.seconds) >= catalog.ClearlyLater && signed >= l.since+int64(provingTime/time.Second)
+}
+
+// trackLag reports whether the request's date is off only as its client's clock is.
+func (c *call) trackLag(signed int64) bool {
+	known := c.conn().lastLag()
+	if kept := c.header(protocol.LagHeader); kept != "" {
+		known = new(lag)
+		_, _ = fmt.Sscan(kept, &known.seconds, &known.since) // anything else is as good as none
+	}
+	*known = known.after(signed, c.start.Unix())
+	if c.header(protocol.LagHeader) != "" {
+		c.set(protocol.LagHeader, fmt.Sprint(known.seconds, " ", known.since))
+	}
+	return known.isClocks(signed)
+}
+
+// origin must be called once for each write.
 func (c *call) origin() (o catalog.Origin) {
 	if id := c.header("Amz-Sdk-Invocation-Id"); id != "" {
 		o.Call = hashOf(c.user.Name, id, c.r.Method, c.bucketName, c.key, c.r.URL.RawQuery)
@@ -38,9 +71,8 @@ func (c *call) origin() (o catalog.Origin) {
 	if signed <= 0 {
 		return o
 	}
-	this, last := c.asLate(), c.conn().lastLate()
-	steady := max(this.lag-last.lag, last.lag-this.lag) <= 1
-	if this.target == last.target && steady {
+	onTime := c.trackLag(signed)
+	if onTime {
 		signed = c.start.Unix()
 	}
 	o.Signer = hashOf(c.holder())
@@ -63,19 +95,15 @@ func (c *call) signedAt() int64 {
 	return 0
 }
 
-func (c *call) asLate() lateRequest {
-	return lateRequest{target: hashOf(c.holder(), c.bucketName, c.key), lag: c.start.Unix() - c.signedAt()}
-}
-
-// noteIfLate remembers a superseded request, if its client is there to read the refusal.
-// Asking takes in the rest of the body, so the connection can be used again.
-func (c *call) noteIfLate(err error) {
+// holdIfSuperseded delays that refusal until a new attempt can show that its client's clock is behind.
+// Asking whether anyone waits for it takes in the rest of the body, so the connection can be used again.
+func (c *call) holdIfSuperseded(err error) {
 	if !errors.Is(err, object.ErrSuperseded) {
 		return
 	}
 	gone := c.checkWaiting()
 	if gone == nil {
-		*c.conn().lastLate() = c.asLate()
+		sleep.For(c.ctx, time.Until(c.start.Add(provingTime)))
 	}
 }
 

@@ -49,6 +49,7 @@ func lateWrites() map[string]lateWrite {
 func TestAnEarlierAttemptAtACallIsRefusedAfterALaterOne(t *testing.T) {
 	for name, w := range lateWrites() {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			_, c := withBucket(t)
 			c.do("PUT /bkt/source", "given up").is("200")
 			date := time.Now()
@@ -72,6 +73,7 @@ func TestAnEarlierAttemptAtACallIsRefusedAfterALaterOne(t *testing.T) {
 func TestAWriteIsRefusedAfterOneThatWasSignedClearlyLater(t *testing.T) {
 	for name, w := range lateWrites() {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			_, c := withBucket(t)
 			before := time.Now().Add(-time.Minute)
 			c.sendAlone(c.signedAt(before, "PUT /bkt/source", "given up")).is("200")
@@ -115,16 +117,30 @@ func TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt(t *testing.T) {
 	c.do("PUT /bkt/k", "on time").is("200")
 	conn := c.dial()
 	in := bufio.NewReader(conn)
-	attempt := func() answer {
-		must(t, c.signedAt(time.Now().Add(-5*time.Minute), "PUT /bkt/k", "behind").Write(conn))
+	put := func(key string) answer {
+		must(t, c.signedAt(time.Now().Add(-5*time.Minute), "PUT /bkt/"+key, "behind").Write(conn))
 		return receive(t, in)
 	}
-	attempt().is("503 ServiceUnavailable")
+	c.do("PUT /bkt/other", "on time").is("200")
+	put("other").is("503 ServiceUnavailable") // a pool gives a connection to any thread
 	// A machine that stalls for a second between signing and sending needs another.
-	for attempts := 2; attempt().status != http.StatusOK; attempts++ {
+	for attempts := 2; put("k").status != http.StatusOK; attempts++ {
 		if attempts == 5 {
 			t.Fatal("it is refused for as long as its clock is behind")
 		}
 	}
 	c.do("GET /bkt/k", "").holds("behind")
+}
+
+// A proxy that speaks HTTP may send what it has held up on one connection.
+func TestLateWritesOnOneConnectionDoNotVouchForEachOther(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "later").is("200")
+	conn := c.dial()
+	in := bufio.NewReader(conn)
+	before := time.Now().Add(-time.Minute)
+	for range 2 {
+		must(t, c.signedAt(before, "DELETE /bkt/k", "").Write(conn))
+		receive(t, in).is("503 ServiceUnavailable")
+	}
 }

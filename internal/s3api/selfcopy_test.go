@@ -18,9 +18,8 @@ func TestACopyOntoItselfInPartsUndoesNothing(t *testing.T) {
 			_, c := withBucket(t)
 			c.do("PUT /bkt/k", "old").is("200")
 			upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").is("200").all("UploadId")
-			etag := c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: bkt/k").is("200").all("ETag")
+			parts := c.copyOwnKey(upload)
 			c.do(k.line, k.body)
-			parts := fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", etag)
 			c.do("POST "+upload, parts).is(k.completion)
 			c.do("POST "+upload, parts).is(k.completion)
 			if got := c.do("GET /bkt/k", "").is(k.read); k.holds != "" {
@@ -28,6 +27,22 @@ func TestACopyOntoItselfInPartsUndoesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyOntoItselfInPartsTakesNoVersionThatIsNewerThanItsUpload(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "old").is("200")
+	upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").is("200").all("UploadId")
+	c.do("PUT /bkt/k", "longer").is("200")
+	c.do("POST "+upload, c.copyOwnKey(upload, "X-Amz-Copy-Source-Range: bytes=0-2")).is("412 PreconditionFailed")
+	c.do("POST "+upload, c.copyOwnKey(upload, "X-Amz-Copy-Source-If-Match: "+etagOf("longer"))).is("200")
+	c.do("GET /bkt/k", "").holds("longer")
+}
+
+// copyOwnKey makes an upload's first part from the key "k", and returns the body of its Complete.
+func (c client) copyOwnKey(upload string, headers ...string) string {
+	etag := c.do("PUT "+upload+"&partNumber=1", "", append(headers, "X-Amz-Copy-Source: bkt/k")...).is("200").all("ETag")
+	return fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", etag)
 }
 
 func TestADownloadThatIsResumedByDateDoesNotMixVersions(t *testing.T) {

@@ -32,17 +32,17 @@ type clientConn interface {
 	socket() net.Conn
 	// sendAhead sends the next bytes of an answer whose status is not known yet.
 	sendAhead(*http.Request) error
-	lastLate() *lateRequest
+	lastLag() *lag
 }
 
 // clientState is what a connection of either kind keeps about its client.
 type clientState struct {
 	replyCatcher
 	headStart network.HeadStart
-	late      lateRequest
+	lag       lag
 }
 
-func (s *clientState) lastLate() *lateRequest { return &s.late }
+func (s *clientState) lastLag() *lag { return &s.lag }
 
 type connKey struct{}
 

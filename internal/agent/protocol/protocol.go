@@ -65,6 +65,9 @@ const (
 	AskHeader = HeaderPrefix + "Ask"
 	// SignedHeader holds the DateOf a client's request, if the agent has signed it anew.
 	SignedHeader = HeaderPrefix + "Signed"
+	// LagHeader is what gateways have learnt of a client's clock. With a write, the agent sends what the last
+	// answer on that client's connection had in this header, or else "0".
+	LagHeader = HeaderPrefix + "Lag"
 )
 
 // DateOf returns the date of a request that is signed in its headers, as it is spelt there.

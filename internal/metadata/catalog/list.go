@@ -34,7 +34,7 @@ func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.
 			i := strings.LastIndexByte(key, 0)
 			return key[:i], key[i+1:]
 		},
-		item: func(_ string, record []byte) (object.Upload, error) { return decode(record, codeUpload) },
+		item: func(_ string, record []byte) (object.Upload, error) { return decode(record, codeUploadRecord) },
 	}.page(ctx, c, b, q)
 }
 

@@ -83,7 +83,10 @@ func (o CreateUpload) apply(s *state) error {
 	if _, err := s.bucket(o.Bucket); err != nil {
 		return err
 	}
-	s.put(uploadKey(o.Bucket.Name, o.Upload.Key, o.Upload.ID), encode(o.Upload, codeUpload))
+	if s.third {
+		o.Upload.Stamp = s.head.Stamp
+	}
+	s.put(uploadKey(o.Bucket.Name, o.Upload.Key, o.Upload.ID), encode(o.Upload, codeUploadRecord))
 	return nil
 }
 

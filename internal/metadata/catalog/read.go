@@ -158,7 +158,7 @@ func (c *Catalog) Upload(ctx context.Context, b object.BucketRef, key, id string
 	if values[0] == nil {
 		return object.Upload{}, nil, object.ErrNoSuchUpload
 	}
-	u, err := decode(values[0], codeUpload)
+	u, err := decode(values[0], codeUploadRecord)
 	return u, s, err
 }
 
@@ -189,7 +189,7 @@ func (s *Snapshot) Buckets(ctx context.Context, visit func(object.Bucket) error)
 
 // Uploads visits a bucket's open uploads.
 func (s *Snapshot) Uploads(ctx context.Context, bucket string, visit func(object.Upload) error) error {
-	return visitAll(ctx, s, uploadsOf(bucket), codeUpload, visit)
+	return visitAll(ctx, s, uploadsOf(bucket), codeUploadRecord, visit)
 }
 
 // Abandoned returns the ops that drop the first page of uploads that were open when
@@ -199,7 +199,7 @@ func (c *Catalog) Abandoned(ctx context.Context, bucket string) ([]Op, error) {
 	if err != nil || values[0] != nil {
 		return nil, err
 	}
-	uploads, err := collect(ctx, s, under(uploadsOf(bucket)), object.MaxPage, codeUpload)
+	uploads, err := collect(ctx, s, under(uploadsOf(bucket)), object.MaxPage, codeUploadRecord)
 	drops := make([]Op, len(uploads))
 	for i, u := range uploads {
 		drops[i] = DropUpload{Bucket: bucket, Key: u.Key, ID: u.ID}
@@ -222,7 +222,7 @@ func (s *Snapshot) Abandoned(ctx context.Context, visit func(DropUpload) error) 
 		if exists[bucket] {
 			return nil
 		}
-		u, err := decode(p.Value, codeUpload)
+		u, err := decode(p.Value, codeUploadRecord)
 		if err != nil {
 			return err
 		}

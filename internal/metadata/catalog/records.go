@@ -171,6 +171,15 @@ func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]ob
 	}
 }
 
+func codeUploadRecord(c *coder, u *object.Upload) {
+	stamped := u.Stamp != 0
+	c.otherFormat(thirdFormat, &stamped)
+	codeUpload(c, u)
+	if stamped {
+		number(c, &u.Stamp)
+	}
+}
+
 func codeUpload(c *coder, u *object.Upload) {
 	c.text(&u.Key)
 	c.hash(&u.ID)

@@ -206,7 +206,7 @@ func (r *Salvager) dropLeftovers(s *state, bucket string) {
 		if r.abandoned[p.Key] {
 			continue
 		}
-		u := parse(s, p, codeUpload)
+		u := parse(s, p, codeUploadRecord)
 		drop := DropUpload{Bucket: bucket, Key: u.Key, ID: u.ID}
 		earlier := len(s.released)
 		s.check(drop.apply(s))

@@ -1,13 +1,20 @@
 package etcdnode
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/etcdnode/handover"
+	"mayfly/internal/metadata/identity"
 )
 
 func TestMembersOfTwoFormatsTakeEachOtherForSilent(t *testing.T) {
@@ -32,5 +39,30 @@ func TestMembersOfTwoFormatsTakeEachOtherForSilent(t *testing.T) {
 		if (err == nil) != accepted {
 			t.Errorf("%s gives %v", status, err)
 		}
+	}
+}
+
+func TestAnOlderStoreIsLeftAloneIfThisVersionCannotUseItsBucket(t *testing.T) {
+	plain, err := network.New(network.Config{}, "127.0.0.1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	bucket, logger := backingtest.New(), slog.New(slog.DiscardHandler)
+	m, err := New(Config{
+		Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, Network: plain, Bucket: handover.NewWatch(bucket, logger), TakeOver: true, Logger: logger,
+		Examine: func(context.Context) error { return backing.ErrUnchecked },
+	})
+	if err == nil {
+		err = bucket.Put(t.Context(), "epochs/4294967294", []byte(`{"format": 2, "store": "OLD", "epoch": 1}`))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	var ctx context.Context
+	ctx, m.fail = context.WithCancelCause(t.Context())
+	_, _ = m.recordEpoch(ctx, []Status{{Name: "a", Highest: 1}}, func() bool { return true })
+	epochs, err := identity.ReadEpochs(t.Context(), bucket)
+	if err != nil || epochs.Last.Format != 2 || !errors.Is(context.Cause(ctx), backing.ErrUnchecked) {
+		t.Errorf("the store has format %d, and the member ends with %v: %v", epochs.Last.Format, context.Cause(ctx), err)
 	}
 }

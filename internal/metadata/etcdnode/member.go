@@ -81,6 +81,9 @@ type Config struct {
 	// Rebuild fills an epoch's etcd from the bucket. Each new leader calls it
 	// until it succeeds, so it must cope with finding the work half or all done.
 	Rebuild func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error
+	// Examine, if set, is called before an older store is raised to this format, after which there is no way
+	// back. It returns an error only if this version could not use the bucket, and that ends the process.
+	Examine func(ctx context.Context) error
 	// Appender, if set, is the commit log's part of this process.
 	Appender *Appender
 	Logger   *slog.Logger
@@ -235,6 +238,9 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 	if err != nil {
 		return nil, err
 	}
+	if err := m.checkUpgrade(ctx, epochs); err != nil {
+		return nil, err
+	}
 	draft := m.cfg.draft()
 	draft.Founders = map[string]string{}
 	for _, s := range founders {
@@ -243,6 +249,17 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	return epochs.Append(ctx, m.cfg.Bucket, draft)
+}
+
+// checkUpgrade leaves an older store to its own version, unless this one can serve it.
+func (m *Member) checkUpgrade(ctx context.Context, epochs identity.Epochs) error {
+	if m.cfg.Examine == nil || epochs.Last.Epoch == 0 || epochs.Last.Format == identity.StoreFormat {
+		return nil
+	}
+	if err := m.cfg.Examine(ctx); err != nil {
+		m.fail(fmt.Errorf("the store was not upgraded, and its earlier version can still serve it: %w", err))
+	}
+	return ctx.Err()
 }
 
 // confirm returns answer unless our own fellows may have given it, by opening an epoch
