@@ -62,11 +62,12 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer exit(nil)
 	way := identity.NewWay(opened, identity.At(c.Bucket), exit)
 	bucket := handover.NewWatch(way.Bucket, logger)
-	vetted := backing.WithVetting(backing.WithRetry(bucket), opened)
+	throttling := backing.WithThrottling(bucket)
+	vetted := backing.WithVetting(backing.WithRetry(throttling), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
 	var m *etcdnode.Member
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Logger: logger, Others: commitlog.RemoteOthers{
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Throttled: throttling.Lately, Logger: logger, Others: commitlog.RemoteOthers{
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
 	m, err = etcdnode.New(etcdnode.Config{

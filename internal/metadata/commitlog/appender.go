@@ -21,6 +21,9 @@ const (
 	// gap is the least time between two entries that are on their way together.
 	// It bounds the bill at 100 entries, of two requests each, a second.
 	gap = 10 * time.Millisecond
+	// throttledGap takes its place while the bucket is at its rate limit. An entry for each
+	// write would take most of that limit from the segments.
+	throttledGap = 200 * time.Millisecond
 
 	firstBackoff = 10 * time.Millisecond
 	maxBackoff   = 400 * time.Millisecond
@@ -42,6 +45,9 @@ type appender struct {
 	marker    *marker
 	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
 	queue
+
+	throttled  func() bool // may be nil
+	lastLaunch time.Time
 
 	releasedMu sync.Mutex
 	released   []stripe.Blob // since the last reply
@@ -173,6 +179,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 	for {
 		mayLaunch := len(p.flights) == 0 || len(p.flights) < p.depth && time.Since(launched) >= gap
 		if mayLaunch && a.anyDue() {
+			a.spareTheBucket(ctx)
 			requests := a.take(maxBatch, maxBatchBytes)
 			if len(requests) > 0 {
 				a.launch(ctx, p, requests)
@@ -206,6 +213,15 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			p.won = true
 		}
 	}
+}
+
+// spareTheBucket lets more requests gather for the next entry, if the bucket is at its rate limit.
+func (a *appender) spareTheBucket(ctx context.Context) {
+	left := throttledGap - time.Since(a.lastLaunch)
+	if left > 0 && a.throttled != nil && a.throttled() {
+		sleep.For(ctx, left)
+	}
+	a.lastLaunch = time.Now()
 }
 
 func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) {
