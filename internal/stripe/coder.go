@@ -44,8 +44,9 @@ func (c *Coder) encoder(data, parity int) reedsolomon.Encoder {
 	if e, ok := c.encoders.Load(key); ok {
 		return e.(reedsolomon.Encoder)
 	}
-	// Callers already work on many stripes at once.
-	e, err := reedsolomon.New(data, parity, reedsolomon.WithMaxGoroutines(1))
+	// Callers already work on many stripes at once. The cache of matrices has no bound, and a
+	// read decodes from whichever columns come first: a wide stripe has millions of such sets.
+	e, err := reedsolomon.New(data, parity, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 	must(err)
 	c.encoders.Store(key, e)
 	return e
