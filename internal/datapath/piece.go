@@ -50,6 +50,20 @@ func (p *piece) arrived() bool {
 	}
 }
 
+// pieceOverhead is about what a piece takes beside its columns, with room for the collector's slack.
+// It is a round number that was not measured.
+const pieceOverhead = 4 << 10
+
+// footprint is the memory that a cached piece takes. For a tiny one that is far more than its
+// bytes, since no buffer is under 4 KiB.
+func footprint(columns [][]byte) int64 {
+	size := pieceOverhead
+	for _, column := range columns {
+		size += cap(column)
+	}
+	return int64(size)
+}
+
 func sizeOf(pieces []*piece) (size int64) {
 	for _, p := range pieces {
 		size += int64(p.span.Size())

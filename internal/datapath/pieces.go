@@ -226,7 +226,7 @@ func (pt *pieceTable) keep(s stripe.Stripe, data grid) bool {
 	for i, span := range cut(s.Whole(), pieceRows) {
 		hasRoom := false
 		if pt.pieces[span] == nil {
-			hasRoom = pt.makeRoom(int64(span.Size()))
+			hasRoom = pt.makeRoom(footprint(data[i]))
 		}
 		if !hasRoom {
 			pt.buffers.Put(data[i]...)
@@ -276,7 +276,7 @@ func (pt *pieceTable) release(pieces ...*piece) {
 			continue
 		}
 		if p.job == nil && p.err == nil && !p.cached && !p.private {
-			p.cached = pt.makeRoom(int64(p.span.Size()))
+			p.cached = pt.makeRoom(footprint(p.columns))
 		}
 		switch {
 		case p.job != nil:
@@ -305,7 +305,7 @@ func (pt *pieceTable) makeRoom(size int64) bool {
 			return false
 		}
 		oldest := pt.idle.Remove(pt.idle.Back()).(*piece)
-		pt.cached -= int64(oldest.span.Size())
+		pt.cached -= footprint(oldest.columns)
 		pt.discard(oldest)
 	}
 	pt.cached += size
