@@ -83,6 +83,8 @@ type Query struct {
 	// AfterUpload, for uploads only, also admits the later uploads of the key After.
 	AfterUpload string
 	Limit       int // items and prefixes together, MaxPage at most; 0 gives an empty page
+	// Summary leaves out of each item all that S3's listings do not show: attributes, parts and bytes.
+	Summary bool
 }
 
 // Page is part of a listing, in byte order, as it stood at one moment.

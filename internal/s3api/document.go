@@ -7,6 +7,7 @@ package s3api
 import (
 	"bytes"
 	"context"
+	"hash/crc32"
 	"io"
 
 	"github.com/versity/versitygw/s3err"
@@ -25,6 +26,10 @@ const (
 	documentBudget = 64 << 20
 	// replyBudget is shared by larger answers. Beyond it they are sent from the disk.
 	replyBudget = 32 << 20
+	// listingsAtOnce are being made. Each has up to 16 MiB of records in hand, and a member as much.
+	listingsAtOnce = 6
+	// listingClasses are served in rotation, and a bucket's name chooses one.
+	listingClasses = 64
 )
 
 // readXML decodes the body into document.
@@ -92,8 +97,23 @@ func (c *call) hold(size int64) error {
 	return nil
 }
 
-// releaseDocuments gives back all that the request's body holds.
+// awaitListingTurn waits until a listing may be made. The turn lasts until its answer is ready.
+func (c *call) awaitListingTurn() error {
+	ctx, cancel := context.WithTimeout(c.ctx, c.config.StallLimit*2/3)
+	defer cancel()
+	c.isListing = c.listings.EnterAs(ctx.Done(), int(crc32.ChecksumIEEE([]byte(c.bucketName))%listingClasses))
+	if !c.isListing {
+		return object.ErrBusy
+	}
+	return nil
+}
+
+// releaseDocuments gives back all that the request's body holds, and its turn at making a listing.
 func (c *call) releaseDocuments() {
+	if c.isListing {
+		c.listings.Leave()
+		c.isListing = false
+	}
 	c.documents.Release(c.held)
 	c.held = 0
 	if c.received != nil {

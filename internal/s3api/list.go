@@ -37,7 +37,7 @@ func (c *call) parseListing(limitName, after string) (l listing, err error) {
 	if delimiter := c.query.Get("delimiter"); !utf8.ValidString(delimiter) { // it would cut a character, which no answer can spell
 		return l, errInvalidArgument("delimiter", auth.Escape(delimiter, ""), "The delimiter is not valid UTF-8")
 	}
-	l.Query = object.Query{Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), After: after, Limit: min(l.asked, object.MaxPage)}
+	l.Query = object.Query{Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), After: after, Limit: min(l.asked, object.MaxPage), Summary: true}
 	return l, nil
 }
 
@@ -113,6 +113,9 @@ func (l listing) objects(versions []object.Version, owner *account) []listedObje
 
 func (c *call) listKeys(after string) (listing, object.Page[object.Version], error) {
 	l, err := c.parseListing("max-keys", after)
+	if err == nil {
+		err = c.awaitListingTurn()
+	}
 	if err != nil {
 		return l, object.Page[object.Version]{}, err
 	}
@@ -280,6 +283,9 @@ func (c *call) listUploads() error {
 	}
 	if l.After != "" {
 		l.AfterUpload = c.query.Get("upload-id-marker")
+	}
+	if err := c.awaitListingTurn(); err != nil {
+		return err
 	}
 	page, err := c.store.Uploads(c.ctx, c.bucket.BucketRef, l.Query)
 	if err != nil {

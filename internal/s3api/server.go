@@ -138,6 +138,7 @@ type Server struct {
 	buckets    *lru.Cache[string, object.Bucket] // each as it was last seen
 	documents  *semaphore.Weighted               // bytes of large XML bodies being held
 	replies    *semaphore.Weighted               // and of large answers
+	listings   turns.Line
 	hashing    payload.Headroom
 	md5s       md5lanes.Pool
 	downloads  atomic.Int64 // GETs under way
@@ -174,6 +175,7 @@ func New(config Config) (*Server, error) {
 		vocabulary: newVocabulary(),
 		documents:  semaphore.NewWeighted(documentBudget),
 		replies:    semaphore.NewWeighted(replyBudget),
+		listings:   turns.Line{Width: listingsAtOnce},
 		hashing:    payload.NewHeadroom(hashingBudget),
 		md5s:       md5lanes.Pool{Cores: config.Cores},
 

@@ -37,7 +37,8 @@ type site struct {
 
 type countingKV struct {
 	catalog.KV
-	reads atomic.Int64
+	reads      atomic.Int64
+	beforeScan atomic.Pointer[func()]
 }
 
 func (kv *countingKV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
@@ -47,6 +48,9 @@ func (kv *countingKV) Get(ctx context.Context, keys ...string) ([][]byte, int64,
 
 func (kv *countingKV) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
 	kv.reads.Add(1)
+	if hook := kv.beforeScan.Load(); hook != nil {
+		(*hook)()
+	}
 	return kv.KV.Scan(ctx, q)
 }
 

@@ -42,13 +42,17 @@ func (l *Line) Enter(jobSize int64) { l.EnterUnless(nil, jobSize) }
 
 // EnterUnless is Enter, but gives up when stop is closed. It reports whether it has a turn.
 func (l *Line) EnterUnless(stop <-chan struct{}, jobSize int64) bool {
+	return l.EnterAs(stop, int(classesPerDoubling*math.Log2(float64(1+jobSize))))
+}
+
+// EnterAs is EnterUnless for a caller that sorts its jobs into a few classes by itself.
+func (l *Line) EnterAs(stop <-chan struct{}, class int) bool {
 	l.mu.Lock()
 	if l.running < l.width() {
 		l.running++
 		l.mu.Unlock()
 		return true
 	}
-	class := int(classesPerDoubling * math.Log2(float64(1+jobSize)))
 	granted := make(chan struct{})
 	if l.waiting == nil {
 		l.waiting = map[int][]chan struct{}{}

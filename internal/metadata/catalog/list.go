@@ -15,6 +15,11 @@ func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) 
 		from: base + q.After + "\x00",
 		name: func(key string) (string, string) { return key, "" },
 		item: func(name string, record []byte) (object.Version, error) {
+			if q.Summary {
+				v, err := decode(record, summariseVersion)
+				v.Key = name
+				return v, err
+			}
 			v, err := parseVersion(name, record)
 			return *v, err
 		},
@@ -34,7 +39,13 @@ func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.
 			i := strings.LastIndexByte(key, 0)
 			return key[:i], key[i+1:]
 		},
-		item: func(_ string, record []byte) (object.Upload, error) { return decode(record, codeUploadRecord) },
+		item: func(_ string, record []byte) (object.Upload, error) {
+			u, err := decode(record, codeUploadRecord)
+			if q.Summary {
+				u.Attributes = object.Attributes{}
+			}
+			return u, err
+		},
 	}.page(ctx, c, b, q)
 }
 
@@ -126,6 +137,7 @@ func (c *cursor) next(ctx context.Context) (Pair, bool) {
 
 func (c *cursor) fetch(ctx context.Context) {
 	var more bool
+	c.fetched = nil // though it is empty, it keeps the last page from the collector
 	c.fetched, more, c.err = c.snapshot.catalog.kv.Scan(ctx, Query{Range: c.rest, Revision: c.snapshot.revision, Limit: c.page, Bulk: c.bulk})
 	c.page = max(c.page, min(2*c.page, scanPage))
 	if more && len(c.fetched) > 0 {

@@ -94,12 +94,22 @@ func skimVersion(c *coder, v *object.Version) {
 	c.buf = nil
 }
 
-func codeUpToParts(c *coder, v *object.Version) {
+// summariseVersion reads what a listing shows of a version.
+func summariseVersion(c *coder, v *object.Version) {
+	codeUpToAttributes(c, v)
+	c.buf = nil
+}
+
+func codeUpToAttributes(c *coder, v *object.Version) {
 	c.fixed(v.Content[:]) // first, for contentOf
 	number(c, &v.Stamp)
 	number(c, &v.Size)
 	c.time(&v.Modified)
 	codeDigest(c, &v.Digest)
+}
+
+func codeUpToParts(c *coder, v *object.Version) {
+	codeUpToAttributes(c, v)
 	codeAttributes(c, &v.Attributes)
 	c.bytes(&v.Inline)
 	codeBlobs(c, v.Content, &v.Blobs)
