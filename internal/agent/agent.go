@@ -78,7 +78,8 @@ type Agent struct {
 	budget      *aheadBudget
 	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
-	connections int // the most that clients may have
+	tickets     *semaphore.Weighted // the bytes of large ones
+	connections int                 // the most that clients may have
 
 	complaints rate.Sometimes
 }
@@ -118,6 +119,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 		buffers: newBuffers(memory.buffers), budget: newAheadBudget(memory.readAhead),
 		link:        pace.New(usableShare*c.NetworkGbit*1e9/8, readBurst),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
+		tickets:    semaphore.NewWeighted(memory.buffers),
 		complaints: rate.Sometimes{Interval: time.Second},
 	}
 	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, logger: logger}

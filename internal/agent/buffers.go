@@ -12,6 +12,8 @@ import (
 const (
 	smallBuffer = 16 << 10
 	largeBuffer = 256 << 10
+	// smallTicket, with its plan, is enough for 2 GB in parts of 8 MiB. Larger ones share a budget.
+	smallTicket = 16 << 10
 )
 
 // These were measured with crowds of clients: see journal/agent.md and journal/strangers.md.

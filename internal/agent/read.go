@@ -12,7 +12,19 @@ import (
 	"mayfly/internal/agent/route"
 )
 
-var errGoneAtOnce = errors.New("the linked object was replaced before its client had been answered")
+var (
+	errGoneAtOnce      = errors.New("the linked object was replaced before its client had been answered")
+	errNoRoomForTicket = errors.New("other downloads have the memory for large tickets")
+)
+
+// delivery is how the body of a GET is asked for.
+type delivery int
+
+const (
+	inBlocks   delivery = iota
+	inOnePiece          // with a ticket still
+	withoutTicket
+)
 
 // answer is a gateway's answer, as far as it has been read. Its body is in one of two places.
 type answer struct {
@@ -55,28 +67,38 @@ func (r *answer) refused() bool {
 
 // read serves a request that changes nothing, and so may be sent to several gateways.
 func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
-	err := a.readOnce(w, r, request, !skims(r))
+	how := inBlocks
+	if skims(r) {
+		how = inOnePiece
+	}
+	err := a.readOnce(w, r, request, how)
 	if err == errGoneAtOnce {
 		// Without a plan the gateway sends the body itself, and it can pass on a version that has just arrived.
-		err = a.readOnce(w, r, request, false)
+		err = a.readOnce(w, r, request, inOnePiece)
+	}
+	if err == errNoRoomForTicket {
+		err = a.readOnce(w, r, request, withoutTicket)
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // net/http's way to break the connection, so that the body never looks whole
 	}
 }
 
-// readOnce returns errGoneAtOnce, or else an error only if the body has begun.
-func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, inBlocks bool) error {
+// readOnce returns errGoneAtOnce or errNoRoomForTicket, or else an error only if the body has begun.
+func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery) error {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet {
 		defer a.budget.join(r.URL.Path)()
-		if inBlocks && !a.budget.crowded() {
+		if how == inBlocks && !a.budget.crowded() {
 			request = request.with(protocol.BlockHeader, strconv.FormatUint(block, 10))
 		}
 	}
 	key := keyOf(r, block)
 	found, err := a.askHome(r.Context(), route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
+		if how == withoutTicket {
+			return a.fetch(ctx, address, request, spill)
+		}
 		return a.fetch(ctx, address, a.askingForTicket(request), spill)
 	})
 	switch {
@@ -102,6 +124,14 @@ func (a *Agent) askingForTicket(r request) request {
 
 // download serves an object's bytes. Its errors are those of readOnce.
 func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, key route.Key) error {
+	if size := ticketMemory(found); size > smallTicket {
+		fits := a.tickets.TryAcquire(size)
+		if !fits {
+			found.close()
+			return errNoRoomForTicket
+		}
+		defer a.tickets.Release(size)
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r), ticket: found.Header.Get(protocol.TicketHeader)}
@@ -118,6 +148,11 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	}
 	copyHeaders(w, found.Response)
 	return d.serve(w, found.StatusCode)
+}
+
+// ticketMemory is what a download keeps of an answer. A plan is kept as text and as numbers.
+func ticketMemory(found *answer) int64 {
+	return int64(len(found.Header.Get(protocol.TicketHeader)) + 2*len(found.Header.Get(protocol.PlanHeader)))
 }
 
 // relay passes on any other answer.

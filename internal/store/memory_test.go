@@ -22,3 +22,24 @@ func TestASummaryKeepsOnlyWhatAListingShows(t *testing.T) {
 		}
 	})
 }
+
+func TestReadersOfAnObjectOfManyPartsShareItsRecord(t *testing.T) {
+	run(t, func(f fixture) {
+		u, data := f.upload(), fullPart(1)
+		var parts []object.Part
+		for number := 1; number <= 64; number++ {
+			parts = append(parts, u.send(number, data))
+		}
+		v, err := u.complete(object.Condition{}, func() {}, parts...)
+		f.want(err, nil)
+		first, err := f.Get(t.Context(), f.b, v.Key)
+		f.want(err, nil)
+		defer first.Close()
+		second, err := f.Get(t.Context(), f.b, v.Key)
+		f.want(err, nil)
+		defer second.Close()
+		if &first.Version.Blobs[0] != &second.Version.Blobs[0] || &first.Version.Parts[0] != &second.Version.Parts[0] {
+			f.t.Error("each reader keeps its own lists")
+		}
+	})
+}

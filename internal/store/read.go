@@ -36,7 +36,13 @@ func (s *Store) Get(ctx context.Context, b object.BucketRef, key string) (*Readi
 	if found.Version == nil {
 		return nil, object.ErrNoSuchKey
 	}
-	return &Reading{Bucket: found.Bucket, Version: *found.Version, tier: s.tier, release: s.inUse.hold(found.Version.Content)}, nil
+	endSharing := s.layouts.share(found.Version)
+	endUse := s.inUse.hold(found.Version.Content)
+	release := func() {
+		endSharing()
+		endUse()
+	}
+	return &Reading{Bucket: found.Bucket, Version: *found.Version, tier: s.tier, release: release}, nil
 }
 
 // ReadLinked is Get for a version that was found in a linked bucket, at an origin that package

@@ -64,6 +64,7 @@ type Store struct {
 	clock   *backing.Clock
 	inUse   *inUse
 	guesses *guesses
+	layouts layouts
 
 	abandoned chan catalog.Attempt
 }
