@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"mayfly/internal/base/turns"
 	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
@@ -50,7 +51,7 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why f
 	for i, span := range cut(s.Whole(), pieceRows) {
 		parity = append(parity, t.newColumns(span, width-k))
 		all = append(all, slices.Concat(data[i], parity[i]))
-		t.coresFor(s).Do(span.Size(), func() { t.coder.Encode(k, all[i]) })
+		t.coresFor(s).Do(turns.Coding, span.Size(), func() { t.coder.Encode(k, all[i]) })
 	}
 	defer t.free(parity)
 	due := time.Now().Add(writeSlack(int64(s.Size)))

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/pace"
 	"mayfly/internal/datapath/spool"
@@ -155,7 +156,7 @@ func (in *intake) add(row stripe.Span, bytes []byte) error {
 	for _, column := range in.data[len(in.data)-1] {
 		cells = append(cells, column[offset:])
 	}
-	in.tier.coresFor(in.stripe).Do(len(bytes), func() { row.Deal(bytes, cells) })
+	in.tier.coresFor(in.stripe).Do(turns.Coding, len(bytes), func() { row.Deal(bytes, cells) })
 	return nil
 }
 

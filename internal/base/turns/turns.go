@@ -132,11 +132,24 @@ func (l *Line) grant() {
 // for each of a crowd. See journal/small-calls-first.md.
 const leastBulk = 16 << 10
 
+// Work is a kind of bulk work. The kinds take turns in rotation, so a crowd of readers does not hold up writes.
+type Work int
+
+// They are negative, and so apart from the classes of jobs' sizes.
+const (
+	// Serving is all other work. Most of it is for readers.
+	Serving Work = -1 - iota
+	// Coding prepares what is being written.
+	Coding
+	// Requesting sends the bodies of this process's own requests, such as segments.
+	Requesting
+)
+
 // Do runs a step that handles so many bytes, and that waits for nothing. A small one takes no turn,
-// and neither does any on a nil Line. All steps share one class, so they run in order of arrival.
-func (l *Line) Do(bytes int, step func()) {
+// and neither does any on a nil Line. The steps of one kind run in order of arrival.
+func (l *Line) Do(kind Work, bytes int, step func()) {
 	if l != nil && bytes >= leastBulk {
-		l.Enter(0)
+		l.EnterAs(nil, int(kind))
 		defer l.Leave()
 	}
 	step()

@@ -44,7 +44,7 @@ func TestALineFollowsItsWidth(t *testing.T) {
 		var running atomic.Int64
 		finish := make(chan struct{})
 		for range 5 {
-			go line.Do(leastBulk, func() {
+			go line.Do(Serving, leastBulk, func() {
 				running.Add(1)
 				<-finish
 				running.Add(-1)
@@ -64,5 +64,22 @@ func TestALineFollowsItsWidth(t *testing.T) {
 		expect("once it was narrower and a step had ended", 2)
 		close(finish)
 		expect("at the end", 0)
+	})
+}
+
+func TestWritesDoNotWaitBehindACrowdOfReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &Line{Width: 1}
+		line.Enter(0)
+		var order []Work
+		for _, kind := range append(slices.Repeat([]Work{Serving}, 100), Coding, Requesting) {
+			go line.Do(kind, leastBulk, func() { order = append(order, kind) })
+			synctest.Wait()
+		}
+		line.Leave()
+		synctest.Wait()
+		if want := []Work{Serving, Coding, Requesting}; !slices.Equal(order[:3], want) {
+			t.Errorf("the first were %v, want %v", order[:3], want)
+		}
 	})
 }

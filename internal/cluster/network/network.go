@@ -85,7 +85,7 @@ func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, 
 		return nil, err
 	}
 	LimitIncoming(conn)
-	return nonblock.Wrap(conn, n.Cores), nil
+	return nonblock.WrapDialled(conn, n.Cores), nil
 }
 
 // CheckLink fails if an internal link at address (host:port or URL) would

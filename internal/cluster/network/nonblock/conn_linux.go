@@ -23,15 +23,24 @@ const freeBytes = 256 << 10
 // Conn is a TCP connection whose reads and writes are not announced to the runtime.
 type Conn struct {
 	*net.TCPConn
-	raw   syscall.RawConn
-	cores *turns.Line
-	sent  atomic.Int64 // bytes since any last arrived
+	raw    syscall.RawConn
+	cores  *turns.Line
+	writes turns.Work
+	sent   atomic.Int64 // bytes since any last arrived
 }
 
 // Wrap returns a *Conn if it is given a TCP connection, and otherwise what it was given.
 // Large writes beyond freeBytes, and large calls of ReadFull, take turns from cores, which may be nil. Read takes none: it cannot
 // know how much will come, and the time spent in it is what tells a gateway that a sender is slow.
-func Wrap(conn net.Conn, cores *turns.Line) net.Conn {
+func Wrap(conn net.Conn, cores *turns.Line) net.Conn { return wrap(conn, cores, turns.Serving) }
+
+// WrapDialled is Wrap for a connection on which this process makes requests. Its writes do not
+// wait behind the answers to a crowd of readers, or the bucket would seem slow.
+func WrapDialled(conn net.Conn, cores *turns.Line) net.Conn {
+	return wrap(conn, cores, turns.Requesting)
+}
+
+func wrap(conn net.Conn, cores *turns.Line, writes turns.Work) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return conn
@@ -40,7 +49,7 @@ func Wrap(conn net.Conn, cores *turns.Line) net.Conn {
 	if err != nil {
 		return conn
 	}
-	return &Conn{TCPConn: tcp, raw: raw, cores: cores}
+	return &Conn{TCPConn: tcp, raw: raw, cores: cores, writes: writes}
 }
 
 // Read implements net.Conn.
@@ -83,7 +92,7 @@ func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	}
 	err := c.raw.Write(func(fd uintptr) (done bool) {
 		r.errno = 0
-		cores.Do(size-r.n, func() {
+		cores.Do(c.writes, size-r.n, func() {
 			for len(*buffers) > 0 && r.errno == 0 {
 				var n int
 				n, r.errno = writeSome(fd, buffers)
@@ -108,7 +117,7 @@ func ReadFull(conn net.Conn, p []byte) (n int, _ error) {
 	var last result
 	waited := false
 	err := c.raw.Read(func(fd uintptr) (done bool) {
-		c.cores.Do(len(p), func() {
+		c.cores.Do(turns.Serving, len(p), func() {
 			for more := true; more; more = last.n > 0 && len(p) > 0 {
 				last.n, last.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
 				p = p[last.n:]

@@ -12,5 +12,8 @@ import (
 // Wrap returns the connection as it is: only Linux allows system calls that bypass its C library.
 func Wrap(conn net.Conn, _ *turns.Line) net.Conn { return conn }
 
+// WrapDialled is Wrap.
+func WrapDialled(conn net.Conn, _ *turns.Line) net.Conn { return conn }
+
 // ReadFull is io.ReadFull.
 func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p) }
