@@ -9,6 +9,10 @@
 **Fix.** The PUTs of segments pass through [a window](bug-reads-fail-at-the-rate-limit.md) as well, which holds still when one request in five is throttled. A throttled one goes back
 in line, so a burst is over after one round trip. Entries, checkpoints and probes do not wait in it.
 
-**Test.** `TestSegmentsLeaveRoomForTheLogAtTheRateLimit` in `internal/backing`, with two gateways and with eight, which fails without the fix.
+The log must not starve the segments either. With an entry and its copy for nearly each write, only 41 % of the bucket's rate became writes. So for 5 s after the bucket has
+throttled an entry, the appender leaves 200 ms between entries.
 
-**Cost.** A write to a bucket that only throttles is refused after 20 s, where it was 5 s.
+**Test.** `TestSegmentsLeaveRoomForTheLogAtTheRateLimit` in `internal/backing`, with two gateways and with eight, and
+`TestTheLogTakesFewRequestsOfABucketAtItsRateLimit` in `internal/store`. Both fail without the fix.
+
+**Cost.** A write to a bucket that only throttles is refused after 20 s, where it was 5 s. At the rate limit a commit takes up to 200 ms longer.

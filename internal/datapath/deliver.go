@@ -121,9 +121,11 @@ func (s *Stream) writePiece(w io.Writer) (n int64, err error) {
 	}
 	began := time.Now()
 	head := s.ahead[0]
-	s.tier.outbound.Wait(s.ctx, head.due, int64(head.to-head.from))
-	trace.FromContext(s.ctx).Since(began, trace.Link)
-	s.awaitClient() // the wait for the link was not the client's doing
+	if length := int64(head.to - head.from); s.nextBooking(length) < length {
+		w = &bookingWriter{stream: s, client: w, due: head.due}
+	} else {
+		s.awaitLink(head.due, length)
+	}
 	offered := time.Now()
 	size := int64(head.piece.span.Size())
 	direct := !s.slow && s.tier.directWrites.TryAcquire(size)
@@ -189,6 +191,7 @@ func (s *Stream) checkClient() {
 		return
 	}
 	s.setSlow(true)
+	s.booked = 0
 	if len(s.ahead) == 0 {
 		return
 	}

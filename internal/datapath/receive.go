@@ -14,11 +14,12 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// maxSpooledWhole is the largest write that stays on the scratch disk to its end, once one of
-// its stripes has gone there. Its sender may well stop in the next stripe and never come back.
-// Uploading the earlier ones at once would then cost several times what receiving them did, and
-// a crowd of such senders would take the cores and the bucket from everybody else. See journal/slow-clients.md.
-const maxSpooledWhole = admission.SocketBuffers
+// maxSpooled is how much of a write is received on the scratch disk, once its first stripe has gone
+// there. Its sender may well stop in the next stripe and never come back. Uploading the earlier ones
+// at once would then cost several times what receiving them did, and a crowd of such senders would
+// take the cores and the bucket from everybody else. A write that is no longer than this does the same
+// from any stripe. It is as much as the largest usual stripe takes there. See journal/slow-clients.md.
+const maxSpooled = 40 << 20
 
 // intake is one stripe on its way in from a client.
 //
@@ -55,8 +56,10 @@ func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (grid, error) {
 		err = in.end()
 	}
 	w.unread = max(0, w.unread-int64(s.Size))
-	if err == nil && in.spooled != nil && w.unread > 0 && w.blob.Size <= maxSpooledWhole {
-		err = w.spoolRest(in.stripe.RowSize())
+	ahead := min(w.unread, maxSpooled-int64(s.Size))
+	mayBeLeft := ahead > 0 && (s.ID.Index == 0 || w.blob.Size <= maxSpooled)
+	if err == nil && in.spooled != nil && mayBeLeft {
+		err = w.spoolAhead(ahead)
 	}
 	if err == nil {
 		err = pass.AwaitTurn(w.ctx)
@@ -84,24 +87,33 @@ func (b countedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// spoolRest receives all that is left of the body on the scratch disk, so many bytes at a time.
-func (w *write) spoolRest(step int) error {
-	w.rest = w.cfg.Spool.NewBuffer()
-	w.rest.JobSize = w.blob.Size
-	scratch := w.buffers.Get(step)
-	defer w.buffers.Put(scratch)
-	for w.unread > 0 && w.ctx.Err() == nil {
-		bytes := scratch[:min(int64(step), w.unread)]
-		if err := fill(bytes, w.body); err != nil {
-			return err
-		}
-		if _, err := w.rest.Write(bytes); err != nil {
-			return err
-		}
-		w.unread -= int64(len(bytes))
+// spoolAhead receives the next bytes of the body on the scratch disk.
+func (w *write) spoolAhead(size int64) error {
+	w.ahead = w.cfg.Spool.NewBuffer()
+	w.ahead.JobSize = w.blob.Size
+	if err := spoolFrom(w.ctx, w.ahead, w.body, size); err != nil {
+		return err
 	}
-	w.body = w.rest
-	return context.Cause(w.ctx)
+	w.unread -= size
+	w.gate.ReceivedEarly(size)
+	w.body = io.MultiReader(w.ahead, w.body)
+	return nil
+}
+
+// spoolFrom reads bytes that the body owes straight into the buffer's block, which is then all
+// the memory that a stalled sender holds here.
+func spoolFrom(ctx context.Context, to *spool.Buffer, body io.Reader, size int64) error {
+	for size > 0 && ctx.Err() == nil {
+		room, err := to.Extend(size)
+		if err == nil {
+			err = fill(room, body)
+		}
+		if err != nil {
+			return err
+		}
+		size -= int64(len(room))
+	}
+	return context.Cause(ctx)
 }
 
 // fill reads bytes that the body owes.
@@ -116,23 +128,40 @@ func fill(bytes []byte, body io.Reader) error {
 	return nil
 }
 
-// readFrom reads the stripe a row at a time. A row stays in the processor's cache, and is
-// all the memory that a stalled sender holds.
+// readFrom reads the stripe a row at a time, which stays in the processor's cache.
 func (in *intake) readFrom(ctx context.Context, body io.Reader) error {
-	scratch := in.tier.buffers.Get(in.stripe.RowSize())
-	defer in.tier.buffers.Put(scratch)
 	for _, row := range cut(in.stripe.Whole(), 1) {
 		if ctx.Err() != nil {
 			break
 		}
-		if err := fill(scratch[:row.Size()], body); err != nil {
+		spooled, err := in.onDisk()
+		if err != nil {
 			return err
 		}
-		if err := in.add(row, scratch[:row.Size()]); err != nil {
+		if spooled != nil {
+			return spoolFrom(ctx, spooled, body, int64(int(in.stripe.Size)-row.Start()))
+		}
+		if err := in.readRow(row, body); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// onDisk returns the stripe's buffer once it has been evicted. Only the receiver uses that from then on.
+func (in *intake) onDisk() (*spool.Buffer, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.spooled, in.err
+}
+
+func (in *intake) readRow(row stripe.Span, body io.Reader) error {
+	scratch := in.tier.buffers.Get(row.Size())
+	defer in.tier.buffers.Put(scratch)
+	if err := fill(scratch, body); err != nil {
+		return err
+	}
+	return in.add(row, scratch)
 }
 
 // add takes the bytes of the next row.

@@ -78,6 +78,7 @@ type Stream struct {
 
 	watch     *time.Timer
 	readyAt   time.Time     // when the client was last offered bytes from the read-ahead
+	booked    int64         // bytes for which it has had the link since it was last slow
 	slow      bool          // the client is not keeping up
 	spooled   *spool.Buffer // bytes that count as given, and come before the read-ahead
 	rampStart int64         // a slow or held-up stream fetches little more than it has given since this offset

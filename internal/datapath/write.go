@@ -75,7 +75,7 @@ type write struct {
 
 	body   io.Reader
 	unread int64         // bytes that are still with the client
-	rest   *spool.Buffer // if set, it is the body, having taken all that the client had left
+	ahead  *spool.Buffer // if set, the body goes on with these bytes, which came early
 
 	sent     sync.WaitGroup  // stripes on their way to the bucket
 	copies   sync.WaitGroup  // and to memory
@@ -94,8 +94,8 @@ func (w *write) makeDurable() error {
 		}
 	}
 	w.gate.Close()
-	if w.rest != nil {
-		w.rest.Close()
+	if w.ahead != nil {
+		w.ahead.Close()
 	}
 	tooSlow := time.AfterFunc(w.gate.StallLeft(), func() { w.fail(admission.ErrFull) })
 	defer tooSlow.Stop()

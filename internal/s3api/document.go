@@ -2,13 +2,16 @@ package s3api
 
 // This file holds bodies that are needed whole: XML in both directions, and a PUT that
 // does not give its length. Memory that is shared between requests is never held while
-// waiting for a client. A large body waits on the scratch disk instead.
+// waiting for a client. A large body waits on the scratch disk instead. Only if that cannot
+// be used does a document come straight into memory, and then its sender must be prompt.
 
 import (
 	"bytes"
 	"context"
 	"hash/crc32"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -26,6 +29,8 @@ const (
 	documentBudget = 64 << 20
 	// replyBudget is shared by larger answers. Beyond it they are sent from the disk.
 	replyBudget = 32 << 20
+	// promptSender is how long a sender may stall while its document holds shared memory.
+	promptSender = time.Second
 	// listingsAtOnce are being made. Each has up to 16 MiB of records in hand, and a member as much.
 	listingsAtOnce = 6
 	// listingClasses are served in rotation, and a bucket's name chooses one.
@@ -52,23 +57,57 @@ func (c *call) readDocument(limit int64) ([]byte, error) {
 	}
 	body := promise.Open(&c.body)
 	defer body.Close()
-	received, err := c.receiveWhole(body, limit+1)
+	receive := c.receiveOnDisk
+	if disk := c.config.Spool; (promise.Size < 0 || promise.Size > smallDocument) && (!disk.HasRoom() || disk.Check() != nil) {
+		receive = c.receiveInMemory
+	}
+	text, err := receive(body, limit+1)
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(text)) > limit {
+		return nil, s3err.GetMaxMessageLengthExceeded(limit)
+	}
+	_, err = body.Verify()
+	return text, err
+}
+
+// receiveOnDisk returns a body of up to limit bytes, and takes the memory for it once it has arrived.
+func (c *call) receiveOnDisk(body io.Reader, limit int64) ([]byte, error) {
+	received, err := c.receiveWhole(body, limit)
 	if err != nil {
 		return nil, err
 	}
 	defer received.Close()
-	if received.Len() > limit {
-		return nil, s3err.GetMaxMessageLengthExceeded(limit)
-	}
-	if _, err := body.Verify(); err != nil {
-		return nil, err
-	}
 	if err := c.hold(received.Len()); err != nil {
 		return nil, err
 	}
 	text := make([]byte, received.Len())
 	_, err = io.ReadFull(received, text)
 	return text, err
+}
+
+// receiveInMemory stands in for receiveOnDisk when the disk cannot be used. It takes memory as the bytes
+// come, and refuses a sender that is not prompt, or that finds none left.
+func (c *call) receiveInMemory(body io.Reader, limit int64) ([]byte, error) {
+	var blocks [][]byte
+	for left, ended := limit, false; left > 0 && !ended; left -= smallDocument {
+		if len(blocks) > 0 {
+			c.body.stall = promptSender
+			fits := c.documents.TryAcquire(smallDocument)
+			if !fits {
+				return nil, object.ErrBusy
+			}
+			c.held += smallDocument
+		}
+		block, err := io.ReadAll(io.LimitReader(body, min(left, smallDocument)))
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, block)
+		ended = len(block) < smallDocument
+	}
+	return slices.Concat(blocks...), nil
 }
 
 // receiveWhole reads body to its end, or to limit bytes. The buffer is closed when the

@@ -1,10 +1,20 @@
 package s3api_test
 
 import (
+	"context"
+	"io"
+	"path/filepath"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/s3api"
+	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 func TestOnlyAFewListingsAreMadeAtOnce(t *testing.T) {
@@ -28,4 +38,56 @@ func TestOnlyAFewListingsAreMadeAtOnce(t *testing.T) {
 	if tooMany.Load() {
 		t.Errorf("more than %d read the catalog at once", allowed)
 	}
+}
+
+func TestAPromptDocumentNeedsNoScratchDisk(t *testing.T) {
+	document := "<Delete><Object><Key>k</Key></Object></Delete>" + strings.Repeat(" ", 200_000)
+	for _, disk := range []*spool.Disk{{Dir: filepath.Join(t.TempDir(), "gone"), Limit: 1 << 30}, {Dir: t.TempDir()}} {
+		_, c := withBucket(t, func(c *s3api.Config) { c.Spool = disk })
+		c.do("POST /bkt?delete", document).is("200")
+	}
+}
+
+func TestStalledUploadsHoldLittleOfASmallGatewaysMemory(t *testing.T) {
+	const senders, sent = 200, 300 << 10
+	s, c := withBucket(t, func(c *s3api.Config) { c.MemoryLimit = 128 << 20 })
+	var stalled sync.WaitGroup
+	stalled.Add(senders)
+	s.tier.Tier = discardingTier{s.tier.Tier, sent, &stalled}
+	body := strings.Repeat("x", 2*sent)
+	request := c.request("PUT /bkt/k", body)
+	before := liveHeap()
+	for range senders {
+		conn := c.dial()
+		defer conn.Close()
+		sendHead(t, conn, request)
+		_, err := io.WriteString(conn, body[:sent])
+		must(t, err)
+	}
+	stalled.Wait()
+	if each := (liveHeap() - before) / senders; each > 128<<10 {
+		t.Errorf("each holds %d KiB", each>>10)
+	}
+}
+
+// discardingTier says when it has had so many bytes of a write, and keeps none.
+type discardingTier struct {
+	store.Tier
+	after int64
+	had   *sync.WaitGroup
+}
+
+func (d discardingTier) Write(_ context.Context, _ stripe.Blob, _ string, body io.Reader) error {
+	_, _ = io.CopyN(io.Discard, body, d.after) // the next read fails too
+	d.had.Done()
+	_, err := io.Copy(io.Discard, body)
+	return err
+}
+
+func liveHeap() int64 {
+	runtime.GC()
+	runtime.GC() // the second empties the pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }

@@ -88,6 +88,7 @@ func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Rea
 	c.served.BytesStored = promise.Size
 	body := promise.Open(from)
 	body.Share(c.hashing, &c.md5s)
+	body.TakePlace(c.hashPlaces)
 	finish := func() (object.Digest, error) {
 		verified, err := body.Verify()
 		digest := object.Digest{ETag: verified.ETag}

@@ -55,7 +55,9 @@ const (
 	maxHeaderBytes = 32 << 10
 	maxConnections = 16 << 10
 	// hashingBudget bounds the bytes that all uploads together may have received ahead of their hashes.
-	hashingBudget    = 64 << 20
+	hashingBudget = 64 << 20
+	// fixedMemory is about what a gateway needs beside a crowd of 1,000 uploads that have no blocks for hashing.
+	fixedMemory      = 224 << 20
 	maxCachedBuckets = 10_000
 )
 
@@ -140,6 +142,7 @@ type Server struct {
 	replies    *semaphore.Weighted               // and of large answers
 	listings   turns.Line
 	hashing    payload.Headroom
+	hashPlaces payload.Headroom
 	md5s       md5lanes.Pool
 	downloads  atomic.Int64 // GETs under way
 	demand     demand
@@ -177,6 +180,7 @@ func New(config Config) (*Server, error) {
 		replies:    semaphore.NewWeighted(replyBudget),
 		listings:   turns.Line{Width: listingsAtOnce},
 		hashing:    payload.NewHeadroom(hashingBudget),
+		hashPlaces: payload.NewPlaces(max(hashingBudget/4, cmp.Or(config.MemoryLimit, 2e9)-fixedMemory)),
 		md5s:       md5lanes.Pool{Cores: config.Cores},
 
 		linkedWords: newLinkedWords(),

@@ -111,11 +111,12 @@ func (g *Gate) update(change func(*queue)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	change(g.queue)
+	g.queue.diskHasRoom = g.DiskHasRoom()
 	now := time.Now()
 	for _, p := range g.queue.grant(now) {
 		p.verdict <- nil
 	}
-	holders, waiters := g.queue.evict(now, g.DiskHasRoom())
+	holders, waiters := g.queue.evict(now)
 	for _, p := range holders {
 		p.evict()
 	}
@@ -131,6 +132,7 @@ type Writer struct {
 	gate    *Gate
 	jobName string
 	stalled time.Duration // since the client last saw progress
+	early   int64         // bytes of later stripes that have arrived already
 
 	// Guarded by the gate.
 	job      *job
@@ -163,6 +165,10 @@ func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
 
 // StallLeft is how much longer the client may be left without progress.
 func (w *Writer) StallLeft() time.Duration { return maxStall - w.stalled }
+
+// ReceivedEarly says that so many bytes beyond the current stripe have arrived. The client will
+// see no progress until they have had their turns.
+func (w *Writer) ReceivedEarly(bytes int64) { w.early = bytes }
 
 // WaitElsewhere calls wait, which holds the write up between two stripes until it is done or its
 // context ends. That time counts as time in line, so the write is refused if it lasts too long.
@@ -208,6 +214,7 @@ type Pass struct {
 	// Guarded by the gate.
 	held, unbegun int64     // memory that it is charged for, and that again if its job has not begun
 	slow          bool      // it has been overdue
+	pardoned      bool      // it has no demerits, whatever it was
 	received      bool      // its sender is not waited for any more
 	since         time.Time // when it first joined a line
 	waitedLong    bool      // for longWait, or more
@@ -248,7 +255,9 @@ func (p *Pass) AwaitTurn(ctx context.Context) error {
 		q.markReceived(p)
 		onDisk = p.held == 0
 		q.reserve(w.job, min(maxReserved, p.size*int64(reserveAhead)/int64(filling)*int64(w.job.open)))
-		if w.left-p.size > SocketBuffers {
+		if w.early > 0 {
+			w.early -= p.size
+		} else if w.left-p.size > SocketBuffers {
 			w.stalled = 0
 		}
 	})
@@ -270,6 +279,7 @@ func (p *Pass) Leave() {
 	p.overdue.Stop()
 	p.writer.gate.update(func(q *queue) {
 		q.markReceived(p)
+		q.endPardon(p)
 		q.hold(p, 0, false)
 	})
 }
@@ -310,8 +320,8 @@ func (p *Pass) review(q *queue, waited time.Duration) {
 	}
 	// After the first review the body is on its way, and refusing it would only free
 	// its place for another. So it stays, and later ones are refused in time.
-	hopeless := waited < 2*reviewEvery && !p.received && q.limiter.lagging(now) && q.farBack(now, p)
-	surplus := !w.job.begun && (hopeless || waited >= newWait && q.limiter.slow(now))
+	hopeless := waited < 2*reviewEvery && !p.received && q.limiter.lagging(now) && !q.heldUpBySenders() && q.farBack(now, p)
+	surplus := !w.job.begun && (hopeless || waited >= newWait && q.backedUp(now))
 	if len(p.verdict) > 0 || !surplus && w.stalled+waited < maxStallInLine {
 		return
 	}

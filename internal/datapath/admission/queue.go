@@ -121,8 +121,10 @@ type queue struct {
 	unbegun     int64         // the part of room.used that work holds which has had no turn
 	running     map[*job]bool // those that have begun and have reserved more turns
 
-	overdueBytes int64          // the size of all stripes that are overdue and still arriving
-	evictable    map[*Pass]bool // those of them that hold memory, and have not been evicted
+	overdueBytes  int64          // the size of all stripes that are overdue and still arriving
+	evictable     map[*Pass]bool // those of them that hold memory, and have not been evicted
+	pardonedBytes int64
+	diskHasRoom   bool
 }
 
 func newQueue(memory int64) *queue {
@@ -139,6 +141,7 @@ func (q *queue) limit(now time.Time) int64 {
 
 // grant returns the passes whose wait is over.
 func (q *queue) grant(now time.Time) []*Pass {
+	q.pardon(now)
 	// A turn makes a job one that has begun, which may get its other parts memory.
 	return slices.Concat(q.grantRoom(now), q.grantTurns(now), q.grantRoom(now))
 }
@@ -204,7 +207,7 @@ func (q *queue) deadlocked() bool {
 func (q *queue) grantRoom(now time.Time) (granted []*Pass) {
 	open := q.memory - max(q.memory/4, minBegunMemory)
 	ration := q.memory
-	if q.limiter.slow(now) { // more would be received only to be refused
+	if q.backedUp(now) { // more would be received only to be refused
 		ration = 2 * q.limit(now)
 	}
 	eligible := func(p *Pass) bool {
@@ -267,6 +270,7 @@ func (q *queue) hold(p *Pass, bytes int64, unbegun bool) {
 // uploaded ends a turn.
 func (q *queue) uploaded(now time.Time, p *Pass, taken bool) {
 	q.turns.use(p, -p.size)
+	q.endPardon(p)
 	q.limiter.end(now, upload{p.began, p.size}, taken)
 	p.writer.job.finishedOne = true
 }

@@ -21,6 +21,7 @@ package admission
 //
 // Those can be many seconds' worth too: a crowd may all finish at once, or each send one whole
 // stripe and stop in the next. So such stripes go to the back of both lines; see demerits.
+// A few at a time are pardoned, so that prompt writers cannot keep them there for ever.
 //
 // See journal/slow-clients.md.
 
@@ -56,29 +57,78 @@ func (q *queue) markReceived(p *Pass) {
 	delete(q.evictable, p)
 }
 
-// crowded reports whether slow senders are what other writers would wait for. When the
-// bucket is slow it is the bucket, and writers must be slowed rather than received.
+// heldUpBySenders reports whether some stripes are overdue, and none waits for a turn.
+func (q *queue) heldUpBySenders() bool { return q.overdueBytes > 0 && len(q.turns.waiting) == 0 }
+
+// backedUp reports whether it is the bucket that writers wait for. That it seems slow is not
+// enough, since one upload that hangs makes it seem so.
+func (q *queue) backedUp(now time.Time) bool { return q.limiter.slow(now) && !q.heldUpBySenders() }
+
+// crowded reports whether slow senders are what other writers would wait for. If it
+// is the bucket, writers must be slowed rather than received.
 func (q *queue) crowded(now time.Time) bool {
-	return q.overdueBytes >= q.memory/4 && !q.limiter.slow(now)
+	return q.overdueBytes >= q.memory/4 && !q.backedUp(now)
+}
+
+// conditions is what a pass's demerits depend on.
+type conditions struct{ backedUp, crowded, diskHasRoom bool }
+
+func (q *queue) conditions(now time.Time) conditions {
+	return conditions{backedUp: q.backedUp(now), crowded: q.crowded(now), diskHasRoom: q.diskHasRoom}
 }
 
 // demerits counts the reasons to serve a pass after others:
 //
 //  1. It was overdue.
-//  2. There is a crowd of slow senders, and this is the first of several stripes. Its sender
-//     may well stop in the next, and uploading it gives no client an answer.
+//  2. There is a crowd of slow senders, and this may be one of them. Either it is the first of several
+//     stripes: its sender may well stop in the next, and uploading it gives no client an answer. Or
+//     nothing of it has arrived, and there is no disk on which to find out.
 //
 // When the bucket is slow neither counts, since the usual order is what turns its bandwidth
 // into whole objects.
-func (p *Pass) demerits(slowBucket, crowded bool) (count int) {
-	if p.slow && !slowBucket {
+func (p *Pass) demerits(c conditions) (count int) {
+	if p.pardoned {
+		return 0
+	}
+	if p.slow && !c.backedUp {
 		count++
 	}
-	firstOfSeveral := !p.writer.job.begun && p.writer.left > p.size
-	if firstOfSeveral && crowded {
+	firstOfSeveral := p.writer.left > p.size
+	untried := !p.received && !c.diskHasRoom
+	if c.crowded && !p.writer.job.begun && (firstOfSeveral || untried) {
 		count++
 	}
 	return count
+}
+
+// pardon lifts the demerits of the oldest stripes that have arrived and have waited long, until
+// those have a quarter of the limit.
+func (q *queue) pardon(now time.Time) {
+	c := q.conditions(now)
+	passedOver := func(p *Pass) bool { return p.received && p.waitedLong && p.demerits(c) > 0 }
+	for q.pardonedBytes < q.limit(now)/4 {
+		var oldest *Pass
+		for _, l := range []*line{&q.room, &q.turns} {
+			for _, p := range l.waiting {
+				if passedOver(p) && (oldest == nil || p.since.Before(oldest.since)) {
+					oldest = p
+				}
+			}
+		}
+		if oldest == nil {
+			return
+		}
+		oldest.pardoned = true
+		q.pardonedBytes += oldest.size
+	}
+}
+
+// endPardon makes room for the next. It may be called for any pass, and again.
+func (q *queue) endPardon(p *Pass) {
+	if p.pardoned {
+		p.pardoned = false
+		q.pardonedBytes -= p.size
+	}
 }
 
 // choose returns the eligible pass that is next in a line, or nil.
@@ -89,10 +139,9 @@ func (p *Pass) demerits(slowBucket, crowded bool) (count int) {
 // to the crowd.
 func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass {
 	keepingUp := q.limiter.keepingUp(now)
-	slowBucket := q.limiter.slow(now)
-	crowded := q.crowded(now)
+	c := q.conditions(now)
 	order := func(a, b *Pass) int {
-		aDemerits, bDemerits := a.demerits(slowBucket, crowded), b.demerits(slowBucket, crowded)
+		aDemerits, bDemerits := a.demerits(c), b.demerits(c)
 		switch {
 		case aDemerits > 0 || bDemerits > 0:
 			return cmp.Or(cmp.Compare(aDemerits, bDemerits), cmp.Compare(b.writer.job.number, a.writer.job.number))
@@ -106,7 +155,7 @@ func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass 
 		return 1
 	}
 	p := l.next(eligible, order)
-	if p == nil || p.demerits(slowBucket, crowded) == 0 {
+	if p == nil || p.demerits(c) == 0 {
 		return p
 	}
 	// A crowd's small stripes must not keep slipping past a larger one that does not fit
@@ -120,7 +169,7 @@ func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass 
 
 // evict returns the passes that must give their memory to those in line, and the passes
 // in line that must start without any, which it takes out of the line.
-func (q *queue) evict(now time.Time, diskHasRoom bool) (holders, waiters []*Pass) {
+func (q *queue) evict(now time.Time) (holders, waiters []*Pass) {
 	if len(q.room.waiting) == 0 {
 		return nil, nil
 	}
@@ -129,7 +178,7 @@ func (q *queue) evict(now time.Time, diskHasRoom bool) (holders, waiters []*Pass
 	}
 	clear(q.evictable)
 
-	if !q.crowded(now) || !diskHasRoom {
+	if !q.crowded(now) || !q.diskHasRoom {
 		return holders, nil
 	}
 	q.room.waiting = slices.DeleteFunc(q.room.waiting, func(p *Pass) bool {

@@ -39,7 +39,7 @@ func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
 		besideHung    bool // one upload hangs throughout
 	}{
 		{35, stripeSize, false}, {70, stripeSize, false}, {70, stripeSize, true},
-		{1000, 2 * mb, false}, {1000, stripeSize, false}, {300, 4 * stripeSize, false},
+		{1000, 2 * mb, false}, {1000, stripeSize, false}, {1000, stripeSize, true}, {300, 4 * stripeSize, false},
 	} {
 		t.Run(fmt.Sprint(crowd), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -61,13 +61,14 @@ func (d *Disk) HasRoom() bool {
 	return d.used.Load() < d.Limit-d.Limit/8 && !failedLately
 }
 
-// Check reports whether files can be made in the directory.
+// Check reports whether files can be made and written in the directory.
 func (d *Disk) Check() error {
 	file, err := d.create()
 	if err != nil {
 		return err
 	}
-	return file.Close()
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.Close())
 }
 
 // create returns a file with no name, which the system frees when it is closed.
@@ -145,6 +146,25 @@ func (b *Buffer) write(p []byte) (written int, err error) {
 		written += n
 	}
 	return written, nil
+}
+
+// Extend makes the buffer longer by up to most bytes, and returns them. The caller must fill
+// them before its next call.
+func (b *Buffer) Extend(most int64) ([]byte, error) {
+	if len(b.block) == BlockSize {
+		b.disk.writers.Enter(b.JobSize)
+		defer b.disk.writers.Leave()
+		if err := b.store(); err != nil {
+			return nil, err
+		}
+	}
+	if cap(b.block) < BlockSize {
+		b.block = append(make([]byte, 0, BlockSize), b.block...)
+	}
+	from := len(b.block)
+	b.block = b.block[:min(BlockSize, int64(from)+most)]
+	b.length += int64(len(b.block) - from)
+	return b.block[from:], nil
 }
 
 // store moves the block to the end of the file.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"mayfly/internal/base/turns"
 	"mayfly/internal/s3api/md5lanes"
 )
 
@@ -23,6 +24,9 @@ type Headroom chan struct{}
 
 // NewHeadroom returns room for so many bytes, to be shared by any number of bodies.
 func NewHeadroom(bytes int) Headroom { return make(Headroom, bytes/blockSize) }
+
+// NewPlaces returns room for as many bodies as so many bytes can give blocks of their own.
+func NewPlaces(bytes int64) Headroom { return make(Headroom, bytes/((ownBlocks+1)*blockSize)) }
 
 type block struct {
 	bytes [blockSize]byte
@@ -53,9 +57,12 @@ type hashes struct {
 	unhashed    chan struct{} // bounds the blocks that are queued there
 	queues      []chan *block // for the other hashes
 	own, shared Headroom      // own is made for the first full block, and shared may be nil
-	running     sync.WaitGroup
-	current     *block
-	filled      int
+	// places, if set, bounds the bodies that have blocks. One that finds no place is hashed in line.
+	places         Headroom
+	placed, inLine bool
+	running        sync.WaitGroup
+	current        *block
+	filled         int
 }
 
 func (h *hashes) add(one hash.Hash) hash.Hash {
@@ -64,6 +71,13 @@ func (h *hashes) add(one hash.Hash) hash.Hash {
 }
 
 func (h *hashes) write(p []byte) {
+	if h.places != nil && !h.placed && !h.inLine {
+		h.takePlace()
+	}
+	if h.inLine {
+		h.lanes.Cores.Do(turns.Coding, len(p), func() { h.hashNow(p) })
+		return
+	}
 	for len(p) > 0 {
 		if h.current == nil {
 			h.current = blockPool.Get().(*block)
@@ -75,6 +89,21 @@ func (h *hashes) write(p []byte) {
 		if h.filled == blockSize {
 			h.handOver()
 		}
+	}
+}
+
+func (h *hashes) takePlace() {
+	select {
+	case h.places <- struct{}{}:
+		h.placed = true
+	default:
+		h.inLine = true
+	}
+}
+
+func (h *hashes) hashNow(p []byte) {
+	for _, one := range h.all {
+		one.Write(p)
 	}
 }
 
@@ -142,10 +171,12 @@ func (h *hashes) finish() {
 	h.queues = nil
 	h.running.Wait()
 	if h.current != nil {
-		for _, one := range h.all {
-			one.Write(h.current.bytes[:h.filled])
-		}
+		h.hashNow(h.current.bytes[:h.filled])
 		blockPool.Put(h.current)
 		h.current = nil
+	}
+	if h.placed {
+		h.placed = false
+		<-h.places
 	}
 }

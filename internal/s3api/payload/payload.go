@@ -64,6 +64,10 @@ func (b *Body) Share(room Headroom, lanes *md5lanes.Pool) {
 	b.hashes.lanes = lanes
 }
 
+// TakePlace lets the body have blocks only if it finds one of the places free. Otherwise it is
+// hashed as it is read, and holds nothing while its sender stalls. Call it after Share.
+func (b *Body) TakePlace(places Headroom) { b.hashes.places = places }
+
 // Read yields at most the promised size, and fails if the body is shorter.
 func (b *Body) Read(p []byte) (int, error) {
 	if b.err != nil {

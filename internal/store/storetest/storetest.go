@@ -49,7 +49,8 @@ func New(t testing.TB) *Rig {
 // StartLog runs a gateway's log, and the appender of a catalog of one member, until the test ends.
 func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlog.Log {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone})
+	throttling := backing.WithThrottling(bucket)
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: throttling, Throttled: throttling.Lately, Others: alone})
 	host.Admit(c.Store())
 	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: host})
 	var running sync.WaitGroup

@@ -1,0 +1,93 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestPromptWritersDoNotStarveASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(3 * stripeSize)
+		w.gates = w.gates[:1]
+		w.start("client", load{16, 1, stripeSize, 400 * mb})
+		time.Sleep(time.Second)
+		resume := make(chan struct{})
+		time.AfterFunc(3*time.Second, func() { close(resume) })
+		began := time.Now()
+		w.stall(t, w.gates[0].NewWriter("client", "slow", stripeSize), stripeSize, resume)
+		if took := time.Since(began); took > 6*time.Second {
+			t.Errorf("the slow write took %v", took)
+		}
+		w.stop(t)
+	})
+}
+
+// abandon starts stripes whose senders stop, until ctx ends.
+func (w *world) abandon(ctx context.Context, count int) {
+	for i := range count {
+		writer := w.gates[0].NewWriter("client", fmt.Sprint(time.Now(), i), stripeSize)
+		w.writers.Go(func() {
+			defer writer.Close()
+			pass, err := writer.Enter(ctx, stripeSize)
+			if err != nil {
+				return
+			}
+			defer pass.Leave()
+			select {
+			case <-pass.Evicted().Done():
+				pass.Vacate()
+			case <-ctx.Done():
+			}
+			<-ctx.Done()
+		})
+	}
+	synctest.Wait()
+}
+
+func (w *world) expectPromptWrite(t *testing.T, size int64) {
+	began := time.Now()
+	err := w.write(w.gates[0], "client", fmt.Sprint("prompt", began), load{1, 1, size, 400 * mb})
+	if took := time.Since(began); err != nil || took > 2*time.Second {
+		t.Errorf("a write of %d bytes took %v: %v", size, took, err)
+	}
+}
+
+func TestSendersThatStopKeepNobodyWaitingWithoutADisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(defaultMemory)
+		w.gates[0].DiskHasRoom = func() bool { return false }
+		ctx, hangUp := context.WithCancel(t.Context())
+		w.abandon(ctx, 1000)
+		for _, size := range []int64{8 * mb, 8 * mb, 25 * mb} {
+			w.expectPromptWrite(t, size)
+		}
+		hangUp()
+		w.stop(t)
+	})
+}
+
+func TestOneUploadThatHangsDoesNotLetStalledSendersHoldUpOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(defaultMemory)
+		writer := w.gates[0].NewWriter("client", "hangs", mb)
+		hung, _ := writer.Enter(t.Context(), mb)
+		if err := hung.AwaitTurn(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		writer.Close()
+		time.Sleep(2 * horizon)
+		ctx, hangUp := context.WithCancel(t.Context())
+		for range 3 {
+			w.abandon(ctx, 20)
+			time.Sleep(100 * time.Millisecond)
+			w.expectPromptWrite(t, 8*mb)
+		}
+		hangUp()
+		hung.Uploaded(false)
+		hung.Leave()
+		w.stop(t)
+	})
+}

@@ -1,0 +1,76 @@
+package datapath
+
+// This file keeps stalled readers from booking the gateway's link for bytes that they never take.
+//
+// A turn at the link is spent when it is given. If 1,000 readers each had one for a piece, and then
+// took nothing, the link would stand idle for 2.6 GB. So in a crowd a stream books no more than its client
+// has taken since it was last slow, or one block. A prompt client is back to whole pieces after seven turns.
+
+import (
+	"io"
+	"math"
+	"net"
+	"time"
+
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/datapath/trace"
+)
+
+// bookingCrowd streams could book the link for a noticeable time. It is a round number that was not measured.
+const bookingCrowd = 32
+
+// nextBooking is for how many of the wanted bytes the stream may ask the link.
+func (s *Stream) nextBooking(wanted int64) int64 {
+	if s.tier.outbound == nil || s.tier.openStreams() < bookingCrowd {
+		return wanted
+	}
+	return min(wanted, max(spool.BlockSize, s.booked))
+}
+
+// awaitLink waits for a turn at the link. That time is not the client's doing. The caller holds s.mu.
+func (s *Stream) awaitLink(due time.Time, bytes int64) {
+	began := time.Now()
+	s.tier.outbound.Wait(s.ctx, due, bytes)
+	trace.FromContext(s.ctx).Since(began, trace.Link)
+	s.booked += bytes
+	s.readyAt = s.readyAt.Add(time.Since(began))
+	s.watch.Reset(slowAfter - time.Since(s.readyAt))
+}
+
+// bookingWriter books the link a step at a time, as the client takes the bytes.
+type bookingWriter struct {
+	stream *Stream
+	client io.Writer
+	due    time.Time
+}
+
+func (w *bookingWriter) Write(p []byte) (int, error) {
+	n, err := w.WriteBuffers(&net.Buffers{p})
+	return int(n), err
+}
+
+// WriteBuffers implements buffer.Writer. A step ends between cells.
+func (w *bookingWriter) WriteBuffers(cells *net.Buffers) (total int64, err error) {
+	for len(*cells) > 0 && err == nil {
+		count := w.book(*cells)
+		var n int64
+		n, err = buffer.Write(w.client, (*cells)[:count])
+		*cells = (*cells)[count:]
+		total += n
+	}
+	return total, err
+}
+
+// book waits for the turn of the first few cells, and returns how many they are.
+func (w *bookingWriter) book(cells net.Buffers) (count int) {
+	s := w.stream
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bytes := int64(0)
+	for most := s.nextBooking(math.MaxInt64); count < len(cells) && bytes < most; count++ {
+		bytes += int64(len(cells[count]))
+	}
+	s.awaitLink(w.due, bytes)
+	return count
+}

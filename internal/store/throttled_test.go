@@ -1,0 +1,40 @@
+package store_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
+)
+
+func TestTheLogTakesFewRequestsOfABucketAtItsRateLimit(t *testing.T) {
+	run(t, func(f fixture) {
+		const writes = 400 // in 4 s
+		f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.N%5 == 0 && c.Op == "create" {
+				return backingtest.Throttle
+			}
+			return backingtest.None
+		})
+		var writers sync.WaitGroup
+		for i := range writes {
+			time.Sleep(10 * time.Millisecond)
+			writers.Go(func() {
+				if _, err := f.put(fmt.Sprint(i), object.Condition{}, storetest.Body([]byte("x"))); err != nil {
+					f.t.Error(err)
+				}
+			})
+		}
+		writers.Wait()
+		entries := slices.DeleteFunc(f.Backing.Keys(), func(key string) bool { return !strings.HasPrefix(key, "log/") })
+		if len(entries) > writes/10 {
+			f.t.Errorf("%d writes took %d entries", writes, len(entries))
+		}
+	})
+}
