@@ -285,6 +285,8 @@ def main():
             killed = any(f["role"] == "gateway" and f["action"] in ("kill", "wipe") and t0 < f["served"] and f["t0"] < r["t1"] + 1.5 for f in faults)
             if id and not killed and (lines[id] or status != 503 or not r["way"].startswith("agent")):
                 logged += 1
+                if status == 500 and "Copy" in name and t1 - t0 > 10:
+                    status = 503  # boto3 shows any error in the body of a long copy as a 500
                 if [(line["operation"].replace("V2", ""), line["status"]) for line in lines[id]] != [(name.replace("V2", ""), status)]:
                     report("P87 the access log", r, f"{name} {status} {lines[id]}")
     info = json.load(open(out + "/up/secrets.json"))
