@@ -251,7 +251,7 @@ def main():
             silence, failed = r["gap"] if name == "body" else t1 - t0, status == 0 or status >= 500
             if silence > 30 and not any(f["action"] == "pause" or f["role"] == "relay" for f in mine):
                 report("P33 a hang", r, name)
-            if 400 <= status < 500 and status not in (404, 412) and code not in ("ConditionalRequestConflict", "OperationAborted") or status >= 500 and status != 503 and not (code is None and "Copy" in name and t1 - t0 > 10):
+            if 400 <= status < 500 and status not in (404, 412) and code not in ("ConditionalRequestConflict", "OperationAborted") or status >= 500 and status != 503 and not (code is None and re.search("Copy|Complete", name) and t1 - t0 > 10):
                 report(f"P58 {name} got {status} {code}", r)
             for f in near:
                 if f["role"] == "backing" and f["action"] in ("kill", "pause", "cut") and f["hit"] < t0 and writes and not mine:
@@ -285,8 +285,8 @@ def main():
             killed = any(f["role"] == "gateway" and f["action"] in ("kill", "wipe") and t0 < f["served"] and f["t0"] < r["t1"] + 1.5 for f in faults)
             if id and not killed and (lines[id] or status != 503 or not r["way"].startswith("agent")):
                 logged += 1
-                if status == 500 and "Copy" in name and t1 - t0 > 10:
-                    status = 503  # boto3 shows any error in the body of a long copy as a 500
+                if status == 500 and re.search("Copy|Complete", name) and t1 - t0 > 10:
+                    status = 503  # boto3 shows any error in the body of a long copy or Complete as a 500
                 if [(line["operation"].replace("V2", ""), line["status"]) for line in lines[id]] != [(name.replace("V2", ""), status)]:
                     report("P87 the access log", r, f"{name} {status} {lines[id]}")
     info = json.load(open(out + "/up/secrets.json"))
