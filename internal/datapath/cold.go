@@ -32,11 +32,11 @@ func (m Miss) String() string { return [misses]string{"absent", "unlocated", "lo
 // is behind, and the fetch has no turn there, it is held up. The caller holds f.mu.
 func (f *fetcher) noteNeedOfBucket() {
 	needed := &f.wanted[0].origin.needsBucket
-	if needed.Load() || f.stripe.ID.Linked() || !f.race.NeedsBucket() {
+	if needed.Load() || !f.race.NeedsBucket() {
 		return
 	}
 	needed.Store(true)
-	f.heldUp = !f.inTurn && f.bucketIsBehind()
+	f.heldUp = !f.inTurn && f.bucketIsBehind(f.stripe)
 }
 
 // readBucket reads one data column of the pieces [from, end).

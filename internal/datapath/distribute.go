@@ -131,7 +131,7 @@ func (t *Tier) restore(ctx context.Context, s stripe.Stripe, inTurn bool) error 
 		if inTurn {
 			err = p.await(ctx)
 		} else {
-			err = p.awaitUnlessHeldUp(ctx)
+			err = t.awaitUnlessHeldUp(ctx, p)
 		}
 		if err != nil {
 			return err

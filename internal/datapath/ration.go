@@ -18,7 +18,7 @@ package datapath
 //  3. A quarter of them have a turn at a time. The first ration is one row, of 160 kB. Rations
 //     grow until a turn takes 2 s, so each client gets 1.2 MB in every 8 s.
 //
-// Linked buckets are other buckets, and take no part in this.
+// Linked buckets have a line of their own, with a quarter of the memory.
 // See journal/bug-cold-reads-fail-hot-ones.md.
 
 import (
@@ -39,6 +39,9 @@ import (
 const (
 	// heldUpAfter is how long a reader waits for the bucket before it gives back its memory.
 	heldUpAfter = 2 * time.Second
+	// linkedRefusal is how soon a linked bucket that is gone fails a read. Giving up sooner would begin
+	// that wait anew, so a reader of one does so only if memory is scarce.
+	linkedRefusal = 10 * time.Second
 	// A turn should take turnLength, and one stream in turnsPerRound has one.
 	turnLength             = 2 * time.Second
 	turnsPerRound          = 4
@@ -64,6 +67,7 @@ const (
 var (
 	// errHeldUp tells a reader to give back its pieces, and to come again in its turn.
 	errHeldUp  = errors.New("the bucket is behind")
+	errOverdue = errors.New("a piece is overdue")
 	errSilence = fmt.Errorf("%w: no bytes came for %v", ErrBusy, maxSilence)
 )
 
@@ -219,21 +223,33 @@ func (l *bucketLine) nextRation(size int64, took time.Duration) int64 {
 	return min(l.ration, inTime)
 }
 
-// bucketIsBehind reports whether a fetch that needs the bucket must have a turn. A long wait for
+func (t *Tier) lineFor(s stripe.Stripe) *bucketLine {
+	if s.ID.Linked() {
+		return t.linkedLine
+	}
+	return t.bucketLine
+}
+
+// bucketIsBehind reports whether a fetch that needs a stripe's bucket must have a turn. A long wait for
 // memory counts too: a bucket can be too slow for a crowd though it holds up no one reader for long.
-func (t *Tier) bucketIsBehind() bool {
-	return t.bucketLine.behind() || t.pieces.longestWait() >= heldUpAfter
+func (t *Tier) bucketIsBehind(s stripe.Stripe) bool {
+	return t.lineFor(s).behind() || t.pieces.longestWait() >= heldUpAfter
 }
 
 // awaitUnlessHeldUp waits for a piece. It returns errHeldUp if that takes too long, and it is
-// the bucket that must send it.
-func (p *piece) awaitUnlessHeldUp(ctx context.Context) error {
+// a bucket that must send it.
+func (t *Tier) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
+	began := time.Now()
 	for limit := heldUpAfter; !p.arrived(); limit = heldUpAfter / 4 {
-		waiting, cancel := context.WithTimeoutCause(ctx, limit, errHeldUp)
+		waiting, cancel := context.WithTimeoutCause(ctx, limit, errOverdue)
 		err := p.await(waiting)
 		cancel()
-		if err != errHeldUp || p.origin.needsBucket.Load() {
+		if err != errOverdue {
 			return err
+		}
+		mayWait := p.span.Stripe.ID.Linked() && time.Since(began) < linkedRefusal && !t.pieces.scarce()
+		if p.origin.needsBucket.Load() && !mayWait {
+			return errHeldUp
 		}
 	}
 	return nil
@@ -266,7 +282,8 @@ func (s *Stream) fetchInTurn(ctx context.Context, due time.Time) error {
 	st, at := s.stripes.locate(s.fetched)
 	from, to := int(s.fetched-at), int(min(s.end-at, int64(st.Size)))
 	joined := time.Now()
-	turn, err := s.tier.bucketLine.enter(ctx, st.Cover(from, to), due)
+	line := s.tier.lineFor(st)
+	turn, err := line.enter(ctx, st.Cover(from, to), due)
 	trace.FromContext(ctx).Since(joined, trace.Bucket)
 	if err != nil {
 		return err
@@ -276,7 +293,7 @@ func (s *Stream) fetchInTurn(ctx context.Context, due time.Time) error {
 		err = turn.await(ctx, pieces)
 		s.extend(pieces, at, from, to, time.Now())
 	}
-	s.tier.bucketLine.leave(turn, err)
+	line.leave(turn, err)
 	return err
 }
 

@@ -76,6 +76,13 @@ func (b narrowBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// zeros is a linked bucket, as narrow as another, whose objects are all zeros.
+type zeros struct{ *narrowBucket }
+
+func (z zeros) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, error) {
+	return narrowBody{io.NopCloser(bytes.NewReader(make([]byte, span.Size()))), ctx, z.narrowBucket}, nil
+}
+
 // noInstances is a directory of a fleet that has lost them all.
 type noInstances struct{ *directory }
 
@@ -90,7 +97,7 @@ func newBucketRig(t *testing.T, rate float64) (*rig, *narrowBucket) {
 	bucket := &narrowBucket{Bucket: backingtest.New(), rate: rate}
 	logger := slog.New(slog.DiscardHandler)
 	r := &rig{T: t, data: make([]byte, coldReaders*coldSize), Tier: datapath.New(datapath.Config{
-		Bucket: bucket, Hub: link.New(link.Config{Logger: logger}), Directory: noInstances{&directory{}},
+		Bucket: bucket, Linked: zeros{bucket}, Hub: link.New(link.Config{Logger: logger}), Directory: noInstances{&directory{}},
 		Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: 64 << 20, Logger: logger,
 	})}
 	rand.NewChaCha8([32]byte{}).Read(r.data)
@@ -152,6 +159,30 @@ func TestASlowBucketFailsNoReadAndLeavesMemoryForOthers(t *testing.T) {
 		if bucket.sent > len(r.data)*5/4 {
 			t.Errorf("the bucket sent %d bytes of %d", bucket.sent, len(r.data))
 		}
+		r.settle()
+	})
+}
+
+func TestASlowLinkedBucketFailsNoReadAndLeavesMemoryForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newBucketRig(t, 1e6)
+		clear(r.data)
+		r.blobs = []stripe.Blob{stripe.LinkedBlob(stripe.NewContentID(), int64(len(r.data)), usual().shape)}
+		var readers sync.WaitGroup
+		for i := range int64(coldReaders) {
+			readers.Go(func() {
+				if err := r.readWithoutHanging(i*coldSize, coldSize); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		for range 10 {
+			time.Sleep(3 * time.Second)
+			if r.ShortOfMemory() {
+				t.Error("a read from instances would have to wait for memory")
+			}
+		}
+		readers.Wait()
 		r.settle()
 	})
 }

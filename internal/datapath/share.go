@@ -219,7 +219,7 @@ type origin struct {
 	ticket  uint64 // set by then; 0 if there was no answer
 	// absent is set by then if the answer was that memory lacks the stripe.
 	absent atomic.Bool
-	// needsBucket is set once the fetch cannot do without the store's own bucket.
+	// needsBucket is set once the fetch cannot do without a bucket.
 	needsBucket atomic.Bool
 }
 

@@ -217,7 +217,7 @@ func (s *Stream) awaitHead() error {
 		err = s.topUp(ctx, s.readAheadSize(), true)
 	}
 	if err == nil {
-		err = s.ahead[0].piece.awaitUnlessHeldUp(ctx)
+		err = s.tier.awaitUnlessHeldUp(ctx, s.ahead[0].piece)
 	}
 	for err == errHeldUp {
 		err = s.fetchInTurn(ctx, began)

@@ -69,10 +69,10 @@ type Tier struct {
 	buffers *buffer.Pool
 	pieces  *pieceTable
 	// inbound and outbound are the two directions of the gateway's link.
-	inbound, outbound *pace.Link
-	downloads         downloadTracker
-	uploads           *admission.Gate
-	bucketLine        *bucketLine
+	inbound, outbound      *pace.Link
+	downloads              downloadTracker
+	uploads                *admission.Gate
+	bucketLine, linkedLine *bucketLine
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
 	refills   *semaphore.Weighted
@@ -140,6 +140,7 @@ func New(cfg Config) *Tier {
 		refills:   semaphore.NewWeighted(maxRefills),
 
 		bucketLine:   newBucketLine(readMemory/2, cfg.ReadsAreThrottled),
+		linkedLine:   newBucketLine(readMemory/4, nil),
 		slowRestores: semaphore.NewWeighted(maxSlowRestores),
 		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}
