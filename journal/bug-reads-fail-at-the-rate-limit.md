@@ -9,7 +9,7 @@ nearly all of 1,000 reads of 64 KiB failed, after up to 48 s. That broke promise
 far beyond its limit, and a read failed if any one of its ten was unlucky, or waited so long among the others that it was taken for hung.
 
 **Fix.** `backing.WithTurns` keeps the GETs under way within a window, from their sending to the end of their bodies. The window narrows by one for each request
-that is throttled or kept waiting, and widens by a half for each that is served. The rest wait in order of arrival. A throttled request keeps its place, and is repeated for 20 s.
+that is throttled or kept waiting, and widens by a half for each that is served. After 5 s without either it is wide open again. The rest wait in order of arrival. A throttled request keeps its place, and is repeated for 20 s.
 If the bucket has been silent for 7 s, all that wait fail at once. Above this, [readers take turns](bug-cold-reads-fail-hot-ones.md).
 
 A first version gave the turn back when the headers had come. The lab's bucket sends those at once and paces the bodies, so 974 of the 1,000 small reads still failed.

@@ -161,3 +161,24 @@ func TestRangesWaitForTheirTurnButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestUploadsThatHangLongAfterOneWasThrottledHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fake := backingtest.New()
+		bucket := asAGatewayHasIt(fake)
+		fake.SetHook(backingtest.Nth(1, backingtest.Throttle))
+		if err := bucket.Put(t.Context(), "00/segment"); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		const hung = 20
+		fake.SetHook(func(backingtest.Call) backingtest.Fault { return backingtest.Hang })
+		for range hung {
+			go bucket.Put(t.Context(), "00/hangs")
+		}
+		synctest.Wait()
+		if fake.Calls() != hung {
+			t.Errorf("only %d uploads were sent", fake.Calls())
+		}
+	})
+}

@@ -15,6 +15,8 @@ const (
 	silenceLimit = defaultStall * 7 / 4
 	// throttleMemory outlasts the pause between two attempts.
 	throttleMemory = 2 * maxBackoff
+	// narrowFor is how long a window stays narrow without a new reason. A bucket that is still at its limit gives one.
+	narrowFor = 5 * time.Second
 )
 
 // window bounds the requests of one kind that are under way. It narrows by one for each that the
@@ -31,6 +33,7 @@ type window struct {
 	heard     time.Time
 	silent    time.Time // when the first request since then was sent that stalled; zero if none
 	throttled time.Time
+	narrowed  time.Time
 }
 
 // place is one request in line.
@@ -49,6 +52,9 @@ func (w *window) update(change func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	change()
+	if time.Since(w.narrowed) > narrowFor {
+		w.width = w.widest
+	}
 	for len(w.waiting) > 0 && w.running < int(w.width) {
 		next := w.waiting[0]
 		w.waiting = w.waiting[1:]
@@ -116,9 +122,7 @@ func (w *window) noteFailure(now, began time.Time, err error) {
 	if !errors.Is(err, ErrStalled) {
 		return
 	}
-	if w.heard.After(began) {
-		w.narrow()
-	} else if w.silent.IsZero() {
+	if w.silent.IsZero() && !w.heard.After(began) {
 		w.silent = began
 	}
 	if errors.Is(err, ErrUnreachable) || !w.silent.IsZero() && now.Sub(w.silent) >= silenceLimit {
@@ -129,7 +133,10 @@ func (w *window) noteFailure(now, began time.Time, err error) {
 	}
 }
 
-func (w *window) narrow() { w.width = max(w.narrowest, min(w.width, float64(w.running))-1) }
+func (w *window) narrow() {
+	w.width = max(w.narrowest, min(w.width, float64(w.running))-1)
+	w.narrowed = time.Now()
+}
 
 func (w *window) throttledLately() bool {
 	w.mu.Lock()
