@@ -679,3 +679,7 @@ That one condition is gone, and the rest is unchanged. What it guarded, that the
 ## A planted rebuild, and gateways that remember
 
 The planted "rebuild that takes a lost entry for the end of the log" would now be stopped by [the gateways](bug-bucket-put-back.md), and give 503 where the checker must find a wrong answer. So the planted rebuild also claims to have reached every entry. Its flags and its rule are the same.
+
+Since [a cold download has a spare GET](bug-linked-overwrite-breaks-download.md), the same test demands that both downloads finish, whole and with no byte of the new version. Before, it demanded that they break off with none.
+
+`AVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` had a bucket whose every HEAD showed the old version, also after a GET had shown the new one. Only its first HEAD does so now, as on a real bucket. It demands the same.

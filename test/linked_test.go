@@ -107,7 +107,7 @@ func (s linkedSite) overwriteInMidRead(t *testing.T) {
 	must(t, s.direct.put(t.Context(), "long", bytes.Repeat([]byte{'b'}, size)))
 	for i, body := range bodies {
 		got, err := io.ReadAll(body)
-		if err == nil || bytes.IndexByte(got, 'b') >= 0 {
+		if err != nil || len(got) != size || bytes.IndexByte(got, 'b') >= 0 {
 			t.Errorf("download %d: %d bytes, the first of the new version at %d, and error %v", i, len(got), bytes.IndexByte(got, 'b'), err)
 		}
 	}

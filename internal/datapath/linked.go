@@ -20,6 +20,16 @@ type Linked interface {
 	ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, error)
 }
 
+// linkedStall is how long a piece is asked for again while no try gets further than the last. It allows two
+// bodies that stall, and a read is then refused within 10 s.
+const linkedStall = 5 * time.Second
+
+// linkedProgress is the furthest row of a piece that has come, and when it first did.
+type linkedProgress struct {
+	row  int
+	when time.Time
+}
+
 // PassThrough waits until bytes that are only passing between a client and a linked bucket may
 // use the gateway's link. They come a small step at a time, and each step waits for the one before.
 // So a step gets only its share of a part's slack, or a small body would be put off for seconds.
@@ -43,8 +53,9 @@ func (f *fetcher) readLinked(i int, why Miss) {
 	span := f.wanted[i].span
 	columns := f.newColumns(span, int(f.stripe.Data))
 	var err error
-	for try, again := 0, true; again && try < bucketTries; try++ {
-		again, err = f.dealLinked(span, columns)
+	reached := linkedProgress{row: -1, when: time.Now()}
+	for try, again := 0, true; again && try < bucketTries && time.Since(reached.when) < linkedStall; try++ {
+		again, err = f.dealLinked(span, columns, &reached)
 	}
 	if err == nil {
 		f.fromBucket[why].Add(int64(span.Size()))
@@ -62,7 +73,7 @@ func (f *fetcher) readLinked(i int, why Miss) {
 }
 
 // dealLinked makes one request, and reports whether another is worth making.
-func (f *fetcher) dealLinked(span stripe.Span, columns [][]byte) (again bool, err error) {
+func (f *fetcher) dealLinked(span stripe.Span, columns [][]byte, reached *linkedProgress) (again bool, err error) {
 	body, err := f.cfg.Linked.ReadSpan(f.ctx, span)
 	if err != nil {
 		return false, err // it has been retried already
@@ -81,6 +92,9 @@ func (f *fetcher) dealLinked(span stripe.Span, columns [][]byte) (again bool, er
 			cells[column] = columns[column][(n-span.From)*span.Stripe.CellSize():]
 		}
 		row.Deal(bytes, cells)
+		if int(n) > reached.row {
+			*reached = linkedProgress{int(n), time.Now()}
+		}
 	}
 	return false, nil
 }

@@ -103,6 +103,7 @@ type options struct {
 	memory, cache int64
 	disk          int64
 	linkRate      float64
+	linked        datapath.Linked
 }
 
 func usual() options {
@@ -159,7 +160,7 @@ func (r *rig) addGateway() gateway {
 	hub, _ := r.platform.NewHub()
 	o := r.options
 	g := gateway{hub: hub, Tier: datapath.New(datapath.Config{
-		Bucket: r.bucket, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape,
+		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape,
 		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: r.TempDir(), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	go peers.Server.Serve(r.Context(), listener)

@@ -28,6 +28,10 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 		Lock: func(ctx context.Context, names []string, effect string) (linked.Hold, error) {
 			return keylock.Take(ctx, g.etcd, names, effect)
 		},
+		InMemory: func(ctx context.Context, s stripe.Stripe) bool {
+			state, err := g.keeper.Stat(ctx, s)
+			return err == nil && state.Columns >= int(s.Data)
+		},
 		// The tier is built later, because it reads from the links.
 		Shape: func(size int64) stripe.Shape { return g.tier.PartShape(1, size) },
 		Pace:  func(ctx context.Context, bytes int64) { g.tier.PassThrough(ctx, bytes) },

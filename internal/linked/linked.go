@@ -112,6 +112,8 @@ type Config struct {
 	Pace func(ctx context.Context, bytes int64)
 	// AskOthers returns what Set.Origin returns on any other gateway.
 	AskOthers func(ctx context.Context, content stripe.ContentID) string
+	// InMemory reports whether a stripe can be read without the bucket.
+	InMemory func(ctx context.Context, s stripe.Stripe) bool
 	// Lock is keylock.Take.
 	Lock   func(ctx context.Context, names []string, effect string) (Hold, error)
 	Spool  *spool.Disk
@@ -135,6 +137,7 @@ type Bucket struct {
 	transport   *http.Transport
 	clock       clock
 	complaints  rate.Sometimes
+	spares      chan struct{}               // has a value for each spare GET
 	remembered  *lru.Cache[string, *Object] // by key, and only under immutable prefixes
 
 	// See vet.go.
@@ -177,7 +180,7 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	remembered, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
 	b := &Bucket{
 		Link: l, set: s, root: endpoint.URI, transport: newTransport(s.config.Dial), remembered: remembered,
-		vetted: make(chan struct{}), failed: make(chan struct{}, 1),
+		vetted: make(chan struct{}), failed: make(chan struct{}, 1), spares: make(chan struct{}, maxSpares),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap},

@@ -36,7 +36,7 @@ type Object struct {
 	Header http.Header
 	// Origin is for Set.Hold, without which the blob cannot be read.
 	Origin string
-	// Young means that the blob cannot be read without a wait. See young.go.
+	// Young means that the blob cannot be read without a wait, or not at all. See young.go.
 	Young bool
 
 	origin origin
@@ -57,11 +57,11 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		return nil, err
 	}
 	defer answer.Body.Close()
-	if answer.ContentLength < 0 || answer.Header.Get("ETag") == "" {
-		return nil, b.unavailable(errors.New("it gives no size or no ETag, so versions cannot be told apart"))
+	if answer.ContentLength < 0 {
+		return nil, b.unavailable(errors.New("it gives no size"))
 	}
 	found := b.describe(key, answer.Header, answer.ContentLength)
-	if b.lasting(key) {
+	if b.lasting(key) && !found.Young {
 		b.remembered.Add(found.Version.Key, found)
 	}
 	return found, nil
@@ -134,27 +134,14 @@ func (b *Bucket) askXML(ctx context.Context, r Request, document any) error {
 // Versions returns a page of objects with their blobs, for warming them. A listing lacks some of
 // a version's marks, so each object is looked up as well. It ignores the query's delimiter.
 func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page[object.Version], err error) {
-	var listing struct {
-		IsTruncated  bool
-		EncodingType string
-		Keys         []string `xml:"Contents>Key"`
-	}
-	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {q.Prefix}, "max-keys": {strconv.Itoa(q.Limit)}}
-	if q.After != "" {
-		query.Set("start-after", q.After)
-	}
-	if err := b.askXML(ctx, Request{Method: http.MethodGet, Query: query}, &listing); err != nil {
+	keys, truncated, err := b.listKeys(ctx, q)
+	if err != nil {
 		return page, err
 	}
-	page.Truncated = listing.IsTruncated
-	page.Items = make([]object.Version, len(listing.Keys))
-	err = inParallel(ctx, len(listing.Keys), func(ctx context.Context, i int) error {
-		key := listing.Keys[i]
-		decoded, err := url.QueryUnescape(key)
-		if err == nil && listing.EncodingType == "url" { // not every server encodes when it is asked to
-			key = decoded
-		}
-		found, err := b.Lookup(ctx, key)
+	page.Truncated = truncated
+	page.Items = make([]object.Version, len(keys))
+	err = inParallel(ctx, len(keys), func(ctx context.Context, i int) error {
+		found, err := b.Lookup(ctx, keys[i])
 		if errors.Is(err, object.ErrNoSuchKey) {
 			return nil // it has just been deleted
 		}
@@ -165,7 +152,43 @@ func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page
 		return err
 	})
 	page.Items = slices.DeleteFunc(page.Items, func(v object.Version) bool { return v.Key == "" })
+	if err == nil && page.Truncated && len(page.Items) == 0 { // the caller goes on after the last item
+		q.After = keys[len(keys)-1]
+		return b.Versions(ctx, q)
+	}
 	return page, err
+}
+
+// listKeys returns at least one key, unless there are no more.
+func (b *Bucket) listKeys(ctx context.Context, q object.Query) (keys []string, truncated bool, err error) {
+	var listing struct {
+		IsTruncated           bool
+		NextContinuationToken string
+		EncodingType          string
+		Keys                  []string `xml:"Contents>Key"`
+	}
+	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {q.Prefix}, "max-keys": {strconv.Itoa(q.Limit)}}
+	if q.After != "" {
+		query.Set("start-after", q.After)
+	}
+	for more := true; more; more = listing.IsTruncated && len(listing.Keys) == 0 { // as happens among delete markers
+		listing.IsTruncated = false
+		if err := b.askXML(ctx, Request{Method: http.MethodGet, Query: query}, &listing); err != nil {
+			return nil, false, err
+		}
+		if listing.IsTruncated && len(listing.Keys) == 0 && listing.NextContinuationToken == query.Get("continuation-token") {
+			return nil, false, b.unavailable(errors.New("its listing does not go on"))
+		}
+		query.Set("continuation-token", listing.NextContinuationToken)
+	}
+	for _, key := range listing.Keys {
+		decoded, err := url.QueryUnescape(key)
+		if err == nil && listing.EncodingType == "url" { // not every server encodes when it is asked to
+			key = decoded
+		}
+		keys = append(keys, key)
+	}
+	return keys, listing.IsTruncated, nil
 }
 
 // inParallel calls do for each number below count, and cancels the rest at the first error.

@@ -141,22 +141,40 @@ func (s *Set) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, er
 		return nil, fmt.Errorf("%s is not linked on this gateway", o.Place)
 	}
 	first := int64(id.Index)*stripe.LinkedBlob(id.Content, o.Size, o.Shape).Stride() + int64(span.Start())
-	body, err := b.readSettled(ctx, o, nil, first, int64(span.Size()))
+	return b.readVersion(ctx, o, first, int64(span.Size()))
+}
+
+// readVersion streams a range of one version, for as long as the bucket has that.
+func (b *Bucket) readVersion(ctx context.Context, o origin, first, length int64) (io.ReadCloser, error) {
+	body, err := b.readSettled(ctx, o, nil, first, length)
 	if !errors.Is(err, object.ErrChanged) {
 		return body, err
 	}
 	b.remembered.Remove(o.Key) // in case the promise of an immutable prefix was broken
-	if o.VersionID == "" {
+	if !o.versioned() {
 		return nil, err
 	}
+	now, why := b.Lookup(ctx, o.Key)
+	if why == nil && now.origin.VersionID == o.VersionID { // its file was rewritten in place
+		return nil, err
+	}
+	if why != nil && !errors.Is(why, object.ErrNoSuchKey) {
+		return nil, why
+	}
 	// A versioned bucket still has the bytes. Naming the version needs a right that the link may lack, so it comes second.
-	return b.readSettled(ctx, o, url.Values{"versionId": {o.VersionID}}, first, int64(span.Size()))
+	return b.readSettled(ctx, o, url.Values{"versionId": {o.VersionID}}, first, length)
 }
+
+func (m marks) versioned() bool { return m.VersionID != "" && m.VersionID != "null" }
 
 // readRange does not rely on the bucket to honour If-Match or Range, but checks what it says that it sends.
 func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {
 	bytes := fmt.Sprintf("%d-%d", first, first+length-1)
-	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Query: query, Header: http.Header{"Range": {"bytes=" + bytes}, "If-Match": {o.ETag}}})
+	header := http.Header{"Range": {"bytes=" + bytes}}
+	if o.ETag != "" {
+		header.Set("If-Match", o.ETag)
+	}
+	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Query: query, Header: header})
 	if statusOf(err) != 0 {
 		return nil, fmt.Errorf("%w: %v", object.ErrChanged, err)
 	}
@@ -165,7 +183,11 @@ func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, firs
 	}
 	whole := answer.StatusCode == http.StatusOK && length == o.Size
 	sameRange := whole || answer.Header.Get("Content-Range") == fmt.Sprintf("bytes %s/%d", bytes, o.Size)
-	if !sameRange || answer.ContentLength != length || marksOf(answer.Header, o.Size) != o.marks {
+	got := marksOf(answer.Header, o.Size)
+	if query != nil { // versitygw dates a version anew when it is replaced
+		got.Modified = o.Modified
+	}
+	if !sameRange || answer.ContentLength != length || got != o.marks {
 		answer.Body.Close()
 		return nil, object.ErrChanged
 	}

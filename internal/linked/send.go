@@ -297,7 +297,11 @@ type watchedBody struct {
 
 func (w watchedBody) Read(p []byte) (int, error) {
 	defer time.AfterFunc(w.stall, w.exchange.giveUp).Stop()
-	return w.body.Read(p)
+	n, err := w.body.Read(p)
+	if err != nil && err != io.EOF { // or a body that ends early would pass for the client's
+		err = w.exchange.unavailable(cmp.Or(context.Cause(w.exchange.ctx), err))
+	}
+	return n, err
 }
 
 func (w watchedBody) Close() error {

@@ -61,7 +61,7 @@ func (x *exchange) change(r Request, body Body) (*http.Response, error) {
 	document, err := io.ReadAll(io.LimitReader(answer.Body, maxAnswer))
 	answer.Body.Close()
 	if err != nil {
-		return nil, x.unavailable(err)
+		return nil, err
 	}
 	if r.completes() {
 		if err := x.checkCompletion(document); err != nil {

@@ -9,7 +9,6 @@ package linked
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -23,12 +22,15 @@ const (
 	// settleTime is the object's own second, and one more for a file that is dated before it is published.
 	settleTime = 2 * time.Second
 	// settleGap is how often a range of a young object is asked for again. It was not measured.
-	settleGap = 500 * time.Millisecond
+	settleGap = 250 * time.Millisecond
 )
 
 // isYoung reports whether a later version might yet get the date that an answer has. The clock of a server's
 // disk may be ahead of the server's, but a date far in the future was chosen by somebody, and was not stamped.
 func (b *Bucket) isYoung(key string, h http.Header) bool {
+	if h.Get("ETag") == "" { // a file that was put in the server's folder by other means. Its date alone is too little
+		return true
+	}
 	now, err := http.ParseTime(h.Get("Date"))
 	if err != nil {
 		now = time.Now()
@@ -39,38 +41,15 @@ func (b *Bucket) isYoung(key string, h http.Header) bool {
 
 // readSettled is readRange for bytes that will be kept, or joined to others. It waits while the object is young.
 func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {
-	for deadline := time.Now().Add(2 * settleTime); time.Now().Before(deadline); sleep.For(ctx, settleGap) {
+	for deadline := time.Now().Add(2 * settleTime); o.ETag != "" && time.Now().Before(deadline); sleep.For(ctx, settleGap) {
 		answer, err := b.readRange(ctx, o, query, first, length)
 		if err != nil {
 			return nil, err
 		}
-		if !b.isYoung(o.Key, answer.Header) {
+		if query != nil || !b.isYoung(o.Key, answer.Header) { // a version that is named has an id of its own
 			return answer.Body, nil
 		}
 		answer.Body.Close()
 	}
 	return nil, object.ErrChanged
-}
-
-// ReadAtOnce streams some of an object's bytes from one GET, which has one version however young that is.
-// It fails with object.ErrChanged if that may not be the version that was found.
-func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length int64) (io.ReadCloser, error) {
-	answer, err := b.readRange(ctx, found.origin, nil, first, length)
-	if err != nil {
-		return nil, err
-	}
-	if err := b.Confirm(ctx, found); err != nil {
-		answer.Body.Close()
-		return nil, err
-	}
-	return answer.Body, nil
-}
-
-// Confirm fails with object.ErrChanged unless the key still holds the version that was found.
-func (b *Bucket) Confirm(ctx context.Context, found *Object) error {
-	now, err := b.Lookup(ctx, found.Version.Key)
-	if errors.Is(err, object.ErrNoSuchKey) || err == nil && now.Origin != found.Origin {
-		return object.ErrChanged
-	}
-	return err
 }

@@ -73,6 +73,9 @@ func (c *call) copySource() (source, error) {
 		return source{}, errLinkedVersions()
 	}
 	from := source{bucket: c.bucket, key: key, condition: readCondition(c.r.Header, copySourceHeader+"-")}
+	if c.config.Linked.Find(name) != nil {
+		from.condition.ModifiedSince = beforeLinkedSecond(from.condition.ModifiedSince)
+	}
 	if name != c.bucketName {
 		from.bucket, err = c.freshBucket(name)
 		if errors.Is(err, object.ErrNoSuchBucket) {

@@ -117,9 +117,10 @@ func TestWarmingFindsKeysThatAListingDoesNotEncode(t *testing.T) {
 func TestAVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { // the key is overwritten just after each HEAD
+	var replaced atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { // the key is overwritten just after the first HEAD
 		version := "new"
-		if r.Method == http.MethodHead || r.URL.Query().Get("versionId") == "old" {
+		if !replaced.Swap(true) || r.URL.Query().Get("versionId") == "old" {
 			version = "old"
 		}
 		w.Header().Set("ETag", etagOf(version))

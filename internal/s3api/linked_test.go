@@ -38,6 +38,7 @@ type linkRig struct {
 	links    *linked.Set
 	locks    *memoryLocks
 	requests atomic.Int64 // that have reached the linked bucket
+	warm     atomic.Bool  // the directory says that memory holds everything
 	// fresh has the bucket say that each object was written in this very second. Otherwise none was.
 	fresh atomic.Bool
 	// meddle, if set, sees each of them first, and may answer it.
@@ -110,7 +111,8 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"},
 		}},
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
-		Lock: rig.locks.take, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
+		InMemory: func(context.Context, stripe.Stripe) bool { return rig.warm.Load() },
+		Lock:     rig.locks.take, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 	})
 	must(t, err)

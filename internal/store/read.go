@@ -20,7 +20,7 @@ type Reading struct {
 	release func()
 
 	// Source, if set, is where Open gets a linked object's bytes, in place of the data path.
-	Source func(ctx context.Context, offset, length int64) (io.ReadCloser, error)
+	Source func(ctx context.Context, offset, length int64, intent Intent) (io.ReadCloser, error)
 }
 
 // Get resolves a key, in one linearizable read of the catalog.
@@ -64,7 +64,7 @@ func (r *Reading) Open(ctx context.Context, offset, length int64, intent Intent)
 		return inlineStream{bytes.NewReader(v.Inline[offset:][:length]), r}, nil
 	}
 	if r.Source != nil {
-		body, err := r.Source(ctx, offset, length)
+		body, err := r.Source(ctx, offset, length, intent)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,184 @@
+package linked
+
+// This file streams an object from one GET, which has one version whatever happens to its key.
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// These are round numbers that were not measured.
+const (
+	// maxSpares is how many downloads from one bucket have a spare GET. Each holds a socket and its buffer.
+	maxSpares = 256
+	// leastSpared is a download that is in hand before its first byte is sent.
+	leastSpared = 1 << 20
+	// memoryWait is how long the question of what memory holds may take.
+	memoryWait = 200 * time.Millisecond
+)
+
+// ReadAtOnce streams some of an object's bytes from one GET, however young it is.
+// It fails with object.ErrChanged if that may not be the version that was found.
+func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length int64) (io.ReadCloser, error) {
+	answer, err := b.readRange(ctx, found.origin, nil, first, length)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.Confirm(ctx, found); err != nil {
+		answer.Body.Close()
+		return nil, err
+	}
+	return b.resuming(ctx, found.origin, answer.Body, first, length), nil
+}
+
+// Confirm fails with object.ErrChanged unless the key still holds the version that was found, with the same attributes.
+func (b *Bucket) Confirm(ctx context.Context, found *Object) error {
+	now, err := b.Lookup(ctx, found.Version.Key)
+	if errors.Is(err, object.ErrNoSuchKey) {
+		return object.ErrChanged
+	}
+	if err == nil && (now.Origin != found.Origin || !maps.EqualFunc(attributesIn(now.Header), attributesIn(found.Header), slices.Equal)) {
+		return object.ErrChanged
+	}
+	return err
+}
+
+func attributesIn(h http.Header) http.Header {
+	h = h.Clone()
+	maps.DeleteFunc(h, func(name string, _ []string) bool {
+		return !slices.ContainsFunc([]string{"Content-", "Cache-", "Expires", "X-Amz-Meta-"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	})
+	return h
+}
+
+// Adopt takes the answer to a client's own GET or HEAD of a key. It returns the version that this is of, and where its
+// bytes begin. From then on the answer's body outlives its connection. It fails if not even a first byte comes.
+func (b *Bucket) Adopt(ctx context.Context, key string, answer *http.Response) (found *Object, first int64, err error) {
+	size := answer.ContentLength
+	if answer.StatusCode == http.StatusPartialContent {
+		if _, err := fmt.Sscanf(answer.Header.Get("Content-Range"), "bytes %d-%d/%d", &first, new(int64), &size); err != nil {
+			size = -1
+		}
+	}
+	found = b.describe(key, answer.Header, size)
+	if size <= 0 || answer.ContentLength <= 0 || answer.Request.Method == http.MethodHead {
+		return found, 0, nil
+	}
+	body := b.resuming(ctx, found.origin, answer.Body, first, answer.ContentLength)
+	buffered := bufio.NewReaderSize(body, 1)
+	answer.Body = struct {
+		io.Reader
+		io.Closer
+	}{buffered, body}
+	_, err = buffered.Peek(1)
+	return found, first, err
+}
+
+// resumingBody asks for the rest of its version when its connection breaks or stalls.
+type resumingBody struct {
+	io.ReadCloser
+	open      func(first int64) (io.ReadCloser, error)
+	next, end int64
+	resumedAt int64 // it gives up if it gets no further than that
+}
+
+func (b *Bucket) resuming(ctx context.Context, o origin, body io.ReadCloser, first, length int64) *resumingBody {
+	end := first + length
+	open := func(first int64) (io.ReadCloser, error) { return b.readVersion(ctx, o, first, end-first) }
+	return &resumingBody{ReadCloser: body, open: open, next: first, end: end, resumedAt: -1}
+}
+
+func (r *resumingBody) Read(p []byte) (int, error) {
+	n, err := r.ReadCloser.Read(p)
+	r.next += int64(n)
+	if err == nil || err == io.EOF || r.next == r.resumedAt || r.next == r.end {
+		return n, err
+	}
+	r.resumedAt = r.next
+	rest, err := r.open(r.next)
+	if err != nil {
+		return n, err
+	}
+	r.ReadCloser.Close()
+	r.ReadCloser = rest
+	return n, nil
+}
+
+// NeedsSpare reports whether an overwrite would break off a download through the data path, which asks the
+// bucket for one range after another. It would not if the bucket keeps the version, or memory has it.
+func (b *Bucket) NeedsSpare(ctx context.Context, found *Object, first, length int64) bool {
+	if length <= leastSpared || found.origin.versioned() || b.lasting(found.Version.Key) || len(b.spares) == cap(b.spares) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, memoryWait)
+	defer cancel()
+	blob := found.Version.Blobs[0]
+	inMemory := func(offset int64) bool { return b.set.config.InMemory(ctx, blob.Stripe(int(offset/blob.Stride()))) }
+	return !inMemory(first) || !inMemory(first+length-1) // memory lets go of an object from its end
+}
+
+// Stream is a range of an object, as the data path gives it.
+type Stream interface {
+	io.ReadCloser
+	io.WriterTo
+}
+
+// WithSpare opens a stream, and before that a GET of the same bytes, which is left unread. If the
+// version is replaced under the stream, its WriteTo finishes from that GET, as the bucket's own client would.
+func (b *Bucket) WithSpare(ctx context.Context, found *Object, first, length int64, open func() (Stream, error)) (Stream, error) {
+	select {
+	case b.spares <- struct{}{}:
+	default:
+		return open()
+	}
+	spare, err := b.readRange(ctx, found.origin, nil, first, length)
+	if err != nil {
+		<-b.spares
+		return nil, err
+	}
+	s := sparedStream{spare: spare.Body, release: sync.OnceFunc(func() {
+		spare.Body.Close()
+		<-b.spares
+	})}
+	s.Stream, err = open()
+	if err != nil {
+		s.release()
+		return nil, err
+	}
+	return s, nil
+}
+
+type sparedStream struct {
+	Stream
+	spare   io.Reader
+	release func()
+}
+
+func (s sparedStream) WriteTo(w io.Writer) (int64, error) {
+	sent, err := s.Stream.WriteTo(w)
+	if !errors.Is(err, object.ErrChanged) {
+		return sent, err
+	}
+	s.Stream.Close()
+	if _, err := io.CopyN(io.Discard, s.spare, sent); err != nil {
+		return sent, err
+	}
+	rest, err := io.Copy(w, s.spare)
+	return sent + rest, err
+}
+
+func (s sparedStream) Close() error {
+	s.release()
+	return s.Stream.Close()
+}
