@@ -17,7 +17,7 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	changes := make([]*change, len(deletions)) // nil if it is refused here
 	var names []string
 	for i, d := range deletions {
-		r := Request{Method: http.MethodDelete, Key: d.Key, Header: deleteHeader(d.If)}
+		r := Request{Method: http.MethodDelete, Key: d.Key, Header: DeleteHeader(d.If)}
 		outcomes[i] = b.admitChange(ctx, r)
 		if outcomes[i] == nil {
 			changes[i] = &change{Bucket: b, request: r, client: client, enter: noChecks}
@@ -56,7 +56,8 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 
 func noChecks() (string, error) { return "", nil }
 
-func deleteHeader(asked object.Condition) http.Header {
+// DeleteHeader spells the conditions of a delete.
+func DeleteHeader(asked object.Condition) http.Header {
 	h := http.Header{}
 	for _, etag := range asked.Match {
 		if etag != object.Any {

@@ -95,6 +95,22 @@ func checksumOf(h http.Header) (sum object.Checksum) {
 	return sum
 }
 
+// ETag returns that of the key which a change is for, or "" if the bucket gives none.
+func (b *Bucket) ETag(ctx context.Context, change Request) (string, error) {
+	if err := b.admitChange(ctx, change); err != nil {
+		return "", err
+	}
+	answer, err := b.ask(ctx, Request{Method: http.MethodHead, Key: change.Key})
+	if statusOf(err) != 0 {
+		return "", nil
+	}
+	if err != nil {
+		return "", err
+	}
+	defer answer.Body.Close()
+	return answer.Header.Get("ETag"), nil
+}
+
 // Tags returns an object's tags as they are now.
 func (b *Bucket) Tags(ctx context.Context, key string) (map[string]string, error) {
 	var document struct {

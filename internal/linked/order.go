@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -106,6 +107,9 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 func (b *Bucket) admitChange(ctx context.Context, r Request) error {
 	if b.frozen(r.Key) {
 		return Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
+	}
+	if slices.ContainsFunc(r.Header.Values("If-Match"), func(etag string) bool { return strings.Trim(etag, `", `) == "" }) { // a server may take it for none
+		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "No object has an empty ETag."}
 	}
 	return b.admit(ctx, r)
 }

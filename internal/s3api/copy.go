@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"net/url"
@@ -173,7 +174,7 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	var v object.Version
 	switch {
 	case c.config.Linked.Find(from.bucket.Name) != nil: // the store's bucket does not hold its bytes
-		return c.rewrite(reading, order, algorithm)
+		return c.rewrite(reading, order, cmp.Or(algorithm, algorithmOf(seen)))
 	case algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject):
 		v, err = c.rewrite(reading, order, algorithm)
 	case wanted.Algorithm != "" && wanted != seen.Encryption():

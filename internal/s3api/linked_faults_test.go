@@ -1,6 +1,8 @@
 package s3api_test
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
@@ -144,4 +146,65 @@ func TestMemoryGetsNoBytesOfAnObjectUntilItsSecondHasPassed(t *testing.T) {
 	if got, _ := io.ReadAll(body); string(got) != "new" {
 		t.Errorf("memory was given %q", got)
 	}
+}
+
+func TestACopyOntoItselfUndoesNoNewTags(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "result", "X-Amz-Tagging: expire=soon").is("200")
+	var retagged atomic.Bool
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Range") != "" && !retagged.Swap(true) {
+			c.do("PUT /refs/k?tagging", "<Tagging><TagSet><Tag><Key>expire</Key><Value>never</Value></Tag></TagSet></Tagging>").is("200")
+		}
+		return false
+	})
+	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE").is("200")
+	c.direct.do("GET /refs/k?tagging", "").says("Value: never")
+}
+
+func TestACopyOntoItselfInPartsUndoesNoWriteOrDelete(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	for meanwhile, want := range map[string]string{"GET": "200", "PUT": "412 PreconditionFailed", "DELETE": "404 NoSuchKey"} {
+		c.do("PUT /refs/k", "old").is("200")
+		upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+		c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: /refs/k").is("200")
+		c.do(meanwhile+" /refs/k", "")
+		if meanwhile == "PUT" {
+			c.do("PUT /refs/k", "new").is("200")
+			c.do("PUT "+upload+"&partNumber=2", "", "X-Amz-Copy-Source: /refs/k").is(want)
+		}
+		c.do("POST "+upload, onePart(etagOf("old"))).is(want)
+	}
+
+	c.do("PUT /refs/k", "old").is("200")
+	part := "PUT /refs/k?partNumber=1&uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+	c.do("PUT /refs/k", "longer").is("200")
+	c.do(part, "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-Range: bytes=0-2").is("412 PreconditionFailed")
+	c.do(part, "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-If-Match: "+etagOf("longer")).is("200")
+}
+
+func TestAConditionThatALinkedBucketMightIgnoreIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	before := c.requests.Load()
+	c.do("DELETE /refs/k", "", "X-Amz-If-Match-Size: 4.5").is("400 InvalidArgument")
+	c.do("DELETE /refs/k", "", "X-Amz-If-Match-Last-Modified-Time: 2020-01-01 00:00:00").is("400 InvalidArgument")
+	c.do("DELETE /refs/k", "", `If-Match: ""`).is("412 PreconditionFailed")
+	c.do("PUT /refs/k", "x", `If-Match: ""`).is("412 PreconditionFailed")
+	c.do("POST /refs?delete", `<Delete><Object><Key>k</Key><ETag>""</ETag></Object></Delete>`)
+	if n := c.requests.Load() - before; n != 0 {
+		t.Errorf("%d requests reached the bucket", n)
+	}
+}
+
+func TestACopyToOrFromALinkedBucketKeepsItsChecksum(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	sum := sha256.Sum256([]byte("x"))
+	value := base64.StdEncoding.EncodeToString(sum[:])
+	c.do("PUT /bkt/k", "x", "X-Amz-Checksum-Sha256: "+value).is("200")
+	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bkt/k").says("ChecksumSHA256: " + value)
+	c.do("PUT /bkt/back", "", "X-Amz-Copy-Source: /refs/k").says("ChecksumSHA256: " + value)
 }

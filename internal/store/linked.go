@@ -35,3 +35,14 @@ func changesOf(names []string) (ops []catalog.Op) {
 	}
 	return ops
 }
+
+// SetLinkedSource is catalog.SetLinkedSource.
+func (s *Store) SetLinkedSource(ctx context.Context, upload, etag string) error {
+	_, err := s.log.Commit(ctx, catalog.SetLinkedSource{Upload: upload, ETag: etag})
+	return err
+}
+
+// LinkedSource returns the ETag that an upload's key must still have when it is completed, or "".
+func (s *Store) LinkedSource(ctx context.Context, upload string) (string, error) {
+	return s.catalog.LinkedSource(ctx, upload)
+}

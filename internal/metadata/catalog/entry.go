@@ -38,7 +38,7 @@ func opKinds() []Op {
 		Put{}, Copy{}, Delete{}, Complete{}, DeleteBucket{}, DropUpload{}, Horizon{},
 		AnnouncePart{}, ConfirmPart{},
 		Redate{}, ExpireUpload{}, LinkName{}, UnlinkName{},
-		50: ChangeLinked{},
+		50: ChangeLinked{}, SetLinkedSource{},
 	}
 }
 
@@ -205,6 +205,8 @@ func Grows(op Op) bool {
 	switch op := op.(type) {
 	case SetBucket:
 		return addsAnything(op.Settings)
+	case SetLinkedSource:
+		return op.ETag != ""
 	case CreateBucket, Put, Copy, SetObject, CreateUpload, PutPart, AnnouncePart:
 		return true
 	}

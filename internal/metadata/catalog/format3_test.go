@@ -29,7 +29,7 @@ func TestOriginsAndTheirKindsHaveFormatThree(t *testing.T) {
 }
 
 func TestTheKindsForLinkedBucketsKeepTheirBytes(t *testing.T) {
-	for want, op := range map[string]Op{"\x32\x0cb/k": ChangeLinked{"b/k"}} {
+	for want, op := range map[string]Op{"\x32\x0cb/k": ChangeLinked{"b/k"}, "\x33\x0cb/u\x04t": SetLinkedSource{"b/u", "t"}} {
 		if got := encode(Command{Op: op}, codeCommand); !strings.HasSuffix(string(got), want) {
 			t.Errorf("%T is %q", op, got)
 		}

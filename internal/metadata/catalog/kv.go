@@ -76,6 +76,7 @@ const (
 	bucketKeys   = "b" // bucket
 	releaseKeys  = "g" // id
 	linkKeys     = "l" // the name of a linked bucket
+	sourceKeys   = "m" // hash of an upload in a linked bucket; the ETag of its own key, if it copies that
 	versionKeys  = "o" // bucket / key
 	partKeys     = "p" // content, number
 	receiptKeys  = "r" // entry last seen by the sender, command id

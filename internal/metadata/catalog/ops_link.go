@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 	"strings"
 
 	"mayfly/internal/object"
@@ -54,6 +55,50 @@ type ChangeLinked struct{ Name string }
 func (o ChangeLinked) code(c *coder) Op { c.text(&o.Name); return o }
 func (ChangeLinked) touches() []string  { return nil }
 func (ChangeLinked) apply(*state) error { return nil }
+
+// SetLinkedSource notes that a part of an upload in a linked bucket is copied from the upload's own key, which
+// had that ETag. It is refused if another part came from another version. An empty ETag removes the note.
+type SetLinkedSource struct{ Upload, ETag string }
+
+func (o SetLinkedSource) code(c *coder) Op {
+	c.text(&o.Upload)
+	c.text(&o.ETag)
+	return o
+}
+
+func (o SetLinkedSource) touches() []string { return []string{sourceKey(o.Upload)} }
+
+func (o SetLinkedSource) apply(s *state) error {
+	noted := load(s, sourceKey(o.Upload), codeSource)
+	switch {
+	case o.ETag == "":
+		s.put(sourceKey(o.Upload), nil)
+	case noted != nil && *noted != o.ETag:
+		return object.ErrPreconditionFailed
+	default:
+		s.put(sourceKey(o.Upload), encode(o.ETag, codeSource))
+	}
+	return nil
+}
+
+func sourceKey(upload string) string {
+	sum := sha256.Sum256([]byte(upload))
+	return sourceKeys + string(sum[:16])
+}
+
+func codeSource(c *coder, etag *string) {
+	c.onlyFormat(thirdFormat)
+	c.text(etag)
+}
+
+// LinkedSource returns what SetLinkedSource has noted, or "".
+func (c *Catalog) LinkedSource(ctx context.Context, upload string) (string, error) {
+	_, values, err := c.read(ctx, sourceKey(upload))
+	if err != nil || values[0] == nil {
+		return "", err
+	}
+	return decode(values[0], codeSource)
+}
 
 func linkKey(name string) string { return linkKeys + name }
 

@@ -1,0 +1,228 @@
+package s3api
+
+// This file copies into linked buckets. See linked.go.
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+
+	"mayfly/internal/linked"
+	"mayfly/internal/object"
+	"mayfly/internal/s3api/payload"
+	"mayfly/internal/store"
+)
+
+// copyToLinked reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
+// never asked to copy, since it would judge the source by the link's rights and not by the caller's.
+func (c *call) copyToLinked(r route) error {
+	request, err := c.beginPassing(r)
+	if err != nil {
+		return err
+	}
+	reading, wanted, err := c.readSourceRange()
+	if err != nil {
+		return err
+	}
+	defer reading.Close()
+	promise := payload.Promise{Size: wanted.length}
+	root := "CopyObjectResult"
+	if r.name == "UploadPart" {
+		root = "CopyPartResult"
+		promise.Algorithm, err = c.algorithmOfLinkedUpload()
+		if err == nil && c.isOwnKey(reading) {
+			err = c.noteSource(reading.Version.ETag)
+		}
+	} else {
+		promise.Algorithm, err = c.describeCopy(request.Header, reading)
+	}
+	if err != nil {
+		return err
+	}
+	request.Header.Del("Content-Md5") // it is that of the copy's own, empty body
+	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{Stored: true})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	client := c.linkedClient()
+	if r.name == "PutObject" && c.isOwnKey(reading) {
+		client = c.whileUnchanged(client, reading.Version)
+	}
+	stop := c.keepAlive()
+	answer, err := c.sendToLinked(request, promise, stream, client)
+	stop()
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	c.returnHeaders(answer.Header, c.linkedWords.reported)
+	sum := object.Checksum{Algorithm: string(promise.Algorithm), Value: answer.Header.Get(promise.Algorithm.Header())}
+	return c.replyXML(root, copyResult{LastModified: timestamp(time.Now()), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
+}
+
+func (c *call) isOwnKey(source *store.Reading) bool {
+	return source.Bucket.Name == c.bucketName && source.Version.Key == c.key
+}
+
+// whileUnchanged has a copy onto itself look at its key once more, under the lock. If-Match does not cover tags or metadata.
+func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.Client {
+	wanted := client.Wanted
+	client.Wanted = func(names []string) error {
+		now, err := c.resolveLinked(c.link, c.key)
+		if err != nil {
+			return err
+		}
+		defer now.Close()
+		if !reflect.DeepEqual(now.Version.Attributes, seen.Attributes) {
+			return object.ErrChanged
+		}
+		return wanted(names)
+	}
+	return client
+}
+
+func (c *call) linkedUpload() string { return c.bucketName + "/" + c.query.Get("uploadId") }
+
+// requireSource keeps an upload that copied its own key from undoing a write or a delete that was made since.
+func (c *call) requireSource(complete http.Header) error {
+	etag, err := c.store.LinkedSource(c.ctx, c.linkedUpload())
+	if err != nil || etag == "" {
+		return err
+	}
+	complete.Set("If-Match", quoted(etag))
+	return c.writeCondition().Check(&object.Version{Digest: object.Digest{ETag: etag}})
+}
+
+// atStart names the note of what an upload's key held when the upload began.
+func atStart(upload string) string { return upload + "/start" }
+
+// beginLinkedUpload makes that note, in case the upload turns out to copy its key.
+func (c *call) beginLinkedUpload(request linked.Request, body linked.Body) error {
+	etag, err := c.link.ETag(c.ctx, request)
+	if err != nil {
+		return err
+	}
+	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())
+	if err != nil {
+		return err
+	}
+	document, _ := io.ReadAll(answer.Body) // it is in memory
+	var upload struct {
+		ID string `xml:"UploadId"`
+	}
+	if etag != "" && xml.Unmarshal(document, &upload) == nil {
+		if err := c.store.SetLinkedSource(c.ctx, atStart(c.bucketName+"/"+upload.ID), unquoted(etag)); err != nil {
+			return err
+		}
+	}
+	c.returnHeaders(answer.Header, c.linkedWords.returned)
+	return c.send(answer.StatusCode, document)
+}
+
+// noteSource is for a part that is copied from its upload's own key. The client chose its ranges for the
+// version that it saw before the upload began, unless it names another, so a later one would be cut to that size.
+func (c *call) noteSource(etag string) error {
+	first, err := c.store.LinkedSource(c.ctx, atStart(c.linkedUpload()))
+	if err != nil {
+		return err
+	}
+	if first != "" && first != etag && c.header(copySourceHeader+"-If-Match") == "" {
+		return object.ErrPreconditionFailed
+	}
+	return c.store.SetLinkedSource(c.ctx, c.linkedUpload(), etag)
+}
+
+// forgetSource is for an upload that has ended. If it fails, a small record stays.
+func (c *call) forgetSource() {
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	for _, note := range []string{c.linkedUpload(), atStart(c.linkedUpload())} {
+		if etag, _ := c.store.LinkedSource(ctx, note); etag != "" {
+			_ = c.store.SetLinkedSource(ctx, note, "")
+		}
+	}
+}
+
+// algorithmOf is that of a version's checksum, if it has one that we can compute.
+func algorithmOf(v object.Version) payload.Algorithm {
+	algorithm, _ := payload.ParseAlgorithm(v.Checksum.Algorithm)
+	return algorithm
+}
+
+// algorithmOfLinkedUpload is that of the checksum which the bucket wants with each part, if any.
+func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
+	if !c.query.Has("uploadId") {
+		return "", nil
+	}
+	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
+	algorithm, _ := payload.ParseAlgorithm(name) // versitygw spells none as "null"
+	return algorithm, err
+}
+
+// describeCopy gives a request the source's attributes, unless the client replaces them. It
+// returns the algorithm of the checksum that the client wants.
+func (c *call) describeCopy(h http.Header, source *store.Reading) (payload.Algorithm, error) {
+	replacesMetadata, err := c.replaces("X-Amz-Metadata-Directive", s3err.InvalidArgMetadataDirective)
+	if err != nil {
+		return "", err
+	}
+	replacesTags, err := c.replaces("X-Amz-Tagging-Directive", s3err.InvalidArgTaggingDirective)
+	if err != nil {
+		return "", err
+	}
+	ontoItself := c.isOwnKey(source)
+	changesStorage := h.Get("X-Amz-Storage-Class")+h.Get("X-Amz-Server-Side-Encryption")+h.Get("X-Amz-Checksum-Algorithm") != ""
+	if ontoItself && !replacesMetadata && !changesStorage {
+		return "", s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	}
+	if ontoItself { // it writes back what it read, which must not undo a write made meanwhile
+		if err := c.writeCondition().Check(&source.Version); err != nil {
+			return "", err
+		}
+		if source.Version.ETag != "" {
+			h.Set("If-Match", quoted(source.Version.ETag))
+		}
+	}
+	if !replacesMetadata {
+		setAttributes(h, source.Version.Attributes)
+	}
+	if !replacesTags {
+		setTags(h, source.Version.Tags)
+	}
+	asked, err := payload.ParseAlgorithm(c.header("X-Amz-Checksum-Algorithm"))
+	return cmp.Or(asked, algorithmOf(source.Version)), err
+}
+
+func setAttributes(h http.Header, a object.Attributes) {
+	maps.DeleteFunc(h, func(name string, _ []string) bool { return strings.HasPrefix(strings.ToLower(name), metadataPrefix) })
+	for name, value := range a.Metadata {
+		h.Set(metadataPrefix+name, value)
+	}
+	for _, name := range contentHeaders() {
+		h.Del(name)
+		if value := a.Headers[name]; value != "" {
+			h.Set(name, value)
+		}
+	}
+}
+
+func setTags(h http.Header, tags map[string]string) {
+	encoded := url.Values{}
+	for name, value := range tags {
+		encoded.Set(name, value)
+	}
+	h.Del("X-Amz-Tagging")
+	if len(encoded) > 0 {
+		h.Set("X-Amz-Tagging", strings.ReplaceAll(encoded.Encode(), "+", "%20"))
+	}
+}
