@@ -52,7 +52,7 @@ func (g *gateway) agentStatus() protocol.Status {
 	if tag := g.storeTag.Load(); tag != 0 {
 		status.Cluster = strconv.FormatUint(tag, 16)
 	}
-	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil)
+	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
 	for _, member := range g.roster.Members() {
 		if member.S3 != "" && !member.Draining {
 			status.Gateways = append(status.Gateways, member.S3)

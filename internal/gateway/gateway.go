@@ -79,7 +79,8 @@ type gateway struct {
 	peerClient  *rpc.Client
 
 	// buildLinks
-	linked *linked.Set
+	aloneWithoutLink atomic.Bool // see linkwatch.go
+	linked           *linked.Set
 
 	// buildMemory
 	hub    *link.Hub

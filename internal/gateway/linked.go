@@ -50,6 +50,7 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 		return fmt.Errorf("linked bucket %q: %w", name, linked.ErrOwnBucket)
 	}
 	askLinks.Handle(g.peerServer, g.tellLinks)
+	askReach.Handle(g.peerServer, g.tellReach)
 	askOrigin.Handle(g.peerServer, func(_ context.Context, content *stripe.ContentID) (*string, error) {
 		return new(g.linked.Origin(*content)), nil
 	})
@@ -58,22 +59,7 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 
 // askOthersForOrigin returns the first answer of a gateway that knows, or "".
 func (g *gateway) askOthersForOrigin(ctx context.Context, content stripe.ContentID) string {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	members := g.roster.Members()
-	answers := make(chan *string, len(members))
-	for _, member := range members {
-		go func() {
-			origin, _ := askOrigin.Call(ctx, g.peerClient, member.Peer, &content) // silence is like not knowing
-			answers <- origin
-		}()
-	}
-	for range members {
-		if origin := <-answers; origin != nil && *origin != "" {
-			return *origin
-		}
-	}
-	return ""
+	return askAll(ctx, g, askOrigin, content)
 }
 
 // watchLinks opens each linked bucket for use as soon as it has been checked, and waits out outages
@@ -83,6 +69,10 @@ func (g *gateway) watchLinks(ctx context.Context) error {
 	watching.Go(func() error { return g.freeNames(ctx) })
 	watching.Go(func() error { // even without links, or a rebuild would count only from when one is added
 		keylock.Sweep(ctx, g.etcd)
+		return nil
+	})
+	watching.Go(func() error {
+		g.compareLinks(ctx)
 		return nil
 	})
 	for _, b := range g.linked.All() {

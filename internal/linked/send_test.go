@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -53,12 +54,7 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 					case <-t.Context().Done():
 					}
 				}
-				dial := func(context.Context, string, string) (net.Conn, error) {
-					ours, theirs := net.Pipe()
-					go serve(theirs)
-					return pipe{ours}, nil
-				}
-				b := linkTo(t, "http://bucket", dial, nil)
+				b := linkTo(t, "http://bucket", pipeTo(serve), nil)
 				answer, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"}, bodyOf(strings.NewReader("body"), 4), patientClient())
 				if err == nil {
 					answer.Body.Close()
@@ -68,5 +64,51 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// S3 gives up on a body of which nothing comes for 20 s, and some servers say nothing while they join parts.
+func TestASlowClientAndASlowCompleteAreWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serve := func(conn net.Conn) {
+			defer conn.Close()
+			r, err := http.ReadRequest(bufio.NewReader(conn))
+			for err == nil {
+				_ = conn.SetReadDeadline(time.Now().Add(20 * time.Second))
+				_, err = r.Body.Read(make([]byte, step))
+			}
+			if r == nil || err != io.EOF {
+				return
+			}
+			if r.Method == http.MethodPost {
+				time.Sleep(time.Minute)
+			}
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 4\r\nConnection: close\r\n\r\n<a/>")
+		}
+		b := linkTo(t, "http://bucket", pipeTo(serve), nil)
+		from, client := io.Pipe()
+		defer from.Close()
+		go func() {
+			for err := error(nil); err == nil; _, err = client.Write(make([]byte, step/4)) {
+				time.Sleep(10 * time.Second)
+			}
+		}()
+		upload := url.Values{"uploadId": {"1"}}
+		if _, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"}, bodyOf(from, 2*step), patientClient()); err != nil {
+			t.Errorf("PUT: %v", err)
+		}
+		from.Close()
+		if _, err := b.Change(t.Context(), Request{Method: http.MethodPost, Key: "k", Query: upload}, bodyOf(strings.NewReader("parts"), 5), patientClient()); err != nil {
+			t.Errorf("Complete: %v", err)
+		}
+		time.Sleep(time.Minute) // for the watchdog to notice that all is over
+	})
+}
+
+func pipeTo(serve func(net.Conn)) func(context.Context, string, string) (net.Conn, error) {
+	return func(context.Context, string, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go serve(theirs)
+		return pipe{ours}, nil
 	}
 }

@@ -73,6 +73,18 @@ func (s *Set) Trouble() string {
 	return strings.Join(reasons, ", ")
 }
 
+// Troubled reports whether the link's last check failed.
+func (b *Bucket) Troubled() bool { return b.trouble.Load() != nil }
+
+// Reaches reports whether the bucket answers now.
+func (b *Bucket) Reaches(ctx context.Context) bool {
+	answer, err := b.Ask(ctx, Request{Method: http.MethodHead})
+	if err == nil {
+		answer.Body.Close()
+	}
+	return err == nil
+}
+
 // Vet opens the bucket for use if it does not hold storeID under key. A bucket that refuses
 // to say might be the store's own, and stays closed. Vet must not be called concurrently.
 func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
