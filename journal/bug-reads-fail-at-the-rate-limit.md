@@ -17,4 +17,4 @@ A first version gave the turn back when the headers had come. The lab's bucket s
 **Test.** `TestNoReadFailsAtTheRateLimit` in `internal/backing`, which fails without the fix.
 
 **Cost.** A read can now take 28 s to be refused. A small range still fetches whole rows, so the 1,000 reads move 220 MB, and the last waited 22.2 s. A bucket that cannot send
-every reader one row within 28 s still gets some of them SlowDown, since no request may hang for 30 s. Cold reads from a healthy bucket: not measured.
+every reader one row within 28 s [still gets some of them SlowDown](bug-reads-beyond-a-very-slow-bucket.md), since no request may hang for 30 s. Cold reads from a healthy bucket: not measured.

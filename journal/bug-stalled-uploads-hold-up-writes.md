@@ -13,7 +13,7 @@
 **Fix.**
 
 1. The bucket is not blamed while stripes are overdue and none waits for a turn. An old upload that a quick one of like size has passed no longer counts at all.
-2. In a crowd without a disk, the newest write goes first. One that many more stalled senders follow within half a second still waits for those.
+2. In a crowd without a disk, the newest write goes first. One that many more stalled senders follow within half a second [still waits for those](bug-write-amid-stalled-uploads-without-a-disk.md).
 3. A write of any length whose first stripe went to the disk sends its first 40 MiB there, before anything is uploaded.
 
 **Test.** `TestOneUploadThatHangsDoesNotLetStalledSendersHoldUpOthers`, `TestSendersThatStopKeepNobodyWaitingWithoutADisk` and a new case of `TestSendersThatStopKeepNobodyWaiting`

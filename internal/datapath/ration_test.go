@@ -2,6 +2,7 @@ package datapath_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet"
@@ -185,6 +187,24 @@ func TestASlowLinkedBucketFailsNoReadAndLeavesMemoryForOthers(t *testing.T) {
 		readers.Wait()
 		r.settle()
 	})
+}
+
+func TestNoReadFailsHoweverSlowTheBucketIs(t *testing.T) {
+	refusals := make([]error, coldReaders)
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newBucketRig(t, 50e3)
+		var readers sync.WaitGroup
+		for i := range int64(coldReaders) {
+			readers.Go(func() {
+				refusals[i] = r.readWithoutHanging(i*coldSize, 1000)
+				if refusals[i] != nil && !errors.Is(refusals[i], datapath.ErrBusy) {
+					t.Error(refusals[i])
+				}
+			})
+		}
+		readers.Wait()
+	})
+	knownissue.Expect(t, "bug-reads-beyond-a-very-slow-bucket.md", cmp.Or(refusals...))
 }
 
 func TestInAnOutageColdReadsFailInTimeAndLeaveMemoryForOthers(t *testing.T) {

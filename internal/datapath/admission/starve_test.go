@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/base/knownissue"
 )
 
 func TestPromptWritersDoNotStarveASlowOne(t *testing.T) {
@@ -67,6 +69,27 @@ func TestSendersThatStopKeepNobodyWaitingWithoutADisk(t *testing.T) {
 		hangUp()
 		w.stop(t)
 	})
+}
+
+func TestSendersThatStopKeepNobodyWaitingWhoCameAmongThemWithoutADisk(t *testing.T) {
+	var late error
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(defaultMemory)
+		w.gates[0].DiskHasRoom = func() bool { return false }
+		ctx, hangUp := context.WithCancel(t.Context())
+		w.abandon(ctx, 500)
+		time.AfterFunc(time.Millisecond, func() { w.abandon(ctx, 500) })
+		began := time.Now()
+		if err := w.write(w.gates[0], "client", "prompt", load{1, 1, 8 * mb, 400 * mb}); err != nil {
+			t.Error(err)
+		}
+		if took := time.Since(began); took > 3*time.Second {
+			late = fmt.Errorf("the write took %v", took)
+		}
+		hangUp()
+		w.stop(t)
+	})
+	knownissue.Expect(t, "bug-write-amid-stalled-uploads-without-a-disk.md", late)
 }
 
 func TestOneUploadThatHangsDoesNotLetStalledSendersHoldUpOthers(t *testing.T) {
