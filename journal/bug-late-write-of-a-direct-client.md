@@ -24,3 +24,12 @@ In `internal/agent`: `TestAnAgentDoesNotVouchForAClientThatIsCutOff` and `TestAn
 
 **Cost.** One round trip to the client before each commit, and up to 40 ms more if its TCP delays the acknowledgement. One to three more records read and written with each commit, and up to 14 MB in the catalog and its checkpoints.
 One more read of the catalog for a request whose date is 2 s or more off. A 503 for a client whose clock is behind, as above. Format 3, and two headers from agents.
+
+Medians in milliseconds, from boto3 on loopback, with the profile `aws` and no instances, on four cores of a busy machine. Each is the range of three runs, taken in turn.
+
+| | ced245f | with this fix (04e92ce) |
+| --- | --- | --- |
+| a PUT of 100 bytes | 63 to 64 | 62 to 66 |
+| an upload of two parts of 5 MiB | 370 to 402 | 388 to 416 |
+| a GET of 100 bytes | 2.0 to 3.1 | 1.7 to 2.6 |
+| a PUT among 32 writers of one key | 177 to 215 | 198 to 212 |
