@@ -683,3 +683,7 @@ The planted "rebuild that takes a lost entry for the end of the log" would now b
 Since [a cold download has a spare GET](bug-linked-overwrite-breaks-download.md), the same test demands that both downloads finish, whole and with no byte of the new version. Before, it demanded that they break off with none.
 
 `AVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` had a bucket whose every HEAD showed the old version, also after a GET had shown the new one. Only its first HEAD does so now, as on a real bucket. It demands the same.
+## Two counts in the pool's transcript of recovery
+
+[Recovery waits less after a failure](bug-pool-does-not-converge.md), so the pool makes its random draws in another order. In `fleet/pool/testdata/recovery.txt`, two lines now have 52 and 92 probes for 55 and 84.
+The second also has 3 reads of the bucket for 1. The numbers of fills and restores, the faults and the outcomes are the same.

@@ -25,6 +25,8 @@ const (
 	operatorSilenceLimit = 5 * time.Second
 	// coldStartWait is how long a placement waits for instances that are starting.
 	coldStartWait = 1500 * time.Millisecond
+	// evictionWait outlasts the probes by which a silent instance is given up. It is a round number that was not measured.
+	evictionWait = 20 * time.Second
 	// inventoryWait is how long a lookup waits for a new owner's inventories. It is less than the
 	// bucket would take, since the read may have to go there afterwards. See journal/the-full-peak.md.
 	inventoryWait = 50 * time.Millisecond
@@ -37,6 +39,7 @@ var (
 	ErrPinQuota = errors.New("the quota for pinned data is used up")
 
 	errBadStripe  = errors.New("malformed stripe")
+	errStillHeld  = errors.New("some instances have not confirmed that they dropped it: try again")
 	errInheriting = errors.New("the shard's new owner does not know yet what its instances hold")
 )
 
@@ -48,7 +51,7 @@ type calls struct {
 	notes   route[[]note, struct{}]
 	stat    route[stripe.Stripe, pool.StripeState]
 	pin     route[pinRequest, bool]
-	evict   route[stripe.ID, struct{}]
+	evict   route[stripe.Stripe, struct{}]
 }
 
 type (
@@ -80,7 +83,7 @@ func newCalls(k *Keeper) calls {
 		notes:   newRoute(k, "Notes", writeSilenceLimit, (*shard).note),
 		stat:    newRoute(k, "StatStripe", operatorSilenceLimit, (*shard).stat),
 		pin:     newRoute(k, "PinStripe", operatorSilenceLimit, (*shard).pin),
-		evict:   newRoute(k, "EvictStripe", operatorSilenceLimit, (*shard).evict),
+		evict:   newRoute(k, "PurgeStripe", operatorSilenceLimit, (*shard).evict),
 	}
 }
 
@@ -120,9 +123,9 @@ func (k *Keeper) Pin(ctx context.Context, s stripe.Stripe, d time.Duration) erro
 	return err
 }
 
-// Evict takes a stripe out of memory, pinned or not.
+// Evict takes a stripe out of memory, pinned or not. It returns nil only once the instances have dropped it.
 func (k *Keeper) Evict(ctx context.Context, s stripe.Stripe) error {
-	_, err := k.calls.evict.call(ctx, k.cfg.Fleet.ShardOf(s.ID), s.ID)
+	_, err := k.calls.evict.call(ctx, k.cfg.Fleet.ShardOf(s.ID), s)
 	return err
 }
 
@@ -232,7 +235,16 @@ func (s *shard) pin(_ context.Context, r pinRequest) (ok bool, err error) {
 	return ok, nil
 }
 
-func (s *shard) evict(_ context.Context, id stripe.ID) (struct{}, error) {
-	s.with(func(p *pool.Pool, now time.Duration) { p.Evict(now, id) })
-	return struct{}{}, nil
+func (s *shard) evict(ctx context.Context, st stripe.Stripe) (struct{}, error) {
+	s.with(func(p *pool.Pool, now time.Duration) { p.Evict(now, st.ID) })
+	for deadline := time.Now().Add(evictionWait); ; {
+		var gone bool
+		s.with(func(p *pool.Pool, now time.Duration) { gone = p.Evicted(now, st) })
+		if gone {
+			return struct{}{}, nil
+		}
+		if time.Now().After(deadline) || s.ctx.Err() != nil || !sleep.For(ctx, tickEvery/4) {
+			return struct{}{}, errStillHeld
+		}
+	}
 }

@@ -38,6 +38,8 @@ func (k *Keeper) perform(ctx context.Context, a pool.Action) (r pool.Result) {
 		if err == nil {
 			r.Boot = in.Boot
 			r.Inventory, err = hub.Inventory(ctx, in)
+		} else {
+			r.Later = in.Generation
 		}
 	case pool.Probe:
 		err = hub.Drop(ctx, in, a.Drop)

@@ -115,6 +115,7 @@ func (s *shard) record() {
 		s.mu.Lock()
 		handoff := s.pool.Handoff()
 		deposed := s.pool.Deposed()
+		asked := time.Since(s.start)
 		recovering := time.Since(s.recovering) < recoveringFor
 		flagged := !s.flagged.IsZero()
 		s.mu.Unlock()
@@ -139,7 +140,7 @@ func (s *shard) record() {
 			}
 			p.Share(sharers)
 			if deposed {
-				p.Confirm()
+				p.Confirm(asked)
 			}
 		})
 	}

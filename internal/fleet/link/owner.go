@@ -23,7 +23,8 @@ const (
 )
 
 // Adopt gives a generation to whichever copy of the slot's function answers,
-// starting one if need be, and returns it with its capacity.
+// starting one if need be, and returns it with its capacity. With ErrSuperseded it returns
+// only the later generation that the copy has.
 func (h *Hub) Adopt(ctx context.Context, slot wire.Slot, g wire.Generation) (wire.Instance, int64, error) {
 	inst := wire.Instance{Slot: slot, Generation: g}
 	woke, err := h.takeTurn(ctx, wire.Wake{Mode: wire.Adopt, Instance: inst})
@@ -33,7 +34,7 @@ func (h *Hub) Adopt(ctx context.Context, slot wire.Slot, g wire.Generation) (wir
 	case err != nil:
 		return wire.Instance{}, 0, err
 	case woke.Generation != g:
-		return wire.Instance{}, 0, ErrSuperseded
+		return wire.Instance{Generation: woke.Generation}, 0, ErrSuperseded
 	}
 	inst.Boot = woke.Boot
 	h.learn(inst)

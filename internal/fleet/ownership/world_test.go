@@ -261,7 +261,7 @@ func (w *world) save(g *gateway, shard int, r *running) {
 	if r.Deposed() && r.claim != w.catalog.claims[shard] {
 		w.fail("%s goes on with shard %d, which is no longer its own", g.name, shard)
 	}
-	r.Confirm()
+	r.Confirm(w.now - r.born)
 }
 
 func (w *world) perform(g *gateway, shard int, r *running) {

@@ -72,9 +72,10 @@ func (o Outcome) String() string {
 // Result is the answer to an action.
 type Result struct {
 	Outcome   Outcome
-	Boot      wire.Boot      // Adopt
-	Capacity  int64          // Adopt
-	Inventory []stripe.Chunk // Adopt, Audit
+	Boot      wire.Boot       // Adopt
+	Capacity  int64           // Adopt
+	Inventory []stripe.Chunk  // Adopt, Audit
+	Later     wire.Generation // what an Adopt that was Superseded met
 	// Duplicated says, after a probe or an audit, that a second copy shares the slot.
 	Duplicated bool
 }

@@ -153,7 +153,7 @@ func (p *Pool) abandonPuts() {
 		p.puts[0] = awaited{}
 		p.puts = p.puts[1:]
 		dropped := p.dropCopies(e, func(c chunkCopy) bool { return !c.stored && c.since+putTimeout <= p.now })
-		if dropped {
+		if dropped || len(e.copies) == 0 {
 			p.repairAfter(e, 0)
 		}
 	}
@@ -172,7 +172,7 @@ func (p *Pool) Report(now time.Duration, id stripe.ID, h fleet.Holder, t fleet.T
 	case fleet.Corrupt:
 		p.counters.Corrupt++
 		p.slotOf(in).banned = in.id.Boot
-		p.dismiss(in.id.Slot) // first, so that the slot is not adopted meanwhile
+		p.dismiss(in.id.Slot, p.nextGeneration()) // first, so that the slot is not adopted meanwhile
 		p.lose(in)
 	case fleet.Missing:
 		// A reader can overtake a put, and its report can arrive after the put's. It is a round number that was not measured.

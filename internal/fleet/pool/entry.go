@@ -192,10 +192,9 @@ func (p *Pool) addCopy(e *entry, column uint8, in *instance, stored bool) {
 		p.noteSpare(e)
 	}
 	// A drop that has not left yet must not undo this.
-	if len(in.drops) > 0 {
-		id := e.chunk(column).ID()
-		in.drops = slices.DeleteFunc(in.drops, func(d stripe.ChunkID) bool { return d == id })
-	}
+	same := func(d stripe.ChunkID) bool { return d == e.chunk(column).ID() }
+	in.drops = slices.DeleteFunc(in.drops, same)
+	in.purges = slices.DeleteFunc(in.purges, same)
 }
 
 // dropCopies takes the copies that match out of the directory, and queues their

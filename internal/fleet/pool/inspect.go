@@ -190,11 +190,3 @@ func (p *Pool) unpin() {
 		e = older
 	}
 }
-
-// Evict takes a stripe out of memory, pinned or not.
-func (p *Pool) Evict(now time.Duration, id stripe.ID) {
-	p.now = now
-	if e := p.stripes[id]; e != nil {
-		p.remove(e)
-	}
-}

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"mayfly/internal/fleet/wire"
@@ -32,6 +33,13 @@ type slot struct {
 	// restUntil is set while the slot is left alone, so that its copies are reclaimed.
 	restUntil time.Duration
 	visited   bool // this owner has seen what the slot holds
+	// strayUntil is set while a copy that was given up may still live, with chunks. See evict.go.
+	strayUntil time.Duration
+	// foreign is the later generation that an adoption met, at the time foreignAt.
+	foreign   wire.Generation
+	foreignAt time.Duration
+	// spareForeignUntil keeps two live stores from fighting over the slot.
+	spareForeignUntil time.Duration
 }
 
 func (s *slot) free(now time.Duration) bool {
@@ -51,6 +59,7 @@ type instance struct {
 	id             wire.Instance
 	capacity, used int64
 	drops          []stripe.ChunkID // held, but already counted as free
+	purges         []stripe.ChunkID // the same, but to be dropped at once and for certain
 	fills          int              // under way
 	filling        int              // bytes that those fills read
 
@@ -111,7 +120,7 @@ func (p *Pool) lookup(id wire.Instance) *instance {
 
 func (p *Pool) inherit(k Known) {
 	id := wire.Instance{Slot: wire.NewSlot(p.cfg.Shard, k.Index), Boot: k.Boot, Generation: p.nextGeneration()}
-	in := &instance{id: id, capacity: k.Capacity, young: true, inherited: true, needsAudit: true}
+	in := &instance{id: id, capacity: believable(k.Capacity), young: true, inherited: true, needsAudit: true}
 	p.slots[k.Index].instance = in
 	p.check(in)
 }
@@ -140,26 +149,34 @@ func (p *Pool) adopted(a Action, r Result) {
 		s.retry.until = p.now + 2*time.Second
 	case r.Outcome == Superseded:
 		p.superseded(s)
+		s.foreign = r.Later
+		s.foreignAt = p.now
 	case r.Outcome != OK:
 		s.retry.fail(p.now, 500*time.Millisecond, 8*time.Second)
 	case r.Boot == s.banned:
 		s.retry.fail(p.now, 100*time.Millisecond, 8*time.Second)
-		p.dismiss(a.Instance.Slot)
+		p.dismiss(a.Instance.Slot, p.nextGeneration())
 	default:
 		p.counters.Adopted++
-		in := &instance{id: a.Instance, capacity: r.Capacity, young: true, checkedAt: p.now}
+		in := &instance{id: a.Instance, capacity: believable(r.Capacity), young: true, checkedAt: p.now}
 		in.id.Boot = r.Boot
 		in.nextCheck.until = p.now + p.jitter(p.cfg.ProbeEvery)
 		s.instance = in
 		s.retry = backoff{}
 		p.platform = backoff{}
 		p.takeStock(in, r.Inventory)
+		if len(in.drops) > 0 { // it had been given up, and may be full of what is now elsewhere
+			in.nextCheck.until = p.now
+		}
 		p.resize()
 	}
 }
 
-// superseded halts the pool. If its claim turns out to stand, the copy belongs to
-// some earlier store that used the same function names, and is left to be reclaimed.
+// believable bounds the capacity that an instance claims by that of the platform's largest function.
+func believable(capacity int64) int64 { return min(max(0, capacity), wire.Capacity(10<<30)) }
+
+// superseded halts the pool. If its claim turns out to stand, the copy belongs to another store that
+// has used the same function names, or to a later state of this one, before a restore. See Confirm.
 func (p *Pool) superseded(s *slot) {
 	p.deposed = true
 	s.retry.fail(p.now, p.cfg.Quarantine, p.cfg.Quarantine)
@@ -168,18 +185,22 @@ func (p *Pool) superseded(s *slot) {
 // takeStock merges an inventory into the directory.
 func (p *Pool) takeStock(in *instance, inventory []stripe.Chunk) {
 	s := p.slotOf(in)
-	for _, c := range inventory {
-		p.merge(in, c, !s.visited)
+	// An instance may lie, and cannot hold more than a chunk to a block.
+	most := int(in.capacity / wire.BlockSize)
+	for _, c := range inventory[:min(len(inventory), most)] {
+		p.merge(in, c, !s.visited && len(p.stripes) < maxStripes)
 	}
+	in.drops = in.drops[:min(len(in.drops), most)]
 	s.visited = true
+	s.strayUntil = 0
 	in.inherited = false
 }
 
-func (p *Pool) dismiss(id wire.Slot) {
+func (p *Pool) dismiss(id wire.Slot, g wire.Generation) {
 	s := &p.slots[id.Index()]
 	s.busy = true
 	s.since = p.now
-	p.do(Action{Kind: Dismiss, Instance: wire.Instance{Slot: id, Generation: p.nextGeneration()}})
+	p.do(Action{Kind: Dismiss, Instance: wire.Instance{Slot: id, Generation: g}})
 }
 
 // suspect keeps new data off an instance, and has it probed at once.
@@ -213,7 +234,7 @@ func (p *Pool) check(in *instance) {
 		a.Kind = Audit
 		in.needsAudit = false
 	} else {
-		a.Drop = in.takeDrops()
+		a.Drop = slices.Concat(in.takeDrops(), in.purges)
 	}
 	p.do(a)
 }
@@ -248,6 +269,7 @@ func (p *Pool) checked(a Action, r Result) {
 	if in.silent >= silences || in.refusals >= refusals {
 		// If it comes back it is adopted again, with whatever is still of use.
 		p.slotOf(in).retry.fail(p.now, time.Second, time.Second)
+		p.noteStray(in)
 		p.lose(in)
 		return
 	}
@@ -280,6 +302,10 @@ func (p *Pool) answered(in *instance, a Action, r Result) {
 			p.strikeMissing(in, r.Inventory, a.started)
 		}
 		p.takeStock(in, r.Inventory)
+	}
+	in.purged(a.Drop)
+	if len(in.purges) > 0 {
+		in.nextCheck.until = p.now
 	}
 	if r.Duplicated {
 		p.evacuate(in)

@@ -43,7 +43,7 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patie
 	if patient && p.worthWaiting(len(open), len(columns)) {
 		return nil, true
 	}
-	open = p.makeRoom(e, open, len(columns))
+	open, _ = p.makeRoom(e, open, len(columns))
 	if e.held()+len(open) < int(s.Data) {
 		p.counters.Unplaced++
 		p.repairAfter(e, topUpDelay)
@@ -100,6 +100,8 @@ func (p *Pool) admit(s stripe.Stripe, why fleet.Reason) *entry {
 	} else {
 		p.use(e, probation)
 	}
+	// If its gateway is told to wait, and never gets targets, recovery must hear of it.
+	p.puts = append(p.puts, awaited{e, p.now + putTimeout})
 	for len(p.stripes)-p.queues[ghosts].len > maxStripes {
 		evicted := p.evictFor(e)
 		if !evicted {
@@ -130,11 +132,12 @@ func (p *Pool) withRoom(e *entry, onlyYoung bool) []*instance {
 }
 
 // makeRoom widens the choice when the young instances are too few and no more can
-// be had: first to old instances with room, then by evicting colder stripes.
-func (p *Pool) makeRoom(e *entry, open []*instance, need int) []*instance {
+// be had: first to old instances with room, then by evicting colder stripes. It
+// reports whether it ran out of those.
+func (p *Pool) makeRoom(e *entry, open []*instance, need int) (_ []*instance, noneColder bool) {
 	comfortable := max(need, min(p.width(), p.cfg.Slots/2))
 	if len(open) >= comfortable || len(open) >= need && p.canGrow() {
-		return open
+		return open, false
 	}
 	usable := 0
 	capacity := int64(0)
@@ -146,7 +149,7 @@ func (p *Pool) makeRoom(e *entry, open []*instance, need int) []*instance {
 	}
 	possible := usable - len(e.copies)
 	if e.held()+possible < int(e.stripe.Data) || e.size > p.cfg.Capacity/2 {
-		return open
+		return open, false
 	}
 	for range maxEvictions {
 		open = p.withRoom(e, false)
@@ -161,10 +164,10 @@ func (p *Pool) makeRoom(e *entry, open []*instance, need int) []*instance {
 		}
 		evicted := p.evictFor(e)
 		if !evicted {
-			break
+			return open, true
 		}
 	}
-	return open
+	return open, false
 }
 
 // evictFor evicts the stripe that is worth least, unless that is e itself.

@@ -18,6 +18,7 @@
 //	position.go   which parts of an object are evicted first
 //	sizing.go     how many instances are wanted
 //	instance.go   one instance's life: adoption, probes, loss
+//	evict.go      making sure that an operator's eviction has happened
 //	duplicates.go resting a slot that has two copies
 //	recovery.go   rebuilding chunks, within budget.go's allowance
 package pool
@@ -174,8 +175,26 @@ func (p *Pool) Done(now time.Duration, a Action, r Result) {
 // The pool then starts nothing until Confirm.
 func (p *Pool) Deposed() bool { return p.deposed }
 
-// Confirm says that the claim on the shard has been checked, and still stands.
-func (p *Pool) Confirm() { p.deposed = false }
+// Confirm says that the claim on the shard still stood, in a check that began at the time asked. A later
+// generation that an adoption had met by then is no successor's. Its copy is dismissed, and comes back with none.
+func (p *Pool) Confirm(asked time.Duration) {
+	p.deposed = false
+	for i := range p.slots {
+		s := &p.slots[i]
+		switch {
+		case s.foreign == wire.Generation{}:
+		case s.foreignAt > asked:
+			p.deposed = true
+		case p.now < s.spareForeignUntil:
+			s.foreign = wire.Generation{}
+		default:
+			p.dismiss(wire.NewSlot(p.cfg.Shard, i), s.foreign)
+			s.foreign = wire.Generation{}
+			s.spareForeignUntil = p.now + p.cfg.Quarantine
+			s.retry = backoff{}
+		}
+	}
+}
 
 func (p *Pool) do(a Action) {
 	p.noteCalls(1)

@@ -173,8 +173,13 @@ func (p *Pool) rebuild(e *entry) bool {
 	if len(open) < len(columns) && p.growing() {
 		return false
 	}
-	open = p.makeRoom(e, open, len(columns))
+	open, noneColder := p.makeRoom(e, open, len(columns))
 	if len(open) == 0 || e.held()+len(open) < int(e.stripe.Data) {
+		if noneColder && e.queue == e.protectedQueue() {
+			// It is the coldest stripe of a full pool, and would wait for room until it expired.
+			p.counters.Evicted++
+			p.remove(e)
+		}
 		return true
 	}
 	columns = columns[:min(len(columns), len(open))]
@@ -288,7 +293,9 @@ func (p *Pool) filled(a Action, r Result) {
 			p.dropCopies(e, func(c chunkCopy) bool { return c.on == in && !c.stored })
 			e.repair.fillFailed = true
 			e.repair.restoreFailed = false
-			e.repair.retry.fail(p.now, 100*time.Millisecond, 5*time.Minute)
+			if p.now >= e.repair.retry.until { // fills that fail together count once
+				e.repair.retry.fail(p.now, 100*time.Millisecond, 5*time.Minute)
+			}
 		}
 	default:
 		p.putFailed(e, in)
@@ -305,7 +312,7 @@ func (p *Pool) restore(e *entry, requests, limit int) bool {
 	p.budget.spend(requests)
 	p.backlog.restores++
 	e.repair.restoring = true
-	p.do(Action{Kind: Restore, Chunk: e.chunk(0)})
+	p.do(Action{Kind: Restore, Chunk: e.chunk(0), started: p.now})
 	return true
 }
 
@@ -325,8 +332,10 @@ func (p *Pool) restored(a Action, r Result) {
 	e.repair.restoring = false
 	e.repair.fillFailed = false
 	e.repair.restoreFailed = r.Outcome != OK
-	// The backoff ends once the stripe is whole. Until then it also covers restores
-	// that succeed without getting anywhere.
+	// The backoff also covers restores that succeed without getting anywhere.
+	if slices.ContainsFunc(e.copies, func(c chunkCopy) bool { return c.stored && c.since >= a.started }) {
+		e.repair.retry = backoff{}
+	}
 	e.repair.retry.fail(p.now, 100*time.Millisecond, 5*time.Minute)
 	p.repairAfter(e, 0)
 }

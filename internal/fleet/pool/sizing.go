@@ -94,13 +94,18 @@ func (p *Pool) grow(n int) {
 		p.platform.until = p.now + time.Second
 	}
 	for i := 0; i < len(p.slots) && n > 0; i++ {
-		if s := &p.slots[i]; s.free(p.now) {
+		if p.slots[i].free(p.now) {
 			n--
-			s.busy = true
-			s.since = p.now
-			p.do(Action{Kind: Adopt, Instance: wire.Instance{Slot: wire.NewSlot(p.cfg.Shard, i), Generation: p.nextGeneration()}})
+			p.adopt(i)
 		}
 	}
+}
+
+func (p *Pool) adopt(index int) {
+	s := &p.slots[index]
+	s.busy = true
+	s.since = p.now
+	p.do(Action{Kind: Adopt, Instance: wire.Instance{Slot: wire.NewSlot(p.cfg.Shard, index), Generation: p.nextGeneration()}})
 }
 
 // growing reports whether instances are expected in a moment.

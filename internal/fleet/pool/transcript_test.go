@@ -122,7 +122,7 @@ func (s *script) run() string {
 	case "swamp-gateways":
 		s.swamped = true
 	case "confirm":
-		s.pool.Confirm()
+		s.pool.Confirm(s.now())
 	case "resume":
 		for _, c := range s.victims {
 			c.Paused = false

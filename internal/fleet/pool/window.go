@@ -159,6 +159,7 @@ func (p *Pool) retire(in *instance) {
 // release stops calling an instance. The platform reclaims it in its own time.
 func (p *Pool) release(in *instance) {
 	p.counters.Released++
+	p.noteStray(in)
 	p.vacate(in)
 }
 

@@ -200,7 +200,7 @@ func (p *Platform) claim(a pool.Action) pool.Result {
 	case c.Paused:
 		return pool.Result{Outcome: pool.Silent}
 	case c.Instance.Generation.Compare(a.Instance.Generation) > 0:
-		return pool.Result{Outcome: pool.Superseded}
+		return pool.Result{Outcome: pool.Superseded, Later: c.Instance.Generation}
 	case a.Kind == pool.Dismiss:
 		p.Kill(c)
 		p.Start(a.Instance.Slot) // a copy that exits is reset

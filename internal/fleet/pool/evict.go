@@ -1,0 +1,89 @@
+package pool
+
+// The pool usually forgets a stripe at once, and tells its holders when it next calls them. A new owner
+// that comes first finds the chunks in their inventories, and serves them again. That is harmless, unless an
+// operator has evicted them so that they can no longer be read. Such an eviction is complete only when:
+//
+//  1. every instance that was due to drop a chunk of the stripe has confirmed that it has;
+//  2. no inventory is awaited, since one may show more chunks; and
+//  3. the strays are too few to make up the stripe. A stray is a copy that was released or fell silent
+//     with chunks in it, until the platform has had time to reclaim it. It is adopted again if it can be.
+
+import (
+	"slices"
+	"time"
+
+	"mayfly/internal/stripe"
+)
+
+// Evict takes a stripe out of memory, pinned or not. Evicted says when it has gone.
+func (p *Pool) Evict(now time.Duration, id stripe.ID) {
+	p.now = now
+	if e := p.stripes[id]; e != nil {
+		p.remove(e)
+	}
+	for in := range p.instances {
+		p.purge(in, id)
+	}
+}
+
+// Evicted goes on with an eviction, and reports whether it is complete. A reader may bring the stripe back meanwhile.
+func (p *Pool) Evicted(now time.Duration, s stripe.Stripe) bool {
+	p.now = now
+	if e := p.stripes[s.ID]; e != nil && e.fromInventory {
+		p.remove(e)
+	}
+	confirmed := !p.deposed
+	for in := range p.instances {
+		p.purge(in, s.ID)
+		owes := slices.ContainsFunc(in.purges, func(c stripe.ChunkID) bool { return c.Stripe == s.ID })
+		confirmed = confirmed && !owes && !in.inherited
+	}
+	strays := p.recallStrays()
+	return confirmed && strays < int(s.Data) && p.starting() == 0
+}
+
+// purge has an instance called at the next tick, if it is due to drop a chunk of the stripe.
+func (p *Pool) purge(in *instance, id stripe.ID) {
+	ofStripe := func(c stripe.ChunkID) bool { return c.Stripe == id }
+	if !slices.ContainsFunc(in.drops, ofStripe) {
+		return
+	}
+	for _, c := range in.drops {
+		if ofStripe(c) {
+			in.purges = append(in.purges, c)
+		}
+	}
+	in.drops = slices.DeleteFunc(in.drops, ofStripe)
+	if in.nextCheck.failures == 0 {
+		in.nextCheck.until = p.now
+	}
+}
+
+// purged takes note of drops that the instance has confirmed.
+func (in *instance) purged(dropped []stripe.ChunkID) {
+	in.purges = slices.DeleteFunc(in.purges, func(c stripe.ChunkID) bool { return slices.Contains(dropped, c) })
+}
+
+// noteStray is told of an instance that is being given up, though it may be alive.
+func (p *Pool) noteStray(in *instance) {
+	mayHoldChunks := in.used > 0 || len(in.drops) > 0 || len(in.purges) > 0 || in.needsAudit
+	if mayHoldChunks {
+		p.slotOf(in).strayUntil = p.now + p.cfg.Quarantine
+	}
+}
+
+// recallStrays adopts the strays that it can, and counts all but those whose slots must rest.
+func (p *Pool) recallStrays() (strays int) {
+	for i := range p.slots {
+		s := &p.slots[i]
+		if p.now >= s.strayUntil || p.now < s.restUntil {
+			continue
+		}
+		strays++
+		if s.free(p.now) && !p.deposed {
+			p.adopt(i)
+		}
+	}
+	return strays
+}
