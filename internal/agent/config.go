@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
 	"os"
@@ -42,8 +43,8 @@ func (c Config) check() error {
 	switch {
 	case c.TrustLocal && !network.IsLoopback(c.Listen):
 		return fmt.Errorf("--trust-local would lend the key to the network: --listen %s is not loopback", c.Listen)
-	case c.NetworkGbit < 0:
-		return errors.New("--network-gbit must not be negative")
+	case c.NetworkGbit < 0 || math.IsNaN(c.NetworkGbit) || math.IsInf(c.NetworkGbit, 0):
+		return errors.New("--network-gbit must be a finite number, and not negative")
 	case c.MemoryLimit < leastMemory:
 		return errors.New("--memory-limit must be at least 128MiB")
 	}

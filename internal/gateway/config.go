@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	"mayfly/internal/admin"
@@ -128,6 +130,8 @@ func (c Config) check() error {
 		return errors.New("--instance-memory must be at least 64MiB")
 	case c.MemoryLimit < leastGatewayMemory:
 		return errors.New("--memory-limit must be at least 256MiB")
+	case !finite(c.NetworkGbit, t.SweepLimit, t.TimeScale, t.RecoveryReads):
+		return errors.New("--network-gbit, --sweep-limit, --time-scale and --recovery-reads must be finite numbers")
 	case c.NetworkGbit <= 0:
 		return errors.New("--network-gbit must be above zero")
 	case t.SweepLimit <= 0 || t.SweepLimit > 1:
@@ -141,6 +145,10 @@ func (c Config) check() error {
 		checkDialable("peer", c.Links.peerAddress()),
 		checkDialable("link", c.Links.linkAddress()),
 	)
+}
+
+func finite(numbers ...float64) bool {
+	return !slices.ContainsFunc(numbers, func(n float64) bool { return math.IsNaN(n) || math.IsInf(n, 0) })
 }
 
 // linkRate is in bytes a second.
