@@ -16,7 +16,7 @@ import (
 	"mayfly/internal/admin/residency"
 )
 
-// statusTimeout is a round number that was not measured.
+// statusTimeout is how long a gateway may say nothing. It is a round number that was not measured.
 const statusTimeout = 10 * time.Second
 
 // Client is embedded in the flags of the operator's commands.
@@ -55,6 +55,10 @@ func (c Client) Residency(ctx context.Context, r residency.Request, progress fun
 	if err != nil {
 		return residency.Result{}, err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(statusTimeout, func() { cancel(fmt.Errorf("it said nothing for %v", statusTimeout)) })
+	defer silence.Stop()
 	body, err := c.send(ctx, http.MethodPost, "/api/v1/residency", request)
 	if err != nil {
 		return residency.Result{}, err
@@ -71,6 +75,7 @@ func (c Client) Residency(ctx context.Context, r residency.Request, progress fun
 			return *u.Result, nil
 		}
 		progress(u.Bytes)
+		silence.Reset(statusTimeout)
 	}
 }
 

@@ -22,6 +22,8 @@ import (
 	"net/http/httputil"
 	"net/http/pprof"
 	"net/url"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,6 +32,7 @@ import (
 	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/residency"
 	"mayfly/internal/admin/status"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
 )
@@ -198,14 +201,18 @@ func (c Config) residency(w http.ResponseWriter, r *http.Request) {
 	c.Logger.Info("operator request", "action", request.Action, "bucket", request.Bucket, "prefix", request.Prefix, "pin", request.Pin, "from", r.RemoteAddr)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	lines := json.NewEncoder(w)
-	last := time.Now()
-	result, err := c.Residency.Do(r.Context(), request, func(bytes int64) {
-		if time.Since(last) > progressInterval {
-			last = time.Now()
-			lines.Encode(update{Bytes: bytes})
+	var done atomic.Int64
+	working, finish := context.WithCancel(r.Context())
+	var reporting sync.WaitGroup
+	reporting.Go(func() { // also without progress, since the client takes silence for a failure
+		for sleep.For(working, progressInterval) {
+			lines.Encode(update{Bytes: done.Load()})
 			http.NewResponseController(w).Flush()
 		}
 	})
+	result, err := c.Residency.Do(r.Context(), request, done.Store)
+	finish()
+	reporting.Wait()
 	if err != nil {
 		lines.Encode(update{Error: err.Error()})
 	} else {
