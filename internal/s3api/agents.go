@@ -38,6 +38,19 @@ func (c *call) isAgentCall() bool {
 	return c.config.Agents.Status != nil && c.hostBucket == "" && strings.HasPrefix(c.r.URL.Path, protocol.Prefix)
 }
 
+// agentOperation names an agent's call, which would otherwise be logged as one on a bucket "_mayfly".
+func agentOperation(path string) string {
+	switch path {
+	case protocol.StatusPath:
+		return "PollStatus"
+	case protocol.RenewPath:
+		return "RenewTicket"
+	case protocol.ResumePath:
+		return resumeOperation
+	}
+	return "Unknown"
+}
+
 func (c *call) serveAgent() error {
 	if c.user.Name == "" {
 		return errAccessDenied()
@@ -47,11 +60,9 @@ func (c *call) serveAgent() error {
 		connlimit.Watch(c.w, c.r)
 		return c.tellStatus()
 	case "POST " + protocol.RenewPath:
-		c.served.Operation = "RenewTicket"
 		connlimit.Watch(c.w, c.r)
 		return c.renewTicket()
 	case "POST " + protocol.ResumePath:
-		c.served.Operation = resumeOperation
 		return c.resumeRead()
 	}
 	return errNotImplemented("this call of an agent")

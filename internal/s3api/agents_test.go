@@ -127,3 +127,12 @@ func TestATicketIsGoodOnAGatewayWhoseClockIsFarFromItsIssuers(t *testing.T) {
 		fast.do("POST "+protocol.ResumePath, text, fromTheStart).is(want)
 	}
 }
+
+func TestARefusedPollIsLoggedAsAPoll(t *testing.T) {
+	lines := make(chan s3api.Served, 1)
+	c := newSite(t).gateway(servesAgents, func(c *s3api.Config) { c.Audit = func(s s3api.Served) { lines <- s } })
+	c.as("revoked").do("GET "+protocol.StatusPath, "").is("403 InvalidAccessKeyId")
+	if line := <-lines; line.Operation != "PollStatus" {
+		t.Errorf("it was logged as %s", line.Operation)
+	}
+}

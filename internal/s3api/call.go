@@ -98,6 +98,9 @@ func (c *call) run() error {
 	if routeErr == nil {
 		c.served.Operation = route.operation(c.r.Header)
 	}
+	if c.isAgentCall() {
+		c.served.Operation = agentOperation(c.r.URL.Path)
+	}
 	if c.isCopy() {
 		c.recordCopySource()
 	}

@@ -147,13 +147,33 @@ func Judge(o Observations) []Problem {
 	l.addIf(f.failing(f.Unlinked), LinkBlocked, "Instances run but cannot connect to %s, so reads come from the bucket", f.LinkAddress)
 
 	l.addIf(o.DegradedStripes > 0 && !Has(l, OfFunctions()...), Recovering, "Some stripes in memory are below full redundancy")
+	if noBucket {
+		l.putOff(CatalogUnreachable, CatalogFull, MemberDown, CatalogNearlyFull)
+	}
 	return l
+}
+
+// putOff is for problems whose fix is to start a node, which needs the bucket.
+func (l list) putOff(kinds ...Kind) {
+	for i, p := range l {
+		if slices.Contains(kinds, p.Kind) {
+			l[i].Fix = "Wait until the bucket is back. " + p.Fix
+		}
+	}
 }
 
 // Unanswered is the problem of a gateway that gave no report.
 func Unanswered() []Problem {
 	var l list
 	l.addIf(true, GatewayUnreachable, "A gateway does not answer the others")
+	return l
+}
+
+// Compare returns the problem of a gateway whose --max-instances is not that of the first.
+func Compare(first, other Observations) []Problem {
+	var l list
+	a, b := first.Functions.MaxInstances, other.Functions.MaxInstances
+	l.addIf(a != b, GatewaysDisagree, "A gateway has --max-instances %d, where another has %d", b, a)
 	return l
 }
 

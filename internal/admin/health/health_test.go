@@ -100,3 +100,10 @@ func TestTheGuideListsEveryProblemThatIsExported(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberIsNotToBeStartedWhileTheBucketIsDown(t *testing.T) {
+	problems := Judge(Observations{BucketError: "cut", Catalog: Catalog{Silence: members(0, 9, 0)}})
+	if len(problems) != 2 || !strings.HasPrefix(problems[1].Fix, "Wait until the bucket is back.") {
+		t.Errorf("got %+v", problems)
+	}
+}

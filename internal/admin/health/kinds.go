@@ -64,6 +64,9 @@ func OfFunctions() []Kind {
 // GatewayUnreachable is found by the gateway that collects the others' reports.
 const GatewayUnreachable Kind = "gateway-unreachable"
 
+// GatewaysDisagree is found by that gateway too.
+const GatewaysDisagree Kind = "gateways-disagree"
+
 // The kinds that only a trial finds.
 const (
 	TrialFailed  Kind = "trial-failed"
@@ -105,6 +108,8 @@ func (k Kind) advice() (Severity, string) {
 		return Critical, "Keep clients away from it while that lasts. Its log has the details."
 	case GatewayUnreachable:
 		return Warning, "Check that it runs, and that the other gateways reach its --peer-advertise."
+	case GatewaysDisagree:
+		return Warning, "Restart the gateways with the same --max-instances. Until then they look for stripes in different shards, and reads come from the bucket."
 	case UsersFileBroken:
 		return Warning, "Mend the file that --users-file names. Until then the gateway keeps the users that it had, and would not start again."
 	case HistoryAtRisk:

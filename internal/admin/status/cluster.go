@@ -155,6 +155,7 @@ func (s *Survey) Take(ctx context.Context) Cluster {
 func merge(members []membership.Gateway, reports []*Report) Cluster {
 	c := Cluster{Problems: []health.Problem{}, Fleet: Fleet{Instances: []Instance{}}}
 	var rates Activity
+	var first *Report
 	var waits *hdrhistogram.Histogram
 	shards := map[int]pool.Snapshot{} // in a handover, two gateways may report one
 	for i, r := range reports {
@@ -164,6 +165,8 @@ func merge(members []membership.Gateway, reports []*Report) Cluster {
 			continue
 		}
 		c.Problems = health.Merge(c.Problems, members[i].Name, r.Problems)
+		first = cmp.Or(first, r)
+		c.Problems = health.Merge(c.Problems, members[i].Name, health.Compare(first.Vitals.Observed, r.Vitals.Observed))
 		c.addObservations(r.Vitals.Observed)
 		rates.add(r.Recent, r.perSecond())
 		if waits == nil {

@@ -95,3 +95,16 @@ func TestAProblemIsLoggedWhenItComesAndWhenItGoes(t *testing.T) {
 		t.Errorf("the log says:\n%s", &log)
 	}
 }
+
+func TestGatewaysWithDifferentMaxInstancesAreAProblem(t *testing.T) {
+	var reports []*Report
+	for _, instances := range []int{32, 32, 256} {
+		m := newMonitor()
+		m.sample(Vitals{Observed: health.Observations{Functions: health.Functions{MaxInstances: instances}}}, time.Second)
+		reports = append(reports, new(m.report()))
+	}
+	problems := merge([]membership.Gateway{{Name: "a"}, {Name: "b"}, {Name: "c"}}, reports).Problems
+	if len(problems) != 1 || problems[0].Kind != health.GatewaysDisagree || strings.Join(problems[0].Gateways, "") != "c" {
+		t.Errorf("got %+v", problems)
+	}
+}

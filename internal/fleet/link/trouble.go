@@ -31,8 +31,66 @@ type Streak struct {
 var errUnlinked = errors.New("instance did not connect")
 
 type troubleRecord struct {
-	mu                                  sync.Mutex
-	missing, refused, crashed, unlinked streak
+	mu                sync.Mutex
+	missing, refused  streak
+	crashed, unlinked ownStreak
+}
+
+// These are round numbers that were not measured.
+const (
+	// A function is broken by itself if it has failed brokenAfter times in a row. A storm does not do that.
+	brokenAfter = 3
+	// brokenMemory outlasts the wait between an owner's tries at a slot.
+	brokenMemory = 15 * time.Second
+)
+
+// ownStreak is a streak that also follows each function, since the successes of the
+// others would hide that some of them are broken.
+type ownStreak struct {
+	all    streak
+	bySlot map[wire.Slot]*slotFailures
+}
+
+type slotFailures struct {
+	count         int
+	first, latest time.Time
+	cause         error
+}
+
+func (s *ownStreak) extend(slot wire.Slot, cause error) {
+	s.all.extend(slot, cause)
+	if s.bySlot == nil {
+		s.bySlot = map[wire.Slot]*slotFailures{}
+	}
+	f := s.bySlot[slot]
+	if f == nil || time.Since(f.latest) > brokenMemory {
+		f = &slotFailures{first: s.all.latest}
+		s.bySlot[slot] = f
+	}
+	f.count++
+	f.latest = s.all.latest
+	f.cause = cause
+}
+
+func (s *ownStreak) succeeded(slot wire.Slot) {
+	s.all = streak{}
+	delete(s.bySlot, slot)
+}
+
+func (s *ownStreak) summary() Streak {
+	var broken Streak
+	for _, f := range s.bySlot {
+		if f.count >= brokenAfter && time.Since(f.latest) <= brokenMemory {
+			broken.Functions++
+			broken.Length = max(broken.Length, f.latest.Sub(f.first))
+			broken.Cause = f.cause.Error()
+		}
+	}
+	if all := s.all.summary(); all.Functions > broken.Functions {
+		all.Length = max(all.Length, broken.Length)
+		return all
+	}
+	return broken
 }
 
 type streak struct {
@@ -72,7 +130,7 @@ func (t *troubleRecord) invoked(w wire.Wake, err error) {
 	}
 	switch {
 	case err == nil:
-		t.crashed = streak{}
+		t.crashed.succeeded(slot)
 	case errors.Is(err, errNoFunction):
 		t.refused = streak{}
 		t.missing.extend(slot, err)
@@ -88,7 +146,7 @@ func (t *troubleRecord) served(slot wire.Slot, linked bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if linked {
-		t.unlinked = streak{}
+		t.unlinked.succeeded(slot)
 	} else {
 		t.unlinked.extend(slot, errUnlinked)
 	}
