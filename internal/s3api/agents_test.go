@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
@@ -135,4 +137,17 @@ func TestARefusedPollIsLoggedAsAPoll(t *testing.T) {
 	if line := <-lines; line.Operation != "PollStatus" {
 		t.Errorf("it was logged as %s", line.Operation)
 	}
+}
+
+func TestASlowDownloadCanBeResumedAfterItsTicketsTime(t *testing.T) {
+	c, sealer := newSite(t).gateway(servesAgents), ticket.Sealer{Secret: "secret"}
+	issued, err := sealer.Open(ticketForBob(c), "bob", time.Now())
+	must(t, err)
+	issued.Expires = issued.Expires.Add(-16 * time.Minute)
+	text, err := sealer.Seal(issued, "bob")
+	must(t, err)
+	if c.as("bob").do("POST "+protocol.ResumePath, text, fromTheStart).header.Get("Content-Length") != "100000" {
+		err = errors.New("no gateway goes on with a download that has outlasted its ticket")
+	}
+	knownissue.Expect(t, "bug-download-outlasts-its-ticket.md", err)
 }
