@@ -18,6 +18,9 @@ const (
 	mostBlocksAhead = 64
 )
 
+// keepLimit is how long bytes may wait for their block's turn. It is under the 2 s for which read-ahead may be kept.
+const keepLimit = 1800 * time.Millisecond
+
 // crowdOfRequests is the most requests, of any kind, beside which anything is read ahead. More of them
 // keep the link busy without it, and their connections need the memory: with both, the garbage collector
 // would run without a pause. See journal/four-failed-runs.md.
@@ -66,12 +69,14 @@ func (w *aheadBudget) share(path string) int64 {
 
 // readAhead is a block that a goroutine is reading into memory. The goroutine stops when the
 // block is whole, when memory runs out, or when the block's turn comes. What it has not read
-// by then waits in the socket and in the gateway.
+// by then waits in the socket and in the gateway. If an earlier block keeps its bytes
+// waiting for keepLimit, it drops itself.
 type readAhead struct {
 	budget *aheadBudget
 	waited time.Duration // the download's, when the block was asked for
 	cancel context.CancelFunc
 	turn   chan struct{}
+	taken  atomic.Bool // by finish or by drop, whichever came first
 
 	frames chan frame
 	// These belong to the goroutine until frames is closed.
@@ -102,6 +107,7 @@ func (a *readAhead) read() error {
 	if err := b.findSource(true); err != nil {
 		return err
 	}
+	expire := sync.OnceFunc(func() { time.AfterFunc(keepLimit, a.drop) })
 	for !b.done() && len(a.frames) < cap(a.frames) && !a.budget.crowded() {
 		select {
 		case <-a.turn:
@@ -117,14 +123,24 @@ func (a *readAhead) read() error {
 			release()
 			return err
 		}
+		expire()
 		a.frames <- frame{buffer[:n], release}
 	}
 	return nil
 }
 
 // finish passes on all that was read ahead, and returns the block for its rest to be read.
-// The caller must close the block, also after an error.
-func (a *readAhead) finish(give func([]byte) error) (_ *block, err error) {
+// The caller must close the block, also after an error. If the block has dropped itself, there is
+// none, and the error is errNarrow: reading further ahead would be in vain too.
+func (a *readAhead) finish(give func([]byte) error) (*block, error) {
+	dropped := a.taken.Swap(true)
+	if dropped {
+		return nil, errNarrow
+	}
+	return a.empty(give)
+}
+
+func (a *readAhead) empty(give func([]byte) error) (_ *block, err error) {
 	defer a.budget.blocks.Release(1)
 	defer a.cancel()
 	close(a.turn)
@@ -145,9 +161,13 @@ func (a *readAhead) finish(give func([]byte) error) (_ *block, err error) {
 
 // drop gives up the block, and returns at once.
 func (a *readAhead) drop() {
+	taken := a.taken.Swap(true)
+	if taken {
+		return
+	}
 	a.cancel()
 	go func() {
-		b, _ := a.finish(func([]byte) error { return nil }) // nobody wants its error either
+		b, _ := a.empty(func([]byte) error { return nil }) // nobody wants its error either
 		b.close()
 	}()
 }

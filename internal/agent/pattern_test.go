@@ -49,9 +49,10 @@ func (p *pattern) Close() error { return nil }
 // repeatingTier keeps only the first period of each blob.
 type repeatingTier struct {
 	storetest.Tier
-	hold   sync.RWMutex // keeps writes waiting while it is locked
-	blocks sync.Map     // by stripe.Blob
-	queue  atomic.Int64 // for how long a stream that has been opened waits for its turn at the link
+	hold   sync.RWMutex                  // keeps writes waiting while it is locked
+	blocks sync.Map                      // by stripe.Blob
+	start  atomic.Pointer[chan struct{}] // if set, a stream from offset 0 writes nothing until it is closed
+	queue  atomic.Int64                  // for how long a stream that has been opened waits for its turn at the link
 }
 
 func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, body io.Reader) error {
@@ -68,7 +69,20 @@ func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, bod
 
 func (t *repeatingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
 	block, _ := t.blocks.Load(blobs[0])
+	if start := t.start.Load(); start != nil && offset == 0 {
+		return stalled{&pattern{block.([]byte), 0, length}, *start}, nil
+	}
 	return queued{&pattern{block.([]byte), offset, offset + length}, ctx, time.Duration(t.queue.Load())}, nil
+}
+
+type stalled struct {
+	*pattern
+	until chan struct{}
+}
+
+func (s stalled) WriteTo(w io.Writer) (int64, error) {
+	<-s.until
+	return s.pattern.WriteTo(w)
 }
 
 // queued is a stream that waits before it writes.

@@ -98,6 +98,18 @@ func TestASlowGatewayIsNotTakenForASlowClient(t *testing.T) {
 	}
 }
 
+func TestReadAheadIsNotKeptWhileAGatewayStallsTheDownload(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	data, start := s.putLong("/bkt/k", 12<<20), make(chan struct{})
+	s.tier.start.Store(&start)
+	response := s.open("GET /bkt/k")
+	s.eventually("the second block has been read ahead", func() bool { return s.count("ResumeRead OK") == 1 })
+	time.Sleep(3 * time.Second)
+	close(start)
+	s.expect(response, 200, data)
+	s.eventually("the second block has been asked for again", func() bool { return s.count("ResumeRead OK") >= 3 })
+}
+
 func TestAReadThatHasNotBegunMovesOn(t *testing.T) {
 	s := newSite(t, options{gateways: 3})
 	s.do("PUT /bkt/k", []byte("small")).is(200)
