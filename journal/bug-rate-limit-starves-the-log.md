@@ -12,7 +12,10 @@ in line, so a burst is over after one round trip. Entries, checkpoints and probe
 The log must not starve the segments either. With an entry and its copy for nearly each write, only 41 % of the bucket's rate became writes. So for 5 s after the bucket has
 throttled an entry, the appender leaves 200 ms between entries.
 
-**Test.** `TestSegmentsLeaveRoomForTheLogAtTheRateLimit` in `internal/backing`, with two gateways and with eight, and
-`TestTheLogTakesFewRequestsOfABucketAtItsRateLimit` in `internal/store`. Both fail without the fix.
+The collector starved the log too. The bucket takes a batch of 500 deletes whole, and then refuses everybody for 5 s. So deletes pass through the same window, in batches
+no larger than it is wide, and of 100 keys at most.
 
-**Cost.** A write to a bucket that only throttles is refused after 20 s, where it was 5 s. At the rate limit a commit takes up to 200 ms longer.
+**Test.** `TestSegmentsLeaveRoomForTheLogAtTheRateLimit` in `internal/backing`, with two gateways and with eight, `TestDeletesLeaveRoomForTheLogAtTheRateLimit` beside it, and
+`TestTheLogTakesFewRequestsOfABucketAtItsRateLimit` in `internal/store`. All fail without the fix.
+
+**Cost.** A write to a bucket that only throttles is refused after 20 s, where it was 5 s. At the rate limit a commit takes up to 200 ms longer, and garbage waits behind the writers. Collecting takes five times as many requests.

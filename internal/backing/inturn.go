@@ -24,6 +24,8 @@ const (
 	longWait = defaultStall / 3
 
 	fewestPuts, mostPuts = 4, 1024
+	// mostDeletes in one request take a second of a bucket that has a thirtieth of S3's rate.
+	mostDeletes = 100
 
 	// A window holds still when one GET in three is refused, or one PUT in five.
 	// The log's entries share the PUTs' rate limit, so four in five of those pass at once.
@@ -40,9 +42,9 @@ var errThrottledTooLong = fmt.Errorf("%w, and has for %v", ErrThrottled, throttl
 //
 // The problem: when instances are lost, every read becomes ten GETs. Sent all at once and
 // repeated one by one, they keep the bucket at its rate limit, and nearly every read has one GET
-// that runs out of tries. PUTs do the same to the commit log.
+// that runs out of tries. PUTs and batches of deletes do the same to the commit log.
 //
-// So ranged GETs and the PUTs of segments each pass through a window, which follows the bucket.
+// So ranged GETs pass through one window that follows the bucket, and those writes through another.
 // The others wait here in order of arrival, which costs the bucket nothing. One that is throttled
 // keeps its place, and is sent again. Whatever else is asked of the bucket, such as a checkpoint or
 // a probe, does not wait. See journal/bug-reads-fail-at-the-rate-limit.md.
@@ -103,7 +105,31 @@ func (b *InTurn) Put(ctx context.Context, key string, body ...[]byte) error {
 	if !isSegment(key) {
 		return put()
 	}
-	err := sendInTurn(ctx, b.puts, put)
+	return b.writeInTurn(ctx, put)
+}
+
+// Delete implements Bucket. Each key counts against the rate limit, and the bucket takes a batch whole
+// and then refuses everybody for as long as that needs. So batches are small, and no wider than the window.
+func (b *InTurn) Delete(ctx context.Context, keys ...string) error {
+	if len(keys) <= fewestPuts {
+		return b.Bucket.Delete(ctx, keys...)
+	}
+	for len(keys) > 0 {
+		var batch []string
+		err := b.writeInTurn(ctx, func() error {
+			batch = keys[:min(len(keys), mostDeletes, b.puts.size())]
+			return b.Bucket.Delete(ctx, batch...)
+		})
+		if err != nil {
+			return err
+		}
+		keys = keys[len(batch):]
+	}
+	return nil
+}
+
+func (b *InTurn) writeInTurn(ctx context.Context, write func() error) error {
+	err := sendInTurn(ctx, b.puts, write)
 	if err == nil {
 		b.puts.leaveServed(true) // package admission follows the bucket's bandwidth
 	}

@@ -182,3 +182,54 @@ func TestUploadsThatHangLongAfterOneWasThrottledHoldUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+// indebted charges a batch of deletes for each key, as S3 does.
+type indebted struct {
+	backing.Bucket
+	limit *rate.Limiter
+}
+
+func (b indebted) charge(keys int) error {
+	defer time.Sleep(50 * time.Millisecond)
+	if !b.limit.Allow() {
+		return backing.ErrThrottled
+	}
+	for range keys - 1 {
+		b.limit.Reserve()
+	}
+	return nil
+}
+
+func (b indebted) Create(context.Context, string, ...[]byte) error { return b.charge(1) }
+
+func (b indebted) Delete(ctx context.Context, keys ...string) error {
+	if err := b.charge(len(keys)); err != nil {
+		return err
+	}
+	return b.Bucket.Delete(ctx, keys...)
+}
+
+func TestDeletesLeaveRoomForTheLogAtTheRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fake := backingtest.New()
+		var garbage []string
+		for i := range 2000 {
+			garbage = append(garbage, fmt.Sprint("00/", i))
+			if err := fake.Put(t.Context(), garbage[i]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		bucket := indebted{fake, rate.NewLimiter(100, 10)}
+		deleted := make(chan error, 1)
+		go func() { deleted <- asAGatewayHasIt(bucket).Delete(t.Context(), garbage...) }()
+		for len(deleted) == 0 {
+			time.Sleep(200 * time.Millisecond)
+			if err := backing.WithRetry(bucket).Create(t.Context(), "log/entry"); err != nil {
+				t.Error(err)
+			}
+		}
+		if err := <-deleted; err != nil || len(fake.Keys()) > 0 {
+			t.Errorf("%d keys are left: %v", len(fake.Keys()), err)
+		}
+	})
+}

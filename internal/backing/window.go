@@ -138,6 +138,12 @@ func (w *window) narrow() {
 	w.narrowed = time.Now()
 }
 
+func (w *window) size() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return int(w.width)
+}
+
 func (w *window) throttledLately() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
