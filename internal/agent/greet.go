@@ -22,8 +22,11 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"strings"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/s3api/session"
 )
 
 // greet returns the status of the gateway on a connection, once the first two conditions
@@ -91,4 +94,36 @@ func (p *pool) askSeed(ctx context.Context, address string) (protocol.Status, er
 	}
 	defer c.close()
 	return p.greet(ctx, c)
+}
+
+// dialWithoutKey returns a plain connection on which to ask for a key. If the agent has had an expiring
+// one, the other end must prove that it can open that key's token, and that it is at this address. Before
+// that nothing can be proved, and the agent can only see that it has not met some other program by accident.
+func (p *pool) dialWithoutKey(ctx context.Context, address string) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	c, err := p.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	key, challenge := p.signer.key(), rand.Text()
+	hadKey := strings.HasPrefix(key.SessionToken, session.TokenPrefix)
+	greeting := request{method: http.MethodGet, host: address, target: protocol.StatusPath}
+	if hadKey {
+		greeting = p.signer.greeting(address, challenge, key)
+	}
+	answer, err := c.send(ctx, greeting)
+	if err != nil {
+		return nil, err
+	}
+	proof := protocol.ProofOfEnd(key.SecretAccessKey, challenge, address)
+	proved := !hadKey || hmac.Equal([]byte(answer.Header.Get(protocol.ProofHeader)), []byte(proof))
+	if !proved || answer.Header.Get("Server") != "Mayfly" || answer.ContentLength < 0 || answer.ContentLength > mostCallBytes {
+		c.close()
+		return nil, fmt.Errorf("%s gave no proof that it is a gateway", address)
+	}
+	if _, err := c.readAll(ctx, answer, answer.ContentLength); err != nil {
+		return nil, err
+	}
+	return c, nil
 }

@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
+	"slices"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -21,6 +23,7 @@ import (
 
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/network"
 )
 
 // These are round numbers that were not measured.
@@ -31,12 +34,15 @@ const (
 	keyLimit = 10 * time.Second
 )
 
-var errNoKey = errors.New("the agent has no key yet")
+var (
+	errNoKey           = errors.New("the agent has no key yet")
+	errTokenInTheClear = errors.New("a web identity's token is not sent to another machine over plain HTTP: give --gateway an https address")
+)
 
 // findKeySource reads the SDK's configuration. It makes no call.
 func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, error) {
 	client := awshttp.NewBuildableClient().WithTimeout(keyLimit).WithTransportOptions(func(t *http.Transport) {
-		t.Proxy = nil
+		t.Proxy = a.vetSTS // which names no proxy
 		t.DisableKeepAlives = true
 		t.DialContext = a.dialSTS(t.DialContext)
 		t.DialTLSContext = a.dialSTS((&tls.Dialer{}).DialContext)
@@ -55,27 +61,46 @@ func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, err
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// dialSTS leads connections for the first --gateway to any gateway that answers, because that one
-// may be long gone when the key is due. Only while none answers does it dial a --gateway, which
-// cannot prove itself to an agent that has no valid key.
+// vetSTS sees each of the SDK's requests. One to STS that is unsigned holds a web identity's token. Before
+// its first key the agent shares no secret with the gateways, so only HTTPS can tell it who would get that.
+func (a *Agent) vetSTS(r *http.Request) (*url.URL, error) {
+	holdsToken := r.URL.Host == a.monitor.seeds[0] && r.Header.Get("Authorization") == ""
+	remote := slices.ContainsFunc(a.monitor.seeds, func(seed string) bool { return !network.IsLoopback(seed) })
+	if holdsToken && remote && a.pool.tls == nil {
+		return nil, errTokenInTheClear
+	}
+	return nil, nil
+}
+
+// dialSTS leads connections for the first --gateway to any gateway, because that one may be long gone when the key is due.
 func (a *Agent) dialSTS(other dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		seeds := a.monitor.seeds
-		if address != seeds[0] {
+		if address != a.monitor.seeds[0] {
 			return other(ctx, network, address)
 		}
-		var c *conn
-		var err error
-		if ranked := a.monitor.view().Rank(route.AnyKey()); len(ranked) > 0 && ranked[0].Health != route.Silent {
-			c, err = a.pool.get(ctx, ranked[0].Address)
-		} else {
-			c, err = a.pool.dial(ctx, resolve(ctx, seeds[rand.IntN(len(seeds))]))
-		}
+		c, err := a.connectToSTS(ctx)
 		if err != nil {
 			return nil, err
 		}
 		return c, nil
 	}
+}
+
+// connectToSTS prefers a gateway that answers. None does if the agent has no valid key, and it then tries any address that it knows.
+func (a *Agent) connectToSTS(ctx context.Context) (*conn, error) {
+	ranked := a.monitor.view().Rank(route.AnyKey())
+	if len(ranked) > 0 && ranked[0].Health != route.Silent {
+		return a.pool.get(ctx, ranked[0].Address)
+	}
+	address := resolve(ctx, a.monitor.seeds[rand.IntN(len(a.monitor.seeds))])
+	if a.pool.tls != nil {
+		return a.pool.dial(ctx, address)
+	}
+	c, err := a.pool.dialWithoutKey(ctx, address)
+	if err != nil && len(ranked) > 0 { // the seed may be another name for a gateway, and so cannot prove itself
+		return a.pool.dialWithoutKey(ctx, ranked[rand.IntN(len(ranked))].Address)
+	}
+	return c, err
 }
 
 // keepKey gets a key, and a new one when half of its life has passed, until ctx ends. No request

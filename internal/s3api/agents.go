@@ -93,6 +93,18 @@ func (c *call) agentName() string {
 	return name
 }
 
+// proveToEndedKey adds protocol.ProofOfEnd to the refusal of an agent's greeting.
+func (c *call) proveToEndedKey() {
+	token := c.header("X-Amz-Security-Token")
+	if !c.isAgentCall() || c.r.URL.Path != protocol.StatusPath || token == "" || c.config.Sessions.Secret == "" {
+		return
+	}
+	if s, err := c.config.Sessions.Open(token, c.served.AccessKey); err == nil {
+		challenge := c.query.Get(protocol.ChallengeParameter)
+		c.set(protocol.ProofHeader, protocol.ProofOfEnd(s.SecretKey, challenge, c.config.Agents.Status().Address))
+	}
+}
+
 // ticketHolder names the agent that forwarded this GET, if one did.
 func (c *call) ticketHolder() string {
 	if c.config.Agents.Status == nil {

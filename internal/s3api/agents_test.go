@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
+	"mayfly/internal/s3api/session"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
@@ -150,4 +151,16 @@ func TestASlowDownloadCanBeResumedAfterItsTicketsTime(t *testing.T) {
 		err = errors.New("no gateway goes on with a download that has outlasted its ticket")
 	}
 	knownissue.Expect(t, "bug-download-outlasts-its-ticket.md", err)
+}
+
+func TestAGatewayProvesItselfToAnAgentWhoseKeyHasEnded(t *testing.T) {
+	sealer := session.Sealer{Secret: "secret"}
+	c := newSite(t).gateway(servesAgents, func(c *s3api.Config) { c.Sessions = sealer })
+	key, err := sealer.Issue(session.Session{Expires: time.Now().Add(-time.Hour)})
+	must(t, err)
+	c.expiring.AccessKeyID, c.expiring.SecretAccessKey, c.expiring.SessionToken = key.AccessKeyID, key.SecretAccessKey, key.SessionToken
+	proof := c.do("GET "+protocol.StatusPath+"?challenge=x", "").is("400 ExpiredToken").header.Get(protocol.ProofHeader)
+	if proof != protocol.ProofOfEnd(c.expiring.SecretAccessKey, "x", "") {
+		t.Errorf("the proof is %q", proof)
+	}
 }

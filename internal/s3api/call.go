@@ -105,6 +105,7 @@ func (c *call) run() error {
 		c.recordCopySource()
 	}
 	if err := c.authenticate(""); err != nil {
+		c.proveToEndedKey()
 		return err
 	}
 	if c.isAgentCall() {

@@ -123,6 +123,12 @@ func Proof(secretKey, challenge string, status []byte) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
+// ProofOfEnd comes with the refusal of a greeting whose expiring key has expired or been revoked. It shows
+// that the gateway at an address could open the key's token, and so may be asked for another.
+func ProofOfEnd(secretKey, challenge, address string) string {
+	return Proof(secretKey, challenge, []byte("ended at "+address)) // no status begins so
+}
+
 // TicketLife is how long after its GET the ticket for a body ends. Nothing prolongs it. It is
 // a quarter of an hour, and the time that a client takes at 100 kB a second.
 func TicketLife(length int64) time.Duration {
