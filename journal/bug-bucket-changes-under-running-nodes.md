@@ -12,4 +12,4 @@ What is left needs a change behind a connection that stays open, as behind a pro
 
 **Test.** `TestNoRequestFollowsAnAddressToAnotherStore` and the other tests of `way_test.go` in `internal/metadata/identity`, which fail without the guard, and `TestNoNewStoreIsOpenedWhileAFounderRemembersAnother` in `internal/metadata/etcdnode`.
 
-**Cost.** One conditional GET beside each log entry, so a commit waits for the slower of two requests. One before each delete, and before the first write or listing on a new connection; these are shared. Up to two a second otherwise. Not measured. A store that loses `epochs/` refuses writes until that is put back, or every node is restarted.
+**Cost.** One conditional GET beside each log entry, so a commit waits for the slower of two requests. One before each delete, and before the first write or listing on a new connection; these are shared. Up to two a second otherwise. With the profile `aws` on a shared machine, in one run each, a small PUT's median was 81 ms, against 65 at ced245f and 76 to 80 with the entries' copies alone. An upload of two parts took 426 ms against 392. (At first the look for an entry's copy waited for the entry's, and a PUT took 125 ms: `TestALookTravelsBesideItsCommit`.) A store that loses `epochs/` refuses writes until that is put back, or every node is restarted.

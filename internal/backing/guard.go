@@ -22,8 +22,13 @@ import (
 	"time"
 )
 
-// lookLife is how long a look vouches for answers. It is a round number that was not measured.
-const lookLife = time.Second
+// These are round numbers that were not measured.
+const (
+	// lookLife is how long a look vouches for answers.
+	lookLife = time.Second
+	// sameMoment lets an entry and its copy share a look.
+	sameMoment = time.Millisecond
+)
 
 // ErrNotOurs means that the bucket's address does not lead to this node's store now.
 var ErrNotOurs error = notOurs{}
@@ -102,7 +107,7 @@ func (g guarded) Put(ctx context.Context, key string, body ...[]byte) error {
 }
 
 func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {
-	return g.send(ctx, time.Now(), func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
+	return g.send(ctx, time.Now().Add(-sameMoment), func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
 }
 
 func (g guarded) Delete(ctx context.Context, keys ...string) error {

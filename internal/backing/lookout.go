@@ -38,19 +38,32 @@ type lookout struct {
 	ended                 chan struct{} // closed when a look ends
 }
 
-// prepare begins a look unless one has begun at since or later. While the address is known
-// to lead astray, it waits for that look, so that nothing is sent there.
+// prepare sees to it that a look begins at since or later, beside the caller's request. While the
+// address is known to lead astray, it waits for that look, so that nothing is sent there.
 func (l *lookout) prepare(ctx context.Context, since time.Time) error {
 	l.mu.Lock()
 	astray := l.astray
-	if l.began.Before(since) {
-		l.lookIfDue(since)
-	}
+	l.lookSoon(since)
 	l.mu.Unlock()
 	if astray {
 		return l.await(ctx, since)
 	}
 	return nil
+}
+
+// lookSoon begins a look as soon as one is due, unless one has begun at since or later. The caller holds l.mu.
+func (l *lookout) lookSoon(since time.Time) {
+	if !l.began.Before(since) {
+		return
+	}
+	wait := l.lookIfDue(since)
+	if l.began.Before(since) {
+		time.AfterFunc(wait, func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.lookSoon(since)
+		})
+	}
 }
 
 // await returns the verdict of a look that began at since or later.

@@ -20,6 +20,8 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
+const trip = 20 * time.Millisecond
+
 // server speaks S3 in memory, on the fake clock. Its disk can be changed while it runs.
 type server struct {
 	disk     atomic.Pointer[backingtest.Fake]
@@ -40,7 +42,7 @@ func startServer(t *testing.T, disk *backingtest.Fake) *server {
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
-	time.Sleep(20 * time.Millisecond)
+	time.Sleep(trip)
 	disk := s.disk.Load()
 	key := strings.TrimPrefix(r.URL.Path, "/bucket/")
 	switch {

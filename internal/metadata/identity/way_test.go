@@ -122,3 +122,23 @@ func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
 	})
 	knownissue.Expect(t, "bug-gateway-led-to-a-copy.md", failure)
 }
+
+func TestALookTravelsBesideItsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNode(t, addressOf(startServer(t, newStore(t))))
+		pair := func() (took time.Duration) {
+			time.Sleep(time.Second)
+			var first sync.WaitGroup
+			defer first.Wait()
+			first.Go(func() { n.Bucket.Create(t.Context(), "log/2") })
+			time.Sleep(trip / 4)
+			began := time.Now()
+			must(t, n.Bucket.Create(t.Context(), "log/3"))
+			return time.Since(began)
+		}
+		pair() // opens the connections
+		if took := pair(); took > trip*3/2 {
+			t.Errorf("a commit just behind another took %v, and one trip takes %v", took, trip)
+		}
+	})
+}
