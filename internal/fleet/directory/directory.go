@@ -114,7 +114,7 @@ func (k *Keeper) Stat(ctx context.Context, s stripe.Stripe) (pool.StripeState, e
 
 // Pin has a stripe brought into memory, in the background, and kept there for d.
 // With d zero it is only brought in, or unpinned. A pin ends early, and the stripe
-// then ages like any other, if its shard changes owner.
+// then ages like any other, if the catalog and the shard's owner are lost together.
 func (k *Keeper) Pin(ctx context.Context, s stripe.Stripe, d time.Duration) error {
 	ok, err := k.calls.pin.call(ctx, k.cfg.Fleet.ShardOf(s.ID), pinRequest{s, d})
 	if err == nil && !ok {

@@ -20,6 +20,7 @@ import (
 const (
 	claimPrefix      = "shards/claim/"      // its owner; the key's revision is the term
 	handoffPrefix    = "shards/legacy/"     // its instances, for the next owner
+	pinsPrefix       = "shards/pins/"       // its pins, for the next owner
 	recoveringPrefix = "shards/recovering/" // present while it draws on the recovery budget
 
 	ledgerTimeout = time.Second
@@ -73,6 +74,7 @@ func (l ledger) take(ctx context.Context, shard int, expect ownership.Claim, sel
 		clientv3.OpGet(key(handoffPrefix, shard)),
 		clientv3.OpPut(key(claimPrefix, shard), string(record)),
 		clientv3.OpDelete(key(recoveringPrefix, shard)),
+		clientv3.OpGet(key(pinsPrefix, shard)),
 	).Commit()
 	if err != nil {
 		return c, handoff, err
@@ -82,6 +84,9 @@ func (l ledger) take(ctx context.Context, shard int, expect ownership.Claim, sel
 	}
 	if saved := reply.Responses[1].GetResponseRange().Kvs; len(saved) > 0 && json.Unmarshal(saved[0].Value, &handoff) != nil {
 		handoff = pool.Handoff{} // the shard starts cold
+	}
+	if saved := reply.Responses[4].GetResponseRange().Kvs; len(saved) > 0 {
+		handoff.Pins = decodePins(saved[0].Value, time.Now())
 	}
 	c = ownership.Claim{Owner: self.Owner, Address: self.Address, Term: uint64(reply.Header.Revision)}
 	c.Epoch, err = epochOf(reply)
@@ -107,6 +112,16 @@ func (l ledger) save(ctx context.Context, shard int, c ownership.Claim, handoff 
 		return 0, errClaimLost
 	}
 	return int(reply.Responses[2].GetResponseRange().Count), nil
+}
+
+func (l ledger) savePins(ctx context.Context, shard int, c ownership.Claim, record []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	reply, err := l.etcd.Txn(ctx).If(claimIs(shard, c)...).Then(clientv3.OpPut(key(pinsPrefix, shard), string(record))).Commit()
+	if err == nil && !reply.Succeeded {
+		return errClaimLost
+	}
+	return err
 }
 
 func key(prefix string, shard int) string { return prefix + strconv.Itoa(shard) }

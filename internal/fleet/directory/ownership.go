@@ -120,11 +120,14 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 	previous := k.table.Claim(index)
 	running := k.shards[index]
 	k.mu.RUnlock()
+	pins := handoff.Pins
 	if handed != nil {
 		handoff = *handed
 	} else if running != nil {
 		handoff = running.handoff().Merge(handoff)
+		running.with(func(p *pool.Pool, now time.Duration) { pins = p.Pins(now, mostSavedPins) })
 	}
+	handoff.Pins = pins
 	k.install(index, newShard(k, index, claim, previous, handoff))
 	k.cfg.Logger.Info("took shard", "shard", index, "term", claim.Term, "from", previous.Owner, "instances", len(handoff.Instances))
 	return nil
@@ -156,6 +159,7 @@ func (k *Keeper) install(index int, s *shard) {
 	k.tasks.start(s.tick)
 	k.tasks.start(s.keepActive)
 	k.tasks.start(s.record)
+	k.tasks.start(s.recordPins)
 }
 
 // offer asks another gateway to take a shard. The shard runs here until it has.

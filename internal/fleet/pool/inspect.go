@@ -148,13 +148,13 @@ func (p *Pool) Stat(now time.Duration, s stripe.Stripe) StripeState {
 func (p *Pool) Pin(now time.Duration, s stripe.Stripe, d time.Duration) bool {
 	p.now = now
 	e := p.stripes[s.ID]
-	quota := pinQuota * float64(p.cfg.Slots) * float64(p.cfg.Capacity)
-	if d > 0 && (e == nil || e.queue != pins) && float64(p.pinned+p.weight(s)) > quota || p.cfg.Slots < int(s.Data) {
+	if d > 0 && (e == nil || e.queue != pins) && !p.mayPin(s) || p.cfg.Slots < int(s.Data) {
 		return false
 	}
 	if e == nil {
 		e = p.newEntry(s)
 	}
+	p.pinCalls++
 	e.fromInventory = false
 	e.pinnedUntil = now + d
 	e.repair.retry = backoff{}
@@ -169,6 +169,38 @@ func (p *Pool) Pin(now time.Duration, s stripe.Stripe, d time.Duration) bool {
 	p.repairAfter(e, 0)
 	p.recover()
 	return true
+}
+
+func (p *Pool) mayPin(s stripe.Stripe) bool {
+	return float64(p.pinned+p.weight(s)) <= pinQuota*float64(p.cfg.Slots)*float64(p.cfg.Capacity)
+}
+
+// Pin is a stripe that is to stay in memory for a while yet.
+type Pin struct {
+	Stripe stripe.Stripe
+	For    time.Duration
+}
+
+// PinsVersion changes whenever a pin is made, altered or ended.
+func (p *Pool) PinsVersion() [2]int { return [2]int{p.pinCalls, p.queues[pins].len} }
+
+// Pins lists up to most pins, those used last first.
+func (p *Pool) Pins(now time.Duration, most int) (all []Pin) {
+	for e := p.queues[pins].newest; e != nil && len(all) < most; e = e.older {
+		all = append(all, Pin{e.stripe, e.pinnedUntil - now})
+	}
+	return all
+}
+
+func (p *Pool) inheritPin(pin Pin) {
+	s := pin.Stripe
+	if pin.For <= 0 || !s.Valid() || p.stripes[s.ID] != nil || !p.mayPin(s) || p.cfg.Slots < int(s.Data) {
+		return
+	}
+	e := p.newEntry(s)
+	e.pinnedUntil = pin.For
+	p.use(e, pins)
+	p.repairAfter(e, inheritFor)
 }
 
 // unpin returns to the window the stripes whose pins have run out.

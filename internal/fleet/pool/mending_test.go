@@ -1,9 +1,12 @@
 package pool_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/pool/pooltest"
@@ -149,4 +152,23 @@ func TestFillsThatFailTogetherDoNotPutRecoveryOffForMinutes(t *testing.T) {
 	if w.degraded() > 0 {
 		t.Error("an outage of 5 s is not made good after 20 s")
 	}
+}
+
+func TestTheTailOfAnObjectThatIsReadEvery25SecondsReturnsToAFullPool(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 14, InstanceMemory: 64 << 20}, 40)
+	tail, inMemory := pooltest.Stripe("large", 20, 10), false
+	for second := range 80 {
+		if second%3 == 0 {
+			w.write(pooltest.Stripe(fmt.Sprint("new", second), 0, 10))
+		}
+		if second%25 == 0 {
+			inMemory = w.read(tail)
+		}
+		w.advance(time.Second)
+	}
+	var err error
+	if !inMemory {
+		err = errors.New("the fourth read came from the bucket")
+	}
+	knownissue.Expect(t, "bug-hot-tail-stays-in-the-bucket.md", err)
 }

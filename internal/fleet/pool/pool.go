@@ -45,11 +45,12 @@ type Pool struct {
 	dealer  dealer
 	scratch []*instance // reused by candidates
 
-	stripes map[stripe.ID]*entry
-	queues  [queueCount]queue
-	puts    []awaited // oldest first
-	spares  spares
-	pinned  int64 // bytes
+	stripes  map[stripe.ID]*entry
+	queues   [queueCount]queue
+	puts     []awaited // oldest first
+	spares   spares
+	pinned   int64 // bytes
+	pinCalls int
 	// pressedUntil is when the pool stops being under pressure. See position.go.
 	pressedUntil time.Duration
 	// inheritedUse stands in for the last use of stripes learned from inventories.
@@ -75,6 +76,8 @@ type Handoff struct {
 	// Idle is roughly how long the shard has gone unused, so that a change of
 	// owner does not restart the window.
 	Idle time.Duration
+	// Pins are saved apart, since they are many and change seldom. Pool.Handoff leaves them out.
+	Pins []Pin `json:"-" cbor:"-"`
 }
 
 // Merge adds the instances of other that are in slots which l knows nothing of.
@@ -112,6 +115,9 @@ func New(cfg Config, term wire.Generation, handoff Handoff, seed uint64) *Pool {
 		if k.Index >= 0 && k.Index < cfg.Slots {
 			p.inherit(k)
 		}
+	}
+	for _, pin := range handoff.Pins {
+		p.inheritPin(pin)
 	}
 	return p
 }

@@ -1,0 +1,70 @@
+package directory
+
+// This file keeps a shard's pins in the catalog, so that they outlast its owner.
+
+import (
+	"encoding/binary"
+	"time"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/fleet/pool"
+	"mayfly/internal/stripe"
+)
+
+// These are round numbers that were not measured.
+const (
+	// mostSavedPins take 330 kB, and are about 80 GB of objects.
+	mostSavedPins = 8192
+	// pinBytesPerSecond keeps a long warm from filling the catalog's history with records.
+	pinBytesPerSecond = 50_000
+)
+
+// savedPin is a pin as it is stored. A wrong clock makes it last longer or shorter, which costs only time.
+type savedPin struct {
+	Stripe stripe.Stripe
+	Until  int64 // in Unix seconds
+}
+
+// recordPins saves the pins whenever they have changed.
+func (s *shard) recordPins() {
+	saved := [2]int{-1} // no version, since a catalog that was rebuilt has none
+	for pause := saveGap; sleep.For(s.ctx, pause); {
+		var pins []pool.Pin
+		var version [2]int
+		s.with(func(p *pool.Pool, now time.Duration) {
+			version = p.PinsVersion()
+			if version != saved {
+				pins = p.Pins(now, mostSavedPins)
+			}
+		})
+		record := encodePins(pins, time.Now())
+		pause = saveGap + time.Duration(len(record))*time.Second/pinBytesPerSecond
+		if version == saved {
+			continue
+		}
+		if err := s.k.ledger.savePins(s.ctx, s.index, s.claim, record); err == nil {
+			saved = version
+		}
+	}
+}
+
+func encodePins(pins []pool.Pin, now time.Time) []byte {
+	saved := make([]savedPin, len(pins))
+	for i, pin := range pins {
+		saved[i] = savedPin{pin.Stripe, now.Add(pin.For).Unix()}
+	}
+	record, _ := binary.Append(nil, binary.BigEndian, saved) // its fields have fixed sizes
+	return record
+}
+
+// decodePins returns none if the record is damaged.
+func decodePins(record []byte, now time.Time) (pins []pool.Pin) {
+	saved := make([]savedPin, len(record)/binary.Size(savedPin{}))
+	if _, err := binary.Decode(record, binary.BigEndian, saved); err != nil {
+		return nil
+	}
+	for _, pin := range saved {
+		pins = append(pins, pool.Pin{Stripe: pin.Stripe, For: time.Unix(pin.Until, 0).Sub(now)})
+	}
+	return pins
+}
