@@ -14,7 +14,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"net/http"
 	"time"
 )
 
@@ -71,7 +70,9 @@ const (
 )
 
 // DateOf returns the date of a request that is signed in its headers, as it is spelt there.
-func DateOf(h http.Header) string { return cmp.Or(h.Get("X-Amz-Date"), h.Get("Date")) }
+func DateOf(h interface{ Get(name string) string }) string {
+	return cmp.Or(h.Get("X-Amz-Date"), h.Get("Date"))
+}
 
 // Waiting is a byte that no XML document holds, and that begins no request. See AskHeader.
 const Waiting = 0
