@@ -17,4 +17,14 @@ A second try with the same effect shares the lock, and so succeeds at once. [One
 
 **Test.** `linked_order_test.go` in `internal/s3api`, the tests of `internal/linked/keylock`, and `TestLinkedBucketsOnAThirdPartyServer` in `test`. The checker's `--retries --linked` judges linked keys.
 
-**Cost.** A change costs a HEAD, two writes to etcd and an entry of the log, and a PUT of up to 64 MiB a copy on the scratch disk. It needs a catalog majority and the store's own bucket. Changes of one key take turns, and of racing PUTs above 64 MiB the losers get SlowDown. After a change of unknown fate its key is refused for about 45 s, and after a rebuild every key is. Format 3 has a new kind, 50.
+**Cost.** A change costs a HEAD, two writes to etcd and an entry of the log, and a PUT of up to 64 MiB a copy on the scratch disk. It needs a catalog majority and the store's own bucket. Changes of one key take turns, and of racing PUTs above 64 MiB the losers get SlowDown. After a change of unknown fate its key is refused for about 45 s, and after a rebuild every key is. Format 3 has a new kind, 50. The bucket must take a signature that is almost 15 minutes old, as S3 does.
+
+| median of 15, in ms | ced245f | with these fixes |
+| --- | --- | --- |
+| a linked PUT of 1 kB | 50, 52 | 226, 247 |
+| a linked PUT of 10 MB | 187, 185 | 282, 290 |
+| a warm read of 10 MB | 63, 63 | 70, 56 |
+| a cold read of 10 MB, which now has [a spare GET](bug-linked-overwrite-breaks-download.md) | 157, 151 | 221, 221 |
+
+Each build ran twice, in turn: `mayfly up --linked-bucket` with the `aws` profile and 20 instances, on four cores of a busy machine, and one boto3 client. In a third run a PUT of 1 kB to an own bucket took 121 ms,
+and a linked HEAD 65 ms, which is what the linked PUT has gained. After a gateway's death, `TestLinkedBucketsOnAThirdPartyServer` saw its two keys refused for 46 and 47 s. At ced245f they were not refused.

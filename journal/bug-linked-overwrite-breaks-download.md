@@ -14,4 +14,4 @@ A download still breaks off, and never mixes, if the version goes and one of the
 
 **Test.** `TestLinkedBuckets` in `test` and `TestAVersionThatIsDatedAnewWhenItIsReplacedIsStillRead` in `internal/s3api`, which fail without the fix. `TestAWarmDownloadOutlivesAnOverwriteAndTheLossOfItsMemory` in `internal/s3api` is expected to fail.
 
-**Cost.** A cold download costs one more GET, its time to the first byte, and what the sockets buffer of it. Through an agent it is not spread over the gateways. Not measured.
+**Cost.** A cold download costs one more GET, its time to the first byte, and what the sockets buffer of it. Through an agent it is not spread over the gateways. A cold read of 10 MB [went from about 155 to 221 ms](bug-linked-late-write.md).

@@ -284,7 +284,16 @@ func (s serverSite) linkLostByOne(t *testing.T) {
 	if r.last.Load() == other {
 		t.Skip("the gateways dial from one address here")
 	}
-	r.refused.Store(r.last.Load())
+	victim, tries := r.last.Load(), 0
+	labtest.Eventually(t, patience, func() error { // it has only just been restarted
+		tries++
+		s.await(t, patience, s.Agents[0], fmt.Sprint("PUT /via-http/before", tries), "x", http.StatusOK)
+		if r.last.Load() != victim {
+			return errors.New("the agent does not use gateway-0")
+		}
+		return nil
+	})
+	r.refused.Store(victim)
 	defer r.refused.Store("")
 	for i := range 12 {
 		s.await(t, patience, s.Agents[0], fmt.Sprint("PUT /via-http/k", i), "x", http.StatusOK)

@@ -5,7 +5,7 @@
 // a change of the catalog's leader, and across a rebuild, which forgets every lock.
 //
 // Each name has a line of entries in the catalog's etcd, in the order of their creation. A change waits
-// until it is at the front, and rewrites its entries twice a second to show that it lives. Any gateway
+// until it is at the front, and rewrites its entries four times a second to show that it lives. Any gateway
 // removes an entry that it has seen unchanged for lapseTime. Only the lengths of times are compared, each
 // on one machine. etcd's leases are not used, because every election begins them anew.
 //
@@ -41,12 +41,12 @@ const (
 	lapseTime = goodTime + Silence
 
 	// These are round numbers that were not measured.
-	renewPeriod = 500 * time.Millisecond
+	renewPeriod = 250 * time.Millisecond
 	sweepPeriod = 2 * time.Second
 	callTimeout = 5 * time.Second
 	// A change waits for stuckTime behind one that shows no life, and otherwise for waitTime. That is
 	// less than the 20 s for which S3 keeps an upload's connection while no bytes come.
-	stuckTime = 2 * time.Second
+	stuckTime = 1500 * time.Millisecond
 	waitTime  = 15 * time.Second
 	// A waiting change looks again after lookGap for each change that is ahead of it, of which there may be longestLine.
 	lookGap     = 4 * time.Millisecond
@@ -157,11 +157,12 @@ func (h *Hold) renew(ctx context.Context) {
 	}
 }
 
-// await counts only its own pauses as the other's silence, since nobody can renew during an election.
+// await does not count a long look as the other's silence, since nobody can renew during an election.
 func (h *Hold) await(ctx context.Context) error {
 	var seen int64 // the revision of the last sign of life
 	var silence time.Duration
 	for began := time.Now(); ; {
+		looked := time.Now()
 		ahead, err := h.ahead(ctx)
 		if err != nil || len(ahead) == 0 {
 			return err
@@ -179,7 +180,7 @@ func (h *Hold) await(ctx context.Context) error {
 			return errCrowded
 		}
 		pause := max(lookGap, time.Duration(waiting)*lookGap, silence/16)
-		silence += pause
+		silence += pause + min(time.Since(looked), renewPeriod/4)
 		sleep.For(ctx, pause)
 	}
 }
