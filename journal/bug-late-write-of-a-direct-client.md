@@ -13,7 +13,7 @@ successes. A cut of a few seconds was enough, as was a proxy, or a paused gatewa
    There are bytes for seven questions, and a write that has used them up gets 503. [Racing writers](bug-racing-writers-are-refused.md) need two.
 2. A command carries its SDK's id and attempt, and the log refuses an attempt once it has judged a later one.
 3. The catalog keeps the latest date of a signature for each signer and key. A request that arrives after a write which was signed 2 s or more later gets 503. An agent that signs anew passes its client's date on.
-   A client whose clock is behind looks the same, so once a connection's writes have been equally late for 2 s, they are dated by their arrival. The refusal takes those 2 s.
+   A client whose clock is behind looks the same, so once a connection's writes have been equally late for 2 s, their dates are not compared. The refusal takes those 2 s.
    At first only a repeat of the same key counted. A tester showed that a client with eight threads then failed most of its calls, since its pool mixes keys and connections.
 
 The attempts and dates are kept in tables of fixed size. A record for each write, kept for so many entries, would stay for good in a quiet store, and one for each part would outnumber the objects.

@@ -6,7 +6,7 @@
 
 **Cause.** A write's date rested on its gateway's clock, and the time of an expiry on the collector's.
 
-**Fix.** `backing.Clock` follows the `Date` of the bucket's answers on the monotonic clock. Versions, parts and uploads are dated by the later of the two clocks. Expiry and the sweep judge by the earlier, and so does the `Date` of a download.
+**Fix.** `backing.Clock` follows the `Date` of the bucket's answers on the monotonic clock. Versions, parts and uploads are dated by the later of the two clocks. Expiry and the sweep judge by the earlier. An answer's `Date` is the bucket's if the two differ.
 
 A date is still taken before its commit, and HTTP's have whole seconds. So a client that quotes its own time can miss a write that was under way at that time, or came in the same second. `Last-Modified` has no such gap.
 

@@ -661,7 +661,7 @@ width for a first and a second crowd, that a cancelled request is never sent, an
 
 Review had a case that upgraded gateways from 662a557 one at a time beneath a running agent, and wanted no read to fail. Old and new gateways [no longer serve together](bug-mixed-versions.md), and the guide now stops all nodes.
 `TestAnUpgradeUnderLoadLosesNothing` takes its place. It keeps the old agent running and writing through that upgrade, and through one that is rolled by mistake, and then reads every acknowledged key through it.
-`TestTheStoredFormatIsUnchanged` now counts its ops against the kinds of format 2. The later kinds have entries of their own in `testdata`.
+`TestTheStoredFormatIsUnchanged` now counts its ops against the kinds of format 2. `TestOriginsAndTheirKindsHaveFormatThree` requires stored bytes for every later kind, and has taken in the two for linked buckets.
 ## Linked changes begin with a HEAD
 
 A change of a linked key now [looks at the key first](bug-linked-late-write.md), and three tests in `internal/s3api` took every request for the change itself.

@@ -121,7 +121,10 @@ func (u *upgrade) oneAtATime() {
 // The programs are built from the project's history, which not every checkout has. See CONTRIBUTING.md.
 func TestAnUpgradeUnderLoadLosesNothing(t *testing.T) {
 	t.Parallel()
-	for old := range strings.FieldsFuncSeq(*earlier, func(r rune) bool { return r == ',' }) {
+	if *earlier == "" {
+		t.Skip("no -earlier programs were given")
+	}
+	for old := range strings.SplitSeq(*earlier, ",") {
 		for name, steps := range map[string]func(*upgrade){"as the guide says": (*upgrade).asTheGuideSays, "one at a time": (*upgrade).oneAtATime} {
 			t.Run(old+", "+name, func(t *testing.T) {
 				u := &upgrade{site: newSite(t), running: map[int]func(){}}

@@ -39,6 +39,23 @@ func (c *Clock) Earlier() time.Time {
 	return own
 }
 
+// Common returns a moment that this process has noted, by the bucket's clock if the two clearly differ.
+// All gateways agree on that, whichever clock is wrong, and Later is never before it.
+func (c *Clock) Common(moment time.Time) time.Time {
+	if c == nil {
+		return moment
+	}
+	theirs := c.bucketTime()
+	if theirs.IsZero() {
+		return moment
+	}
+	theirs = theirs.Add(-time.Since(moment))
+	if moment.Round(0).Sub(theirs).Abs() <= time.Second {
+		return moment
+	}
+	return theirs
+}
+
 // bucketTime is never ahead of the bucket's clock, and at most about a second behind.
 func (c *Clock) bucketTime() time.Time {
 	c.mu.Lock()

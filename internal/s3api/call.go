@@ -119,7 +119,7 @@ func (c *call) run() error {
 	}
 	if route.changes() {
 		c.ctx = store.WithWaiting(c.ctx, c.checkWaiting)
-		c.ctx = store.WithOrigin(c.ctx, c.origin(), c.start)
+		c.ctx = c.withOrigin()
 	}
 	err := c.serveInScope(route)
 	// Only a copy fails in this way, when its linked source is replaced under it. It has then changed nothing.

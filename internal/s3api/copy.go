@@ -95,6 +95,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 	if err != nil {
 		return nil, err
 	}
+	store.NoteSource(c.ctx, from.bucket.BucketRef, from.key)
 	if len(reading.Version.Tags) > 0 && !c.mayCopyTags(from) {
 		reading.Close()
 		return nil, errAccessDenied()

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -227,7 +226,6 @@ func (c *call) beginObject(v object.Version, part span) {
 	}
 	c.set("ETag", quoted(v.ETag))
 	c.set("Last-Modified", httpTime(v.Modified))
-	c.setDate()
 	c.set("Accept-Ranges", "bytes")
 	c.setExpiration(v)
 	c.setEncryption(v.Attributes)
@@ -337,12 +335,4 @@ func (c *call) partsOf(v object.Version) (*partsAttribute, error) {
 		page.add(listedPart{PartNumber: p.Number, Size: p.Size, Checksum: checksumElement(p.Checksum)})
 	}
 	return &partsAttribute{len(v.Parts), page}, nil
-}
-
-// setDate corrects the Date of a gateway whose clock is fast. A client may quote it in
-// If-Modified-Since, where a time in the future would hide the next version.
-func (c *call) setDate() {
-	if date := c.config.Clock.Earlier(); !date.IsZero() && time.Since(date) > time.Second {
-		c.set("Date", httpTime(date))
-	}
 }

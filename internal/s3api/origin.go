@@ -5,6 +5,7 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/store"
 )
 
 // provingTime is for how long the lag of a connection's writes must stay the same to count as a clock's.
@@ -27,7 +29,7 @@ const provingTime = catalog.ClearlyLater * time.Second
 //
 // A client whose clock is behind looks late with every request, and must not be refused for ever. But it
 // reads its answers, and goes on using the connection, just as far behind. A client that had given a
-// request up would not. So once the lag has been steady for provingTime, requests are dated by their arrival.
+// request up would not. So once the lag has been steady for provingTime, their dates are not compared.
 // An agent's connections are shared, so it keeps this for each of its clients (protocol.LagHeader).
 type lag struct {
 	seconds int64
@@ -48,36 +50,53 @@ func (l lag) isClocks(signed int64) bool {
 }
 
 // trackLag reports whether the request's date is off only as its client's clock is.
-func (c *call) trackLag(signed int64) bool {
+func (c *call) trackLag(signed, arrived int64) bool {
 	known := c.conn().lastLag()
 	if kept := c.header(protocol.LagHeader); kept != "" {
 		known = new(lag)
 		_, _ = fmt.Sscan(kept, &known.seconds, &known.since) // anything else is as good as none
 	}
-	*known = known.after(signed, c.start.Unix())
+	*known = known.after(signed, arrived)
 	if c.header(protocol.LagHeader) != "" {
 		c.set(protocol.LagHeader, fmt.Sprint(known.seconds, " ", known.since))
 	}
 	return known.isClocks(signed)
 }
 
-// origin must be called once for each write.
-func (c *call) origin() (o catalog.Origin) {
+// withOrigin returns the context for a write. It must be called once for each.
+func (c *call) withOrigin() context.Context {
+	var o catalog.Origin
 	if id := c.header("Amz-Sdk-Invocation-Id"); id != "" {
 		o.Call = hashOf(c.user.Name, id, c.r.Method, c.bucketName, c.key, c.r.URL.RawQuery)
 		o.Attempt = parseAttempt(c.header("Amz-Sdk-Request"))
 	}
+	arrived := c.config.Clock.Common(c.start)
 	signed := c.signedAt()
 	if signed <= 0 {
-		return o
-	}
-	onTime := c.trackLag(signed)
-	if onTime {
-		signed = c.start.Unix()
+		return store.WithOrigin(c.ctx, o, arrived)
 	}
 	o.Signer = hashOf(c.holder())
 	o.Signed = uint64(signed)
-	return o
+	ctx := store.WithOrigin(c.ctx, o, arrived)
+	store.NoteSentAt(ctx, time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))
+	onTime := c.trackLag(signed, arrived.Unix())
+	if onTime {
+		store.NoteSentAt(ctx, arrived)
+	}
+	return ctx
+}
+
+// dateSlack is how much earlier than the truth a client dates its requests, although its clock is right.
+func dateSlack(userAgent string) time.Duration {
+	switch {
+	case strings.Contains(userAgent, "htslib"):
+		// It signs with one date for a minute. It never repeats a write, and samtools does not report the
+		// loss, so this also allows for any clock whose signatures are accepted.
+		return 15 * time.Minute
+	case strings.Contains(userAgent, "aws-sdk-go-v2"):
+		return time.Second // it sets its clock by each answer's Date, which is cut to whole seconds
+	}
+	return 0
 }
 
 // signedAt returns the date that the client gave its request, in Unix seconds. It is not positive

@@ -144,3 +144,29 @@ func TestLateWritesOnOneConnectionDoNotVouchForEachOther(t *testing.T) {
 		receive(t, in).is("503 ServiceUnavailable")
 	}
 }
+
+func TestClientsWhoseDatesAreEarlyByHabitAreNotRefused(t *testing.T) {
+	_, c := withBucket(t)
+	later := time.Now().Add(-time.Minute)
+	for agent, early := range map[string]time.Duration{"htslib/1.16": time.Minute, "aws-sdk-go-v2/1.39": 2 * time.Second} {
+		c.sendAlone(c.signedAt(later, "PUT /bkt/k", "")).is("200")
+		c.sendAlone(c.signedAt(later.Add(-early), "DELETE /bkt/k", "", "User-Agent: "+agent)).is("204")
+	}
+}
+
+func TestACompleteIsNoOlderThanThePartsThatItNames(t *testing.T) {
+	_, c := withBucket(t)
+	upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").is("200").all("UploadId")
+	c.do("PUT /bkt/k", "meanwhile").is("200")
+	c.do("PUT "+upload+"&partNumber=1", "part").is("200")
+	parts := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etagOf("part") + "</ETag></Part></CompleteMultipartUpload>"
+	c.sendAlone(c.signedAt(time.Now().Add(-time.Minute), "POST "+upload, parts)).is("200")
+}
+
+func TestALateCopyThatMovesBytesTakesNoLaterSource(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	c.do("PUT /bkt/source", "later").is("200")
+	late := c.signedAt(time.Now().Add(-time.Minute), "PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
+	c.sendAlone(late).is("503 ServiceUnavailable")
+}

@@ -27,8 +27,20 @@ func (c *call) begin(status int) {
 		// net/http is about to read whatever is left of the body.
 		_ = c.body.control.SetReadDeadline(time.Now().Add(c.config.StallLimit))
 	}
+	if status != http.StatusForbidden { // signatures are judged by this gateway's own clock
+		c.setDate()
+	}
 	blankControlCharacters(c.w.Header())
 	c.w.WriteHeader(status)
+}
+
+// setDate corrects the Date of a gateway whose clock is wrong. A client may quote it in If-Modified-Since,
+// where a time in the future would hide the next version. Or it may sign by it, and then look late to others.
+func (c *call) setDate() {
+	now := time.Now()
+	if date := c.config.Clock.Common(now); !date.Equal(now) {
+		c.set("Date", httpTime(date))
+	}
 }
 
 // blankControlCharacters replaces with a space each byte that HTTP forbids in a header's value.

@@ -79,6 +79,7 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	}
 	for _, p := range parts {
 		v.Size += p.Size
+		NoteSentAt(ctx, p.Modified) // its client has been told this part's ETag
 	}
 	v.Digest, err = finish(u, parts)
 	if err != nil {

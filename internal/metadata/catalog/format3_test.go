@@ -2,7 +2,7 @@ package catalog
 
 import (
 	"context"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,20 +18,20 @@ func TestOriginsAndTheirKindsHaveFormatThree(t *testing.T) {
 		{Op: ExpireUpload{Abort{ref, "k", "id"}, 4}},
 		{Op: LinkName{"name"}},
 		{Op: UnlinkName{"name", 5}},
+		{Op: ChangeLinked{"b/k"}},
+		{Op: SetLinkedSource{"b/u", "t"}},
+	}
+	for number, kind := range opKinds() {
+		stored := slices.ContainsFunc(commands, func(c Command) bool { return kindOf(c.Op) == number })
+		if number >= formerKinds && kind != nil && !stored {
+			t.Errorf("%T has no stored bytes", kind)
+		}
 	}
 	compareWithStored(t, "testdata/entry-v3.hex", Entry{Number: 9, Commands: commands})
 	for _, command := range commands {
 		e := Entry{Commands: []Command{{Fence: new(Fence), Op: Collected{}}, command}}
 		if first := e.Seal()[0]; first != 3 {
 			t.Errorf("an entry with %T has format %d", command.Op, first)
-		}
-	}
-}
-
-func TestTheKindsForLinkedBucketsKeepTheirBytes(t *testing.T) {
-	for want, op := range map[string]Op{"\x32\x0cb/k": ChangeLinked{"b/k"}, "\x33\x0cb/u\x04t": SetLinkedSource{"b/u", "t"}} {
-		if got := encode(Command{Op: op}, codeCommand); !strings.HasSuffix(string(got), want) {
-			t.Errorf("%T is %q", op, got)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
@@ -65,4 +66,14 @@ func TestAnOlderStoreIsLeftAloneIfThisVersionCannotUseItsBucket(t *testing.T) {
 	if err != nil || epochs.Last.Format != 2 || !errors.Is(context.Cause(ctx), backing.ErrUnchecked) {
 		t.Errorf("the store has format %d, and the member ends with %v: %v", epochs.Last.Format, context.Cause(ctx), err)
 	}
+}
+
+func TestMembersElsewhereDoNotFollowTheFirstReleaseUnasked(t *testing.T) {
+	first := EpochRecord{Epoch: 1, Members: []string{"a"}}
+	elsewhere := EpochRecord{Members: []string{"a"}, Addresses: []string{"192.0.2.1:2380"}}
+	var failure error
+	if mayFollow(first, elsewhere, false) == nil {
+		failure = errors.New("they may, although nothing shows that the old members have ended")
+	}
+	knownissue.Expect(t, "bug-first-release-runs-on-beside-its-successor.md", failure)
 }
