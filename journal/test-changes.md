@@ -687,3 +687,4 @@ Since [a cold download has a spare GET](bug-linked-overwrite-breaks-download.md)
 
 [Recovery waits less after a failure](bug-pool-does-not-converge.md), so the pool makes its random draws in another order. In `fleet/pool/testdata/recovery.txt`, two lines now have 52 and 92 probes for 55 and 84.
 The second also has 3 reads of the bucket for 1. The numbers of fills and restores, the faults and the outcomes are the same.
+The planted bug "committing a write that its client has given up" now also leaves out the request's attempt and date, which would each refuse that write. The checker's flags and its rule are unchanged.

@@ -122,7 +122,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--slips", validate.RuleLinearizable},
 		// Without the hang-up to cancel it, the write always wins the race that it used to win now and then.
 		{"committing a write that its client has given up", bug{"internal/s3api/call.go",
-			"store.WithWaiting(c.ctx, c.checkWaiting)", "store.WithWaiting(context.WithoutCancel(c.ctx), func() error { return nil })"},
+			"store.WithWaiting(c.ctx, c.checkWaiting)\n\t\tc.ctx = c.withOrigin()", "store.WithWaiting(context.WithoutCancel(c.ctx), func() error { return nil })"},
 			"--only=gateway-pause --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"dropping a write for one that was given up before it", bug{"internal/metadata/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
