@@ -270,7 +270,8 @@ func run(program string, args ...string) ([]byte, error) {
 	return command.CombinedOutput()
 }
 
-// plant returns the path of an overlay that has the bug.
+// plant returns the path of an overlay that has the bug. With -short it ends the test
+// instead, once it has seen that the bug still fits the source and compiles.
 func (b bug) plant(t *testing.T) string {
 	t.Helper()
 	source, err := os.ReadFile(filepath.Join(root, b.file))
@@ -283,6 +284,12 @@ func (b bug) plant(t *testing.T) string {
 		if err := os.WriteFile(path, []byte(data), 0o600); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if testing.Short() {
+		if output, err := run("go", "build", "-overlay", overlay, "./"+filepath.Dir(b.file)); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		t.SkipNow()
 	}
 	return overlay
 }

@@ -64,7 +64,7 @@ func project(op *history.Op, emit func(key string, s step, doubtful bool)) {
 		projectUpload(op, emit)
 	}
 	if op.Expires {
-		emit(op.Key, step{test: test{is: exactly, version: op.Version}, writes: true}, true)
+		emit(op.Key, expiryOf(op.Version), true)
 	}
 	switch op.Kind {
 	case history.Get, history.Head:

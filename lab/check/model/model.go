@@ -56,6 +56,11 @@ func (t test) passes(v history.Version) bool {
 	return true
 }
 
+// wantsAbsence reports whether only a key that is absent passes.
+func (t test) wantsAbsence() bool {
+	return (t.is == exactly || t.is == holding) && t.version == history.Version{}
+}
+
 func (t test) String() string {
 	switch t.is {
 	case anything, present:
@@ -142,6 +147,9 @@ func (r register) explain(s state, t test, path []history.Version) []state {
 	if t.passes(s.version) {
 		return []state{s}
 	}
+	if expired, found := r.expire(s); found && t.wantsAbsence() {
+		return []state{expired}
+	}
 	var found []state
 	var tried []step
 	pending, further := new(big.Int).SetBytes([]byte(s.pending)), append(path, s.version)
@@ -159,4 +167,27 @@ func (r register) explain(s state, t test, path []history.Version) []state {
 		found = append(found, r.explain(landed, t, further)...)
 	}
 	return found
+}
+
+// expire lands the expiry of the version that s holds, if that is pending.
+//
+// Where an answer says that the key is absent, no other way there need be tried. An expiry names
+// one version, which never returns, so it is of no use later. Every other way ends at the same
+// absence, and only uses up more pending writes. Trying each failed PUT and its expiry as well
+// would multiply the states by their number at every such answer.
+func (r register) expire(s state) (expired state, found bool) {
+	if !s.version.Exists() {
+		return s, false
+	}
+	pending := new(big.Int).SetBytes([]byte(s.pending))
+	for i, write := range r.doubtful {
+		if write == expiryOf(s.version) && pending.Bit(i) == 1 {
+			return state{pending: s.withPending(i, 0).pending}, true
+		}
+	}
+	return s, false
+}
+
+func expiryOf(v history.Version) step {
+	return step{test: test{is: exactly, version: v}, writes: true}
 }

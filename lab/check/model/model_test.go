@@ -127,6 +127,30 @@ func TestManyLostWritesDoNotExplodeTheSearch(t *testing.T) {
 	}
 }
 
+func TestFailedPutsThatMayExpireDoNotExplodeTheSearch(t *testing.T) {
+	var r register
+	var s state
+	play := func(op history.Op) {
+		project(&op, func(_ string, next step, doubtful bool) {
+			e := event{step: next, doubtful: doubtful, index: len(r.doubtful)}
+			if doubtful {
+				r.doubtful = append(r.doubtful, next)
+			}
+			after := r.apply(s, e)
+			if len(after) != 1 {
+				t.Fatalf("%d states can follow %v", len(after), op)
+			}
+			s = after[0].(state)
+		})
+	}
+	for n := range uint32(30) {
+		play(lost(expiring(1 + n)))
+	}
+	for _, op := range []history.Op{expiring(31), get(0), expiring(32), list(0)} {
+		play(op)
+	}
+}
+
 // The textbook model gives a write of unknown fate an endless interval.
 func textbookAccepts(ops []history.Op) bool {
 	var operations []porcupine.Operation
@@ -153,12 +177,20 @@ func textbookAccepts(ops []history.Op) bool {
 }
 
 func TestLazyLandingAgreesWithTheTextbookModel(t *testing.T) {
+	agreeWithTheTextbook(t, put)
+}
+
+func TestExpiriesAgreeWithTheTextbookModel(t *testing.T) {
+	agreeWithTheTextbook(t, expiring)
+}
+
+func agreeWithTheTextbook(t *testing.T, write func(uint32) history.Op) {
 	const histories = 5000
 	random, legal := rand.New(rand.NewPCG(1, 1)), 0
 	for range histories {
 		ops := make([]history.Op, 8)
 		for i := range ops {
-			some, fresh := 1+random.Uint32N(uint32(i+1)), put(uint32(i+1))
+			some, fresh := 1+random.Uint32N(uint32(i+1)), write(uint32(i+1))
 			choices := []history.Op{
 				fresh, del(), get(some), get(0), ifAbsent(fresh), ends(history.Refused, ifAbsent(fresh)), ends(history.Refused, ifHolds(some, fresh)),
 				lost(fresh), lost(fresh), lost(del()), lost(ifAbsent(fresh)), lost(ifHolds(some, fresh)), lost(ifHolds(some, del())),
