@@ -46,6 +46,7 @@ type Command struct {
 	Transfers    bool    `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
 	Stream       bool    `help:"Add a client that reads one long object without a break, so that faults strike in the middle of its blocks."`
 	Retries      bool    `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
+	Late         bool    `help:"Add clients behind a proxy that holds a write until they have repeated it and made the next, and then delivers it."`
 	Parts        bool    `help:"Add clients that send the parts of an upload at the same time, and repeat those that fail."`
 	Linked       bool    `help:"Add clients of a linked bucket, some of which write and read it directly."`
 	ExpiringKeys bool    `help:"Add clients that sign with expiring keys, also after those have expired or been revoked, and outside their policy."`
@@ -79,6 +80,8 @@ func (*Command) Help() string {
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
     mayfly check --rivals --settings --up=--gateway-cache=24MiB
     mayfly check --retries --up=--agents=3
+    mayfly check --late --only instances-kill --duration 30s --up=--agents=1
+    mayfly check --transfers --only 'garbled-bodies|denied-segments|cold-outage'
     mayfly check --linked --expiring-keys --parts --up=--agents=3
     mayfly check --stream --only gateway-kill --up=--agents=2 --up=--gateway-flag=--network-gbit=2
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
@@ -170,7 +173,7 @@ func (c *Command) load() traffic.Config {
 	const platformDawdle = 20 * time.Minute
 	return traffic.Config{
 		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Transfers: c.Transfers,
-		Stream: c.Stream, Retries: c.Retries, Dates: c.Clocks, Aging: c.Days > 0,
+		Stream: c.Stream, Retries: c.Retries, Late: c.Late, Dates: c.Clocks, Aging: c.Days > 0,
 		Small: c.Small, Parts: c.Parts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
@@ -181,7 +184,7 @@ func (c *Command) demands() validate.Demands {
 	demands := validate.Demands{
 		Outside: outside, SafetyOnly: outside && c.Faults == "", MinOps: c.MinOps, MinFaults: c.MinFaults,
 		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil, Chores: c.Chores, Dates: c.Clocks,
-		Transfers: c.Transfers, Retries: c.Retries, Parts: c.Parts, Linked: c.Linked,
+		Transfers: c.Transfers, Retries: c.Retries, Late: c.Late, Parts: c.Parts, Linked: c.Linked,
 		ExpiringKeys: c.ExpiringKeys, Revocations: !outside,
 	}
 	if outside {

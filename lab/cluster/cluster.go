@@ -172,7 +172,8 @@ func (c *cluster) targets() map[labapi.Role]target {
 	}
 	// The lab's object server carries out these faults itself.
 	if c.flags.Versitygw == "" {
-		onBacking = append(onBacking, labapi.Cut, labapi.Throttle, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies)
+		onBacking = append(onBacking, labapi.Cut, labapi.Throttle, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies,
+			labapi.Garbles, labapi.DeniesSegments)
 		if c.network != nil {
 			onGateways = append(onGateways, labapi.CutBucket)
 			onMembers = append(onMembers, labapi.CutBucket)

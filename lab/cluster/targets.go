@@ -227,6 +227,10 @@ func combine(conditions []*condition) (faults fakes3.Faults) {
 			faults.Hangs = max(faults.Hangs, rate)
 		case labapi.LostReplies:
 			faults.LostReplies = max(faults.LostReplies, rate)
+		case labapi.Garbles:
+			faults.Garbles = max(faults.Garbles, rate)
+		case labapi.DeniesSegments:
+			faults.DeniedSegments = max(faults.DeniedSegments, rate)
 		}
 	}
 	return faults

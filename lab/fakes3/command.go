@@ -29,7 +29,7 @@ type Command struct {
 	Profile           string `default:"aws" enum:"aws,brief,rough" help:"aws caps each connection at 90 MB/s; brief does not; rough is aws with a slow request now and then."`
 	Seed              uint64 `help:"Seed of the waits and of the accidents."`
 	Region            string `default:"us-east-1" help:"Region that requests must be signed for."`
-	Bucket            string `help:"Buckets to create at the start, with commas between them."`
+	Bucket            string `help:"Buckets to create at the start, with commas between them. Faults take the first for the store's own."`
 	SharedLimit       bool   `help:"All of a bucket's prefixes share one rate limit, as in a new S3 bucket."`
 	PretendEncryption string `placeholder:"ALGORITHM[,KEY]" help:"Report this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
 	MD5ETags          bool   `name:"md5-etags" help:"Give every body its MD5 as its ETag. Otherwise one of over 1 MiB that its client did not hash gets a random ETag, which saves processor time."`
@@ -68,6 +68,8 @@ type Server struct {
 	rough    bool    // some requests are slow
 	md5ETags bool    // also for large bodies that nobody hashed
 	buffers  sync.Pool
+	// ownBucket is the store's own, as opposed to one that it links.
+	ownBucket string
 	// encryption is what new objects are reported to have.
 	encryption string
 
@@ -101,6 +103,7 @@ func Open(c Command) (*Server, error) {
 		buffers:    sync.Pool{New: func() any { return new([maxStep]byte) }},
 		dice:       rand.New(rand.NewPCG(c.Seed, 0)),
 	}
+	s.ownBucket, _, _ = strings.Cut(c.Bucket, ",")
 	if c.Profile != "brief" {
 		s.connRate = connectionBytesPerSecond
 	}

@@ -33,6 +33,8 @@ const (
 	resetInBody
 	hang
 	lostReply
+	garbledBody
+	deniedSegment
 )
 
 // exchange is one request and its answer. Its wait starts once the request is in whole; it
@@ -80,7 +82,7 @@ func (s *Server) draw() (time.Duration, accident) {
 	luck := s.dice.Float64()
 	s.diceMu.Unlock()
 
-	shares := [...]*atomicFloat{&s.panel.errors, &s.panel.resets, &s.panel.hangs, &s.panel.lostReplies}
+	shares := [...]*atomicFloat{&s.panel.errors, &s.panel.resets, &s.panel.hangs, &s.panel.lostReplies, &s.panel.garbles, &s.panel.deniedSegments}
 	for i, share := range shares {
 		luck -= share.load()
 		if luck < 0 {

@@ -68,6 +68,9 @@ func (x *exchange) store(commit func(disk.Object) error) error {
 	if err != nil {
 		return err
 	}
+	if size, err = x.meetAccident(size); err != nil {
+		return err
+	}
 	draft, err := x.disk.NewDraft(size)
 	if err != nil {
 		return err

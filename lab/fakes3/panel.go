@@ -27,6 +27,10 @@ type Faults struct {
 	Resets      float64 // the connection is reset halfway through a body
 	Hangs       float64 // no answer until the client gives up
 	LostReplies float64 // a write takes effect, then its connection is reset
+
+	// The share of PUTs to the store's own bucket that meet each of these.
+	Garbles        float64 // the body has a bit flipped, or ends halfway, and only a checksum can tell
+	DeniedSegments float64 // a segment gets a 403, with no effect
 }
 
 const maxCutSources = 64
@@ -46,6 +50,8 @@ type panelFile struct {
 	errors, resets, hangs, lostReplies atomicFloat
 
 	overruns atomic.Int64
+
+	garbles, deniedSegments atomicFloat
 }
 
 type atomicFloat struct{ bits atomic.Uint64 }
@@ -90,6 +96,8 @@ func (p *Panel) SetFaults(f Faults) error {
 	s.resets.store(f.Resets)
 	s.hangs.store(f.Hangs)
 	s.lostReplies.store(f.LostReplies)
+	s.garbles.store(f.Garbles)
+	s.deniedSegments.store(f.DeniedSegments)
 	return nil
 }
 

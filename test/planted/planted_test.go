@@ -30,6 +30,7 @@ func resumingEarly() bug {
 func TestTheCheckerCatches(t *testing.T) {
 	const (
 		linkedRun   = "--only=instances-kill --duration=50s --linked --clients=16 --rate=100 --up=--agents=1"
+		lateRun     = "--only=instances-kill --duration=25s --late --clients=16 --rate=100 --up=--agents=1"
 		expiringRun = "--only=instances-kill --duration=35s --expiring-keys --clients=16 --rate=100"
 	)
 	for _, c := range []struct {
@@ -102,7 +103,18 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=blackout --transfers --clients=16 --rate=100", validate.RuleWritesSucceed},
 		{"an announced part that is taken for durable", bug{"internal/store/part.go",
 			"if !durable {", "if !durable && false {"},
-			"--only=^(backing-(errors|hangs|kill)|blackout|gateway-kill) --transfers --clients=16 --rate=100", validate.RuleDurable},
+			"--only=denied-segments --transfers --clients=16 --rate=100", validate.RuleDurable},
+		// The probe keeps its checksum, or no gateway would start.
+		{"a segment that is sent without a checksum", bug{"internal/backing/s3.go",
+			"return b.put(ctx, key, nil, checksumOf(body...), body)", `if len(key) > 2 && key[2] == '/' { return b.put(ctx, key, nil, "", body) }
+			return b.put(ctx, key, nil, checksumOf(body...), body)`},
+			"--only=garbled-bodies --transfers --clients=16 --rate=100", validate.RuleDurable},
+		{"a late write whose attempt's number is ignored", bug{"internal/s3api/origin.go",
+			`id != "" {`, `id != "" && false {`},
+			lateRun, validate.RuleNotUndone},
+		{"a late write whose date is ignored", bug{"internal/s3api/origin.go",
+			"if signed <= 0 {", "if signed <= 0 || true {"},
+			lateRun, validate.RuleNotUndone},
 		{"a date from the writer's clock alone", bug{"internal/object/date.go",
 			"proposed.Unix() <= previous.Unix()", "proposed.Unix() == previous.Unix()"},
 			"--clocks", validate.RuleDatesRise},

@@ -25,6 +25,8 @@ type episode struct {
 	harmless bool
 	// long episodes are played only in a soak, and only alone.
 	long bool
+	// aimed episodes are played only if they are picked by name.
+	aimed bool
 }
 
 // scene is one playing of an episode. A fault that cannot be injected ends ctx.
@@ -80,7 +82,7 @@ func nodeActions() []labapi.Action {
 // episodes go from mild to grave, so that in one quick pass the time that the
 // store is given to recover from one never excuses it in a milder one.
 func episodes() []episode {
-	return slices.Concat(memoryEpisodes(), singleNodeEpisodes(), backingEpisodes(), outageEpisodes(), longEpisodes())
+	return slices.Concat(memoryEpisodes(), singleNodeEpisodes(), backingEpisodes(), outageEpisodes(), longEpisodes(), aimedEpisodes())
 }
 
 func memoryEpisodes() (all []episode) {

@@ -23,6 +23,7 @@ const never = history.Time(math.MaxInt64 / 2)
 // Load is the clients, as far as a plan steers them.
 type Load interface {
 	Flood(ctx context.Context) (stop func())
+	Rush(ctx context.Context) (stop func())
 	Lull(ctx context.Context, length time.Duration)
 	Litter(ctx context.Context) error
 	AwaitService(ctx context.Context, limit time.Duration) error

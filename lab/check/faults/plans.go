@@ -62,7 +62,12 @@ func Every() []string {
 
 func (in *Injector) chosen(only *regexp.Regexp) (all, short []episode) {
 	all = slices.Concat(agentEpisodes(len(in.Cluster.Agents)), episodes())
-	all = slices.DeleteFunc(all, func(e episode) bool { return only != nil && !only.MatchString(e.name) })
+	all = slices.DeleteFunc(all, func(e episode) bool {
+		if only == nil {
+			return e.aimed
+		}
+		return !only.MatchString(e.name)
+	})
 	return all, slices.DeleteFunc(slices.Clone(all), func(e episode) bool { return e.long })
 }
 

@@ -128,6 +128,8 @@ type Op struct {
 	// Range is the header of a ranged GET, and Offset its first byte.
 	Range  string `json:"range,omitempty"`
 	Offset int64  `json:"offset,omitempty"`
+	// Late means that a proxy held the call's first attempt, to deliver it after the next call.
+	Late bool `json:"late,omitempty"`
 	// Listed has every key that may exist under a List's prefix.
 	Listed map[string]Content `json:"listed,omitempty"`
 	// Each has the key, condition and outcome of every delete of a DeleteMany.

@@ -117,18 +117,21 @@ func (r *retrier) insist(ctx context.Context, op history.Op) history.Op {
 	}
 }
 
+func (r *retrier) send(ctx context.Context, op history.Op) history.Op {
+	if op.Version.Exists() {
+		return r.putVersion(ctx, op)
+	}
+	return r.delete(ctx, op)
+}
+
 // try sends one request. After a failure without an agent, it moves to the next gateway, as DNS might have it.
 func (r *retrier) try(ctx context.Context, op history.Op) history.Op {
-	send := r.delete
-	if op.Version.Exists() {
-		send = r.putVersion
-	}
 	if r.gateway < r.agents {
-		return send(ctx, op)
+		return r.send(ctx, op)
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, readTimeout, errGaveUp)
 	defer cancel()
-	op = send(ctx, op)
+	op = r.send(ctx, op)
 	if op.Outcome != history.Done {
 		r.moveTo(max((r.gateway+1)%len(r.gateways), r.agents))
 	}

@@ -25,6 +25,7 @@ const (
 
 	floodWriters = 48
 	floodSize    = 2 * miB
+	rushReaders  = 600
 	auditors     = 32
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	// Retries adds clients that repeat a write until it succeeds, as SDKs do, and others
 	// that send a different write instead.
 	Retries bool
+	// Late adds clients behind a proxy that delivers their writes late.
+	Late bool
 	// Parts adds clients that send the parts of an upload at the same time.
 	Parts bool
 	// Linked adds clients of a linked bucket, some of which bypass Mayfly.
@@ -129,6 +132,9 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	if config.Retries {
 		t.startRetriers(ctx)
 	}
+	if config.Late {
+		t.startLate(ctx)
+	}
 	for i := 0; config.Dates && i < 2*len(t.gateways); i++ {
 		c := t.newClient(i)
 		t.repeat(func() history.Op { return c.revalidate(ctx) })
@@ -203,21 +209,35 @@ func (t *Traffic) Lull(ctx context.Context, length time.Duration) {
 
 // Flood adds writers that send as fast as they can, and returns their end.
 func (t *Traffic) Flood(ctx context.Context) (stop func()) {
-	flooding, cancel := context.WithCancel(ctx)
-	var writers sync.WaitGroup
-	for i := range floodWriters {
+	return t.swarm(ctx, floodWriters, func(c *client, i int) history.Op {
+		return c.put(ctx, history.Op{Key: fmt.Sprint("flood/", i)}, floodSize)
+	})
+}
+
+// Rush adds readers of the hot objects that ask as fast as they can, and returns their end.
+func (t *Traffic) Rush(ctx context.Context) (stop func()) {
+	return t.swarm(ctx, rushReaders, func(c *client, i int) history.Op {
+		return c.get(ctx, history.Op{Key: hotKey(i % len(t.hot))}, span{}, nil)
+	})
+}
+
+// swarm has so many clients repeat a request. Their end waits for the requests under way.
+func (t *Traffic) swarm(ctx context.Context, size int, request func(c *client, i int) history.Op) (stop func()) {
+	swarming, cancel := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	for i := range size {
 		c := t.newClient(i)
-		writers.Go(func() {
-			for flooding.Err() == nil {
-				if op := c.put(ctx, history.Op{Key: fmt.Sprint("flood/", i)}, floodSize); op.Outcome != history.Done {
-					sleep(flooding, backoff)
+		clients.Go(func() {
+			for swarming.Err() == nil {
+				if request(c, i).Outcome != history.Done {
+					sleep(swarming, backoff)
 				}
 			}
 		})
 	}
 	return func() {
 		cancel()
-		writers.Wait()
+		clients.Wait()
 	}
 }
 

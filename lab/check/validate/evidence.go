@@ -33,6 +33,7 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 		hasAgents := slices.ContainsFunc(h.Ops, func(op history.Op) bool { return op.Agent })
 		need(min(v.Retries.Direct, v.Retries.Instead) > 0 && (v.Retries.ThroughAgents > 0 || !hasAgents), "retries were not put to the test: %v", v.Retries)
 	}
+	need(!demands.Late || v.Retries.Late > 0, "no write was delivered late")
 	need(!demands.Parts || v.UploadsAtOnce > 0, "no upload had its parts sent at the same time")
 	if demands.Linked {
 		l := countLinked(h.Ops)
@@ -67,6 +68,9 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 	}
 	for _, name := range demands.Faults {
 		need(during[name] == nil || !stopsRequests(name) || felt(h, during[name]), "no request failed or stalled during a %s", name)
+	}
+	if denied := during["backing denies_segments"]; denied != nil {
+		need(listedAfterFailedPart(h, denied), "no upload was listed after a part of it had failed for a denied segment")
 	}
 	if demands.Soak {
 		need(v.SlowReads > 0, "no slow read outlasted an overwrite")

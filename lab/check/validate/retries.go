@@ -9,11 +9,11 @@ import (
 )
 
 // Retries counts the calls that succeeded only after a failed request, and those that were sent instead of one.
-type Retries struct{ ThroughAgents, Direct, Instead int }
+type Retries struct{ ThroughAgents, Direct, Instead, Late int }
 
 func (r Retries) String() string {
-	return fmt.Sprintf("%d calls were repeated through agents, and %d directly; %d followed a different write that had failed",
-		r.ThroughAgents, r.Direct, r.Instead)
+	return fmt.Sprintf("%d calls were repeated through agents, and %d directly; %d followed a different write that had failed; %d had an attempt held by a proxy",
+		r.ThroughAgents, r.Direct, r.Instead, r.Late)
 }
 
 // checkCalls judges the keys of the clients that retry by what their callers saw. As requests, a
@@ -24,6 +24,9 @@ func (v *Verdict) checkCalls(h *history.History) {
 	for _, call := range calls {
 		if call.Instead && call.Outcome == history.Done {
 			v.Retries.Instead++
+		}
+		if call.Late && call.Outcome == history.Done {
+			v.Retries.Late++
 		}
 		switch {
 		case call.Try < 2 || call.Outcome != history.Done:

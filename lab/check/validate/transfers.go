@@ -37,3 +37,20 @@ func countTransfers(h *history.History) (t Transfers) {
 	}
 	return t
 }
+
+// listedAfterFailedPart reports whether a client was told of an upload's parts after one that has segments failed in those times.
+func listedAfterFailedPart(h *history.History, during spans) bool {
+	const largestInline = 128 << 10
+	failedAt := map[string]history.Time{}
+	for i := range h.Ops {
+		op := &h.Ops[i]
+		if op.Kind == history.Part && op.Outcome == history.Failed && op.Bytes > largestInline && during.touch(op) {
+			failedAt[op.Upload] = op.Return
+		}
+		at, hasFailed := failedAt[op.Key]
+		if hasFailed && op.Kind == history.Get && op.Outcome == history.Done && op.Call > at {
+			return true
+		}
+	}
+	return false
+}

@@ -133,7 +133,7 @@ type Process struct {
 // Action is what a fault does to its victims; docs/testing/lab.md describes each.
 type Action string
 
-// The actions. The last four make the object server misbehave on a share of
+// The actions. The last six make the object server misbehave on a share of
 // its requests.
 const (
 	Kill        Action = "kill"
@@ -156,6 +156,9 @@ const (
 	Resets      Action = "resets"
 	Hangs       Action = "hangs"
 	LostReplies Action = "lost_replies"
+	// These hit only PUTs to the store's own bucket.
+	Garbles        Action = "garbles"
+	DeniesSegments Action = "denies_segments"
 )
 
 // OtherBucket is what WrongBucket gives a node. It exists only if the caller has made it.
@@ -181,7 +184,7 @@ type Fault struct {
 	TotalMBPerS float64 `json:"total_mb_s,omitempty"`
 	// ByS is how many seconds Skew puts a clock ahead; it may be negative.
 	ByS int64 `json:"by_s,omitempty"`
-	// Rate is the share of requests, up to 1, that Errors, Resets, Hangs or LostReplies hits.
+	// Rate is the share of requests, up to 1, that a misbehaving object server hits.
 	Rate float64 `json:"rate,omitempty"`
 }
 

@@ -1,0 +1,41 @@
+package fakes3
+
+import (
+	"bytes"
+	"io"
+	"strings"
+)
+
+// meetAccident does to a PUT what can happen only in the store's own bucket. It returns the size of what is left of the body.
+func (x *exchange) meetAccident(size int64) (int64, error) {
+	if x.bucket != x.ownBucket || x.isChunked() || size == 0 {
+		return size, nil
+	}
+	switch {
+	case x.accident == deniedSegment && isSegment(x.key):
+		return 0, accessDenied("The lab denies this segment.")
+	case x.accident == garbledBody:
+		return x.garble()
+	}
+	return size, nil
+}
+
+// isSegment goes by the two hexadecimal digits that docs/design/format.md puts first.
+func isSegment(key string) bool { return strings.Index(key, "/") == 2 }
+
+// garble flips a bit of the body, as a network can. Or it ends the body halfway, as do those
+// servers that take the end of a connection for the end of the body.
+func (x *exchange) garble() (size int64, err error) {
+	body, err := io.ReadAll(x.r.Body)
+	if err != nil {
+		return 0, err
+	}
+	middle := len(body) / 2
+	if x.wait%2 == 0 { // it was drawn in nanoseconds
+		body = body[:middle]
+	} else {
+		body[middle] ^= 1
+	}
+	x.r.Body = io.NopCloser(bytes.NewReader(body))
+	return int64(len(body)), nil
+}
