@@ -50,6 +50,7 @@ type Command struct {
 	Parts        bool    `help:"Add clients that send the parts of an upload at the same time, and repeat those that fail."`
 	Linked       bool    `help:"Add clients of a linked bucket, some of which write and read it directly."`
 	ExpiringKeys bool    `help:"Add clients that sign with expiring keys, also after those have expired or been revoked, and outside their policy."`
+	Strict       bool    `help:"Excuse a faulty gateway only for a 503 or a broken connection, and only until it serves again. Give agents 4 s to refuse its writes."`
 	MinOps       int     `default:"2000" help:"Fail unless so many operations succeed."`
 	MinFaults    int     `default:"1" help:"Fail unless so many faults are injected."`
 
@@ -185,7 +186,7 @@ func (c *Command) demands() validate.Demands {
 		Outside: outside, SafetyOnly: outside && c.Faults == "", MinOps: c.MinOps, MinFaults: c.MinFaults,
 		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil, Chores: c.Chores, Dates: c.Clocks,
 		Transfers: c.Transfers, Retries: c.Retries, Late: c.Late, Parts: c.Parts, Linked: c.Linked,
-		ExpiringKeys: c.ExpiringKeys, Revocations: !outside,
+		ExpiringKeys: c.ExpiringKeys, Revocations: !outside, Strict: c.Strict,
 	}
 	if outside {
 		return demands

@@ -218,6 +218,9 @@ func combine(conditions []*condition) (faults fakes3.Faults) {
 			}
 		case labapi.Throttle:
 			faults.Factor = tighter(faults.Factor, c.fault.Factor)
+			if c.fault.TotalMBPerS > 0 {
+				faults.OwnOnly = c.fault.OwnOnly && (faults.OwnOnly || faults.TotalMBps == 0)
+			}
 			faults.TotalMBps = tighter(faults.TotalMBps, c.fault.TotalMBPerS)
 		case labapi.Errors:
 			faults.Errors = max(faults.Errors, rate)

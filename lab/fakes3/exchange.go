@@ -200,9 +200,17 @@ func (x *exchange) reset() {
 	}
 }
 
+// totalMBps is the cap that this request shares with others, or 0.
+func (x *exchange) totalMBps() float64 {
+	if x.panel.ownOnly.Load() && x.bucket != x.ownBucket {
+		return 0
+	}
+	return x.panel.totalMBps.load()
+}
+
 // step is how many bytes of a body to move next.
 func (x *exchange) step() int64 {
-	if total := x.panel.totalMBps.load(); total > 0 {
+	if total := x.totalMBps(); total > 0 {
 		// Half a millisecond each, so that a small request is not stuck behind many large ones.
 		return min(max(int64(total*1e6/2000), minStep), maxStep)
 	}
@@ -219,7 +227,7 @@ func (x *exchange) pace(n int64) error {
 	if x.connRate > 0 {
 		due = x.conn.reserve(now, n, x.connRate*x.panel.throttleFactor())
 	}
-	if total := x.panel.totalMBps.load(); total > 0 {
+	if total := x.totalMBps(); total > 0 {
 		due = later(due, x.link.reserve(now, n, total*1e6))
 	}
 	time.Sleep(due.Sub(now))

@@ -21,6 +21,8 @@ type Faults struct {
 	Factor float64
 	// TotalMBps caps the bytes of all bodies, in and out together; 0 is no cap.
 	TotalMBps float64
+	// OwnOnly keeps that cap to the store's own bucket.
+	OwnOnly bool
 
 	// The share of requests, from 0 to 1, that meet each accident.
 	Errors      float64 // a 500, with no effect
@@ -52,6 +54,7 @@ type panelFile struct {
 	overruns atomic.Int64
 
 	garbles, deniedSegments atomicFloat
+	ownOnly                 atomic.Bool
 }
 
 type atomicFloat struct{ bits atomic.Uint64 }
@@ -92,6 +95,7 @@ func (p *Panel) SetFaults(f Faults) error {
 	s.cut.Store(f.Cut)
 	s.factor.store(f.Factor)
 	s.totalMBps.store(f.TotalMBps)
+	s.ownOnly.Store(f.OwnOnly)
 	s.errors.store(f.Errors)
 	s.resets.store(f.Resets)
 	s.hangs.store(f.Hangs)

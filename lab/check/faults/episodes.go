@@ -240,15 +240,21 @@ func throttled() labapi.Fault {
 	return labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Throttle, TotalMBPerS: backlogMBPerS}
 }
 
+// backlog opens and closes its phase while no write is under way. The bytes of
+// one that spanned either end would use the bandwidth, and count as wasted.
 func backlog(s *scene) {
-	s.start(throttled())
-	from := s.Recorder.Now()
-	stop := s.Load.Flood(s.ctx)
+	fault := throttled()
+	fault.OwnOnly = true
+	var from history.Time
+	s.Load.BetweenWrites(func() {
+		s.start(fault)
+		from = s.Recorder.Now()
+	})
+	defer s.Load.Flood(s.ctx)()
 	s.wait(30 * time.Second)
-	// The bucket stays slow until the flood has its answers. Ending the phase sooner
-	// would count the bytes of all writes under way as wasted.
-	stop()
-	s.Recorder.EndPhase(history.Phase{Kind: history.Backlog, From: from, Bandwidth: backlogMBPerS * 1e6})
+	s.Load.BetweenWrites(func() {
+		s.Recorder.EndPhase(history.Phase{Kind: history.Backlog, From: from, Bandwidth: backlogMBPerS * 1e6})
+	})
 }
 
 // drizzle hits a few instances about three times a second, until stop ends.

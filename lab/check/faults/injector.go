@@ -24,6 +24,7 @@ const never = history.Time(math.MaxInt64 / 2)
 type Load interface {
 	Flood(ctx context.Context) (stop func())
 	Rush(ctx context.Context) (stop func())
+	BetweenWrites(do func())
 	Lull(ctx context.Context, length time.Duration)
 	Litter(ctx context.Context) error
 	AwaitService(ctx context.Context, limit time.Duration) error

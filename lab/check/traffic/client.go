@@ -38,6 +38,10 @@ func (t *Traffic) newClient(gateway int) *client {
 
 // do makes a request, and records it with its answer.
 func (c *client) do(ctx context.Context, op history.Op, send func(context.Context, *history.Op) error) history.Op {
+	if !op.Kind.Reads() {
+		c.writing.RLock()
+		defer c.writing.RUnlock()
+	}
 	op.Client, op.Gateway, op.Call = c.id, c.gateway, c.recorder.Now()
 	op.Bypass = c.bypass
 	op.Grant = c.grant

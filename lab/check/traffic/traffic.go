@@ -85,6 +85,8 @@ type Traffic struct {
 	running context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
+	// writing is shared by all writes under way.
+	writing sync.RWMutex
 	// quietUntil is the history.Time at which a lull ends.
 	quietUntil atomic.Int64
 }
@@ -205,6 +207,13 @@ func (t *Traffic) Stop() {
 func (t *Traffic) Lull(ctx context.Context, length time.Duration) {
 	t.quietUntil.Store(int64(t.recorder.Now() + length))
 	sleep(ctx, length)
+}
+
+// BetweenWrites holds new writes back, waits for those under way, and calls do.
+func (t *Traffic) BetweenWrites(do func()) {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	do()
 }
 
 // Flood adds writers that send as fast as they can, and returns their end.

@@ -140,17 +140,15 @@ func (t table) checkPhase(h *history.History, phase history.Phase) {
 	case history.Days:
 		t.checkDays(h, phase)
 	case history.Backlog:
-		var acknowledged, bypassed int64
+		var acknowledged int64
 		for i := range h.Ops {
-			switch op := &h.Ops[i]; {
-			case op.Outcome != history.Done || op.Call < phase.From || op.Return > phase.To:
-			case op.Bypass:
-				bypassed += op.Bytes // that much of the bandwidth was not Mayfly's to use
-			case !op.Kind.Reads():
+			op := &h.Ops[i]
+			within := op.Call >= phase.From && op.Return <= phase.To
+			if within && op.Outcome == history.Done && !op.Kind.Reads() && !op.Linked() {
 				acknowledged += op.Bytes
 			}
 		}
-		share := float64(acknowledged) / (phase.Bandwidth*length.Seconds() - float64(bypassed))
+		share := float64(acknowledged) / (phase.Bandwidth * length.Seconds())
 		t.BacklogShares = append(t.BacklogShares, share)
 		if share < 0.7 {
 			t.add(RuleGoodput, phase.From, fmt.Sprintf("%.0f %%", 100*share))

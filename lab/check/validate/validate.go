@@ -33,6 +33,7 @@ const (
 	RuleStall         Rule = "one node's fault stalls a request 3 s at most"
 	RuleSlowClients   Rule = "slow clients stall another client's request 3 s at most"
 	RuleRefusal       Rule = "an outage is answered with 503"
+	RuleExcuse        Rule = "a faulty gateway fails only with 503 or a broken connection, and only until it serves"
 	RuleNoMajority    Rule = "nothing is answered without a catalog majority"
 	RuleNoBucket      Rule = "no write is acknowledged without the bucket"
 	RuleQuickRefusal  Rule = "without the bucket, writes are refused within 10 s"
@@ -62,6 +63,8 @@ type Demands struct {
 	MinFaults, MinOps    int
 	GatewayMemory        int64
 	NeedsMemory, NeedsGC bool
+	// Strict narrows what a gateway's fault excuses: see checkExcuses.
+	Strict bool
 	// Soak is for a run that has had time for every long episode.
 	Soak bool
 	// These are for a run with those clients. Revocations is for one that can change the users file.
@@ -136,6 +139,9 @@ func Judge(h *history.History, demands Demands) *Verdict {
 	v.checkAudit(h)
 	if !demands.SafetyOnly {
 		v.checkTable(h)
+		if demands.Strict {
+			v.checkExcuses(h)
+		}
 		v.checkNodes(h, demands)
 	}
 	v.checkEvidence(h, demands)

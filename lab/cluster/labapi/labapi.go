@@ -182,6 +182,8 @@ type Fault struct {
 	// Factor and TotalMBPerS are the arguments of Throttle.
 	Factor      float64 `json:"factor,omitempty"`
 	TotalMBPerS float64 `json:"total_mb_s,omitempty"`
+	// OwnOnly spares a linked bucket the cap of TotalMBPerS.
+	OwnOnly bool `json:"own_only,omitempty"`
 	// ByS is how many seconds Skew puts a clock ahead; it may be negative.
 	ByS int64 `json:"by_s,omitempty"`
 	// Rate is the share of requests, up to 1, that a misbehaving object server hits.
