@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"mayfly/lab/check/history"
 )
@@ -81,12 +82,20 @@ func (p *proxy) inFrontOf(direct *s3.Client, numbered bool) *s3.Client {
 			o.Backoff = retry.BackoffDelayerFunc(func(int, error) (time.Duration, error) { return 0, nil })
 		})
 		if !numbered {
-			o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
-				_, err := stack.Finalize.Remove((&retry.MetricsHeader{}).ID())
-				return err
-			})
+			o.APIOptions = append(o.APIOptions, withoutNumbers)
 		}
 	})
+}
+
+// withoutNumbers makes the SDK's attempts look like those of a client that does not number them.
+func withoutNumbers(stack *middleware.Stack) error {
+	strip := func(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+		header := in.Request.(*smithyhttp.Request).Header
+		header.Del("Amz-Sdk-Invocation-Id")
+		header.Del("Amz-Sdk-Request")
+		return next.HandleFinalize(ctx, in)
+	}
+	return stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("WithoutNumbers", strip), "Signing", middleware.Before)
 }
 
 func (p *proxy) Do(request *http.Request) (*http.Response, error) {
