@@ -1,12 +1,14 @@
 package store_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -132,4 +134,24 @@ func TestAnUploadCompletesWithPartsThatNobodyConfirmedAndPartsOfTheFirstRelease(
 		u.completes(nil, old.Part, unconfirmed.Part)
 		f.holds("k", append(fullPart(1), large(2)...))
 	})
+}
+
+// This is TestAPartAndItsCompletionEachWaitForTheBucketOnce with a client that takes no time at all.
+func TestACompletionRightBehindItsPartWaitsForTheBucketOnce(t *testing.T) {
+	var slow error
+	for range 10 {
+		run(t, func(f fixture) {
+			u := f.upload()
+			f.slowBucket(backingtest.None, backingtest.None)
+			part := u.send(1, large(1))
+			sent := time.Now()
+			u.completes(nil, part)
+			if took := time.Since(sent); took > trip+time.Millisecond {
+				slow = fmt.Errorf("completing took %v, and one trip is %v", took, trip)
+			}
+			f.rest()
+			f.holds("k", large(1))
+		})
+	}
+	knownissue.Allow(t, "bug-complete-overtakes-a-confirmation.md", slow)
 }

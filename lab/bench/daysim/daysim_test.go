@@ -1,12 +1,14 @@
 package daysim_test
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
 
 	"github.com/alecthomas/kong"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/lab/bench/daysim"
 )
 
@@ -35,6 +37,11 @@ func TestTheDayIsServedFromAPoolThatFollowsTheLoad(t *testing.T) {
 	if small, medium, large := r.StagesBySize[0], r.StagesBySize[1], r.StagesBySize[2]; small < 99 || medium < 95 || large < 75 {
 		t.Errorf("%.1f, %.1f and %.1f %% from memory, by size", small, medium, large)
 	}
+	var short error
+	if r.StagesFromMemory < 95 {
+		short = fmt.Errorf("%.1f %% of stages' bytes came from memory", r.StagesFromMemory)
+	}
+	knownissue.Expect(t, "bug-full-pool-serves-less-from-memory.md", short)
 }
 
 func TestAWindowShorterThanTheLagMisses(t *testing.T) {
