@@ -45,3 +45,26 @@ func TestOnlyLargeTransfersWaitForATurn(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestTheStartOfEachAnswerTakesNoTurn(t *testing.T) {
+	plainNear, far := pair(t)
+	cores := &turns.Line{Width: 1}
+	near := Wrap(plainNear.(*Conn).TCPConn, cores)
+	cores.Enter(0)
+	defer cores.Leave()
+	far.SetDeadline(time.Now().Add(20 * time.Second))
+	go func() {
+		for {
+			if _, err := near.Read(make([]byte, 1)); err != nil {
+				return
+			}
+			near.Write(make([]byte, 200<<10))
+		}
+	}()
+	for range 3 {
+		far.Write([]byte("?"))
+		if _, err := io.CopyN(io.Discard, far, 200<<10); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
