@@ -38,6 +38,8 @@ type handover struct {
 	parts    []types.Part
 	// acknowledged means that every part was. Otherwise only a listing can tell whether all exist.
 	acknowledged bool
+	// keep leaves the object to the audit. One with a part that failed may be whole in memory alone.
+	keep bool
 }
 
 // handovers is a queue for concurrent use.
@@ -101,6 +103,7 @@ func (c *client) uploadAndHandOver(ctx context.Context) history.Op {
 		}
 	}
 	u.acknowledged = last.Outcome == history.Done
+	u.keep = !u.acknowledged
 	if c.random.IntN(16) == 0 {
 		c.forAudit.add(u)
 	} else {
@@ -138,7 +141,7 @@ func (c *client) finishNext(ctx context.Context) history.Op {
 		return last
 	}
 	last = c.get(ctx, history.Op{Key: u.complete.Key}, span{}, nil)
-	if last.Outcome == history.Done && c.random.IntN(8) > 0 {
+	if last.Outcome == history.Done && c.random.IntN(8) > 0 && !u.keep {
 		return c.delete(ctx, history.Op{Key: u.complete.Key})
 	}
 	return last
