@@ -10,4 +10,4 @@
 
 **Test.** Three more cases of `TestAFaultOfTheAppenderStallsTheOthersUnderThreeSeconds` in `internal/metadata/commitlog/simulation`, and `TestALeaderWhoseWritesAloneTakeSecondsHandsOver` in `internal/metadata/etcdnode/handover`, which fail without the fix.
 
-**Cost.** A trial takes five requests, where it took two.
+**Cost.** A trial takes four requests, where it took two.

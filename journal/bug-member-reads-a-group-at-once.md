@@ -6,7 +6,7 @@
 
 **Cause.** All that a group's commands name was fetched together, and kept until the last was applied. So was every blob that they released.
 
-**Fix.** Records are fetched for 128 commands at a time, and forgotten beyond 16 MiB. One call returns 100,000 released blobs at most. With the largest records, 128 commands can still name about 180 MB, but that no longer grows with the entries.
+**Fix.** Versions and uploads are fetched 200 at a time, and forgotten beyond 16 MiB. One call returns 100,000 released blobs at most. With the largest records that is still 140 MB, but that no longer grows with the entries.
 
 **Test.** `TestWhatIsReadAtOnceDoesNotGrowWithTheEntries` in `internal/metadata/catalog`, which fails without the fix.
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"mayfly/internal/object"
@@ -15,7 +16,7 @@ import (
 // These are round numbers that were not measured.
 const (
 	receiptSweep = 64  // entries between sweeps of old receipts
-	fetchWindow  = 128 // commands whose records are read together
+	fetchWindow  = 200 // large records that are read together
 	// MaxReleased bounds the released blobs that wait for a reply to carry them. Any
 	// beyond it stay in the instances' memory until they have gone unused for long enough.
 	MaxReleased = 100_000
@@ -100,8 +101,24 @@ func (a *applier) fetchAhead() {
 		return
 	}
 	a.forgetIfLarge()
-	a.fetched = min(len(a.toCome), fetchWindow)
+	a.fetched = fitWindow(a.toCome)
 	a.fetchFor(a.toCome[:a.fetched])
+}
+
+// fitWindow counts the leading commands that name fetchWindow versions and uploads at most, and always the first.
+func fitWindow(commands []Command) int {
+	large := map[string]bool{}
+	for i, command := range commands {
+		for _, key := range command.Op.touches() {
+			if strings.HasPrefix(key, versionKeys) || strings.HasPrefix(key, uploadKeys) {
+				large[key] = true
+			}
+		}
+		if i > 0 && len(large) > fetchWindow || i == object.MaxPage {
+			return i
+		}
+	}
+	return len(commands)
 }
 
 func (a *applier) pass(commands int) {

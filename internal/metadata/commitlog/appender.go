@@ -318,15 +318,29 @@ func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head
 }
 
 // fetchBeyond returns the next few entries, once they may be applied.
+//
+// Every commit waits for this, often while the bucket is in trouble, so it spares both requests
+// and trips. It reads only the entries that are listed, and looks for a later epoch meanwhile.
 func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) ([]catalog.Entry, error) {
-	run, err := fetch(ctx, a.bucket, head.Number+1, a.depth+1)
-	if err != nil || len(run.entries) == 0 {
+	count, err := countListed(ctx, a.bucket, head.Number+1, a.depth+1)
+	if err != nil || count == 0 {
 		return nil, err
 	}
-	if err := checkNotReplaced(ctx, a.bucket, head.Epoch); err != nil {
-		return nil, err
+	var replaced error
+	checked := make(chan struct{})
+	go func() {
+		defer close(checked)
+		replaced = checkNotReplaced(ctx, a.bucket, head.Epoch)
+	}()
+	verdict := func() error {
+		<-checked
+		return replaced
 	}
-	return run.entries, run.mend(ctx, a.bucket, head.Number)
+	run, err := fetch(ctx, a.bucket, head.Number+1, count)
+	if err == nil {
+		err = run.mend(ctx, a.bucket, head.Number, verdict)
+	}
+	return run.entries, cmp.Or(verdict(), err)
 }
 
 func (a *appender) collectReceipts(ctx context.Context) error {

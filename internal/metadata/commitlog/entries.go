@@ -170,17 +170,18 @@ func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) 
 }
 
 // mend makes the entries fit to be applied. After errTaken they must be fetched again.
-// The log is known to have been applied up to the given number.
-func (f fetched) mend(ctx context.Context, bucket backing.Bucket, applied uint64) error {
+// The log is known to have been applied up to the given number. Creating an object is safe for
+// anyone, but a taken key may be what stops the caller (see takeover.go), so mayOverwrite is asked first.
+func (f fetched) mend(ctx context.Context, bucket backing.Bucket, applied uint64, mayOverwrite func() error) error {
 	var requests errgroup.Group
 	requests.Go(func() error { return callOffSalvage(ctx, bucket, claimsAmong(f.entries)) })
 	for _, p := range f.pairs {
-		requests.Go(func() error { return p.mend(ctx, bucket, applied) })
+		requests.Go(func() error { return p.mend(ctx, bucket, applied, mayOverwrite) })
 	}
 	return requests.Wait()
 }
 
-func (p pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64) error {
+func (p pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64, mayOverwrite func() error) error {
 	switch {
 	case !p.original.exists:
 		return create(ctx, bucket, numbered(logPrefix, p.number), p.copy.data, maxHedgeDelay)
@@ -188,7 +189,12 @@ func (p pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64) e
 		return nil // the copy serves, and the leading gateway will repair this
 	case p.differs() && p.number <= applied:
 		return nil // either may have taken a lost object's place, so both are left to the operator
+	case !p.copy.exists:
+		return create(ctx, bucket, numbered(copyPrefix, p.number), p.original.data, maxHedgeDelay)
 	case p.differs(), p.copy.entry == nil:
+		if err := mayOverwrite(); err != nil {
+			return err
+		}
 		_, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (any, error) {
 			return nil, bucket.Put(ctx, numbered(copyPrefix, p.number), p.original.data)
 		})
@@ -207,4 +213,29 @@ func listEntries(ctx context.Context, bucket backing.Bucket, from uint64) ([]uin
 	numbers := append(originals, copies...)
 	slices.Sort(numbers)
 	return slices.Compact(numbers), err
+}
+
+// countListed counts the consecutive numbers from first on, up to most, that have an original or a copy that is not empty.
+func countListed(ctx context.Context, bucket backing.Bucket, first uint64, most int) (count int, err error) {
+	var pages [2]backing.Page
+	var requests errgroup.Group
+	for i, prefix := range []string{logPrefix, copyPrefix} {
+		requests.Go(func() (err error) {
+			pages[i], err = insist(ctx, maxHedgeDelay, func(ctx context.Context) (backing.Page, error) {
+				return bucket.List(ctx, prefix, numbered(prefix, first-1))
+			})
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return 0, err
+	}
+	listed := slices.Concat(pages[0].Entries, pages[1].Entries)
+	for ; count < most; count++ {
+		keys := entryKeys(first + uint64(count))
+		if !slices.ContainsFunc(listed, func(e backing.Entry) bool { return e.Key == keys[0] || e.Key == keys[1] && e.Size > 0 }) {
+			break
+		}
+	}
+	return count, nil
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
@@ -113,19 +115,25 @@ func checkEnd(ctx context.Context, bucket backing.Bucket, missing uint64) error 
 // lastKnownApplied returns the highest number that the bucket shows to have been applied.
 // It reads no entry before the number from.
 func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (uint64, error) {
-	newest, err := newestMark(ctx, bucket)
-	if err != nil {
-		return 0, err
-	}
-	checkpoints, err := listNumbers(ctx, bucket, partPrefix, from)
-	if err != nil {
+	var newest mark
+	var checkpoints, later []uint64
+	var listings errgroup.Group
+	listings.Go(func() (err error) {
+		newest, err = newestMark(ctx, bucket)
+		return err
+	})
+	listings.Go(func() (err error) {
+		checkpoints, err = listNumbers(ctx, bucket, partPrefix, from)
+		return err
+	})
+	listings.Go(func() (err error) {
+		later, err = listEntries(ctx, bucket, from)
+		return err
+	})
+	if err := listings.Wait(); err != nil {
 		return 0, err
 	}
 	applied := slices.Max(append(checkpoints, newest.number))
-	later, err := listEntries(ctx, bucket, from)
-	if err != nil || len(later) == 0 {
-		return applied, err
-	}
 	for _, number := range later[max(0, len(later)-witnesses):] {
 		e, err := fetchOne(ctx, bucket, number)
 		if err != nil && !errors.Is(err, ErrIncomplete) {

@@ -7,6 +7,8 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 )
@@ -14,7 +16,7 @@ import (
 // Replay fetches this many entries at once, starting small for the usual short tail.
 // These are round numbers that were not measured.
 const (
-	firstReplayBatch = 16
+	firstReplayBatch = 8
 	maxReplayBatch   = 256
 )
 
@@ -90,9 +92,6 @@ func (r recovery) headAt(p catalog.Position) catalog.Head {
 // step moves the head on by one stage: emptied, loaded, replayed. The checkpoint
 // is looked up after the head was read, so nobody goes back to an older one.
 func (r recovery) step(ctx context.Context, head catalog.Head) error {
-	if err := checkWhole(ctx, r.bucket); err != nil {
-		return err
-	}
 	newest, err := newestCheckpoint(ctx, r.bucket)
 	if err != nil {
 		return err
@@ -125,7 +124,7 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error
 }
 
 func (r recovery) replay(ctx context.Context, head catalog.Head) error {
-	known, err := newestMark(ctx, r.bucket)
+	known, err := r.prepare(ctx)
 	if err != nil {
 		return err
 	}
@@ -166,21 +165,36 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	}
 }
 
+// prepare sees to it that the bucket is whole and says so, and returns its newest mark.
+func (r recovery) prepare(ctx context.Context) (known mark, err error) {
+	var requests errgroup.Group
+	requests.Go(func() (err error) {
+		known, err = newestMark(ctx, r.bucket)
+		return err
+	})
+	requests.Go(func() error {
+		hasBoth, err := checkWhole(ctx, r.bucket)
+		if err != nil || hasBoth || r.trial {
+			return err
+		}
+		return writeLastKeys(ctx, r.bucket)
+	})
+	err = requests.Wait()
+	return known, err
+}
+
 // secure makes a run of entries, which ends at last, fit to be applied. If the log has ended there, it keeps it so.
 func (r recovery) secure(ctx context.Context, run fetched, known mark, last uint64, ended bool) error {
-	err := run.mend(ctx, r.bucket, known.number)
+	err := run.mend(ctx, r.bucket, known.number, func() error { return nil })
 	if err != nil || !ended {
 		return err
 	}
+	var requests errgroup.Group
 	if r.epoch > 1 {
-		if err := stopOlderAppenders(ctx, r.bucket, last+1); err != nil {
-			return err
-		}
+		requests.Go(func() error { return stopOlderAppenders(ctx, r.bucket, last+1) })
 	}
-	if err := writeLastKeys(ctx, r.bucket); err != nil {
-		return err
-	}
-	return r.bucket.Put(ctx, numbered(startPrefix, last+1))
+	requests.Go(func() error { return r.bucket.Put(ctx, numbered(startPrefix, last+1)) })
+	return requests.Wait()
 }
 
 // covered reports whether a checkpoint includes the entry of that number.

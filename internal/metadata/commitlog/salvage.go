@@ -82,7 +82,7 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []
 	if err := s.replay(ctx); err != nil {
 		return nil, err
 	}
-	if err := checkWhole(ctx, bucket); errors.Is(err, ErrIncomplete) {
+	if _, err := checkWhole(ctx, bucket); errors.Is(err, ErrIncomplete) {
 		s.Lost = append(s.Lost, lastKeys()[0]+", and perhaps the log's last entries: if the bucket is being copied, let that end")
 	} else if err != nil {
 		return nil, err

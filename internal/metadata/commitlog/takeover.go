@@ -22,7 +22,7 @@ import (
 
 var errReplaced = errors.New("this catalog has been replaced, and may append no more")
 
-// checkNotReplaced is rule 1. It must come after the entries were read.
+// checkNotReplaced is rule 1. It must come after the entries were seen to exist.
 func checkNotReplaced(ctx context.Context, bucket backing.Bucket, epoch uint64) error {
 	epochs, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (identity.Epochs, error) {
 		return identity.ListEpochs(ctx, bucket)

@@ -23,15 +23,20 @@ func writeLastKeys(ctx context.Context, bucket backing.Bucket) error {
 	return nil
 }
 
-// checkWhole returns ErrIncomplete for such a copy.
-func checkWhole(ctx context.Context, bucket backing.Bucket) error {
-	starts, err := listNumbers(ctx, bucket, startPrefix, 1)
-	if err != nil || len(starts) == 0 {
-		return err
-	}
+// checkWhole returns ErrIncomplete for such a copy. It also reports whether the bucket has both of the last keys.
+func checkWhole(ctx context.Context, bucket backing.Bucket) (hasBoth bool, err error) {
 	missing, err := absent(ctx, bucket, wholePrefix, lastKeys())
 	if err != nil || len(missing) < len(lastKeys()) {
-		return err
+		return len(missing) == 0, err
 	}
-	return fmt.Errorf("%w: %s is missing, and so is its copy, as in a copy of the bucket that has not ended", ErrIncomplete, missing[0])
+	starts, err := listNumbers(ctx, bucket, startPrefix, 1)
+	if err != nil || len(starts) == 0 {
+		return false, err
+	}
+	// Another rebuild may have written all three since the first listing.
+	missing, err = absent(ctx, bucket, wholePrefix, lastKeys())
+	if err != nil || len(missing) < len(lastKeys()) {
+		return false, err
+	}
+	return false, fmt.Errorf("%w: %s is missing, and so is its copy, as in a copy of the bucket that has not ended", ErrIncomplete, missing[0])
 }

@@ -26,7 +26,7 @@ var plantedBugs = []plantedBug{
 	{"send a commit again under a new id", "../deliver.go",
 		"if !sleep.For(ctx, pause) {", "offer.Commands = append([]catalog.Command(nil), offer.Commands...); offer.Commands[0].ID.Nonce[0]++; if !sleep.For(ctx, pause) {"},
 	{"apply an entry that has no copy", "../entries.go",
-		"case p.differs(), p.copy.entry == nil:", "case false:"},
+		"case !p.copy.exists:", "case !p.copy.exists && p.number > 0: return nil; case false:"},
 	{"refuse a write of unknown fate", "../log.go",
 		`confirmed: %w", object.ErrUnavailable`, `confirmed: %w", object.ErrPreconditionFailed`},
 	// The check for lost entries would stop this bug too, so that is left out as well.

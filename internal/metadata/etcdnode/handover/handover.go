@@ -143,12 +143,13 @@ func (w *Watch) anyFolderShut(answered [2]uint64) bool {
 // Try makes a write to each folder, and one listing. If the bucket answers them all, that clears any doubt.
 func (w *Watch) Try(ctx context.Context) error {
 	var requests errgroup.Group
+	var written atomic.Bool
 	for _, folder := range folders() {
 		key := folder + trialName
 		requests.Go(func() error {
 			err := w.count(key, func() error { return w.Bucket.Create(ctx, key, []byte("A catalog member is trying the bucket.\n")) })
 			if err == nil || errors.Is(err, backing.ErrExists) {
-				go w.tidy(context.WithoutCancel(ctx), key)
+				written.Store(true)
 			}
 			return failure(err)
 		})
@@ -158,16 +159,19 @@ func (w *Watch) Try(ctx context.Context) error {
 		return failure(err)
 	})
 	err := requests.Wait()
+	if written.Load() {
+		go w.tidy(context.WithoutCancel(ctx))
+	}
 	if err == nil {
 		w.inDoubt.Store(false)
 	}
 	return err
 }
 
-func (w *Watch) tidy(ctx context.Context, key string) {
+func (w *Watch) tidy(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, othersLimit)
 	defer cancel()
-	_ = w.Bucket.Delete(ctx, key) // or else the next trial or truncation does
+	_ = w.Bucket.Delete(ctx, folders()[0]+trialName, folders()[1]+trialName) // or else the next trial or truncation does
 }
 
 // firstToPass begins n trials, so far apart, and returns the number of the first that passes within limit.
