@@ -8,6 +8,8 @@
 
 **Fix.** A copy, or a request with a condition, that rests on a key which a lost entry may have changed is left out and reported. Its key stays as it was, and [the other bytes are kept](bug-salvage-of-a-lost-move.md). A write without a condition that the lost write may have overtaken is still applied and reported: the lost write is undone in any case, and without it the outcome is one that its client had to expect.
 
-**Test.** `TestSalvageCarriesOutNothingThatMayNeverHaveHappened` in `internal/metadata/commitlog`, which fails without the fix. The random histories now demand that no key holds what it never held.
+At first that left out every plain copy of an older key, and a tester found that one unrelated lost entry undid all later moves. So a copy is applied if its source's bytes, which no other key shared, are still in the bucket although a later release has been collected: a lost entry cannot have replaced them. That can mislead if a read kept those bytes from the collector; the copy is still reported. And a key whose earlier bytes are gone is not put back.
 
-**Cost.** Salvage cannot tell which keys a lost entry changed, so it also leaves out copies and conditional requests that were right. Each is reported, to be repeated.
+**Test.** `TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` and `TestSalvageCarriesOutNothingThatMayNeverHaveHappened` in `internal/metadata/commitlog`, which fail without the fix. The random histories now demand that no key holds what it never held.
+
+**Cost.** Salvage cannot tell which keys a lost entry changed, so it also leaves out copies and conditional requests that were right: every plain copy of an older key that is inline or shared, or if nothing was collected after the loss. Each is reported. If it was half of a move, the bytes are among those kept.

@@ -29,6 +29,11 @@ import (
 type Salvager struct {
 	catalog *Catalog
 	head    Head
+	stored  Stored
+
+	// lostAt is the stamp at the last loss, and collected the highest release that a surviving entry shows collected.
+	lostAt, collected uint64
+	outlived          map[stripe.ContentID]bool // see outlivedLoss
 
 	// lost is the last entry whose effects may be missing, or 0 while nothing is lost.
 	lost uint64
@@ -57,6 +62,9 @@ type Salvager struct {
 	strays    []Stray
 }
 
+// Stored reports whether the bucket still holds all of some blobs.
+type Stored func(context.Context, []stripe.Blob) (bool, error)
+
 // Doubt is a command that may have had another outcome the first time.
 type Doubt struct {
 	Entry   uint64 `json:"log_entry"`
@@ -82,8 +90,9 @@ type Findings struct {
 
 // NewSalvager starts from a catalog that holds the records of a checkpoint, whole or not.
 // Its head may lack everything but the number.
-func NewSalvager(ctx context.Context, c *Catalog, whole bool) (*Salvager, error) {
+func NewSalvager(ctx context.Context, c *Catalog, whole bool, stored Stored) (*Salvager, error) {
 	r := &Salvager{
+		stored: stored, outlived: map[stripe.ContentID]bool{},
 		catalog: c, lacksRecords: !whole, doubts: []Doubt{}, standIns: map[object.BucketRef]bool{}, restamped: map[object.BucketRef]bool{},
 		seenAlive: map[object.BucketRef]uint64{}, deleted: map[string]uint64{},
 		tried: map[string]uint64{}, written: map[string]uint64{}, abandoned: map[string]bool{},
@@ -111,6 +120,8 @@ func (r *Salvager) Foresee(entries []Entry) {
 				r.seenAlive[bucket] = max(r.seenAlive[bucket], o.Began)
 			case Copy, CreateUpload, AnnouncePart, PutPart, Complete:
 				r.seenAlive[bucket] = max(r.seenAlive[bucket], command.ID.Seen)
+			case Collected:
+				r.collected = max(r.collected, slices.Max(append([]uint64{0}, o.IDs...)))
 			case DropUpload:
 				r.abandoned[uploadKey(o.Bucket, o.Key, o.ID)] = true
 			}
@@ -123,6 +134,8 @@ func (r *Salvager) lose(entry uint64) {
 		r.exact = r.head.Stamp
 	}
 	r.lost = entry
+	r.lostAt = r.head.Stamp
+	clear(r.outlived)
 	clear(r.settled)
 }
 

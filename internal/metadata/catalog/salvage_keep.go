@@ -52,7 +52,8 @@ func (r *Salvager) before(s *state, op Op) risk {
 	case Copy:
 		// A stamp from before the loss shows which version the sender has just read.
 		stamp := o.Source.FromIf.Stamp
-		sourceKnown := stamp != 0 && stamp <= r.exact || r.settled[versionKey(o.Source.From.Name, o.Source.FromKey)]
+		source := versionKey(o.Source.From.Name, o.Source.FromKey)
+		sourceKnown := stamp != 0 && stamp <= r.exact || r.settled[source] || r.outlivedLoss(s, source)
 		k.unfounded = unknown(o.If) || !sourceKnown
 	case Complete:
 		k.unfounded = unknown(o.If)
@@ -60,6 +61,25 @@ func (r *Salvager) before(s *state, op Op) risk {
 		k.unfounded = unknown(o.If)
 	}
 	return k
+}
+
+// outlivedLoss reports whether the bucket shows that no lost entry replaced the version at key. Releases are collected in
+// order. So if one from the time of the loss or later has been, bytes that only this key had would have gone too.
+func (r *Salvager) outlivedLoss(s *state, key string) bool {
+	v := load(s, key, codeVersion)
+	if v == nil || len(v.Blobs) == 0 || r.tried[key] > r.lost || r.collected <= 2*r.lostAt+1 {
+		return false
+	}
+	if !r.outlived[v.Content] && s.get(shareKey(v.Content)) == nil {
+		r.outlived[v.Content] = r.isStored(s, v)
+	}
+	return r.outlived[v.Content]
+}
+
+func (r *Salvager) isStored(s *state, v *object.Version) bool {
+	stored, err := r.stored(s.ctx, v.Blobs)
+	s.check(err)
+	return stored
 }
 
 // after notes the strays that an op has made. It takes back, and reports, a change that was unfounded.
@@ -73,6 +93,9 @@ func (r *Salvager) after(s *state, op Op, k risk, refusal error) (withheld bool)
 	switch {
 	case changed && k.unfounded:
 		r.noteStray(s, bucket.Name, key, record)
+		if old := parse(s, Pair{key, k.record}, codeVersion); old != nil && !r.isStored(s, old) {
+			k.record = nil // its bytes were collected, so it did go, and could only be listed
+		}
 		s.put(versionKey(bucket.Name, key), k.record)
 		return true
 	case changed && !k.settled:

@@ -140,7 +140,7 @@ func (s *Salvaged) load(ctx context.Context, m manifest) (err error) {
 			return err
 		}
 	}
-	s.salvager, err = catalog.NewSalvager(ctx, s.catalog, whole)
+	s.salvager, err = catalog.NewSalvager(ctx, s.catalog, whole, storedIn(s.bucket))
 	return err
 }
 

@@ -35,21 +35,16 @@ func discards(ctx context.Context, bucket backing.Bucket, dropped []catalog.Drop
 	return all, err
 }
 
-// stillStored returns the items of which the bucket holds the first segment of every blob.
+// stillStored returns the items whose blobs the bucket holds.
 func stillStored[T any](ctx context.Context, bucket backing.Bucket, items []T, blobs func(T) []stripe.Blob) (left []T, err error) {
 	gone := make([]bool, len(items))
 	looks, ctx := errgroup.WithContext(ctx)
 	looks.SetLimit(maxReplayBatch)
 	for i, item := range items {
 		looks.Go(func() error {
-			for _, b := range blobs(item) {
-				stored, err := exists(ctx, bucket, b.SegmentKeys()[0])
-				if err != nil || !stored {
-					gone[i] = true
-					return err
-				}
-			}
-			return nil
+			stored, err := storedIn(bucket)(ctx, blobs(item))
+			gone[i] = !stored
+			return err
 		})
 	}
 	if err := looks.Wait(); err != nil {
@@ -61,4 +56,16 @@ func stillStored[T any](ctx context.Context, bucket backing.Bucket, items []T, b
 		}
 	}
 	return left, nil
+}
+
+// storedIn looks for the first segment of each blob.
+func storedIn(bucket backing.Bucket) catalog.Stored {
+	return func(ctx context.Context, blobs []stripe.Blob) (bool, error) {
+		for _, b := range blobs {
+			if stored, err := exists(ctx, bucket, b.SegmentKeys()[0]); err != nil || !stored {
+				return false, err
+			}
+		}
+		return true, nil
+	}
 }

@@ -160,3 +160,24 @@ func TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost(t *testing.T) {
 	}
 	knownissue.Expect(t, "bug-salvage-gives-a-bucket-to-a-stranger.md", failure)
 }
+
+func TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss(t *testing.T) {
+	for _, collected := range []bool{true, false} {
+		s := newScript(t)
+		replaced := s.putBytes("final")
+		s.commit("final", replaced)
+		s.commit("tmp", s.putBytes("tmp"))
+		lost := s.commit("unrelated", s.put("unrelated"))
+		s.commit("final", s.copyOf("tmp", "final"))
+		release := 2 * s.head.Stamp
+		s.commit("tmp", catalog.Delete{Bucket: s.bucket, Key: "tmp"})
+		delete(s.objects, replaced.Version.Blobs[0].SegmentKeys()[0])
+		if collected {
+			s.commit("", catalog.Collected{IDs: []uint64{release}})
+		}
+		s.mark()
+		o := s.lose(lost)
+		// Without that evidence the copy is left out, but no key is left with bytes that are gone.
+		o.expectSameBut(map[string]bool{"a/unrelated": true, "a/final": !collected && o.got["a/final"] == ""})
+	}
+}
