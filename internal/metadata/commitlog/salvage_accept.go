@@ -83,10 +83,22 @@ func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 	if err := create(ctx, s.bucket, numbered(manifestPrefix, at.Number), m.marshal(), maxHedgeDelay); err != nil {
 		return orOvertaken(err)
 	}
-	if err := errors.Join(m.write(ctx, s.bucket), writeLastKeys(ctx, s.bucket)); err != nil {
+	if err := errors.Join(m.write(ctx, s.bucket), s.closeOldLog(ctx, claim)); err != nil {
 		return fmt.Errorf("the loss is accepted, but run salvage again if the rebuild does not go on: %w", err)
 	}
 	return nil
+}
+
+// closeOldLog does at the claim what a rebuild does at the log's end, for that is where an older appender stands.
+func (s *Salvaged) closeOldLog(ctx context.Context, claim uint64) error {
+	if err := writeLastKeys(ctx, s.bucket); err != nil {
+		return err
+	}
+	// A key that is taken already serves as well.
+	if err := stopOlderAppenders(ctx, s.bucket, claim); err != nil && !errors.Is(err, errTaken) {
+		return err
+	}
+	return s.bucket.Put(ctx, numbered(startPrefix, claim))
 }
 
 // claim is rule 1. It returns errTaken if the log has gone on since it was read.

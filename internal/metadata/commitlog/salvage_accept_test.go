@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -175,4 +176,24 @@ func TestSalvageLosesNothingThatAnOlderCheckpointAndTheLogStillHold(t *testing.T
 			}
 		})
 	}
+}
+
+func TestACatalogThatWasReplacedThroughASalvageAcknowledgesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := storetest.New(t)
+		openEpoch(t, old.Backing)
+		grow(t, old, 5)
+		grow(t, old, 5)
+		must(t, old.Backing.Delete(t.Context(), entryKey(2), copyKey(2)))
+		salvaged, err := commitlog.Salvage(t.Context(), old.Backing)
+		must(t, err)
+		epoch := openEpoch(t, old.Backing)
+		must(t, salvaged.Accept(t.Context(), func() error { return nil }))
+		twin := catalog.New(memkv.New())
+		must(t, commitlog.Recover(t.Context(), twin, old.Backing, epoch))
+		must(t, storetest.StartLog(t, twin, old.Backing).Repair(t.Context())) // which truncates the log
+		if _, err := old.CommitLog.Commit(t.Context(), catalog.Collected{}); err == nil {
+			t.Error("the old catalog commits")
+		}
+	})
 }
