@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -163,5 +164,20 @@ func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 		same(t, r.Catalog, rebuilt(t, without(t, r, "whole/end.copy")))
 		bucket := without(t, r, "whole/")
 		acceptLoss(t, bucket, expectRefusal(t, bucket, "whole/end"), "whole/end")
+	})
+}
+
+func TestASecondSyncOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 5)
+		first := r.Backing.Keys()
+		grow(t, r, 5)
+		bucket := copyWhere(t, r, func(key string) bool { return key < "log" || slices.Contains(first, key) })
+		var failure error
+		if commitlog.Recover(t.Context(), catalog.New(memkv.New()), bucket, 1) == nil {
+			failure = errors.New("the rebuild serves the state of the first sync")
+		}
+		knownissue.Expect(t, "bug-unfinished-second-sync.md", failure)
 	})
 }
