@@ -12,4 +12,4 @@
 
 **Cost.** Format 3. Twice the requests and the storage for the log, also in a rebuild. A commit waits for the slower of two requests; not measured on a cluster.
 
-The simulation draws a fault for each call, so the further calls made more writes fail: `TestUploadSeeds` ended with 18,929 parts acknowledged and 19,518 of unknown fate, and demands more of the first. The test is unchanged. An appender that catches up now lists the log and reads only what is there, and a rebuild makes fewer requests, and more of them at once. Asking for one entry before the other twelve saved more, but its further trip failed `TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds`.
+The simulation draws a fault for each call, so the further calls made more writes fail: `TestUploadSeeds` ended with 18,929 parts acknowledged and 19,518 of unknown fate, and demands more of the first. The test is unchanged. An appender that catches up now lists the log and reads only what is there, and a rebuild makes fewer requests, and more of them at once, and hedges its listings. A leader asks for fewer trials of the bucket: none for a failure whose repeat succeeds, and one a second at most while it passes them. The run now ends near 19,800 against 17,800. Asking for one entry before the other twelve saved more, but its further trip failed `TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds`.

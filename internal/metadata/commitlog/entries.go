@@ -221,9 +221,7 @@ func countListed(ctx context.Context, bucket backing.Bucket, first uint64, most 
 	var requests errgroup.Group
 	for i, prefix := range []string{logPrefix, copyPrefix} {
 		requests.Go(func() (err error) {
-			pages[i], err = insist(ctx, maxHedgeDelay, func(ctx context.Context) (backing.Page, error) {
-				return bucket.List(ctx, prefix, numbered(prefix, first-1))
-			})
+			pages[i], err = insistent{bucket}.List(ctx, prefix, numbered(prefix, first-1))
 			return err
 		})
 	}

@@ -73,3 +73,10 @@ func insist[T any](ctx context.Context, delay time.Duration, request func(contex
 	}
 	return last.value, errors.Join(ctx.Err(), last.err)
 }
+
+// insistent is a bucket whose listings are hedged, for those on which every request waits.
+type insistent struct{ backing.Bucket }
+
+func (b insistent) List(ctx context.Context, prefix, after string) (backing.Page, error) {
+	return insist(ctx, maxHedgeDelay, func(ctx context.Context) (backing.Page, error) { return b.Bucket.List(ctx, prefix, after) })
+}

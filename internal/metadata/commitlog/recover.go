@@ -16,7 +16,7 @@ import (
 // Replay fetches this many entries at once, starting small for the usual short tail.
 // These are round numbers that were not measured.
 const (
-	firstReplayBatch = 8
+	firstReplayBatch = 4
 	maxReplayBatch   = 256
 )
 
@@ -36,7 +36,7 @@ func Recover(ctx context.Context, c *catalog.Catalog, bucket backing.Bucket, epo
 	if epoch == 0 {
 		return errors.New("catalog epochs count from 1")
 	}
-	r := recovery{catalog: c, bucket: bucket, epoch: epoch, last: math.MaxUint64}
+	r := recovery{catalog: c, bucket: insistent{bucket}, epoch: epoch, last: math.MaxUint64}
 	return r.run(ctx)
 }
 
@@ -193,7 +193,7 @@ func (r recovery) secure(ctx context.Context, run fetched, known mark, last uint
 	if r.epoch > 1 {
 		requests.Go(func() error { return stopOlderAppenders(ctx, r.bucket, last+1) })
 	}
-	requests.Go(func() error { return r.bucket.Put(ctx, numbered(startPrefix, last+1)) })
+	requests.Go(func() error { return create(ctx, r.bucket, numbered(startPrefix, last+1), nil, maxHedgeDelay) })
 	return requests.Wait()
 }
 

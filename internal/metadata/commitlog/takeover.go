@@ -24,9 +24,7 @@ var errReplaced = errors.New("this catalog has been replaced, and may append no 
 
 // checkNotReplaced is rule 1. It must come after the entries were seen to exist.
 func checkNotReplaced(ctx context.Context, bucket backing.Bucket, epoch uint64) error {
-	epochs, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (identity.Epochs, error) {
-		return identity.ListEpochs(ctx, bucket)
-	})
+	epochs, err := identity.ListEpochs(ctx, insistent{bucket})
 	if err == nil && epochs.Opened > epoch {
 		return fmt.Errorf("%w: it is in epoch %d, and epoch %d has been opened", errReplaced, epoch, epochs.Opened)
 	}

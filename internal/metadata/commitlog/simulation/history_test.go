@@ -107,6 +107,9 @@ func (h *history) do(gateway int, in request) bool {
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if s, notReady := h.snapshot(); notReady == nil { // at the end of the run, a repair may have hidden a missing copy
+		h.wrong = append(h.wrong, h.entriesAreStoredTwice(s.Head.Number))
+	}
 	switch {
 	case err == nil, errors.Is(err, object.ErrNoSuchKey) && in.verb == get:
 	case errors.Is(err, object.ErrNoSuchKey), errors.Is(err, object.ErrPreconditionFailed):

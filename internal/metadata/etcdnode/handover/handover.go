@@ -4,7 +4,7 @@
 // notice when it has lost only the bucket. So a member sends all its requests through a Watch.
 // One that fails or is late raises a doubt, and a leader in doubt settles it in three steps:
 //
-//  1. It asks the other voters to try the bucket. If none can use it, the outage is
+//  1. It asks the other voters to try the bucket, the second only if the first is late. If none can use it, the outage is
 //     everybody's. The leader stays, so that reads from memory go on undisturbed.
 //  2. Once another has passed, it tries the bucket itself, and allows several times as long.
 //     If it passes too, or any of its writes is answered meanwhile, the bucket was only slow.
@@ -34,6 +34,8 @@ const (
 	// The leader looks for a doubt every lookEvery, and rests after settling one or failing to.
 	lookEvery = 50 * time.Millisecond
 	restFor   = 250 * time.Millisecond
+	// A bucket that errs now and then would otherwise keep all three members at their trials.
+	restIfCleared = time.Second
 
 	// othersLimit bounds the trials of the other members.
 	othersLimit = 2 * time.Second
@@ -90,7 +92,11 @@ func (w *Watch) Lead(ctx context.Context, council Council) {
 	for sleep.For(ctx, lookEvery) {
 		if w.InDoubt() {
 			w.settle(ctx, council)
-			sleep.For(ctx, restFor)
+			rest := restFor
+			if !w.InDoubt() {
+				rest = restIfCleared
+			}
+			sleep.For(ctx, rest)
 		}
 	}
 }
@@ -106,14 +112,15 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 	if len(voters) == 0 {
 		return
 	}
-	passed, err := firstToPass(ctx, len(voters), 0, othersLimit, func(ctx context.Context, i int) error {
+	passed, err := firstToPass(ctx, len(voters), ownTryEvery, othersLimit, func(ctx context.Context, i int) error {
 		return council.Try(ctx, voters[i])
 	})
 	if err != nil {
 		return
 	}
 
-	limit := max(ownLimit, ownFactor*time.Since(began))
+	took := time.Since(began) - time.Duration(passed)*ownTryEvery
+	limit := max(ownLimit, ownFactor*took)
 	_, err = firstToPass(ctx, ownTries, ownTryEvery, limit, func(ctx context.Context, _ int) error { return w.Try(ctx) })
 	if err == nil || ctx.Err() != nil {
 		return

@@ -57,7 +57,8 @@ func (w *Watch) tallyOf(key string) *tally {
 	return nil
 }
 
-// observe makes a request, and raises a doubt if it fails, or is late while a count of answered writes stands still.
+// observe makes a request, and raises a doubt if it is rejected. So does one that fails or is late,
+// unless the count of answered writes moves soon: a repeat that succeeds is as good as a trial.
 func (w *Watch) observe(ctx context.Context, answered *atomic.Uint64, request func() error) error {
 	before := answered.Load()
 	late := time.AfterFunc(lateAfter, func() {
@@ -65,9 +66,12 @@ func (w *Watch) observe(ctx context.Context, answered *atomic.Uint64, request fu
 			w.inDoubt.Store(true)
 		}
 	})
-	defer late.Stop()
 	err := request()
-	if failure(err) != nil && ctx.Err() == nil {
+	failed := failure(err) != nil && ctx.Err() == nil
+	if !failed {
+		late.Stop()
+	}
+	if failed && errors.Is(err, backing.ErrRejected) {
 		w.inDoubt.Store(true)
 	}
 	return err
