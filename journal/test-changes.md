@@ -639,6 +639,8 @@ The simulation draws the faults of a request for a copy by its key, as it does f
 [the wrong behaviour](bug-salvage-carries-out-what-never-happened.md). Now such a request may be left out unless it names a stamp from before the loss, or follows a PUT of that key after the last loss. It must still be reported.
 Two demands are new, and the old code fails both: no key holds what it never held, and what any key had in the end is still there unless its own entry is lost. The objects that the report names as kept are set aside before the comparison.
 
+**A tester judged that change not as strict.** The old demand cannot hold beside the first new one, because those histories collect nothing. It stands as an expected failure, `TestSalvageCarriesOutAMoveThatNoLostEntryTouched`, and as [a known issue](bug-salvage-leaves-out-a-right-copy.md).
+
 In `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` the lost write now has segments, and salvage must name them.
 
 The tests of parts in `store` give the log's fault to the entries' copies too, and not the segments' fault. Their `rest` also waits for requests that are asleep in the slow bucket:

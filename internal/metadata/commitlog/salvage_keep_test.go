@@ -181,3 +181,20 @@ func TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss(t *testing.T) {
 		o.expectSameBut(map[string]bool{"a/unrelated": true, "a/final": !collected && o.got["a/final"] == ""})
 	}
 }
+
+func TestSalvageCarriesOutAMoveThatNoLostEntryTouched(t *testing.T) {
+	s := newScript(t)
+	s.commit("tmp", s.putBytes("tmp"))
+	lost := s.commit("unrelated", s.put("unrelated"))
+	s.commit("final", s.copyOf("tmp", "final"))
+	s.commit("tmp", catalog.Delete{Bucket: s.bucket, Key: "tmp"})
+	s.mark()
+	o := s.lose(lost)
+	o.expectEveryChangeIsTold()
+	o.expectSurvivingWritesAreKept()
+	var failure error
+	if o.got["a/final"] != o.want["a/final"] {
+		failure = errors.New("the copy was left out")
+	}
+	knownissue.Expect(t, "bug-salvage-leaves-out-a-right-copy.md", failure)
+}
