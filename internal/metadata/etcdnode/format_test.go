@@ -51,7 +51,8 @@ func TestAnOlderStoreIsLeftAloneIfThisVersionCannotUseItsBucket(t *testing.T) {
 	bucket, logger := backingtest.New(), slog.New(slog.DiscardHandler)
 	m, err := New(Config{
 		Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, Network: plain, Bucket: handover.NewWatch(bucket, logger), TakeOver: true, Logger: logger,
-		Examine: func(context.Context) error { return backing.ErrUnchecked },
+		ClientAddress: "127.0.0.1:2",
+		Examine:       func(context.Context) error { return backing.ErrUnchecked },
 	})
 	if err == nil {
 		err = bucket.Put(t.Context(), "epochs/4294967294", []byte(`{"format": 2, "store": "OLD", "epoch": 1}`))
