@@ -2,7 +2,9 @@ package linked
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,6 +32,12 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 		return outcomes, nil
 	}
 	hold, err := b.set.config.Lock(ctx, names, deletes)
+	if stuck, ok := errors.AsType[stuckError](err); ok { // those keys alone are refused
+		names = b.leaveOut(stuck.Stuck(), changes, outcomes)
+		if names != nil {
+			hold, err = b.set.config.Lock(ctx, names, deletes)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +60,29 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 		return nil
 	})
 	return outcomes, err
+}
+
+// stuckError is how a lock tells which of its names wait for a change of unknown fate.
+type stuckError interface {
+	error
+	Stuck() []string
+}
+
+// leaveOut refuses the changes of some names, and returns the names of the others.
+func (b *Bucket) leaveOut(stuck []string, changes []*change, outcomes []error) (others []string) {
+	for i, c := range changes {
+		if c == nil {
+			continue
+		}
+		name := b.Names(c.request)[0]
+		if slices.Contains(stuck, name) {
+			changes[i] = nil
+			outcomes[i] = object.ErrBusy
+		} else {
+			others = append(others, name)
+		}
+	}
+	return others
 }
 
 func noChecks() (string, error) { return "", nil }

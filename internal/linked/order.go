@@ -76,6 +76,9 @@ type change struct {
 	// unconditional is set once the bucket has said that it does not know conditions.
 	unconditional bool
 	inDoubt       bool // a request may yet take effect
+	// tooOld counts the tries whose signature had ended, and stillAbsent those under the lock that
+	// failed although the key had just been seen absent. Once is bad luck, and twice is the server's way.
+	tooOld, stillAbsent int
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -202,6 +205,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	r := c.request
 	r.Header = http.Header{}
 	maps.Copy(r.Header, c.request.Header)
+	locked := c.hold.Load() != nil
 	pinned, err := c.pin(ctx, r.Header)
 	if err != nil {
 		return nil, err
@@ -209,7 +213,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	if pinned && r.Method == http.MethodDelete && r.Header.Get("If-None-Match") != "" {
 		return c.deleteAbsent()
 	}
-	r.expires = c.kept.whole() || !c.clock.expiredLately()
+	r.expires = c.tooOld < 2 && (c.kept.whole() || !c.clock.expiredLately()) // a proxy may date the answers wrongly
 	body := c.body
 	body.Reader = c.kept
 	body.Vouch = c.enter
@@ -225,11 +229,16 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		c.unconditional = true
 		return nil, errOvertaken
 	case r.expires && x.refusal.Code == "RequestTimeTooSkewed":
+		c.tooOld++
 		if !c.kept.whole() {
 			c.clock.expired.Store(new(time.Now()))
 		}
 		return nil, errOvertaken
 	case pinned && failsCondition(err), pinned && x.cutOff():
+		if locked && r.Header.Get("If-None-Match") != "" {
+			c.stillAbsent++
+			c.unconditional = c.stillAbsent == 2 // a folder has the name, say. The bucket will tell.
+		}
 		return nil, errOvertaken
 	}
 	return answer, err
@@ -247,6 +256,8 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	}
 	answer, err := head(ctx, Request{Method: http.MethodHead, Key: c.request.Key})
 	switch {
+	case statusOf(err) == http.StatusNotFound && c.request.Method == http.MethodDelete && strings.HasSuffix(c.request.Key, "/"):
+		return false, nil // a server that keeps files lists an empty folder, and deletes it, but has no HEAD for it
 	case statusOf(err) == http.StatusNotFound && match == "":
 		h.Set("If-None-Match", object.Any)
 		return true, nil
@@ -256,11 +267,22 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 		return false, err
 	}
 	defer answer.Body.Close()
+	if differs(h, answer) { // or the bucket's refusal would pass for that of our own condition
+		return false, Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object's size or date is not the one that was given."}
+	}
 	etag := answer.Header.Get("ETag")
 	if etag != "" {
 		h.Set("If-Match", etag)
 	}
 	return etag != "", nil
+}
+
+// differs judges the conditions of a delete that DeleteHeader has spelt, but for the ETag.
+func differs(asked http.Header, head *http.Response) bool {
+	size := asked.Get("X-Amz-If-Match-Size")
+	wanted, err := http.ParseTime(asked.Get("X-Amz-If-Match-Last-Modified-Time"))
+	modified, _ := http.ParseTime(head.Header.Get("Last-Modified")) // none is no match
+	return size != "" && size != strconv.FormatInt(head.ContentLength, 10) || err == nil && !wanted.Equal(modified)
 }
 
 func failsCondition(err error) bool {

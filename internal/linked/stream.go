@@ -124,9 +124,18 @@ func (b *Bucket) NeedsSpare(ctx context.Context, found *Object, first, length in
 	ctx, cancel := context.WithTimeout(ctx, memoryWait)
 	defer cancel()
 	blob := found.Version.Blobs[0]
-	inMemory := func(offset int64) bool { return b.set.config.InMemory(ctx, blob.Stripe(int(offset/blob.Stride()))) }
-	return !inMemory(first) || !inMemory(first+length-1) // memory lets go of an object from its end
+	from := int(first / blob.Stride())
+	stripes := int((first+length-1)/blob.Stride()) - from + 1
+	err := inParallel(ctx, stripes, func(ctx context.Context, i int) error {
+		if ctx.Err() != nil || !b.set.config.InMemory(ctx, blob.Stripe(from+i)) {
+			return errCold
+		}
+		return nil
+	})
+	return err != nil
 }
+
+var errCold = errors.New("memory lacks a stripe")
 
 // Stream is a range of an object, as the data path gives it.
 type Stream interface {

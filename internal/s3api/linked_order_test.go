@@ -53,15 +53,25 @@ func (l *memoryLocks) take(_ context.Context, names []string, effect string) (li
 			l.holds = append(l.holds, hold)
 		}
 		inDoubt := i >= 0 && l.holds[i].released
+		var stuck stuckNames
+		if inDoubt {
+			stuck = l.holds[i].names
+		}
 		l.mu.Unlock()
 		switch {
 		case i < 0:
 			return hold, nil
 		case inDoubt:
-			return nil, object.ErrBusy
+			return nil, stuck
 		}
 	}
 }
+
+type stuckNames []string
+
+func (stuckNames) Error() string     { return "stuck" }
+func (stuckNames) Unwrap() error     { return object.ErrBusy }
+func (s stuckNames) Stuck() []string { return s }
 
 func (l *memoryLocks) lapse() {
 	l.mu.Lock()

@@ -210,3 +210,16 @@ func TestAWarmDownloadOutlivesAnOverwriteAndTheLossOfItsMemory(t *testing.T) {
 	t.Parallel()
 	knownissue.Expect(t, "bug-linked-overwrite-breaks-download.md", downloadAcrossAnOverwrite(t, true))
 }
+
+func TestADownloadWhoseEndsAloneAreWarmGetsASpare(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.warm.Store(true)
+	c.direct.do("PUT /refs/k", strings.Repeat("x", 30<<20)).is("200")
+	link := c.links.Find("refs")
+	found, err := link.Lookup(t.Context(), "k")
+	must(t, err)
+	if stripes := found.Version.Blobs[0].Stripes(); stripes < 3 || !link.NeedsSpare(t.Context(), found, 0, found.Version.Size) {
+		t.Errorf("an object of %d stripes, whose second is cold, gets no spare", stripes)
+	}
+}

@@ -38,7 +38,7 @@ type linkRig struct {
 	links    *linked.Set
 	locks    *memoryLocks
 	requests atomic.Int64 // that have reached the linked bucket
-	warm     atomic.Bool  // the directory says that memory holds everything
+	warm     atomic.Bool  // the directory says that memory holds all but an object's second stripe
 	// fresh has the bucket say that each object was written in this very second. Otherwise none was.
 	fresh atomic.Bool
 	// meddle, if set, sees each of them first, and may answer it.
@@ -111,7 +111,7 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"},
 		}},
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
-		InMemory: func(context.Context, stripe.Stripe) bool { return rig.warm.Load() },
+		InMemory: func(_ context.Context, s stripe.Stripe) bool { return rig.warm.Load() && s.ID.Index != 1 },
 		Lock:     rig.locks.take, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 	})

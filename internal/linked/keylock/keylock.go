@@ -20,6 +20,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"path"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,13 @@ var (
 	errCrowded   = fmt.Errorf("%w: too many changes of this key are waiting", object.ErrBusy)
 	errForgotten = fmt.Errorf("%w: the catalog has forgotten this change", object.ErrUnavailable)
 )
+
+// stuckError is errStuck, with the names whose lines are stuck. It has none if the catalog has just been rebuilt.
+type stuckError struct{ names []string }
+
+func (stuckError) Error() string     { return errStuck.Error() }
+func (stuckError) Unwrap() error     { return errStuck }
+func (e stuckError) Stuck() []string { return e.names }
 
 // Hold is a change's place in the lines of its names.
 type Hold struct {
@@ -159,7 +167,8 @@ func (h *Hold) renew(ctx context.Context) {
 
 // await does not count a long look as the other's silence, since nobody can renew during an election.
 func (h *Hold) await(ctx context.Context) error {
-	var seen int64 // the revision of the last sign of life
+	var seen int64   // the revision of the last sign of life
+	var latest int64 // and the greatest of any entry at that time
 	var silence time.Duration
 	for began := time.Now(); ; {
 		looked := time.Now()
@@ -167,15 +176,16 @@ func (h *Hold) await(ctx context.Context) error {
 		if err != nil || len(ahead) == 0 {
 			return err
 		}
-		quietest := slices.MinFunc(ahead, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+		quietest := slices.MinFunc(ahead, byRenewal)
 		if quietest.ModRevision != seen {
 			seen = quietest.ModRevision
+			latest = slices.MaxFunc(ahead, byRenewal).ModRevision
 			silence = 0
 		}
 		waiting := countChanges(ahead)
 		switch {
 		case silence > stuckTime:
-			return errStuck
+			return h.stuck(ahead, latest)
 		case waiting > longestLine, time.Since(began) > waitTime:
 			return errCrowded
 		}
@@ -183,6 +193,19 @@ func (h *Hold) await(ctx context.Context) error {
 		silence += pause + min(time.Since(looked), renewPeriod/4)
 		sleep.For(ctx, pause)
 	}
+}
+
+func byRenewal(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) }
+
+// stuck names the lines in which an entry has not been renewed since a revision.
+func (h *Hold) stuck(ahead []*mvccpb.KeyValue, since int64) stuckError {
+	lines := map[string]bool{}
+	for _, e := range ahead {
+		if folder, _ := path.Split(string(e.Key)); e.ModRevision <= since {
+			lines[folder] = true
+		}
+	}
+	return stuckError{slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return !lines[line(name)] })}
 }
 
 // countChanges goes by the fact that a change makes all its entries at once.

@@ -3,6 +3,7 @@ package keylock
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,17 @@ func TestOneChangeOfANameAtATime(t *testing.T) {
 		})
 	}
 	changes.Wait()
+}
+
+func TestARefusalNamesTheLinesThatAreStuck(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	mustTake(t, etcd, "", "a", "b").Release([]string{"a"})
+	mustTake(t, etcd, "", "c").Release([]string{"c"})
+	_, err := Take(t.Context(), etcd, []string{"a", "b", "c"}, "")
+	if stuck, _ := errors.AsType[stuckError](err); !slices.Equal(stuck.Stuck(), []string{"a", "c"}) {
+		t.Errorf("got %v, for %v", err, stuck.Stuck())
+	}
 }
 
 func TestANameInDoubtAdmitsOnlyTheSameEffectUntilItLapses(t *testing.T) {

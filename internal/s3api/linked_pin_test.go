@@ -1,0 +1,101 @@
+package s3api_test
+
+// These are about what the lock, the short signature and our own condition must not cost a client.
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mayfly/internal/base/knownissue"
+)
+
+func TestTheDeleteOfAFolderThatHasNoHeadIsSent(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var sent atomic.Bool
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		sent.CompareAndSwap(false, r.Method == http.MethodDelete)
+		return false
+	})
+	c.do("DELETE /refs/run1/", "").is("204")
+	if !sent.Load() {
+		t.Error("the delete was acknowledged, and never sent")
+	}
+}
+
+func TestALinkedDeleteWhoseSizeOrDateDiffersGets412(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/a", "12345").is("200")
+	c.do("DELETE /refs/a", "", "X-Amz-If-Match-Size: 4").is("412 PreconditionFailed")
+	c.do("DELETE /refs/a", "", "X-Amz-If-Match-Last-Modified-Time: Wed, 01 Jan 2020 00:00:00 GMT").is("412 PreconditionFailed")
+	c.do("POST /refs?delete", "<Delete><Object><Key>a</Key><Size>4</Size></Object><Object><Key>b</Key></Object></Delete>").is("200").says("Code: PreconditionFailed")
+	date := c.do("HEAD /refs/a", "").is("200").header.Get("Last-Modified")
+	c.do("DELETE /refs/a", "", "X-Amz-If-Match-Size: 5", "X-Amz-If-Match-Last-Modified-Time: "+date).is("204")
+}
+
+func TestAPutOverAFolderGetsTheBucketsOwnRefusal(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.Method != http.MethodPut:
+			return false
+		case r.Header.Get("If-None-Match") != "":
+			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		default:
+			refuse(w, http.StatusConflict, "ExistingObjectIsDirectory")
+		}
+		return true
+	})
+	c.do("PUT /refs/d", "x").is("409 ExistingObjectIsDirectory")
+}
+
+func TestALockedKeyFailsNoOtherOfItsBatch(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/other", "x").is("200")
+	c.holdBack("PUT")
+	c.do("PUT /refs/k", "x").is("503 ServiceUnavailable")
+	c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object><Object><Key>other</Key></Object></Delete>").is("200").says("Key: other k", "Code: SlowDown")
+	c.direct.do("HEAD /refs/other", "").is("404")
+}
+
+func TestAProxyWhoseClockIsBehindStopsNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
+		tooOld := time.Since(signed) > 14*time.Minute // the server is a minute ahead of what the answers say
+		if tooOld {
+			refuse(w, http.StatusForbidden, "RequestTimeTooSkewed")
+		}
+		return tooOld
+	})
+	c.do("PUT /refs/k", "x").is("200")
+}
+
+func TestALargeLinkedPutThatLosesARaceSucceeds(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		loses := r.Method == http.MethodPut && r.Header.Get("If-None-Match") != ""
+		if loses {
+			c.direct.do("PUT /refs/k", "a rival's").is("200")
+			_, _ = io.Copy(io.Discard, r.Body)
+			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		}
+		return loses
+	})
+	var failure error
+	if got := c.do("PUT /refs/k", strings.Repeat("x", 65<<20)); got.status != http.StatusOK {
+		got.is("503 SlowDown")
+		failure = errors.New("it got SlowDown")
+	}
+	knownissue.Expect(t, "bug-linked-large-put-loses-a-race.md", failure)
+}
