@@ -690,3 +690,15 @@ Since [a cold download has a spare GET](bug-linked-overwrite-breaks-download.md)
 [Recovery waits less after a failure](bug-pool-does-not-converge.md), so the pool makes its random draws in another order. In `fleet/pool/testdata/recovery.txt`, two lines now have 52 and 92 probes for 55 and 84.
 The second also has 3 reads of the bucket for 1. The numbers of fills and restores, the faults and the outcomes are the same.
 The planted bug "committing a write that its client has given up" now also leaves out the request's attempt and date, which would each refuse that write. The checker's flags and its rule are unchanged.
+
+## The window of a backlog
+
+`RuleGoodput` counted nothing of a write that spanned either end of its window, though its bytes used the bandwidth, so it failed by chance. The window now opens and closes while no write is under way,
+and the wait for the last of them is inside it. The cap is on the store's own bucket alone, and writes to a linked one no longer count for or against it. The 70 %, the 40 MB/s, the flood and its 30 s are the same.
+
+## Four checks that only gained
+
+- The planted "announced part that is taken for durable" was missed, because no fault failed a segment and spared the log. It now runs in `denied-segments`, which fails unless an upload with such a part was listed. Its rule is the same. An object with a part that failed is left to the audit.
+- `TestAStalledClientGivesUpItsBlocksAndStillGetsEverything` passed without the agent's giving up anything whenever the sockets took in all ten blocks, and two planted bugs were then missed. It now also waits for the request for the rest.
+- `TestTheDayIsServedFromAPoolThatFollowsTheLoad` has its 95 % again, as [an expected failure](bug-full-pool-serves-less-from-memory.md).
+- `TestAPartAndItsCompletionEachWaitForTheBucketOnce` has a twin without the delay, as [an expected failure](bug-complete-overtakes-a-confirmation.md).

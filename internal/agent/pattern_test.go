@@ -53,6 +53,7 @@ type repeatingTier struct {
 	blocks sync.Map                      // by stripe.Blob
 	start  atomic.Pointer[chan struct{}] // if set, a stream from offset 0 writes nothing until it is closed
 	queue  atomic.Int64                  // for how long a stream that has been opened waits for its turn at the link
+	rests  atomic.Int64                  // streams that begin in mid-object, and are longer than several blocks
 }
 
 func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, body io.Reader) error {
@@ -69,6 +70,9 @@ func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, bod
 
 func (t *repeatingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
 	block, _ := t.blocks.Load(blobs[0])
+	if offset > 0 && length > long/4 {
+		t.rests.Add(1)
+	}
 	if start := t.start.Load(); start != nil && offset == 0 {
 		return stalled{&pattern{block.([]byte), 0, length}, *start}, nil
 	}

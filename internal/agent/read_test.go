@@ -136,6 +136,8 @@ func TestAStalledClientGivesUpItsBlocksAndStillGetsEverything(t *testing.T) {
 	data := s.putLong("/bkt/k", long)
 	response := s.open("GET /bkt/k")
 	s.eventually("all ten blocks have been had or dropped", func() bool { return s.count("ResumeRead OK") == 10 })
+	// Large sockets can take in all ten, so that alone does not show that the agent has given them up.
+	s.eventually("the rest has been asked for in one piece", func() bool { return s.tier.rests.Load() > 0 })
 	s.expect(response, response.StatusCode, data)
 }
 
