@@ -631,7 +631,7 @@ With [its copy](bug-last-entry-lost-without-a-mark.md) left, an entry is not los
 `without` and `TestDamageStopsARebuild` in `commitlog`, `TestACheckpointOvertakesARebuild` in the simulation, `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt`, and the checker's episodes `lost-entry`, `lost-tail` and `lost-entry-repaired`.
 The simulation draws the faults of a request for a copy by its key, as it does for an entry.
 
-`TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` allowed only listings while all is well. The leader's check now [reads too](bug-damaged-entry-goes-unnoticed.md), so the test also allows GETs of the applied entries and their copies. A watchdog asks for the entry after those, which still fails it.
+`TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` allowed only listings while all is well. The leader's check now [reads too](bug-damaged-entry-goes-unnoticed.md), so the test also allows GETs of the applied entries and their copies. A watchdog asks for the entry after those, which still fails it. The watch ends with the test's minute, before the gateway stops and leaves its note.
 
 ## Salvage leaves out what it cannot know
 

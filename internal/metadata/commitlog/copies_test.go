@@ -1,6 +1,7 @@
 package commitlog_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -167,6 +168,7 @@ func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 	})
 }
 
+// Here no gateway was stopped in good order.
 func TestASecondSyncOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
@@ -179,5 +181,18 @@ func TestASecondSyncOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 			failure = errors.New("the rebuild serves the state of the first sync")
 		}
 		knownissue.Expect(t, "bug-unfinished-second-sync.md", failure)
+	})
+}
+
+func TestASecondSyncOfAStoppedStoreIsNotServedUntilItHasTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 5)
+		first := r.Backing.Keys()
+		grow(t, r, 5)
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		must(t, commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: r.Backing}).Run(stopped))
+		expectRefusal(t, copyWhere(t, r, func(key string) bool { return key < "00" || slices.Contains(first, key) }), "is missing")
 	})
 }

@@ -108,6 +108,7 @@ func (l *Log) Run(ctx context.Context) error {
 	upkeep.Go(func() { l.serveBackground(ctx) })
 	upkeep.Go(func() { l.spareMarker.run(ctx) })
 	upkeep.Wait()
+	l.notePartingEntry(ctx)
 	return nil
 }
 

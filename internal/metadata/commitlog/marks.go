@@ -116,7 +116,7 @@ func checkEnd(ctx context.Context, bucket backing.Bucket, missing uint64) error 
 // It reads no entry before the number from.
 func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (uint64, error) {
 	var newest mark
-	var checkpoints, later []uint64
+	var checkpoints, parting, later []uint64
 	var listings errgroup.Group
 	listings.Go(func() (err error) {
 		newest, err = newestMark(ctx, bucket)
@@ -130,10 +130,14 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		later, err = listEntries(ctx, bucket, from)
 		return err
 	})
+	listings.Go(func() (err error) {
+		parting, err = listNumbers(ctx, bucket, partingPrefix, from)
+		return err
+	})
 	if err := listings.Wait(); err != nil {
 		return 0, err
 	}
-	applied := slices.Max(append(checkpoints, newest.number))
+	applied := slices.Max(slices.Concat(checkpoints, parting, []uint64{newest.number}))
 	for _, number := range later[max(0, len(later)-witnesses):] {
 		e, err := fetchOne(ctx, bucket, number)
 		if err != nil && !errors.Is(err, ErrIncomplete) {

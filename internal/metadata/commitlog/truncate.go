@@ -98,6 +98,7 @@ func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) e
 	for _, r := range []catalog.Range{
 		{From: manifestPrefix, To: numbered(manifestPrefix, at.Number)},
 		{From: partPrefix, To: numbered(partPrefix, at.Number)},
+		{From: partingPrefix, To: numbered(partingPrefix, at.Number)},
 		{From: salvagePrefix, To: numbered(salvagePrefix, at.Number)},
 		{From: logPrefix, To: numbered(logPrefix, at.Number+1)},
 	} {

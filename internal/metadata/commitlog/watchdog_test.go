@@ -57,6 +57,7 @@ func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 			return backingtest.None
 		})
 		time.Sleep(time.Minute)
+		r.Backing.SetHook(nil) // a gateway that stops leaves a note
 	})
 }
 
