@@ -7,7 +7,9 @@
 **Cause.** Only If-Match needed the right to read.
 
 **Fix.** So does If-None-Match, unless it is `*`.
+A tester found the twin: a guest whose ACL grants only WRITE. It now needs READ on the bucket for any condition on an ETag.
 
 **Test.** `TestAKeyThatMayOnlyWriteCannotGuessAtETags` in `internal/s3api` fails without the fix.
+So does `TestAGuestThatMayOnlyWriteCannotGuessAtETags`.
 
 **Cost.** None expected, and none was measured.

@@ -56,7 +56,15 @@ func (c *call) authorizeAndServe(r route) error {
 	if !r.needs.ofObject && !c.controls(c.bucket) {
 		c.guestNeeds = r.needs.permission
 	}
+	if r.changes() && c.comparesETags() && c.isBlindGuest() {
+		return errAccessDenied()
+	}
 	return r.serve(c)
+}
+
+// isBlindGuest reports whether the ACL that admitted the caller keeps it from listing, and so from knowing ETags.
+func (c *call) isBlindGuest() bool {
+	return c.guestNeeds != "" && !c.may(c.bucket, c.bucket.ACL, acl.Read)
 }
 
 func (c *call) freshBucket(name string) (object.Bucket, error) {

@@ -137,6 +137,13 @@ func (c *call) auditBatch(status, size int) {
 
 // deleteEach returns one error, or nil, for each object.
 func (c *call) deleteEach(objects []doomedObject) ([]error, error) {
+	if c.scope.isDear(objects) { // to wait would hold the budget for documents, which others need
+		alone := c.dearBatch.TryLock()
+		if !alone {
+			return nil, object.ErrBusy
+		}
+		defer c.dearBatch.Unlock()
+	}
 	failures := make([]error, len(objects))
 	var deletions []object.Deletion
 	var places []int

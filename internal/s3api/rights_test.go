@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/sts"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/s3api"
 )
 
 const (
@@ -150,4 +152,32 @@ func TestAStrangerCannotTellWhichRolesExist(t *testing.T) {
 			ada.bare("POST /", "Action=AssumeRoleWithWebIdentity&RoleArn="+role+"&WebIdentityToken="+token).is(want)
 		}
 	}
+}
+
+func TestAGuestThatMayOnlyWriteCannotGuessAtETags(t *testing.T) {
+	_, ada := withBucket(t)
+	ada.do("PUT /bkt?acl", "", "X-Amz-Grant-Write: id=bob").is("200")
+	ada.do("PUT /bkt/k", "positive").is("200")
+	bob := ada.as("bob")
+	bob.do("PUT /bkt/k", "x", "If-None-Match: "+etagOf("positive")).is(denied)
+	bob.do("PUT /bkt/k", "x", "If-Match: "+etagOf("negative")).is(denied)
+	bob.do("POST /bkt?delete", "<Delete><Object><Key>k</Key><ETag>0</ETag></Object></Delete>").says("Code: AccessDenied")
+	bob.do("PUT /bkt/new", "x", "If-None-Match: *").is("200")
+}
+
+func TestOnlyOneBatchThatIsDearToJudgeIsServedAtATime(t *testing.T) {
+	rig := newLinkRig(t) // whose bucket can hold a batch up
+	ada := newSite(t).gateway(issuesKeys, func(c *s3api.Config) { c.Linked = rig.links })
+	c := ada.assume(allowing(`"s3:DeleteObject"`, strings.Repeat(`"arn:aws:s3:::*?b*",`, 90)+`"arn:aws:s3:::refs/k"`))
+	batch := "<Delete><Object><Key>k</Key></Object>" + strings.Repeat("<Object><Key>"+strings.Repeat("a", 1024)+"</Key></Object>", 30) + "</Delete>"
+	var first atomic.Bool
+	rig.onRequest(func(http.ResponseWriter, *http.Request) bool {
+		if !first.Swap(true) {
+			c.do("POST /refs?delete", strings.Replace(batch, ">k<", ">other<", 1)).is("503 SlowDown")
+			c.do("POST /refs?delete", "<Delete><Object><Key>other</Key></Object></Delete>").is("200")
+		}
+		return false
+	})
+	c.do("POST /refs?delete", batch).is("200")
+	c.do("POST /refs?delete", batch).is("200")
 }

@@ -110,12 +110,15 @@ func (c *call) objectActions(r route, action string) []string {
 	if r.name == "PutObjectAcl" || creates && c.sharesByHeader() {
 		actions = append(actions, "PutObjectAcl", "GetObject")
 	}
-	when := c.writeCondition()
-	comparesETags := when.Match != nil || slices.ContainsFunc(when.NoneMatch, func(etag string) bool { return etag != object.Any })
-	if r.name == "GetObjectAttributes" || r.changes() && comparesETags {
+	if r.name == "GetObjectAttributes" || r.changes() && c.comparesETags() {
 		actions = append(actions, "GetObject")
 	}
 	return actions
+}
+
+func (c *call) comparesETags() bool {
+	when := c.writeCondition()
+	return when.Match != nil || slices.ContainsFunc(when.NoneMatch, func(etag string) bool { return etag != object.Any })
 }
 
 // sharesByHeader reports whether the request would give a new object or bucket an ACL
@@ -129,13 +132,28 @@ func (c *call) sharesByHeader() bool {
 	return !slices.Contains([]string{"", "private", "bucket-owner-full-control"}, c.header("X-Amz-Acl"))
 }
 
+// dearBatch is the most steps of judging that any number of batches may take at once. It was not measured.
+const dearBatch = 2 << 20
+
+// isDear reports whether a batch takes long to judge. Its sender chooses both the policy and the keys.
+func (s scope) isDear(objects []doomedObject) bool {
+	var cost, bytes int
+	for _, p := range s {
+		cost += p.Cost()
+	}
+	for _, o := range objects {
+		bytes += len(o.Key)
+	}
+	return cost*bytes > dearBatch
+}
+
 // scopeOfDeletion judges one of the objects of a DeleteObjects.
 func (c *call) scopeOfDeletion(o doomedObject) error {
 	actions := []string{"DeleteObject"}
 	if o.ETag != nil {
 		actions = append(actions, "GetObject")
 	}
-	if !c.mayUse(c.bucketName, o.Key, o.VersionID != "", actions...) {
+	if !c.mayUse(c.bucketName, o.Key, o.VersionID != "", actions...) || o.ETag != nil && c.isBlindGuest() {
 		return errAccessDenied()
 	}
 	return nil

@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -141,6 +142,7 @@ type Server struct {
 	documents  *semaphore.Weighted               // bytes of large XML bodies being held
 	replies    *semaphore.Weighted               // and of large answers
 	listings   turns.Line
+	dearBatch  sync.Mutex // only one at a time is served
 	hashing    payload.Headroom
 	hashPlaces payload.Headroom
 	md5s       md5lanes.Pool

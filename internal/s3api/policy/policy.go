@@ -72,6 +72,23 @@ func (p *Policy) Allows(r Request) bool {
 	return allowed
 }
 
+// Cost is roughly how many steps Allows may take for each byte of a request's path.
+func (p *Policy) Cost() (steps int) {
+	for _, s := range p.statements {
+		for _, pattern := range s.resources.list {
+			if !isPrefix(pattern) {
+				steps += 1 + len(pattern)/256
+			}
+		}
+	}
+	return steps
+}
+
+// isPrefix reports whether a pattern has no wildcard but at its end, as nearly all do.
+func isPrefix(pattern string) bool {
+	return !strings.ContainsAny(strings.TrimRight(pattern, "*"), "*?")
+}
+
 // Concerns reports whether an Allow statement could match some object in a bucket. If none
 // could, a request for many objects can be refused before they are known.
 func (p *Policy) Concerns(bucket string) bool {
@@ -110,7 +127,8 @@ func (p patterns) match(text string) bool {
 // Any user can choose both arguments, so it never backtracks. It keeps one bit for each place in the pattern
 // that the text so far could have reached, and moves them all at once for each character.
 func Match(pattern, text string) bool {
-	if prefix := strings.TrimRight(pattern, "*"); !strings.ContainsAny(prefix, "*?") { // as nearly all are
+	if isPrefix(pattern) {
+		prefix := strings.TrimRight(pattern, "*")
 		return text == pattern || prefix != pattern && strings.HasPrefix(text, prefix)
 	}
 	var stars, anyOne, reached, stayed, fitting big.Int
