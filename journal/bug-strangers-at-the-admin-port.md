@@ -6,7 +6,7 @@
 
 **Cause.** The port had no limit on connections or on time, and a scrape held one of eight places while it was sent.
 
-**Fix.** The port uses `connlimit`, with 256 connections. A request makes room, and has 10 s, until it has shown a login. Metrics are gathered into a
+**Fix.** The port uses `connlimit`, with 1,280 connections. A request makes room, and has 10 s, until it has shown a login. Metrics are gathered into a
 buffer, and a turn ends before they are sent.
 
 **Test.** `TestStrangersHoldFewConnections` and `TestCallersThatDoNotReadCannotBlindTheMetrics` in `internal/admin` fail without the fix.

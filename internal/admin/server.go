@@ -84,7 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	open.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") })
 	open.HandleFunc("GET /readyz", c.readiness)
 	open.Handle("GET /metrics", inTurns(promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{})))
-	open.Handle("/", c.guard(c.guarded(network.IsLoopback(address))))
+	open.Handle("/", c.guard(welcoming(c.guarded(network.IsLoopback(address)))))
 	server := &http.Server{Handler: asStranger(open), IdleTimeout: time.Minute}
 	return network.ServeWith(ctx, server, c.Logger, func() error { return connlimit.Serve(server, listener, maxConnections) })
 }
@@ -149,7 +149,6 @@ func (c Config) guard(next http.Handler) http.Handler {
 			// Someone else's DNS name, pointed at 127.0.0.1.
 			http.Error(w, "without a password this port answers only to a loopback address", http.StatusForbidden)
 		default:
-			welcome(w, r)
 			w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
 			next.ServeHTTP(w, r)
 		}

@@ -14,12 +14,14 @@ import (
 
 // These are round numbers that were not measured.
 const (
-	maxConnections = 256
+	// maxWelcome is how many requests may have a login at once. Those last long, and must leave room for probes.
+	maxWelcome     = 1024
+	maxConnections = maxWelcome + 256
 	strangerLimit  = 10 * time.Second
 	maxGatherings  = 2
 )
 
-// asStranger gives a request little time, and lets its connection make room for others, until welcome is called.
+// asStranger gives a request little time, and lets its connection make room for others, until it is welcomed.
 func asStranger(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		connlimit.Dismiss(r)
@@ -28,9 +30,20 @@ func asStranger(next http.Handler) http.Handler {
 	})
 }
 
-func welcome(w http.ResponseWriter, r *http.Request) {
-	connlimit.Keep(r)
-	setDeadline(w, time.Time{})
+// welcoming is for requests that have shown a login.
+func welcoming(next http.Handler) http.Handler {
+	places := make(chan struct{}, maxWelcome)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+			connlimit.Keep(r)
+			setDeadline(w, time.Time{})
+			next.ServeHTTP(w, r)
+		default:
+			http.Error(w, "too many commands are under way on this gateway", http.StatusServiceUnavailable)
+		}
+	})
 }
 
 func setDeadline(w http.ResponseWriter, at time.Time) {

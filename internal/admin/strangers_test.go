@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net"
@@ -29,7 +30,7 @@ func TestStrangersHoldFewConnections(t *testing.T) {
 	const unfinished = "GET /healthz HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\n"
 	address := strings.TrimPrefix(serve(t, "sesame", status.Cluster{}), "http://")
 	first := sendOnly(t, address, unfinished)
-	for range 600 {
+	for range 1400 {
 		sendOnly(t, address, unfinished)
 	}
 	_ = first.SetDeadline(time.Now().Add(30 * time.Second))
@@ -51,6 +52,35 @@ func TestCallersThatDoNotReadCannotBlindTheMetrics(t *testing.T) {
 		line := make([]byte, len("HTTP/1.1 200"))
 		if _, err := io.ReadFull(conn, line); err != nil || !strings.HasSuffix(string(line), "200") {
 			t.Fatalf("caller %d got %q: %v", i, line, err)
+		}
+	}
+}
+
+func TestLongCommandsLeaveRoomForProbes(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	begun := make(chan struct{})
+	go admin.Serve(t.Context(), listener, admin.Config{Logger: slog.New(slog.DiscardHandler), Status: func(ctx context.Context) status.Cluster {
+		begun <- struct{}{}
+		<-ctx.Done()
+		return status.Cluster{}
+	}})
+	send := func(path string) net.Conn {
+		return sendOnly(t, listener.Addr().String(), "GET "+path+" HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+	}
+	for i := range 1024 {
+		send("/api/v1/status")
+		select {
+		case <-begun:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("command %d was not served", i)
+		}
+	}
+	for path, want := range map[string]string{"/api/v1/status": "HTTP/1.1 503", "/healthz": "HTTP/1.1 200"} {
+		if got, err := io.ReadAll(send(path)); !strings.HasPrefix(string(got), want) {
+			t.Errorf("%s got %.12q: %v", path, got, err)
 		}
 	}
 }
