@@ -6,8 +6,8 @@
 
 **Cause.** All requests share one renewal, which none of them can cancel, and the SDK's client has no limit.
 
-**Fix.** `awsconfig.Load` limits each call to a source of credentials to 3 s. The clients of the bucket, of links and of Lambda all use it.
+**Fix.** `awsconfig.Load` limits each call to a source of credentials to 10 s. (At first it was 3 s, and a tester showed that a source that takes 3.5 s then never yields any.) The clients of the bucket, of links and of Lambda all use it.
 
-**Test.** `TestOneUnansweredRenewalDoesNotStopTheNext` in `internal/base/awsconfig`, which fails without the fix.
+**Test.** `TestOneUnansweredRenewalDoesNotStopTheNext` in `internal/base/awsconfig`, which fails without the fix, and `TestASlowSourceOfCredentialsCanBeUsed`, which fails at 3 s.
 
-**Cost.** A source that always takes over 3 s cannot be used.
+**Cost.** A source that always takes over 10 s cannot be used. One unanswered call holds up requests to the bucket for 10 s.

@@ -14,8 +14,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
 )
 
-// callLimit bounds one call to a source of credentials. It is a round number that was not measured.
-const callLimit = 3 * time.Second
+// callLimit bounds one call to a source of credentials. It outlasts a dead first nameserver,
+// which takes 5 s. It is a round number that was not measured.
+const callLimit = 10 * time.Second
 
 // Load is config.LoadDefaultConfig. The result's HTTP client is for credentials: replace it for other calls.
 func Load(ctx context.Context, options ...func(*config.LoadOptions) error) (aws.Config, error) {

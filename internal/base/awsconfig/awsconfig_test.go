@@ -24,12 +24,7 @@ func TestOneUnansweredRenewalDoesNotStopTheNext(t *testing.T) {
 	}))
 	defer source.Close()
 	defer source.CloseClientConnections()
-	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_PROFILE", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"} {
-		t.Setenv(name, "")
-	}
-	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
-	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", source.URL)
+	useSource(t, source.URL)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 	defer cancel()
@@ -43,4 +38,29 @@ func TestOneUnansweredRenewalDoesNotStopTheNext(t *testing.T) {
 		}
 	}
 	t.Errorf("no credentials, after %d calls", calls.Load())
+}
+
+func useSource(t *testing.T, url string) {
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_PROFILE", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"} {
+		t.Setenv(name, "")
+	}
+	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", url)
+}
+
+func TestASlowSourceOfCredentialsCanBeUsed(t *testing.T) {
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(3500 * time.Millisecond)
+		io.WriteString(w, `{"AccessKeyId": "key", "SecretAccessKey": "secret"}`)
+	}))
+	defer source.Close()
+	useSource(t, source.URL)
+	found, err := awsconfig.Load(t.Context())
+	if err == nil {
+		_, err = found.Credentials.Retrieve(t.Context())
+	}
+	if err != nil {
+		t.Error(err)
+	}
 }
