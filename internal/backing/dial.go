@@ -49,8 +49,8 @@ func beforeSending(ctx context.Context, check connectionCheck) context.Context {
 	return context.WithValue(ctx, connectionCheckKey{}, check)
 }
 
-// withConnectionCheck makes net/http apply the check that ctx carries, if any.
-func withConnectionCheck(ctx context.Context, cancel context.CancelCauseFunc) context.Context {
+// withConnectionCheck makes net/http apply the check that ctx carries, if any, and then call passed or cancel.
+func withConnectionCheck(ctx context.Context, passed func(), cancel context.CancelCauseFunc) context.Context {
 	check, wanted := ctx.Value(connectionCheckKey{}).(connectionCheck)
 	if !wanted {
 		return ctx
@@ -63,6 +63,8 @@ func withConnectionCheck(ctx context.Context, cancel context.CancelCauseFunc) co
 		if err := check(ctx, conn.(datedConn).dialled); err != nil {
 			cancel(err)
 			conn.Close() // net/http would write the request before it looks at the context
+			return
 		}
+		passed()
 	}})
 }

@@ -63,6 +63,12 @@ func Servers(b Bucket) []Bucket {
 	return []Bucket{b}
 }
 
+// LookAgain makes the guard of one server look now, after its Recogniser has become stricter.
+// If the verdict is ErrNotOurs, earlier looks vouch for nothing any more.
+func LookAgain(ctx context.Context, server Bucket) error {
+	return server.(guarded).lookout.await(ctx, time.Now())
+}
+
 type guarded struct {
 	Bucket
 	lookout *lookout

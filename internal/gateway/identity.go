@@ -23,6 +23,8 @@ const (
 	recheckEvery = time.Second
 	// proveEvery is how long a gateway may go on after its address alone has come to lead to a copy of the bucket.
 	proveEvery = 10 * time.Second
+	// slowWitness is enough for a leader whose bucket barely answers in time.
+	slowWitness = 12 * time.Second
 )
 
 // verifyStore lets the gateway join the cluster, and then write, once its catalog and its
@@ -76,8 +78,9 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 // awaitProof waits until the catalog has seen what this gateway writes, on every server.
 // It fails if the catalog does not, or if the bucket rejects this gateway.
 func (g *gateway) awaitProof(ctx context.Context) error {
-	for {
-		err := g.prove(ctx)
+	// The first limit is short, for a leader that is paused. It grows, for one whose bucket is slow.
+	for limit := probeTimeout; ; limit = min(2*limit, slowWitness) {
+		err := g.prove(ctx, limit)
 		if err == nil {
 			err = g.way.Label(ctx)
 		}
@@ -92,9 +95,9 @@ func (g *gateway) awaitProof(ctx context.Context) error {
 	}
 }
 
-func (g *gateway) prove(ctx context.Context) error {
+func (g *gateway) prove(ctx context.Context, limit time.Duration) error {
 	return identity.Prove(ctx, g.way.Bucket, func(ctx context.Context, question []byte) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		return g.etcd.Witness(ctx, question)
 	})
@@ -106,7 +109,7 @@ func (g *gateway) keepProving(ctx context.Context) error {
 		if !g.bucket.Passed() {
 			continue
 		}
-		if err := g.prove(ctx); errors.Is(err, identity.ErrUnseen) {
+		if err := g.prove(ctx, slowWitness); errors.Is(err, identity.ErrUnseen) {
 			return err
 		}
 	}

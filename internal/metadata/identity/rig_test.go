@@ -25,6 +25,7 @@ const trip = 20 * time.Millisecond
 // server speaks S3 in memory, on the fake clock. Its disk can be changed while it runs.
 type server struct {
 	disk     atomic.Pointer[backingtest.Fake]
+	delay    atomic.Int64 // is added to each trip
 	listener *bufconn.Listener
 }
 
@@ -42,7 +43,7 @@ func startServer(t *testing.T, disk *backingtest.Fake) *server {
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
-	time.Sleep(trip)
+	time.Sleep(trip + time.Duration(s.delay.Load()))
 	disk := s.disk.Load()
 	key := strings.TrimPrefix(r.URL.Path, "/bucket/")
 	switch {

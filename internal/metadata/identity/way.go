@@ -106,8 +106,17 @@ func (w *Way) Label(ctx context.Context) error {
 	if errors.Is(err, backing.ErrNotFound) {
 		err = w.writeLabels(ctx, servers)
 	}
-	w.labelled.Store(err == nil)
-	return err
+	if err != nil {
+		return err
+	}
+	w.labelled.Store(true)
+	for _, server := range servers[1:] {
+		// A server without its label is refused from here on. The others can still be used.
+		if err := backing.LookAgain(ctx, server); err != nil && !errors.Is(err, backing.ErrNotOurs) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *Way) writeLabels(ctx context.Context, servers []backing.Bucket) error {

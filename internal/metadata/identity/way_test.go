@@ -103,6 +103,32 @@ func TestOneOfSeveralServersThatComesUpEmptyIsRefused(t *testing.T) {
 	})
 }
 
+func TestAStartingGatewayWritesNothingToAServerThatCameUpEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := addressOf(startServer(t, newStore(t)))
+		must(t, startNode(t, first, addressOf(startServer(t, backingtest.New()))).Label(t.Context()))
+
+		n := startNode(t, first, addressOf(startServer(t, backingtest.New())))
+		empty := backing.Servers(n.Bucket)[1]
+		must(t, empty.Put(t.Context(), "probe/token"))
+		must(t, n.Label(t.Context()))
+		if err := empty.Put(t.Context(), "ab/segment"); !errors.Is(err, backing.ErrNotOurs) {
+			t.Errorf("the first write after the proof: %v", err)
+		}
+	})
+}
+
+func TestTheWaitForALookIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startServer(t, newStore(t))
+		n := startNode(t, addressOf(s))
+		time.Sleep(time.Minute) // the connections are closed
+		s.delay.Store(int64(3 * time.Second))
+		_, err := n.Bucket.Get(t.Context(), "log/1")
+		must(t, err)
+	})
+}
+
 func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
