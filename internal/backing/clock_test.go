@@ -1,6 +1,7 @@
 package backing_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 )
 
 func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
@@ -32,4 +35,12 @@ func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAFastClockOfTheBucketDatesNothingInTheFuture(t *testing.T) {
+	var failure error
+	if ahead := time.Until(backingtest.ClockAhead(t, 2*time.Minute).Later()); ahead > time.Second {
+		failure = fmt.Errorf("a write would be dated %v ahead", ahead)
+	}
+	knownissue.Expect(t, "bug-fast-clock-of-the-bucket.md", failure)
 }
