@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,7 @@ import (
 type datedConn struct {
 	net.Conn
 	dialled time.Time
+	proved  atomic.Bool // see doubts.go
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -29,7 +31,7 @@ func (t *transport) dating(dial dialFunc) dialFunc {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.lastDialled = time.Now().Add(time.Nanosecond) // later than any look so far, however coarse the clock
-		return datedConn{conn, t.lastDialled}, nil
+		return &datedConn{Conn: conn, dialled: t.lastDialled}, nil
 	}
 }
 
@@ -40,7 +42,7 @@ func (t *transport) dialledAfter(moment time.Time) bool {
 }
 
 // connectionCheck decides whether a request may use a connection.
-type connectionCheck func(ctx context.Context, dialled time.Time) error
+type connectionCheck func(ctx context.Context, conn *datedConn) error
 
 type connectionCheckKey struct{}
 
@@ -60,7 +62,7 @@ func withConnectionCheck(ctx context.Context, passed func(), cancel context.Canc
 		if secure, ok := conn.(*tls.Conn); ok {
 			conn = secure.NetConn()
 		}
-		if err := check(ctx, conn.(datedConn).dialled); err != nil {
+		if err := check(ctx, conn.(*datedConn)); err != nil {
 			cancel(err)
 			conn.Close() // net/http would write the request before it looks at the context
 			return

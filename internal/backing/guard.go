@@ -6,8 +6,8 @@ package backing
 //
 //   - No request is sent on a connection before a look has passed through a younger one.
 //   - No delete is sent before a look that began after the call has passed.
-//   - No answer counts without a look that began in the second before it. For Create, which
-//     commits, the look must also have begun with the call. The two are sent side by side.
+//   - No answer counts without a look that began in the second before it, plus the time that a look takes.
+//     For Create, which commits, the look must also have begun with the call. The two are sent side by side.
 //
 // A server that is replaced breaks its connections, so the first rule keeps every request from its
 // successor. The others are for what changes behind an open connection, as behind a proxy.
@@ -76,19 +76,25 @@ type guarded struct {
 
 // send makes a request, and returns its answer once a look that began at since or later has passed.
 func (g guarded) send(ctx context.Context, since time.Time, request func(context.Context) error) error {
+	_, err := g.sendOver(ctx, since, request)
+	return err
+}
+
+// sendOver is send that also returns the connection, if the request has succeeded.
+func (g guarded) sendOver(ctx context.Context, since time.Time, request func(context.Context) error) (*datedConn, error) {
 	if err := g.lookout.prepare(ctx, since); err != nil {
-		return err
+		return nil, err
 	}
-	var connected time.Time
-	err := request(beforeSending(ctx, func(ctx context.Context, dialled time.Time) error {
-		connected = dialled
-		return g.lookout.await(ctx, dialled)
+	used := &datedConn{}
+	err := request(beforeSending(ctx, func(ctx context.Context, conn *datedConn) error {
+		used = conn
+		return g.lookout.await(ctx, conn.dialled)
 	}))
 	answered := err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists)
 	if !answered {
-		return err
+		return nil, err
 	}
-	return g.vouch(ctx, latest(since, connected, time.Now().Add(-lookLife)), err)
+	return used, g.vouch(ctx, latest(since, used.dialled, time.Now().Add(-lookLife-g.lookout.trip())), err)
 }
 
 // vouch returns an answer once a look that began at since or later has passed.
@@ -109,7 +115,12 @@ func lately() time.Time { return time.Now().Add(-lookLife / 2) }
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 func (g guarded) Put(ctx context.Context, key string, body ...[]byte) error {
-	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, body...) })
+	storedOver := noteAttempt(ctx, key)
+	conn, err := g.sendOver(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, body...) })
+	if err == nil {
+		storedOver(conn)
+	}
+	return err
 }
 
 func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {

@@ -34,6 +34,7 @@ type lookout struct {
 	// These say when the latest look began, the latest that passed, and the latest that failed.
 	began, passed, failed time.Time
 	failure               error
+	took                  time.Duration // by the last look to pass
 	astray                bool          // the latest look to tell found no store, or another
 	ended                 chan struct{} // closed when a look ends
 }
@@ -115,6 +116,13 @@ func (l *lookout) lookIfDue(since time.Time) time.Duration {
 	return lookAgainAfter
 }
 
+// trip returns how long a look takes. At a slow bucket, even one that has only just passed began that long ago.
+func (l *lookout) trip() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.took
+}
+
 // reopenEyes leaves connections that may lead elsewhere than the server's newest.
 func (l *lookout) reopenEyes() {
 	if l.eyes != nil {
@@ -137,6 +145,9 @@ func (l *lookout) look(began time.Time, eyes *S3) {
 	l.underWay--
 	close(l.ended)
 	l.ended = make(chan struct{})
+	if err == nil {
+		l.took = time.Since(began)
+	}
 	switch {
 	case err == nil && l.astray && !began.Before(l.failed):
 		// Connections that were made meanwhile may still lead to the wrong place.

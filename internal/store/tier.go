@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -21,11 +22,22 @@ func IntentOf(objectSize, length int64, skim bool) Intent {
 }
 
 // MemoryTier is the real Tier. It gives the tier's errors the store's meanings.
-type MemoryTier struct{ *datapath.Tier }
+type MemoryTier struct {
+	*datapath.Tier
+	// Confirm, if set, has the last word on whether a blob's segments are in the right bucket.
+	Confirm func(context.Context, *backing.Doubts) error
+}
 
 // Write implements Tier.
 func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
-	return translate(m.Tier.Write(ctx, blob, client, body))
+	noting, doubts := backing.WithDoubts(ctx)
+	if err := m.Tier.Write(noting, blob, client, body); err != nil || m.Confirm == nil {
+		return translate(err)
+	}
+	if err := m.Confirm(ctx, doubts); err != nil {
+		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	}
+	return ctx.Err() // which may have cut Confirm short
 }
 
 // Durable implements Tier.

@@ -11,16 +11,23 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
 )
 
+// segmentsPerQuestion keeps a question within what a member reads of one.
+const segmentsPerQuestion = 100
+
 // tokens names the objects that a node has just left on its servers.
 type tokens struct {
 	Name    string `json:"name"`
 	Servers int    `json:"servers"`
+	// Segments, if there are any, stand in for the tokens.
+	Segments []string `json:"segments,omitempty"`
 }
 
 func (t tokens) key(place int) string { return fmt.Sprintf("probe/token-%s-%d", t.Name, place) }
@@ -45,6 +52,29 @@ func Prove(ctx context.Context, bucket backing.Bucket, witness Witness) error {
 	if err != nil {
 		return err
 	}
+	return witness.ask(ctx, left)
+}
+
+// Confirm fails if the witness lacks one of the segments that a write has sent on a new connection.
+//
+// A witness that gives no answer does not fail the write, and is asked again by the next. It is the
+// leader, so if it is gone or cannot use the bucket, the write's commit waits or fails by itself.
+func Confirm(ctx context.Context, bucket backing.Bucket, doubts *backing.Doubts, witness Witness) error {
+	err := doubts.Settle(func(keys []string) error {
+		for some := range slices.Chunk(keys, segmentsPerQuestion) {
+			if err := witness.ask(ctx, tokens{Servers: len(backing.Servers(bucket)), Segments: some}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, ErrUnseen) {
+		return fmt.Errorf("%w: %w", backing.ErrNotOurs, err)
+	}
+	return nil
+}
+
+func (witness Witness) ask(ctx context.Context, left tokens) error {
 	question, err := json.Marshal(left)
 	if err != nil {
 		return err
@@ -60,7 +90,7 @@ func Prove(ctx context.Context, bucket backing.Bucket, witness Witness) error {
 	return ErrUnseen
 }
 
-// Testify answers whether each token of Prove is on the server that has its place in bucket.
+// Testify answers whether each token of Prove, or segment of Confirm, is on the server that has its place in bucket.
 func Testify(ctx context.Context, bucket backing.Bucket, question []byte) ([]byte, error) {
 	var left tokens
 	if err := json.Unmarshal(question, &left); err != nil {
@@ -70,14 +100,27 @@ func Testify(ctx context.Context, bucket backing.Bucket, question []byte) ([]byt
 	if len(servers) != left.Servers {
 		return json.Marshal(false)
 	}
-	err := onEach(servers, func(place int, server backing.Bucket) error {
-		_, err := server.Get(ctx, left.key(place))
-		return err
-	})
+	err := left.find(ctx, bucket)
 	if err != nil && !errors.Is(err, backing.ErrNotFound) {
 		return nil, err
 	}
 	return json.Marshal(err == nil)
+}
+
+func (t tokens) find(ctx context.Context, bucket backing.Bucket) error {
+	if len(t.Segments) == 0 {
+		return onEach(backing.Servers(bucket), func(place int, server backing.Bucket) error {
+			_, err := server.Get(ctx, t.key(place))
+			return err
+		})
+	}
+	failures := make([]error, len(t.Segments))
+	var group sync.WaitGroup
+	for i, key := range t.Segments {
+		group.Go(func() { failures[i] = backing.Find(ctx, bucket, key) })
+	}
+	group.Wait()
+	return errors.Join(failures...)
 }
 
 func onEach(servers []backing.Bucket, do func(place int, server backing.Bucket) error) error {

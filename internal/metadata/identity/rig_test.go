@@ -2,6 +2,7 @@ package identity_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -115,4 +116,13 @@ func must(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func copyOf(t *testing.T, original *backingtest.Fake) *backingtest.Fake {
+	replica := backingtest.New()
+	for _, key := range original.Keys() {
+		data, err := original.Get(t.Context(), key)
+		must(t, errors.Join(err, replica.Put(t.Context(), key, data)))
+	}
+	return replica
 }

@@ -129,18 +129,28 @@ func TestTheWaitForALookIsNoStall(t *testing.T) {
 	})
 }
 
+func TestASlowAnswerNeedsNoLookAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 2 * time.Second
+		s := startServer(t, newStore(t))
+		n := startNode(t, addressOf(s))
+		s.delay.Store(int64(delay))
+		must(t, n.Bucket.Create(t.Context(), "log/2"))
+		began := time.Now()
+		must(t, n.Bucket.Create(t.Context(), "log/3"))
+		if took := time.Since(began); took > delay*5/4 {
+			t.Errorf("a commit took %v, and one trip takes %v", took, delay)
+		}
+	})
+}
+
 func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		original := newStore(t)
 		s := startServer(t, original)
 		n := startNode(t, addressOf(s))
-		replica := backingtest.New()
-		for _, key := range original.Keys() {
-			data, err := original.Get(t.Context(), key)
-			must(t, errors.Join(err, replica.Put(t.Context(), key, data)))
-		}
-		s.disk.Store(replica)
+		s.disk.Store(copyOf(t, original))
 		time.Sleep(2 * time.Second)
 		if n.Bucket.Put(t.Context(), "ab/segment") == nil {
 			failure = errors.New("a segment that only the copy holds counts as durable")
