@@ -184,6 +184,7 @@ func TestACatalogThatWasReplacedThroughASalvageAcknowledgesNothing(t *testing.T)
 		openEpoch(t, old.Backing)
 		grow(t, old, 5)
 		grow(t, old, 5)
+		synctest.Wait() // for a check that falls on this instant, and would repair the loss
 		must(t, old.Backing.Delete(t.Context(), entryKey(2), copyKey(2)))
 		salvaged, err := commitlog.Salvage(t.Context(), old.Backing)
 		must(t, err)
