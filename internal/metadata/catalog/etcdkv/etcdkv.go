@@ -4,6 +4,7 @@
 package etcdkv
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -214,12 +215,25 @@ func (kv *KV) Write(ctx context.Context, b catalog.Batch) error {
 		guard = clientv3.Compare(clientv3.Value(kv.prefix+b.If.Key), "=", string(b.If.Value))
 	}
 	ops, size := kv.operations(b)
+	unanswered := false
 	return persist(ctx, timeFor(size), func(ctx context.Context) error {
-		reply, err := kv.client.Txn(ctx).If(guard).Then(ops...).Commit()
-		if err == nil && !reply.Succeeded {
-			return catalog.ErrConflict
+		reply, err := kv.client.Txn(ctx).If(guard).Then(ops...).Else(clientv3.OpGet(kv.prefix + b.If.Key)).Commit()
+		if err != nil {
+			unanswered = true
+			return err
 		}
-		return err
+		// On a busy member, a try that ran out of time often takes effect. Its repeat then finds its own write.
+		if reply.Succeeded || unanswered && holdsWriteOf(b, reply.Responses[0].GetResponseRange().Kvs) {
+			return nil
+		}
+		return catalog.ErrConflict
+	})
+}
+
+// holdsWriteOf reports whether what was found under a batch's guard is what the batch writes there.
+func holdsWriteOf(b catalog.Batch, found []*mvccpb.KeyValue) bool {
+	return len(found) > 0 && slices.ContainsFunc(b.Writes, func(p catalog.Pair) bool {
+		return p.Key == b.If.Key && bytes.Equal(p.Value, found[0].Value)
 	})
 }
 

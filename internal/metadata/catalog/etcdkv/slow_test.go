@@ -2,12 +2,14 @@ package etcdkv_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
@@ -65,4 +67,25 @@ func TestADeleteBucketWhoseScanWouldBeSlowStaysOutOfTheLog(t *testing.T) {
 			t.Fatalf("it ended in %v, and the log at entry %d", err, head.Number)
 		}
 	})
+}
+
+// lateReply performs its first transaction, and reports that it ran out of time.
+type lateReply struct {
+	pb.KVClient
+	once sync.Once
+}
+
+func (l *lateReply) Txn(ctx context.Context, request *pb.TxnRequest, options ...grpc.CallOption) (*pb.TxnResponse, error) {
+	reply, err := l.KVClient.Txn(ctx, request, options...)
+	l.once.Do(func() { err = context.DeadlineExceeded })
+	return reply, err
+}
+
+func TestAWriteWhoseFirstTryTookEffectIsNoConflict(t *testing.T) {
+	direct, err := clientv3.New(clientv3.Config{Endpoints: []string{startEtcd(t).Clients[0].Addr().String()}})
+	must(t, err)
+	defer direct.Close()
+	late := clientv3.NewKVFromKVClient(&lateReply{KVClient: pb.NewKVClient(direct.ActiveConnection())}, direct)
+	kv := etcdkv.New(&clientv3.Client{KV: late}, etcdkv.DefaultPrefix)
+	must(t, catalog.New(kv).Move(t.Context(), catalog.Head{}, catalog.Head{Epoch: 1}))
 }
