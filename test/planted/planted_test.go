@@ -39,8 +39,10 @@ func TestTheCheckerCatches(t *testing.T) {
 		flags string
 		rule  validate.Rule
 	}{
+		// Only segments are put off, or no gateway could prove that it has the catalog's bucket.
 		{"acknowledging before the bucket has the data", bug{"internal/backing/retry.go",
 			"func (r retrying) Put(", `func (r retrying) Put(ctx context.Context, key string, body ...[]byte) error {
+				if len(key) < 3 || key[2] != '/' { return r.putLater(ctx, key, body...) }
 				var kept []byte
 				for _, b := range body { kept = append(kept, b...) }
 				go r.putLater(context.WithoutCancel(ctx), key, kept)
