@@ -696,8 +696,10 @@ The planted bug "committing a write that its client has given up" now also leave
 `RuleGoodput` counted nothing of a write that spanned either end of its window, though its bytes used the bandwidth, so it failed by chance. The window now opens and closes while no write is under way,
 and the wait for the last of them is inside it. The cap is on the store's own bucket alone, and writes to a linked one no longer count for or against it. The 70 %, the 40 MB/s, the flood and its 30 s are the same.
 
-## Four checks that only gained
+## Checks that only gained
 
+- The planted "acknowledging before the bucket has the data" puts off segments alone, since a gateway that puts off its proof of the bucket does not start. Its flags and its rule are the same.
+- The planted "dropping a write for one that was given up before it" was missed by the checker, though the store's own test catches it. It now plays `stuttering-log` after its two episodes.
 - The planted "announced part that is taken for durable" was missed, because no fault failed a segment and spared the log. It now runs in `denied-segments`, which fails unless an upload with such a part was listed. Its rule is the same. An object with a part that failed is left to the audit.
 - `TestAStalledClientGivesUpItsBlocksAndStillGetsEverything` passed without the agent's giving up anything whenever the sockets took in all ten blocks, and two planted bugs were then missed. It now also waits for the request for the rest.
 - `TestTheDayIsServedFromAPoolThatFollowsTheLoad` has its 95 % again, as [an expected failure](bug-full-pool-serves-less-from-memory.md).

@@ -140,7 +140,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=gateway-pause --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"dropping a write for one that was given up before it", bug{"internal/metadata/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
-			"--only=backing-(pause|cut) --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
+			"--only=backing-(pause|cut)|stuttering-log --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"a block that resumes a byte early", resumingEarly(),
 			"--only=^gateway-kill$ --duration=60s --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
 		{"an expiry that deletes a later version", bug{"internal/metadata/gc/lifecycle.go",

@@ -17,6 +17,7 @@ func aimedEpisodes() []episode {
 			s.suffer(labapi.Fault{Role: labapi.RoleBacking, Action: labapi.DeniesSegments, Rate: 0.3}, 15*time.Second)
 		}},
 		{name: "cold-outage", aimed: true, play: coldOutage},
+		{name: "stuttering-log", aimed: true, play: stutteringLog},
 	}
 }
 
@@ -26,4 +27,14 @@ func coldOutage(s *scene) {
 	s.start(onAll(labapi.RoleInstance, labapi.Kill))
 	defer s.Load.Rush(s.ctx)()
 	s.wait(40 * time.Second)
+}
+
+// stutteringLog stops the bucket for longer than a client of --retries waits, but not for so long that
+// writes are refused. So a write that was given up and the one sent in its place reach the log together.
+func stutteringLog(s *scene) {
+	fault := onAll(labapi.RoleBacking, labapi.Pause)
+	fault.ForS = 2.8
+	for range 5 {
+		s.suffer(fault, 5*time.Second)
+	}
 }
