@@ -10,8 +10,8 @@
 ration, sized so that every stream gets one in about 8 s. While the bucket is behind, a fetch that needs it joins that line at once, and only two stripes are restored at a time.
 Turns have half of the memory at most. If one finds the bucket gone, all that wait fail with it. No stream waits more than 28 s for its next bytes.
 
-Linked buckets share a second such line, with a quarter of the memory. Their readers join it only if memory is scarce, or after 10 s, so that a bucket which is gone is still
-reported in that time to all but a crowd. While a crowd waits for one slow linked bucket, cold reads of the others wait in the same line.
+Each linked bucket has [its own such line](bug-dead-link-fails-a-sound-one.md), and they share a quarter of the memory. Their readers join it only if memory is scarce, or after 10 s, so that a bucket which is gone is still
+reported in that time to all but a crowd.
 
 **Test.** `TestASlowBucketFailsNoReadAndLeavesMemoryForOthers`, its twin for a linked bucket, and `TestInAnOutageColdReadsFailInTimeAndLeaveMemoryForOthers` in `internal/datapath`, which fail without the fix.
 

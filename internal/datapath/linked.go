@@ -18,6 +18,8 @@ import (
 type Linked interface {
 	// ReadSpan streams a span's object bytes. A broken stream gives an error, never a clean EOF.
 	ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, error)
+	// BucketOf names the bucket that has a content, or returns "" if that is not known yet.
+	BucketOf(content stripe.ContentID) string
 }
 
 // linkedStall is how long a piece is asked for again while no try gets further than the last. It allows two

@@ -23,6 +23,8 @@ func (h *headersOnly) ReadSpan(context.Context, stripe.Span) (io.ReadCloser, err
 	return io.NopCloser(iotest.ErrReader(object.ErrUnavailable)), nil
 }
 
+func (*headersOnly) BucketOf(stripe.ContentID) string { return "refs" }
+
 func TestALinkedReadIsRefusedSoonIfOnlyHeadersCome(t *testing.T) {
 	t.Parallel()
 	bucket := new(headersOnly)

@@ -18,7 +18,7 @@ package datapath
 //  3. A quarter of them have a turn at a time. The first ration is one row, of 160 kB. Rations
 //     grow until a turn takes 2 s, so each client gets 1.2 MB in every 8 s.
 //
-// Linked buckets have a line of their own, with a quarter of the memory.
+// Each linked bucket has a line of its own, since its trouble says nothing of another. They share a quarter of the memory.
 // See journal/bug-cold-reads-fail-hot-ones.md.
 
 import (
@@ -27,6 +27,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/bydue"
@@ -73,7 +74,7 @@ var (
 
 // bucketLine gives turns at the bucket to the streams that it has held up.
 type bucketLine struct {
-	memory int64 // for the turns under way
+	memory *turnMemory
 	// throttled reports whether the bucket is short of requests, and not of bandwidth.
 	throttled func() bool
 
@@ -81,10 +82,15 @@ type bucketLine struct {
 	waiting  []*turn               // in order of due time
 	byStart  map[stripe.Span]*turn // the same, by their first rows
 	running  int
-	used     int64
 	ration   int64
 	served   time.Time // when a turn last brought its bytes
 	strained time.Time // when one last was slow, or brought less than was wanted
+}
+
+// turnMemory is for the turns under way. Lines that share it need not wake each other, since each may always have one turn.
+type turnMemory struct {
+	limit int64
+	used  atomic.Int64
 }
 
 // turn is one fetch from the bucket. Streams that wait for the same rows share it.
@@ -98,7 +104,7 @@ type turn struct {
 	streams int
 }
 
-func newBucketLine(memory int64, throttled func() bool) *bucketLine {
+func newBucketLine(memory *turnMemory, throttled func() bool) *bucketLine {
 	return &bucketLine{memory: memory, throttled: throttled, byStart: map[stripe.Span]*turn{}}
 }
 
@@ -149,13 +155,13 @@ func (l *bucketLine) serve() {
 		t := l.waiting[0]
 		span := cutToRation(t.span, l.ration)
 		turns := min(max(fewestTurns, (l.running+len(l.waiting))/turnsPerRound), mostTurns)
-		if l.running >= turns || l.running > 0 && l.used+int64(span.Size()) > l.memory {
+		if l.running >= turns || l.running > 0 && l.memory.used.Load()+int64(span.Size()) > l.memory.limit {
 			return
 		}
 		l.waiting = l.waiting[1:]
 		delete(l.byStart, firstRowOf(span))
 		l.running++
-		l.used += int64(span.Size())
+		l.memory.used.Add(int64(span.Size()))
 		t.isCut = span != t.span
 		t.span = span
 		t.began = time.Now()
@@ -183,7 +189,7 @@ func (l *bucketLine) leave(t *turn, err error) {
 		delete(l.byStart, firstRowOf(t.span))
 	default:
 		l.running--
-		l.used -= int64(t.span.Size())
+		l.memory.used.Add(-int64(t.span.Size()))
 		l.learn(t, err)
 	}
 }
@@ -224,10 +230,11 @@ func (l *bucketLine) nextRation(size int64, took time.Duration) int64 {
 }
 
 func (t *Tier) lineFor(s stripe.Stripe) *bucketLine {
-	if s.ID.Linked() {
-		return t.linkedLine
+	if !s.ID.Linked() {
+		return t.bucketLine
 	}
-	return t.bucketLine
+	line, _ := t.linkedLines.LoadOrStore(t.cfg.Linked.BucketOf(s.ID.Content), newBucketLine(t.linkedMemory, nil))
+	return line.(*bucketLine)
 }
 
 // bucketIsBehind reports whether a fetch that needs a stripe's bucket must have a turn. A long wait for

@@ -81,7 +81,20 @@ func (b narrowBody) Read(p []byte) (int, error) {
 // zeros is a linked bucket, as narrow as another, whose objects are all zeros.
 type zeros struct{ *narrowBucket }
 
+// inSoundBucket is the one object of a second linked bucket, which is fast.
+func inSoundBucket() stripe.ContentID { return stripe.ContentID{1} }
+
+func (zeros) BucketOf(content stripe.ContentID) string {
+	if content == inSoundBucket() {
+		return "sound"
+	}
+	return "narrow"
+}
+
 func (z zeros) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, error) {
+	if span.Stripe.ID.Content == inSoundBucket() {
+		return io.NopCloser(bytes.NewReader(make([]byte, span.Size()))), nil
+	}
 	return narrowBody{io.NopCloser(bytes.NewReader(make([]byte, span.Size()))), ctx, z.narrowBucket}, nil
 }
 
@@ -205,6 +218,29 @@ func TestNoReadFailsHoweverSlowTheBucketIs(t *testing.T) {
 		readers.Wait()
 	})
 	knownissue.Expect(t, "bug-reads-beyond-a-very-slow-bucket.md", cmp.Or(refusals...))
+}
+
+func TestALinkedBucketThatIsGoneHoldsUpNoReadOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newBucketRig(t, 0)
+		clear(r.data)
+		const half = coldReaders / 2 * coldSize
+		r.blobs = []stripe.Blob{stripe.LinkedBlob(stripe.NewContentID(), half, usual().shape), stripe.LinkedBlob(inSoundBucket(), half, usual().shape)}
+		var readers sync.WaitGroup
+		for i := range int64(coldReaders / 2) {
+			readers.Go(func() { _ = r.readWithoutHanging(i*coldSize, coldSize) })
+		}
+		time.Sleep(3 * time.Second)
+		for i := range int64(coldReaders / 2) {
+			time.Sleep(time.Second)
+			began := time.Now()
+			if err := r.readWithoutHanging(half+i*coldSize, coldSize); err != nil || time.Since(began) > 3*time.Second {
+				t.Errorf("a read of the sound bucket took %v: %v", time.Since(began), err)
+			}
+		}
+		readers.Wait()
+		r.settle()
+	})
 }
 
 func TestInAnOutageColdReadsFailInTimeAndLeaveMemoryForOthers(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -69,10 +70,12 @@ type Tier struct {
 	buffers *buffer.Pool
 	pieces  *pieceTable
 	// inbound and outbound are the two directions of the gateway's link.
-	inbound, outbound      *pace.Link
-	downloads              downloadTracker
-	uploads                *admission.Gate
-	bucketLine, linkedLine *bucketLine
+	inbound, outbound *pace.Link
+	downloads         downloadTracker
+	uploads           *admission.Gate
+	bucketLine        *bucketLine
+	linkedLines       sync.Map // a *bucketLine for each linked bucket, by name
+	linkedMemory      *turnMemory
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
 	refills   *semaphore.Weighted
@@ -139,8 +142,8 @@ func New(cfg Config) *Tier {
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
 		refills:   semaphore.NewWeighted(maxRefills),
 
-		bucketLine:   newBucketLine(readMemory/2, cfg.ReadsAreThrottled),
-		linkedLine:   newBucketLine(readMemory/4, nil),
+		bucketLine:   newBucketLine(&turnMemory{limit: readMemory / 2}, cfg.ReadsAreThrottled),
+		linkedMemory: &turnMemory{limit: readMemory / 4},
 		slowRestores: semaphore.NewWeighted(maxSlowRestores),
 		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}

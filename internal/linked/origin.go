@@ -115,6 +115,13 @@ func (s *Set) Origin(content stripe.ContentID) string {
 	return encoded
 }
 
+// BucketOf returns the name of the bucket that has a content, or "" if this gateway does not know it.
+func (s *Set) BucketOf(content stripe.ContentID) string {
+	var o origin
+	_ = json.Unmarshal([]byte(s.Origin(content)), &o) // it leaves the name empty
+	return o.Bucket
+}
+
 func (s *Set) findOrigin(ctx context.Context, content stripe.ContentID) (o origin, err error) {
 	encoded := s.Origin(content)
 	if encoded == "" {
