@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -97,6 +98,48 @@ func TestABodyThatFailsIsBrokenOffWithoutTLSsFarewell(t *testing.T) {
 		}}, patientClient())
 	if err != wrong || <-ended == nil {
 		t.Errorf("the change gave %v, and the server saw its body end well", err)
+	}
+}
+
+// resetConn stands for a connection whose reset is seen before the answer that came ahead of it: a large write fails.
+type resetConn struct {
+	*net.TCPConn
+	failed func()
+}
+
+func (c resetConn) Write(p []byte) (int, error) {
+	if len(p) >= 16<<10 {
+		c.failed()
+		return 0, syscall.ECONNRESET
+	}
+	return c.TCPConn.Write(p)
+}
+
+func TestARefusalIsHeardThoughTheBucketHangsUpOnTheBody(t *testing.T) {
+	reset, failed := context.WithCancel(t.Context())
+	defer failed()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			defer conn.Close()
+			<-reset.Done()
+			io.WriteString(conn, "HTTP/1.1 412 Precondition Failed\r\nContent-Length: 0\r\n\r\n")
+			_, _ = io.Copy(io.Discard, conn)
+		}
+	}))
+	defer server.Close()
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return resetConn{conn.(*net.TCPConn), failed}, nil
+	}
+	const size = 4 * step
+	put := Request{Method: http.MethodPut, Key: "k", Header: http.Header{"If-None-Match": {object.Any}}}
+	_, err := linkTo(t, server.URL, dial, nil).Change(t.Context(), put, bodyOf(bytes.NewReader(make([]byte, size)), size), patientClient())
+	if statusOf(err) != http.StatusPreconditionFailed {
+		t.Errorf("got %v, want the bucket's 412", err)
 	}
 }
 

@@ -91,7 +91,7 @@ func (c *call) serveLinked(r route) error {
 	case "CreateBucket":
 		return object.ErrBucketOwned
 	}
-	if r.changes() {
+	if r.changes() && r.name != "PutObjectAcl" { // s3cmd sends one after each copy, and fails on any refusal but 501
 		return apiError(http.StatusForbidden, "AccessDenied", "A linked bucket is configured where it is, and not through Mayfly.")
 	}
 	return errNotImplemented(c.served.Operation + " on a linked bucket")

@@ -169,10 +169,10 @@ func TestALinkedBucketIsOnlyForThoseWhomItsLinkNames(t *testing.T) {
 	c.as("bob").do("PUT /bobs/k", "his").is("200")
 	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bobs/k").is("403 AccessDenied")
 
-	for _, line := range []string{"DELETE /refs", "PUT /refs?acl", "PUT /refs/k?acl", "PUT /refs?lifecycle", "DELETE /refs?lifecycle", "PUT /refs?tagging"} {
+	for _, line := range []string{"DELETE /refs", "PUT /refs?acl", "PUT /refs?lifecycle", "DELETE /refs?lifecycle", "PUT /refs?tagging"} {
 		c.do(line, "").is("403 AccessDenied")
 	}
-	for _, line := range []string{"PUT /refs?policy", "GET /refs?policy", "GET /refs?versions", "DELETE /refs/k?versionId=null"} {
+	for _, line := range []string{"PUT /refs/k?acl", "PUT /refs?policy", "GET /refs?policy", "GET /refs?versions", "DELETE /refs/k?versionId=null"} {
 		c.do(line, "").is("501 NotImplemented")
 	}
 	c.do("PUT /refs/k", "x", "X-Amz-Acl: public-read").is("403 AccessDenied")
