@@ -672,7 +672,7 @@ A change of a linked key now [looks at the key first](bug-linked-late-write.md),
 
 ## The checker allows what the lock of a linked key costs
 
-A change of a linked key may get SlowDown for 60 s after one of unknown fate, and any may after a rebuild. The checker now excuses exactly that (`lockedKeys` in `lab/check/validate`),
+A change of a linked key may get SlowDown for 60 s after one of unknown fate, and any may after a rebuild. The checker now excuses that (`lockedKeys` in `lab/check/validate`),
 which `TestThePromisesHoldWithTheDefaultCache` meets when it kills a gateway. In return `--retries --linked` now holds linked keys to `RuleNotUndone`, which never judged them.
 ## A failed part that was announced is now condemned
 
@@ -704,3 +704,16 @@ and the wait for the last of them is inside it. The cap is on the store's own bu
 - `TestAStalledClientGivesUpItsBlocksAndStillGetsEverything` passed without the agent's giving up anything whenever the sockets took in all ten blocks, and two planted bugs were then missed. It now also waits for the request for the rest.
 - `TestTheDayIsServedFromAPoolThatFollowsTheLoad` has its 95 % again, as [an expected failure](bug-full-pool-serves-less-from-memory.md).
 - `TestAPartAndItsCompletionEachWaitForTheBucketOnce` has a twin without the delay, as [an expected failure](bug-complete-overtakes-a-confirmation.md).
+
+## The allowances for a linked key's lock were too wide
+
+A reviewer found that both excused more than is promised. These changes only take excuses away. Not yet checked by somebody else.
+
+- The checker's `metLock` excused SlowDown on every linked key for 80 s after any loss of the catalog's majority. Now it is 60 s, and not if members were only killed, paused or cut off.
+  `TestAllLinkedKeysMayBeRefusedOnlyForAMinuteAfterARebuild` holds that.
+- In the recorder's `judge.py`, a SlowDown is no longer a write of unknown fate, except beside a fault of the bucket, and a wrong clock excuses nothing. A rebuild needs a member that was wiped or rolled back.
+  A batch is excused only if each refused key is in doubt, also when it is answered 200. A change that succeeds slowly is not excused.
+
+## PutObjectAcl on a linked bucket
+
+`linked_test.go` demanded 403 for it, which [made s3cmd fail](bug-linked-s3cmd-mv.md). It now demands 501, and is otherwise the same. Not yet checked by somebody else.

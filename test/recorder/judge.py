@@ -229,17 +229,19 @@ def main():
         if f["served"] - f["undone"] > 20:
             broken["P32 recovery"].append(str(f))
     # What may hold up a change of a linked key for 60 s: a write of that key whose fate is unknown, or a rebuild.
-    doubts, rebuilds = collections.defaultdict(list), [f for f in faults if f["role"] == "catalog" and f["grave"]]
+    doubts, rebuilds = collections.defaultdict(list), [f for f in faults if f["role"] == "catalog" and f["grave"] and any(
+        g["role"] == "catalog" and g["action"] in ("wipe", "rollback") and g["t0"] <= f["served"] and f["t0"] < g["undone"] + 20 for g in faults)]
+    beside = lambda t0, t1: {f["role"] for f in faults if f["role"] != "instance" and f["action"] != "skew" and f["t0"] < t1 and t0 < f["served"]}
     for r in records:
         for _, t0, t1, status, code, _ in r["attempts"] if r["bucket"] == "lnk" and r["way"] != "bucket" and r["kind"] not in ("get", "head", "listing") else ():
-            if (status == 0 or status >= 500) and any(f["role"] != "instance" and f["t0"] < t1 and t0 < f["served"] for f in faults):
+            if (status == 0 or status >= 500) and ("backing" in beside(t0, t1) if code == "SlowDown" else beside(t0, t1)):  # the lock's own refusal prolongs nothing
                 for k in r.get("keys", [r["key"]]):
                     doubts[k].append((t0, t1))
     for r in records:
-        if r["bucket"] == "lnk" and r["kind"] in ("cli_put", "cli_delete") and any(f["role"] != "instance" and f["t0"] < r["t1"] and r["t0"] < f["served"] for f in faults):
+        if r["bucket"] == "lnk" and r["kind"] in ("cli_put", "cli_delete") and beside(r["t0"], r["t1"]):
             doubts[r["key"]].append((r["t0"], r["t1"]))
-    held_up = lambda r, t0, t1: any(f["t0"] < t1 and t0 < f["served"] + 60 for f in rebuilds) or any(
-        d0 < t1 and t0 < d1 + 60 and (d0, d1) != (t0, t1) for k in r.get("keys", [r["key"]]) for d0, d1 in doubts[k])
+    held_up = lambda keys, t0, t1: any(f["t0"] < t1 and t0 < f["served"] + 60 for f in rebuilds) or all(
+        any(d0 < t1 and t0 < d1 + 60 and (d0, d1) != (t0, t1) for d0, d1 in doubts[k]) for k in keys)
     excused = 0
     for r in records:
         steps = r["attempts"] + ([["body", r["attempts"][-1][2], r["t1"], 0 if "broken" in r else 200, r.get("broken"), r["attempts"][-1][5]]] if "gap" in r and r["attempts"] else [])
@@ -264,9 +266,11 @@ def main():
                 report(f"P30 {name} failed beside a slow bucket", r)
             if mine or grave:
                 continue
-            if r["bucket"] == "lnk" and writes and (code == "SlowDown" or not failed and silence > 3) and held_up(r, t0, t1):
+            if r["bucket"] == "lnk" and writes and code == "SlowDown" and held_up(r.get("keys", [r["key"]]), t0, t1):
                 excused += 1
                 continue
+            if r["bucket"] == "lnk" and status == 200 and "SlowDown" in r.get("errors", ()) and not held_up(set(r["keys"]) - set(r["deleted"]), t0, t1):
+                report("P101 a batch was refused a key that was not in doubt", r)
             if failed and name == "body" and r["bucket"] == "lnk" and any(o.values and o.t0 < t1 and o.t1 > r["t0"] for o in ops["lnk", r["key"]]):
                 report("P52 an overwrite broke off a download", r)
             elif failed and not (writes and status == 503 and way.startswith("agent") and any(f["role"] == "gateway" and f["action"] not in ("drain", "skew") for f in near)):

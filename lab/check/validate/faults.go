@@ -31,6 +31,8 @@ type activeFaults struct {
 	slowClients spans
 	// With the time to recover: the catalog may lack a majority, or the bucket may fail.
 	catalogOutage, bucketOutage spans
+	// rebuild is when a majority was lost together with some member's data, without the time to recover.
+	rebuild spans
 	// For certain.
 	noMajority, noBucket spans
 	// As agents see it: several gateways fail at once, or one may have been given a write in vain.
@@ -92,6 +94,13 @@ func (w *activeFaults) addMajority(f, other history.Fault) {
 	}
 	w.catalogOutage = w.catalogOutage.with(from, max(f.Undone, other.Undone)+recoveryLimit)
 	w.noMajority = w.noMajority.with(max(f.Began, other.Began), min(f.Undoing, other.Undoing))
+	if !keepsData(f) || !keepsData(other) {
+		w.rebuild = w.rebuild.with(from, max(f.Undone, other.Undone))
+	}
+}
+
+func keepsData(f history.Fault) bool {
+	return f.Action == labapi.Kill || f.Action == labapi.Pause || f.Action == labapi.Cut
 }
 
 // addBacking takes a bucket that fails some requests for one that is now and then unreachable.

@@ -98,7 +98,7 @@ func (w *activeFaults) lockedKeys(ops []history.Op) map[string]spans {
 
 // metLock reports whether a linked change got the SlowDown that such a change allows, or a rebuild of the catalog.
 func (t table) metLock(op *history.Op) bool {
-	_, rebuilt := t.faults.catalogOutage.first(op.Call-lockLimit, op.Return)
+	_, rebuilt := t.faults.rebuild.first(op.Call-lockLimit, op.Return)
 	return op.Linked() && !op.Kind.Reads() && op.Code == "SlowDown" && (rebuilt || t.locked[op.Key].touch(op))
 }
 

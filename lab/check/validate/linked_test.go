@@ -78,6 +78,26 @@ func TestALinkedKeyMayBeRefusedOnlyForAMinuteAfterAWriteOfUnknownFate(t *testing
 	}
 }
 
+func TestAllLinkedKeysMayBeRefusedOnlyForAMinuteAfterARebuild(t *testing.T) {
+	for name, c := range map[string]struct {
+		action  labapi.Action
+		at      float64
+		excused bool
+	}{
+		"soon":       {labapi.Wipe, 170, true},
+		"too late":   {labapi.Wipe, 180, false},
+		"no rebuild": {labapi.Pause, 150, false},
+	} {
+		refused := put(c.at, c.at+1, 503)
+		refused.Key = history.LinkedPrefix + "k"
+		refused.Code = "SlowDown"
+		lost := fault(labapi.RoleCatalog, c.action, "catalog-0", "catalog-1", "catalog-2")
+		if got := broken(run(lost, refused), Demands{}); slices.Contains(got, RuleWritesSucceed) == c.excused {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
 func TestExpiringKeys(t *testing.T) {
 	var (
 		served  = get(120, 121, 200)
