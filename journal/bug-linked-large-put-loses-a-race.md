@@ -4,7 +4,7 @@
 
 **How it showed.** Four PUTs of 70 MiB at once got 503, 503, 503 and 200. Nothing wrong is stored.
 
-**Cause.** The gateway's own condition fails, and it keeps no copy of so large a body to send again.
+**Cause.** The gateway's own condition fails, and it keeps only the start of so large a body to send again.
 
 **Fix.** None yet. Keeping every body on the scratch disk would do, but takes its room from slow clients, and the client would wait in silence while
 gigabytes are sent again. **What a user can do.** Let the SDK repeat the call, as it does by default, or upload in parts.

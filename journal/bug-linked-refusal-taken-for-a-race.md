@@ -7,8 +7,8 @@ folder `d/`, in place of 409.
 
 **Cause.** Every 412 was taken for the failure of the gateway's own condition.
 
-**Fix.** The gateway judges size and date on the HEAD that it makes anyway. If a key is twice seen absent under the lock and the bucket still refuses,
-the change is sent without the condition.
+**Fix.** The gateway judges size and date on the HEAD that it makes anyway. If a key is twice seen absent and the bucket still refuses,
+the change is [sent without the condition](bug-linked-condition-never-holds.md).
 
 **Test.** `TestALinkedDeleteWhoseSizeOrDateDiffersGets412` and `TestAPutOverAFolderGetsTheBucketsOwnRefusal` in `internal/s3api` fail without the fix.
 

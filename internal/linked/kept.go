@@ -8,8 +8,8 @@ import (
 	"mayfly/internal/object"
 )
 
-// maxKept is the largest body that can be sent again, which its client waits for in silence.
-// It is a round number that was not measured.
+// maxKept is the most that can be sent again, which a client waits for in silence. Of a larger body the start
+// is kept, in case the bucket refuses it early. It is a round number that was not measured.
 const maxKept = 64 << 20
 
 var errNotKept = fmt.Errorf("%w: the key was changed by others meanwhile, and the body cannot be sent again", object.ErrBusy)
@@ -26,7 +26,7 @@ type keptBody struct {
 // keep uses the disk only for a body that may meet a condition.
 func keep(disk *spool.Disk, body Body, conditional bool) *keptBody {
 	k := &keptBody{disk: disk, from: body.Reader, size: body.Size, left: body.Size}
-	if body.Size <= spool.BlockSize || conditional && body.Size <= maxKept && disk.HasRoom() {
+	if body.Size <= spool.BlockSize || conditional && disk.HasRoom() {
 		k.beginCopy()
 	}
 	return k
@@ -34,11 +34,11 @@ func keep(disk *spool.Disk, body Body, conditional bool) *keptBody {
 
 func (k *keptBody) beginCopy() {
 	k.copy = k.disk.NewBuffer()
-	k.copy.JobSize = k.size
+	k.copy.JobSize = min(k.size, maxKept)
 	k.buffers = append(k.buffers, k.copy)
 }
 
-func (k *keptBody) whole() bool { return k.copy != nil }
+func (k *keptBody) whole() bool { return k.copy != nil && k.size <= maxKept }
 
 func (k *keptBody) Read(p []byte) (int, error) {
 	n, err := k.from.Read(p)
@@ -46,24 +46,24 @@ func (k *keptBody) Read(p []byte) (int, error) {
 	if k.copy == nil {
 		return n, err
 	}
-	if _, err := k.copy.Write(p[:n]); err != nil { // it will probably not be needed
+	if _, err := k.copy.Write(p[:n]); err != nil || k.size-k.left > maxKept { // it will probably not be needed
 		k.copy.Close()
 		k.copy = nil
 	}
 	return n, err
 }
 
-// rewind takes the rest of the body, and has Read begin again.
+// rewind has Read begin again. It first takes the rest of a body that is kept whole.
 func (k *keptBody) rewind() error {
 	if k.whole() {
 		if _, err := io.CopyN(io.Discard, k, k.left); err != nil {
 			return err
 		}
 	}
-	if !k.whole() {
+	if k.copy == nil {
 		return errNotKept
 	}
-	k.from = k.copy
+	k.from = io.MultiReader(io.LimitReader(k.copy, k.size-k.left), k.from)
 	k.left = k.size
 	k.beginCopy()
 	return nil

@@ -139,6 +139,8 @@ type Bucket struct {
 	complaints  rate.Sometimes
 	spares      chan struct{}               // has a value for each spare GET
 	remembered  *lru.Cache[string, *Object] // by key, and only under immutable prefixes
+	// earlierMisses are those of changes whose bodies could not be sent again, by key. The client's next try goes on from there.
+	earlierMisses *lru.Cache[string, misses]
 
 	// See vet.go.
 	vetted  chan struct{}
@@ -178,8 +180,9 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 		return nil, err
 	}
 	remembered, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
+	earlierMisses, _ := lru.New[string, misses](keysWithMisses)
 	b := &Bucket{
-		Link: l, set: s, root: endpoint.URI, transport: newTransport(s.config.Dial), remembered: remembered,
+		Link: l, set: s, root: endpoint.URI, transport: newTransport(s.config.Dial), remembered: remembered, earlierMisses: earlierMisses,
 		vetted: make(chan struct{}), failed: make(chan struct{}, 1), spares: make(chan struct{}, maxSpares),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),

@@ -1,6 +1,7 @@
 package linked
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -95,7 +96,10 @@ func checksumOf(h http.Header) (sum object.Checksum) {
 	return sum
 }
 
-// ETag returns that of the key which a change is for, or "" if the bucket gives none.
+// NoETag stands for the ETag of a file that has none. It is stored, in notes of what an upload copied.
+const NoETag = "(none)"
+
+// ETag returns that of the key which a change is for, or NoETag, or "" if the bucket shows no object.
 func (b *Bucket) ETag(ctx context.Context, change Request) (string, error) {
 	if err := b.admitChange(ctx, change); err != nil {
 		return "", err
@@ -108,7 +112,7 @@ func (b *Bucket) ETag(ctx context.Context, change Request) (string, error) {
 		return "", err
 	}
 	defer answer.Body.Close()
-	return answer.Header.Get("ETag"), nil
+	return cmp.Or(answer.Header.Get("ETag"), NoETag), nil
 }
 
 // Tags returns an object's tags as they are now.

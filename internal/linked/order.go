@@ -12,7 +12,7 @@ package linked
 //     until 30 s after anything can have been sent, and other changes of that key get SlowDown.
 //  2. A signature that ends within those 30 s. A request that has not begun by then never will. One
 //     that has begun, and whose sender is silent, is ended by S3 after 20 s.
-//  3. A condition: the key must still have the ETag that it had, or still be absent. That is for a server
+//  3. A condition (pin.go): the key must still have the ETag that it had, or still be absent. That is for a server
 //     which waits longer than the lock lasts. It cannot see that a key has changed, and has changed back.
 //
 // The condition is ours, so the client must not hear that it failed. The change is then sent again under
@@ -21,7 +21,6 @@ package linked
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -76,9 +75,9 @@ type change struct {
 	// unconditional is set once the bucket has said that it does not know conditions.
 	unconditional bool
 	inDoubt       bool // a request may yet take effect
-	// tooOld counts the tries whose signature had ended, and stillAbsent those under the lock that
-	// failed although the key had just been seen absent. Once is bad luck, and twice is the server's way.
-	tooOld, stillAbsent int
+	// tooOld counts the tries whose signature had ended. Once is bad luck, and twice is the server's way.
+	tooOld int
+	misses misses
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -185,13 +184,21 @@ func (c *change) mustStop() bool {
 func (c *change) run(ctx context.Context) (*http.Response, error) {
 	c.kept = keep(c.set.config.Spool, c.body, c.request.replaces())
 	defer c.kept.close()
+	c.misses, _ = c.earlierMisses.Peek(c.request.Key)
 	for range maxSends {
 		answer, err := c.try(ctx)
+		if err == nil && c.request.replaces() {
+			c.earlierMisses.Remove(c.request.Key)
+		}
 		if err != errOvertaken {
 			return answer, err
 		}
 		if err := c.kept.rewind(); err != nil {
+			c.earlierMisses.Add(strings.Clone(c.request.Key), c.misses)
 			return nil, err
+		}
+		if !c.kept.whole() { // the rest has yet to come, so it is too early for the lock
+			continue
 		}
 		if _, err := c.enter(); err != nil {
 			return nil, err
@@ -205,7 +212,6 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	r := c.request
 	r.Header = http.Header{}
 	maps.Copy(r.Header, c.request.Header)
-	locked := c.hold.Load() != nil
 	pinned, err := c.pin(ctx, r.Header)
 	if err != nil {
 		return nil, err
@@ -235,59 +241,10 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		}
 		return nil, errOvertaken
 	case pinned && failsCondition(err), pinned && x.cutOff():
-		if locked && r.Header.Get("If-None-Match") != "" {
-			c.stillAbsent++
-			c.unconditional = c.stillAbsent == 2 // a folder has the name, say. The bucket will tell.
-		}
+		c.misses.count++
 		return nil, errOvertaken
 	}
 	return answer, err
-}
-
-// pin adds the condition that the key is as it is now, unless the client has given one as narrow.
-func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error) {
-	match := strings.Join(h.Values("If-Match"), ",")
-	if !c.request.replaces() || c.unconditional || h.Get("If-None-Match") != "" || match != "" && match != object.Any {
-		return false, nil
-	}
-	head := c.ask // it need not be explained, if the change will be sent anyway
-	if c.request.Method == http.MethodDelete {
-		head = c.head
-	}
-	answer, err := head(ctx, Request{Method: http.MethodHead, Key: c.request.Key})
-	switch {
-	case statusOf(err) == http.StatusNotFound && c.request.Method == http.MethodDelete && strings.HasSuffix(c.request.Key, "/"):
-		return false, nil // a server that keeps files lists an empty folder, and deletes it, but has no HEAD for it
-	case statusOf(err) == http.StatusNotFound && match == "":
-		h.Set("If-None-Match", object.Any)
-		return true, nil
-	case statusOf(err) != 0: // the bucket will say the same of the change, and say why
-		return false, nil
-	case err != nil:
-		return false, err
-	}
-	defer answer.Body.Close()
-	if differs(h, answer) { // or the bucket's refusal would pass for that of our own condition
-		return false, Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object's size or date is not the one that was given."}
-	}
-	etag := answer.Header.Get("ETag")
-	if etag != "" {
-		h.Set("If-Match", etag)
-	}
-	return etag != "", nil
-}
-
-// differs judges the conditions of a delete that DeleteHeader has spelt, but for the ETag.
-func differs(asked http.Header, head *http.Response) bool {
-	size := asked.Get("X-Amz-If-Match-Size")
-	wanted, err := http.ParseTime(asked.Get("X-Amz-If-Match-Last-Modified-Time"))
-	modified, _ := http.ParseTime(head.Header.Get("Last-Modified")) // none is no match
-	return size != "" && size != strconv.FormatInt(head.ContentLength, 10) || err == nil && !wanted.Equal(modified)
-}
-
-func failsCondition(err error) bool {
-	refusal, _ := errors.AsType[Refusal](err)
-	return refusal.Status == http.StatusPreconditionFailed || refusal.Code == "ConditionalRequestConflict" || refusal.Code == "NoSuchKey"
 }
 
 // deleteAbsent sends nothing, since no condition could keep it from a later version. The key must have been seen absent under the lock.

@@ -40,7 +40,7 @@ func (c *call) copyToLinked(r route) error {
 		root = "CopyPartResult"
 		promise.Algorithm, err = c.algorithmOfLinkedUpload()
 		if err == nil && c.isOwnKey(reading) {
-			err = c.noteSource(reading.Version.ETag)
+			err = c.noteSource(cmp.Or(reading.Version.ETag, linked.NoETag))
 		}
 	} else {
 		promise.Algorithm, err = c.describeCopy(request.Header, reading)
@@ -74,7 +74,8 @@ func (c *call) isOwnKey(source *store.Reading) bool {
 	return source.Bucket.Name == c.bucketName && source.Version.Key == c.key
 }
 
-// whileUnchanged has a copy onto itself look at its key once more, under the lock. If-Match does not cover tags or metadata.
+// whileUnchanged has a copy onto itself look at its key once more, under the lock. If-Match does not cover
+// tags, metadata, or a file without an ETag.
 func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.Client {
 	wanted := client.Wanted
 	client.Wanted = func(names []string) error {
@@ -83,7 +84,7 @@ func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.
 			return err
 		}
 		defer now.Close()
-		if !reflect.DeepEqual(now.Version.Attributes, seen.Attributes) {
+		if now.Version.Content != seen.Content || !reflect.DeepEqual(now.Version.Attributes, seen.Attributes) {
 			return object.ErrChanged
 		}
 		return wanted(names)
@@ -94,13 +95,33 @@ func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.
 func (c *call) linkedUpload() string { return c.bucketName + "/" + c.query.Get("uploadId") }
 
 // requireSource keeps an upload that copied its own key from undoing a write or a delete that was made since.
-func (c *call) requireSource(complete http.Header) error {
+func (c *call) requireSource(complete linked.Request) (linked.Client, error) {
+	client := c.linkedClient()
 	etag, err := c.store.LinkedSource(c.ctx, c.linkedUpload())
-	if err != nil || etag == "" {
-		return err
+	switch {
+	case err != nil || etag == "":
+		return client, err
+	case etag == linked.NoETag:
+		return c.whileWithoutETag(client, complete), nil
 	}
-	complete.Set("If-Match", quoted(etag))
-	return c.writeCondition().Check(&object.Version{Digest: object.Digest{ETag: etag}})
+	complete.Header.Set("If-Match", quoted(etag))
+	return client, c.writeCondition().Check(&object.Version{Digest: object.Digest{ETag: etag}})
+}
+
+// whileWithoutETag requires, under the lock, what no condition can say. Any write through the server gives the key an ETag.
+func (c *call) whileWithoutETag(client linked.Client, complete linked.Request) linked.Client {
+	wanted := client.Wanted
+	client.Wanted = func(names []string) error {
+		etag, err := c.link.ETag(c.ctx, complete)
+		if err != nil {
+			return err
+		}
+		if etag != linked.NoETag {
+			return object.ErrPreconditionFailed
+		}
+		return wanted(names)
+	}
+	return client
 }
 
 // atStart names the note of what an upload's key held when the upload began.

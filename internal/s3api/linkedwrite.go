@@ -129,11 +129,12 @@ func (c *call) passDocument(r route) error {
 
 // completeLinked keeps its client waiting while the bucket joins the parts.
 func (c *call) completeLinked(request linked.Request, body linked.Body) error {
-	if err := c.requireSource(request.Header); err != nil {
+	client, err := c.requireSource(request)
+	if err != nil {
 		return err
 	}
 	stop := c.keepAlive()
-	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())
+	answer, err := c.link.Change(c.ctx, request, body, client)
 	stop()
 	if err != nil {
 		return err

@@ -1,0 +1,152 @@
+package s3api_test
+
+// These are about a server that keeps files, whose conditions and dates may disagree with its HEAD.
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mayfly/internal/base/knownissue"
+	"mayfly/internal/linked"
+)
+
+// showPlainFile answers reads of k until that is written. Like versitygw, the bucket's conditions take it for absent.
+func (rig *linkRig) showPlainFile(w http.ResponseWriter, r *http.Request, etag string) (answered bool) {
+	reads := r.Method == http.MethodHead || r.Method == http.MethodGet
+	if !reads || r.URL.RequestURI() != "/refs/k" || rig.direct.do("HEAD /refs/k", "").status == http.StatusOK {
+		return false
+	}
+	if etag != "" {
+		w.Header().Set("ETag", etag)
+	}
+	w.Header().Set("Content-Type", "text/plain")
+	http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader("plain"))
+	return true
+}
+
+func TestAFileWhoseETagNoConditionAcceptsCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.Header.Get("If-Match")+r.Header.Get("If-None-Match") == "" {
+			t.Error("it was sent without a condition")
+		}
+		return c.showPlainFile(w, r, `"x"`)
+	})
+	c.do("PUT /refs/k", "new").is("200")
+}
+
+func TestALargeBodyReplacesADeleteMarkerThatConditionsTakeForAnObject(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var late atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("If-None-Match") == "" {
+			return false
+		}
+		if late.Load() {
+			_, _ = io.Copy(io.Discard, r.Body)
+		}
+		refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		return true
+	})
+	body := strings.Repeat("0123456789abc", 5<<20)
+	c.do("PUT /refs/early", body).is("200").has("ETag: " + etagOf(body))
+	late.Store(true) // as behind a proxy that takes the whole body first
+	c.do("PUT /refs/late", body).is("503 SlowDown")
+	c.do("PUT /refs/late", body).is("503 SlowDown")
+	c.do("PUT /refs/late", body).is("200")
+}
+
+func TestALatePutOverAFileWithoutAnETagUndoesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	deliver := c.holdBack("PUT")
+	hold := *c.meddle.Load()
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { return c.showPlainFile(w, r, "") || hold(w, r) })
+	c.do("PUT /refs/k", "failed").is("503 ServiceUnavailable")
+	c.locks.lapse()
+	c.do("PUT /refs/k", "later").is("200")
+	deliver()
+	c.do("GET /refs/k", "").holds("later")
+}
+
+func TestACopyInPartsOfAFileWithoutAnETagOntoItselfUndoesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { return c.showPlainFile(w, r, "") })
+	var uploads [3]string
+	for i := range uploads {
+		uploads[i] = "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+	}
+	for _, upload := range uploads[:2] {
+		c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: /refs/k").is("200")
+	}
+	c.do("POST "+uploads[0], onePart(etagOf("plain"))).is("200")
+	c.do("PUT /refs/k", "later").is("200")
+	c.do("POST "+uploads[1], onePart(etagOf("plain"))).is("412 PreconditionFailed")
+	c.do("PUT "+uploads[2]+"&partNumber=1", "", "X-Amz-Copy-Source: /refs/k").is("412 PreconditionFailed")
+	c.do("GET /refs/k", "").holds("later")
+}
+
+func TestACopyOfAFileWithoutAnETagOntoItselfUndoesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var read atomic.Bool
+	var heads atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodHead && read.Load() && heads.Add(1) == 2 { // the first confirms what was read
+			c.direct.do("PUT /refs/k", "later", "Content-Type: text/plain").is("200")
+		}
+		read.CompareAndSwap(false, r.Method == http.MethodGet)
+		return c.showPlainFile(w, r, "")
+	})
+	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE")
+	c.direct.do("GET /refs/k", "").holds("later")
+}
+
+// showFile has the bucket answer every request with that file.
+func (rig *linkRig) showFile(text, etag string, date time.Time) {
+	rig.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("ETag", etag)
+		http.ServeContent(w, r, "", date, strings.NewReader(text))
+		return true
+	})
+}
+
+func TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	second := time.Unix(1e9, 0)
+	c.showFile("first", etagOf("first"), second)
+	date := c.do("HEAD /refs/k", "").is("200").header.Get("Last-Modified")
+	c.showFile("later", etagOf("later"), second)
+	var wrong error
+	if c.do("GET /refs/k", "", "If-Unmodified-Since: "+date).status != http.StatusPreconditionFailed {
+		wrong = errors.New("a later version passed for the one of that date")
+	}
+	knownissue.Expect(t, "bug-linked-unmodified-since.md", wrong)
+}
+
+func TestAFileThatIsDatedByASlowClockIsNotTakenForSettled(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	lookUp := func(text string, date time.Time) *linked.Object {
+		c.showFile(text, etagOf("first"), date)
+		found, err := c.links.Find("refs").Lookup(t.Context(), "k")
+		must(t, err)
+		return found
+	}
+	diskTime := time.Now().Add(-time.Minute)
+	first, later := lookUp("first", diskTime), lookUp("later", diskTime)
+	var wrong error
+	if !first.Young && first.Version.Content == later.Version.Content {
+		wrong = errors.New("memory may keep the first bytes under the id of the later ones")
+	}
+	knownissue.Expect(t, "bug-linked-slow-file-clock.md", wrong)
+}
