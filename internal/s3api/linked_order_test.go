@@ -62,16 +62,16 @@ func (l *memoryLocks) take(_ context.Context, names []string, effect string) (li
 		case i < 0:
 			return hold, nil
 		case inDoubt:
-			return nil, stuck
+			return nil, &stuck
 		}
 	}
 }
 
 type stuckNames []string
 
-func (stuckNames) Error() string     { return "stuck" }
-func (stuckNames) Unwrap() error     { return object.ErrBusy }
-func (s stuckNames) Stuck() []string { return s }
+func (*stuckNames) Error() string     { return "stuck" }
+func (*stuckNames) Unwrap() error     { return object.ErrBusy }
+func (s *stuckNames) Stuck() []string { return *s }
 
 func (l *memoryLocks) lapse() {
 	l.mu.Lock()

@@ -61,11 +61,12 @@ var (
 )
 
 // stuckError is errStuck, with the names whose lines are stuck. It has none if the catalog has just been rebuilt.
+// It is used by pointer, because it can end a request's body, and net/http compares such errors with ==.
 type stuckError struct{ names []string }
 
-func (stuckError) Error() string     { return errStuck.Error() }
-func (stuckError) Unwrap() error     { return errStuck }
-func (e stuckError) Stuck() []string { return e.names }
+func (*stuckError) Error() string     { return errStuck.Error() }
+func (*stuckError) Unwrap() error     { return errStuck }
+func (e *stuckError) Stuck() []string { return e.names }
 
 // Hold is a change's place in the lines of its names.
 type Hold struct {
@@ -198,14 +199,14 @@ func (h *Hold) await(ctx context.Context) error {
 func byRenewal(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) }
 
 // stuck names the lines in which an entry has not been renewed since a revision.
-func (h *Hold) stuck(ahead []*mvccpb.KeyValue, since int64) stuckError {
+func (h *Hold) stuck(ahead []*mvccpb.KeyValue, since int64) error {
 	lines := map[string]bool{}
 	for _, e := range ahead {
 		if folder, _ := path.Split(string(e.Key)); e.ModRevision <= since {
 			lines[folder] = true
 		}
 	}
-	return stuckError{slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return !lines[line(name)] })}
+	return &stuckError{slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return !lines[line(name)] })}
 }
 
 // countChanges goes by the fact that a change makes all its entries at once.

@@ -3,6 +3,7 @@ package keylock
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"strconv"
 	"sync"
@@ -75,7 +76,10 @@ func TestARefusalNamesTheLinesThatAreStuck(t *testing.T) {
 	mustTake(t, etcd, "", "a", "b").Release([]string{"a"})
 	mustTake(t, etcd, "", "c").Release([]string{"c"})
 	_, err := Take(t.Context(), etcd, []string{"a", "b", "c"}, "")
-	if stuck, _ := errors.AsType[stuckError](err); !slices.Equal(stuck.Stuck(), []string{"a", "c"}) {
+	if !reflect.TypeOf(err).Comparable() {
+		t.Fatal("net/http would panic when it compares this error")
+	}
+	if stuck, _ := errors.AsType[*stuckError](err); !slices.Equal(stuck.Stuck(), []string{"a", "c"}) {
 		t.Errorf("got %v, for %v", err, stuck.Stuck())
 	}
 }
