@@ -27,6 +27,16 @@ func resumingEarly() bug {
 	return bug{"internal/agent/block.go", `b.logger.Debug("resuming a read",`, `b.next--; b.end--; b.logger.Debug("resuming a read",`}
 }
 
+func goingOnInANewVersion() bug {
+	return bug{"internal/linked/origin.go",
+		"func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {",
+		`func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {
+				if now, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: o.Key}); err == nil {
+					now.Body.Close()
+					o.marks = marksOf(now.Header, o.Size)
+				}`}
+}
+
 func TestTheCheckerCatches(t *testing.T) {
 	const (
 		linkedRun   = "--only=instances-kill --duration=50s --linked --clients=16 --rate=100 --up=--agents=1"
@@ -159,13 +169,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			}
 			func (b *Bucket) lookupAfresh(`},
 			linkedRun, validate.RuleLinearizable},
-		{"a linked read that goes on in a new version of the same size", bug{"internal/linked/origin.go",
-			"func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {",
-			`func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {
-				if now, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: o.Key}); err == nil {
-					now.Body.Close()
-					o.marks = marksOf(now.Header, o.Size)
-				}`},
+		{"a linked read that goes on in a new version of the same size", goingOnInANewVersion(),
 			linkedRun, validate.RuleRightBytes},
 		{"memory that takes all versions of a linked key for one", bug{"internal/linked/origin.go",
 			"sha256.Sum256([]byte(encodedOrigin))", `func() [32]byte {
@@ -239,6 +243,12 @@ func TestTheStoreTestsCatch(t *testing.T) {
 			expect(t, `--- FAIL: .*\n.*`, output, err)
 		})
 	}
+}
+
+// The checker's linked objects are mostly young, and so read with one request. It seldom meets this bug.
+func TestTheLinkedTestsCatch(t *testing.T) {
+	output, err := run("go", "test", "-overlay", goingOnInANewVersion().plant(t), "-vet=off", "-run", "AReadFinishAfterAnOverwrite", "./internal/s3api")
+	expect(t, `--- FAIL: .*\n.*`, output, err)
 }
 
 // These tests aim at the middle of a block, and at the step from blocks to one piece.
