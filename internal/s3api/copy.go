@@ -2,10 +2,12 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/versity/versitygw/s3err"
@@ -215,7 +217,7 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 			when.Match = []string{object.Any} // a stamp alone would accept an absent key
 		}
 	}
-	stream, err := reading.Open(c.ctx, 0, old.Size, store.Intent{Stored: true})
+	stream, err := c.openSource(reading, span{length: old.Size})
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -224,6 +226,14 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 	defer release()
 	defer c.keepAlive()()
 	return c.store.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, when, body)
+}
+
+// openSource opens bytes that will be stored again. A read outwaits a silent bucket, but a
+// copy is a write, and must be refused within 10 s.
+func (c *call) openSource(reading *store.Reading, wanted span) (store.Stream, error) {
+	ctx, giveUp := context.WithCancel(c.ctx) // the stream goes on using it, until the request ends
+	defer time.AfterFunc(c.config.StallLimit/4, giveUp).Stop()
+	return reading.Open(ctx, wanted.offset, wanted.length, store.Intent{Stored: true})
 }
 
 // readSourceRange resolves the source, and finds the bytes of it that are to be copied.
@@ -267,7 +277,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 		return err
 	}
 	defer reading.Close()
-	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{Stored: true})
+	stream, err := c.openSource(reading, wanted)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (c *call) copyToLinked(r route) error {
 		return err
 	}
 	request.Header.Del("Content-Md5") // it is that of the copy's own, empty body
-	stream, err := reading.Open(c.ctx, wanted.offset, wanted.length, store.Intent{Stored: true})
+	stream, err := c.openSource(reading, wanted)
 	if err != nil {
 		return err
 	}
