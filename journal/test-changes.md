@@ -717,3 +717,9 @@ A reviewer found that both excused more than is promised. These changes only tak
 ## PutObjectAcl on a linked bucket
 
 `linked_test.go` demanded 403 for it, which [made s3cmd fail](bug-linked-s3cmd-mv.md). It now demands 501, and is otherwise the same. Not yet checked by somebody else.
+
+## Two refusals that the checker took for failures
+
+Seed 603867662 failed at 187a9c1 with 15 failed writes, and no wrong answer. The checker demanded two successes that are now bugs: of a write [whose key expires before its commit](bug-rights-outlast-their-removal.md),
+and of a copy onto itself in parts that [would undo another change](bug-copy-in-parts-revives-a-delete.md). It now excuses a 503 only if the key's end falls within that call, and a 412 or 404 only for a Complete
+of an upload that copied its own key while another change of that key was under way. Unit cases hold both edges. A tester wrote the change, and somebody else read and accepted it.

@@ -2,6 +2,7 @@ package validate
 
 import (
 	"fmt"
+	"slices"
 
 	"mayfly/lab/check/history"
 )
@@ -41,4 +42,40 @@ func countChores(ops []history.Op) (c Chores) {
 		}
 	}
 	return c
+}
+
+// overtakenCopies returns the Completes of a copy onto itself that got 412 or NoSuchKey, if another
+// change of that key may have taken effect since the first part was asked for.
+func overtakenCopies(ops []history.Op) map[*history.Op]bool {
+	began := map[string]history.Time{}
+	for _, op := range ops {
+		if first, seen := began[op.Upload]; op.Kind == history.CopyPart && op.Source == op.Key && (!seen || op.Call < first) {
+			began[op.Upload] = op.Call
+		}
+	}
+	overtaken := map[*history.Op]bool{}
+	for i := range ops {
+		op := &ops[i]
+		first, ontoItself := began[op.Upload]
+		if !ontoItself || op.Kind != history.Complete || op.Code != "PreconditionFailed" && op.Code != "NoSuchKey" {
+			continue
+		}
+		overtaken[op] = slices.ContainsFunc(ops, func(other history.Op) bool {
+			return other.Upload != op.Upload && other.Call < op.Return && first < other.Return && mayChange(other, op.Key)
+		})
+	}
+	return overtaken
+}
+
+func mayChange(op history.Op, key string) bool {
+	if op.Outcome != history.Done && op.Outcome != history.Failed {
+		return false
+	}
+	switch op.Kind {
+	case history.Put, history.Copy, history.Complete, history.Delete:
+		return op.Key == key
+	case history.DeleteMany:
+		return slices.ContainsFunc(op.Each, func(each history.Op) bool { return each.Key == key && each.Outcome != history.Refused })
+	}
+	return false
 }

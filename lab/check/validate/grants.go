@@ -70,3 +70,8 @@ func endedWithItsKey(op *history.Op) bool {
 	}
 	return op.Outcome == history.Broken || !op.Kind.Reads() && op.Status == http.StatusServiceUnavailable
 }
+
+// outlivedItsKey reports whether a write got 503 because its key expired while it was under way.
+func outlivedItsKey(op *history.Op) bool {
+	return op.Grant != nil && !op.Kind.Reads() && op.Code == "ServiceUnavailable" && op.Call <= op.Grant.Expires && op.Grant.Expires <= op.Return
+}

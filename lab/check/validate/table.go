@@ -18,11 +18,14 @@ type table struct {
 	linkedWrites map[string]spans
 	// locked has, for each linked key, when its changes may get SlowDown.
 	locked map[string]spans
+	// spared has the Completes that were rightly kept from undoing a change.
+	spared map[*history.Op]bool
 }
 
 func (v *Verdict) checkTable(h *history.History) {
 	t := table{Verdict: v, faults: newActiveFaults(h.Faults), hotReads: map[string][]span{}, linkedWrites: linkedWrites(h.Ops)}
 	t.locked = t.faults.lockedKeys(h.Ops)
+	t.spared = overtakenCopies(h.Ops)
 	for i := range h.Ops {
 		if op := &h.Ops[i]; op.Hot && op.Outcome == history.Done {
 			t.hotReads[op.Key] = append(t.hotReads[op.Key], span{op.Call, op.Return})
@@ -61,7 +64,7 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 		t.breach(RuleMemoryServes, op, "")
 	case op.Kind == history.AssumeRole && !op.Agent:
 		t.breach(RuleReadsSucceed, op, "issuing needs neither the catalog nor the bucket")
-	case t.replacedUnder(op), t.metLock(op), endedWithItsKey(op):
+	case t.replacedUnder(op), t.metLock(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op]:
 	case row == NoMajority, row == NoBucket, row == NoGateway:
 		// Once a body has begun, breaking off is the only way to refuse.
 		if op.Status != http.StatusServiceUnavailable && op.Outcome != history.Broken {
