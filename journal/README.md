@@ -122,3 +122,191 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [layout](layout.md) | Where did each package and each word of the earlier entries go? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |
+
+## Bugs that are open
+
+| entry | what happens |
+| --- | --- |
+| [burst-fills-a-small-catalog](bug-burst-fills-a-small-catalog.md) | A burst of large settings can fill a catalog with a very small `--quota` |
+| [complete-overtakes-a-confirmation](bug-complete-overtakes-a-confirmation.md) | Completing an upload right behind its last part can take four trips to the bucket, and not one |
+| [download-outlasts-its-ticket](bug-download-outlasts-its-ticket.md) | A very slow download through an agent breaks if its gateway fails |
+| [fast-clock-of-the-bucket](bug-fast-clock-of-the-bucket.md) | If the object server's clock is fast, Last-Modified is in the future |
+| [first-release-runs-on-beside-its-successor](bug-first-release-runs-on-beside-its-successor.md) | A catalog of the first release that is left running serves old data beside its successor |
+| [full-pool-serves-less-from-memory](bug-full-pool-serves-less-from-memory.md) | A full pool serves 94 % of a simulated day's bytes from memory, where the goal is 95 % |
+| [gateway-led-to-a-copy](bug-gateway-led-to-a-copy.md) | If a proxy sends one running gateway to a copy of the bucket, it acknowledges writes for up to 10 s |
+| [hostile-instance-deceives-readers](bug-hostile-instance-deceives-readers.md) | A hostile instance can give a reader wrong bytes |
+| [hot-tail-stays-in-the-bucket](bug-hot-tail-stays-in-the-bucket.md) | In a full fleet, the tail of a hot object stays in the bucket |
+| [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key breaks off if its gateways restart while its agent is paused |
+| [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 64 MiB to one linked key, the losers get SlowDown |
+| [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
+| [linked-slow-file-clock](bug-linked-slow-file-clock.md) | If a linked server's files are dated by a clock that is behind its own, memory can keep a replaced version |
+| [linked-unmodified-since](bug-linked-unmodified-since.md) | `If-Unmodified-Since` lets a later linked version of the same second pass |
+| [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that is held for longer than its lock can still undo a later change |
+| [not-modified-since-a-time-of-the-clients-own](bug-not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
+| [reads-beyond-a-very-slow-bucket](bug-reads-beyond-a-very-slow-bucket.md) | Reads get SlowDown if the bucket cannot send each of them one row within 28 s |
+| [restart-ends-a-pin](bug-restart-ends-a-pin.md) | A restart of the gateways ended every pin |
+| [salvage-gives-a-bucket-to-a-stranger](bug-salvage-gives-a-bucket-to-a-stranger.md) | Salvage gave a bucket to a user whose CreateBucket had been refused |
+| [salvage-leaves-out-a-right-copy](bug-salvage-leaves-out-a-right-copy.md) | Salvage leaves out some copies and conditional requests that were right |
+| [sweep-trusts-the-catalog-for-parts](bug-sweep-trusts-the-catalog-for-parts.md) | If the catalog lost the records of a few parts, the sweep would delete their bytes |
+| [token-goes-to-a-stranger](bug-token-goes-to-a-stranger.md) | An agent sent its web identity's token to whatever listened at a plain address |
+| [unfinished-second-sync](bug-unfinished-second-sync.md) | If the gateways were killed, nodes that start on a copy of the bucket during its second sync serve the state of the first |
+| [write-amid-stalled-uploads-without-a-disk](bug-write-amid-stalled-uploads-without-a-disk.md) | Without a scratch disk, a write that arrives amid a crowd of stalled uploads waits for those behind it |
+
+## Bugs that were fixed
+
+| entry | what happened |
+| --- | --- |
+| [abort-outlives-its-rule](bug-abort-outlives-its-rule.md) | The abort of an old upload outlived its lifecycle rule |
+| [agent-swallows-a-key](bug-agent-swallows-a-key.md) | An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing |
+| [batch-delete-without-a-scratch-disk](bug-batch-delete-without-a-scratch-disk.md) | Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails |
+| [bucket-changes-under-running-nodes](bug-bucket-changes-under-running-nodes.md) | Running nodes followed the bucket's address to an empty bucket, or to another store |
+| [bucket-put-back](bug-bucket-put-back.md) | When the bucket was put back to an earlier state, gateways that had seen later entries served the earlier ones |
+| [bucket-settings-fill-the-catalog](bug-bucket-settings-fill-the-catalog.md) | Any user could fill the catalog for good with lifecycle rules |
+| [busy-gateways-break-a-download](bug-busy-gateways-break-a-download.md) | A download through an agent broke off if the gateways were busy for 5 s |
+| [bytes-collected-under-a-paused-gateway](bug-bytes-collected-under-a-paused-gateway.md) | A deleted key's bytes were collected under the download of a paused gateway |
+| [bytes-collected-under-an-agent](bug-bytes-collected-under-an-agent.md) | A deleted key's bytes were collected under an agent's download |
+| [checker-drowns-in-failed-expiring-puts](bug-checker-drowns-in-failed-expiring-puts.md) | The checker calls a right history not linearizable, because its search runs out of time |
+| [cold-reads-fail-hot-ones](bug-cold-reads-fail-hot-ones.md) | While the bucket is down or slow, reads of cold objects fail the reads of what is in memory |
+| [commands-crowd-out-probes](bug-commands-crowd-out-probes.md) | 256 operator's commands at once shut the admin port to its probes |
+| [complete-beside-a-repeated-part](bug-complete-beside-a-repeated-part.md) | A right Complete got InvalidPart while a part was being sent again |
+| [condition-by-date-takes-a-later-version](bug-condition-by-date-takes-a-later-version.md) | A condition by date matched a later version |
+| [contrary-advice](bug-contrary-advice.md) | `status` advised both to start a member and not to restart nodes |
+| [contrived-policy](bug-contrived-policy.md) | A contrived policy stalled other users' deletes for 9 s |
+| [copy-in-parts-revives-a-delete](bug-copy-in-parts-revives-a-delete.md) | A copy onto itself in parts revived a key that was deleted meanwhile |
+| [copy-is-refused-late](bug-copy-is-refused-late.md) | With the bucket cut off, a copy that moves bytes got its 503 after 18 s |
+| [copy-of-the-bucket](bug-copy-of-the-bucket.md) | A node with a replica of the bucket, or another list of servers, passed for a right one |
+| [damaged-entry-goes-unnoticed](bug-damaged-entry-goes-unnoticed.md) | A damaged entry was not noticed while the catalog ran |
+| [damaged-epoch-record](bug-damaged-epoch-record.md) | One damaged epoch record kept every catalog from opening |
+| [date-of-a-signature-refuses-honest-writes](bug-date-of-a-signature-refuses-honest-writes.md) | The date of a signature refused writes that nobody had given up |
+| [dead-link-fails-a-sound-one](bug-dead-link-fails-a-sound-one.md) | One linked bucket that was cut off failed the cold reads of all others |
+| [deletes-without-a-line](bug-deletes-without-a-line.md) | A user could delete objects and leave no line in the access log |
+| [drain-drops-kept-connections](bug-drain-drops-kept-connections.md) | A drain failed requests on kept connections |
+| [empty-condition-in-a-batch](bug-empty-condition-in-a-batch.md) | DeleteObjects took an empty condition for none |
+| [empty-page-of-a-listing](bug-empty-page-of-a-listing.md) | An empty page of the bucket's listing looped for ever, or was taken for an empty folder |
+| [evicted-bytes-come-back](bug-evicted-bytes-come-back.md) | Evicted objects were served from memory again after a restart |
+| [failed-commits-stop-the-sweep](bug-failed-commits-stop-the-sweep.md) | Writes that failed in an outage of the catalog stopped the sweep |
+| [failing-collector-goes-unreported](bug-failing-collector-goes-unreported.md) | Without the right to delete, nothing was collected and nothing was reported |
+| [files-drop-a-limit](bug-files-drop-a-limit.md) | The users and links files dropped a limit that was null or given twice |
+| [first-download-has-no-ticket](bug-first-download-has-no-ticket.md) | A new agent's first download broke off when its gateway died |
+| [flag-is-not-a-number](bug-flag-is-not-a-number.md) | `--network-gbit NaN` was accepted, and broke the status |
+| [foreign-object-stops-rebuilds](bug-foreign-object-stops-rebuilds.md) | One foreign object beside the checkpoints stopped every rebuild |
+| [forged-copy-source](bug-forged-copy-source.md) | The access log could name another source than the one that was copied |
+| [fsck-hides-the-lost-writes](bug-fsck-hides-the-lost-writes.md) | After salvage nothing named the lost writes' bytes, and `fsck --repair --skip-rebuild` did nothing in silence |
+| [fsck-passes-spoilt-segments](bug-fsck-passes-spoilt-segments.md) | fsck passed an object whose segment was cut short, or had changed bytes |
+| [gateway-whose-writes-vanish](bug-gateway-whose-writes-vanish.md) | A gateway whose writes to the bucket vanished stayed ready |
+| [gateways-disagree-in-silence](bug-gateways-disagree-in-silence.md) | Gateways with different `--max-instances` were no problem to `status` |
+| [guard-gives-up-on-a-slow-bucket](bug-guard-gives-up-on-a-slow-bucket.md) | With a bucket that took over 2 s a request, no gateway became ready |
+| [hostile-instance-changes-the-bucket](bug-hostile-instance-changes-the-bucket.md) | A hostile instance changed an object in the bucket, through a copy |
+| [hung-read-of-the-users-file](bug-hung-read-of-the-users-file.md) | After one hung read of the users file, nothing was revoked or reported |
+| [inventory-swells-the-directory](bug-inventory-swells-the-directory.md) | One instance's inventory swelled the directory without bound |
+| [last-entry-lost-without-a-mark](bug-last-entry-lost-without-a-mark.md) | If the log's last entry was lost before it had a mark, an acknowledged delete reappeared |
+| [late-copy-and-late-delete-bucket](bug-late-copy-and-late-delete-bucket.md) | A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since |
+| [late-write-of-a-direct-client](bug-late-write-of-a-direct-client.md) | A write that a direct client gave up undid a later one |
+| [leader-refused-only-the-log](bug-leader-refused-only-the-log.md) | A leader that was refused only `log/` stopped all writes, and kept leading |
+| [lifecycle-filter-ignored](bug-lifecycle-filter-ignored.md) | A lifecycle rule with a misplaced filter expired the whole bucket |
+| [linked-304-for-success](bug-linked-304-for-success.md) | A copy that a linked bucket answered with 304 got 200 |
+| [linked-batch-leaves-deletes](bug-linked-batch-leaves-deletes.md) | DeleteObjects was answered while some of its deletes were still on their way to a linked bucket |
+| [linked-chunked-label](bug-linked-chunked-label.md) | An object was stored in a linked bucket with `Content-Encoding: aws-chunked` |
+| [linked-complete-fails-late](bug-linked-complete-fails-late.md) | A linked Complete that failed after the bucket's 200 was logged as a success |
+| [linked-condition-never-holds](bug-linked-condition-never-holds.md) | On versitygw, some linked keys could never be written again |
+| [linked-copy-drops-checksum](bug-linked-copy-drops-checksum.md) | A copy to or from a linked bucket lost its source's checksum |
+| [linked-copy-mixes-tags](bug-linked-copy-mixes-tags.md) | A copy of a linked object had the bytes of one version and the tags of another |
+| [linked-copy-onto-itself](bug-linked-copy-onto-itself.md) | A copy onto itself in a linked bucket brought back old bytes or old tags |
+| [linked-early-refusal](bug-linked-early-refusal.md) | A linked PUT that the bucket refused early got 503 in place of the refusal |
+| [linked-empty-page](bug-linked-empty-page.md) | `mayfly warm` never ended after an empty page of a linked bucket's listing |
+| [linked-expired-credentials](bug-linked-expired-credentials.md) | A HEAD or a copy got 400 or 403 when a link's credentials had expired |
+| [linked-file-without-etag](bug-linked-file-without-etag.md) | A file that versitygw gives no ETag could not be read through a link |
+| [linked-folder-stays](bug-linked-folder-stays.md) | An acknowledged delete of an empty folder in a linked bucket was never sent |
+| [linked-headers-only](bug-linked-headers-only.md) | A linked read hung if the bucket sent headers and no body |
+| [linked-late-write](bug-linked-late-write.md) | In a linked bucket, a write that failed undid a later, acknowledged one |
+| [linked-lock-fails-a-batch](bug-linked-lock-fails-a-batch.md) | One locked key failed a whole DeleteObjects in a linked bucket |
+| [linked-lost-by-one-gateway](bug-linked-lost-by-one-gateway.md) | A gateway that alone had lost a linked bucket kept getting agents' writes |
+| [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
+| [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
+| [linked-not-modified](bug-linked-not-modified.md) | If-Modified-Since gave 304 for a linked object that had been replaced within the second |
+| [linked-passed-on-read](bug-linked-passed-on-read.md) | A linked read that was passed on did not outlive its gateway, or its connection to the bucket |
+| [linked-plain-file-unprotected](bug-linked-plain-file-unprotected.md) | Over a linked file without an ETag, a copy onto itself or a late PUT undid an acknowledged write |
+| [linked-proxy-with-a-slow-clock](bug-linked-proxy-with-a-slow-clock.md) | A proxy whose clock was 30 s behind stopped all writes to a linked bucket |
+| [linked-refusal-taken-for-a-race](bug-linked-refusal-taken-for-a-race.md) | A linked change that the bucket rightly refused got 503 for ever |
+| [linked-s3cmd-mv](bug-linked-s3cmd-mv.md) | `s3cmd mv` into a linked bucket reported a failure |
+| [linked-silent-batch](bug-linked-silent-batch.md) | A batch of deletes in a slow linked bucket was silent for over 30 s |
+| [linked-slow-upload](bug-linked-slow-upload.md) | A linked upload failed if its client was slow, or the server joined its parts in silence |
+| [linked-truncated-object](bug-linked-truncated-object.md) | A write that Mayfly refused left a truncated object in a linked bucket |
+| [linked-unread-answers](bug-linked-unread-answers.md) | Clients that did not read their answers took every place for linked requests |
+| [linked-unreadable-condition](bug-linked-unreadable-condition.md) | A condition that could not be read deleted or replaced a linked object |
+| [linked-upload-id-is-a-path](bug-linked-upload-id-is-a-path.md) | An upload's id reached files outside a linked bucket |
+| [linked-versions-of-one-second](bug-linked-versions-of-one-second.md) | A linked read mixed two versions of one second, or stayed stale |
+| [listing-renames-a-key](bug-listing-renames-a-key.md) | A listing renamed a key with a control character, and its next page skipped others |
+| [listings-exhaust-memory](bug-listings-exhaust-memory.md) | Many listings at once take a gateway or a member past any memory limit |
+| [locked-key-crashes-gateways](bug-locked-key-crashes-gateways.md) | A PUT of a linked key that was locked crashed its gateway |
+| [many-parts-exhaust-memory](bug-many-parts-exhaust-memory.md) | Slow readers of an object of many parts take a gateway or an agent past its memory limit |
+| [member-listens-on-every-interface](bug-member-listens-on-every-interface.md) | A member with `--client-listen :2379` never voted again after a restart |
+| [member-reads-a-group-at-once](bug-member-reads-a-group-at-once.md) | A member read the records of a whole group of entries at once, without a bound |
+| [mixed-versions](bug-mixed-versions.md) | Nodes of different versions worked together, and the older ones ignored what they did not know |
+| [new-connection-leads-to-a-copy](bug-new-connection-leads-to-a-copy.md) | A running gateway whose bucket's name came to lead to a copy acknowledged writes for up to 10 s |
+| [new-store-on-an-unfinished-copy](bug-new-store-on-an-unfinished-copy.md) | Members founded a new, empty store on a copy of a bucket that was not finished |
+| [older-agent-passes-on-421](bug-older-agent-passes-on-421.md) | After an upgrade, old agents gave their clients 421, or ignored the upgraded gateways |
+| [one-key-takes-every-connection](bug-one-key-takes-every-connection.md) | One key's stalled requests shut a gateway |
+| [one-wrong-address-ends-a-starting-gateway](bug-one-wrong-address-ends-a-starting-gateway.md) | A starting gateway exited if one of its catalog addresses was wrong |
+| [one-wrong-clock](bug-one-wrong-clock.md) | One gateway's wrong clock expired fresh objects, and hid a new version from If-Modified-Since |
+| [pause-of-an-agent-ends-its-searches](bug-pause-of-an-agent-ends-its-searches.md) | A pause of an agent broke its downloads |
+| [plus-in-a-copy-source](bug-plus-in-a-copy-source.md) | A copy took another object if its source had a bare plus |
+| [pool-does-not-converge](bug-pool-does-not-converge.md) | In some histories a pool left a stripe degraded for good |
+| [presigned-type-altered](bug-presigned-type-altered.md) | A Version 2 URL that was signed for one type stored another |
+| [presigned-upload-empties-the-bucket](bug-presigned-upload-empties-the-bucket.md) | One presigned upload could be turned into a lifecycle rule or an ACL |
+| [racing-writers-are-refused](bug-racing-writers-are-refused.md) | Among many writers of one key, copies and taggings got 503 |
+| [rate-limit-starves-the-log](bug-rate-limit-starves-the-log.md) | At the bucket's rate limit the commit log starves |
+| [read-ahead-is-kept-in-a-stall](bug-read-ahead-is-kept-in-a-stall.md) | An agent kept its read-ahead for as long as a gateway stalled the download |
+| [readers-get-writes-refused](bug-readers-get-writes-refused.md) | While readers fill the cores, writes get SlowDown from an idle bucket |
+| [reads-fail-at-the-rate-limit](bug-reads-fail-at-the-rate-limit.md) | After instances are lost, reads fail if the bucket is at its rate limit or slow |
+| [refused-deletes-pin-memory](bug-refused-deletes-pin-memory.md) | A key that may only read pinned 3 GB with refused deletes |
+| [refused-empty-put-hangs-the-next](bug-refused-empty-put-hangs-the-next.md) | After an empty PUT was refused, boto3's next PUT hung |
+| [refused-polls-are-logged-as-reads](bug-refused-polls-are-logged-as-reads.md) | A revoked agent's polls were logged as GetObject |
+| [repeated-complete-with-other-parts](bug-repeated-complete-with-other-parts.md) | A Complete that named other parts than the object was made of got 200 |
+| [replaced-catalog-acknowledges-a-write](bug-replaced-catalog-acknowledges-a-write.md) | A catalog that had been replaced acknowledged a write that was lost |
+| [replaced-member-leaves-a-dead-voter](bug-replaced-member-leaves-a-dead-voter.md) | A member that was replaced at a new address left a dead voter, so that one more death stopped the store |
+| [restore-leaves-memory-cold](bug-restore-leaves-memory-cold.md) | After a restore from a backup, nothing got into memory |
+| [rights-outlast-their-removal](bug-rights-outlast-their-removal.md) | A removed guest, and an expired or narrowed key, could still change things |
+| [salvage-carries-out-what-never-happened](bug-salvage-carries-out-what-never-happened.md) | Salvage carried out a copy that had got 412, and gave another bytes that it never had |
+| [salvage-ignores-an-older-checkpoint](bug-salvage-ignores-an-older-checkpoint.md) | Salvage gave up keys that an older checkpoint and the log still held |
+| [salvage-of-a-lost-move](bug-salvage-of-a-lost-move.md) | Salvage of a lost move let the sweep delete the object's bytes |
+| [salvage-revives-a-lifecycle-rule](bug-salvage-revives-a-lifecycle-rule.md) | Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived |
+| [silent-connection-holds-up-a-rebuild](bug-silent-connection-holds-up-a-rebuild.md) | One silent connection to a member's client port held up a rebuild for two minutes |
+| [silent-source-of-credentials](bug-silent-source-of-credentials.md) | One unanswered renewal of credentials stopped a gateway for good |
+| [slow-bucket-acknowledges-nothing](bug-slow-bucket-acknowledges-nothing.md) | With eight gateways and a slow bucket, no write is acknowledged |
+| [slow-scan-stops-the-log](bug-slow-scan-stops-the-log.md) | A DeleteBucket of a very large bucket stopped all writes, or every later rebuild |
+| [slow-upload-starves](bug-slow-upload-starves.md) | A slow upload fails while faster ones keep the gateway busy |
+| [some-broken-functions-go-unreported](bug-some-broken-functions-go-unreported.md) | `status` missed functions of which only some were broken |
+| [stack-forgets-the-earlier-key](bug-stack-forgets-the-earlier-key.md) | Changing the stack's `kmsKey` made all earlier data unreadable |
+| [stack-hides-broken-users](bug-stack-hides-broken-users.md) | In the CDK stack, a users file with a slip revoked nothing and reported nothing |
+| [stalled-readers-book-the-link](bug-stalled-readers-book-the-link.md) | Stalled readers stall everyone, although they take next to nothing |
+| [stalled-uploads-hold-up-writes](bug-stalled-uploads-hold-up-writes.md) | Stalled uploads fail other writes, or delay them by 6 to 18 s |
+| [stalled-uploads-pass-the-memory-limit](bug-stalled-uploads-pass-the-memory-limit.md) | Stalled uploads take a gateway past its memory limit |
+| [starting-gateway-writes-to-an-empty-server](bug-starting-gateway-writes-to-an-empty-server.md) | A starting gateway acknowledged writes to a further server that had come up empty |
+| [stat-hangs-on-a-paused-gateway](bug-stat-hangs-on-a-paused-gateway.md) | `mayfly stat`, `warm` and `evict` hung on a paused gateway |
+| [stranger-blocks-a-bucket](bug-stranger-blocks-a-bucket.md) | A stranger's refused CreateBuckets failed the owner's changes to that bucket |
+| [stranger-learns-the-roles](bug-stranger-learns-the-roles.md) | A stranger could learn which roles exist |
+| [strangers-at-sts](bug-strangers-at-sts.md) | Strangers took a gateway past its memory limit through STS |
+| [strangers-at-the-admin-port](bug-strangers-at-the-admin-port.md) | Strangers filled memory through the admin port, and blinded `/metrics` |
+| [strangers-at-the-peer-port](bug-strangers-at-the-peer-port.md) | Strangers filled memory through the ports for nodes |
+| [strangers-fill-the-log](bug-strangers-fill-the-log.md) | Failed TLS handshakes filled a gateway's disk |
+| [strangers-who-never-read](bug-strangers-who-never-read.md) | Strangers who never read their errors shut a gateway |
+| [sweep-trusts-a-catalog-with-a-few-losses](bug-sweep-trusts-a-catalog-with-a-few-losses.md) | If the catalog had lost a few objects, the sweep deleted their bytes |
+| [systemd-gives-nodes-up](bug-systemd-gives-nodes-up.md) | A short refusal by the bucket made systemd give a node up for good |
+| [ticket-is-born-expired](bug-ticket-is-born-expired.md) | Between gateways whose clocks were 20 minutes apart, no download could be resumed |
+| [ticket-outlasts-its-rights](bug-ticket-outlasts-its-rights.md) | A ticket, and an issued key, outlasted the rights that they came from |
+| [tiny-objects-swell-the-cache](bug-tiny-objects-swell-the-cache.md) | Tiny objects take a gateway past its memory limit |
+| [twin-beside-members-without-the-bucket](bug-twin-beside-members-without-the-bucket.md) | A second catalog opened beside members that had lost the bucket, and the first went on serving deleted keys |
+| [two-gateways-with-one-name](bug-two-gateways-with-one-name.md) | Two gateways with one name both served, and bytes were collected under one's downloads |
+| [unencrypted-part-is-listed](bug-unencrypted-part-is-listed.md) | A part that was refused for its encryption was listed, but could not be completed |
+| [unfinished-copy-is-served](bug-unfinished-copy-is-served.md) | Nodes that started on a copy of the bucket before it had ended served an earlier state |
+| [unfinished-salvage](bug-unfinished-salvage.md) | A salvage that failed stopped later rebuilds, and one that was paused undid later writes |
+| [up-resets-the-users-file](bug-up-resets-the-users-file.md) | A restart of `mayfly up` revived removed keys, and dropped added ones |
+| [upgrade-strands-the-store](bug-upgrade-strands-the-store.md) | On a server that ignores checksums, the upgrade left a store that no version served |
+| [upkeep-without-the-bucket](bug-upkeep-without-the-bucket.md) | A gateway without the bucket kept the upkeep |
+| [wide-stripes-swell-the-coder](bug-wide-stripes-swell-the-coder.md) | With wide stripes, decoding takes a gateway past its memory limit |
+| [write-conflicts-with-itself](bug-write-conflicts-with-itself.md) | On a busy member, a write to the catalog could conflict with its own first try |
+| [write-hangs-on-a-paused-draining-gateway](bug-write-hangs-on-a-paused-draining-gateway.md) | An agent's writes hung on a gateway that was paused while it drained |
+| [write-only-key-reads-etags](bug-write-only-key-reads-etags.md) | A key that may only write learnt whether it had guessed an object's bytes |
+| [write-that-gives-way-is-told-a-wrong-date](bug-write-that-gives-way-is-told-a-wrong-date.md) | A write that gave way was told a date for which the other version was "not modified" |
+| [writes-without-checksums](bug-writes-without-checksums.md) | A body that was cut short or changed on its way to the bucket was stored, and acknowledged |
