@@ -117,6 +117,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [third-review](third-review.md) | What was wrong with the fixes for abandoned writes, salvage, the leader and strangers? |
 | [fourth-review](fourth-review.md) | What was wrong with blocks and turns? |
 | [fifth-review](fifth-review.md) | What was wrong with expiring keys, the access log, encryption and linked buckets? |
+| [sixth-review](sixth-review.md) | What was wrong with the fixes for correctness? |
 | [constants](constants.md) | Which constants were measured, and what bounds the others? |
 | [one-of-each](one-of-each.md) | Which copies of one idea were joined, and where does a library not do the job? |
 | [layout](layout.md) | Where did each package and each word of the earlier entries go? |
