@@ -22,14 +22,17 @@ import (
 )
 
 type catalogCommand struct {
-	Name              string            `required:"" help:"This member's name in --members. Never run two processes with one name."`
-	Dir               string            `required:"" help:"Scratch directory for the database. It is emptied at every start." placeholder:"DIR"`
-	Members           map[string]string `required:"" mapsep:"," help:"Names and peer addresses of all three members (or of the only one), the same on each." placeholder:"NAME=HOST:PORT,..."`
-	PeerListen        string            `default:"127.0.0.1:2380" help:"Address for the other members, and for GET /status."`
-	ClientListen      string            `default:"127.0.0.1:2379" help:"Address for gateways."`
-	ClientAdvertise   string            `help:"How the other members reach --client-listen, if that differs." placeholder:"HOST:PORT"`
-	Quota             bytesize.Size     `default:"8GiB" help:"Most that the database may hold."`
-	OldCatalogStopped bool              `help:"Take over a bucket whose last catalog had other names, peer addresses or secret, or was an earlier version's outside etcd. You guarantee that it can never answer again. Give it for one start only."`
+	Name            string            `required:"" help:"This member's name in --members. Never run two processes with one name."`
+	Dir             string            `required:"" help:"Scratch directory for the database. It is emptied at every start." placeholder:"DIR"`
+	Members         map[string]string `required:"" mapsep:"," help:"Names and peer addresses of all three members (or of the only one), the same on each." placeholder:"NAME=HOST:PORT,..."`
+	PeerListen      string            `default:"127.0.0.1:2380" help:"Address for the other members, and for GET /status."`
+	ClientListen    string            `default:"127.0.0.1:2379" help:"Address for gateways."`
+	ClientAdvertise string            `help:"How the other members reach --client-listen, if that differs." placeholder:"HOST:PORT"`
+	Quota           bytesize.Size     `default:"8GiB" help:"Most that the database may hold."`
+	// OldCatalogStopped gains a start with new names, addresses or secret. It is off because members cannot tell a catalog that is gone from one
+	// that is cut off. Give it for one start, once you know that the old members can never run again. Nothing was measured. See
+	// journal/store-identity.md.
+	OldCatalogStopped bool `help:"Take over a bucket whose last catalog had other names, peer addresses or secret, or was an earlier version's outside etcd. You guarantee that it can never answer again. Give it for one start only."`
 
 	Bucket  backing.Flags  `embed:""`
 	Network network.Config `embed:""`

@@ -15,10 +15,17 @@ import (
 
 type fsckCommand struct {
 	durableFlags
-	MinAge      time.Duration `default:"1m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks. The sweep waits for the default."`
-	SkipRebuild bool          `xor:"history" help:"Leave out the trial rebuild, which needs about as much memory as the catalog is large."`
-	Repair      bool          `xor:"history" help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
-	Read        bool          `help:"Also read every segment, and verify its checksums. That downloads the whole store."`
+	MinAge time.Duration `default:"1m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks. The sweep waits for the default."`
+	// SkipRebuild saves the time and memory of the trial rebuild; neither was measured on a large store. It is off because only that step proves
+	// that the bucket alone is enough. Turn it on if the machine cannot hold the catalog. See journal/lost-history.md.
+	SkipRebuild bool `xor:"history" help:"Leave out the trial rebuild, which needs about as much memory as the catalog is large."`
+	// Repair gains a log that can be rebuilt from again, with nothing lost. It is off so that a check changes nothing. Turn it on when fsck has
+	// reported a fault in the log or a checkpoint, while the catalog still runs. Nothing was measured. See journal/lost-history.md.
+	Repair bool `xor:"history" help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
+	// Read gains the finding of segments whose bytes have changed. It is off because it downloads the whole store. Turn it on once after an
+	// upgrade on a server other than S3, and after any doubt about its disks. Its time was not measured. See
+	// journal/bug-fsck-passes-spoilt-segments.md.
+	Read bool `help:"Also read every segment, and verify its checksums. That downloads the whole store."`
 	outputFlags
 }
 

@@ -8,6 +8,8 @@ import (
 
 // outputFlags lets a command answer a person or a script.
 type outputFlags struct {
+	// JSON gains output that a script can read. It is off because people read tables more easily. Turn it on in scripts. Nothing was measured, and
+	// no journal entry is about it.
 	JSON bool `help:"Print JSON."`
 }
 

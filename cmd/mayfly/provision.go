@@ -22,9 +22,11 @@ type provisionCommand struct {
 	Subnets        []string          `and:"vpc" help:"Subnets from which instances can reach the gateways and the bucket." placeholder:"ID"`
 	SecurityGroups []string          `and:"vpc" help:"Security groups of the instances." placeholder:"ID"`
 	Tags           map[string]string `mapsep:"," help:"Further tags for every function, such as a cost centre." placeholder:"KEY=VALUE,..."`
-	Delete         bool              `env:"-" help:"Create nothing, and delete this fleet's functions beyond --max-instances. With 0, that is all of them."`
-	Region         string            `default:"us-east-1" help:"AWS region."`
-	Rate           float64           `default:"12" help:"Calls a second. Lambda allows 15 for the whole account."`
+	// Delete removes the functions that a smaller fleet no longer needs. It is off so that a slip in --max-instances deletes nothing. Turn it on
+	// after shrinking the fleet, or to remove a deployment. Nothing was measured. See journal/their-account.md.
+	Delete bool    `env:"-" help:"Create nothing, and delete this fleet's functions beyond --max-instances. With 0, that is all of them."`
+	Region string  `default:"us-east-1" help:"AWS region."`
+	Rate   float64 `default:"12" help:"Calls a second. Lambda allows 15 for the whole account."`
 	outputFlags
 }
 

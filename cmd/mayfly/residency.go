@@ -22,6 +22,8 @@ type selection struct {
 
 type warmCommand struct {
 	selection
+	// Pin keeps an object in memory although nobody reads it. It is off because pinned bytes are billed, and take room from what is in use. Set it
+	// for a reference that a run will need soon. The gain was not measured. journal/linked-buckets.md has a trial of one under kills.
 	Pin time.Duration `help:"Keep it in memory this long, whatever the pressure. Pins may take half the fleet's memory." placeholder:"2h"`
 }
 

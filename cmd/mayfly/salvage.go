@@ -17,6 +17,9 @@ import (
 
 type salvageCommand struct {
 	durableFlags
+	// AcceptLoss gains a store that serves again after its log has lost history. It is off because it gives up acknowledged writes for good, and
+	// without it salvage only reports. Turn it on after reading that report, if the lost objects cannot be put back. Nothing was measured. See
+	// journal/lost-history.md.
 	AcceptLoss  bool   `help:"Go on without what is lost. This cannot be undone."`
 	BucketOwner string `help:"The account that gets the buckets whose owner is lost." placeholder:"ACCOUNT"`
 	outputFlags

@@ -28,6 +28,11 @@ export class MayflyStack extends Stack {
     this.functionArns = `arn:${this.partition}:lambda:${this.region}:${this.account}:function:${options.name}-*`;
 
     this.network = new Network(this, options);
+    // Three options are off by default, because each names something that only the operator has. No gain was measured, since
+    // the stack has never run on AWS. See journal/their-account.md.
+    //   kmsKey gains a key that you can audit and disable. Set it if S3's own keys are not enough for your auditors.
+    //   tlsSecret gains HTTPS for clients and operators. Set it unless you trust everything in the VPC.
+    //   linkedBuckets gains plain files at the same endpoint. Set it for inputs and results (journal/linked-buckets.md).
     this.key = options.kmsKey && kms.Key.fromKeyArn(this, 'Key', options.kmsKey);
     this.bucket = new s3.Bucket(this, 'Bucket', {
       blockPublicAccess: s3.BlockPublicAccess.BLOCK_ALL,

@@ -19,12 +19,15 @@ const leastMemory = 128 << 20
 
 // Config is the flags of `mayfly agent`.
 type Config struct {
-	Gateway     []*url.URL    `required:"" placeholder:"URL" help:"S3 endpoint of any gateway, or a DNS name for several. The others are found from there."`
-	AccessKey   string        `and:"key" help:"Access key of the user for whom the agent acts. Without it, the agent finds a key as AWS's tools do, and gets and renews those of a role from the gateways." placeholder:"KEY"`
-	SecretKey   string        `and:"key" help:"Its secret key. Prefer the environment to this flag." placeholder:"SECRET"`
-	Region      string        `default:"us-east-1" help:"The gateways' region."`
-	CA          string        `name:"ca" help:"PEM authorities to trust for HTTPS, in place of the system's." placeholder:"FILE"`
-	Listen      string        `default:"127.0.0.1:9600" help:"Address at which clients on this machine find S3."`
+	Gateway   []*url.URL `required:"" placeholder:"URL" help:"S3 endpoint of any gateway, or a DNS name for several. The others are found from there."`
+	AccessKey string     `and:"key" help:"Access key of the user for whom the agent acts. Without it, the agent finds a key as AWS's tools do, and gets and renews those of a role from the gateways." placeholder:"KEY"`
+	SecretKey string     `and:"key" help:"Its secret key. Prefer the environment to this flag." placeholder:"SECRET"`
+	Region    string     `default:"us-east-1" help:"The gateways' region."`
+	CA        string     `name:"ca" help:"PEM authorities to trust for HTTPS, in place of the system's." placeholder:"FILE"`
+	Listen    string     `default:"127.0.0.1:9600" help:"Address at which clients on this machine find S3."`
+	// TrustLocal gains tools that need no key of Mayfly's, or that sign with a cloud's. It is off because it lends the agent's key to every
+	// process on the machine. Turn it on where a machine runs one user's work alone. It is no matter of speed, and nothing was measured. See
+	// journal/agent.md and journal/expiring-keys.md.
 	TrustLocal  bool          `help:"Sign every request with the agent's key, whatever credentials its caller used. Every process on this machine can then act as that user."`
 	NetworkGbit float64       `default:"25" help:"Speed that this machine's link sustains, in Gbit/s. Large downloads are paced to just under it; 0 paces nothing."`
 	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for the whole process. It bounds connections and buffers."`

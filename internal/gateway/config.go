@@ -46,7 +46,10 @@ type Config struct {
 	ScratchDir   string        `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
 	ScratchLimit bytesize.Size `default:"48GB" help:"Most bytes kept there."`
 	NetworkGbit  float64       `default:"25" help:"Speed that this machine's link sustains each way, in Gbit/s. The gateway paces object bytes to just under it, so that the urgent ones go first."`
-	DrainDelay   time.Duration `default:"0s" help:"On SIGTERM, keep accepting requests this long while /readyz fails, so that DNS or a load balancer can follow. With agents it is 1s at least."`
+	// DrainDelay gains a drain that fails no request of clients that come by DNS or a load balancer. It is off because it makes every stop that
+	// much longer, and agents follow within the 1 s that they always get. Set it above the record's time to live if any client comes without an
+	// agent. The gain was not measured. See journal/agent.md for the ways in.
+	DrainDelay time.Duration `default:"0s" help:"On SIGTERM, keep accepting requests this long while /readyz fails, so that DNS or a load balancer can follow. With agents it is 1s at least."`
 
 	Clients   ClientFlags   `embed:"" group:"S3 clients"`
 	Operators OperatorFlags `embed:"" group:"Operators"`
@@ -58,24 +61,43 @@ type Config struct {
 
 // ClientFlags describe the S3 endpoint.
 type ClientFlags struct {
-	S3Listen        string   `name:"s3-listen" env:"MAYFLY_S3_LISTEN" default:"127.0.0.1:9000" help:"Address of the S3 API."`
-	S3Advertise     string   `name:"s3-advertise" env:"MAYFLY_S3_ADVERTISE" help:"That address as agents dial it, if it is not on the host of --peer-advertise." placeholder:"ADDRESS"`
-	UsersFile       string   `required:"" help:"JSON list of {name, access_key, secret_key, buckets, read_only, roles}. Changes take effect within seconds." placeholder:"FILE"`
-	LinkedBuckets   string   `help:"JSON list of existing buckets to serve as well, with their credentials and users. It must be the same on every gateway." placeholder:"FILE"`
-	Domain          []string `help:"Also serve BUCKET.DOMAIN, in virtual-host style."`
-	AllowPublicACLs bool     `name:"allow-public-acls" help:"Let owners open their data to everyone."`
-	TLSCert         string   `name:"tls-cert" and:"tls" help:"PEM certificate chain: serve the S3 and admin ports over HTTPS." placeholder:"FILE"`
-	TLSKey          string   `name:"tls-key" and:"tls" help:"Its PEM key." placeholder:"FILE"`
+	S3Listen    string `name:"s3-listen" env:"MAYFLY_S3_LISTEN" default:"127.0.0.1:9000" help:"Address of the S3 API."`
+	S3Advertise string `name:"s3-advertise" env:"MAYFLY_S3_ADVERTISE" help:"That address as agents dial it, if it is not on the host of --peer-advertise." placeholder:"ADDRESS"`
+	UsersFile   string `required:"" help:"JSON list of {name, access_key, secret_key, buckets, read_only, roles}. Changes take effect within seconds." placeholder:"FILE"`
+	// LinkedBuckets gains plain files that are read from memory once warm: 85 ms for 10 MB and 181 for 200 MB, against the bare bucket's 162 and
+	// 2,274, on a busy machine. It is off because only the operator can name the buckets and lend their credentials. Set it for inputs and results
+	// that other programs must read. See journal/linked-buckets.md.
+	LinkedBuckets string `help:"JSON list of existing buckets to serve as well, with their credentials and users. It must be the same on every gateway." placeholder:"FILE"`
+	// Domain gains clients that can only put the bucket in the host name. It is off because it needs a wildcard in DNS, and in the certificate.
+	// Set it when a client cannot use path style. It is no matter of speed, and nothing was measured. See journal/s3-front-end.md.
+	Domain []string `help:"Also serve BUCKET.DOMAIN, in virtual-host style."`
+	// AllowPublicACLs gains reads and writes with no key, where an owner's ACL grants them. It is off because one wrong ACL would then expose
+	// data, and strangers' requests would reach the catalog. Turn it on only to publish data, or to run a conformance suite. Nothing was measured.
+	// See journal/strangers.md.
+	AllowPublicACLs bool `name:"allow-public-acls" help:"Let owners open their data to everyone."`
+	// TLSCert and TLSKey gain privacy for clients' bytes and the admin password. They are off because only the operator has a certificate that
+	// clients trust. HTTPS added 12 to 63 ms to the median read of 10 MB on a busy machine. Set them wherever others can see the network to the
+	// clients. See journal/internal-tls.md and journal/encryption-cost.md.
+	TLSCert string `name:"tls-cert" and:"tls" help:"PEM certificate chain: serve the S3 and admin ports over HTTPS." placeholder:"FILE"`
+	TLSKey  string `name:"tls-key" and:"tls" help:"Its PEM key." placeholder:"FILE"`
 }
 
 // OperatorFlags describe the admin port.
 type OperatorFlags struct {
-	AdminListen    string        `default:"127.0.0.1:9090" help:"Address of the dashboard, /metrics, /healthz and /readyz."`
-	AdminPassword  string        `help:"Password of the user admin; required off loopback. Prefer the environment to this flag." placeholder:"SECRET"`
-	SlowRead       time.Duration `help:"Log every GET that takes longer than this, with where its time went. 0 logs none." placeholder:"DURATION"`
+	AdminListen   string `default:"127.0.0.1:9090" help:"Address of the dashboard, /metrics, /healthz and /readyz."`
+	AdminPassword string `help:"Password of the user admin; required off loopback. Prefer the environment to this flag." placeholder:"SECRET"`
+	// SlowRead gains a line that says where each slow GET's time went. It is off because what is slow depends on the objects' sizes, and a busy
+	// gateway would fill its log. Set it near the p99 while you look for the cause of a tail. Neither its gain nor its cost was measured.
+	// journal/agent.md shows it in use.
+	SlowRead time.Duration `help:"Log every GET that takes longer than this, with where its time went. 0 logs none." placeholder:"DURATION"`
+	// AccessLog gains a record of who did what, which `mayfly usage` also needs. It is off because it needs a place on a disk, and names every
+	// key. A line takes 3 µs to make; the gain is no figure, and was not measured. Set it wherever access is audited or charged for. See
+	// journal/audit-and-encryption.md.
 	AccessLog      string        `help:"File that gets a JSON line for each request; - is standard output. It is rotated at 100 MiB or half the limit, and opened anew on SIGHUP." placeholder:"FILE"`
 	AccessLogLimit bytesize.Size `default:"10GB" help:"Most bytes in that file and its rotated ones; less than 16 MiB counts as 16. Beyond it the oldest is deleted."`
-	LabURL         *url.URL      `name:"lab-url" help:"API of a lab cluster: gives the dashboard buttons that inject faults." placeholder:"URL"`
+	// LabURL gains the dashboard's buttons for faults. It is off because a real deployment has no lab. Only `mayfly up` should set it. Nothing was
+	// measured, and no journal entry is about it; see docs/testing/lab.md.
+	LabURL *url.URL `name:"lab-url" help:"API of a lab cluster: gives the dashboard buttons that inject faults." placeholder:"URL"`
 }
 
 // LinkFlags describe the links inside the cluster.
@@ -98,6 +120,9 @@ type FunctionFlags struct {
 
 // TuningFlags have defaults that the journal explains.
 type TuningFlags struct {
+	// MinInstances spares the first writes after a quiet spell a cold start, and spreads a little data over many instances. It is off because an
+	// idle store should have no instances and no bill. Set it if bursts follow idle hours and their first seconds matter, or for a benchmark. The
+	// gain was not measured by itself. See journal/bursts.md.
 	MinInstances   int           `default:"0" help:"Instances kept warm even when idle."`
 	Stripe         Code          `default:"10+4" help:"Data and parity chunks in a stripe."`
 	Window         time.Duration `default:"60m" help:"How long data stays in memory after its last use."`

@@ -38,8 +38,10 @@ type User struct {
 	SecretKey string `json:"secret_key"`
 	// Buckets, if given, are the only buckets that the key reaches. It reaches
 	// them whoever owns them.
-	Buckets  []string `json:"buckets,omitempty"`
-	ReadOnly bool     `json:"read_only,omitempty"`
+	Buckets []string `json:"buckets,omitempty"`
+	// ReadOnly gains a key that can do no harm to data. It is off because most keys are for pipelines, which write. Turn it on for a key that only
+	// reads. Nothing was measured. See journal/fifth-review.md.
+	ReadOnly bool `json:"read_only,omitempty"`
 	// Roles, if given, are the only ones for which expiring keys are issued from this key.
 	// With an empty list, none are.
 	Roles []Role `json:"roles,omitempty"`

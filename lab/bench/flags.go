@@ -17,7 +17,9 @@ type Command struct {
 
 	Against []string `placeholder:"RIVAL" help:"What to compare with: direct (the bare bucket), no-fleet (Mayfly with no instances), ram, relay, splice, nginx, or none."`
 	Out     string   `placeholder:"DIR" help:"Write SCENARIO.json, .csv (every operation) and .png (the timeline) here."`
-	JSON    bool     `help:"Print the report as JSON, in place of tables."`
+	// JSON gains a report that a script can read. It is off because people read tables more easily. Turn it on to compare runs. Nothing was
+	// measured, and no journal entry is about it.
+	JSON bool `help:"Print the report as JSON, in place of tables."`
 
 	Workload  workloadFlags `embed:"" group:"Load (each defaults to the scenario's)"`
 	Pipelines pipelineFlags `embed:"" group:"Pipelines (which also heed --duration, --read-rate and --seed)"`
@@ -45,12 +47,16 @@ type pipelineFlags struct {
 }
 
 type siteFlags struct {
-	Bin      string   `placeholder:"DIR" help:"Start the cluster with the programs in this folder, such as another commit's bin/."`
-	Up       []string `sep:"none" placeholder:"FLAGS" help:"More flags for its own cluster, as in --up='--gateways 4 --profile brief'."`
-	Scratch  string   `placeholder:"DIR" help:"Where its own cluster keeps its state, in a new folder."`
-	Keep     bool     `help:"Leave that folder, with its logs, at the end."`
-	Cluster  string   `placeholder:"DIR" xor:"site" help:"Use the cluster that runs in this folder."`
-	NoAgents bool     `help:"Go straight to the gateways, even if the cluster has agents."`
+	Bin     string   `placeholder:"DIR" help:"Start the cluster with the programs in this folder, such as another commit's bin/."`
+	Up      []string `sep:"none" placeholder:"FLAGS" help:"More flags for its own cluster, as in --up='--gateways 4 --profile brief'."`
+	Scratch string   `placeholder:"DIR" help:"Where its own cluster keeps its state, in a new folder."`
+	// Keep gains the logs of a run that passed. It is off because they fill the disk. Turn it on to study a run. Nothing was measured, and no
+	// journal entry is about it.
+	Keep    bool   `help:"Leave that folder, with its logs, at the end."`
+	Cluster string `placeholder:"DIR" xor:"site" help:"Use the cluster that runs in this folder."`
+	// NoAgents gains the figures of direct clients on the same cluster. It is off because pipelines should use agents. Turn it on to compare the
+	// two, as journal/agent.md does; it is no gain in speed.
+	NoAgents bool `help:"Go straight to the gateways, even if the cluster has agents."`
 
 	Endpoint        []string `placeholder:"URL" xor:"site" help:"Use these S3 endpoints, which serve the same objects."`
 	AccessKey       string   `env:"AWS_ACCESS_KEY_ID" help:"Access key for --endpoint."`

@@ -27,37 +27,53 @@ const shortestDay = 30 * time.Second
 
 // Command holds the flags.
 type Command struct {
-	Duration    time.Duration  `help:"Soak for so long. Without it, make one quick tour of every fault."`
-	Only        *regexp.Regexp `placeholder:"REGEXP" help:"Play only the episodes whose names match."`
-	Storm       int            `placeholder:"N" help:"Instead, kill N instances within a minute after a lull, with duplicates about."`
-	Lull        time.Duration  `default:"30s" help:"Rest of the clients before a storm."`
-	Rivals      bool           `help:"Instead, cut each gateway in turn from the other gateways alone, and the catalog's leader from one kind of node. With --duration, go on to add other faults."`
-	SlowClients int            `placeholder:"N" help:"Instead, have N slow, stalled and vanishing clients visit one gateway, with each habit in turn and then all mixed."`
-	Clocks      bool           `help:"Instead, set the clocks of gateways and members apart, while clients ask by date. With --duration, go on to add other faults."`
-	Days        int            `placeholder:"N" help:"Instead, let N platform days pass, three at least, with nights of rest. Give a --time-scale of up to 2880."`
-	Seed        uint64         `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
-	Slips       bool           `help:"Instead, start nodes with the wrong bucket, and delete objects of the log and of checkpoints. With --duration, repeat that."`
+	Duration time.Duration  `help:"Soak for so long. Without it, make one quick tour of every fault."`
+	Only     *regexp.Regexp `placeholder:"REGEXP" help:"Play only the episodes whose names match."`
+	Storm    int            `placeholder:"N" help:"Instead, kill N instances within a minute after a lull, with duplicates about."`
+	Lull     time.Duration  `default:"30s" help:"Rest of the clients before a storm."`
+	// Rivals, Clocks and Slips each gain faults that the usual tour lacks. They are off because each replaces that tour. Turn them on after a
+	// change to, in turn, the log's appenders (journal/final-check.md), dates (journal/last-modified.md), and identity or repair
+	// (journal/store-identity.md). What each catches beyond the tour was not measured.
+	Rivals      bool   `help:"Instead, cut each gateway in turn from the other gateways alone, and the catalog's leader from one kind of node. With --duration, go on to add other faults."`
+	SlowClients int    `placeholder:"N" help:"Instead, have N slow, stalled and vanishing clients visit one gateway, with each habit in turn and then all mixed."`
+	Clocks      bool   `help:"Instead, set the clocks of gateways and members apart, while clients ask by date. With --duration, go on to add other faults."`
+	Days        int    `placeholder:"N" help:"Instead, let N platform days pass, three at least, with nights of rest. Give a --time-scale of up to 2880."`
+	Seed        uint64 `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
+	Slips       bool   `help:"Instead, start nodes with the wrong bucket, and delete objects of the log and of checkpoints. With --duration, repeat that."`
 
-	Clients      int     `default:"96" help:"Clients that race for keys."`
-	Rate         float64 `default:"800" help:"Most operations a second."`
-	Small        bool    `help:"Have those clients PUT nothing over 320 KiB, which makes a soak of millions of operations cheaper."`
-	Settings     bool    `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
-	Chores       bool    `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
-	Transfers    bool    `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
-	Stream       bool    `help:"Add a client that reads one long object without a break, so that faults strike in the middle of its blocks."`
-	Retries      bool    `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
-	Late         bool    `help:"Add clients behind a proxy that holds a write until they have repeated it and made the next, and then delivers it."`
-	Parts        bool    `help:"Add clients that send the parts of an upload at the same time, and repeat those that fail."`
-	Linked       bool    `help:"Add clients of a linked bucket, some of which write and read it directly."`
-	ExpiringKeys bool    `help:"Add clients that sign with expiring keys, also after those have expired or been revoked, and outside their policy."`
-	Strict       bool    `help:"Excuse a faulty gateway only for a 503 or a broken connection, and only until it serves again. Give agents 4 s to refuse its writes."`
-	MinOps       int     `default:"2000" help:"Fail unless so many operations succeed."`
-	MinFaults    int     `default:"1" help:"Fail unless so many faults are injected."`
+	Clients int     `default:"96" help:"Clients that race for keys."`
+	Rate    float64 `default:"800" help:"Most operations a second."`
+	// Small gains more operations for the same cores; how many was not measured. It is off because large objects have paths of their own. Turn it
+	// on for a long soak. See journal/fourth-round-soak.md.
+	Small bool `help:"Have those clients PUT nothing over 320 KiB, which makes a soak of millions of operations cheaper."`
+	// Each switch from Settings to ExpiringKeys gains the clients that its help names, and the rules that judge them. They are off because all
+	// together they fill a small machine's cores, and runs then fail for their timing. Turn one on after a change to what it exercises, and all
+	// for a soak. What each catches was not measured. See journal/final-check.md (Settings, Chores), journal/third-round-check.md (Transfers,
+	// Stream, Retries) and journal/fourth-round-check.md (Parts, Linked, ExpiringKeys).
+	Settings  bool `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
+	Chores    bool `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
+	Transfers bool `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
+	Stream    bool `help:"Add a client that reads one long object without a break, so that faults strike in the middle of its blocks."`
+	Retries   bool `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
+	// Late gains a check that a write which was given up undoes nothing, even behind a proxy. It is off because its clients spend most of their
+	// time waiting. Turn it on after a change to the fence. It catches two planted bugs, and nothing else was measured. See
+	// journal/bug-late-write-of-a-direct-client.md.
+	Late         bool `help:"Add clients behind a proxy that holds a write until they have repeated it and made the next, and then delivers it."`
+	Parts        bool `help:"Add clients that send the parts of an upload at the same time, and repeat those that fail."`
+	Linked       bool `help:"Add clients of a linked bucket, some of which write and read it directly."`
+	ExpiringKeys bool `help:"Add clients that sign with expiring keys, also after those have expired or been revoked, and outside their policy."`
+	// Strict gains narrower excuses for a faulty gateway. It is off because it has been run only on the episodes of gateways and agents. Turn it
+	// on with those. No gain was measured. See journal/test-changes.md.
+	Strict    bool `help:"Excuse a faulty gateway only for a 503 or a broken connection, and only until it serves again. Give agents 4 s to refuse its writes."`
+	MinOps    int  `default:"2000" help:"Fail unless so many operations succeed."`
+	MinFaults int  `default:"1" help:"Fail unless so many faults are injected."`
 
 	TimeScale     float64  `default:"30" help:"Speed of the clocks that count minutes, so that the window slides and garbage is collected."`
 	Up            []string `sep:"none" placeholder:"FLAG" help:"Flag for 'mayfly up', as in --up=--gateways=8; repeatable."`
 	GatewayMemory float64  `default:"2" placeholder:"GB" help:"Memory within which a gateway must stay."`
-	Idle          bool     `help:"At the end, also wait for the idle cluster to release every instance and collect all garbage."`
+	// Idle gains the check that an idle store costs nothing and keeps no garbage. It is off because it waits for the platform's slow clocks. Turn
+	// it on after a change to the pool or the collector. No gain was measured. See journal/final-check.md.
+	Idle bool `help:"At the end, also wait for the idle cluster to release every instance and collect all garbage."`
 
 	Endpoints     []string `group:"A cluster that runs elsewhere" placeholder:"URL" help:"Its gateways. Faults come from outside, so only safety is judged until --faults names them."`
 	Agents        []string `group:"A cluster that runs elsewhere" placeholder:"URL" help:"Its agents."`
@@ -67,7 +83,9 @@ type Command struct {
 	LinkedBuckets string   `group:"A cluster that runs elsewhere" type:"existingfile" placeholder:"FILE" help:"For --linked, the gateways' file of that name. Its first link is used, and needs an endpoint and a key."`
 	Faults        string   `group:"A cluster that runs elsewhere" type:"existingfile" placeholder:"FILE" help:"With --replay, the faults that struck, so that the times and refusals are judged too."`
 
-	Out    string `default:"results" type:"path" placeholder:"DIR" help:"Where a failed run leaves its history, pictures and logs."`
+	Out string `default:"results" type:"path" placeholder:"DIR" help:"Where a failed run leaves its history, pictures and logs."`
+	// Keep gains the logs of a run that passed. It is off because they fill the disk. Turn it on to study a run. Nothing was measured, and no
+	// journal entry is about it.
 	Keep   bool   `help:"Leave them after a pass too."`
 	Replay string `type:"existingfile" placeholder:"FILE" help:"Run nothing; judge a saved history.jsonl.gz again. Give the flags of its run too."`
 }

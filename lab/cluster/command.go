@@ -34,35 +34,53 @@ const (
 
 // Command holds the flags of `mayfly up`.
 type Command struct {
-	Dir            string  `required:"" placeholder:"DIR" help:"Where all state is kept. Started again on it, the cluster serves the same objects."`
-	Port           int     `default:"9000" help:"First port to use; 0 takes free ports."`
-	Gateways       int     `default:"2" help:"S3 endpoints; any of them serves any key."`
-	Agents         int     `default:"0" help:"Agents that act for the first user: further S3 endpoints, which forward to the gateways."`
-	MaxInstances   *int    `placeholder:"N" help:"Most function instances that the store may hold (default: what fits in half of this machine's memory)."`
+	Dir      string `required:"" placeholder:"DIR" help:"Where all state is kept. Started again on it, the cluster serves the same objects."`
+	Port     int    `default:"9000" help:"First port to use; 0 takes free ports."`
+	Gateways int    `default:"2" help:"S3 endpoints; any of them serves any key."`
+	// Agents gain reads that outlive a gateway and spread over all of them. There are none by default, because each is a process with a port of
+	// its own. Add some to try the way in that pipelines should use. journal/agent.md has the figures.
+	Agents       int  `default:"0" help:"Agents that act for the first user: further S3 endpoints, which forward to the gateways."`
+	MaxInstances *int `placeholder:"N" help:"Most function instances that the store may hold (default: what fits in half of this machine's memory)."`
+	// MinInstances is the gateways' switch of that name: internal/gateway/config.go explains it. See journal/bursts.md.
 	MinInstances   int     `default:"0" help:"A floor of warm instances, kept even when idle."`
 	InstanceMemory string  `default:"1536MiB" help:"Memory of one instance, 64MiB or more."`
 	Profile        string  `default:"aws" enum:"aws,brief,rough" help:"How slow the stand-ins are: brief, aws or rough."`
 	TimeScale      float64 `default:"1" help:"Minute-scale clocks run this many times faster. Latencies, bandwidths and rate limits never scale."`
 	GatewayCache   string  `default:"256MiB" help:"Object bytes that a gateway may keep between requests; 0 means none."`
-	LinkedBucket   string  `placeholder:"NAME" help:"Make a plain bucket on the object server, and link it under the same name for the first user."`
-	Seed           *int64  `placeholder:"N" help:"Seeds the stand-ins' random draws (default: random, and logged)."`
+	// LinkedBucket and ImmutablePrefix set up what internal/gateway/config.go and internal/linked explain. They are off because the store needs no
+	// linked bucket. Set them to try one. See journal/linked-buckets.md.
+	LinkedBucket string `placeholder:"NAME" help:"Make a plain bucket on the object server, and link it under the same name for the first user."`
+	Seed         *int64 `placeholder:"N" help:"Seeds the stand-ins' random draws (default: random, and logged)."`
 
-	ImmutablePrefix   []string `sep:"none" placeholder:"PREFIX" help:"A prefix of the linked bucket under which objects never change, so that reads need not check. Repeatable."`
-	Churn             *float64 `placeholder:"PERCENT" help:"Percentage of instances that the platform kills in one of its hours (default: 3.5, or 50 in the rough profile)."`
-	SharedPrefixLimit bool     `help:"All prefixes of the object server share one rate limit, as in a new S3 bucket."`
-	PretendEncryption string   `placeholder:"ALGORITHM[,KEY]" help:"The object server reports this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
-	MD5ETags          bool     `name:"md5-etags" help:"The object server gives every body its MD5 as its ETag, also a large one that its client did not hash."`
-	Versitygw         string   `type:"existingfile" placeholder:"PROGRAM" help:"Run this build of versitygw in place of the lab's object server. It can only be killed and paused, and counts nothing."`
-	TLS               bool     `name:"tls" help:"Encrypt and authenticate the links between gateways, catalog members and instances."`
-	HTTPS             bool     `name:"https" help:"Serve the S3 and admin ports over HTTPS. cluster.json names the authority to trust."`
-	FlowGbit          float64  `placeholder:"N" help:"Hold every flow that would cross machines to N Gbit/s, as EC2 does at 5: those to the gateways, from clients, agents and each other."`
-	CutBy             string   `default:"auto" enum:"auto,filters,relays,none" help:"How the cut fault parts nodes: filters need privilege, relays slow all traffic, auto takes filters where it may."`
-	GatewayFlag       []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway, as in --gateway-flag=--stripe=4+2. Repeatable."`
-	CatalogFlag       []string `sep:"none" placeholder:"FLAG" help:"The same for catalog members."`
-	AgentFlag         []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
-	SchedulerFlag     []string `sep:"none" placeholder:"FLAG" help:"The same for the scheduler."`
-	Product           string   `type:"existingdir" placeholder:"DIR" help:"Take the store's programs, mayfly and mayfly-sandbox, from another build's folder."`
-	Machines          Machines `hidden:"" help:"Where each node runs, as JSON. mayfly-lab peak sets it."`
+	ImmutablePrefix []string `sep:"none" placeholder:"PREFIX" help:"A prefix of the linked bucket under which objects never change, so that reads need not check. Repeatable."`
+	Churn           *float64 `placeholder:"PERCENT" help:"Percentage of instances that the platform kills in one of its hours (default: 3.5, or 50 in the rough profile)."`
+	// SharedPrefixLimit gains a bucket as strict as a new one on S3. It is off because a bucket in use has been partitioned by prefix. Turn it on
+	// to see a store's first hours. No figure is recorded. See journal/object-server.md.
+	SharedPrefixLimit bool `help:"All prefixes of the object server share one rate limit, as in a new S3 bucket."`
+	// PretendEncryption gains a trial of clients that ask for encryption. It is off because Mayfly would otherwise claim what is not there. Set it
+	// in tests alone. Nothing was measured. See journal/audit-and-encryption.md.
+	PretendEncryption string `placeholder:"ALGORITHM[,KEY]" help:"The object server reports this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
+	// MD5ETags gains ETags that a recorder can check. It is off because MD5 would cap a connection at 0.56 GB/s. Turn it on for test/recorder. See
+	// journal/object-server.md.
+	MD5ETags bool `name:"md5-etags" help:"The object server gives every body its MD5 as its ETag, also a large one that its client did not hash."`
+	// Versitygw gains a real server's behaviour, which the lab's own hid. It is off because that server has none of the lab's delays or counters.
+	// Set it to check promises, and not to measure. No gain was measured. See journal/promise-checks.md.
+	Versitygw string `type:"existingfile" placeholder:"PROGRAM" help:"Run this build of versitygw in place of the lab's object server. It can only be killed and paused, and counts nothing."`
+	// TLS and HTTPS gain a cluster whose links are encrypted as a real one's are. They are off because every link here is on loopback: the first
+	// added 17 % to the gateways' processor time, and the second 12 to 63 ms to a median read. Turn them on to test those paths. See
+	// journal/internal-tls.md.
+	TLS   bool `name:"tls" help:"Encrypt and authenticate the links between gateways, catalog members and instances."`
+	HTTPS bool `name:"https" help:"Serve the S3 and admin ports over HTTPS. cluster.json names the authority to trust."`
+	// FlowGbit gains single flows that are as slow as EC2's, where loopback would flatter them. It is off because a local cluster should be as
+	// quick as it can. Set it for benchmarks of one stream. It is no gain in speed; journal/agent.md has runs with it.
+	FlowGbit      float64  `placeholder:"N" help:"Hold every flow that would cross machines to N Gbit/s, as EC2 does at 5: those to the gateways, from clients, agents and each other."`
+	CutBy         string   `default:"auto" enum:"auto,filters,relays,none" help:"How the cut fault parts nodes: filters need privilege, relays slow all traffic, auto takes filters where it may."`
+	GatewayFlag   []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway, as in --gateway-flag=--stripe=4+2. Repeatable."`
+	CatalogFlag   []string `sep:"none" placeholder:"FLAG" help:"The same for catalog members."`
+	AgentFlag     []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
+	SchedulerFlag []string `sep:"none" placeholder:"FLAG" help:"The same for the scheduler."`
+	Product       string   `type:"existingdir" placeholder:"DIR" help:"Take the store's programs, mayfly and mayfly-sandbox, from another build's folder."`
+	Machines      Machines `hidden:"" help:"Where each node runs, as JSON. mayfly-lab peak sets it."`
 }
 
 // settle checks the flags and fills in the defaults that must be computed.

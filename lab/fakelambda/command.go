@@ -50,8 +50,11 @@ type Command struct {
 	ReservedConcurrency int           `default:"1" help:"Their reserved concurrency; -1 for none."`
 	Timeout             time.Duration `default:"900s" help:"Their longest invocation."`
 
-	AccountConcurrency int  `default:"5100" help:"The account's concurrency quota. Invoke takes 10 calls a second per unit."`
-	LimitFunctionRate  bool `help:"Hold each function to 10 calls a second per unit of its reserved concurrency, even in the brief profile."`
+	AccountConcurrency int `default:"5100" help:"The account's concurrency quota. Invoke takes 10 calls a second per unit."`
+	// LimitFunctionRate gains Lambda's limit on each function in the brief profile, which lacks it by definition. Turn it on to see whether a
+	// narrow pool falls back to the bucket. With it, the median read of 10 MB took 40 to 41 ms, and without it 40 to 49. See
+	// journal/waking-instances.md.
+	LimitFunctionRate bool `help:"Hold each function to 10 calls a second per unit of its reserved concurrency, even in the brief profile."`
 }
 
 // Run serves until ctx ends.

@@ -23,18 +23,22 @@ import (
 
 // Command is `mayfly-lab objectserver`.
 type Command struct {
-	Listen            string `default:"127.0.0.1:9200" help:"Address to serve S3 on."`
-	Dir               string `required:"" help:"Folder that holds the buckets."`
-	Panel             string `required:"" help:"File through which the lab reads counters and sets faults."`
-	Profile           string `default:"aws" enum:"aws,brief,rough" help:"aws caps each connection at 90 MB/s; brief does not; rough is aws with a slow request now and then."`
-	Seed              uint64 `help:"Seed of the waits and of the accidents."`
-	Region            string `default:"us-east-1" help:"Region that requests must be signed for."`
-	Bucket            string `help:"Buckets to create at the start, with commas between them. Faults take the first for the store's own."`
+	Listen  string `default:"127.0.0.1:9200" help:"Address to serve S3 on."`
+	Dir     string `required:"" help:"Folder that holds the buckets."`
+	Panel   string `required:"" help:"File through which the lab reads counters and sets faults."`
+	Profile string `default:"aws" enum:"aws,brief,rough" help:"aws caps each connection at 90 MB/s; brief does not; rough is aws with a slow request now and then."`
+	Seed    uint64 `help:"Seed of the waits and of the accidents."`
+	Region  string `default:"us-east-1" help:"Region that requests must be signed for."`
+	Bucket  string `help:"Buckets to create at the start, with commas between them. Faults take the first for the store's own."`
+	// SharedLimit gains a bucket as strict as a new one on S3. It is off because a bucket in use has been partitioned by prefix. Turn it on to see
+	// a store's first hours. No figure is recorded. See journal/object-server.md.
 	SharedLimit       bool   `help:"All of a bucket's prefixes share one rate limit, as in a new S3 bucket."`
 	PretendEncryption string `placeholder:"ALGORITHM[,KEY]" help:"Report this encryption for every new object, as in AES256 or aws:kms,ARN. Nothing is really encrypted."`
-	MD5ETags          bool   `name:"md5-etags" help:"Give every body its MD5 as its ETag. Otherwise one of over 1 MiB that its client did not hash gets a random ETag, which saves processor time."`
-	AccessKey         string `required:"" env:"AWS_ACCESS_KEY_ID" help:"The one user's access key."`
-	SecretKey         string `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"The one user's secret key."`
+	// MD5ETags gains ETags that a recorder can check. It is off because MD5 would cap a connection at 0.56 GB/s. Turn it on for test/recorder. See
+	// journal/object-server.md.
+	MD5ETags  bool   `name:"md5-etags" help:"Give every body its MD5 as its ETag. Otherwise one of over 1 MiB that its client did not hash gets a random ETag, which saves processor time."`
+	AccessKey string `required:"" env:"AWS_ACCESS_KEY_ID" help:"The one user's access key."`
+	SecretKey string `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"The one user's secret key."`
 }
 
 // Run serves until ctx ends. It listens only once it is ready to answer.

@@ -22,8 +22,10 @@ import (
 
 // Command is `mayfly-lab simulate`. Its defaults are Larkspur's.
 type Command struct {
-	Scale      float64       `default:"1" help:"Multiplies the traffic and the shared references. Set --max-instances to match."`
-	Duration   time.Duration `default:"24h" help:"How much of the day to play."`
+	Scale    float64       `default:"1" help:"Multiplies the traffic and the shared references. Set --max-instances to match."`
+	Duration time.Duration `default:"24h" help:"How much of the day to play."`
+	// Steady gains a simulation that can be compared with a benchmark. It is off because a real day is not steady. Turn it on to check the
+	// simulation against the lab. It is no gain in itself, and none was measured. See journal/simulated-day.md.
 	Steady     bool          `help:"Hold the peak all the time, with no references, scan or storm, as a benchmark does."`
 	ReadLag    time.Duration `default:"150s" help:"Median time from a write to each read of it."`
 	PartSize   bytesize.Size `default:"0" help:"Objects are uploaded in parts of this size, as the AWS CLI does with 8MiB. 0 is one PUT each."`
@@ -32,7 +34,9 @@ type Command struct {
 	Churn      float64       `default:"3.5" help:"Percentage of instances that the platform kills in an hour."`
 	Storm      float64       `default:"8" help:"Percentage killed within a minute, once as traffic returns and once at each peak."`
 
-	Gateways       int           `default:"20" help:"Gateways that the requests are spread over, up to 32."`
+	Gateways int `default:"20" help:"Gateways that the requests are spread over, up to 32."`
+	// Sticky gains the lower bill of clients that keep to one gateway. It is off because a plain balancer does not keep them so. Turn it on if
+	// yours goes by address. journal/simulated-day.md has the simulated figures; nothing was measured on a real fleet.
 	Sticky         bool          `help:"All the requests of one upload or download go to one gateway, as when the balancer goes by address."`
 	MaxInstances   int           `default:"5000" help:"Most instances."`
 	InstanceMemory bytesize.Size `default:"1536MiB" help:"Memory of one instance."`
@@ -46,7 +50,9 @@ type Command struct {
 	Terms bill.Terms `embed:"" group:"The bill"`
 
 	Seed uint64 `default:"1" help:"Seed of every random draw."`
-	JSON bool   `help:"Print the report as JSON."`
+	// JSON gains a report that a script can read. It is off because people read tables more easily. Turn it on to compare runs. Nothing was
+	// measured, and no journal entry is about it.
+	JSON bool `help:"Print the report as JSON."`
 }
 
 // Run simulates, and prints the report.

@@ -30,12 +30,16 @@ const mostMachines = 250
 
 // Setup is what the traffic is played against.
 type Setup struct {
-	WayIn       string   `default:"agents" enum:"agents,dns,bucket" help:"agents: one on each machine. dns: each task takes a gateway at random. bucket: play only the bare bucket, afresh."`
-	Gateways    int      `default:"4" help:"How many gateways."`
-	Gbit        float64  `default:"25" help:"Each gateway's link, in Gbit/s each way. It has 8 cores and 16 GB for each 25."`
-	Cache       string   `default:"0" help:"Each gateway's cache."`
-	TLS         bool     `name:"tls" help:"Encrypt every link, but those to the stand-ins for S3 and Lambda, which cannot."`
-	Storm       float64  `default:"8" placeholder:"PERCENT" help:"Percentage of the instances to kill, evenly over the duration."`
+	WayIn    string  `default:"agents" enum:"agents,dns,bucket" help:"agents: one on each machine. dns: each task takes a gateway at random. bucket: play only the bare bucket, afresh."`
+	Gateways int     `default:"4" help:"How many gateways."`
+	Gbit     float64 `default:"25" help:"Each gateway's link, in Gbit/s each way. It has 8 cores and 16 GB for each 25."`
+	Cache    string  `default:"0" help:"Each gateway's cache."`
+	// TLS gains a peak with the cost of encryption in it. It is off because that cost would blur the comparison with the stand-in for S3, which
+	// has none. Turn it on to size real gateways. journal/encryption-cost.md has the cost; there is no gain to measure.
+	TLS   bool    `name:"tls" help:"Encrypt every link, but those to the stand-ins for S3 and Lambda, which cannot."`
+	Storm float64 `default:"8" placeholder:"PERCENT" help:"Percentage of the instances to kill, evenly over the duration."`
+	// KillGateway gains the tail that a gateway's death causes. It is off so that a run shows steady traffic. Turn it on after a change to agents
+	// or ownership. It is no gain in speed; see journal/the-full-peak.md for runs with a death.
 	KillGateway bool     `help:"Kill one gateway for good, half way through the duration."`
 	GatewayFlag []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway. Repeatable."`
 	AgentFlag   []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
