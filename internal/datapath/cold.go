@@ -39,6 +39,13 @@ func (f *fetcher) noteNeedOfBucket() {
 	f.heldUp = !f.inTurn && f.bucketIsBehind(f.stripe)
 }
 
+// countBody notes that a bucket is sending an answer, until done is called.
+func (f *fetcher) countBody() (done func()) {
+	bodies := &f.lineFor(f.stripe).bodies
+	bodies.Add(1)
+	return func() { bodies.Add(-1) }
+}
+
 // readBucket reads one data column of the pieces [from, end).
 func (f *fetcher) readBucket(column, from, end int, why Miss) {
 	next := from
@@ -65,6 +72,7 @@ func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bo
 		return next, false, err // the bucket's own wrapper has retried already
 	}
 	defer body.Close()
+	defer f.countBody()()
 	for ; next < end; next++ {
 		i := next
 		span := f.wanted[next].span

@@ -81,6 +81,7 @@ func (f *fetcher) dealLinked(span stripe.Span, columns [][]byte, reached *linked
 		return false, err // it has been retried already
 	}
 	defer body.Close()
+	defer f.countBody()()
 	data := f.buffers.Get(span.Stripe.RowSize())
 	defer f.buffers.Put(data)
 	cells := make([][]byte, len(columns))

@@ -77,13 +77,17 @@ type bucketLine struct {
 	memory *turnMemory
 	// throttled reports whether the bucket is short of requests, and not of bandwidth.
 	throttled func() bool
+	// bodies counts the answers of the bucket that are being read.
+	bodies atomic.Int32
 
 	mu       sync.Mutex
 	waiting  []*turn               // in order of due time
 	byStart  map[stripe.Span]*turn // the same, by their first rows
 	running  int
+	stuck    int // of those running
 	ration   int64
 	served   time.Time // when a turn last brought its bytes
+	laboured time.Time // when one last did so slowly
 	strained time.Time // when one last was slow, or brought less than was wanted
 }
 
@@ -102,6 +106,8 @@ type turn struct {
 	began   time.Time
 	err     error
 	streams int
+	isStuck bool
+	watch   *time.Timer // calls review
 }
 
 func newBucketLine(memory *turnMemory, throttled func() bool) *bucketLine {
@@ -155,7 +161,7 @@ func (l *bucketLine) serve() {
 		t := l.waiting[0]
 		span := cutToRation(t.span, l.ration)
 		turns := min(max(fewestTurns, (l.running+len(l.waiting))/turnsPerRound), mostTurns)
-		if l.running >= turns || l.running > 0 && l.memory.used.Load()+int64(span.Size()) > l.memory.limit {
+		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(span.Size()) > l.memory.limit {
 			return
 		}
 		l.waiting = l.waiting[1:]
@@ -165,7 +171,24 @@ func (l *bucketLine) serve() {
 		t.isCut = span != t.span
 		t.span = span
 		t.began = time.Now()
+		t.watch = time.AfterFunc(turnLength, func() { l.review(t) })
 		close(t.decided)
+	}
+}
+
+// review gives the place of an overdue turn to the next, since the bucket may stall on some segments
+// and send all others at once. If it is sending, or turns are ending slowly, it is the bucket that is slow, and more would not help.
+func (l *bucketLine) review(t *turn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case t.streams == 0:
+	case l.bodies.Load() > 0 || time.Since(l.laboured) < longestTurn:
+		t.watch.Reset(turnLength)
+	default:
+		t.isStuck = true
+		l.stuck++
+		l.serve()
 	}
 }
 
@@ -188,6 +211,10 @@ func (l *bucketLine) leave(t *turn, err error) {
 		l.waiting = slices.DeleteFunc(l.waiting, func(other *turn) bool { return other == t })
 		delete(l.byStart, firstRowOf(t.span))
 	default:
+		t.watch.Stop()
+		if t.isStuck {
+			l.stuck--
+		}
 		l.running--
 		l.memory.used.Add(-int64(t.span.Size()))
 		l.learn(t, err)
@@ -203,6 +230,9 @@ func (l *bucketLine) learn(t *turn, err error) {
 	switch {
 	case err == nil:
 		l.served = time.Now()
+		if took > turnLength/2 {
+			l.laboured = l.served
+		}
 		l.ration = l.nextRation(int64(t.span.Size()), took)
 	case errors.Is(err, errHeldUp) && took >= longestTurn:
 		l.ration = leastRation

@@ -30,6 +30,8 @@ type narrowBucket struct {
 	rate float64
 	free time.Time
 	sent int
+
+	stalled map[string]bool // keys whose GETs get no answer
 }
 
 func (b *narrowBucket) setRate(rate float64) {
@@ -57,6 +59,9 @@ func (b *narrowBucket) pace(ctx context.Context, n int) error {
 }
 
 func (b *narrowBucket) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if b.stalled[key] {
+		return nil, new(narrowBucket).pace(ctx, 0)
+	}
 	if err := b.pace(ctx, 0); err != nil {
 		return nil, err
 	}
