@@ -50,13 +50,13 @@ type call struct {
 
 	identity auth.Identity
 	caller
-	keys      *keyring       // as it was when the request began
-	bucket    object.Bucket  // set once access is settled
-	link      *linked.Bucket // nil unless the bucket is a linked one
-	held      int64          // of the budget for XML bodies
-	isListing bool           // it has a turn at making a listing
-	received  *spool.Buffer  // the body, if it is needed whole
-	places    int64          // that it holds of Server.passing
+	keys       *keyring       // as it was when the request began
+	bucket     object.Bucket  // set once access is settled
+	link       *linked.Bucket // nil unless the bucket is a linked one
+	held       int64          // of the budget for XML bodies
+	endListing func()         // set while it has a turn at making a listing
+	received   *spool.Buffer  // the body, if it is needed whole
+	places     int64          // that it holds of Server.passing
 
 	// guestNeeds is set if only the bucket's ACL admitted the caller, and is what that must go on granting.
 	guestNeeds acl.Permission

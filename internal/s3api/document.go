@@ -8,7 +8,6 @@ package s3api
 import (
 	"bytes"
 	"context"
-	"hash/crc32"
 	"io"
 	"slices"
 	"time"
@@ -31,10 +30,6 @@ const (
 	replyBudget = 32 << 20
 	// promptSender is how long a sender may stall while its document holds shared memory.
 	promptSender = time.Second
-	// listingsAtOnce are being made. Each has up to 16 MiB of records in hand, and a member as much.
-	listingsAtOnce = 6
-	// listingClasses are served in rotation, and a bucket's name chooses one.
-	listingClasses = 64
 )
 
 // readXML decodes the body into document.
@@ -140,8 +135,8 @@ func (c *call) hold(size int64) error {
 func (c *call) awaitListingTurn() error {
 	ctx, cancel := context.WithTimeout(c.ctx, c.config.StallLimit*2/3)
 	defer cancel()
-	c.isListing = c.listings.EnterAs(ctx.Done(), int(crc32.ChecksumIEEE([]byte(c.bucketName))%listingClasses))
-	if !c.isListing {
+	c.endListing = c.listings.enter(ctx.Done(), c.bucketName, c.query.Get("prefix"))
+	if c.endListing == nil {
 		return object.ErrBusy
 	}
 	return nil
@@ -149,9 +144,9 @@ func (c *call) awaitListingTurn() error {
 
 // releaseDocuments gives back all that the request's body holds, and its turn at making a listing.
 func (c *call) releaseDocuments() {
-	if c.isListing {
-		c.listings.Leave()
-		c.isListing = false
+	if c.endListing != nil {
+		c.endListing()
+		c.endListing = nil
 	}
 	c.documents.Release(c.held)
 	c.held = 0

@@ -141,7 +141,7 @@ type Server struct {
 	buckets    *lru.Cache[string, object.Bucket] // each as it was last seen
 	documents  *semaphore.Weighted               // bytes of large XML bodies being held
 	replies    *semaphore.Weighted               // and of large answers
-	listings   turns.Line
+	listings   *listingTurns
 	dearBatch  sync.Mutex // only one at a time is served
 	hashing    payload.Headroom
 	hashPlaces payload.Headroom
@@ -180,7 +180,7 @@ func New(config Config) (*Server, error) {
 		vocabulary: newVocabulary(),
 		documents:  semaphore.NewWeighted(documentBudget),
 		replies:    semaphore.NewWeighted(replyBudget),
-		listings:   turns.Line{Width: listingsAtOnce},
+		listings:   newListingTurns(),
 		hashing:    payload.NewHeadroom(hashingBudget),
 		hashPlaces: payload.NewPlaces(max(hashingBudget/4, cmp.Or(config.MemoryLimit, 2e9)-fixedMemory)),
 		md5s:       md5lanes.Pool{Cores: config.Cores},
