@@ -649,7 +649,8 @@ The tests of parts in `store` give the log's fault to the entries' copies too, a
 
 `TestRangesWaitForTheirTurnButNotForEver` required that the requests in line be sent to a bucket that hangs, after 2 s. That is what
 [swamped a slow bucket](bug-reads-fail-at-the-rate-limit.md). Its replacement of the same name has twenty windowfuls in line in place of five requests. It requires the same
-width for a first and a second crowd, that a cancelled request is never sent, and that all have failed within 16 s. Not yet checked by somebody else.
+width for a first and a second crowd, that a cancelled request is never sent, and that all have failed within 16 s. Review found it less strict than the old one about a request that is cancelled in line.
+So the reviewer's `TestARangeThatIsCancelledInLineIsNeverSentAndKeepsNoPlace` now stands beside it. It counts every request once the line has drained, for two crowds.
 
 `TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` also plants its unreadable object under the copy's key. With that key free, the next commit takes it and is applied, so commits were stuck only if the appender happened to look first, and the test failed once.
 ## The audit's sizes, and the stack's rights to keys
