@@ -13,4 +13,4 @@ On an agent, tickets of over 16 KiB share a sixteenth of its memory. A download 
 
 **Test.** `TestReadersOfAnObjectOfManyPartsShareItsRecord` in `internal/store`, which fails without the fix, and `TestADownloadKeepsNoTicketForWhichThereIsNoRoom` in `internal/agent`.
 
-**Cost.** A download without a ticket does not outlive its gateway. That takes a crowd on one agent, of objects of more than about 300 parts: by arithmetic, 27 downloads at once of 10,000 parts.
+**Cost.** A download without a ticket does not outlive its gateway, which is [an open bug](bug-large-download-has-no-ticket.md). That takes a crowd on one agent, of objects of more than about 300 parts: by arithmetic, 27 downloads at once of 10,000 parts.
