@@ -137,12 +137,14 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [gateway-led-to-a-copy](bug-gateway-led-to-a-copy.md) | If a proxy sends one running gateway to a copy of the bucket, it acknowledges writes for up to 10 s |
 | [hostile-instance-deceives-readers](bug-hostile-instance-deceives-readers.md) | A hostile instance can give a reader wrong bytes |
 | [hot-tail-stays-in-the-bucket](bug-hot-tail-stays-in-the-bucket.md) | In a full fleet, the tail of a hot object stays in the bucket |
+| [large-download-has-no-ticket](bug-large-download-has-no-ticket.md) | Through a crowded agent, a download of an object of many parts ends with its gateway |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key breaks off if its gateways restart while its agent is paused |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 64 MiB to one linked key, the losers get SlowDown |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-slow-file-clock](bug-linked-slow-file-clock.md) | If a linked server's files are dated by a clock that is behind its own, memory can keep a replaced version |
 | [linked-unmodified-since](bug-linked-unmodified-since.md) | `If-Unmodified-Since` lets a later linked version of the same second pass |
 | [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that is held for longer than its lock can still undo a later change |
+| [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | Many reads of segments on which the bucket stalls hold up other cold reads |
 | [not-modified-since-a-time-of-the-clients-own](bug-not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
 | [reads-beyond-a-very-slow-bucket](bug-reads-beyond-a-very-slow-bucket.md) | Reads get SlowDown if the bucket cannot send each of them one row within 28 s |
 | [restart-ends-a-pin](bug-restart-ends-a-pin.md) | A restart of the gateways ended every pin |
@@ -239,6 +241,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-versions-of-one-second](bug-linked-versions-of-one-second.md) | A linked read mixed two versions of one second, or stayed stale |
 | [listing-renames-a-key](bug-listing-renames-a-key.md) | A listing renamed a key with a control character, and its next page skipped others |
 | [listings-exhaust-memory](bug-listings-exhaust-memory.md) | Many listings at once take a gateway or a member past any memory limit |
+| [listings-wait-behind-a-crowd](bug-listings-wait-behind-a-crowd.md) | A crowd that listed one prefix held up every other listing of its bucket |
 | [locked-key-crashes-gateways](bug-locked-key-crashes-gateways.md) | A PUT of a linked key that was locked crashed its gateway |
 | [many-parts-exhaust-memory](bug-many-parts-exhaust-memory.md) | Slow readers of an object of many parts take a gateway or an agent past its memory limit |
 | [member-listens-on-every-interface](bug-member-listens-on-every-interface.md) | A member with `--client-listen :2379` never voted again after a restart |
@@ -280,6 +283,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [some-broken-functions-go-unreported](bug-some-broken-functions-go-unreported.md) | `status` missed functions of which only some were broken |
 | [stack-forgets-the-earlier-key](bug-stack-forgets-the-earlier-key.md) | Changing the stack's `kmsKey` made all earlier data unreadable |
 | [stack-hides-broken-users](bug-stack-hides-broken-users.md) | In the CDK stack, a users file with a slip revoked nothing and reported nothing |
+| [stalled-object-fails-other-reads](bug-stalled-object-fails-other-reads.md) | While the bucket stalled on one object, cold reads of all others waited or failed |
 | [stalled-readers-book-the-link](bug-stalled-readers-book-the-link.md) | Stalled readers stall everyone, although they take next to nothing |
 | [stalled-uploads-hold-up-writes](bug-stalled-uploads-hold-up-writes.md) | Stalled uploads fail other writes, or delay them by 6 to 18 s |
 | [stalled-uploads-pass-the-memory-limit](bug-stalled-uploads-pass-the-memory-limit.md) | Stalled uploads take a gateway past its memory limit |
