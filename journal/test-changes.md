@@ -724,3 +724,14 @@ A reviewer found that both excused more than is promised. These changes only tak
 Seed 603867662 failed at 187a9c1 with 15 failed writes, and no wrong answer. The checker demanded two successes that are now bugs: of a write [whose key expires before its commit](bug-rights-outlast-their-removal.md),
 and of a copy onto itself in parts that [would undo another change](bug-copy-in-parts-revives-a-delete.md). It now excuses a 503 only if the key's end falls within that call, and a 412 or 404 only for a Complete
 of an upload that copied its own key while another change of that key was under way. Unit cases hold both edges. A tester wrote the change, and somebody else read and accepted it.
+
+## A killed majority is a rebuild
+
+The narrowing of the allowances for a linked key's lock, above, went too far. A member that is killed empties its directory when it starts, so [a killed majority rebuilds the catalog](../docs/guide/catalog.md). A reviewer saw fresh linked keys refused for 45 and 48 s after that,
+which is promised, and which both judges would have failed. As the reviewer asked, a kill counts again in the checker's `keepsData` and in `rebuilds` of the recorder's `judge.py`. The 60 s are the same, and a pause or a cut still excuses nothing.
+`TestAllLinkedKeysMayBeRefusedOnlyForAMinuteAfterARebuild` has new cases for both edges after a kill, and for a cut. The change to `judge.py` has no test, and neither edit has yet been checked by somebody else.
+
+## A planted bug that the checker seldom meets
+
+"A linked read that goes on in a new version of the same size" was missed in the checker's latest run, so `make planted` may fail there. It is still demanded, with the same flags and rule. Meeting it reliably would take a change of the checker's linked workload, which was not made.
+`TestAVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` in `internal/s3api` catches that bug.

@@ -230,7 +230,7 @@ def main():
             broken["P32 recovery"].append(str(f))
     # What may hold up a change of a linked key for 60 s: a write of that key whose fate is unknown, or a rebuild.
     doubts, rebuilds = collections.defaultdict(list), [f for f in faults if f["role"] == "catalog" and f["grave"] and any(
-        g["role"] == "catalog" and g["action"] in ("wipe", "rollback") and g["t0"] <= f["served"] and f["t0"] < g["undone"] + 20 for g in faults)]
+        g["role"] == "catalog" and g["action"] in ("kill", "wipe", "rollback") and g["t0"] <= f["served"] and f["t0"] < g["undone"] + 20 for g in faults)]
     beside = lambda t0, t1: {f["role"] for f in faults if f["role"] != "instance" and f["action"] != "skew" and f["t0"] < t1 and t0 < f["served"]}
     for r in records:
         for _, t0, t1, status, code, _ in r["attempts"] if r["bucket"] == "lnk" and r["way"] != "bucket" and r["kind"] not in ("get", "head", "listing") else ():

@@ -99,8 +99,9 @@ func (w *activeFaults) addMajority(f, other history.Fault) {
 	}
 }
 
+// keepsData is false for a member that is killed, since it empties its directory when it starts.
 func keepsData(f history.Fault) bool {
-	return f.Action == labapi.Kill || f.Action == labapi.Pause || f.Action == labapi.Cut
+	return f.Action == labapi.Pause || f.Action == labapi.Cut
 }
 
 // addBacking takes a bucket that fails some requests for one that is now and then unreachable.

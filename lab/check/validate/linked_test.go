@@ -84,9 +84,12 @@ func TestAllLinkedKeysMayBeRefusedOnlyForAMinuteAfterARebuild(t *testing.T) {
 		at      float64
 		excused bool
 	}{
-		"soon":       {labapi.Wipe, 170, true},
-		"too late":   {labapi.Wipe, 180, false},
-		"no rebuild": {labapi.Pause, 150, false},
+		"soon":             {labapi.Wipe, 170, true},
+		"too late":         {labapi.Wipe, 180, false},
+		"no rebuild":       {labapi.Pause, 150, false},
+		"only cut off":     {labapi.Cut, 150, false},
+		"killed":           {labapi.Kill, 170, true},
+		"killed, too late": {labapi.Kill, 180, false},
 	} {
 		refused := put(c.at, c.at+1, 503)
 		refused.Key = history.LinkedPrefix + "k"
