@@ -1,6 +1,6 @@
 # While a link was rolled out, a gateway that lacked it created a bucket of that name
 
-**State:** fixed. **Found by:** review of ced245f.
+**State:** fixed, but for [a name that is freed too soon](bug-linked-name-is-freed-too-soon.md). **Found by:** review of ced245f.
 
 **How it showed.** The new bucket's objects were hidden on the gateways that had the link, and those could not restart.
 

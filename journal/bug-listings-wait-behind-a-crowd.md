@@ -10,5 +10,5 @@
 
 **Test.** `TestAListingDoesNotWaitBehindACrowdThatListsAnotherPrefix` in `internal/s3api`, which fails without the fix.
 
-**Cost.** None expected, not measured. The bound's own cost remains: a listing still waits behind a crowd on its own prefix, on one of the same class (one in 64), or on very many prefixes.
+**Cost.** None expected, not measured. [The bound's own cost](bug-listing-waits-behind-its-own-prefix.md) remains: a listing still waits behind a crowd on its own prefix, on one of the same class (one in 64), or on very many prefixes.
 It gets SlowDown after 20 s, as a fifth of a crowd of 400 did for the tester.

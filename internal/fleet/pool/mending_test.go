@@ -172,3 +172,13 @@ func TestTheTailOfAnObjectThatIsReadEvery25SecondsReturnsToAFullPool(t *testing.
 	}
 	knownissue.Expect(t, "bug-hot-tail-stays-in-the-bucket.md", err)
 }
+
+func TestAnEvictionReachesInstancesThatTheOwnerDoesNotKnowOf(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 32, InstanceMemory: 64 << 20}, 3)
+	w.takeOver(pool.Handoff{}, 2) // as after a rebuild of the catalog
+	var failure error
+	if complete := w.evict(w.known[0]); complete && w.holding(w.known[0]) > 0 {
+		failure = fmt.Errorf("it was called complete, and %d instances hold the stripe", w.holding(w.known[0]))
+	}
+	knownissue.Expect(t, "bug-evict-misses-unknown-instances.md", failure)
+}

@@ -13,6 +13,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/object"
@@ -132,4 +133,23 @@ func TestARebuiltCatalogRefusesEveryNameUntilAllLocksWouldHaveLapsed(t *testing.
 	mustBeRefused(t, etcd, "", "k")
 	sweepAt(t, etcd, func() {}, lapseTime)
 	mustTake(t, etcd, "", "k").Release(nil)
+}
+
+// A gateway that is cut off from the bucket alone goes on renewing its hold until its change gives up.
+func TestAChangeBehindOneThatGetsNowhereIsAnsweredInThreeSeconds(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	defer mustTake(t, etcd, "", "k").Release(nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	hold, err := Take(ctx, etcd, []string{"k"}, "")
+	if err == nil {
+		hold.Release(nil)
+		t.Fatal("two changes hold one name")
+	}
+	var failure error
+	if !errors.Is(err, object.ErrBusy) && ctx.Err() != nil {
+		failure = errors.New("it was still waiting after 3 s")
+	}
+	knownissue.Allow(t, "bug-faulty-node-holds-linked-keys.md", failure) // a slow etcd can make the holder seem dead
 }

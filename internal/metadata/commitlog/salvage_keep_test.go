@@ -198,3 +198,25 @@ func TestSalvageCarriesOutAMoveThatNoLostEntryTouched(t *testing.T) {
 	}
 	knownissue.Expect(t, "bug-salvage-leaves-out-a-right-copy.md", failure)
 }
+
+func TestSalvageCopiesNoVersionThatALostEntryBackedUpAndReplaced(t *testing.T) {
+	s := newScript(t)
+	draft, scratch := s.putBytes("work"), s.putBytes("scratch")
+	s.commit("work", draft)
+	s.commit("scratch", scratch)
+	backup := s.commit("work.bak", s.copyOf("work", "work.bak"))
+	correction := s.commit("work", s.putBytes("work"))
+	s.commit("published", s.copyOf("work", "published"))
+	s.commit("scratch", catalog.Delete{Bucket: s.bucket, Key: "scratch"})
+	release := 2 * s.head.Stamp
+	delete(s.objects, scratch.Version.Blobs[0].SegmentKeys()[0])
+	s.commit("", catalog.Collected{IDs: []uint64{release}})
+	s.mark()
+	o := s.lose(backup, correction)
+	o.expectEveryChangeIsTold()
+	var failure error
+	if etagIn(o.got["a/published"]) == draft.Version.ETag {
+		failure = errors.New("the copy holds the draft, which it never held")
+	}
+	knownissue.Expect(t, "bug-salvage-copies-a-replaced-version.md", failure)
+}
