@@ -2,7 +2,7 @@
 
 **State:** open. **Found by:** review of ced245f.
 
-**How it showed.** A PUT of an absent key has sent all but its last byte to versitygw, and then its gateway is paused between its last look at the lock and the write, or the network holds that byte, for more than 45 s. The client repeats the PUT and deletes the key. The byte arrives, and the key is back. The same happens if the key is given its old bytes again, or whatever is written if the PUT went [over a delete marker](bug-linked-condition-never-holds.md).
+**How it showed.** A PUT of an absent key has sent all but its last byte to versitygw, and then its gateway is paused between its last look at the lock and the write, or the network holds that byte, for more than 45 s. The client repeats the PUT and deletes the key. The byte arrives, and the key is back. The same happens if the key is given its old bytes again, or whatever is written if the PUT went [over a delete marker](bug-linked-condition-never-holds.md), or was of a key with no ETag and [lost two connections first](bug-linked-resets-drop-the-condition.md).
 
 **Cause.** The signature was accepted in time, [the lock](bug-linked-late-write.md) has lapsed, and the condition holds once more. S3 ends such an upload after 20 s. versitygw waits for ever, and has no request by which another connection could end it.
 

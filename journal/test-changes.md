@@ -735,3 +735,6 @@ which is promised, and which both judges would have failed. As the reviewer aske
 
 "A linked read that goes on in a new version of the same size" was missed in the checker's latest run, so `make planted` may fail there. It is still demanded, with the same flags and rule. Meeting it reliably would take a change of the checker's linked workload, which was not made.
 `TestAVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` in `internal/s3api` catches that bug.
+## The crowd at the admin port
+
+`TestStrangersHoldFewConnections`, new in this round, opens 1,400 connections where it opened 600, because [the port's limit](bug-commands-crowd-out-probes.md) rose from 256 to 1,280. A reviewer noted that it so demands less.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -20,6 +21,7 @@ type Doubts struct {
 	mu       sync.Mutex
 	attempts map[string]int // by key
 	stored   map[string]*datedConn
+	found    []string
 }
 
 type doubtsKey struct{}
@@ -29,6 +31,9 @@ func WithDoubts(ctx context.Context) (context.Context, *Doubts) {
 	d := &Doubts{attempts: map[string]int{}, stored: map[string]*datedConn{}}
 	return context.WithValue(ctx, doubtsKey{}, d), d
 }
+
+// DoubtsAbout is for keys that were found in the bucket, and that somebody else may have stored over any connection.
+func DoubtsAbout(keys []string) *Doubts { return &Doubts{found: keys} }
 
 // noteAttempt is called before a Put, and its result once that has succeeded.
 func noteAttempt(ctx context.Context, key string) (storedOver func(*datedConn)) {
@@ -69,6 +74,7 @@ func (d *Doubts) Settle(see func(keys []string) error) error {
 func (d *Doubts) sample() (keys []string, speaksFor map[*datedConn]bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	keys = slices.Clone(d.found)
 	speaksFor = map[*datedConn]bool{}
 	for key, conn := range d.stored {
 		switch {

@@ -240,6 +240,8 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 			c.clock.expired.Store(new(time.Now()))
 		}
 		return nil, errOvertaken
+	case pinned && x.cutOff() && r.Header.Get("If-Match") != "": // a broken connection is no reason to give up an ETag
+		return nil, errOvertaken
 	case pinned && failsCondition(err), pinned && x.cutOff():
 		c.misses.count++
 		return nil, errOvertaken

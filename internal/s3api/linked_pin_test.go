@@ -99,3 +99,20 @@ func TestALargeLinkedPutThatLosesARaceSucceeds(t *testing.T) {
 	}
 	knownissue.Expect(t, "bug-linked-large-put-loses-a-race.md", failure)
 }
+
+func TestBrokenConnectionsDoNotCostAPutItsCondition(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "first").is("200")
+	var sent atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.Header.Get("If-Match") == "" {
+			t.Errorf("try %d does not require the key's ETag", sent.Load()+1)
+		}
+		if r.Method == http.MethodPut && sent.Add(1) <= 2 {
+			panic(http.ErrAbortHandler)
+		}
+		return false
+	})
+	c.do("PUT /refs/k", strings.Repeat("x", 32<<20)).is("200") // more than sockets hold
+}

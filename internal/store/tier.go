@@ -34,6 +34,10 @@ func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, 
 	if err := m.Tier.Write(noting, blob, client, body); err != nil || m.Confirm == nil {
 		return translate(err)
 	}
+	return m.confirm(ctx, doubts)
+}
+
+func (m MemoryTier) confirm(ctx context.Context, doubts *backing.Doubts) error {
 	if err := m.Confirm(ctx, doubts); err != nil {
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
@@ -43,7 +47,11 @@ func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, 
 // Durable implements Tier.
 func (m MemoryTier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
 	durable, err := m.Tier.Durable(ctx, blob)
-	return durable, translate(err)
+	if !durable || m.Confirm == nil {
+		return durable, translate(err)
+	}
+	err = m.confirm(ctx, backing.DoubtsAbout(blob.SegmentKeys())) // its writer may have been refused for that very reason
+	return err == nil, err
 }
 
 // Open implements Tier.
