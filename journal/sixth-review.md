@@ -174,3 +174,34 @@ For bug-ticket-outlasts-its-rights, a removed guest can still read with its tick
 | hostile-instance-changes-the-bucket | 60 part copies with a bucket of 30 MB/s | a cost: 20 succeeded where 40 did at ced245f, and the others got 503 |
 
 Read only, with no fault found: first-download-has-no-ticket, ticket-is-born-expired, token-goes-to-a-stranger (in part), inventory-swells-the-directory, tiny-objects-swell-the-cache, wide-stripes-swell-the-coder, readers-get-writes-refused, slow-bucket-acknowledges-nothing, busy-gateways-break-a-download. Not looked at: batch-delete-without-a-scratch-disk.
+
+## Review of the fixes after e9fbed9 (run at 187a9c1; the copy's limit at 5574003)
+
+### Attacked on the real programs
+- bug-new-connection-leads-to-a-copy: holds for single PUTs. **Broken for parts:** a refused part is listed and completed, and the object is lost.
+- bug-salvage-carries-out-what-never-happened: **open again** if the lost entries copied a key and then replaced it. The report names the key.
+- bug-linked-condition-never-holds: holds over delete markers from 0 to 100 MiB, through gateway and agent. **Two broken connections also drop the condition**, and a PUT held past its lock then undoes a later write.
+- Linked files without an ETag, copies onto themselves, folders, batches and racing changes, by HTTP and HTTPS: hold. A batch that named a plain file twice once got NoSuchKey for one of the two; the file was deleted.
+- The crash on a locked key, the replaced catalog after a salvage, the empty second server and slow credentials: their first cases hold.
+- The note of a stopping gateway: salvage and two rebuilds work after the log's end is lost.
+- A paused member beside new connections: a PUT took 1.4 s at most.
+- bug-guard-gives-up-on-a-slow-bucket: as its entry says, at 2.2 s a request a restarted gateway's first PUT gets 503.
+- bug-copy-is-refused-late: holds. Of 48 copies at once at 20 MB/s, 12 succeeded, as at ced245f; the answers came later.
+
+Only read: the admin port, the line for each linked bucket, dear batches, guests that cannot list, the repeated etcd write, and the handover. The date rule has not changed since e9fbed9.
+
+### Test changes (judged by reading)
+Accepted, as strict or stricter:
+- the model's shortcut for expiries, which only drops explanations; the window of a backlog; --strict, --late and the aimed episodes;
+- the planted bugs' new forms and episodes; the watchdog test's end; the stalled client; the simulation's check of copies; the restored limits; the rigs' small changes;
+- 501 for PutObjectAcl on a linked bucket;
+- the excuses for a write that outlived its key, and for a copy onto itself that was overtaken. Both are narrow;
+- in judge.py: a SlowDown prolongs no doubt, each refused key of a batch must be in doubt, and slow successes are not excused.
+
+Stricter, but wrong:
+- `keepsData` in the checker and `rebuilds` in judge.py take a killed majority for no rebuild. It is one (docs/guide/catalog.md): after two or three members were killed, fresh linked keys got SlowDown for 45 and 48 s. So both can fail a sound run. One run of `majority-kill` with `--linked` did not meet that, and CI's linked run kills no member. Kill should count as a rebuild in both.
+
+Not as strict, and not recorded in test-changes.md:
+- `TestStrangersHoldFewConnections` opens 1,400 connections for 600, because the port now takes 1,280 for 256. It follows a deliberate change, but strangers may hold five times as many.
+
+Also: the planted "linked read that goes on in a new version" is still demanded of the checker, which is said to meet it seldom. `make planted` will then mostly fail.

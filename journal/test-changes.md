@@ -738,3 +738,5 @@ which is promised, and which both judges would have failed. As the reviewer aske
 ## The crowd at the admin port
 
 `TestStrangersHoldFewConnections`, new in this round, opens 1,400 connections where it opened 600, because [the port's limit](bug-commands-crowd-out-probes.md) rose from 256 to 1,280. A reviewer noted that it so demands less.
+
+The two edits by which a killed majority counts as a rebuild again were read by somebody else, and accepted: the contract allows SlowDown for 60 s after a rebuild, and such a kill causes one.
