@@ -53,3 +53,56 @@ From run 11 on, 44, 273 and 118 linked changes were held up as P101 allows. Thei
 **What these runs looked at:** P1 to P7, P9 to P14, P16 to P19, P21 to P28, P30, P32 to P35, P37, P41, P46, P49 to P53, P55, P58, P60, P85, P87, P92, P102, P104 and P105, some only in part.
 Apart from the tables above they saw no breach, which proves no more than that. They did not look at the other promises, which are mostly about access, memory and the operator's tools.
 No fault lasted over 15 s. Nor did they cut a client's packets, flip bits on the way to the bucket, or skew a clock beside a lifecycle rule.
+
+## After the fixes
+
+A second tester made these runs, on six cores that the project's whole test suite shared at times. *Load* is as above. No run was repeated on the same product, and none is left out.
+**No run lost data.** Apart from note 6, the only wrong answer was [a known one](bug-linked-unmodified-since.md), which is n below.
+
+| run | commit | arguments | seed | calls | faults | load | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 14 | 557080d | `110 --hold 35 --only gateway-pause\|agent-pause\|bucket-cut` | 482639003 | 4,296 | 10 | 99 | **o (69 crashes)**, p (1); note 4 |
+| 15 | 557080d | `200` | 195367207 | | | | void: stopped by hand after 57 crashes of o |
+| 16 | 90120a9, with o mended by hand | `200` | 984379167 | 17,020 | 40 | 116 | q (3); note 5. Only a lead, since the build was not the project's |
+| 17 | 187a9c1 | as run 14 | 125832930 | 7,646 | 10 | 42 | n (3), r (1, and 2 of P87) |
+| 18 | 836bb6b | `200` | 37325523 | 10,802 | 33 | 11 | none |
+| 19 | 836bb6b | `120 --versitygw -- --https --gateway-cache 0` | 621726893 | 15,743 | 30 | 17 | n (2) |
+| 20 | 8bc2ac9 | `200` | 770241769 | 16,947 | 35 | 27 | n (3), r (4), and one linked P3; note 6 |
+| 21 | 8bc2ac9 | as run 19 | 771742666 | 23,372 | 25 | 30 | n (3) |
+
+Runs 20 and 21 are on the final product. From run 16 on, no promise was broken in an own bucket. There was no time to repeat an upgrade from ced245f, or a run with `--tls`.
+
+| | promise | what was seen | |
+| --- | --- | --- | --- |
+| n | P4 | A linked read with `If-Unmodified-Since` got another version. In every case both versions had the same second. | [open](bug-linked-unmodified-since.md) |
+| o | P34 | A write of a locked linked key made its gateway panic, and the client's retries reached the others. | new, and [fixed](bug-locked-key-crashes-gateways.md) in 187a9c1 |
+| p | P28 | With the bucket cut off, a copy from an own bucket to a linked one got its 503 after 18 s. At ced245f that took 8 s. | new, and [fixed](bug-copy-is-refused-late.md) in 6c4d01d |
+| q | P25 | Changes of contested linked keys stalled for 3.0 to 3.4 s while a member was stopped. | not explained; it may be the load |
+| r | P24, P35 | A paused agent held up others' changes of its linked keys for 10 s. The judge has no limit for that stall. It saw only that a 412 or 404 then came in the body of a 200, which boto3 shows as a 500. In run 20 a gateway without the bucket held them up for 6.9 s. | new, and [open](bug-faulty-node-holds-linked-keys.md) |
+
+4. The judge also reported hundreds of failed requests, 71 missing or false lines of the access log, and two broken linked downloads. They were put down to the crashes, and not examined one by one.
+5. One part also failed inside its client after 2 ms, just as the upload's other part had used up its retries. That is probably boto3's own cancellation.
+6. That P3 is the judge's mistake. A copy got 503 as its gateway was killed, and took effect within the second of that attempt, which P7 allows. The judge lets a failed copy write only what its source was seen to hold within 30 s,
+   and this source was written once, and last seen 197 s before. With that limit lifted for such sources, the line goes and the others stay. The change is not in `judge.py`, since nobody else has checked it.
+
+Since run 14 the judge has [narrower excuses for a locked key](test-changes.md#the-allowances-for-a-linked-keys-lock-were-too-wide). This tester read that change, and found that it only takes excuses away.
+It still excused 221 to 624 linked changes in each of runs 16 to 20, since all clients fight over four keys. **The linked bucket therefore gets fewer writes than it used to, and a clean run proves less about it.**
+
+### The store's own checker
+
+Each command is `mayfly check --seed SEED --clients 32 --rate 200 --up=--agents=3` and these flags. *Load* is the highest during the run. **None of them passed**, though none found a wrong answer.
+
+| commit | seed | flags | operations | faults | load | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 187a9c1 | 603867662 | `--retries --linked --expiring-keys --parts --chores --up=--tls --up=--https` | 118,662 | 184 | 163 | **failed**: 15 writes were refused; see below |
+| 187a9c1 | 9718 | `--slow-clients 1000 --time-scale 1` | 34,310 | 12 | 107 | **failed**: 24 stalls of up to 4.79 s, and only 462 of one crowd became slow. No bystander's request failed |
+| aef8a50 | 41018 | [those of 10048](fourth-round-check.md#a-backlog-beside-a-linked-bucket) | 126,416 | 7 | 95 | **failed**: three stalls of up to 8.82 s. 93 % of a slow bucket became acknowledged writes |
+| 5574003 | 10048 | the same | 116,769 | 7 | 62 | **failed**: one stall of 6.15 s, and one late refusal. 91 % of a slow bucket |
+| 8bc2ac9 | 364696619 | as in the first row | | | | void: its processes were stopped by hand after some seconds, to free the cores for run 20. The checker called that a failure |
+
+- **The 15 refusals were meant.** In four the key expired while the write was under way, and eleven were copies in parts onto their own key that another change had overtaken.
+  The checker now accepts exactly those (865422d), and passes the saved history. No whole run with these flags has been made since.
+- **9718** [last passed](third-round-check.md) with eight cores to itself. Whether the store or the busy machine made it fail now is not known.
+- **41018 and 10048** used to miss the 70 %, and no longer do. The checker's [window has changed too](test-changes.md#the-window-of-a-backlog), so the figures cannot be compared directly. Their stalls are r, with a gateway that is cut off from the bucket in place of the agent.
+- **The late refusal (P28) is open, and has no test.** A linked DELETE began 0.24 s before the bucket was cut off for 11 s. It was not refused, and succeeded after 12.1 s. It was seen once, and its cause was not found.
+  A guess is that each step of a linked change has a limit of its own, and their sum has none.
