@@ -740,3 +740,8 @@ which is promised, and which both judges would have failed. As the reviewer aske
 `TestStrangersHoldFewConnections`, new in this round, opens 1,400 connections where it opened 600, because [the port's limit](bug-commands-crowd-out-probes.md) rose from 256 to 1,280. A reviewer noted that it so demands less.
 
 The two edits by which a killed majority counts as a rebuild again were read by somebody else, and accepted: the contract allows SlowDown for 60 s after a rebuild, and such a kill causes one.
+
+## The recorder's judge forgot a copy's old source
+
+For a copy of unknown fate, it allowed only what the source had been seen to hold within 30 s. A key that is written once holds its value for good, so seed 770241769 was wrongly called not linearizable.
+Such a key's value now always counts. The tester who ran it wrote the change, and somebody else read and accepted it.

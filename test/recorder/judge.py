@@ -178,7 +178,7 @@ def main():
                 add(a[1], a[2], among(*alike[etag]) if source == key else ANY, [etag])
                 source == key or add(a[1], a[2], among(*alike[etag]), key=source)
             elif unsure(a):
-                values = alike[r["source_match"]] if "source_match" in r else {e for t0, t1, e in held[source] if t0 < a[2] + 30 and t1 > a[1] - 30}
+                values = alike[r["source_match"]] if "source_match" in r else {e for t0, t1, e in held[source] if t0 < a[2] + 30 and (t1 > a[1] - 30 or source[1].startswith("kept/"))}
                 if source != key:
                     add(a[1], a[2], ANY, values, False)
                 else:
