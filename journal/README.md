@@ -131,23 +131,30 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [burst-fills-a-small-catalog](bug-burst-fills-a-small-catalog.md) | A burst of large settings can fill a catalog with a very small `--quota` |
 | [complete-overtakes-a-confirmation](bug-complete-overtakes-a-confirmation.md) | Completing an upload right behind its last part can take four trips to the bucket, and not one |
 | [download-outlasts-its-ticket](bug-download-outlasts-its-ticket.md) | A very slow download through an agent breaks if its gateway fails |
+| [evict-misses-unknown-instances](bug-evict-misses-unknown-instances.md) | `evict` reports success while instances that the owner does not know of still hold the bytes |
 | [fast-clock-of-the-bucket](bug-fast-clock-of-the-bucket.md) | If the object server's clock is fast, Last-Modified is in the future |
+| [faulty-node-holds-linked-keys](bug-faulty-node-holds-linked-keys.md) | A paused agent, or a gateway without the bucket, holds up others' changes of the linked keys that it was changing |
 | [first-release-runs-on-beside-its-successor](bug-first-release-runs-on-beside-its-successor.md) | A catalog of the first release that is left running serves old data beside its successor |
+| [first-write-to-a-slow-bucket](bug-first-write-to-a-slow-bucket.md) | With a bucket that takes over 2 s a request, a write on a new connection can get 503 |
 | [full-pool-serves-less-from-memory](bug-full-pool-serves-less-from-memory.md) | A full pool serves 94 % of a simulated day's bytes from memory, where the goal is 95 % |
 | [gateway-led-to-a-copy](bug-gateway-led-to-a-copy.md) | If a proxy sends one running gateway to a copy of the bucket, it acknowledges writes for up to 10 s |
 | [hostile-instance-deceives-readers](bug-hostile-instance-deceives-readers.md) | A hostile instance can give a reader wrong bytes |
 | [hot-tail-stays-in-the-bucket](bug-hot-tail-stays-in-the-bucket.md) | In a full fleet, the tail of a hot object stays in the bucket |
 | [large-download-has-no-ticket](bug-large-download-has-no-ticket.md) | Through a crowded agent, a download of an object of many parts ends with its gateway |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key breaks off if its gateways restart while its agent is paused |
+| [linked-delete-outwaits-an-outage](bug-linked-delete-outwaits-an-outage.md) | A linked DELETE waited out a cut of the bucket, where it should have been refused within 10 s |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 64 MiB to one linked key, the losers get SlowDown |
+| [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name is freed while every gateway that links it is down |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-slow-file-clock](bug-linked-slow-file-clock.md) | If a linked server's files are dated by a clock that is behind its own, memory can keep a replaced version |
 | [linked-unmodified-since](bug-linked-unmodified-since.md) | `If-Unmodified-Since` lets a later linked version of the same second pass |
 | [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that is held for longer than its lock can still undo a later change |
+| [listing-waits-behind-its-own-prefix](bug-listing-waits-behind-its-own-prefix.md) | A listing waits behind a crowd that lists the same prefix |
 | [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | Many reads of segments on which the bucket stalls hold up other cold reads |
 | [not-modified-since-a-time-of-the-clients-own](bug-not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
 | [reads-beyond-a-very-slow-bucket](bug-reads-beyond-a-very-slow-bucket.md) | Reads get SlowDown if the bucket cannot send each of them one row within 28 s |
 | [restart-ends-a-pin](bug-restart-ends-a-pin.md) | A restart of the gateways ended every pin |
+| [salvage-copies-a-replaced-version](bug-salvage-copies-a-replaced-version.md) | Salvage can carry out a copy with bytes that its key never had |
 | [salvage-gives-a-bucket-to-a-stranger](bug-salvage-gives-a-bucket-to-a-stranger.md) | Salvage gave a bucket to a user whose CreateBucket had been refused |
 | [salvage-leaves-out-a-right-copy](bug-salvage-leaves-out-a-right-copy.md) | Salvage leaves out some copies and conditional requests that were right |
 | [sweep-trusts-the-catalog-for-parts](bug-sweep-trusts-the-catalog-for-parts.md) | If the catalog lost the records of a few parts, the sweep would delete their bytes |
@@ -231,6 +238,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-plain-file-unprotected](bug-linked-plain-file-unprotected.md) | Over a linked file without an ETag, a copy onto itself or a late PUT undid an acknowledged write |
 | [linked-proxy-with-a-slow-clock](bug-linked-proxy-with-a-slow-clock.md) | A proxy whose clock was 30 s behind stopped all writes to a linked bucket |
 | [linked-refusal-taken-for-a-race](bug-linked-refusal-taken-for-a-race.md) | A linked change that the bucket rightly refused got 503 for ever |
+| [linked-resets-drop-the-condition](bug-linked-resets-drop-the-condition.md) | Two broken connections cost a linked PUT its condition |
 | [linked-s3cmd-mv](bug-linked-s3cmd-mv.md) | `s3cmd mv` into a linked bucket reported a failure |
 | [linked-silent-batch](bug-linked-silent-batch.md) | A batch of deletes in a slow linked bucket was silent for over 30 s |
 | [linked-slow-upload](bug-linked-slow-upload.md) | A linked upload failed if its client was slow, or the server joined its parts in silence |
@@ -265,6 +273,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [reads-fail-at-the-rate-limit](bug-reads-fail-at-the-rate-limit.md) | After instances are lost, reads fail if the bucket is at its rate limit or slow |
 | [refused-deletes-pin-memory](bug-refused-deletes-pin-memory.md) | A key that may only read pinned 3 GB with refused deletes |
 | [refused-empty-put-hangs-the-next](bug-refused-empty-put-hangs-the-next.md) | After an empty PUT was refused, boto3's next PUT hung |
+| [refused-part-is-found-in-the-copy](bug-refused-part-is-found-in-the-copy.md) | A part that had gone to a copy of the bucket was refused, but then listed and completed |
 | [refused-polls-are-logged-as-reads](bug-refused-polls-are-logged-as-reads.md) | A revoked agent's polls were logged as GetObject |
 | [repeated-complete-with-other-parts](bug-repeated-complete-with-other-parts.md) | A Complete that named other parts than the object was made of got 200 |
 | [replaced-catalog-acknowledges-a-write](bug-replaced-catalog-acknowledges-a-write.md) | A catalog that had been replaced acknowledged a write that was lost |

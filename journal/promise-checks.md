@@ -106,3 +106,8 @@ Each command is `mayfly check --seed SEED --clients 32 --rate 200 --up=--agents=
 - **41018 and 10048** used to miss the 70 %, and no longer do. The checker's [window has changed too](test-changes.md#the-window-of-a-backlog), so the figures cannot be compared directly. Their stalls are r, with a gateway that is cut off from the bucket in place of the agent.
 - **The late refusal (P28) is open, and has no test.** A linked DELETE began 0.24 s before the bucket was cut off for 11 s. It was not refused, and succeeded after 12.1 s. It was seen once, and its cause was not found.
   A guess is that each step of a linked change has a limit of its own, and their sum has none.
+
+## The reproductions of the known bugs
+
+At 8bc2ac9, one run of all 170 reproductions of the bugs that were known at ced245f gave 167 that hold. One shows [the tail of a hot object](bug-hot-tail-stays-in-the-bucket.md), which is open.
+The other two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit).

@@ -745,3 +745,8 @@ The two edits by which a killed majority counts as a rebuild again were read by 
 
 For a copy of unknown fate, it allowed only what the source had been seen to hold within 30 s. A key that is written once holds its value for good, so seed 770241769 was wrongly called not linearizable.
 Such a key's value now always counts. The tester who ran it wrote the change, and somebody else read and accepted it.
+
+## Two reproductions from the list of bugs that no longer fit
+
+- The one for [`fsck` after a salvage](bug-fsck-hides-the-lost-writes.md) deletes one object of an entry, and expects that salvage is needed. The entry's copy now makes that loss harmless. With the copy deleted too, it holds.
+- The one for a rolling upgrade from 662a557 mixes two formats, which now refuse each other. `TestAnUpgradeUnderLoadLosesNothing` follows the upgrade that is documented. It needs the earlier programs, so `make test` skips it.
