@@ -197,7 +197,7 @@ func (u *upgrade) expectRefusal(old string) {
 	}
 	labtest.Eventually(t, patience, func() error {
 		said, err := os.ReadFile(log.Name())
-		if err == nil && !bytes.Contains(said, []byte("has format 3")) {
+		if err == nil && !bytes.Contains(said, []byte("has format 4")) {
 			err = fmt.Errorf("the old members do not name the format:\n%.2000s", said)
 		}
 		return err

@@ -19,8 +19,10 @@ const (
 	unconfirmedPartFormat = 2
 	// fencedEntryFormat is the first byte of an entry in which some command has a Fence.
 	fencedEntryFormat = 2
-	// thirdFormat is the first byte of the head, and of whatever holds something that format 2 lacked.
+	// thirdFormat is the first byte of whatever holds something that format 2 lacked.
 	thirdFormat = 3
+	// fourthFormat is the first byte of the head, and of whatever holds something that format 3 lacked.
+	fourthFormat = 4
 )
 
 var errMalformed = errors.New("malformed record")

@@ -25,8 +25,11 @@ type Op interface {
 	apply(s *state) error
 }
 
-// formerKinds is how many kinds format 2 had.
-const formerKinds = 23
+// The kinds that a format added begin at these numbers.
+const (
+	firstKindOfThirdFormat  = 23
+	firstKindOfFourthFormat = 55
+)
 
 // opKinds numbers the ops in the log. A number is never changed or used again. Some are unused, and nil.
 func opKinds() []Op {
@@ -141,6 +144,8 @@ func codeEntry(c *coder, e *Entry) {
 	c.otherFormat(fencedEntryFormat, &fenced)
 	third := slices.ContainsFunc(e.Commands, Command.needsThirdFormat)
 	c.otherFormat(thirdFormat, &third)
+	fourth := slices.ContainsFunc(e.Commands, Command.needsFourthFormat)
+	c.otherFormat(fourthFormat, &fourth)
 	number(c, &e.Number)
 	c.fixed(e.Previous[:])
 	codeCommands(c, &e.Commands)
@@ -171,7 +176,11 @@ func kindOf(op Op) int {
 	return slices.IndexFunc(opKinds(), func(kind Op) bool { return reflect.TypeOf(kind) == reflect.TypeOf(op) })
 }
 
-func (c Command) needsThirdFormat() bool { return c.hasOrigin() || kindOf(c.Op) >= formerKinds }
+func (c Command) needsThirdFormat() bool {
+	return c.hasOrigin() || kindOf(c.Op) >= firstKindOfThirdFormat
+}
+
+func (c Command) needsFourthFormat() bool { return kindOf(c.Op) >= firstKindOfFourthFormat }
 
 // These stand where a command's kind would, and no kind may be given their numbers.
 const (

@@ -73,7 +73,7 @@ func everyOp() Entry {
 func TestTheStoredFormatIsUnchanged(t *testing.T) {
 	const firstKinds = 14 // those of the first release
 	first, later := everyOp(), everyOp()
-	if len(first.Commands) != formerKinds {
+	if len(first.Commands) != firstKindOfThirdFormat {
 		t.Fatal("an op is missing from everyOp")
 	}
 	first.Commands, later.Commands = first.Commands[:firstKinds], later.Commands[firstKinds:]
@@ -152,11 +152,13 @@ func FuzzEntry(f *testing.F) {
 
 func TestTheHeadKeepsProgramsOfDifferentFormatsApart(t *testing.T) {
 	record := Head{Epoch: 1, Ready: true}.record()
-	if record[0] != 3 {
+	if record[0] != 4 {
 		t.Errorf("the head has format %d, and older gateways would serve from this catalog", record[0])
 	}
-	record[0] = 1
-	if _, err := parseHead(record); !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), "format 1") {
-		t.Errorf("an older catalog's head gives %v", err)
+	for older, name := range map[byte]string{1: "format 1", 3: "format 3"} {
+		record[0] = older
+		if _, err := parseHead(record); !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), name) {
+			t.Errorf("an older catalog's head gives %v", err)
+		}
 	}
 }

@@ -33,7 +33,15 @@ func TestMembersOfTwoFormatsTakeEachOtherForSilent(t *testing.T) {
 	if err := json.Unmarshal(own, &asOlderMembersRead); err != nil || asOlderMembersRead.Name == "a" {
 		t.Errorf("an older member would accept %s: %v", own, err)
 	}
-	for status, accepted := range map[string]bool{string(own): true, `{"name": "a", "led": true}`: false, `{"member": "a", "format": 4}`: false} {
+	ofFormat := func(format int) string {
+		s := m.Status()
+		s.Format = format
+		status, _ := json.Marshal(s)
+		return string(status)
+	}
+	for status, accepted := range map[string]bool{
+		string(own): true, `{"name": "a", "led": true}`: false, ofFormat(identity.StoreFormat - 1): false, ofFormat(identity.StoreFormat + 1): false,
+	} {
 		other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(status)) }))
 		_, err := m.ask(t.Context(), strings.TrimPrefix(other.URL, "http://"))
 		other.Close()

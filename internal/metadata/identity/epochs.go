@@ -25,7 +25,7 @@ const (
 
 	// StoreFormat covers the whole bucket. Epoch records of format 1 have no such field.
 	// docs/design/format.md says what each format added.
-	StoreFormat = 3
+	StoreFormat = 4
 )
 
 // EpochRecord opens an epoch, which is one incarnation of the catalog. It names processes, not members:
