@@ -1,20 +1,24 @@
-# A hostile instance can give a reader wrong bytes
+# A hostile instance could give a reader wrong bytes
 
-**State:** open. **Found by:** review of ced245f.
+**State:** fixed. **Found by:** review of ced245f.
 
 **How it showed.** An instance's memory was changed so that its checksums still fitted, and a GET returned the changed bytes. No crash, pause or cut can do that: it takes
 hostile code inside a function.
 
 **Cause.** A cell's checksum is a CRC-32C, which anyone can compute.
 
-**What was tried.** Copies no longer trust memory, so [the bucket is safe](bug-hostile-instance-changes-the-bucket.md). For reads, the stored format has nothing to check against.
-The ETag is an MD5 only for an object of one part, covers no range, and is known to be wrong only after the bytes have been sent. Reading from the bucket alone is safe, and is
-`--max-instances 0`.
+**Fix.** A gateway accepts a cell from memory, or one rebuilt from parity, only with a tag under a key that is derived from the cluster secret (`stripe/key.go`). New blobs
+store the tag in the bucket, before the CRC, so instances still load chunks by themselves and check them without a key. For a blob from before format 4, or from before a change of the
+secret, the gateway makes the tags as it reads the bucket, and instances are not asked to load it. So objects that exist are protected too.
 
-A fix is possible for new objects, and was not built. Each cell would end in a MAC of at least 16 bytes, under a key that is in the blob's record and that no instance is given.
-Instances compute parity over cells and their checksums alike, so they would need no key. That changes the layout of segments, the blob's record, tickets and the instances' program, so it needs
-a format of its own. Objects that exist could not be protected without being written again.
+The key is stored nowhere, and nothing but memory depends on it. A tag in place of the CRC would have kept the layout, but then a lost key would have made every object
+unreadable, and neither instances nor `fsck` could have checked a segment without it.
 
-**Test.** `TestAReaderIsNotGivenForgedBytes` in `internal/datapath` is expected to fail.
+What is left: an old blob's cells have room for only 32 bits of tag, so one guess in four billion passes. Each wrong guess costs the instance its place. Two secrets in 65,535 have
+the same key id: reads of the earlier one's objects then come from the bucket.
 
-**What a user can do.** Let nobody but the gateways invoke or change the functions. Upload with a SHA-256 checksum, and have clients verify it when they download whole objects.
+**Test.** `TestAReaderIsNotGivenForgedBytes` in `internal/datapath`, which fails without the fix. `TestATagCoversBytesPlaceAndKey` in `internal/stripe`, and
+`TestOnlyGatewaysRebuildAStripeOfAnotherKey` in `internal/fleet/pool`.
+
+**Cost.** One core of a busy machine checked 3.6 GB/s, where the CRC alone gave 22 GB/s: about 0.23 s of a gateway's CPU for each GB that is written, or read from memory. Whole reads were not measured.
+Cells grow by 12 bytes (format 4), and frames to instances have version 5, so reads come from the bucket until `mayfly provision` has run. Lost chunks of older objects are rebuilt by gateways.

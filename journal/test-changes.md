@@ -750,3 +750,10 @@ Such a key's value now always counts. The tester who ran it wrote the change, an
 
 - The one for [`fsck` after a salvage](bug-fsck-hides-the-lost-writes.md) deletes one object of an entry, and expects that salvage is needed. The entry's copy now makes that loss harmless. With the copy deleted too, it holds.
 - The one for a rolling upgrade from 662a557 mixes two formats, which now refuse each other. `TestAnUpgradeUnderLoadLosesNothing` follows the upgrade that is documented. It needs the earlier programs, so `make test` skips it.
+
+## Forged bytes are now forged in the instances
+
+`TestAReaderIsNotGivenForgedBytes` was an expected failure. It let a gateway write other bytes to memory than the bucket held, so with [tags](bug-hostile-instance-deceives-readers.md) its
+forger would have had the key. It now changes the instances' chunks without the key, so that CRCs and parity still fit, and demands the same: the reader gets the true bytes.
+
+The tests of pins in `internal/fleet/directory` wait for records of an exact size, which rose from 41 to 43 bytes with the key id.

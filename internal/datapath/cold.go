@@ -89,6 +89,7 @@ func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bo
 			f.buffers.Put(b)
 			return next, f.ctx.Err() == nil, err
 		}
+		f.cfg.Key.Adopt(span, column, b)
 		offset = at + size
 		f.fromBucket[why].Add(int64(size))
 		f.update(func() { f.keep(i, column, b, f.race.Delivered(time.Now(), i, column)) })

@@ -275,7 +275,7 @@ func (f *fetcher) ask(i, column int) {
 	want := wire.Range{Chunk: stripe.ChunkID{Stripe: f.stripe.ID, Column: uint8(column)}, Slack: time.Until(f.due)}
 	want.Offset, want.Length = span.InChunk()
 	f.sessions[column].Get(want, func(b []byte, err error) {
-		if err == nil && column < int(f.stripe.Data) && !span.Verify(column, b) {
+		if err == nil && column < int(f.stripe.Data) && !f.cfg.Key.Authentic(span, column, b) {
 			err = errCorrupt
 		}
 		f.fromMemory.Add(int64(len(b)))
@@ -328,7 +328,7 @@ func (f *fetcher) rebuild(span stripe.Span, columns [][]byte) bool {
 	f.coder.Rebuild(int(f.stripe.Data), columns)
 	right := true
 	for _, column := range missing {
-		right = right && span.Verify(column, columns[column])
+		right = right && f.cfg.Key.Authentic(span, column, columns[column])
 	}
 	if !right {
 		for _, column := range missing {

@@ -94,7 +94,7 @@ func (f *fetcher) dealLinked(span stripe.Span, columns [][]byte, reached *linked
 		for column := range columns {
 			cells[column] = columns[column][(n-span.From)*span.Stripe.CellSize():]
 		}
-		row.Deal(bytes, cells)
+		f.cfg.Key.Deal(row, bytes, cells)
 		if int(n) > reached.row {
 			*reached = linkedProgress{int(n), time.Now()}
 		}

@@ -185,7 +185,7 @@ func (in *intake) add(row stripe.Span, bytes []byte) error {
 	for _, column := range in.data[len(in.data)-1] {
 		cells = append(cells, column[offset:])
 	}
-	in.tier.coresFor(in.stripe).Do(turns.Coding, len(bytes), func() { row.Deal(bytes, cells) })
+	in.tier.coresFor(in.stripe).Do(turns.Coding, len(bytes), func() { in.tier.cfg.Key.Deal(row, bytes, cells) })
 	return nil
 }
 

@@ -99,6 +99,7 @@ func (d *directory) Forget(blobs []stripe.Blob) {
 
 type options struct {
 	shape         stripe.Shape
+	key           stripe.Key
 	parity, slots int
 	memory, cache int64
 	disk          int64
@@ -107,7 +108,7 @@ type options struct {
 }
 
 func usual() options {
-	return options{shape: stripe.Shape{Data: 4, Rows: 40}, parity: 2, slots: 6, memory: 1 << 30, disk: 1 << 30}
+	return options{shape: stripe.Shape{Data: 4, Rows: 40}, key: stripe.NewKey(clusterSecret), parity: 2, slots: 6, memory: 1 << 30, disk: 1 << 30}
 }
 
 type rig struct {
@@ -160,7 +161,7 @@ func (r *rig) addGateway() gateway {
 	hub, _ := r.platform.NewHub()
 	o := r.options
 	g := gateway{hub: hub, Tier: datapath.New(datapath.Config{
-		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape,
+		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape, Key: o.key,
 		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: r.TempDir(), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	go peers.Server.Serve(r.Context(), listener)

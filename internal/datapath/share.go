@@ -24,7 +24,7 @@ import (
 //  2. B asks a moment later, and the owner refers it to A.
 //  3. B asks A for the pieces. A answers at once with those that it can promise, which are
 //     the ones that it has or is fetching. It never starts a fetch on B's behalf.
-//  4. A sends each piece as it arrives, and B checks it against its writer's checksums.
+//  4. A sends each piece as it arrives, and B checks it against its tags.
 //  5. B fetches from the instances whatever A did not promise, or failed to send.
 //
 // A gateway with a cache offers what it has written or fetched for a while longer.
@@ -182,7 +182,7 @@ func (t *Tier) receivePiece(body io.Reader, p *piece) error {
 	columns := t.newColumns(p.span, int(p.span.Stripe.Data))
 	for column, b := range columns {
 		_, err := io.ReadFull(body, b)
-		if err == nil && !p.span.Verify(column, b) {
+		if err == nil && !t.cfg.Key.Authentic(p.span, column, b) {
 			t.corrupt.Add(1)
 			err = errCorrupt
 		}

@@ -1,7 +1,8 @@
 // Package datapath moves object bytes between clients, instances and the bucket.
 //
 // It guarantees that Write returns nil only when every byte is durable in the
-// bucket; that a Stream yields only bytes that passed their writer's checksum;
+// bucket; that a Stream yields only bytes that passed their writer's checksum or,
+// if they came from memory, a tag that no instance can make;
 // that no failure of instances or of the directory fails a read while the bucket
 // answers; and that all of it fits a fixed amount of memory, of which a
 // slow client holds next to none.
@@ -44,6 +45,7 @@ type Config struct {
 	Directory fleet.Directory
 	Peers     Peers
 	Shape     stripe.Shape
+	Key       stripe.Key
 	WideParts int // see Shapes
 	// MemoryLimit is for the whole process. CacheSize of it, half at most, may
 	// keep bytes between requests.

@@ -41,6 +41,9 @@ const (
 // the bucket, and most likely in memory as well. Writes share a slow bucket
 // fairly by client.
 func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+	if blob.Shape.Key != t.cfg.Key.ID { // its segments would have no checksums
+		return fmt.Errorf("the blob was not shaped by this tier (%w)", ErrNothingSent)
+	}
 	w := &write{Tier: t, blob: blob, body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)

@@ -196,7 +196,7 @@ func (c Config) fleet() pool.Fleet {
 	f := pool.Fleet{
 		MinInstances: t.MinInstances, MaxInstances: c.Functions.MaxInstances, InstanceMemory: int64(c.Functions.InstanceMemory),
 		Data: t.Stripe.Data, Parity: t.Stripe.Parity, Spare: spareParity, TimeScale: t.TimeScale,
-		Window: t.Window, Span: pool.DefaultSpan, RecoveryReads: t.RecoveryReads, RecoverySource: t.RecoverySource,
+		Window: t.Window, Span: pool.DefaultSpan, RecoveryReads: t.RecoveryReads, RecoverySource: t.RecoverySource, Key: c.cellKey().ID,
 	}
 	slots := f.MaxInstances / f.Shards()
 	columns := f.Data + f.Parity
@@ -210,6 +210,8 @@ func (c Config) fleet() pool.Fleet {
 func (c Config) shape() stripe.Shape {
 	return stripe.Shape{Data: uint8(c.fleet().Data), Rows: chunkSize / stripe.MaxCell}
 }
+
+func (c Config) cellKey() stripe.Key { return stripe.NewKey(c.Links.ClusterSecret) }
 
 // serverTLS is nil for plain HTTP.
 func (f ClientFlags) serverTLS() (*tls.Config, error) {

@@ -13,7 +13,8 @@
 // Every data cell ends in a checksum that covers its blob, stripe, column and
 // row. Parity is computed over cells and checksums alike, and the checksums are
 // stored in the bucket with the data. So a byte is checked against what its
-// writer computed, whichever way it travelled.
+// writer computed, whichever way it travelled. What comes from memory must
+// also bear a tag that no instance can make: see key.go.
 //
 // The package does no I/O. Its constants are part of the stored format.
 package stripe
@@ -50,6 +51,7 @@ func ParseContentID(s string) (id ContentID, ok bool) {
 type Shape struct {
 	Data uint8  // data columns of a full stripe
 	Rows uint16 // rows of a full stripe
+	Key  KeyID  // of the tags in its segments
 }
 
 // StripeSize is the most object bytes that one stripe holds.
@@ -104,6 +106,7 @@ func (b Blob) Stripe(i int) Stripe {
 		ID:   ID{Content: b.Content, Attempt: b.Attempt, Index: uint32(i)},
 		Size: uint32(size),
 		Data: uint8(min(int64(b.Shape.Data), ceilDiv(size, minColumn))),
+		Key:  b.Shape.Key,
 	}
 }
 

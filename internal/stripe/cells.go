@@ -3,41 +3,53 @@ package stripe
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 )
 
-// Deal spreads a span's object bytes over its data columns, adding checksums.
-// Here and below, a column holds the span's rows only.
-func (p Span) Deal(data []byte, columns [][]byte) {
+// Deal spreads a span's object bytes over its data columns, as memory holds them. If the stripe
+// has this key, so does the bucket. Here and below, a column holds the span's rows only.
+func (k Key) Deal(p Span, data []byte, columns [][]byte) {
 	s := p.Stripe
 	cell := s.cell()
 	size := s.CellSize()
-	sums := newSummer(s)
+	t := k.newTagger(s)
 	for row := p.From; row < p.To; row++ {
 		for column := range int(s.Data) {
 			dst := columns[column][(row-p.From)*size:][:size]
 			n := copy(dst[:cell], data)
 			clear(dst[n:cell])
 			data = data[n:]
-			binary.LittleEndian.PutUint32(dst[cell:], sums.sum(column, row, dst[:cell]))
+			copy(dst[cell:], t.ending(column, row, dst[:cell]))
 		}
 	}
 }
 
-// Verify reports whether b is exactly what the writer dealt to these rows of
-// this data column.
+// Verify reports whether b, which came from the bucket, is exactly what the writer dealt to
+// these rows of this data column. For what comes from memory, see Key.Authentic.
 func (p Span) Verify(column int, b []byte) bool {
 	if _, length := p.InChunk(); len(b) != length {
 		return false
 	}
-	cell := p.Stripe.cell()
+	summed := p.Stripe.CellSize() - sumSize
 	sums := newSummer(p.Stripe)
-	for row := p.From; row < p.To; row++ {
-		if binary.LittleEndian.Uint32(b[cell:]) != sums.sum(column, row, b[:cell]) {
+	for row, cell := range p.eachCell(b) {
+		if binary.LittleEndian.Uint32(cell[summed:]) != sums.sum(column, row, cell[:summed]) {
 			return false
 		}
-		b = b[cell+sumSize:]
 	}
 	return true
+}
+
+// eachCell yields the rows of a column, each with its ending.
+func (p Span) eachCell(column []byte) iter.Seq2[int, []byte] {
+	size := p.Stripe.CellSize()
+	return func(yield func(int, []byte) bool) {
+		for row := p.From; row < p.To; row++ {
+			if !yield(row, column[(row-p.From)*size:][:size]) {
+				return
+			}
+		}
+	}
 }
 
 // Cells is the inverse of Deal, without the copy: it appends to dst the slices of
@@ -56,7 +68,7 @@ func (p Span) Cells(dst, columns [][]byte, from, to int) [][]byte {
 }
 
 // summer computes cell checksums: CRC-32C of the stripe's id and size, the
-// cell's place, and its bytes.
+// cell's place, its bytes, and its tag if it has one.
 type summer struct {
 	table *crc32.Table
 	name  []byte
@@ -70,7 +82,14 @@ func newSummer(s Stripe) summer {
 	return summer{table: crc32.MakeTable(crc32.Castagnoli), name: name}
 }
 
-func (s summer) sum(column, row int, cell []byte) uint32 {
-	name := append(s.name, byte(column), byte(row>>8), byte(row))
-	return crc32.Update(crc32.Update(0, s.table, name), s.table, cell)
+func (s summer) place(column, row int) []byte {
+	return append(s.name, byte(column), byte(row>>8), byte(row))
+}
+
+func (s summer) sum(column, row int, runs ...[]byte) uint32 {
+	sum := crc32.Update(0, s.table, s.place(column, row))
+	for _, run := range runs {
+		sum = crc32.Update(sum, s.table, run)
+	}
+	return sum
 }

@@ -16,8 +16,9 @@ const (
 	MaxParity = 8
 	MaxRows   = 256
 	// MaxChunk is the size of the largest chunk.
-	MaxChunk = MaxRows * (MaxCell + sumSize)
+	MaxChunk = MaxRows * (MaxCell + tagSize + sumSize)
 
+	tagSize = 12
 	sumSize = 4
 	// minColumn keeps small objects narrow: waking an instance for less than
 	// this costs more than it saves.
@@ -32,6 +33,7 @@ type Stripe struct {
 	ID   ID
 	Size uint32 // object bytes
 	Data uint8  // data columns: any this many columns suffice
+	Key  KeyID  // as in its blob's Shape
 }
 
 // Valid reports whether s could have come from a Blob. Check it on any stripe
@@ -50,8 +52,15 @@ func (s Stripe) cell() int { return ceilDiv(int(s.Size), int(s.Data)*s.Rows()) }
 // RowSize is the object bytes in one row.
 func (s Stripe) RowSize() int { return s.cell() * int(s.Data) }
 
-// CellSize is the bytes that one row takes in a chunk, checksum included.
-func (s Stripe) CellSize() int { return s.cell() + sumSize }
+// CellSize is the bytes that one row takes in a chunk, its ending included.
+func (s Stripe) CellSize() int { return s.cell() + s.endingSize() }
+
+func (s Stripe) endingSize() int {
+	if s.Key == 0 {
+		return sumSize
+	}
+	return tagSize + sumSize
+}
 
 // ChunkSize is the bytes in each column, data or parity.
 func (s Stripe) ChunkSize() int { return s.Rows() * s.CellSize() }

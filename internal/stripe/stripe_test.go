@@ -15,7 +15,7 @@ func randomStripe(draw *rand.Rand) (Stripe, []byte, [][]byte) {
 	for i := range columns {
 		columns[i] = make([]byte, s.ChunkSize())
 	}
-	s.Whole().Deal(data, columns)
+	Key{}.Deal(s.Whole(), data, columns)
 	return s, data, columns
 }
 
@@ -95,7 +95,7 @@ func TestStripesTileABlobAndNameItsSegments(t *testing.T) {
 func TestTheFormatIsFixed(t *testing.T) {
 	s := Blob{Content: ContentID{1}, Attempt: 2, Size: 3, Shape: Shape{Data: 10, Rows: 64}}.Stripe(0)
 	chunk := [][]byte{make([]byte, s.ChunkSize())}
-	s.Whole().Deal([]byte("abc"), chunk)
+	Key{}.Deal(s.Whole(), []byte("abc"), chunk)
 	if got, want := s.Segments()[0].Key+" "+string(chunk[0]), "36/01000000000000000000000000000000/0000000000000002/0-0 abc\xe7\xaa\x91\x89"; got != want {
 		t.Fatalf("got %q", got)
 	}

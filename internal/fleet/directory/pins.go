@@ -13,7 +13,7 @@ import (
 
 // These are round numbers that were not measured.
 const (
-	// mostSavedPins take 330 kB, and are about 80 GB of objects.
+	// mostSavedPins take 350 kB, and are about 80 GB of objects.
 	mostSavedPins = 8192
 	// pinBytesPerSecond keeps a long warm from filling the catalog's history with records.
 	pinBytesPerSecond = 50_000

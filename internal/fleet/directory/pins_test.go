@@ -22,7 +22,7 @@ func pinnedCluster(t *testing.T) (c *cluster, a, b *gateway) {
 	c.eventually("the pins are on record", func() bool {
 		reply, err := c.etcd.Get(t.Context(), "shards/pins/", clientv3.WithPrefix())
 		c.must(err)
-		const pinSize = 41
+		const pinSize = 43
 		size := 0
 		for _, kv := range reply.Kvs {
 			size += len(kv.Value)

@@ -236,7 +236,7 @@ func TestFillRebuildsEveryColumnFromTheBucket(t *testing.T) {
 	for i := range columns {
 		columns[i] = make([]byte, s.ChunkSize())
 	}
-	s.Whole().Deal(data, columns)
+	stripe.Key{}.Deal(s.Whole(), data, columns)
 	new(stripe.Coder).Encode(10, columns)
 	var urls []string
 	for _, segment := range s.Segments() {

@@ -36,6 +36,8 @@ type Fleet struct {
 	// RecoveryReads is the bucket requests a second that recovery may make.
 	RecoveryReads  float64
 	RecoverySource Source
+	// Key is the gateways'. Instances can fill only the stripes that were stored under it.
+	Key stripe.KeyID
 }
 
 // Defaults. journal/window-policy.md and journal/recovery-source.md give the reasons.
@@ -101,6 +103,7 @@ func (f Fleet) Shard(shard int) Config {
 		RecoveryReads:  cmp.Or(f.RecoveryReads, DefaultRecoveryReads),
 		Calls:          callsPerUnit * max(f.MaxInstances, leastQuota) / n,
 		RecoverySource: cmp.Or(f.RecoverySource, FromBoth),
+		Key:            f.Key,
 	}
 }
 
@@ -122,6 +125,7 @@ type Config struct {
 
 	RecoveryReads  float64 // for the whole fleet
 	RecoverySource Source
+	Key            stripe.KeyID
 	Calls          int // the shard's part of the invocations that the platform takes in a second
 }
 

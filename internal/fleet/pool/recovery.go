@@ -186,15 +186,16 @@ func (p *Pool) rebuild(e *entry) bool {
 	readable := e.stored() >= int(e.stripe.Data)
 	requests := fillRequests(e, columns)
 	yielding := p.now < p.backlog.yieldUntil
-	linked := e.stripe.ID.Linked() // only gateways can read its bucket, so it is never filled
+	// Only gateways can read a linked bucket, or tag the cells of a stripe that was stored under another key.
+	neverFilled := e.stripe.ID.Linked() || e.stripe.Key != p.cfg.Key
 	switch {
 	case yielding && e.onHealthyInstances() < int(e.stripe.Data):
 		return true
 	case yielding:
 		return p.restore(e, 0, maxRestores/2)
-	case !readable && (linked || !e.repair.restoreFailed):
+	case !readable && (neverFilled || !e.repair.restoreFailed):
 		return p.restore(e, int(e.stripe.Data), maxRestores)
-	case readable && (linked || p.cfg.RecoverySource == FromParity):
+	case readable && (neverFilled || p.cfg.RecoverySource == FromParity):
 		return p.restore(e, 0, maxRestores)
 	case readable && p.prefersRestore(e, columns):
 		begun := p.restore(e, 0, maxRestores)

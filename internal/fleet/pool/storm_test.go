@@ -246,3 +246,14 @@ func TestRecoveryLeavesABackloggedBucketToWriters(t *testing.T) {
 		t.Errorf("after the backlog: %d reads of the bucket, and %d stripes still degraded", w.bucketReads, w.degraded())
 	}
 }
+
+func TestOnlyGatewaysRebuildAStripeOfAnotherKey(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 64, InstanceMemory: 256 << 20, Key: 7}, 100)
+	w.killKnown(w.platform.Copies()[0])
+	w.advance(20 * time.Second)
+	w.check()
+	filledOne := slices.ContainsFunc(w.rebuilds(), func(a pool.Action) bool { return a.Kind == pool.Fill })
+	if filledOne || len(w.rebuilds()) == 0 || w.degraded() > 0 {
+		t.Errorf("%d rebuilds leave %d stripes degraded; an instance made one: %v", len(w.rebuilds()), w.degraded(), filledOne)
+	}
+}

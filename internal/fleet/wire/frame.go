@@ -123,6 +123,7 @@ func (d *decoder) take(n int) []byte {
 }
 
 func (d *decoder) u8() uint8   { return d.take(1)[0] }
+func (d *decoder) u16() uint16 { return binary.BigEndian.Uint16(d.take(2)) }
 func (d *decoder) u32() uint32 { return binary.BigEndian.Uint32(d.take(4)) }
 func (d *decoder) u64() uint64 { return binary.BigEndian.Uint64(d.take(8)) }
 
@@ -137,7 +138,7 @@ func (d *decoder) chunkID() stripe.ChunkID {
 
 func (d *decoder) chunk() stripe.Chunk {
 	id := d.chunkID()
-	c := stripe.Chunk{Stripe: stripe.Stripe{ID: id.Stripe, Size: d.u32(), Data: d.u8()}, Column: id.Column}
+	c := stripe.Chunk{Stripe: stripe.Stripe{ID: id.Stripe, Size: d.u32(), Data: d.u8(), Key: stripe.KeyID(d.u16())}, Column: id.Column}
 	d.bad = d.bad || !c.Valid()
 	return c
 }

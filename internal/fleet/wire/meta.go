@@ -79,7 +79,8 @@ func DecodeChunkIDs(b []byte) (ids []stripe.ChunkID, err error) {
 
 // AppendChunk encodes a chunk's name and its stripe's shape.
 func AppendChunk(b []byte, c stripe.Chunk) []byte {
-	return append(binary.BigEndian.AppendUint32(AppendChunkIDs(b, c.ID()), c.Stripe.Size), c.Stripe.Data)
+	b = append(binary.BigEndian.AppendUint32(AppendChunkIDs(b, c.ID()), c.Stripe.Size), c.Stripe.Data)
+	return binary.BigEndian.AppendUint16(b, uint16(c.Stripe.Key))
 }
 
 // DecodeChunks is the inverse of repeated AppendChunk.

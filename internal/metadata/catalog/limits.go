@@ -22,7 +22,7 @@ const (
 	// maxDigest bounds an ETag and a checksum, which the receipt of a copy repeats.
 	maxDigest = 1 << 10
 	// maxRelease is the record of object.MaxParts blobs that have nothing in common.
-	maxRelease = 26*object.MaxParts + 64
+	maxRelease = 28*object.MaxParts + 64
 
 	// Pending writes are sent once they pass these. The room that is left in a batch is enough
 	// for a page of writes, or for a record, a release, and the small records beside them.

@@ -28,13 +28,7 @@ func codeOutcome(c *coder, o *Outcome) {
 	codeOpening(c, &o.Opening)
 	number(c, &o.Number)
 	c.fixed(o.Hash[:])
-	list(c, &o.Released, func(c *coder, b *stripe.Blob) {
-		c.fixed(b.Content[:])
-		number(c, &b.Attempt)
-		number(c, &b.Size)
-		number(c, &b.Shape.Data)
-		number(c, &b.Shape.Rows)
-	})
+	list(c, &o.Released, codeBlob)
 }
 
 // codeNestedResult gives a result its length, because its last field is known only by where it ends.

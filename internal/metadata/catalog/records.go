@@ -139,8 +139,23 @@ func codeBlobs(c *coder, content stripe.ContentID, p *[]stripe.Blob) {
 		func(_ int, b *stripe.Blob) uint64 { return uint64(b.Size) },
 		func(_ int, b *stripe.Blob, v uint64) { b.Size = int64(v) })
 	column(c, *p,
-		func(_ int, b *stripe.Blob) uint64 { return uint64(b.Shape.Rows)<<8 | uint64(b.Shape.Data) },
-		func(_ int, b *stripe.Blob, v uint64) { b.Shape = stripe.Shape{Data: uint8(v), Rows: uint16(v >> 8)} })
+		func(_ int, b *stripe.Blob) uint64 { return rowsAndKey(b.Shape)<<8 | uint64(b.Shape.Data) },
+		func(_ int, b *stripe.Blob, v uint64) { b.Shape = shapeOf(uint8(v), v>>8) })
+}
+
+// rowsAndKey makes one number of both, so that a shape without a key has the bytes that it had before format 4.
+func rowsAndKey(s stripe.Shape) uint64 { return uint64(s.Key)<<16 | uint64(s.Rows) }
+
+func shapeOf(data uint8, rowsAndKey uint64) stripe.Shape {
+	return stripe.Shape{Data: data, Rows: uint16(rowsAndKey), Key: stripe.KeyID(rowsAndKey >> 16)}
+}
+
+func codeBlob(c *coder, b *stripe.Blob) {
+	c.fixed(b.Content[:])
+	number(c, &b.Attempt)
+	number(c, &b.Size)
+	number(c, &b.Shape.Data)
+	set(c, &b.Shape, shapeOf(b.Shape.Data, c.value(rowsAndKey(b.Shape))))
 }
 
 // likeBlobs, in place of a count, says that the parts are numbered from 1 and have the blobs' sizes.
@@ -217,11 +232,7 @@ func codePart(c *coder, p *object.Part) {
 	c.time(&p.Modified)
 	codeDigest(c, &p.Digest)
 	c.bytes(&p.Inline)
-	c.fixed(p.Blob.Content[:])
-	number(c, &p.Blob.Attempt)
-	number(c, &p.Blob.Size)
-	number(c, &p.Blob.Shape.Data)
-	number(c, &p.Blob.Shape.Rows)
+	codeBlob(c, &p.Blob)
 }
 
 func codeRelease(c *coder, r *Release) {

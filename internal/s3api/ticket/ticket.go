@@ -95,4 +95,4 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 }
 
 // Change the label if the layout of a ticket or of a blob changes.
-func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v6"} }
+func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v7"} }

@@ -119,7 +119,7 @@ func deal(blob stripe.Blob, data []byte) (all [][]byte) {
 	for i := range blob.Stripes() {
 		s := blob.Stripe(i)
 		columns := slices.Collect(slices.Chunk(make([]byte, int(s.Data)*s.ChunkSize()), s.ChunkSize()))
-		s.Whole().Deal(data[:s.Size], columns)
+		stripe.Key{}.Deal(s.Whole(), data[:s.Size], columns)
 		data = data[s.Size:]
 		all = append(all, columns...)
 	}

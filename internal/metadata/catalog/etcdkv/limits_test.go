@@ -130,6 +130,7 @@ func (g giant) content() (c stripe.ContentID) {
 // blob has nothing in common with others, so it takes the most room.
 func (g giant) blob(content stripe.ContentID) stripe.Blob {
 	shape := stripe.Shape{Data: uint8(g.random.Uint32()), Rows: uint16(g.random.Uint32())}
+	shape.Key = stripe.KeyID(^shape.Rows)
 	return stripe.Blob{Content: content, Attempt: g.random.Uint64(), Size: 1 + g.random.Int64N(1<<62), Shape: shape}
 }
 
