@@ -12,6 +12,8 @@ So memory should go to small objects, and large ones should make their trips at 
 
 ## What was built
 
+*Tails [are no longer left in the bucket](bug-hot-tail-stays-in-the-bucket.md). The figures below were taken while they were.*
+
 | mechanism | where | what it does |
 | --- | --- | --- |
 | Heads age slowly | [`pool/position.go`](../internal/fleet/pool/position.go) | In a full pool, an object's first 30 MiB may stay idle three times as long as the rest. |

@@ -89,9 +89,6 @@ func (p *Pool) holders(e *entry) []fleet.Holder {
 }
 
 func (p *Pool) shouldRefill(e *entry) bool {
-	if e.queue == ghosts && p.leavesToBucket(e.stripe) {
-		return false
-	}
 	return e.queue != forgotten && e.held() < int(e.stripe.Data) && p.now >= e.refillUntil &&
 		!e.repair.restoring && !p.Inheriting()
 }

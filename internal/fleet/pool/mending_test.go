@@ -1,7 +1,6 @@
 package pool_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -166,11 +165,9 @@ func TestTheTailOfAnObjectThatIsReadEvery25SecondsReturnsToAFullPool(t *testing.
 		}
 		w.advance(time.Second)
 	}
-	var err error
 	if !inMemory {
-		err = errors.New("the fourth read came from the bucket")
+		t.Error("the fourth read came from the bucket")
 	}
-	knownissue.Expect(t, "bug-hot-tail-stays-in-the-bucket.md", err)
 }
 
 func TestAnEvictionReachesInstancesThatTheOwnerDoesNotKnowOf(t *testing.T) {

@@ -30,9 +30,6 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patie
 	if p.deposed || p.cfg.Slots < int(s.Data) {
 		return nil, false
 	}
-	if why == fleet.Written && p.leavesToBucket(s) {
-		return nil, false
-	}
 	e := p.admit(s, why)
 	columns := e.lacking(p.cfg.columns(s))
 	if e.queue == forgotten || len(columns) == 0 {
@@ -78,7 +75,7 @@ func (p *Pool) worthWaiting(open, need int) bool {
 // Unplaced has recovery load a stripe whose writer got no answer from Place.
 func (p *Pool) Unplaced(now time.Duration, s stripe.Stripe) {
 	p.now = now
-	if p.deposed || !s.Valid() || p.cfg.Slots < int(s.Data) || p.leavesToBucket(s) {
+	if p.deposed || !s.Valid() || p.cfg.Slots < int(s.Data) {
 		return
 	}
 	p.repairAfter(p.admit(s, fleet.Written), topUpDelay)
@@ -178,7 +175,6 @@ func (p *Pool) evictFor(e *entry) bool {
 	}
 	if victim.queue != forgotten {
 		p.counters.Evicted++
-		p.notePressure(victim)
 	}
 	if victim.queue != probation {
 		p.remove(victim)

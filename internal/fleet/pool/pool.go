@@ -51,8 +51,6 @@ type Pool struct {
 	spares   spares
 	pinned   int64 // bytes
 	pinCalls int
-	// pressedUntil is when the pool stops being under pressure. See position.go.
-	pressedUntil time.Duration
 	// inheritedUse stands in for the last use of stripes learned from inventories.
 	inheritedUse time.Duration
 

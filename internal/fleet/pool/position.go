@@ -8,12 +8,10 @@ package pool
 // while the earlier ones are sent. So a stripe is treated by where it starts in its object:
 //
 //	head  Before headSize. It may stay idle headAdvantage times as long as the rest.
-//	body  Before tailStart.
-//	tail  The rest. It is like a body while the pool has room. Under pressure it is not placed
-//	      when it is written, and is brought back only if it is read twice within tailReuse.
+//	body  The rest.
 //
 // For example, a full pool is evicting bodies that have been idle for 12 minutes. Its heads then
-// stay for 36. Of a new object of 2 GB, it takes the first 128 MiB and leaves the rest to the bucket.
+// stay for 36.
 //
 // See journal/misses.md.
 
@@ -23,16 +21,10 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/misses.md for headSize, headAdvantage, tailStart and tailReuse. pressureLasts is a round number that was
-// not measured.
+// See journal/misses.md for headSize and headAdvantage.
 const (
 	headSize      = 30 << 20 // the first four parts of the AWS CLI
 	headAdvantage = 3
-	// tailStart is as far as a read from memory looks ahead.
-	tailStart = 128 << 20
-	tailReuse = 20 * time.Second
-	// pressureLasts is how long after an early eviction the pool counts as under pressure.
-	pressureLasts = 10 * time.Second
 	// smallestPart is S3's limit for every part but the last.
 	smallestPart = 5 << 20
 )
@@ -71,17 +63,4 @@ func (p *Pool) stalestProtected() *entry {
 		return head
 	}
 	return body
-}
-
-// notePressure is told of each eviction. One from probation is no sign of pressure, because a
-// scan causes those however large the pool is. Nor is one that was soon to expire anyway.
-func (p *Pool) notePressure(victim *entry) {
-	if victim.queue != probation && p.now-victim.lastUse < p.cfg.Window/2 {
-		p.pressedUntil = p.now + pressureLasts
-	}
-}
-
-// leavesToBucket reports whether s is a tail, and the pool is under pressure.
-func (p *Pool) leavesToBucket(s stripe.Stripe) bool {
-	return p.now < p.pressedUntil && likelyOffset(s) >= tailStart
 }

@@ -30,9 +30,6 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 	case e == nil:
 		e = p.newEntry(s)
 		p.addGhost(e)
-	case e.queue == ghosts && p.leavesToBucket(s) && p.now-e.lastUse > tailReuse:
-		e.firstMiss = p.now // the last miss was too long ago to count
-		p.use(e, ghosts)
 	case (e.queue == ghosts || e.queue == probation) && p.now-e.firstMiss >= oneRead:
 		p.use(e, e.protectedQueue())
 	default:

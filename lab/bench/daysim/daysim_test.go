@@ -1,14 +1,12 @@
 package daysim_test
 
 import (
-	"fmt"
 	"math"
 	"reflect"
 	"testing"
 
 	"github.com/alecthomas/kong"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/lab/bench/daysim"
 )
 
@@ -33,15 +31,12 @@ func TestTheDayIsServedFromAPoolThatFollowsTheLoad(t *testing.T) {
 	if r.Killed < 100 || peak < 500 || max(night, noon) > peak*3/4 {
 		t.Errorf("%d killed; %d instances at night, %d at the peak, %d after it", r.Killed, night, peak, noon)
 	}
-	// A full pool leaves the tails of large objects to the bucket, for the sake of small ones.
 	if small, medium, large := r.StagesBySize[0], r.StagesBySize[1], r.StagesBySize[2]; small < 99 || medium < 95 || large < 75 {
 		t.Errorf("%.1f, %.1f and %.1f %% from memory, by size", small, medium, large)
 	}
-	var short error
 	if r.StagesFromMemory < 95 {
-		short = fmt.Errorf("%.1f %% of stages' bytes came from memory", r.StagesFromMemory)
+		t.Errorf("%.1f %% of stages' bytes came from memory", r.StagesFromMemory)
 	}
-	knownissue.Expect(t, "bug-full-pool-serves-less-from-memory.md", short)
 }
 
 func TestAWindowShorterThanTheLagMisses(t *testing.T) {
