@@ -128,6 +128,10 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 		running.with(func(p *pool.Pool, now time.Duration) { pins = p.Pins(now, mostSavedPins) })
 	}
 	handoff.Pins = pins
+	firstOwnerEver := claim.Epoch == 1 && expect.Term == 0
+	if firstOwnerEver {
+		handoff.Complete = true
+	}
 	k.install(index, newShard(k, index, claim, previous, handoff))
 	k.cfg.Logger.Info("took shard", "shard", index, "term", claim.Term, "from", previous.Owner, "instances", len(handoff.Instances))
 	return nil

@@ -8,6 +8,7 @@ package pool
 //  2. no inventory is awaited, since one may show more chunks; and
 //  3. the strays are too few to make up the stripe. A stray is a copy that was released or fell silent
 //     with chunks in it, until the platform has had time to reclaim it. It is adopted again if it can be.
+//     An owner that was not told of every such copy takes each slot that it has not seen to hold one.
 
 import (
 	"slices"
@@ -71,6 +72,17 @@ func (p *Pool) noteStray(in *instance) {
 	if mayHoldChunks {
 		p.slotOf(in).strayUntil = p.now + p.cfg.Quarantine
 	}
+}
+
+// suspectStrays is for a new owner that cannot know what its predecessors left behind.
+func (p *Pool) suspectStrays() {
+	for i := range p.slots {
+		p.slots[i].strayUntil = p.cfg.Quarantine
+	}
+}
+
+func (p *Pool) mayHaveStrays() bool {
+	return slices.ContainsFunc(p.slots, func(s slot) bool { return p.now < s.strayUntil })
 }
 
 // recallStrays adopts the strays that it can, and counts all but those whose slots must rest.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/pool/pooltest"
@@ -171,11 +170,14 @@ func TestTheTailOfAnObjectThatIsReadEvery25SecondsReturnsToAFullPool(t *testing.
 }
 
 func TestAnEvictionReachesInstancesThatTheOwnerDoesNotKnowOf(t *testing.T) {
-	w := filled(t, pool.Fleet{MaxInstances: 32, InstanceMemory: 64 << 20}, 3)
-	w.takeOver(pool.Handoff{}, 2) // as after a rebuild of the catalog
-	var failure error
-	if complete := w.evict(w.known[0]); complete && w.holding(w.known[0]) > 0 {
-		failure = fmt.Errorf("it was called complete, and %d instances hold the stripe", w.holding(w.known[0]))
+	for owners := 1; owners <= 2; owners++ {
+		w := filled(t, pool.Fleet{MaxInstances: 32, InstanceMemory: 64 << 20}, 3)
+		w.takeOver(pool.Handoff{}, 2) // as after a rebuild of the catalog
+		if owners == 2 {
+			w.takeOver(w.pool.Handoff(), 3)
+		}
+		if complete := w.evict(w.known[0]); !complete || w.holding(w.known[0]) > 0 {
+			t.Errorf("%d owners later, complete is %v, and %d instances hold the stripe", owners, complete, w.holding(w.known[0]))
+		}
 	}
-	knownissue.Expect(t, "bug-evict-misses-unknown-instances.md", failure)
 }

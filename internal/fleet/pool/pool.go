@@ -74,6 +74,8 @@ type Handoff struct {
 	// Idle is roughly how long the shard has gone unused, so that a change of
 	// owner does not restart the window.
 	Idle time.Duration
+	// Complete says that no other copy can hold chunks. A saved handoff may be behind, and so never says it.
+	Complete bool `json:"-"`
 	// Pins are saved apart, since they are many and change seldom. Pool.Handoff leaves them out.
 	Pins []Pin `json:"-" cbor:"-"`
 }
@@ -81,6 +83,7 @@ type Handoff struct {
 // Merge adds the instances of other that are in slots which l knows nothing of.
 func (l Handoff) Merge(other Handoff) Handoff {
 	l.Instances = slices.Clone(l.Instances)
+	l.Complete = false
 	for _, known := range other.Instances {
 		if !slices.ContainsFunc(l.Instances, func(k Known) bool { return k.Index == known.Index }) {
 			l.Instances = append(l.Instances, known)
@@ -109,6 +112,9 @@ func New(cfg Config, term wire.Generation, handoff Handoff, seed uint64) *Pool {
 		nextSlide:    cfg.Span,
 		budget:       newBudget(cfg),
 	}
+	if !handoff.Complete {
+		p.suspectStrays()
+	}
 	for _, k := range handoff.Instances {
 		if k.Index >= 0 && k.Index < cfg.Slots {
 			p.inherit(k)
@@ -122,7 +128,7 @@ func New(cfg Config, term wire.Generation, handoff Handoff, seed uint64) *Pool {
 
 // Handoff returns what a successor would need now.
 func (p *Pool) Handoff() Handoff {
-	var l Handoff
+	l := Handoff{Complete: !p.mayHaveStrays()}
 	for in := range p.instances {
 		l.Instances = append(l.Instances, Known{Index: in.id.Slot.Index(), Boot: in.id.Boot, Capacity: in.capacity})
 	}
