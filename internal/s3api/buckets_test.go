@@ -85,6 +85,7 @@ func TestLifecycleConfiguration(t *testing.T) {
 		rules("<Filter/>"): "400 InvalidRequest",
 		rules("<Filter>" + tagged + "</Filter>" + abort):                    "400 InvalidRequest",
 		rules("<Filter><Prefix>a</Prefix>" + tagged + "</Filter>" + week):   "400 MalformedXML",
+		rules("<Filter><And/></Filter>" + week):                             "400 MalformedXML",
 		rules("<Filter><Suffix>.tmp</Suffix></Filter>" + week):              "400 MalformedXML",
 		rules("<Transition><Days>30</Days></Transition>"):                   "501 NotImplemented",
 		rules("<Transition><Date>2030-01-01T12:00:00Z</Date></Transition>"): "400 InvalidArgument",

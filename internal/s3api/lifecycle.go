@@ -167,7 +167,7 @@ func (w lifecycleRule) tests() (lifecycleTests, error) {
 		return lifecycleTests{Prefix: w.Prefix}, nil
 	case f.And == nil && f.count() <= 1:
 		return f.lifecycleTests, nil
-	case f.And != nil && f.count() == 0:
+	case f.And != nil && f.count() == 0 && f.And.count() > 0: // an empty And would expire everything
 		return *f.And, nil
 	}
 	return lifecycleTests{}, errMalformedXML()
