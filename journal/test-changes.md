@@ -757,3 +757,8 @@ Such a key's value now always counts. The tester who ran it wrote the change, an
 forger would have had the key. It now changes the instances' chunks without the key, so that CRCs and parity still fit, and demands the same: the reader gets the true bytes.
 
 The tests of pins in `internal/fleet/directory` wait for records of an exact size, which rose from 41 to 43 bytes with the key id.
+## Tails, and listings that share a scan
+
+- The end of `pool/testdata/position.txt` pinned that a full pool leaves a tail to the bucket, which was [the bug](bug-hot-tail-stays-in-the-bucket.md). It now demands all of the object from memory.
+- `TestOnlyAFewListingsAreMadeAtOnce` and `TestAListingDoesNotWaitBehindACrowdThatListsAnotherPrefix` sent like listings, which now share scans, so they would have passed with no bound at all. Their listings now differ. Their limits are the same.
+- `TestAListingDoesNotWaitBehindACrowdThatListsTheSamePrefix` drove the line alone, and so could not see a shared scan. It now sends the same crowd, with scans of the same length, to the server.

@@ -112,6 +112,7 @@ func (l listing) objects(versions []object.Version, owner *account) []listedObje
 }
 
 func (c *call) listKeys(after string) (listing, object.Page[object.Version], error) {
+	arrived := c.scans.arrive()
 	l, err := c.parseListing("max-keys", after)
 	if err == nil {
 		err = c.awaitListingTurn()
@@ -119,7 +120,9 @@ func (c *call) listKeys(after string) (listing, object.Page[object.Version], err
 	if err != nil {
 		return l, object.Page[object.Version]{}, err
 	}
-	page, err := c.store.List(c.ctx, c.bucket.BucketRef, l.Query)
+	page, err := c.scans.page(c.ctx, arrived, scanQuery{c.bucket.BucketRef, l.Query}, func() (object.Page[object.Version], error) {
+		return c.store.List(c.ctx, c.bucket.BucketRef, l.Query)
+	})
 	return l, page, err
 }
 

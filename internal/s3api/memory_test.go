@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"path/filepath"
 	"runtime"
@@ -32,7 +33,9 @@ func TestOnlyAFewListingsAreMadeAtOnce(t *testing.T) {
 	}))
 	var crowd sync.WaitGroup
 	for i := range listings {
-		crowd.Go(func() { c.do("GET /bkt"+[]string{"", "?list-type=2", "?versions", "?uploads"}[i%4], "").is("200") })
+		crowd.Go(func() {
+			c.do(fmt.Sprint("GET /bkt?prefix=", i, []string{"", "&list-type=2", "&versions", "&uploads"}[i%4]), "").is("200")
+		})
 	}
 	crowd.Wait()
 	if tooMany.Load() {

@@ -142,6 +142,7 @@ type Server struct {
 	documents  *semaphore.Weighted               // bytes of large XML bodies being held
 	replies    *semaphore.Weighted               // and of large answers
 	listings   *listingTurns
+	scans      sharedScans
 	dearBatch  sync.Mutex // only one at a time is served
 	hashing    payload.Headroom
 	hashPlaces payload.Headroom
