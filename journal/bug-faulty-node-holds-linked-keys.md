@@ -1,18 +1,22 @@
-# A paused agent, or a gateway without the bucket, holds up others' changes of the linked keys that it was changing
+# A paused agent, or a gateway without the bucket, held up others' changes of the linked keys that it was changing
 
-**State:** open. **Found by:** testers.
+**State:** fixed. **Found by:** testers.
 
-**How it showed.** While one gateway was cut off from the bucket, changes of one linked key through healthy gateways waited for up to 8.8 s, and then got SlowDown. The checker allows 3 s, and failed:
+**How it showed.** While one gateway was cut off from the bucket, changes of one linked key through healthy gateways waited for up to 8.8 s, and then
+got SlowDown. The checker allows 3 s, and [failed seeds 41018 and 10048](promise-checks.md). Beside a paused agent the recorder saw waits of 10 to 15
+s. No answer was wrong.
 
-    mayfly check --seed 41018 --clients 32 --rate 200 --up=--agents=3 --linked --expiring-keys --parts --retries --only '^(long-gateway-(cut_bucket|pause)|rewarm|backlog)$' --duration 3m
+**Cause.** Both came with [the lock on linked keys](bug-linked-late-write.md). A change is refused soon only behind a holder that has stopped
+renewing. A gateway renewed until its change gave up, and also while it waited 10 s for its client to say that it still wanted the change.
 
-In a run of the recorder with a paused agent, 26 linked requests took over 3 s, most about 10 s and one 15 s. A Complete or a copy that waits over 10 s has its 412 or 404 sent in the body of a 200, which boto3 shows as a 500 and repeats. No answer was wrong.
+**Fix.** A change asks its client, and is noted in the log, as soon as it has its place in the line, and no longer at the front (`linked/turn.go`).
+That is as safe, since whatever the client sends later is behind it. If the client has not answered in 1 s, the change leaves the line, and joins it
+again when the answer comes. So its rivals succeed. A place is renewed only while the gateway has heard from the bucket within 0.6 s, which a HEAD
+sees to. So the rivals of a cut gateway get SlowDown after about 2 s, as after any write of unknown fate, and those of a slow, sound write still wait
+for it. A client that is late twice keeps its place at the third question, or one on a very slow link could never write.
 
-**Cause.** Both came with [the lock on linked keys](bug-linked-late-write.md). A change is refused soon only behind a holder that has stopped renewing. The cut gateway renews until its change gives up, after about 8 s; that is from reading the code and the history.
-A gateway also renews while it waits 10 s for an agent to say that it still wants its change. A direct client that is cut off should have the same effect.
+**Test.** `TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey` in `internal/s3api`, and `TestAChangeShowsLifeWhileItsBucketAnswersAndNoLonger` and
+`TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame` in `internal/linked`, which fail without the fix.
 
-**What was tried.** Nothing yet. One could refuse a change once the same holder has been ahead for 2.5 s, but then a slow, sound write refuses its rivals. The wait for an agent could be shorter under a lock.
-
-**What a user can do.** Give changes of linked keys a timeout of over 15 s, and repeat them after SlowDown. Other keys are not held up.
-
-**Test.** `TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey` in `internal/s3api`, and `TestAChangeBehindOneThatGetsNowhereIsAnsweredInThreeSeconds` in `internal/linked/keylock`, which are expected to fail. In the second, a hold that is renewed and not released stands for the cut gateway.
+**Cost.** While changes take over 0.3 s, a gateway sends their bucket up to three HEADs a second. A bucket that answers nothing for 2 s has the
+waiting changes refused. A change that is refused for a lock now has its entry in the log too. Not measured.

@@ -78,7 +78,7 @@ Runs 20 and 21 are on the final product. From run 16 on, no promise was broken i
 | o | P34 | A write of a locked linked key made its gateway panic, and the client's retries reached the others. | new, and [fixed](bug-locked-key-crashes-gateways.md) in 187a9c1 |
 | p | P28 | With the bucket cut off, a copy from an own bucket to a linked one got its 503 after 18 s. At ced245f that took 8 s. | new, and [fixed](bug-copy-is-refused-late.md) in 6c4d01d |
 | q | P25 | Changes of contested linked keys stalled for 3.0 to 3.4 s while a member was stopped. | not explained; it may be the load |
-| r | P24, P35 | A paused agent held up others' changes of its linked keys for 10 s. The judge has no limit for that stall. It saw only that a 412 or 404 then came in the body of a 200, which boto3 shows as a 500. In run 20 a gateway without the bucket held them up for 6.9 s. | new, and [open](bug-faulty-node-holds-linked-keys.md) |
+| r | P24, P35 | A paused agent held up others' changes of its linked keys for 10 s. The judge has no limit for that stall. It saw only that a 412 or 404 then came in the body of a 200, which boto3 shows as a 500. In run 20 a gateway without the bucket held them up for 6.9 s. | new, and [fixed later](bug-faulty-node-holds-linked-keys.md) |
 
 4. The judge also reported hundreds of failed requests, 71 missing or false lines of the access log, and two broken linked downloads. They were put down to the crashes, and not examined one by one.
 5. One part also failed inside its client after 2 ms, just as the upload's other part had used up its retries. That is probably boto3's own cancellation.

@@ -762,3 +762,8 @@ The tests of pins in `internal/fleet/directory` wait for records of an exact siz
 - The end of `pool/testdata/position.txt` pinned that a full pool leaves a tail to the bucket, which was [the bug](bug-hot-tail-stays-in-the-bucket.md). It now demands all of the object from memory.
 - `TestOnlyAFewListingsAreMadeAtOnce` and `TestAListingDoesNotWaitBehindACrowdThatListsAnotherPrefix` sent like listings, which now share scans, so they would have passed with no bound at all. Their listings now differ. Their limits are the same.
 - `TestAListingDoesNotWaitBehindACrowdThatListsTheSamePrefix` drove the line alone, and so could not see a shared scan. It now sends the same crowd, with scans of the same length, to the server.
+## A holder of a linked key that gets nowhere
+
+`TestAChangeBehindOneThatGetsNowhereIsAnsweredInThreeSeconds` was an expected failure, in which any hold that was renewed stood for a cut gateway. A slow, sound write looks the same, and its rivals must wait.
+[Now the holder says which it is](bug-faulty-node-holds-linked-keys.md). `TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne` demands the refusal that comes after 1.5 s, and `TestAChangeShowsLifeWhileItsBucketAnswersAndNoLonger` that the holder stops within 1 s of a cut.
+`TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey` demands that the rival succeeds before the agent's change is given up, and that this then succeeds too. Its limit on the real clock became 1.1 s on a fake one, in `TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame`.

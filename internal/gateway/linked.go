@@ -25,8 +25,8 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	config := linked.Config{
 		Region: g.config.Bucket.Region, Dial: g.network.Dial, AskOthers: g.askOthersForOrigin, Logger: g.logger,
 		Spool: g.spool,
-		Lock: func(ctx context.Context, names []string, effect string) (linked.Hold, error) {
-			return keylock.Take(ctx, g.etcd, names, effect)
+		Join: func(ctx context.Context, names []string, effect string, canGetOn func() bool) (linked.Hold, error) {
+			return keylock.Join(ctx, g.etcd, names, effect, canGetOn)
 		},
 		InMemory: func(ctx context.Context, s stripe.Stripe) bool {
 			state, err := g.keeper.Stat(ctx, s)

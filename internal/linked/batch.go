@@ -31,20 +31,25 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	if names == nil {
 		return outcomes, nil
 	}
-	hold, err := b.set.config.Lock(ctx, names, deletes)
-	if stuck, ok := errors.AsType[stuckError](err); ok { // those keys alone are refused
-		names = b.leaveOut(stuck.Stuck(), changes, outcomes)
-		if names != nil {
-			hold, err = b.set.config.Lock(ctx, names, deletes)
+	sending, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	go b.endInOutage(sending, stop)
+	hold, err := b.takeTurn(sending, names, deletes, client)
+	for time.Now().Before(deadline) { // a stuck key alone is refused, and others may have got stuck meanwhile
+		stuck, ok := errors.AsType[stuckError](err)
+		if !ok || len(stuck.Stuck()) == 0 {
+			break
 		}
+		names = b.leaveOut(stuck.Stuck(), changes, outcomes)
+		if names == nil {
+			break
+		}
+		hold, err = b.takeTurn(sending, names, deletes, client)
 	}
 	if err != nil {
 		return nil, err
 	}
 	defer func() { hold.Release(b.namesInDoubt(changes...)) }()
-	if err := client.Wanted(names); err != nil {
-		return nil, err
-	}
 	err = inParallel(ctx, len(changes), func(others context.Context, i int) error {
 		switch {
 		case changes[i] == nil:
@@ -52,7 +57,7 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 			outcomes[i] = object.ErrBusy
 		default:
 			changes[i].hold.Store(&hold)
-			_, outcomes[i] = changes[i].run(context.WithoutCancel(ctx))
+			_, outcomes[i] = changes[i].run(sending)
 			if statusOf(outcomes[i]) == 0 {
 				return outcomes[i]
 			}

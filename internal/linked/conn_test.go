@@ -148,7 +148,7 @@ func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, st
 	set, err := New(t.Context(), Config{
 		Links:  []Link{{Bucket: "refs", Endpoint: endpoint, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
 		Region: "us-east-1", Dial: dial, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
-		Spool: new(spool.Disk), Lock: func(context.Context, []string, string) (Hold, error) { return idleHold{}, nil },
+		Spool: new(spool.Disk), Join: func(context.Context, []string, string, func() bool) (Hold, error) { return idleHold{}, nil },
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -163,11 +163,13 @@ func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, st
 
 type idleHold struct{}
 
-func (idleHold) Good() bool       { return true }
-func (idleHold) Release([]string) {}
+func (idleHold) Await(context.Context) error { return nil }
+func (idleHold) Good() bool                  { return true }
+func (idleHold) Release([]string)            {}
 
 func clientThat(abandoned func() bool) Client {
-	return Client{Wanted: func([]string) error { return nil }, Abandoned: abandoned}
+	yes := func() error { return nil }
+	return Client{Waiting: yes, Admit: func([]string) error { return nil }, Check: yes, Abandoned: abandoned}
 }
 
 func patientClient() Client { return clientThat(func() bool { return false }) }

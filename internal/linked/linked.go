@@ -32,6 +32,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -116,8 +117,8 @@ type Config struct {
 	AskOthers func(ctx context.Context, content stripe.ContentID) string
 	// InMemory reports whether a stripe can be read without the bucket.
 	InMemory func(ctx context.Context, s stripe.Stripe) bool
-	// Lock is keylock.Take.
-	Lock   func(ctx context.Context, names []string, effect string) (Hold, error)
+	// Join is keylock.Join.
+	Join   func(ctx context.Context, names []string, effect string, canGetOn func() bool) (Hold, error)
 	Spool  *spool.Disk
 	Logger *slog.Logger
 }
@@ -143,6 +144,10 @@ type Bucket struct {
 	remembered  *lru.Cache[string, *Object] // by key, and only under immutable prefixes
 	// earlierMisses are those of changes whose bodies could not be sent again, by key. The client's next try goes on from there.
 	earlierMisses *lru.Cache[string, misses]
+
+	// See turn.go.
+	heard  atomic.Pointer[time.Time]
+	probes rate.Sometimes
 
 	// See vet.go.
 	vetted  chan struct{}
@@ -188,8 +193,9 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 		vetted: make(chan struct{}), failed: make(chan struct{}, 1), spares: make(chan struct{}, maxSpares),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
-		complaints:  rate.Sometimes{Interval: complaintGap},
+		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
 	}
+	b.heard.Store(new(time.Time))
 	if l.AccessKey != "" {
 		return b, nil
 	}

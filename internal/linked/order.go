@@ -6,7 +6,7 @@ package linked
 // was paused or the network held it. By then the client has repeated it, and gone on to other changes of
 // the key. The bucket knows nothing of their order. Three things stop the first request:
 //
-//  1. A lock (package keylock). A change takes it before its last byte, and only then makes sure that it is
+//  1. A lock (turn.go). A change queues for it before its last byte, and only then makes sure that it is
 //     still wanted, as a write to the store's own buckets does.
 //     It keeps the lock until the bucket has answered. If no answer comes, the lock stays
 //     until 30 s after anything can have been sent, and other changes of that key get SlowDown.
@@ -45,22 +45,6 @@ const (
 
 var errOvertaken = fmt.Errorf("%w: the key was changed by others while this change was being sent", object.ErrBusy)
 
-// Hold is a lock on some names, as package keylock gives it.
-type Hold interface {
-	Good() bool
-	Release(inDoubt []string)
-}
-
-// Client is whoever waits for a change, and may give it up.
-type Client struct {
-	// Wanted is called once, before anything can take effect, while the names of what is to be changed are
-	// locked. There may be none. It must fail if a change that the client sent after giving this one up may have been made.
-	Wanted func(names []string) error
-	// Abandoned is asked just before each write to the bucket's socket, and ends the request
-	// by returning true. It must not block, and may be called even after the request has ended.
-	Abandoned func() bool
-}
-
 // change is one change on its way to the bucket, which may take several requests.
 type change struct {
 	*Bucket
@@ -88,9 +72,9 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 		return nil, err
 	}
 	// Once the change may be sent, its answer is awaited even if the client leaves, or the key would stay locked.
-	sending, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
-	detach := context.AfterFunc(ctx, stop)
+	sending, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	detach := context.AfterFunc(ctx, func() { stop(nil) })
 	defer detach()
 
 	c := &change{Bucket: b, request: r, body: body, client: client}
@@ -100,7 +84,8 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 		if err != nil {
 			return "", err
 		}
-		return trailer, c.lock(ctx)
+		go b.endInOutage(sending, stop)
+		return trailer, c.lock(sending)
 	})
 	defer c.unlock()
 	return c.run(sending)
@@ -150,14 +135,14 @@ func (c *change) effect() string {
 
 func (c *change) lock(ctx context.Context) error {
 	names := c.Names(c.request)
-	if names != nil {
-		hold, err := c.set.config.Lock(ctx, names, c.effect())
-		if err != nil {
-			return err
-		}
+	if names == nil {
+		return c.client.Waiting()
+	}
+	hold, err := c.takeTurn(ctx, names, c.effect(), c.client)
+	if err == nil {
 		c.hold.Store(&hold)
 	}
-	return c.client.Wanted(names)
+	return err
 }
 
 func (c *change) unlock() {

@@ -215,6 +215,7 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 		return nil, x.unavailable(cmp.Or(context.Cause(x.ctx), err))
 	}
 	x.noteProgress()
+	x.heard.Store(new(time.Now()))
 	x.clock.note(answer.Header)
 	body := watchedBody{body: answer.Body, exchange: x, stall: readStall}
 	if r.Method == http.MethodPost {

@@ -2,14 +2,10 @@ package s3api_test
 
 import (
 	"bufio"
-	"context"
-	"errors"
 	"net/http"
 	"testing"
-	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/base/knownissue"
 )
 
 func TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey(t *testing.T) {
@@ -18,21 +14,37 @@ func TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey(t *testing.T) {
 	agent := c.dial()
 	defer agent.Close()
 	must(t, c.request("PUT /refs/k", "first", protocol.AskHeader+": 1").Write(agent))
-	question, err := http.ReadResponse(bufio.NewReader(agent), nil)
-	must(t, err)
-	if question.StatusCode != http.StatusProcessing {
-		t.Fatalf("the agent got %s, and no question", question.Status)
+	answers := bufio.NewReader(agent)
+	next := func() int {
+		answer, err := http.ReadResponse(answers, nil)
+		must(t, err)
+		return answer.StatusCode
+	}
+	status := next()
+	if status != http.StatusProcessing {
+		t.Fatalf("the agent got %d, and no question", status)
 	}
 
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	var failure error
-	answer, err := c.http.Do(c.request("PUT /refs/k", "second").WithContext(ctx))
-	if errors.Is(err, context.DeadlineExceeded) {
-		failure = errors.New("another client's PUT was still waiting after 3 s")
-	} else {
+	c.do("PUT /refs/k", "second").is("200") // before the agent's change has been given up
+	for ; status == http.StatusProcessing; status = next() {
+		_, err := agent.Write([]byte{protocol.Waiting})
 		must(t, err)
-		answer.Body.Close()
 	}
-	knownissue.Expect(t, "bug-faulty-node-holds-linked-keys.md", failure)
+	if status != http.StatusOK {
+		t.Errorf("the agent woke, and got %d", status)
+	}
+	c.do("GET /refs/k", "").holds("first")
+}
+
+func TestABatchLeavesOutEveryKeyThatIsStuck(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	for _, key := range []string{"a", "b"} { // the rig's lock tells of one at a time
+		c.holdBack("PUT")
+		c.do("PUT /refs/"+key, "failed").is("503 ServiceUnavailable")
+	}
+	c.do("PUT /refs/c", "old").is("200")
+	c.do("POST /refs?delete", "<Delete><Object><Key>a</Key></Object><Object><Key>b</Key></Object><Object><Key>c</Key></Object></Delete>").
+		is("200").says("Code: SlowDown SlowDown")
+	c.do("HEAD /refs/c", "").is("404")
 }

@@ -41,30 +41,40 @@ type memoryHold struct {
 	lapsed   atomic.Bool
 }
 
-func (l *memoryLocks) take(_ context.Context, names []string, effect string) (linked.Hold, error) {
+func (l *memoryLocks) join(_ context.Context, names []string, effect string, _ func() bool) (linked.Hold, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	hold := &memoryHold{locks: l, names: names, effect: effect}
+	l.holds = append(l.holds, hold)
+	return hold, nil
+}
+
+func (h *memoryHold) Await(context.Context) error {
 	for ; ; time.Sleep(time.Millisecond) {
-		l.mu.Lock()
-		i := slices.IndexFunc(l.holds, func(h *memoryHold) bool {
-			shares := slices.ContainsFunc(names, func(name string) bool { return slices.Contains(h.names, name) })
-			return shares && !h.lapsed.Load() && (effect == "" || effect != h.effect)
-		})
-		hold := &memoryHold{locks: l, names: names, effect: effect}
-		if i < 0 {
-			l.holds = append(l.holds, hold)
-		}
-		inDoubt := i >= 0 && l.holds[i].released
-		var stuck stuckNames
-		if inDoubt {
-			stuck = l.holds[i].names
-		}
-		l.mu.Unlock()
+		ahead, found := h.firstAhead()
 		switch {
-		case i < 0:
-			return hold, nil
-		case inDoubt:
-			return nil, &stuck
+		case !found:
+			return nil
+		case ahead != nil:
+			return ahead
 		}
 	}
+}
+
+// firstAhead finds a hold that h must wait for, and returns its names if they are in doubt.
+func (h *memoryHold) firstAhead() (inDoubt *stuckNames, found bool) {
+	h.locks.mu.Lock()
+	defer h.locks.mu.Unlock()
+	for _, other := range h.locks.holds[:slices.Index(h.locks.holds, h)] {
+		shares := slices.ContainsFunc(h.names, func(name string) bool { return slices.Contains(other.names, name) })
+		if shares && !other.lapsed.Load() && (h.effect == "" || h.effect != other.effect) {
+			if other.released {
+				inDoubt = new(stuckNames(other.names))
+			}
+			return inDoubt, true
+		}
+	}
+	return nil, false
 }
 
 type stuckNames []string

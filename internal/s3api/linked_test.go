@@ -112,7 +112,7 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 		}},
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		InMemory: func(_ context.Context, s stripe.Stripe) bool { return rig.warm.Load() && s.ID.Index != 1 },
-		Lock:     rig.locks.take, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
+		Join:     rig.locks.join, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 	})
 	must(t, err)

@@ -77,8 +77,8 @@ func (c *call) isOwnKey(source *store.Reading) bool {
 // whileUnchanged has a copy onto itself look at its key once more, under the lock. If-Match does not cover
 // tags, metadata, or a file without an ETag.
 func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.Client {
-	wanted := client.Wanted
-	client.Wanted = func(names []string) error {
+	check := client.Check
+	client.Check = func() error {
 		now, err := c.resolveLinked(c.link, c.key)
 		if err != nil {
 			return err
@@ -87,7 +87,7 @@ func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.
 		if now.Version.Content != seen.Content || !reflect.DeepEqual(now.Version.Attributes, seen.Attributes) {
 			return object.ErrChanged
 		}
-		return wanted(names)
+		return check()
 	}
 	return client
 }
@@ -110,8 +110,8 @@ func (c *call) requireSource(complete linked.Request) (linked.Client, error) {
 
 // whileWithoutETag requires, under the lock, what no condition can say. Any write through the server gives the key an ETag.
 func (c *call) whileWithoutETag(client linked.Client, complete linked.Request) linked.Client {
-	wanted := client.Wanted
-	client.Wanted = func(names []string) error {
+	check := client.Check
+	client.Check = func() error {
 		etag, err := c.link.ETag(c.ctx, complete)
 		if err != nil {
 			return err
@@ -119,7 +119,7 @@ func (c *call) whileWithoutETag(client linked.Client, complete linked.Request) l
 		if etag != linked.NoETag {
 			return object.ErrPreconditionFailed
 		}
-		return wanted(names)
+		return check()
 	}
 	return client
 }

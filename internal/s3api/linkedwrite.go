@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -77,9 +78,19 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 func (c *call) linkedClient() linked.Client {
 	socket := c.conn().socket()
 	return linked.Client{
-		Wanted:    func(names []string) error { return c.store.AdmitLinked(c.ctx, names) },
+		Waiting:   func() error { return unlessWanted(c.checkWaiting()) },
+		Admit:     func(names []string) error { return c.store.AdmitLinked(c.ctx, names) },
+		Check:     func() error { return unlessWanted(c.checkRights()) },
 		Abandoned: func() bool { return network.HungUp(socket) },
 	}
+}
+
+// unlessWanted refuses a change as the store does, so that its client may repeat it.
+func unlessWanted(doubt error) error {
+	if doubt == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: the client may have given up: %w", object.ErrUnavailable, doubt)
 }
 
 // passDocument passes on a change whose body is XML or nothing, once that has been verified.

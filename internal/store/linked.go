@@ -16,13 +16,18 @@ func (s *Store) ExpectLinked(ctx context.Context, names []string) error {
 	return s.checkDate(ctx, changesOf(names)...)
 }
 
-// AdmitLinked fails if the client may have given a change up, and gone on to another
-// that was admitted already. The caller must hold the locks of the names.
+// AdmitLinked fails if a change's request shows that its client has gone on to another that was admitted already.
+// The caller must have its place in the lines of the names. Those order the changes, so its fence overtakes no other.
 func (s *Store) AdmitLinked(ctx context.Context, names []string) error {
-	if len(names) == 0 {
-		return checkWaiting(ctx)
+	ops := changesOf(names)
+	if err := s.checkDate(ctx, ops...); err != nil {
+		return err
 	}
-	results, err := s.commitAll(ctx, changesOf(names))
+	snapshot, err := s.catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	results, err := s.log.CommitFenced(ctx, &catalog.Fence{Wanted: snapshot.Head.Number, Origin: &requestOf(ctx).origin}, ops)
 	for _, result := range results {
 		err = cmp.Or(err, result.Err())
 	}

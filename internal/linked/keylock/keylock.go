@@ -5,7 +5,7 @@
 // a change of the catalog's leader, and across a rebuild, which forgets every lock.
 //
 // Each name has a line of entries in the catalog's etcd, in the order of their creation. A change waits
-// until it is at the front, and rewrites its entries four times a second to show that it lives. Any gateway
+// until it is at the front, and rewrites its entries four times a second to show that it can get on. Any gateway
 // removes an entry that it has seen unchanged for lapseTime. Only the lengths of times are compared, each
 // on one machine. etcd's leases are not used, because every election begins them anew.
 //
@@ -79,26 +79,23 @@ type Hold struct {
 	stop    context.CancelFunc
 }
 
-// Take waits until no other change of the names can take effect. Changes with the same effect, unless
-// that is empty, need not wait for each other: whichever lands last, the key holds the same.
-// There may be up to 1,000 names. An error wraps object.ErrBusy or object.ErrUnavailable.
-func Take(ctx context.Context, etcd clientv3.KV, names []string, effect string) (*Hold, error) {
+// Join takes a place in the lines of up to 1,000 names. Changes with the same effect, unless that is
+// empty, need not wait for each other: whichever lands last, the key holds the same.
+// The place is renewed only while canGetOn, which must not block, returns true. Otherwise
+// the changes behind it are soon refused. An error wraps object.ErrUnavailable.
+func Join(ctx context.Context, etcd clientv3.KV, names []string, effect string, canGetOn func() bool) (*Hold, error) {
 	h := &Hold{etcd: etcd, id: rand.Text(), names: slices.Compact(slices.Sorted(slices.Values(names))), effect: effect}
 	var renewing context.Context
 	renewing, h.stop = context.WithCancel(context.WithoutCancel(ctx))
-	err := h.join(ctx)
-	if err == nil {
-		go h.renew(renewing)
-		err = h.await(ctx)
-	}
-	if err != nil {
+	if err := h.join(ctx); err != nil {
 		h.Release(nil)
 		return nil, err
 	}
+	go h.renew(renewing, canGetOn)
 	return h, nil
 }
 
-// Good reports whether bytes may still be sent. It does not block.
+// Good reports whether bytes may still be sent, once Await has succeeded. It does not block.
 func (h *Hold) Good() bool { return time.Since(*h.renewed.Load()) < goodTime }
 
 // Release gives up all names but those in doubt, which are left to lapse. Nothing more may be sent.
@@ -160,14 +157,17 @@ func (h *Hold) join(ctx context.Context) error {
 	return insist(ctx, callTimeout, func(ctx context.Context) error { return h.write(ctx, "=") })
 }
 
-func (h *Hold) renew(ctx context.Context) {
+func (h *Hold) renew(ctx context.Context, canGetOn func() bool) {
 	for sleep.For(ctx, renewPeriod) {
-		_ = insist(ctx, callTimeout, func(ctx context.Context) error { return h.write(ctx, ">") }) // Good tells
+		if canGetOn() {
+			_ = insist(ctx, callTimeout, func(ctx context.Context) error { return h.write(ctx, ">") }) // Good tells
+		}
 	}
 }
 
-// await does not count a long look as the other's silence, since nobody can renew during an election.
-func (h *Hold) await(ctx context.Context) error {
+// Await waits until no other change of the names can take effect. An error wraps object.ErrBusy or object.ErrUnavailable.
+// It does not count a long look as the other's silence, since nobody can renew during an election.
+func (h *Hold) Await(ctx context.Context) error {
 	var seen int64   // the revision of the last sign of life
 	var latest int64 // and the greatest of any entry at that time
 	var silence time.Duration

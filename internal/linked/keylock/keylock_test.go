@@ -13,15 +13,26 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/object"
 )
 
+func take(ctx context.Context, etcd clientv3.KV, names []string, effect string) (*Hold, error) {
+	hold, err := Join(ctx, etcd, names, effect, func() bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	if err := hold.Await(ctx); err != nil {
+		hold.Release(nil)
+		return nil, err
+	}
+	return hold, nil
+}
+
 func mustTake(t *testing.T, etcd clientv3.KV, effect string, names ...string) *Hold {
 	t.Helper()
-	hold, err := Take(t.Context(), etcd, names, effect)
+	hold, err := take(t.Context(), etcd, names, effect)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,7 +41,7 @@ func mustTake(t *testing.T, etcd clientv3.KV, effect string, names ...string) *H
 
 func mustBeRefused(t *testing.T, etcd clientv3.KV, effect string, names ...string) {
 	t.Helper()
-	if _, err := Take(t.Context(), etcd, names, effect); !errors.Is(err, object.ErrBusy) {
+	if _, err := take(t.Context(), etcd, names, effect); !errors.Is(err, object.ErrBusy) {
 		t.Fatalf("%v: got %v", names, err)
 	}
 }
@@ -55,7 +66,7 @@ func TestOneChangeOfANameAtATime(t *testing.T) {
 	var changes sync.WaitGroup
 	for i := range 12 {
 		changes.Go(func() {
-			hold, err := Take(t.Context(), etcd, [][]string{{"a", "b"}, {"b", "a", "b"}, {"b"}}[i%3], "")
+			hold, err := take(t.Context(), etcd, [][]string{{"a", "b"}, {"b", "a", "b"}, {"b"}}[i%3], "")
 			if err != nil {
 				t.Error(err)
 				return
@@ -76,7 +87,7 @@ func TestARefusalNamesTheLinesThatAreStuck(t *testing.T) {
 	etcd := etcdtest.Start(t)
 	mustTake(t, etcd, "", "a", "b").Release([]string{"a"})
 	mustTake(t, etcd, "", "c").Release([]string{"c"})
-	_, err := Take(t.Context(), etcd, []string{"a", "b", "c"}, "")
+	_, err := take(t.Context(), etcd, []string{"a", "b", "c"}, "")
 	if !reflect.TypeOf(err).Comparable() {
 		t.Fatal("net/http would panic when it compares this error")
 	}
@@ -135,21 +146,16 @@ func TestARebuiltCatalogRefusesEveryNameUntilAllLocksWouldHaveLapsed(t *testing.
 	mustTake(t, etcd, "", "k").Release(nil)
 }
 
-// A gateway that is cut off from the bucket alone goes on renewing its hold until its change gives up.
-func TestAChangeBehindOneThatGetsNowhereIsAnsweredInThreeSeconds(t *testing.T) {
+// The holder stands for a gateway that is cut off from the bucket alone.
+func TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne(t *testing.T) {
 	t.Parallel()
 	etcd := etcdtest.Start(t)
-	defer mustTake(t, etcd, "", "k").Release(nil)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	hold, err := Take(ctx, etcd, []string{"k"}, "")
-	if err == nil {
-		hold.Release(nil)
-		t.Fatal("two changes hold one name")
+	holder, err := Join(t.Context(), etcd, []string{"k"}, "", func() bool { return false })
+	if err != nil {
+		t.Fatal(err)
 	}
-	var failure error
-	if !errors.Is(err, object.ErrBusy) && ctx.Err() != nil {
-		failure = errors.New("it was still waiting after 3 s")
+	defer holder.Release(nil)
+	if _, err := take(t.Context(), etcd, []string{"k"}, ""); !errors.Is(err, errStuck) {
+		t.Errorf("got %v", err)
 	}
-	knownissue.Allow(t, "bug-faulty-node-holds-linked-keys.md", failure) // a slow etcd can make the holder seem dead
 }

@@ -1,0 +1,123 @@
+package linked
+
+// This file gets a change its turn at a key, so that a faulty node keeps nobody else waiting.
+//
+// A change first takes its place in the key's line (package keylock), and then asks whether its client
+// still waits. So whatever the client sends after giving it up is behind it. The question and the commit
+// are dealt with while the line moves, and all that is left for its front are requests to the bucket.
+//
+//   - A change whose client is slow to answer leaves the line, and joins it again when the answer has come.
+//   - A change whose gateway does not hear from the bucket stops renewing its place, as if the gateway had died.
+//     Those behind it are refused, because its last byte may be on its way.
+//   - When that silence has lasted for outageTime, the change ends, whichever step it has reached.
+//
+// See journal/bug-faulty-node-holds-linked-keys.md.
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"mayfly/internal/base/sleep"
+)
+
+const (
+	// askTime is how long a change keeps its place without an answer from its client. A client that is always
+	// slower must be able to write too, so the question is asked again, and has no such limit at the last of maxAsks.
+	askTime = time.Second
+	maxAsks = 3
+	// While changes are in line, a bucket that has not been heard for probeGap is sent a HEAD.
+	// quietTime, with the time that keylock gives a silent change, must stay well under 3 s.
+	probeGap  = 300 * time.Millisecond
+	quietTime = 600 * time.Millisecond
+	// outageTime leaves room to release the lock, and to refuse the change within 10 s.
+	outageTime = 8 * time.Second
+)
+
+// Hold is a place in the lines of some names, as package keylock gives it.
+type Hold interface {
+	Await(ctx context.Context) error
+	Good() bool
+	Release(inDoubt []string)
+}
+
+// Client is whoever waits for a change, and may give it up. Its first three functions
+// are called in their order, before anything can take effect.
+type Client struct {
+	// Waiting may return nil only if the client was waiting for its answer at some moment during the call.
+	Waiting func() error
+	// Admit must fail if the request itself shows that its client has gone on to a later one that was admitted.
+	Admit func(names []string) error
+	// Check is called when no other change of the names can take effect.
+	Check func() error
+	// Abandoned is asked just before each write to the bucket's socket, and ends the request
+	// by returning true. It must not block, and may be called even after the request has ended.
+	Abandoned func() bool
+}
+
+// takeTurn returns once a change may be sent.
+func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, client Client) (Hold, error) {
+	hold, err := b.joinWhileWanted(ctx, names, effect, client)
+	if err != nil {
+		return nil, err
+	}
+	err = client.Admit(names)
+	if err == nil {
+		err = hold.Await(ctx)
+	}
+	if err == nil {
+		err = client.Check()
+	}
+	if err != nil {
+		hold.Release(nil)
+		return nil, err
+	}
+	return hold, nil
+}
+
+func (b *Bucket) joinWhileWanted(ctx context.Context, names []string, effect string, client Client) (Hold, error) {
+	for ask := 1; ; ask++ {
+		hold, err := b.set.config.Join(ctx, names, effect, func() bool { return b.silence() < quietTime })
+		if err != nil {
+			return nil, err
+		}
+		leave := time.AfterFunc(askTime, func() { hold.Release(nil) })
+		if ask == maxAsks {
+			leave.Stop()
+		}
+		err = client.Waiting()
+		inLine := leave.Stop() || ask == maxAsks
+		if err != nil {
+			hold.Release(nil)
+			return nil, err
+		}
+		if inLine {
+			return hold, nil
+		}
+	}
+}
+
+// silence is for how long this gateway has had no answer from the bucket.
+func (b *Bucket) silence() time.Duration { return time.Since(*b.heard.Load()) }
+
+// endInOutage keeps in touch with the bucket until ctx ends, and ends that if the bucket falls silent.
+// It counts its own steps, so that a pause of this gateway is not taken for the bucket's silence.
+func (b *Bucket) endInOutage(ctx context.Context, end context.CancelCauseFunc) {
+	const step = probeGap / 3
+	for silence := time.Duration(0); sleep.For(ctx, step); {
+		silence = min(silence+step, b.silence())
+		if silence > outageTime {
+			end(errStalled)
+		} else if silence >= probeGap {
+			b.probes.Do(func() { go b.probe(context.WithoutCancel(ctx)) })
+		}
+	}
+}
+
+// probe does not wait for the one before it, which may have met a dead connection.
+func (b *Bucket) probe(ctx context.Context) {
+	answer, err := b.newExchange(ctx, outageTime).send(Request{Method: http.MethodHead}, unsignedBody, http.NoBody, 0)
+	if err == nil {
+		answer.Body.Close()
+	}
+}

@@ -1,0 +1,139 @@
+package linked
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
+)
+
+// watchedHold is at the front of its line after a wait, and notes when it is released.
+type watchedHold struct {
+	wait     time.Duration
+	canGetOn func() bool
+	released atomic.Bool
+}
+
+func (h *watchedHold) Await(ctx context.Context) error {
+	if !sleep.For(ctx, h.wait) {
+		return object.ErrUnavailable
+	}
+	return nil
+}
+
+func (h *watchedHold) Good() bool       { return !h.released.Load() }
+func (h *watchedHold) Release([]string) { h.released.Store(true) }
+
+// turnRig is a link whose bucket takes a while over each change, and can be cut off.
+type turnRig struct {
+	*Bucket
+	cut   atomic.Bool
+	holds chan *watchedHold
+}
+
+func newTurnRig(t *testing.T, wait, changeTakes time.Duration) *turnRig {
+	rig := &turnRig{holds: make(chan *watchedHold, 10)}
+	rig.Bucket = linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+		defer conn.Close()
+		r, err := http.ReadRequest(bufio.NewReader(conn))
+		if err != nil {
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		if r.Method == http.MethodPut || r.Method == http.MethodDelete {
+			time.Sleep(changeTakes)
+		}
+		if !rig.cut.Load() {
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+		}
+		_, _ = io.Copy(io.Discard, conn)
+	}), nil)
+	rig.set.config.Join = func(_ context.Context, _ []string, _ string, canGetOn func() bool) (Hold, error) {
+		hold := &watchedHold{wait: wait, canGetOn: canGetOn}
+		rig.holds <- hold
+		return hold, nil
+	}
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for probes and watchdogs to end
+	return rig
+}
+
+// put begins a PUT, and returns the way to its outcome.
+func (rig *turnRig) put(client Client) <-chan error {
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := rig.Change(context.Background(), Request{Method: http.MethodPut, Key: "k"}, bodyOf(strings.NewReader("body"), 4), client)
+		outcome <- err
+	}()
+	return outcome
+}
+
+func TestAChangeShowsLifeWhileItsBucketAnswersAndNoLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rig := newTurnRig(t, 0, 15*time.Second)
+		outcome := rig.put(patientClient())
+		hold := <-rig.holds
+		for range 50 {
+			time.Sleep(110 * time.Millisecond)
+			if !hold.canGetOn() {
+				t.Fatal("a slow, sound change would have its rivals refused")
+			}
+		}
+		rig.cut.Store(true)
+		time.Sleep(time.Second)
+		if hold.canGetOn() {
+			t.Error("a change without its bucket keeps its rivals waiting")
+		}
+		<-outcome
+	})
+}
+
+func TestAChangeThatHasWaitedInLineIsStillRefusedWithinTenSecondsOfAnOutage(t *testing.T) {
+	for name, change := range map[string]func(*turnRig) error{
+		"put": func(rig *turnRig) error { return <-rig.put(patientClient()) },
+		"batch": func(rig *turnRig) error {
+			_, err := rig.DeleteMany(context.Background(), []object.Deletion{{Key: "k"}}, patientClient(), time.Now().Add(15*time.Second))
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				rig := newTurnRig(t, 7*time.Second, 0)
+				start := time.Now()
+				time.AfterFunc(time.Millisecond, func() { rig.cut.Store(true) })
+				if err := change(rig); !errors.Is(err, object.ErrUnavailable) || time.Since(start) > 9*time.Second {
+					t.Errorf("got %v after %v", err, time.Since(start))
+				}
+			})
+		})
+	}
+}
+
+func TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rig := newTurnRig(t, 0, 0)
+		slow := patientClient()
+		slow.Waiting = func() error {
+			time.Sleep(5 * time.Second)
+			return nil
+		}
+		outcome := rig.put(slow)
+		hold := <-rig.holds
+		time.Sleep(1100 * time.Millisecond)
+		if hold.Good() {
+			t.Error("its rivals are still waiting for its client")
+		}
+		if err := <-outcome; err != nil {
+			t.Error(err)
+		}
+	})
+}
