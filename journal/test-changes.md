@@ -767,3 +767,7 @@ The tests of pins in `internal/fleet/directory` wait for records of an exact siz
 `TestAChangeBehindOneThatGetsNowhereIsAnsweredInThreeSeconds` was an expected failure, in which any hold that was renewed stood for a cut gateway. A slow, sound write looks the same, and its rivals must wait.
 [Now the holder says which it is](bug-faulty-node-holds-linked-keys.md). `TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne` demands the refusal that comes after 1.5 s, and `TestAChangeShowsLifeWhileItsBucketAnswersAndNoLonger` that the holder stops within 1 s of a cut.
 `TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey` demands that the rival succeeds before the agent's change is given up, and that this then succeeds too. Its limit on the real clock became 1.1 s on a fake one, in `TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame`.
+## A note with every mark
+
+`TestASecondSyncOfAStoppedStoreIsNotServedUntilItHasTheLog` is now the first case of `TestASecondSyncOfTheBucketThatHasNotEndedIsNotServed`, which demands the same refusal although no gateway was stopped.
+The tests in `commitlog` that take away the marks now take their notes too, so that they still leave a rebuild without that evidence.

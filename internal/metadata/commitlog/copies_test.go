@@ -1,7 +1,6 @@
 package commitlog_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -168,31 +166,29 @@ func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 	})
 }
 
-// Here no gateway was stopped in good order.
+// No node is stopped in good order.
 func TestASecondSyncOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := storetest.New(t)
-		grow(t, r, 5)
-		first := r.Backing.Keys()
-		grow(t, r, 5)
-		bucket := copyWhere(t, r, func(key string) bool { return key < "log" || slices.Contains(first, key) })
-		var failure error
-		if commitlog.Recover(t.Context(), catalog.New(memkv.New()), bucket, 1) == nil {
-			failure = errors.New("the rebuild serves the state of the first sync")
-		}
-		knownissue.Expect(t, "bug-unfinished-second-sync.md", failure)
-	})
-}
-
-func TestASecondSyncOfAStoppedStoreIsNotServedUntilItHasTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := storetest.New(t)
-		grow(t, r, 5)
-		first := r.Backing.Keys()
-		grow(t, r, 5)
-		stopped, stop := context.WithCancel(t.Context())
-		stop()
-		must(t, commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: r.Backing}).Run(stopped))
-		expectRefusal(t, copyWhere(t, r, func(key string) bool { return key < "00" || slices.Contains(first, key) }), "is missing")
-	})
+	for _, later := range []int{5, 20_000} { // so many bring a checkpoint
+		synctest.Test(t, func(t *testing.T) {
+			r := storetest.New(t)
+			grow(t, r, 5)
+			replica := without(t, r)
+			grow(t, r, later)
+			grow(t, r, 5)
+			syncUpTo := func(end string) {
+				for _, key := range r.Backing.Keys() {
+					if key < end {
+						data, err := r.Backing.Get(t.Context(), key)
+						must(t, errors.Join(err, replica.Put(t.Context(), key, data)))
+					}
+				}
+			}
+			for _, end := range []string{"00", "checkpoints/", "log", slices.Max(under(r, "log-copies/"))} {
+				syncUpTo(end)
+				expectRefusal(t, replica, "is missing")
+			}
+			syncUpTo("~")
+			same(t, r.Catalog, rebuilt(t, replica))
+		})
+	}
 }

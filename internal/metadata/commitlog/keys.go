@@ -18,8 +18,8 @@ const (
 	partPrefix     = "checkpoint-parts/"
 	// Salvage keeps its parts apart, because those under partPrefix show that their number was applied.
 	salvagePrefix = "salvage-parts/"
-	// partingPrefix sorts before every other key of the store. See whole.go.
-	partingPrefix = "-applied/"
+	// appliedPrefix sorts before every other key of the store. See whole.go.
+	appliedPrefix = "-applied/"
 	// wholePrefix sorts after every other key of the store. See whole.go.
 	wholePrefix = "whole/"
 	// Every object of a checkpoint is stored twice, so that losing any one costs nothing.

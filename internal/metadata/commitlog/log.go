@@ -108,7 +108,6 @@ func (l *Log) Run(ctx context.Context) error {
 	upkeep.Go(func() { l.serveBackground(ctx) })
 	upkeep.Go(func() { l.spareMarker.run(ctx) })
 	upkeep.Wait()
-	l.notePartingEntry(ctx)
 	return nil
 }
 

@@ -18,10 +18,11 @@ import (
 )
 
 // without returns a copy of the rig's bucket that has lost the keys with these prefixes. Nobody repairs it.
-// An entry is lost together with its copy.
+// An entry is lost together with its copy, and a mark with its note.
 func without(t *testing.T, r *storetest.Rig, prefixes ...string) *backingtest.Fake {
 	return copyWhere(t, r, func(key string) bool {
 		key = strings.Replace(key, "log-copies/", "log/", 1)
+		key = strings.Replace(key, "-applied/", "marks/", 1)
 		return !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 	})
 }

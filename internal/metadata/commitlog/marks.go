@@ -37,7 +37,7 @@ import (
 
 // These are round numbers that were not measured. See journal/lost-history.md.
 const (
-	// markEvery bounds the bill at four requests a second.
+	// markEvery bounds the bill at four marks, of two requests each, a second.
 	markEvery = 250 * time.Millisecond
 	// lastMarkLimit is how long a process puts off its exit for a mark.
 	lastMarkLimit = 500 * time.Millisecond
@@ -58,6 +58,15 @@ type mark struct {
 // key holds all that the mark says. It counts down, so that a listing opens with the newest.
 func (m mark) key() string {
 	return fmt.Sprintf("%s-%x", numbered(markPrefix, math.MaxUint64-m.number), m.hash)
+}
+
+// write stores the mark, and the note of it that a sync brings first (see whole.go).
+func (m mark) write(ctx context.Context, bucket backing.Bucket) error {
+	var requests errgroup.Group
+	for _, key := range []string{m.key(), numbered(appliedPrefix, m.number)} {
+		requests.Go(func() error { return bucket.Put(ctx, key) })
+	}
+	return requests.Wait()
 }
 
 // newestMark returns the zero mark if the bucket has none.
@@ -116,7 +125,7 @@ func checkEnd(ctx context.Context, bucket backing.Bucket, missing uint64) error 
 // It reads no entry before the number from.
 func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (uint64, error) {
 	var newest mark
-	var checkpoints, parting, later []uint64
+	var checkpoints, noted, later []uint64
 	var listings errgroup.Group
 	listings.Go(func() (err error) {
 		newest, err = newestMark(ctx, bucket)
@@ -131,13 +140,13 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		return err
 	})
 	listings.Go(func() (err error) {
-		parting, err = listNumbers(ctx, bucket, partingPrefix, from)
+		noted, err = listNumbers(ctx, bucket, appliedPrefix, from)
 		return err
 	})
 	if err := listings.Wait(); err != nil {
 		return 0, err
 	}
-	applied := slices.Max(slices.Concat(checkpoints, parting, []uint64{newest.number}))
+	applied := slices.Max(slices.Concat(checkpoints, noted, []uint64{newest.number}))
 	for _, number := range later[max(0, len(later)-witnesses):] {
 		e, err := fetchOne(ctx, bucket, number)
 		if err != nil && !errors.Is(err, ErrIncomplete) {
@@ -229,7 +238,7 @@ func (m *marker) run(ctx context.Context) {
 }
 
 func (m *marker) write(ctx context.Context) {
-	if err := m.bucket.Put(ctx, m.newest().key()); err != nil {
+	if err := m.newest().write(ctx, m.bucket); err != nil {
 		signal(m.news)
 	}
 }

@@ -88,8 +88,8 @@ func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot) error 
 // gateways have written since the last truncation under old numbers.
 func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) error {
 	// One mark stays, so that a rebuild knows of the history even if the whole checkpoint is lost.
-	kept := mark{at.Number, at.Hash}.key()
-	if err := bucket.Put(ctx, kept); err != nil {
+	kept := mark{at.Number, at.Hash}
+	if err := kept.write(ctx, bucket); err != nil {
 		return err
 	}
 	if err := truncateCopies(ctx, bucket, at.Number); err != nil {
@@ -98,7 +98,7 @@ func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) e
 	for _, r := range []catalog.Range{
 		{From: manifestPrefix, To: numbered(manifestPrefix, at.Number)},
 		{From: partPrefix, To: numbered(partPrefix, at.Number)},
-		{From: partingPrefix, To: numbered(partingPrefix, at.Number)},
+		{From: appliedPrefix, To: numbered(appliedPrefix, at.Number)},
 		{From: salvagePrefix, To: numbered(salvagePrefix, at.Number)},
 		{From: logPrefix, To: numbered(logPrefix, at.Number+1)},
 	} {
@@ -106,7 +106,7 @@ func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) e
 			return err
 		}
 	}
-	return deleteRange(ctx, bucket, markPrefix, kept, markPrefix+"~", nil) // older marks sort later
+	return deleteRange(ctx, bucket, markPrefix, kept.key(), markPrefix+"~", nil) // older marks sort later
 }
 
 func truncateCopies(ctx context.Context, bucket backing.Bucket, last uint64) error {

@@ -12,8 +12,9 @@ import (
 // two objects that sort last, and then one under startPrefix, which sorts before the log and the epochs.
 // A bucket that has the one and neither of the others is not whole.
 //
-// A second sync finds those two objects there already. So a gateway that stops also notes how far it has seen
-// the log applied, under a key that sorts first. The sync then brings that before the entries that it lacks.
+// A second sync finds those two objects there already. So each mark is also noted under a key that sorts first,
+// and the sync brings that before the entries that it lacks. The mark itself still sorts after the log,
+// where it shows that a copy of a running store has missed entries.
 
 func lastKeys() []string { return bothCopies(wholePrefix + "end") }
 
@@ -42,13 +43,4 @@ func checkWhole(ctx context.Context, bucket backing.Bucket) (hasBoth bool, err e
 		return false, err
 	}
 	return false, fmt.Errorf("%w: %s is missing, and so is its copy, as in a copy of the bucket that has not ended", ErrIncomplete, missing[0])
-}
-
-// notePartingEntry writes that note, if the bucket takes it soon.
-func (l *Log) notePartingEntry(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastMarkLimit)
-	defer cancel()
-	if seen := l.cfg.Catalog.Furthest().Number; seen > 0 && l.cfg.Catalog.WentBack() == nil {
-		_ = l.cfg.Bucket.Put(ctx, numbered(partingPrefix, seen))
-	}
 }
