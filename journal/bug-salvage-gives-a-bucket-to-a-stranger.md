@@ -1,17 +1,18 @@
 # Salvage gave a bucket to a user whose CreateBucket had been refused
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 **How it showed.** The entry that created a bucket was lost. Another user's refused CreateBucket of that name survived, and after salvage that user owned the bucket and its objects.
+Review found the same for the last owner of a name, if the deletion of that bucket was lost.
 
 **Cause.** Salvage applied the refused command, and took the first owner's later requests for that bucket's.
 
-**Fix, in part.** Those requests name the bucket's incarnation. If that is too low to be the surviving creation's, the bucket is ownerless, and the operator says who gets it. That evidence fails if the lost entries held other commands first, so each CreateBucket that is applied after a loss is also reported with its owner. And a gateway now refuses another's name before the log, so only older logs and races hold such a command.
+**Fix.** A CreateBucket [logs whether its name was free](bug-salvage-leaves-out-a-right-copy.md). After a loss it gives the bucket an owner only if that shows it to have succeeded. If it raced with a lost entry,
+the bucket is ownerless, the report says who asked for it, and the operator says who gets it. So it is with a bucket whose requests name a second incarnation.
 
-**What is left.** If such a command survives, and the lost entries held other commands before the creation, nothing tells it from a creation that succeeded. Calling every bucket that was created after a loss ownerless would cure that, but would take each from its real owner and give them all to one account.
+An earlier release's log does not say. The incarnation in later requests shows a refusal, unless the lost entries held other commands first. Then the surviving entries are those of a creation that succeeded,
+so no salvage can be right in both cases, and it reports the owner. Such a log ends with the first checkpoint after the upgrade.
 
-**What a user can do.** Before `--accept-loss`, read each `Doubt` of a CreateBucket. If it names the wrong owner, take that user out of the users file first. That keeps the objects private, and they can then be copied out with a key for that account.
+**Test.** `TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost`, `TestSalvageGivesNoBucketToTheLastOwnerOfItsName` and `TestSalvageGivesNoBucketToOneWhoseCreationWasRefused` in `internal/metadata/commitlog`, which fail without the fix.
 
-**Test.** `TestSalvageGivesNoBucketToOneWhoseCreationWasRefused` in `internal/metadata/commitlog`, which fails without the fix. `TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost` shows what is left, and is expected to fail.
-
-**Cost.** None.
+**Cost.** Format 4.

@@ -1,15 +1,18 @@
-# Salvage leaves out some copies and conditional requests that were right
+# Salvage left out copies and conditional requests that were right
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
-**How it showed.** An entry that held an unrelated write was lost, with its copy. After salvage, later moves had not reached their new names. Their bytes were under `salvaged-…`, and each was reported. ced245f carried them out.
+**How it showed.** An entry that held an unrelated write was lost, with its copy. After salvage, later moves had not reached their new names. Their bytes were under `salvaged-…`, and each was reported.
 
-**Cause.** This is the price of [no longer carrying out what never happened](bug-salvage-carries-out-what-never-happened.md). A plain copy does not say which version it read, and nothing says which keys a lost entry changed.
+**Cause.** This was the price of [no longer carrying out what never happened](bug-salvage-carries-out-what-never-happened.md). A plain copy did not say which version it read, and nothing says which keys a lost entry changed.
 
-**What was tried.** A copy is now applied if the collector has been at work since the loss, and has left its source's bytes. That does not cover a source that is inline or shared, or a store in which nothing was collected. There, a log in which the lost entry replaced the source looks just like one in which it did not. Of the two mistakes, a key that is reported and whose bytes are kept seemed better than a key with bytes that it never had.
+**Fix.** Each copy and each conditional write carries [a forecast](../docs/design/format.md#salvage): how it would have been judged at the entry that its gateway had just read, and which version it would have made.
+If that entry is at or after the loss, and no command for its keys came in between, salvage judges it just so.
 
-**What is left to try.** Let each copy log the stamp of the source that its gateway saw, as a hint. That costs a read, and helps only later logs.
+A forecast says nothing of an entry that was lost while its command was on the way, and an earlier release's log has none. There, what survives is the same whether the lost entry replaced the source or not,
+so no salvage can be right in both cases. The request is left out and reported, and its bytes are kept.
 
-**What a user can do.** Read the `Doubt` lines that say "left out". Repeat each request, from the `Kept` name if its source is gone.
+**Test.** `TestSalvageCarriesOutAMoveThatNoLostEntryTouched`, `TestSalvageJudgesConditionsOnLostVersionsAsTheyWereJudged` and `TestAStoresMovesOutliveTheLossOfAnUnrelatedEntry` in `internal/metadata/commitlog`, which fail without the fix.
+So does `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn`, which has its former demands back.
 
-**Test.** `TestSalvageCarriesOutAMoveThatNoLostEntryTouched` in `internal/metadata/commitlog`, which is expected to fail.
+**Cost.** Format 4, and up to about 20 bytes for each such command. The read that gives a commit its fence now fetches the records too. A DeleteObjects takes one more read for each 16 keys that have conditions. Not measured.

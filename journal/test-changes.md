@@ -771,3 +771,11 @@ The tests of pins in `internal/fleet/directory` wait for records of an exact siz
 
 `TestASecondSyncOfAStoppedStoreIsNotServedUntilItHasTheLog` is now the first case of `TestASecondSyncOfTheBucketThatHasNotEndedIsNotServed`, which demands the same refusal although no gateway was stopped.
 The tests in `commitlog` that take away the marks now take their notes too, so that they still leave a rebuild without that evidence.
+
+## Salvage with forecasts
+
+`TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` has the demands of ced245f again, on logs whose commands have forecasts, and keeps the two that were added since. One more is new: with races too, no key holds a copy that was never made.
+The same seeds still run without forecasts and with the excuse for copies, as `TestSalvageOfRandomHistoriesOfOlderFormats`. `TestSalvageOfShortHistories` runs both ways.
+
+`TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` demanded a copy in a log without forecasts once something had been collected. That pinned [the rule that gave a key wrong bytes](bug-salvage-copies-a-replaced-version.md).
+It now demands the copy in a log with forecasts, and in the other that the key is reported, its bytes are kept, and no key has bytes that are gone. The three expected failures are plain tests, with forecasts; that of the replaced version runs without them too.

@@ -50,18 +50,18 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 	fence := catalog.Fence{Origin: &requestOf(ctx).origin}
 	for try := 0; len(ops) > 0 && try < maxOvertaken; try++ {
 		// The order matters: the position is read first, and the client is asked afterwards.
-		snapshot, err := s.catalog.Snapshot(ctx)
+		commands, position, err := s.catalog.Forecast(ctx, ops)
 		if err != nil {
 			return nil, err
 		}
 		if err := checkWaiting(ctx); err != nil {
 			return nil, err
 		}
-		fence.Wanted = snapshot.Head.Number
+		fence.Wanted = position
 		if try == 0 {
-			fence.Began = snapshot.Head.Number
+			fence.Began = position
 		}
-		judged, err := s.log.CommitFenced(ctx, &fence, ops)
+		judged, err := s.log.CommitFenced(ctx, &fence, commands)
 		if err != nil {
 			return nil, err
 		}

@@ -23,11 +23,11 @@ func (s *Store) AdmitLinked(ctx context.Context, names []string) error {
 	if err := s.checkDate(ctx, ops...); err != nil {
 		return err
 	}
-	snapshot, err := s.catalog.Snapshot(ctx)
+	commands, position, err := s.catalog.Forecast(ctx, ops)
 	if err != nil {
 		return err
 	}
-	results, err := s.log.CommitFenced(ctx, &catalog.Fence{Wanted: snapshot.Head.Number, Origin: &requestOf(ctx).origin}, ops)
+	results, err := s.log.CommitFenced(ctx, &catalog.Fence{Wanted: position, Origin: &requestOf(ctx).origin}, commands)
 	for _, result := range results {
 		err = cmp.Or(err, result.Err())
 	}

@@ -60,6 +60,8 @@ type Command struct {
 	Op Op
 	// Fence is set if the op is a client's, who may give it up.
 	Fence *Fence
+	// Forecast is set if the op is a client's, and its outcome rests on what the catalog holds.
+	Forecast *Forecast
 }
 
 // Size is the bytes that the command takes in an entry.
@@ -156,6 +158,7 @@ func codeCommands(c *coder, commands *[]Command) { list(c, commands, codeCommand
 func codeCommand(c *coder, command *Command) {
 	number(c, &command.ID.Seen)
 	c.fixed(command.ID.Nonce[:])
+	codeOptionalForecast(c, &command.Forecast)
 	codeOptionalFence(c, &command.Fence)
 	c.third = command.hasOrigin()
 	if !c.reading {
@@ -180,7 +183,9 @@ func (c Command) needsThirdFormat() bool {
 	return c.hasOrigin() || kindOf(c.Op) >= firstKindOfThirdFormat
 }
 
-func (c Command) needsFourthFormat() bool { return kindOf(c.Op) >= firstKindOfFourthFormat }
+func (c Command) needsFourthFormat() bool {
+	return c.Forecast != nil || kindOf(c.Op) >= firstKindOfFourthFormat
+}
 
 // These stand where a command's kind would, and no kind may be given their numbers.
 const (

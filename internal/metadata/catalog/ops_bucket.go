@@ -11,13 +11,21 @@ func (o CreateBucket) touches() []string {
 	return []string{bucketKey(o.Bucket.Name), linkKey(o.Bucket.Name)}
 }
 
-func (o CreateBucket) apply(s *state) error {
+func (o CreateBucket) nameIsFree(s *state) error {
 	switch old := load(s, bucketKey(o.Bucket.Name), codeBucket); {
 	case old != nil && old.Owner == o.Bucket.Owner:
 		return object.ErrBucketOwned
 	case old != nil, s.get(linkKey(o.Bucket.Name)) != nil: // no name was reserved before format 3
 		return object.ErrBucketExists
-	case !s.empty(uploadsOf(o.Bucket.Name)):
+	}
+	return nil
+}
+
+func (o CreateBucket) apply(s *state) error {
+	if err := o.nameIsFree(s); err != nil {
+		return err
+	}
+	if !s.empty(uploadsOf(o.Bucket.Name)) {
 		return object.ErrUploadsRemain
 	}
 	o.Bucket.Incarnation = s.head.Stamp

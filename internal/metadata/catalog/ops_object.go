@@ -86,20 +86,21 @@ func (o Copy) touches() []string {
 	return append(objectKeys(o.Bucket, o.Key), objectKeys(o.Source.From, o.Source.FromKey)...)
 }
 
-func (o Copy) apply(s *state) error {
-	v, err := s.existing(o.Source.From, o.Source.FromKey)
+// plan returns the version that the copy replaces, and the one that it makes.
+func (o Copy) plan(s *state) (old, v *object.Version, err error) {
+	v, err = s.existing(o.Source.From, o.Source.FromKey)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if s.undated {
 		v.Modified = v.Modified.Truncate(time.Second) // so that it never counts as sharing its second
 	}
 	if err := s.holds(o.Source.FromIf, v); err != nil {
-		return err
+		return nil, nil, err
 	}
-	old, err := s.replaceable(o.Bucket, o.Key, o.If)
+	old, err = s.replaceable(o.Bucket, o.Key, o.If)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	given := o.Source.Attributes
 	v.Modified = o.Time
@@ -112,7 +113,15 @@ func (o Copy) apply(s *state) error {
 		v.Tags = given.Tags
 	}
 	if len(encode(*v, codeVersion)) > MaxCommand {
-		return object.ErrTooLarge
+		return nil, nil, object.ErrTooLarge
+	}
+	return old, v, nil
+}
+
+func (o Copy) apply(s *state) error {
+	old, v, err := o.plan(s)
+	if err != nil {
+		return err
 	}
 	if len(v.Blobs) > 0 {
 		s.share(v.Content, +1) // before replace, in case the key is copied onto itself

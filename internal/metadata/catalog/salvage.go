@@ -18,7 +18,7 @@ import (
 // example. A Salvager therefore guarantees that
 //
 //   - a command is not refused merely because a lost entry prepared the way for it, where the
-//     command itself shows what its sender saw (salvage_judge.go has the rules);
+//     command itself shows what its sender saw (salvage_forecast.go and salvage_judge.go have the rules);
 //   - a command whose outcome may differ from the first time is reported as a Doubt, and a copy or a
 //     condition that rests on a key which a lost entry may have changed leaves its own key as it was;
 //   - bytes that some key may have had in the end are kept, if under another name (salvage_keep.go);
@@ -30,10 +30,6 @@ type Salvager struct {
 	catalog *Catalog
 	head    Head
 	stored  Stored
-
-	// lostAt is the stamp at the last loss, and collected the highest release that a surviving entry shows collected.
-	lostAt, collected uint64
-	outlived          map[stripe.ContentID]bool // see outlivedLoss
 
 	// lost is the last entry whose effects may be missing, or 0 while nothing is lost.
 	lost uint64
@@ -49,7 +45,7 @@ type Salvager struct {
 	seenAlive map[object.BucketRef]uint64 // the last entry after which a writer used the bucket
 	abandoned map[string]bool             // the uploads that a DropUpload names
 	deleted   map[string]uint64           // the last incarnation of each bucket that was deleted
-	tried     map[string]uint64           // the last entry with a command for each version
+	tried     map[string]uint64           // the last entry with a command for each version or bucket
 	written   map[string]uint64           // the last entry that changed each version
 	settled   map[string]bool             // the versions and uploads that no lost entry can have affected
 	closed    map[stripe.ContentID]bool   // the uploads that were completed or aborted
@@ -92,8 +88,7 @@ type Findings struct {
 // Its head may lack everything but the number.
 func NewSalvager(ctx context.Context, c *Catalog, whole bool, stored Stored) (*Salvager, error) {
 	r := &Salvager{
-		stored: stored, outlived: map[stripe.ContentID]bool{},
-		catalog: c, lacksRecords: !whole, doubts: []Doubt{}, standIns: map[object.BucketRef]bool{}, restamped: map[object.BucketRef]bool{},
+		catalog: c, stored: stored, lacksRecords: !whole, doubts: []Doubt{}, standIns: map[object.BucketRef]bool{}, restamped: map[object.BucketRef]bool{},
 		seenAlive: map[object.BucketRef]uint64{}, deleted: map[string]uint64{},
 		tried: map[string]uint64{}, written: map[string]uint64{}, abandoned: map[string]bool{},
 		settled: map[string]bool{}, closed: map[stripe.ContentID]bool{}, displaced: map[stripe.Blob]bool{},
@@ -120,8 +115,6 @@ func (r *Salvager) Foresee(entries []Entry) {
 				r.seenAlive[bucket] = max(r.seenAlive[bucket], o.Began)
 			case Copy, CreateUpload, AnnouncePart, PutPart, Complete:
 				r.seenAlive[bucket] = max(r.seenAlive[bucket], command.ID.Seen)
-			case Collected:
-				r.collected = max(r.collected, slices.Max(append([]uint64{0}, o.IDs...)))
 			case DropUpload:
 				r.abandoned[uploadKey(o.Bucket, o.Key, o.ID)] = true
 			}
@@ -134,8 +127,6 @@ func (r *Salvager) lose(entry uint64) {
 		r.exact = r.head.Stamp
 	}
 	r.lost = entry
-	r.lostAt = r.head.Stamp
-	clear(r.outlived)
 	clear(r.settled)
 }
 

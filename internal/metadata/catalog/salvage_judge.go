@@ -45,18 +45,28 @@ func (o rejudged) applyAfterLoss(s *state) error {
 	bucket, _ := target(op)
 	r.findBucket(s, bucket)
 
-	certain := !o.mayBeVoid && sentAfter(o.command, r.lost) && r.isCertain(op)
-	risk := r.before(s, op)
+	forecast := r.trusted(o.command)
+	if forecast != nil && forecast.Refusal == 0 {
+		op = withoutConditions(op)
+	}
+	certain := !o.mayBeVoid && sentAfter(o.command, r.lost) && r.isCertain(op, forecast)
+	risk := r.before(s, o.command, op)
 	overtaken := true
 	err := s.unlessOvertaken(o.command, func(s *state) error {
 		overtaken = false
+		if forecast != nil && forecast.Refusal != 0 {
+			return forecast.Refusal
+		}
 		return r.judge(s, op, o.command.ID.Seen)
 	})
-	withheld := false
+	withheld, disowned := false, false
 	if !overtaken {
 		withheld = r.after(s, op, risk, err)
+		disowned = r.checkOwner(s, o.command, forecast, err)
 	}
 	switch {
+	case disowned:
+		r.doubt(entry, op, "ownerless, because a lost entry may have decided whether "+op.(CreateBucket).Bucket.Owner+" got it")
 	case withheld:
 		r.doubt(entry, op, "left out, because it rests on a key that a lost entry may have changed")
 	case overtaken:
@@ -175,24 +185,26 @@ func (r *Salvager) findBucket(s *state, ref object.BucketRef) {
 		return
 	}
 	b := load(s, bucketKey(ref.Name), codeBucket)
+	unnamed := b != nil && !r.standIns[b.BucketRef] && !r.restamped[b.BucketRef] // no command has told its incarnation yet
 	// Stamps are now too low. If this one is not, a lost entry made the bucket, and refused the creation that survives.
-	usurped := b != nil && r.lostCommands && !r.standIns[b.BucketRef] && !r.restamped[b.BucketRef] && r.exact < ref.Incarnation && ref.Incarnation <= b.Incarnation
+	usurped := unnamed && r.lostCommands && r.exact < ref.Incarnation && ref.Incarnation <= b.Incarnation
 	switch {
 	case usurped:
-		b = &object.Bucket{BucketRef: ref}
-		r.standIns[ref] = true
+		r.standIn(s, ref)
 	case b != nil && b.Incarnation == ref.Incarnation:
-		return
-	case b != nil && !r.standIns[b.BucketRef] && r.exact < b.Incarnation && b.Incarnation < ref.Incarnation:
+	case unnamed && r.exact < b.Incarnation && b.Incarnation < ref.Incarnation:
 		b.Incarnation = ref.Incarnation // it was created after the loss, with too low a stamp
 		r.restamped[ref] = true
+		s.check(s.store(BucketRecord(*b)))
 	case ref.Incarnation > r.exact, b == nil && r.lacksRecords:
-		b = &object.Bucket{BucketRef: ref} // its creation is lost, and with it its owner
-		r.standIns[ref] = true
-	default:
-		return
+		r.standIn(s, ref) // its creation is lost, and with it its owner
 	}
-	record := BucketRecord(*b)
+}
+
+// standIn gives a bucket a record without an owner or any settings.
+func (r *Salvager) standIn(s *state, ref object.BucketRef) {
+	r.standIns[ref] = true
+	record := BucketRecord(object.Bucket{BucketRef: ref})
 	s.put(record.Key, record.Value)
 }
 
@@ -257,12 +269,12 @@ func (r *Salvager) complete(s *state, o Complete) error {
 
 // isCertain reports whether an op that is applied now must have had the same effect the first
 // time, given that it was sent after the loss.
-func (r *Salvager) isCertain(op Op) bool {
+func (r *Salvager) isCertain(op Op, trusted *Forecast) bool {
 	switch o := op.(type) {
 	case Put:
 		return r.conditionHeld(o) || o.Began >= r.lost && asksNothing(o.If)
 	case Copy:
-		return asksNothing(o.If) && asksNothing(o.Source.FromIf) && r.settled[versionKey(o.Source.From.Name, o.Source.FromKey)]
+		return trusted != nil || asksNothing(o.If) && asksNothing(o.Source.FromIf) && r.settled[versionKey(o.Source.From.Name, o.Source.FromKey)]
 	case SetObject:
 		return asksNothing(o.If) && r.settled[versionKey(o.Bucket.Name, o.Key)]
 	case Delete:
@@ -291,6 +303,7 @@ func (r *Salvager) remember(s *state, op Op, refusal error) {
 	switch o := op.(type) {
 	case DeleteBucket, deleteIdleBucket:
 		r.deleted[bucketKey(bucket.Name)] = bucket.Incarnation
+		delete(r.restamped, bucket) // the next of its name may get that stamp by chance
 	case PutPart:
 		for _, b := range s.released {
 			r.displaced[b] = b != o.Part.Blob
@@ -309,6 +322,12 @@ func (r *Salvager) settle(op Op, entry uint64, certain bool) {
 	switch o := op.(type) {
 	case CreateUpload:
 		r.settled[uploadKey(bucket.Name, key, o.Upload.ID)] = certain
+	case CreateBucket, DeleteBucket:
+		r.tried[bucketKey(bucket.Name)] = entry
+	case LinkName:
+		r.tried[linkKey(o.Name)] = entry
+	case Redate:
+		r.tried[versionKey(o.Bucket.Name, o.Key)] = entry
 	case Put, Copy, SetObject, Delete, Complete:
 		r.tried[versionKey(bucket.Name, key)] = entry
 		r.settled[versionKey(bucket.Name, key)] = certain

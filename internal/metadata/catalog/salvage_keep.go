@@ -42,38 +42,18 @@ type risk struct {
 	unfounded bool // the op's outcome rests on something that is not known
 }
 
-func (r *Salvager) before(s *state, op Op) risk {
+// before is given a command, and the op that will be judged for it.
+func (r *Salvager) before(s *state, c Command, op Op) risk {
 	bucket, key := target(op)
 	k := risk{record: s.get(versionKey(bucket.Name, key)), settled: r.settled[versionKey(bucket.Name, key)]}
-	unknown := func(c object.Condition) bool { return !k.settled && !asksNothing(c) }
+	k.unfounded = r.trusted(c) == nil && !k.settled && !asksNothing(conditionOf(op))
 	switch o := op.(type) {
 	case Put:
-		k.unfounded = unknown(o.If) && !r.conditionHeld(o)
+		k.unfounded = k.unfounded && !r.conditionHeld(o)
 	case Copy:
-		// A stamp from before the loss shows which version the sender has just read.
-		stamp := o.Source.FromIf.Stamp
-		source := versionKey(o.Source.From.Name, o.Source.FromKey)
-		sourceKnown := stamp != 0 && stamp <= r.exact || r.settled[source] || r.outlivedLoss(s, source)
-		k.unfounded = unknown(o.If) || !sourceKnown
-	case Complete:
-		k.unfounded = unknown(o.If)
-	case Delete:
-		k.unfounded = unknown(o.If)
+		k.unfounded = k.unfounded || !r.knowsSource(s, o, c)
 	}
 	return k
-}
-
-// outlivedLoss reports whether the bucket shows that no lost entry replaced the version at key. Releases are collected in
-// order. So if one from the time of the loss or later has been, bytes that only this key had would have gone too.
-func (r *Salvager) outlivedLoss(s *state, key string) bool {
-	v := load(s, key, codeVersion)
-	if v == nil || len(v.Blobs) == 0 || r.tried[key] > r.lost || r.collected <= 2*r.lostAt+1 {
-		return false
-	}
-	if !r.outlived[v.Content] && s.get(shareKey(v.Content)) == nil {
-		r.outlived[v.Content] = r.isStored(s, v)
-	}
-	return r.outlived[v.Content]
 }
 
 func (r *Salvager) isStored(s *state, v *object.Version) bool {

@@ -123,11 +123,15 @@ func (l *Log) Commit(ctx context.Context, op catalog.Op) (catalog.Result, error)
 
 // CommitAll commits ops that do not depend on each other, each by itself and in no set order.
 func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
-	return l.CommitFenced(ctx, nil, ops)
+	commands := make([]catalog.Command, len(ops))
+	for i, op := range ops {
+		commands[i].Op = op
+	}
+	return l.CommitFenced(ctx, nil, commands)
 }
 
-// CommitFenced is CommitAll for the ops of a client, which the fence may refuse.
-func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, ops []catalog.Op) ([]catalog.Result, error) {
+// CommitFenced is CommitAll for the commands of a client, which the fence may refuse. It gives them their ids.
+func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []catalog.Command) ([]catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
 	if err := l.cfg.Catalog.WentBack(); err != nil {
@@ -137,15 +141,16 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, ops []cata
 	if err != nil {
 		return nil, err
 	}
-	commands := make([]catalog.Command, len(ops))
-	for i, op := range ops {
-		commands[i] = catalog.Command{ID: catalog.CommandID{Seen: seen}, Op: op, Fence: fence}
-		rand.Read(commands[i].ID.Nonce[:])
-		commands[i], err = commands[i].AsLogged()
+	commands := make([]catalog.Command, len(drafts))
+	for i, draft := range drafts {
+		draft.ID.Seen = seen
+		rand.Read(draft.ID.Nonce[:])
+		draft.Fence = fence
+		commands[i], err = draft.AsLogged()
 		if err != nil {
 			return nil, err
 		}
-		if catalog.Grows(op) && l.cfg.Catalog.Full(ctx) {
+		if catalog.Grows(draft.Op) && l.cfg.Catalog.Full(ctx) {
 			return nil, object.ErrCatalogFull
 		}
 	}

@@ -1,16 +1,17 @@
 package commitlog_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
 
@@ -50,18 +51,39 @@ func (o outcome) expectNoKeyHoldsWhatItNeverHeld() {
 	}
 }
 
+// expectNoCopyThatWasNeverMade is the same for histories with races, where a write may have given way to a lost one.
+// It does not hold of a void entry between two gaps, which may have counted for all that anyone knows.
+func (o outcome) expectNoCopyThatWasNeverMade() {
+	o.t.Helper()
+	if slices.ContainsFunc(o.entries[o.lost[0]:o.lost[len(o.lost)-1]], func(steps []step) bool { return steps == nil }) {
+		return
+	}
+	written := maps.Clone(o.held)
+	o.steps(func(s step, _ bool) { written[s.name+" "+etagOf(s.Op)] = true })
+	for name, value := range o.got {
+		if !strings.HasSuffix(name, "/") && !written[name+" "+etagIn(value)] {
+			o.fail("%s holds %q, which was never copied there", name, value)
+		}
+	}
+}
+
+// etagOf returns the ETag of the new bytes that an op brings, if any.
+func etagOf(op catalog.Op) string {
+	switch op := op.(type) {
+	case catalog.Put:
+		return op.Version.ETag
+	case catalog.Complete:
+		return op.Version.ETag
+	}
+	return ""
+}
+
 // expectSurvivingWritesAreKept checks that what some key had in the end is still there, unless its own entry is lost.
 func (o outcome) expectSurvivingWritesAreKept() {
 	o.t.Helper()
 	left := append(slices.Collect(maps.Values(o.got)), o.aside...)
 	o.steps(func(s step, lost bool) {
-		var etag string
-		switch op := s.Op.(type) {
-		case catalog.Put:
-			etag = op.Version.ETag
-		case catalog.Complete:
-			etag = op.Version.ETag
-		}
+		etag := etagOf(s.Op)
 		has := func(value string) bool { return etagIn(value) == etag }
 		if etag != "" && !lost && slices.ContainsFunc(slices.Collect(maps.Values(o.want)), has) && !slices.ContainsFunc(left, has) {
 			o.fail("nothing has the bytes of %s any more", etag)
@@ -138,32 +160,68 @@ func TestSalvageGivesNoBucketToOneWhoseCreationWasRefused(t *testing.T) {
 	}
 }
 
-// With another command before the lost creation, the incarnation no longer shows which creation it was.
-func TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost(t *testing.T) {
-	s := script{history: newHistory(t, 0)}
-	create := func(owner string) uint64 {
-		return s.commit("", catalog.CreateBucket{Bucket: object.Bucket{BucketRef: object.BucketRef{Name: "a"}, Owner: owner}})
-	}
-	lost := []uint64{s.commit("", catalog.Collected{}), create("owner")}
-	create("stranger")
-	b, err := s.catalog.Bucket(t.Context(), "a")
-	must(t, err)
-	s.bucket = b.BucketRef
-	s.commit("k", s.put("k"))
-	s.mark()
-	var failure error
-	if o := s.lose(lost...); o.got["a/"] == "stranger" {
-		if !strings.Contains(fmt.Sprint(o.report.Doubts), "its owner is stranger") {
-			o.fail("the report does not name the owner")
-		}
-		failure = errors.New("the bucket belongs to the stranger")
-	}
-	knownissue.Expect(t, "bug-salvage-gives-a-bucket-to-a-stranger.md", failure)
+func creation(owner string) catalog.CreateBucket {
+	return catalog.CreateBucket{Bucket: object.Bucket{BucketRef: object.BucketRef{Name: "a"}, Owner: owner}}
 }
 
+// use writes a key in the bucket as it is now.
+func (s script) use() {
+	b, err := s.catalog.Bucket(s.t.Context(), "a")
+	must(s.t, err)
+	s.bucket = b.BucketRef
+	s.commit("k", s.put("k"))
+}
+
+// With another command before the lost creation, the incarnation no longer shows which creation it was.
+func TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost(t *testing.T) {
+	for _, raced := range []bool{false, true} {
+		s := script{history: newHistory(t, 0)}
+		s.foreseeing = true
+		lost := []uint64{s.commit("", catalog.Collected{})}
+		if raced {
+			s.send(step{name: "a/"}, creation("stranger"))
+		}
+		lost = append(lost, s.commit("", creation("owner")))
+		if !raced {
+			s.send(step{name: "a/"}, creation("stranger"))
+		}
+		s.appendEntry(1)
+		s.use()
+		s.mark()
+		if o := s.lose(lost...); o.got["a/"] != "heir" || o.got["a/k"] == "" {
+			o.fail("the bucket belongs to %q", o.got["a/"])
+		}
+	}
+}
+
+func TestSalvageGivesNoBucketToTheLastOwnerOfItsName(t *testing.T) {
+	for _, creationIsLost := range []bool{false, true} {
+		s := script{history: newHistory(t, 0)}
+		s.foreseeing = true
+		lost := []uint64{s.commit("", catalog.Collected{})}
+		s.commit("", creation("stranger"))
+		b, err := s.catalog.Bucket(t.Context(), "a")
+		must(t, err)
+		if creationIsLost {
+			s.commit("", catalog.SetBucket{Bucket: b.BucketRef})
+		}
+		lost = append(lost, s.commit("", catalog.DeleteBucket{Bucket: b.BucketRef}))
+		if created := s.commit("", creation("owner")); creationIsLost {
+			lost = append(lost, created)
+		}
+		s.use()
+		s.mark()
+		if o := s.lose(lost...); o.got["a/"] == "stranger" {
+			o.fail("the bucket belongs to the stranger")
+		}
+	}
+}
+
+// An older log does not show whether the copy was right. It is left out, but no key is left with bytes that are gone.
 func TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss(t *testing.T) {
-	for _, collected := range []bool{true, false} {
+	for _, foreseeing := range []bool{true, false} {
 		s := newScript(t)
+		s.foreseeing = foreseeing
 		replaced := s.putBytes("final")
 		s.commit("final", replaced)
 		s.commit("tmp", s.putBytes("tmp"))
@@ -172,51 +230,87 @@ func TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss(t *testing.T) {
 		release := 2 * s.head.Stamp
 		s.commit("tmp", catalog.Delete{Bucket: s.bucket, Key: "tmp"})
 		delete(s.objects, replaced.Version.Blobs[0].SegmentKeys()[0])
-		if collected {
-			s.commit("", catalog.Collected{IDs: []uint64{release}})
-		}
+		s.commit("", catalog.Collected{IDs: []uint64{release}})
 		s.mark()
 		o := s.lose(lost)
-		// Without that evidence the copy is left out, but no key is left with bytes that are gone.
-		o.expectSameBut(map[string]bool{"a/unrelated": true, "a/final": !collected && o.got["a/final"] == ""})
+		o.expectEveryChangeIsTold()
+		o.expectSurvivingWritesAreKept()
+		o.expectSameBut(map[string]bool{"a/unrelated": true, "a/final": !foreseeing && o.got["a/final"] == ""})
 	}
 }
 
 func TestSalvageCarriesOutAMoveThatNoLostEntryTouched(t *testing.T) {
 	s := newScript(t)
+	s.foreseeing = true
 	s.commit("tmp", s.putBytes("tmp"))
 	lost := s.commit("unrelated", s.put("unrelated"))
 	s.commit("final", s.copyOf("tmp", "final"))
 	s.commit("tmp", catalog.Delete{Bucket: s.bucket, Key: "tmp"})
 	s.mark()
-	o := s.lose(lost)
-	o.expectEveryChangeIsTold()
-	o.expectSurvivingWritesAreKept()
-	var failure error
-	if o.got["a/final"] != o.want["a/final"] {
-		failure = errors.New("the copy was left out")
-	}
-	knownissue.Expect(t, "bug-salvage-leaves-out-a-right-copy.md", failure)
+	s.lose(lost).expectSameBut(map[string]bool{"a/unrelated": true})
 }
 
 func TestSalvageCopiesNoVersionThatALostEntryBackedUpAndReplaced(t *testing.T) {
-	s := newScript(t)
-	draft, scratch := s.putBytes("work"), s.putBytes("scratch")
-	s.commit("work", draft)
-	s.commit("scratch", scratch)
-	backup := s.commit("work.bak", s.copyOf("work", "work.bak"))
-	correction := s.commit("work", s.putBytes("work"))
-	s.commit("published", s.copyOf("work", "published"))
-	s.commit("scratch", catalog.Delete{Bucket: s.bucket, Key: "scratch"})
-	release := 2 * s.head.Stamp
-	delete(s.objects, scratch.Version.Blobs[0].SegmentKeys()[0])
-	s.commit("", catalog.Collected{IDs: []uint64{release}})
-	s.mark()
-	o := s.lose(backup, correction)
-	o.expectEveryChangeIsTold()
-	var failure error
-	if etagIn(o.got["a/published"]) == draft.Version.ETag {
-		failure = errors.New("the copy holds the draft, which it never held")
+	for _, foreseeing := range []bool{true, false} {
+		s := newScript(t)
+		s.foreseeing = foreseeing
+		draft, scratch := s.putBytes("work"), s.putBytes("scratch")
+		s.commit("work", draft)
+		s.commit("scratch", scratch)
+		backup := s.commit("work.bak", s.copyOf("work", "work.bak"))
+		correction := s.commit("work", s.putBytes("work"))
+		s.commit("published", s.copyOf("work", "published"))
+		s.commit("scratch", catalog.Delete{Bucket: s.bucket, Key: "scratch"})
+		release := 2 * s.head.Stamp
+		delete(s.objects, scratch.Version.Blobs[0].SegmentKeys()[0])
+		s.commit("", catalog.Collected{IDs: []uint64{release}})
+		s.mark()
+		o := s.lose(backup, correction)
+		o.expectEveryChangeIsTold()
+		o.expectNoKeyHoldsWhatItNeverHeld()
 	}
-	knownissue.Expect(t, "bug-salvage-copies-a-replaced-version.md", failure)
+}
+
+func TestSalvageJudgesConditionsOnLostVersionsAsTheyWereJudged(t *testing.T) {
+	s := newScript(t)
+	s.foreseeing = true
+	draft := s.put("deleted")
+	s.commit("deleted", draft)
+	correction := s.put("deleted")
+	lost := []uint64{s.commit("deleted", correction), s.commit("taken", s.put("taken"))}
+	s.commit("deleted", catalog.Delete{Bucket: s.bucket, Key: "deleted", If: object.Condition{Match: []string{correction.Version.ETag}}})
+	s.commit("source", s.put("source"))
+	refused := s.copyOf("source", "taken")
+	refused.If.NoneMatch = []string{object.Any}
+	s.commit("taken", refused)
+	s.mark()
+	o := s.lose(lost...)
+	o.expectSameBut(map[string]bool{"a/taken": true})
+	o.expectNoKeyHoldsWhatItNeverHeld()
+}
+
+// This one goes through a store, whose commands must have their forecasts. The deletes are more than one read takes.
+func TestAStoresMovesOutliveTheLossOfAnUnrelatedEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ctx := storetest.New(t), t.Context()
+		grow(t, r, 40) // after entry 1
+		grow(t, r, 1)
+		lost := slices.Max(under(r, "log/"))
+		b, err := r.Bucket(ctx, "b")
+		must(t, err)
+		var deletions []object.Deletion
+		for i := range 40 {
+			from := fmt.Sprint("1/", i)
+			_, err := r.Copy(ctx, b.BucketRef, fmt.Sprint("moved/", i), object.Condition{}, object.Copy{From: b.BucketRef, FromKey: from})
+			must(t, err)
+			deletions = append(deletions, object.Deletion{Key: from, If: object.Condition{Size: new(int64(100 + i%2))}})
+		}
+		_, err = r.DeleteMany(ctx, b.BucketRef, deletions)
+		must(t, err)
+		salvaged, err := commitlog.Salvage(ctx, without(t, r, lost))
+		must(t, err)
+		if salvaged.Objects != 60 || len(salvaged.Kept) > 0 {
+			t.Errorf("salvage leaves %d objects, and keeps %v aside", salvaged.Objects, salvaged.Kept)
+		}
+	})
 }

@@ -32,6 +32,8 @@ type history struct {
 	serial  int
 	held    map[string]bool // each name and ETag that were ever together
 	fenced  bool            // as logs have been since commands got fences
+	// foreseeing gives commands their forecasts, as in logs since format 4.
+	foreseeing bool
 }
 
 // step is a command, and what the test needs to know about it. A name is "bucket/key", or "bucket/".
@@ -59,6 +61,11 @@ func newHistory(t *testing.T, seed uint64) *history {
 func (h *history) send(s step, op catalog.Op) {
 	h.serial++
 	s.Op, s.ID.Seen = op, h.head.Number
+	if h.foreseeing && !isExpiry(op) {
+		commands, _, err := h.catalog.Forecast(h.t.Context(), []catalog.Op{op})
+		must(h.t, err)
+		s.Forecast = commands[0].Forecast
+	}
 	if h.fenced {
 		s.Fence = &catalog.Fence{Began: h.head.Number, Wanted: h.head.Number}
 	}
@@ -69,6 +76,11 @@ func (h *history) send(s step, op catalog.Op) {
 	h.waiting = append(h.waiting, s)
 }
 
+func isExpiry(op catalog.Op) bool {
+	deletion, deletes := op.(catalog.Delete)
+	return deletes && deletion.BucketStamp != 0
+}
+
 // appendEntry commits the first n of the commands that wait.
 func (h *history) appendEntry(n int) {
 	steps := slices.Clone(h.waiting[:n])
@@ -76,6 +88,9 @@ func (h *history) appendEntry(n int) {
 	results := h.log(h.head.Hash, steps)
 	for i, s := range steps {
 		steps[i].applied = results[s.ID].Err() == nil
+		if copied := results[s.ID].Copied; copied != nil {
+			h.held[s.name+" "+copied.ETag] = true // if only until the entry's next command
+		}
 	}
 	h.entries = append(h.entries, steps)
 	h.noteWhatIsHeld()
@@ -378,7 +393,8 @@ func (o outcome) expectEveryDiscardIsTold() {
 
 // expectOnlyLostWritesAreLost checks that a name differs only if a lost entry wrote it, or a command
 // that read such a name. A PUT, with any condition, or a completed upload makes a key whole again.
-// An expiry may be left to the collector to repeat, and a copy or a condition that rests on an unknown key may be left out.
+// An expiry may be left to the collector to repeat, and in a log without forecasts, a copy or a
+// condition that rests on an unknown key may be left out.
 func (o outcome) expectOnlyLostWritesAreLost() {
 	o.t.Helper()
 	hurt := map[string]bool{}
@@ -405,10 +421,10 @@ func (o outcome) expectOnlyLostWritesAreLost() {
 		case catalog.Copy:
 			// Nothing shows what a copy read or replaced, unless it names an earlier stamp or follows a write of that key.
 			stamped := op.Source.FromIf.Stamp != 0 && !touched[s.source]
-			unfounded := afterLoss && (!stamped && !known[s.source] || s.guarded && !known[s.name])
+			unfounded := afterLoss && !o.foreseeing && (!stamped && !known[s.source] || s.guarded && !known[s.name])
 			hurt[s.name] = unfounded || hurt[s.source] || hurt[s.name] && (s.guarded || !s.applied)
 		case catalog.Delete:
-			hurt[s.name] = afterLoss && (op.BucketStamp != 0 || s.guarded && !known[s.name]) || hurt[s.name] && s.guarded
+			hurt[s.name] = afterLoss && (op.BucketStamp != 0 || s.guarded && !known[s.name] && !o.foreseeing) || hurt[s.name] && s.guarded
 		case catalog.DeleteBucket:
 			for name, isHurt := range hurt {
 				hurt[s.name] = hurt[s.name] || isHurt && strings.HasPrefix(name, s.name)
@@ -421,7 +437,11 @@ func (o outcome) expectOnlyLostWritesAreLost() {
 	o.expectSameBut(hurt)
 }
 
-func TestSalvageOfRandomHistoriesWithoutEachEntryInTurn(t *testing.T) {
+func TestSalvageOfRandomHistoriesWithoutEachEntryInTurn(t *testing.T) { loseEachEntryInTurn(t, true) }
+
+func TestSalvageOfRandomHistoriesOfOlderFormats(t *testing.T) { loseEachEntryInTurn(t, false) }
+
+func loseEachEntryInTurn(t *testing.T, foreseeing bool) {
 	const seeds, entries = 12, 60
 	for seed := range uint64(seeds) {
 		for _, races := range []bool{false, true} {
@@ -429,6 +449,7 @@ func TestSalvageOfRandomHistoriesWithoutEachEntryInTurn(t *testing.T) {
 				t.Parallel()
 				h := newHistory(t, seed)
 				h.fenced = seed%2 == 1
+				h.foreseeing = foreseeing
 				h.run(entries, races)
 				for number := uint64(1); number <= h.head.Number; number++ {
 					losses := [][]uint64{{number}}
@@ -439,6 +460,9 @@ func TestSalvageOfRandomHistoriesWithoutEachEntryInTurn(t *testing.T) {
 						o := h.lose(lost...)
 						o.expectEveryChangeIsTold()
 						o.expectEveryDiscardIsTold()
+						if foreseeing {
+							o.expectNoCopyThatWasNeverMade()
+						}
 						if !races {
 							o.expectOnlyLostWritesAreLost()
 							o.expectNoKeyHoldsWhatItNeverHeld()
@@ -572,19 +596,22 @@ func TestSalvageOfShortHistories(t *testing.T) {
 			differ: []string{"a/lost", "a/k"}, doubt: "applied",
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScript(t)
-			lost := c.write(s)
-			s.mark()
-			o, excused := s.lose(lost...), map[string]bool{}
-			for _, name := range c.differ {
-				excused[name] = true
-			}
-			o.expectSameBut(excused)
-			told := slices.ContainsFunc(o.report.Doubts, func(d catalog.Doubt) bool { return d.Key == "k" && d.Outcome == c.doubt })
-			if c.doubt != "" && !told {
-				o.fail("the report does not say %q", c.doubt)
-			}
-		})
+		for _, foreseeing := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", foreseeing=", foreseeing), func(t *testing.T) {
+				s := newScript(t)
+				s.foreseeing = foreseeing
+				lost := c.write(s)
+				s.mark()
+				o, excused := s.lose(lost...), map[string]bool{}
+				for _, name := range c.differ {
+					excused[name] = true
+				}
+				o.expectSameBut(excused)
+				told := slices.ContainsFunc(o.report.Doubts, func(d catalog.Doubt) bool { return d.Key == "k" && d.Outcome == c.doubt })
+				if c.doubt != "" && !told {
+					o.fail("the report does not say %q", c.doubt)
+				}
+			})
+		}
 	}
 }

@@ -1,0 +1,20 @@
+package catalog
+
+import (
+	"testing"
+
+	"mayfly/internal/object"
+)
+
+func TestForecastsHaveFormatFour(t *testing.T) {
+	forecast := &Forecast{Entry: 300, Refusal: object.ErrNoSuchKey, Copy: 1 << 63}
+	op := Delete{Bucket: object.BucketRef{Name: "b", Incarnation: 7}, Key: "k"}
+	e := Entry{Number: 301, Commands: []Command{
+		{Forecast: forecast, Op: op},
+		{Forecast: forecast, Fence: &Fence{Began: 7, Wanted: 300, Origin: &Origin{Call: 1}}, Op: op},
+	}}
+	compareWithStored(t, "testdata/entry-v4.hex", e)
+	if first := e.Seal()[0]; first != 4 {
+		t.Errorf("the entry has format %d", first)
+	}
+}
