@@ -8,7 +8,7 @@
 
 **Fix.** The head counts the objects that the log has made. Before a sweep deletes anything, it counts the records, and if even one is lacking it stops and raises `MayflySweepStopped`.
 
-The head does not count the parts of open uploads, so only the brake guards those. Nor can the count show what the log itself has lost: a rebuild refuses such a log, and `mayfly salvage` lists the bytes that will be swept.
+[Parts are counted too](bug-sweep-trusts-the-catalog-for-parts.md). The count cannot show what the log itself has lost: a rebuild refuses such a log, and `mayfly salvage` lists the bytes that will be swept.
 
 **Test.** `TestTheSweepTakesNothingFromACatalogThatHasLostOneObject` in `internal/metadata/gc`, which fails without the fix.
 

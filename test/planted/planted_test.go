@@ -108,7 +108,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"reading.Open(c.ctx, wanted.offset,", "reading.Open(c.ctx, 0,"},
 			"--only=instances-kill --chores --duration=20s", validate.RuleRightBytes},
 		{"a completed upload that stays open", bug{"internal/metadata/catalog/ops_upload.go",
-			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content)", ""},
+			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content, parts)", ""},
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
 		{"a part whose lost confirmation nobody makes up for", bug{"internal/store/part.go",
 			"if len(confirmations) == 0 {", "if true {"},

@@ -32,6 +32,7 @@ type Head struct {
 	Loading string  // the checkpoint that is being loaded, if one is
 	Store   uint64  // tells this store's catalogs from those of other stores
 	Opening Opening // set when it becomes ready
+	Parts   int64   // of open uploads; counted when it becomes ready, since no checkpoint says
 	Position
 }
 
@@ -161,6 +162,15 @@ func (c *Catalog) Reset(ctx context.Context, from, to Head) error {
 // Move replaces the head from with to, and leaves the records alone.
 func (c *Catalog) Move(ctx context.Context, from, to Head) error {
 	return c.kv.Write(ctx, Batch{If: from.guard(), Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
+}
+
+// CountParts counts the records of parts, in a catalog that need not be ready. Only a Move shows that its head stood still meanwhile.
+func (c *Catalog) CountParts(ctx context.Context) (count int64, _ error) {
+	s := newState(ctx, c.kv)
+	for range s.ascending(under(partKeys), scanPage) {
+		count++
+	}
+	return count, s.err
 }
 
 // SetObstacle says why a rebuild cannot get beyond the head at. The next Move or Reset forgets it.

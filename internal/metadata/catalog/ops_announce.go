@@ -32,6 +32,7 @@ func (o AnnouncePart) apply(s *state) error {
 	if s.get(key) != nil {
 		return object.ErrPreconditionFailed
 	}
+	s.head.Parts++
 	o.Part.Unconfirmed = true
 	s.put(key, encode(o.Part, codePartRecord))
 	return nil

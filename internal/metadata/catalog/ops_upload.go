@@ -49,7 +49,9 @@ func partsRead(op Op) []Range {
 	return nil
 }
 
-func (s *state) closeUpload(bucket, key, id string, content stripe.ContentID) {
+// closeUpload is given all of the upload's parts.
+func (s *state) closeUpload(bucket, key, id string, content stripe.ContentID, parts []object.Part) {
+	s.head.Parts -= int64(len(parts))
 	s.put(uploadKey(bucket, key, id), nil)
 	s.clear(under(partsOf(content)))
 }
@@ -131,6 +133,8 @@ func (o PutPart) apply(s *state) error {
 	key := partKey(content, o.Part.Number)
 	if old := load(s, key, codePartRecord); old != nil {
 		s.release(BlobsOf(*old))
+	} else {
+		s.head.Parts++
 	}
 	s.put(key, encode(o.Part, codePartRecord))
 	return nil
@@ -172,7 +176,8 @@ func (o Complete) apply(s *state) error {
 	if err != nil {
 		return err
 	}
-	chosen, unused := choose(s.parts(content), v.Parts)
+	parts := s.parts(content)
+	chosen, unused := choose(parts, v.Parts)
 	if len(chosen) == 0 || len(chosen) != len(v.Parts) || !slices.Equal(BlobsOf(chosen...), v.Blobs) || !bytes.Equal(chosen[0].Inline, v.Inline) {
 		return object.ErrInvalidPart
 	}
@@ -183,7 +188,7 @@ func (o Complete) apply(s *state) error {
 		return err
 	}
 	s.release(BlobsOf(unused...))
-	s.closeUpload(o.Bucket.Name, v.Key, o.ID, content)
+	s.closeUpload(o.Bucket.Name, v.Key, o.ID, content, parts)
 	s.replace(o.Bucket.Name, v.Key, old, &v)
 	return nil
 }
@@ -222,8 +227,9 @@ func (o Abort) apply(s *state) error {
 	if err != nil {
 		return err
 	}
-	s.release(BlobsOf(s.parts(content)...))
-	s.closeUpload(o.Bucket.Name, o.Key, o.ID, content)
+	parts := s.parts(content)
+	s.release(BlobsOf(parts...))
+	s.closeUpload(o.Bucket.Name, o.Key, o.ID, content, parts)
 	return nil
 }
 
@@ -272,7 +278,8 @@ func (o DropUpload) apply(s *state) error {
 		return object.ErrNoSuchUpload
 	}
 	content, _ := object.UploadContent(o.ID)
-	s.release(BlobsOf(s.parts(content)...))
-	s.closeUpload(o.Bucket, o.Key, o.ID, content)
+	parts := s.parts(content)
+	s.release(BlobsOf(parts...))
+	s.closeUpload(o.Bucket, o.Key, o.ID, content, parts)
 	return nil
 }

@@ -273,14 +273,19 @@ func (s *Snapshot) Blobs(ctx context.Context, visit func(stripe.Blob) error) err
 	return err
 }
 
-// LostObjects returns how many of the objects that the log has made, by the head's count, have no record.
-func (s *Snapshot) LostObjects(ctx context.Context) (int64, error) {
-	lost := s.Head.Objects
-	err := s.each(ctx, under(versionKeys), func(Pair) error {
-		lost--
-		return nil
-	})
-	return lost, err
+// LostRecords returns how many of the objects and parts that the log has made, by the head's counts, have no record.
+func (s *Snapshot) LostRecords(ctx context.Context) (int64, error) {
+	lost := s.Head.Objects + s.Head.Parts
+	for _, prefix := range []string{versionKeys, partKeys} {
+		err := s.each(ctx, under(prefix), func(Pair) error {
+			lost--
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return lost, nil
 }
 
 // UnconfirmedBlobs visits those of Blobs that the bucket may rightly lack.

@@ -259,6 +259,7 @@ func codeHead(c *coder, h *Head) {
 	number(c, &h.Bytes)
 	number(c, &h.Store)
 	codeOpening(c, &h.Opening)
+	number(c, &h.Parts)
 }
 
 func codeResult(c *coder, r *Result) {

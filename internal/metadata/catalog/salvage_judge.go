@@ -261,8 +261,9 @@ func (r *Salvager) complete(s *state, o Complete) error {
 	if err != nil {
 		return err
 	}
-	s.release(BlobsOf(s.parts(v.Content)...)) // Finish sorts out those that the version names
-	s.closeUpload(o.Bucket.Name, v.Key, o.ID, v.Content)
+	parts := s.parts(v.Content)
+	s.release(BlobsOf(parts...)) // Finish sorts out those that the version names
+	s.closeUpload(o.Bucket.Name, v.Key, o.ID, v.Content, parts)
 	s.replace(o.Bucket.Name, v.Key, old, &v)
 	return nil
 }

@@ -157,12 +157,21 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		}
 		head = applied.Head
 		if ended || head.Number >= r.last {
-			ready := head
-			ready.Ready = true
-			ready.Opening = catalog.Opening{Number: head.Number, Nonce: rand.Uint64()}
-			return r.catalog.Move(ctx, head, ready)
+			return r.open(ctx, head)
 		}
 	}
+}
+
+func (r recovery) open(ctx context.Context, head catalog.Head) error {
+	parts, err := r.catalog.CountParts(ctx)
+	if err != nil {
+		return err
+	}
+	ready := head
+	ready.Ready = true
+	ready.Opening = catalog.Opening{Number: head.Number, Nonce: rand.Uint64()}
+	ready.Parts = parts
+	return r.catalog.Move(ctx, head, ready)
 }
 
 // prepare sees to it that the bucket is whole and says so, and returns its newest mark.

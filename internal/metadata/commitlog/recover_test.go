@@ -50,7 +50,7 @@ func same(t *testing.T, a, b *catalog.Catalog) {
 	for i, c := range []*catalog.Catalog{a, b} {
 		s, err := c.Snapshot(t.Context())
 		must(t, err)
-		contents[i] = []any{s.Head.Position}
+		contents[i] = []any{s.Head.Position, s.Head.Parts}
 		must(t, s.Records(t.Context(), func(p catalog.Pair) error {
 			contents[i] = append(contents[i], p)
 			return nil

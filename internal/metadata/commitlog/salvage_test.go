@@ -296,6 +296,9 @@ func contents(t *testing.T, c *catalog.Catalog) (values map[string]string, blobs
 	values, blobs = map[string]string{}, map[stripe.Blob]bool{}
 	s, err := c.Snapshot(ctx)
 	must(t, err)
+	if lost, err := s.LostRecords(ctx); lost != 0 || err != nil {
+		t.Fatalf("the head counts %d records too many: %v", lost, err)
+	}
 	must(t, s.Buckets(ctx, func(b object.Bucket) error {
 		values[b.Name+"/"] = b.Owner
 		return s.Versions(ctx, b.Name, "", func(v object.Version) error {

@@ -95,7 +95,7 @@ func (c *Collector) spareInUse(ctx context.Context, found suspects) error {
 	return err
 }
 
-// checkCatalog fails, and raises the alert, if the catalog has lost the record of even one object.
+// checkCatalog fails, and raises the alert, if the catalog has lost the record of even one object or part.
 // Any suspect may then be that object's, also one that was condemned just after its commit.
 func (c *Collector) checkCatalog(ctx context.Context, found suspects) error {
 	if len(found) == 0 {
@@ -105,12 +105,12 @@ func (c *Collector) checkCatalog(ctx context.Context, found suspects) error {
 	if err != nil {
 		return err
 	}
-	lost, err := snapshot.LostObjects(ctx)
+	lost, err := snapshot.LostRecords(ctx)
 	if err != nil || lost <= 0 {
 		return err
 	}
 	c.held.Store(int64(found.segments()))
-	c.cfg.Logger.Error("the sweep has stopped, because the catalog lacks objects that its log has made: restart all members, which rebuilds it", "objects", lost)
+	c.cfg.Logger.Error("the sweep has stopped, because the catalog lacks objects or parts that its log has made: restart all members, which rebuilds it", "records", lost)
 	return errors.New("the catalog has lost references")
 }
 

@@ -1,12 +1,10 @@
 package gc
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 )
 
@@ -54,10 +52,10 @@ func TestTheSweepTakesNothingFromACatalogThatHasLostOnePart(t *testing.T) {
 	r := newRig(t)
 	r.upload("open")
 	r.must(r.KV.Write(t.Context(), catalog.Batch{If: catalog.Pair{Key: "absent"}, Clears: []catalog.Range{{From: "p", To: "q"}}}))
-	r.sweep()
-	var failure error
-	if r.collector.Stats().OrphanSegments > 0 {
-		failure = errors.New("the part's segment was swept")
+
+	time.Sleep(leastOrphanAge)
+	if err := r.collector.sweep(t.Context()); err == nil || r.collector.Stats().HeldSegments != 1 {
+		t.Errorf("the sweep gives %v, and %+v", err, r.collector.Stats())
 	}
-	knownissue.Expect(t, "bug-sweep-trusts-the-catalog-for-parts.md", failure)
+	r.expectSegments(1)
 }
