@@ -12,8 +12,12 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
-// reachTimeout bounds the first answers of the catalog and the bucket. It is a round number that was not measured.
-const reachTimeout = 15 * time.Second
+// These are round numbers that were not measured.
+const (
+	// reachTimeout bounds the first answers of the catalog and the bucket.
+	reachTimeout = 15 * time.Second
+	proofTimeout = time.Minute
+)
 
 // durableFlags reach the catalog and the bucket without a gateway.
 type durableFlags struct {
@@ -29,6 +33,18 @@ type durableStore struct {
 	bucket  backing.Bucket
 	// bare is bucket without its retries.
 	bare backing.Bucket
+	way  *identity.Way
+}
+
+// prove must come before any change. A backup of the bucket has its name and its id, but the catalog sees no write to it.
+// Afterwards a server that has come up empty is refused, as it is by gateways.
+func (s durableStore) prove(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	if err := identity.Prove(ctx, s.way.Bucket, s.etcd.Witness); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	return s.way.Label(ctx)
 }
 
 // withStore connects to the store for as long as use runs.
@@ -39,12 +55,16 @@ func (f durableFlags) withStore(ctx context.Context, use func(durableStore) erro
 	}
 	defer etcd.Close()
 	// The first request that fails ends the command.
-	bucket := backing.WithRetry(identity.NewWay(bare, identity.At(f.Bucket), func(error) {}).Bucket)
+	way := identity.NewWay(bare, identity.At(f.Bucket), func(error) {})
+	bucket := backing.WithRetry(way.Bucket)
 	cat, err := f.catalogOf(ctx, etcd, bucket)
 	if err != nil {
 		return err
 	}
-	return use(durableStore{etcd: etcd, catalog: cat, bucket: bucket, bare: bare})
+	if err := identity.CheckServers(ctx, bucket, len(backing.Servers(way.Bucket))); err != nil {
+		return err
+	}
+	return use(durableStore{etcd: etcd, catalog: cat, bucket: bucket, bare: bare, way: way})
 }
 
 func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Bucket, error) {

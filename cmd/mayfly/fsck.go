@@ -106,7 +106,10 @@ func (c *fsckCommand) checkHistory(ctx context.Context, s durableStore, found *f
 	if err != nil || len(proof.Faults) == 0 || !c.Repair {
 		return err
 	}
-	// The bucket has been matched with the catalog, and the members append only to one that they have vetted.
+	if err := s.prove(ctx); err != nil {
+		return err
+	}
+	// The bucket has been proved to be the catalog's, and the members append only to one that they have vetted.
 	members := commitlog.RemoteMembers{Client: s.etcd, Vetted: func() bool { return true }}
 	log := commitlog.New(commitlog.Config{Catalog: s.catalog, Bucket: s.bucket, Members: members})
 	if err := log.Repair(ctx); err != nil {

@@ -64,6 +64,11 @@ func (c *salvageCommand) salvage(ctx context.Context, s durableStore, out io.Wri
 	if err := stuck(); err != nil {
 		return err
 	}
+	if c.AcceptLoss {
+		if err := s.prove(ctx); err != nil {
+			return err
+		}
+	}
 	salvaged, err := commitlog.Salvage(ctx, s.bucket)
 	if err != nil {
 		return err
@@ -104,7 +109,7 @@ func reportOn(ctx context.Context, salvaged *commitlog.Salvaged, bucket backing.
 	for _, d := range salvaged.Discarded {
 		discarded[path.Dir(d.Segment)] = true
 	}
-	unnamed := slices.DeleteFunc(audit.Leaks, func(leak gc.Leak) bool { return discarded[path.Dir(leak.Example)] })
+	unnamed := slices.DeleteFunc(audit.AllLeaks, func(leak gc.Leak) bool { return discarded[path.Dir(leak.Example)] })
 	return salvageReport{salvaged, unnamed}, err
 }
 

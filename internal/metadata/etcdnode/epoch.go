@@ -160,6 +160,9 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	if err := l.standInForLocks(ctx, etcd); err != nil {
 		return err
 	}
+	if err := identity.NoteServers(ctx, cfg.Bucket, len(backing.Servers(cfg.Servers))); err != nil {
+		return err
+	}
 	record, err := identity.MarkOpened(ctx, cfg.Bucket, l.epoch)
 	if err != nil {
 		return err

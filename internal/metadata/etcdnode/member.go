@@ -209,7 +209,7 @@ func (m *Member) found(ctx context.Context, d *decider, others []Status) {
 	record, err := m.recordEpoch(ctx, append(others, m.Status()), needed)
 	switch {
 	case errors.Is(err, errCalledOff):
-	case errors.Is(err, errSecondCatalog):
+	case errors.Is(err, errSecondCatalog), errors.Is(err, identity.ErrMismatch):
 		m.fail(err)
 	case err != nil:
 		m.cfg.Logger.Warn("the catalog has no leader, and cannot open a new epoch yet", "error", err)
@@ -227,6 +227,9 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 		return nil, err
 	}
 	if err := holdsTheirStore(epochs, founders); err != nil {
+		return nil, err
+	}
+	if err := m.checkServers(ctx); err != nil {
 		return nil, err
 	}
 	if outsiders(epochs, founders) {

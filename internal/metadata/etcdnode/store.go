@@ -44,6 +44,13 @@ func (m *Member) readEpochs(ctx context.Context) (identity.Epochs, error) {
 	return epochs, nil
 }
 
+// checkServers is for founders. Every other node proves that it has the servers of a member.
+func (m *Member) checkServers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	return identity.CheckServers(ctx, m.cfg.Bucket, len(backing.Servers(m.cfg.Servers)))
+}
+
 // fellows returns the status of the other members that serve the same store. It ends
 // the process if this member is the one that was given the wrong bucket.
 func (m *Member) fellows(ctx context.Context) []Status {

@@ -30,6 +30,8 @@ type Report struct {
 	// Leaked is unknown to the catalog, and old. A sweep will delete it.
 	Leaked Amount `json:"leaked"`
 	Leaks  []Leak `json:"leaks"`
+	// AllLeaks is Leaks without the bound, for salvage: each may be an acknowledged write.
+	AllLeaks []Leak `json:"-"`
 
 	// MissingSegments are needed, and not in the bucket. That is lost data.
 	MissingSegments int64 `json:"missing_segments"`
@@ -206,5 +208,6 @@ func (r *Report) sum(books ledger) {
 		}
 	}
 	slices.SortFunc(r.Leaks, func(a, b Leak) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	r.AllLeaks = r.Leaks
 	r.Leaks = r.Leaks[:min(len(r.Leaks), maxListed)]
 }
