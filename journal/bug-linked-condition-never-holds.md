@@ -11,5 +11,5 @@ Of a body of over 64 MiB the start is kept, since versitygw refuses early. If a 
 
 **Test.** `TestAFileWhoseETagNoConditionAcceptsCanBeReplaced` and `TestALargeBodyReplacesADeleteMarkerThatConditionsTakeForAnObject` in `internal/s3api`, which fail without the fix.
 
-**Cost.** Such a write is sent three times. Over a delete marker the last send has only the lock and the short signature, so [the open case](bug-linked-write-held-for-minutes.md) is wider there.
+**Cost.** Such a write is sent three times. Over a delete marker the last send had no condition, [and now has one](bug-linked-put-over-a-marker.md).
 The first 64 MiB of a larger PUT now go to the scratch disk too. If that is full, or a proxy takes a larger body whole, each gateway answers SlowDown twice first. Not measured.

@@ -7,9 +7,10 @@
 **Cause.** A server that refuses early may just hang up, so a reset counted as a failure of the condition, and [two of those give it
 up](bug-linked-condition-never-holds.md).
 
-**Fix.** A reset no longer counts against If-Match. It still does for an absent key, or one without an ETag, where a delete marker could not be
-replaced otherwise: [the open entry](bug-linked-write-held-for-minutes.md) has that.
+**Fix.** Only the bucket's own refusal counts. The first fix left out absent keys, for the sake of delete markers. But versitygw's refusal was heard
+in each of 30 PUTs of up to 70 MiB over a marker, half of them through HTTPS.
 
-**Test.** `TestBrokenConnectionsDoNotCostAPutItsCondition` in `internal/s3api` fails without the fix.
+**Test.** `TestBrokenConnectionsDoNotCostAPutItsCondition` and `TestBrokenConnectionsDoNotCostAPutOfAnAbsentKeyItsCondition` in `internal/s3api`,
+which fail without the fix.
 
-**Cost.** None expected, and none was measured.
+**Cost.** Behind a proxy that loses every early refusal, a large PUT over versitygw's delete marker gets 503.

@@ -1,17 +1,26 @@
-# On a server that never ends a silent upload, a PUT that is held for longer than its lock can still undo a later change
+# On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change
 
 **State:** open. **Found by:** review of ced245f.
 
-**How it showed.** A PUT of an absent key has sent all but its last byte to versitygw, and then its gateway is paused between its last look at the lock and the write, or the network holds that byte, for more than 45 s. The client repeats the PUT and deletes the key. The byte arrives, and the key is back. The same happens if the key is given its old bytes again, or whatever is written if the PUT went [over a delete marker](bug-linked-condition-never-holds.md), or was of a key with no ETag and [lost two connections first](bug-linked-resets-drop-the-condition.md).
+**How it showed.** A PUT of an absent key has sent all but its last byte to versitygw, and something between the two machines has taken that byte and holds it for more than 45 s. The client repeats the PUT and deletes the key.
+The byte arrives, and the key is back. The same happens if the key is given its old bytes again. A [paused or cut gateway](bug-linked-last-byte-outlives-a-pause.md) no longer suffices, unless it is stopped twice within one write.
 
-**Cause.** The signature was accepted in time, [the lock](bug-linked-late-write.md) has lapsed, and the condition holds once more. S3 ends such an upload after 20 s. versitygw waits for ever, and has no request by which another connection could end it.
+**Cause.** The signature was accepted in time, [the lock](bug-linked-late-write.md) has lapsed, and the condition holds once more. S3 ends such an upload after 20 s. versitygw 1.8.0 waits for ever.
 
-**Fix.** None has landed. A lock, a signature that ends and a condition were built, and leave only this. A longer lock would break the limit of 60 s, and only move the bound. Two ways would close it, and were weighed but not built:
+**Why no PUT can be stopped.** It checks the date once it has 8,192 bytes of the body: held for 5 s past its signature, a PUT of 8,192 bytes got 403, and one of 8,193 got 200. The body goes to a file without a name, which no request can reach.
+After the last byte it compares only the key's ETag with the condition. When the key is absent again, the server's state is the one in which it would rightly have stored the PUT, so it must store it now.
 
-- Send each PUT as an upload of one part, whose Complete is small and expires. Its ETag is then not the body's MD5, for direct readers too, and clients that compare the two would fail every write.
-- Write to a spare key, and copy. That leaves foreign objects, versions and events in the customer's bucket, and doubles each write.
+**What was tried.** Each other way to make an object was run against versitygw. All three expire as they should, and each has a fault that is met far more easily than this one:
 
-**What a user can do.** Put a proxy in front of versitygw that ends a request whose sender has been silent for 20 s, or upload in parts. S3 needs neither.
+| way | what happened |
+| --- | --- |
+| An upload of one part, and its Complete | The ETag is not the body's MD5, and stays so after a copy onto itself, also under another spelling of the key. Clients that compare the two would fail every write. |
+| A PUT to a spare key, and a copy | The copy ignores `If-Match` and `If-None-Match`: it replaced an object under either. A client's own conditions would no longer hold against direct writers. And when the server was paused for 5 s in a copy of 300 MiB, that replaced a later PUT of other bytes, though its signature had ended and its source had been deleted. |
+| A POST of a form, whose policy is judged after the last byte | It takes no conditions either, and the server holds the whole body in memory. |
+
+Undoing a late arrival would not help: direct readers see it first, and the bytes that it replaced are gone. What could be closed was: [a PUT over a delete marker](bug-linked-put-over-a-marker.md), and [one that had lost two connections](bug-linked-resets-drop-the-condition.md), were sent with no condition at all.
+
+**What a user can do.** Reach versitygw directly, or through a proxy that drops a request which it has not passed on within 20 s. Or upload in parts. S3 needs none of this.
 
 **Test.** `TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain` in `internal/s3api`, which is expected to fail.
 

@@ -7,9 +7,11 @@ package linked
 // happen, and this file sees to it that it seldom may. On our side, there are two places where one could wait:
 //
 //  1. In the kernel, which goes on sending what was written to a socket even after it is closed, and
-//     so delivers it when a cut heals. Our sockets discard what they hold when they are closed.
-//  2. In a gateway that is paused after it has seen that the client waits. So we look at the client
-//     once more before each write to a socket. A pause between that look and the write is not caught.
+//     so delivers it when a cut heals. Our sockets discard what they hold when they are closed, or
+//     when it has not been acknowledged for resendTime, since a paused gateway closes nothing.
+//  2. In a gateway that is paused after it has seen that the client waits. So we look at the client and
+//     the lock before each write to a socket. A pause may fall between that look and the write. So the kernel
+//     holds the last bytes back until we have looked once more, or for 200 ms if we are paused after the write.
 
 import (
 	"context"
@@ -21,6 +23,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/network"
 )
 
 const (
@@ -30,15 +33,18 @@ const (
 	idleConnections = 1024
 	// answerTime is ample for reading an answer that has arrived already. It was not measured.
 	answerTime = time.Second
+	// resendTime is more than slowStall, and less than keylock.Silence.
+	resendTime = 25 * time.Second
 )
 
 func newTransport(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
-	dialGuarded := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+	dialGuarded := func(ctx context.Context, kind, address string) (net.Conn, error) {
+		conn, err := dial(ctx, kind, address)
 		if err != nil {
 			return nil, err
 		}
 		_ = conn.(interface{ SetLinger(int) error }).SetLinger(0) // it fails only on a socket that is dead already
+		network.LimitResending(conn, resendTime)
 		return &guardedConn{Conn: conn}, nil
 	}
 	return &http.Transport{DialContext: dialGuarded, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, DisableCompression: true}
@@ -59,7 +65,16 @@ func (c *guardedConn) Write(p []byte) (int, error) {
 	if !x.admitWrite() {
 		return 0, context.Canceled
 	}
+	final := x.final.Load()
+	if final {
+		defer network.HoldBack(c.Conn)()
+	}
 	n, err := c.Conn.Write(p)
+	if final && x.abandoned() {
+		x.end(nil)
+		c.Conn.Close()
+		return 0, context.Canceled
+	}
 	if err != nil { // a bucket that refuses early hangs up, and the transport would report this error in place of its answer
 		sleep.For(x.ctx, answerTime)
 	}

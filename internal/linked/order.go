@@ -225,9 +225,9 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 			c.clock.expired.Store(new(time.Now()))
 		}
 		return nil, errOvertaken
-	case pinned && x.cutOff() && r.Header.Get("If-Match") != "": // a broken connection is no reason to give up an ETag
+	case pinned && x.cutOff(): // a broken connection is no reason to give up a condition
 		return nil, errOvertaken
-	case pinned && failsCondition(err), pinned && x.cutOff():
+	case pinned && failsCondition(err):
 		c.misses.count++
 		return nil, errOvertaken
 	}

@@ -5,13 +5,14 @@ package linked
 // The problem: a server's conditions need not agree with its HEAD. versitygw takes a delete marker or a folder
 // for an object, and a file that it did not write for none, even if it shows an ETag for it. The condition
 // that fits the HEAD would then fail for ever. So one that keeps failing while the HEAD stays the same
-// gives way to the next: the ETag to the key's absence, and that to no condition.
+// gives way to the next: the ETag to the key's absence, or that to the ETag under a delete marker, and only then to none.
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,8 @@ const (
 	triesOfACondition = 2
 	// keysWithMisses is how many keys' misses wait for a client's next try. It was not measured.
 	keysWithMisses = 1024
+	// versionsLookedAt allows for a pile of delete markers. It was not measured.
+	versionsLookedAt = 100
 )
 
 // misses counts how often in a row our condition has failed although a HEAD showed the same.
@@ -49,7 +52,6 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	if !c.request.replaces() || c.unconditional || h.Get("If-None-Match") != "" || match != "" && match != object.Any {
 		return false, nil
 	}
-	absent := [2]string{"If-None-Match", object.Any}
 	head := c.ask // it need not be explained, if the change will be sent anyway
 	if c.request.Method == http.MethodDelete {
 		head = c.head
@@ -59,7 +61,7 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	case statusOf(err) == http.StatusNotFound && c.request.Method == http.MethodDelete && strings.HasSuffix(c.request.Key, "/"):
 		return false, nil // a server that keeps files lists an empty folder, and deletes it, but has no HEAD for it
 	case statusOf(err) == http.StatusNotFound && match == "":
-		return c.misses.choose(h, "", absent), nil
+		return c.pinAbsent(ctx, h)
 	case statusOf(err) != 0: // the bucket will say the same of the change, and say why
 		return false, nil
 	case err != nil:
@@ -75,9 +77,31 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 		conditions = append(conditions, [2]string{"If-Match", etag})
 	}
 	if c.request.Method != http.MethodDelete && match == "" {
-		conditions = append(conditions, absent)
+		conditions = append(conditions, ifAbsent())
 	}
 	return c.misses.choose(h, etag, conditions...), nil
+}
+
+func ifAbsent() [2]string { return [2]string{"If-None-Match", object.Any} }
+
+// pinAbsent looks for a deleted version only once the bucket has denied that the key is absent.
+func (c *change) pinAbsent(ctx context.Context, h http.Header) (pinned bool, err error) {
+	if c.misses.choose(h, "", ifAbsent()) {
+		return true, nil
+	}
+	var listing struct {
+		Versions []struct{ Key, ETag string } `xml:"Version"` // the newest of a key comes first
+	}
+	query := url.Values{"versions": {""}, "prefix": {c.request.Key}, "max-keys": {strconv.Itoa(versionsLookedAt)}}
+	if err := c.askXML(ctx, Request{Method: http.MethodGet, Query: query}, &listing); err != nil && statusOf(err) == 0 {
+		return false, err
+	}
+	for _, v := range listing.Versions {
+		if v.Key == c.request.Key && v.ETag != "" {
+			return c.misses.choose(h, "", ifAbsent(), [2]string{"If-Match", v.ETag}), nil
+		}
+	}
+	return false, nil
 }
 
 // differs judges the conditions of a delete that DeleteHeader has spelt, but for the ETag.

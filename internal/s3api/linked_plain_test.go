@@ -63,6 +63,42 @@ func TestALargeBodyReplacesADeleteMarkerThatConditionsTakeForAnObject(t *testing
 	c.do("PUT /refs/late", body).is("200")
 }
 
+func TestAPutOverADeleteMarkerRequiresTheVersionThatWasDeleted(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.URL.Query().Has("versions"):
+			io.WriteString(w, `<ListVersionsResult><DeleteMarker><Key>k</Key></DeleteMarker><Version><Key>k</Key><ETag>"deleted"</ETag></Version>
+				<Version><Key>k</Key><ETag>"older"</ETag></Version></ListVersionsResult>`)
+		case r.Method != http.MethodPut:
+			return false
+		case r.Header.Get("If-None-Match") != "":
+			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		case r.Header.Get("If-Match") != `"deleted"`:
+			t.Errorf("it was sent with If-Match: %q", r.Header.Get("If-Match"))
+		}
+		return true
+	})
+	c.do("PUT /refs/k", "new").is("200")
+}
+
+func TestBrokenConnectionsDoNotCostAPutOfAnAbsentKeyItsCondition(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var sent atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.Header.Get("If-None-Match") == "" {
+			t.Errorf("try %d does not require that the key is absent", sent.Load()+1)
+		}
+		if r.Method == http.MethodPut && sent.Add(1) <= 2 {
+			panic(http.ErrAbortHandler)
+		}
+		return false
+	})
+	c.do("PUT /refs/k", strings.Repeat("x", 32<<20)).is("200") // more than sockets hold
+}
+
 func TestALatePutOverAFileWithoutAnETagUndoesNoWrite(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)

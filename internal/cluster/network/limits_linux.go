@@ -48,6 +48,22 @@ func limitResending(conn net.Conn, pause, total time.Duration) {
 	})
 }
 
+// LimitResending has the kernel drop the connection once bytes have gone unacknowledged for so long.
+func LimitResending(conn net.Conn, total time.Duration) {
+	control(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(total.Milliseconds()))
+	})
+}
+
+// HoldBack has the kernel keep the end of what is written, until release is called or for 200 ms.
+func HoldBack(conn net.Conn) (release func()) {
+	cork := func(on int) {
+		control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_CORK, on) })
+	}
+	cork(1)
+	return func() { cork(0) }
+}
+
 // LimitUnsent has the kernel accept only so many bytes that it cannot send yet; zero
 // restores the system's default. It serves speed alone, so failure is ignored.
 func LimitUnsent(conn net.Conn, bytes int) {

@@ -2,10 +2,19 @@
 
 package network
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // ResendSoon does nothing on this system.
 func ResendSoon(net.Conn) (undo func()) { return func() {} }
+
+// LimitResending does nothing on this system.
+func LimitResending(net.Conn, time.Duration) {}
+
+// HoldBack does nothing on this system.
+func HoldBack(net.Conn) (release func()) { return func() {} }
 
 // LimitUnsent does nothing on this system.
 func LimitUnsent(net.Conn, int) {}
