@@ -8,7 +8,7 @@
 
 **Fix.** Every request of a gateway, a member or a tool passes one guard (`backing/guard.go`), which asks `identity.Way` whose bucket this is. Nothing is sent on a new connection before a look through a younger one, and no delete before a look of its own. No answer counts without a look from the last second (plus the time that a look takes), and no `Create` without one that began with it. On another id the node exits. On none it refuses requests, and stays. Further servers are known by a label. A restarted member opens no new store while a fellow remembers the old one.
 
-What is left needs a change behind a connection that stays open, as behind a proxy. An entry that is on its way then lands in the wrong bucket, though it is not acknowledged. And if one gateway alone is led astray so, its segments count for up to half a second.
+What is left needs a change behind a connection that stays open, as behind a proxy. An entry that is on its way then lands in the wrong bucket, though it is not acknowledged. So does a segment, which [the leader then does not find](bug-gateway-led-to-a-copy.md).
 
 **Test.** `TestNoRequestFollowsAnAddressToAnotherStore` and the other tests of `way_test.go` in `internal/metadata/identity`, which fail without the guard, and `TestNoNewStoreIsOpenedWhileAFounderRemembersAnother` in `internal/metadata/etcdnode`.
 

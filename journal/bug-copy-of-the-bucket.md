@@ -8,7 +8,7 @@
 
 **Fix.** `identity.Prove`: the node leaves a token on each of its servers, and a member must find each on the server in the same place. A gateway proves this to the leader before its first write, and again every 10 s. A member proves it to each member that names the bucket in other words, before it joins or founds with that one. A node that fails exits.
 
-What is left: an address that comes to lead to a copy while its gateway runs is found [on a new connection](bug-new-connection-leads-to-a-copy.md) or else by the next proof, and members whose flags are the same are taken to reach the same server.
+An address that comes to lead to a copy later is found [by each write](bug-gateway-led-to-a-copy.md). So is a leader whose flags are the same as the others', and yet lead there.
 
 **Test.** `TestOnlyTheCatalogsVeryServersPassTheProof` in `internal/metadata/identity`, and `TestANodeWithAReplicaOfTheBucketExits` in `test`, which fails without the fix.
 

@@ -779,3 +779,8 @@ The same seeds still run without forecasts and with the excuse for copies, as `T
 
 `TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` demanded a copy in a log without forecasts once something had been collected. That pinned [the rule that gave a key wrong bytes](bug-salvage-copies-a-replaced-version.md).
 It now demands the copy in a log with forecasts, and in the other that the key is reported, its bytes are kept, and no key has bytes that are gone. The three expected failures are plain tests, with forecasts; that of the replaced version runs without them too.
+## The leader finds every segment
+
+[The fix](bug-gateway-led-to-a-copy.md) removed the bookkeeping of connections. `TestAConnectionIsInDoubtUntilASegmentThatOnlyItCarriedIsSeen` demanded that a write pass without the leader's answer, and that a proved connection be asked about no more.
+Both were the bug. `TestNoSegmentCountsUntilTheLeaderHasAnswered` replaces it. `TestARunningGatewayIsNotLedToACopyOfItsBucket` judged a bare PUT, which no node can judge alone. It now judges the PUT with its confirmation, as a write does, and without its wait of 2 s.
+`TestNoSegmentCountsOverANewConnectionToACopy` expects `ErrUnseen` itself, which was wrapped in `ErrNotOurs` before.

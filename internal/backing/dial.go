@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http/httptrace"
-	"sync/atomic"
 	"time"
 )
 
@@ -13,7 +12,6 @@ import (
 type datedConn struct {
 	net.Conn
 	dialled time.Time
-	proved  atomic.Bool // see doubts.go
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)

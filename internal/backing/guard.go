@@ -18,8 +18,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // These are round numbers that were not measured.
@@ -69,6 +72,22 @@ func LookAgain(ctx context.Context, server Bucket) error {
 	return server.(guarded).lookout.await(ctx, time.Now())
 }
 
+// Has reports whether a bucket that WithGuard returned has the key. The answer has no body, so it does not
+// queue behind uploads at a slow bucket. It waits for no look, so ask only for a key that no other store can have.
+func Has(ctx context.Context, b Bucket, key string) (bool, error) {
+	all := spread(Servers(b))
+	g, ok := all[all.index(key)].(guarded)
+	if !ok {
+		return false, errors.ErrUnsupported
+	}
+	server := g.lookout.server
+	_, err := server.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: server.bucket, Key: &key})
+	if statusOf(err) == http.StatusNotFound {
+		return false, nil
+	}
+	return err == nil, classify("head", key, err)
+}
+
 type guarded struct {
 	Bucket
 	lookout *lookout
@@ -76,14 +95,8 @@ type guarded struct {
 
 // send makes a request, and returns its answer once a look that began at since or later has passed.
 func (g guarded) send(ctx context.Context, since time.Time, request func(context.Context) error) error {
-	_, err := g.sendOver(ctx, since, request)
-	return err
-}
-
-// sendOver is send that also returns the connection, if the request has succeeded.
-func (g guarded) sendOver(ctx context.Context, since time.Time, request func(context.Context) error) (*datedConn, error) {
 	if err := g.lookout.prepare(ctx, since); err != nil {
-		return nil, err
+		return err
 	}
 	used := &datedConn{}
 	err := request(beforeSending(ctx, func(ctx context.Context, conn *datedConn) error {
@@ -92,9 +105,9 @@ func (g guarded) sendOver(ctx context.Context, since time.Time, request func(con
 	}))
 	answered := err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists)
 	if !answered {
-		return nil, err
+		return err
 	}
-	return used, g.vouch(ctx, latest(since, used.dialled, time.Now().Add(-lookLife-g.lookout.trip())), err)
+	return g.vouch(ctx, latest(since, used.dialled, time.Now().Add(-lookLife-g.lookout.trip())), err)
 }
 
 // vouch returns an answer once a look that began at since or later has passed.
@@ -115,12 +128,7 @@ func lately() time.Time { return time.Now().Add(-lookLife / 2) }
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 func (g guarded) Put(ctx context.Context, key string, body ...[]byte) error {
-	storedOver := noteAttempt(ctx, key)
-	conn, err := g.sendOver(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, body...) })
-	if err == nil {
-		storedOver(conn)
-	}
-	return err
+	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, body...) })
 }
 
 func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {

@@ -212,7 +212,7 @@ func (g *gateway) buildStore() {
 	g.catalog = catalog.New(etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix))
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
-		Catalog: g.catalog, Bucket: g.bucket, Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
+		Catalog: g.catalog, Bucket: g.bucket, Witness: g.way.Bare, Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
 		Leads: g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
 	})
 	g.watchdog = commitlog.NewWatchdog(g.commits)

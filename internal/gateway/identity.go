@@ -21,10 +21,8 @@ const (
 	// recheckEvery only decides how soon the gateway exits if its catalog is swapped
 	// for another store's. No call goes to that one at any time.
 	recheckEvery = time.Second
-	// proveEvery is how long a gateway may go on after its address alone has come to lead to a copy of the bucket.
+	// proveEvery is how long a gateway may stay, refusing writes, after its address has come to lead to a copy of the bucket.
 	proveEvery = 10 * time.Second
-	// confirmWithin is about an election, so that a paused leader holds up a write little longer than its commit.
-	confirmWithin = 1500 * time.Millisecond
 	// slowWitness is enough for a leader whose bucket barely answers in time.
 	slowWitness = 12 * time.Second
 )
@@ -105,11 +103,9 @@ func (g *gateway) prove(ctx context.Context, limit time.Duration) error {
 	})
 }
 
-// confirm asks the leader about the segments that a write has sent on new connections.
-func (g *gateway) confirm(ctx context.Context, doubts *backing.Doubts) error {
-	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
-	defer cancel()
-	return identity.Confirm(ctx, g.way.Bucket, doubts, g.etcd.Witness)
+// confirm asks the leader whether it finds the segments that this gateway has stored.
+func (g *gateway) confirm(ctx context.Context, segments []string) error {
+	return identity.Confirm(ctx, g.way.Bucket, segments, g.etcd.Witness)
 }
 
 // keepProving repeats the proof until ctx ends.

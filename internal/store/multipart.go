@@ -142,7 +142,8 @@ func (s *Store) completed(ctx context.Context, b object.BucketRef, key string, c
 	if v == nil || v.Content != content || len(chosen) == 0 || !slices.EqualFunc(v.Parts, chosen, same) {
 		return object.Version{}, object.ErrNoSuchUpload
 	}
-	return *v, nil
+	// The first try may have been refused because its entry went to a copy of the bucket. This fails while entries still do.
+	return *v, s.commit(ctx, catalog.Collected{})
 }
 
 // pick returns the chosen parts, if they can make an object.

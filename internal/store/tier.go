@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -25,32 +24,34 @@ func IntentOf(objectSize, length int64, skim bool) Intent {
 type MemoryTier struct {
 	*datapath.Tier
 	// Confirm, if set, has the last word on whether a blob's segments are in the right bucket.
-	Confirm func(context.Context, *backing.Doubts) error
+	Confirm func(ctx context.Context, segments []string) error
 }
 
 // Write implements Tier.
 func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
-	noting, doubts := backing.WithDoubts(ctx)
-	if err := m.Tier.Write(noting, blob, client, body); err != nil || m.Confirm == nil {
+	if err := m.Tier.Write(ctx, blob, client, body); err != nil {
 		return translate(err)
 	}
-	return m.confirm(ctx, doubts)
+	return m.confirm(ctx, blob)
 }
 
-func (m MemoryTier) confirm(ctx context.Context, doubts *backing.Doubts) error {
-	if err := m.Confirm(ctx, doubts); err != nil {
-		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+func (m MemoryTier) confirm(ctx context.Context, blob stripe.Blob) error {
+	if m.Confirm == nil {
+		return nil
 	}
-	return ctx.Err() // which may have cut Confirm short
+	if err := m.Confirm(ctx, blob.SegmentKeys()); err != nil {
+		return fmt.Errorf("%w: the segments were not confirmed: %w", object.ErrUnavailable, err)
+	}
+	return nil
 }
 
 // Durable implements Tier.
 func (m MemoryTier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
 	durable, err := m.Tier.Durable(ctx, blob)
-	if !durable || m.Confirm == nil {
-		return durable, translate(err)
+	if !durable {
+		return false, translate(err)
 	}
-	err = m.confirm(ctx, backing.DoubtsAbout(blob.SegmentKeys())) // its writer may have been refused for that very reason
+	err = m.confirm(ctx, blob) // its writer may have been refused for that very reason
 	return err == nil, err
 }
 

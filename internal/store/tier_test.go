@@ -27,13 +27,11 @@ func TestAPartThatOnlyACopyOfTheBucketHoldsIsNotDurable(t *testing.T) {
 	}
 	var leaderHas []string
 	tier := store.MemoryTier{Tier: datapath.New(datapath.Config{Bucket: bucket, Hub: link.New(link.Config{}), Peers: datapath.Peers{Server: rpc.NewServer("secret")}, MemoryLimit: 1 << 30})}
-	tier.Confirm = func(_ context.Context, doubts *backing.Doubts) error {
-		return doubts.Settle(func(keys []string) error {
-			if !slices.Equal(keys, leaderHas) {
-				return backing.ErrNotOurs
-			}
-			return nil
-		})
+	tier.Confirm = func(_ context.Context, keys []string) error {
+		if !slices.Equal(keys, leaderHas) {
+			return backing.ErrNotOurs
+		}
+		return nil
 	}
 	if durable, err := tier.Durable(t.Context(), blob); durable || !errors.Is(err, object.ErrUnavailable) {
 		t.Errorf("the leader lacks it: got %v, %v", durable, err)

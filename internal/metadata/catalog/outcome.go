@@ -8,6 +8,8 @@ type Outcome struct {
 	Busy bool
 	// Results holds one result for each command, unless Busy is set.
 	Results []Result
+	// Entries holds the number of each command's entry, or 0 if the appender had only its receipt.
+	Entries []uint64
 	// Opening, Number and Hash are those of a head at which the commands had been applied.
 	Opening Opening
 	Number  uint64
@@ -25,6 +27,7 @@ func DecodeOutcome(data []byte) (Outcome, error) { return decode(data, codeOutco
 func codeOutcome(c *coder, o *Outcome) {
 	c.flag(&o.Busy)
 	list(c, &o.Results, codeNestedResult)
+	list(c, &o.Entries, number[uint64])
 	codeOpening(c, &o.Opening)
 	number(c, &o.Number)
 	c.fixed(o.Hash[:])

@@ -69,7 +69,7 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
-	results, err := a.submit(ctx, offer.Commands)
+	outcome, err := a.submit(ctx, offer.Commands)
 	if errors.Is(err, object.ErrBusy) {
 		return catalog.Outcome{Busy: true}, nil
 	}
@@ -79,7 +79,9 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	applied := a.marker.newest()
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
-	outcome := catalog.Outcome{Results: results, Number: applied.number, Hash: applied.hash, Released: a.released}
+	outcome.Number = applied.number
+	outcome.Hash = applied.hash
+	outcome.Released = a.released
 	if opening := a.opening.Load(); opening != nil {
 		outcome.Opening = *opening
 	}
@@ -271,6 +273,7 @@ func (a *appender) land(ctx context.Context, from catalog.Head, flights []*fligh
 		applied, err := a.apply(ctx, from, entries)
 		for _, f := range flights {
 			a.expectLosers(f.requests, applied)
+			f.noteEntry(applied)
 			f.requests = settle(f.requests, applied.Results)
 		}
 		done <- landing{applied.Head, err}

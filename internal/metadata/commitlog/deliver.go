@@ -36,12 +36,12 @@ type Members interface {
 }
 
 // deliver sends commands until an appender answers or ctx ends.
-func (l *Log) deliver(ctx context.Context, offer Offer) ([]catalog.Result, error) {
+func (l *Log) deliver(ctx context.Context, offer Offer) (catalog.Outcome, error) {
 	for pause := firstBackoff; ; pause = min(2*pause, maxResendPause) {
 		before := l.cfg.Catalog.Furthest()
 		outcome, err := l.cfg.Members.Submit(ctx, offer)
 		if err == nil && outcome.Busy {
-			return nil, object.ErrBusy
+			return catalog.Outcome{}, object.ErrBusy
 		}
 		if err == nil && len(offer.Commands) > 0 { // an offer of nothing is answered without a look at the catalog
 			err = l.cfg.Catalog.Follows(before, catalog.Sighting{Opening: outcome.Opening, Number: outcome.Number})
@@ -49,10 +49,10 @@ func (l *Log) deliver(ctx context.Context, offer Offer) ([]catalog.Result, error
 		if err == nil {
 			l.spareMarker.note(catalog.Position{Number: outcome.Number, Hash: outcome.Hash})
 			l.cfg.OnRelease(outcome.Released)
-			return outcome.Results, nil
+			return outcome, nil
 		}
 		if !sleep.For(ctx, pause) {
-			return nil, unconfirmed(err)
+			return catalog.Outcome{}, unconfirmed(err)
 		}
 	}
 }

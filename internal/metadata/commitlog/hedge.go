@@ -2,11 +2,9 @@ package commitlog
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/base/sleep"
 )
 
 // Entries are applied in order, so one slow request to the bucket delays every commit
@@ -20,11 +18,7 @@ const (
 	minHedgeDelay   = 10 * time.Millisecond
 	maxHedgeDelay   = 250 * time.Millisecond
 
-	// promptTries are sent at even intervals. Later ones wait twice as long each time.
-	promptTries = 3
-
 	requestLimit = 5 * time.Second
-	retryPause   = 5 * time.Millisecond
 )
 
 // hedgeDelay is how long an entry's first try has to itself. It follows the bucket's speed, so
@@ -37,41 +31,11 @@ func hedgeDelay(entries *backing.Latencies) time.Duration {
 	return min(max(usual, minHedgeDelay), maxHedgeDelay)
 }
 
-// insist returns the first success of a request that is safe to repeat. It tries again
-// after a failure, and beside a try that has had delay to itself.
+// insist is backing.Insist, for requestLimit at most.
 func insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
-	type outcome struct {
-		value T
-		err   error
-	}
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
-	outcomes := make(chan outcome)
-	var last outcome
-	pause := retryPause
-	for try := 1; ctx.Err() == nil; try++ {
-		go func() {
-			value, err := request(ctx)
-			select {
-			case outcomes <- outcome{value, err}:
-			case <-ctx.Done():
-			}
-		}()
-		select {
-		case last = <-outcomes:
-			if last.err == nil || errors.Is(last.err, backing.ErrRejected) {
-				return last.value, last.err
-			}
-			sleep.For(ctx, pause)
-			pause = min(2*pause, maxHedgeDelay)
-		case <-time.After(delay):
-			if try+1 >= promptTries {
-				delay *= 2
-			}
-		case <-ctx.Done():
-		}
-	}
-	return last.value, errors.Join(ctx.Err(), last.err)
+	return backing.Insist(ctx, delay, request)
 }
 
 // insistent is a bucket whose listings are hedged, for those on which every request waits.

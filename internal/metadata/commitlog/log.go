@@ -5,6 +5,7 @@
 //
 //   - a commit is answered only once the catalog shows it applied, and only an
 //     entry that the bucket holds twice is ever applied (see entries.go);
+//   - a client's commit is acknowledged only once its gateway has found that entry too (see confirm.go);
 //   - a catalog that has been replaced commits nothing more (see takeover.go);
 //   - a commit takes effect at most once, however it is retried or forwarded;
 //   - a commit that ends in an error may still take effect, whole, later;
@@ -30,6 +31,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -53,6 +56,9 @@ const (
 type Config struct {
 	Catalog *catalog.Catalog
 	Bucket  backing.Bucket
+	// Witness, if set, is where a client's commit must be found before it is acknowledged: Bucket without its
+	// guard, whose look would cost a trip and prove less than the command's own id does. See confirm.go.
+	Witness backing.Bucket
 	// Members run the appender.
 	Members Members
 	// Leads reports whether this gateway believes itself the first, which does the upkeep.
@@ -72,6 +78,7 @@ type Config struct {
 type Log struct {
 	cfg         Config
 	spareMarker *marker
+	readings    singleflight.Group // of confirm, by the entry's key
 
 	atRisk   atomic.Bool
 	repairs  atomic.Int64
@@ -132,8 +139,23 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 
 // CommitFenced is CommitAll for the commands of a client, which the fence may refuse. It gives them their ids.
 func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []catalog.Command) ([]catalog.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, commitLimit)
+	delivering, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
+	commands, err := l.commandsOf(delivering, fence, drafts)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Commands: commands})
+	if err != nil || fence == nil || l.cfg.Witness == nil {
+		return outcome.Results, err
+	}
+	if err := l.confirm(ctx, commands, outcome, fence.Wanted); err != nil {
+		return nil, unconfirmed(err)
+	}
+	return outcome.Results, nil
+}
+
+func (l *Log) commandsOf(ctx context.Context, fence *catalog.Fence, drafts []catalog.Command) ([]catalog.Command, error) {
 	if err := l.cfg.Catalog.WentBack(); err != nil {
 		return nil, err
 	}
@@ -154,7 +176,7 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []c
 			return nil, object.ErrCatalogFull
 		}
 	}
-	return l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Commands: commands})
+	return commands, nil
 }
 
 func unconfirmed(cause error) error {

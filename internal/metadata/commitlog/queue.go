@@ -30,6 +30,7 @@ type request struct {
 	due    time.Time // from then on it is worth an entry
 	caller context.Context
 	result chan catalog.Result
+	entry  *uint64 // may be set before the result is sent
 }
 
 // queue holds the requests that are in no entry on its way.
@@ -42,18 +43,19 @@ type queue struct {
 	losers   losers
 }
 
-// submit queues commands and waits for all their results.
-func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catalog.Result, error) {
+// submit queues commands and waits for all their results. It fills in only those and their entries.
+func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog.Outcome, error) {
 	linger := lingerOf(commands)
 	requests := make([]request, len(commands))
+	entries := make([]uint64, len(commands))
 	due := time.Now().Add(linger)
 	for i, c := range commands {
-		requests[i] = request{Command: c, size: c.Size(), due: due, caller: ctx, result: make(chan catalog.Result, 1)}
+		requests[i] = request{Command: c, size: c.Size(), due: due, caller: ctx, result: make(chan catalog.Result, 1), entry: &entries[i]}
 	}
 	if len(requests) > 0 {
 		added := q.add(requests)
 		if !added {
-			return nil, object.ErrBusy
+			return catalog.Outcome{}, object.ErrBusy
 		}
 	}
 	if linger == 0 {
@@ -67,10 +69,10 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) ([]catal
 		select {
 		case results[i] = <-r.result:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return catalog.Outcome{}, ctx.Err()
 		}
 	}
-	return results, nil
+	return catalog.Outcome{Results: results, Entries: entries}, nil
 }
 
 // lingerOf returns how long commands may wait for others.

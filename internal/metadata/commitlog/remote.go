@@ -26,7 +26,7 @@ func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog
 		return catalog.Outcome{}, err
 	}
 	outcome, err := catalog.DecodeOutcome(reply)
-	if err == nil && !outcome.Busy && len(outcome.Results) != len(offer.Commands) {
+	if err == nil && !outcome.Busy && (len(outcome.Results) != len(offer.Commands) || len(outcome.Entries) != len(offer.Commands)) {
 		err = fmt.Errorf("the appender gave %d results for %d commands", len(outcome.Results), len(offer.Commands))
 	}
 	return outcome, err

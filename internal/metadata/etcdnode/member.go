@@ -41,6 +41,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
 )
@@ -95,6 +96,8 @@ type Member struct {
 	boot        string
 	files       network.Files
 	polls       *http.Client
+	calls       *rpc.Client
+	witness     *rpc.Server
 	incarnation atomic.Pointer[incarnation] // nil between two incarnations
 	highest     atomic.Uint64
 	store       atomic.Pointer[identity.Store]
@@ -134,6 +137,8 @@ func New(cfg Config) (*Member, error) {
 	}
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
+	m.calls = rpc.NewClient(cfg.Network, cfg.Secret)
+	m.witness = m.witnessServer()
 	m.store.Store(&cfg.Store)
 	m.proofs.byName = map[string]*proof{}
 	m.bucketTrouble.Store(new(""))
@@ -147,6 +152,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 	defer peers.Close()
 	defer clients.Close()
 	defer m.polls.CloseIdleConnections()
+	defer m.calls.Close()
 
 	unlock, err := m.prepareDir()
 	if err != nil {

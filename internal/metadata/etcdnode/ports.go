@@ -66,8 +66,8 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		m.serveTrial(w, r)
 		return
 	}
-	if r.URL.Path == witnessPath && r.Method == http.MethodPost {
-		m.serveWitness(w, r)
+	if r.URL.Path == rpc.PathPrefix+string(witnessCall) {
+		m.witness.ServeHTTP(w, r)
 		return
 	}
 	if m.cfg.Appender != nil && strings.HasPrefix(r.URL.Path, rpc.PathPrefix) {

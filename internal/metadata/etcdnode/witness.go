@@ -5,21 +5,19 @@ package etcdnode
 // before it joins that one or founds an epoch with it.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"slices"
 	"sync"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/identity"
 )
 
 const (
-	witnessPath = "/witness"
+	witnessCall rpc.Method[[]byte, []byte] = "Witness"
 	// proofTimeout is a round number that was not measured.
 	proofTimeout = 3 * recordTimeout
 )
@@ -29,33 +27,34 @@ func (m *Member) witnessForGateway(ctx context.Context, question []byte) ([]byte
 	if leader, known := m.OtherLeader(); known {
 		return m.askWitness(ctx, leader, question)
 	}
-	return identity.Testify(ctx, m.cfg.Servers, question)
+	return m.testify(ctx, question)
 }
 
-func (m *Member) serveWitness(w http.ResponseWriter, r *http.Request) {
-	question, _ := io.ReadAll(io.LimitReader(r.Body, maxStatusBytes)) // part of one is malformed
-	answer, err := identity.Testify(r.Context(), m.cfg.Servers, question)
-	if err != nil {
-		http.Error(w, "this member cannot use the bucket", http.StatusBadGateway)
-		return
-	}
-	_, _ = w.Write(answer) // the caller hung up
+// testify is watched, because writes wait for it before they commit. A leader that
+// has lost the bucket would otherwise see no reason to hand the leadership on.
+func (m *Member) testify(ctx context.Context, question []byte) (answer []byte, err error) {
+	err = m.cfg.Bucket.Observe(ctx, func() error {
+		answer, err = identity.Testify(ctx, m.cfg.Servers, question)
+		return err
+	})
+	return answer, err
+}
+
+func (m *Member) witnessServer() *rpc.Server {
+	server := rpc.NewServer(m.cfg.Secret)
+	witnessCall.Handle(server, func(ctx context.Context, question *[]byte) (*[]byte, error) {
+		answer, err := m.testify(ctx, *question)
+		return &answer, err
+	})
+	return server
 }
 
 func (m *Member) askWitness(ctx context.Context, address string, question []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, m.scheme()+"://"+address+witnessPath, bytes.NewReader(question))
+	answer, err := witnessCall.Call(ctx, m.calls, address, &question)
 	if err != nil {
 		return nil, err
 	}
-	response, err := m.polls.Transport.RoundTrip(request) // the bucket may outlast a poll
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("the member at %s answers %s", address, response.Status)
-	}
-	return io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
+	return *answer, nil
 }
 
 // proofs remembers, by each other member's name, how the proof to its present process stands.

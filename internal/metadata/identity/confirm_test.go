@@ -7,61 +7,188 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/object"
+	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
 )
 
-// writer is a gateway, and the leader that is its witness.
+// writer is a gateway and the catalog's leader. Each has a proxy of its own in front of one store.
 type writer struct {
-	gateway, leader *node
-	questions       int
-	silence         error
+	gateway, leader           *node
+	gatewayProxy, leaderProxy *server
+	silentUntil               time.Time // the leader answers no question before
+
+	catalog *catalog.Catalog
+	host    *commitlog.Host
+	log     *commitlog.Log
+	// answered, if set, sees each outcome on its way to the gateway.
+	answered func(*catalog.Outcome)
 }
 
-// write sends one segment so many times, and has it confirmed.
-func (w *writer) write(t *testing.T, key string, attempts int) error {
-	ctx, doubts := backing.WithDoubts(t.Context())
-	for range attempts {
-		must(t, w.gateway.Bucket.Put(ctx, key))
+func newWriter(t *testing.T) *writer {
+	disk := newStore(t)
+	must(t, disk.Delete(t.Context(), "log/1"))
+	c := catalog.New(memkv.New())
+	must(t, commitlog.Recover(t.Context(), c, disk, 1))
+	w := &writer{catalog: c, gatewayProxy: startServer(t, disk), leaderProxy: startServer(t, disk)}
+	w.gateway = startNode(t, addressOf(w.gatewayProxy))
+	w.leader = startNode(t, addressOf(w.leaderProxy))
+	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
+	w.host = commitlog.NewHost(commitlog.HostConfig{Bucket: w.leader.Bucket, Others: alone})
+	w.host.Admit(c.Store())
+	go w.host.Lead(t.Context(), c)
+	time.Sleep(time.Second)
+	w.log = commitlog.New(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Witness: w.gateway.Bare, Members: w})
+	return w
+}
+
+// Submit implements commitlog.Members.
+func (w *writer) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
+	outcome, err := w.host.Submit(ctx, offer)
+	if err == nil && w.answered != nil {
+		w.answered(&outcome)
 	}
-	return identity.Confirm(ctx, w.gateway.Bucket, doubts, func(ctx context.Context, question []byte) ([]byte, error) {
-		w.questions++
-		if w.silence != nil {
-			return nil, w.silence
+	return outcome, err
+}
+
+// store sends one segment, and has it confirmed.
+func (w *writer) store(t *testing.T, key string) error {
+	must(t, w.gateway.Bucket.Put(t.Context(), key))
+	return identity.Confirm(t.Context(), w.gateway.Bucket, []string{key}, func(ctx context.Context, question []byte) ([]byte, error) {
+		if time.Now().Before(w.silentUntil) {
+			return nil, errors.New("no leader")
 		}
 		return identity.Testify(ctx, w.leader.Bucket, question)
 	})
 }
 
+// commit is a client's.
+func (w *writer) commit(t *testing.T) error {
+	_, err := w.log.CommitFenced(t.Context(), &catalog.Fence{}, []catalog.Command{{Op: catalog.Collected{}}})
+	return err
+}
+
+func (s *server) switchToACopy(t *testing.T) { s.disk.Store(copyOf(t, s.disk.Load())) }
+
+func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		must(t, w.store(t, "ab/before"))
+		w.gatewayProxy.switchToACopy(t)
+		if err := w.store(t, "ab/segment"); !errors.Is(err, identity.ErrUnseen) {
+			t.Errorf("a segment that only the copy holds: %v", err)
+		}
+	})
+}
+
 func TestNoSegmentCountsOverANewConnectionToACopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		original := newStore(t)
-		s := startServer(t, original)
-		name := addressOf(s)
-		w := &writer{gateway: startNode(t, name), leader: startNode(t, addressOf(s))}
-		must(t, w.write(t, "ab/before", 1))
+		w := newWriter(t)
+		name := addressOf(w.gatewayProxy)
+		w.gateway = startNode(t, name)
+		must(t, w.store(t, "ab/before"))
 
-		name.Store(startServer(t, copyOf(t, original)))
+		name.Store(startServer(t, copyOf(t, w.gatewayProxy.disk.Load())))
 		time.Sleep(time.Minute) // the connections are closed
 		for _, key := range []string{"ab/first", "ab/second"} {
-			if err := w.write(t, key, 1); !errors.Is(err, backing.ErrNotOurs) {
+			if err := w.store(t, key); !errors.Is(err, identity.ErrUnseen) {
 				t.Errorf("%s, which only the copy holds: %v", key, err)
 			}
 		}
 	})
 }
 
-func TestAConnectionIsInDoubtUntilASegmentThatOnlyItCarriedIsSeen(t *testing.T) {
+func TestNoSegmentCountsUntilTheLeaderHasAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := addressOf(startServer(t, newStore(t)))
-		w := &writer{gateway: startNode(t, a), leader: startNode(t, a), silence: context.DeadlineExceeded}
-		must(t, w.write(t, "ab/unanswered", 1))
-		w.silence = nil
-		must(t, w.write(t, "ab/repeated", 2))
-		must(t, w.write(t, "ab/proof", 1))
-		must(t, w.write(t, "ab/proved", 1))
-		if w.questions != 3 {
-			t.Errorf("the leader was asked about %d writes; want all but the last", w.questions)
+		w := newWriter(t)
+		w.silentUntil = time.Now().Add(2 * time.Second)
+		must(t, w.store(t, "ab/during-an-election"))
+
+		began := time.Now()
+		w.silentUntil = began.Add(time.Hour)
+		if err := w.store(t, "ab/unanswered"); err == nil || time.Since(began) > 10*time.Second {
+			t.Errorf("without an answer: %v after %v", err, time.Since(began))
 		}
+	})
+}
+
+// withAndWithoutAnElection runs a test twice. After an election the appender does not know a command's entry.
+func withAndWithoutAnElection(t *testing.T, test func(t *testing.T, w *writer)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newWriter(t)) })
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		w.answered = func(o *catalog.Outcome) { clear(o.Entries) }
+		test(t, w)
+	})
+}
+
+func TestALeaderThatIsLedToACopyHasNoCommitAcknowledged(t *testing.T) {
+	withAndWithoutAnElection(t, func(t *testing.T, w *writer) {
+		must(t, w.commit(t))
+		original := w.leaderProxy.disk.Load()
+		w.leaderProxy.switchToACopy(t)
+		if err := w.commit(t); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("an entry that only the copy holds: %v", err)
+		}
+		must(t, w.log.Repair(t.Context()))
+		w.leaderProxy.disk.Store(original)
+		must(t, w.commit(t))
+	})
+}
+
+func TestACompletionThatOnlyACopyHoldsIsNotAcknowledgedWhenItIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		w := newWriter(t)
+		s := store.New(store.Config{Catalog: w.catalog, CommitLog: w.log, Tier: storetest.Tier{Bucket: w.gateway.Bucket}})
+		must(t, s.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "data"}}))
+		b, err := s.Bucket(ctx, "data")
+		must(t, err)
+		id, err := s.CreateUpload(ctx, b.BucketRef, object.Upload{Key: "key"})
+		must(t, err)
+		part, err := s.PutPart(ctx, b.BucketRef, "key", id, 1, storetest.Body([]byte("x")))
+		must(t, err)
+
+		w.leaderProxy.switchToACopy(t)
+		digest := func(object.Upload, []object.Part) (object.Digest, error) { return part.Digest, nil }
+		for try := range 2 {
+			_, err := s.Complete(ctx, b.BucketRef, "key", id, []object.ChosenPart{{Number: 1, ETag: part.ETag}}, object.Condition{}, digest)
+			if !errors.Is(err, object.ErrUnavailable) {
+				t.Errorf("try %d: %v", try, err)
+			}
+		}
+	})
+}
+
+func TestAnotherEntryOfTheSameNumberConfirmsNoCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		w.leaderProxy.switchToACopy(t)
+		w.answered = func(o *catalog.Outcome) {
+			rival := catalog.Entry{Number: o.Number, Commands: []catalog.Command{{Op: catalog.Collected{}}}}
+			for _, key := range w.leaderProxy.disk.Load().Keys() {
+				if _, err := w.gatewayProxy.disk.Load().Get(t.Context(), key); err != nil {
+					must(t, w.gatewayProxy.disk.Load().Put(t.Context(), key, rival.Seal()))
+				}
+			}
+		}
+		if err := w.commit(t); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestACommitWhoseEntryACheckpointHasJustReplacedIsAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		w.answered = func(*catalog.Outcome) {
+			w.answered = nil
+			must(t, w.log.Repair(t.Context()))
+		}
+		must(t, w.commit(t))
 	})
 }

@@ -4,6 +4,10 @@ package identity
 // one too many, or in another order. What tells them apart is that a write through one way
 // is not seen through the other. So a node leaves a token on each of its servers, and asks
 // a member of the catalog whether it finds them there.
+//
+// An address can come to lead to a copy at any time, even behind an open connection. So no write is
+// acknowledged on one node's word. The leader must find the segments that a gateway has stored (Confirm),
+// and the gateway must find the entry that the leader has stored (commitlog/confirm.go).
 
 import (
 	"context"
@@ -12,15 +16,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
 )
 
-// segmentsPerQuestion keeps a question within what a member reads of one.
-const segmentsPerQuestion = 100
+// These are round numbers that were not measured.
+const (
+	// segmentsPerQuestion bounds the requests that one question makes the leader send at once.
+	segmentsPerQuestion = 100
+	// answerWithin outlasts an election, and keeps a refusal within 10 s of the loss of the bucket.
+	answerWithin = 8 * time.Second
+	// A request for a segment is sent again after findAgainAfter, and a whole question after askAgainAfter.
+	findAgainAfter = 250 * time.Millisecond
+	askAgainAfter  = 2 * time.Second
+)
 
 // tokens names the objects that a node has just left on its servers.
 type tokens struct {
@@ -55,21 +67,17 @@ func Prove(ctx context.Context, bucket backing.Bucket, witness Witness) error {
 	return witness.ask(ctx, left)
 }
 
-// Confirm fails if the witness lacks one of the segments that a write has sent on a new connection.
-//
-// A witness that gives no answer does not fail the write, and is asked again by the next. It is the
-// leader, so if it is gone or cannot use the bucket, the write's commit waits or fails by itself.
-func Confirm(ctx context.Context, bucket backing.Bucket, doubts *backing.Doubts, witness Witness) error {
-	err := doubts.Settle(func(keys []string) error {
-		for some := range slices.Chunk(keys, segmentsPerQuestion) {
-			if err := witness.ask(ctx, tokens{Servers: len(backing.Servers(bucket)), Segments: some}); err != nil {
-				return err
-			}
-		}
-		return nil
+// Confirm returns nil only if the witness has all these segments, and ErrUnseen if it lacks one.
+func Confirm(ctx context.Context, bucket backing.Bucket, segments []string, witness Witness) error {
+	insistent := Witness(func(ctx context.Context, question []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, answerWithin)
+		defer cancel()
+		return backing.Insist(ctx, askAgainAfter, func(ctx context.Context) ([]byte, error) { return witness(ctx, question) })
 	})
-	if errors.Is(err, ErrUnseen) {
-		return fmt.Errorf("%w: %w", backing.ErrNotOurs, err)
+	for some := range slices.Chunk(segments, segmentsPerQuestion) {
+		if err := insistent.ask(ctx, tokens{Servers: len(backing.Servers(bucket)), Segments: some}); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -114,13 +122,19 @@ func (t tokens) find(ctx context.Context, bucket backing.Bucket) error {
 			return err
 		})
 	}
-	failures := make([]error, len(t.Segments))
-	var group sync.WaitGroup
-	for i, key := range t.Segments {
-		group.Go(func() { failures[i] = backing.Find(ctx, bucket, key) })
+	group, ctx := errgroup.WithContext(ctx)
+	for _, key := range t.Segments {
+		group.Go(func() error { return findSegment(ctx, bucket, key) })
 	}
-	group.Wait()
-	return errors.Join(failures...)
+	return group.Wait()
+}
+
+func findSegment(ctx context.Context, bucket backing.Bucket, key string) error {
+	has, err := backing.Insist(ctx, findAgainAfter, func(ctx context.Context) (bool, error) { return backing.Has(ctx, bucket, key) })
+	if err == nil && !has {
+		return backing.ErrNotFound
+	}
+	return err
 }
 
 func onEach(servers []backing.Bucket, do func(place int, server backing.Bucket) error) error {

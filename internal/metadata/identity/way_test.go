@@ -10,7 +10,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -142,21 +141,6 @@ func TestASlowAnswerNeedsNoLookAfterIt(t *testing.T) {
 			t.Errorf("a commit took %v, and one trip takes %v", took, delay)
 		}
 	})
-}
-
-func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		original := newStore(t)
-		s := startServer(t, original)
-		n := startNode(t, addressOf(s))
-		s.disk.Store(copyOf(t, original))
-		time.Sleep(2 * time.Second)
-		if n.Bucket.Put(t.Context(), "ab/segment") == nil {
-			failure = errors.New("a segment that only the copy holds counts as durable")
-		}
-	})
-	knownissue.Expect(t, "bug-gateway-led-to-a-copy.md", failure)
 }
 
 func TestALookTravelsBesideItsCommit(t *testing.T) {
