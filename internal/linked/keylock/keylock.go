@@ -19,6 +19,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -55,9 +56,10 @@ const (
 )
 
 var (
-	errStuck     = fmt.Errorf("%w: an earlier change of this key may still be on its way to the bucket", object.ErrBusy)
-	errCrowded   = fmt.Errorf("%w: too many changes of this key are waiting", object.ErrBusy)
-	errForgotten = fmt.Errorf("%w: the catalog has forgotten this change", object.ErrUnavailable)
+	errStuck       = fmt.Errorf("%w: an earlier change of this key may still be on its way to the bucket", object.ErrBusy)
+	errCrowded     = fmt.Errorf("%w: too many changes of this key are waiting", object.ErrBusy)
+	errGateWritten = errors.New("locks were being shut out")
+	errForgotten   = fmt.Errorf("%w: the catalog has forgotten this change", object.ErrUnavailable)
 )
 
 // stuckError is errStuck, with the names whose lines are stuck. It has none if the catalog has just been rebuilt.
@@ -77,6 +79,8 @@ type Hold struct {
 
 	renewed atomic.Pointer[time.Time] // when the last write of the entries that succeeded was sent
 	stop    context.CancelFunc
+	// strayJoin means that a try at joining went unanswered. A member that was paused may pass it on at any time.
+	strayJoin bool
 }
 
 // Join takes a place in the lines of up to 1,000 names. Changes with the same effect, unless that is
@@ -107,6 +111,9 @@ func (h *Hold) Release(inDoubt []string) {
 			deletes = append(deletes, clientv3.OpDelete(h.entry(name)))
 		}
 	}
+	if h.strayJoin {
+		deletes = append(deletes, clientv3.OpPut(etcdclient.LockGate, ""))
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -136,31 +143,50 @@ func nested(ops []clientv3.Op) (groups []clientv3.Op) {
 	return groups
 }
 
-// write puts the entries if the first one's version compares so with 0. An entry that exists keeps its place.
+// write puts the entries if a comparison holds. An entry that exists keeps its place.
 // A Hold that has not been good may have lost some, and so is never good again.
-func (h *Hold) write(ctx context.Context, comparison string) error {
+func (h *Hold) write(ctx context.Context, only clientv3.Cmp) (written bool, err error) {
 	var puts []clientv3.Op
 	for _, name := range h.names {
 		puts = append(puts, clientv3.OpPut(h.entry(name), h.effect))
 	}
 	sent := time.Now()
-	result, err := h.etcd.Txn(ctx).If(clientv3.Compare(clientv3.Version(h.entry(h.names[0])), comparison, 0)).Then(nested(puts)...).Commit()
-	if err == nil && result.Succeeded && h.Good() {
+	result, err := h.etcd.Txn(ctx).If(only).Then(nested(puts)...).Commit()
+	written = err == nil && result.Succeeded
+	if written && h.Good() {
 		h.renewed.Store(&sent)
 	}
-	return err
+	return written, err
 }
 
 // join enters all lines in one step, so that two changes are in the same order in each, and cannot wait for each other.
+// It requires that the gate has not been written since, so that Release can end a try that is still on its way.
 func (h *Hold) join(ctx context.Context) error {
 	h.renewed.Store(new(time.Now()))
-	return insist(ctx, callTimeout, func(ctx context.Context) error { return h.write(ctx, "=") })
+	return insist(ctx, callTimeout, func(ctx context.Context) error {
+		now, err := h.etcd.Get(ctx, etcdclient.LockGate)
+		if err != nil {
+			return err
+		}
+		written, err := h.write(ctx, clientv3.Compare(clientv3.ModRevision(etcdclient.LockGate), "<", now.Header.Revision+1))
+		h.strayJoin = h.strayJoin || err != nil
+		if err == nil && !written {
+			return errGateWritten
+		}
+		return err
+	})
+}
+
+// rewrite does nothing once the entries have been removed.
+func (h *Hold) rewrite(ctx context.Context) error {
+	_, err := h.write(ctx, clientv3.Compare(clientv3.Version(h.entry(h.names[0])), ">", 0))
+	return err
 }
 
 func (h *Hold) renew(ctx context.Context, canGetOn func() bool) {
 	for sleep.For(ctx, renewPeriod) {
 		if canGetOn() {
-			_ = insist(ctx, callTimeout, func(ctx context.Context) error { return h.write(ctx, ">") }) // Good tells
+			_ = insist(ctx, callTimeout, h.rewrite) // Good tells
 		}
 	}
 }

@@ -119,7 +119,7 @@ func TestOnlyAHoldThatIsNotRenewedLapsesAndThenForGood(t *testing.T) {
 	hold.stop() // its gateway is paused
 	renew := func() bool {
 		before := hold.renewed.Load()
-		if err := insist(t.Context(), time.Minute, func(ctx context.Context) error { return hold.write(ctx, ">") }); err != nil {
+		if err := insist(t.Context(), time.Minute, hold.rewrite); err != nil {
 			t.Fatal(err)
 		}
 		return hold.renewed.Load() != before
@@ -158,4 +158,36 @@ func TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne(t *testing.T) 
 	if _, err := take(t.Context(), etcd, []string{"k"}, ""); !errors.Is(err, errStuck) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// pausedMember takes the first transaction, and answers nothing.
+type pausedMember struct {
+	clientv3.KV
+	taken clientv3.Txn
+}
+
+func (m *pausedMember) Txn(ctx context.Context) clientv3.Txn {
+	if m.taken != nil {
+		return m.KV.Txn(ctx)
+	}
+	m.taken = m.KV.Txn(context.WithoutCancel(ctx))
+	return unanswered{m.taken}
+}
+
+type unanswered struct{ clientv3.Txn }
+
+func (u unanswered) If(c ...clientv3.Cmp) clientv3.Txn    { return unanswered{u.Txn.If(c...)} }
+func (u unanswered) Then(ops ...clientv3.Op) clientv3.Txn { return unanswered{u.Txn.Then(ops...)} }
+func (unanswered) Commit() (*clientv3.TxnResponse, error) { return nil, context.DeadlineExceeded }
+
+func TestAJoinThatAPausedMemberPassesOnAfterTheReleaseLocksNothing(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	member := &pausedMember{KV: etcd}
+	mustTake(t, member, "", "k").Release(nil)
+	mustTake(t, etcd, "", "k").Release(nil) // so the release has arrived
+	if _, err := member.taken.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	mustTake(t, etcd, "", "k").Release(nil)
 }
