@@ -784,3 +784,7 @@ It now demands the copy in a log with forecasts, and in the other that the key i
 [The fix](bug-gateway-led-to-a-copy.md) removed the bookkeeping of connections. `TestAConnectionIsInDoubtUntilASegmentThatOnlyItCarriedIsSeen` demanded that a write pass without the leader's answer, and that a proved connection be asked about no more.
 Both were the bug. `TestNoSegmentCountsUntilTheLeaderHasAnswered` replaces it. `TestARunningGatewayIsNotLedToACopyOfItsBucket` judged a bare PUT, which no node can judge alone. It now judges the PUT with its confirmation, as a write does, and without its wait of 2 s.
 `TestNoSegmentCountsOverANewConnectionToACopy` expects `ErrUnseen` itself, which was wrapped in `ErrNotOurs` before.
+
+## A linked bucket that denies everything
+
+`TestALinkedBucketDecidesOnEncryptionAndKeepsItsCredentialsToItself` had its bucket deny every request, and wanted 403. [That is now a 503](bug-linked-gateway-shut-out.md). Its bucket denies one key, and it demands the same as before.

@@ -150,9 +150,10 @@ type Bucket struct {
 	probes rate.Sometimes
 
 	// See vet.go.
-	vetted  chan struct{}
-	failed  chan struct{}
-	trouble atomic.Pointer[error]
+	vetted   chan struct{}
+	vettedBy atomic.Pointer[string] // the key that was read
+	failed   chan struct{}
+	trouble  atomic.Pointer[error]
 }
 
 // New checks the links, without contacting any bucket.

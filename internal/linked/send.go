@@ -227,7 +227,11 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 		return answer, nil
 	}
 	defer answer.Body.Close()
-	return nil, x.explain(answer.StatusCode, answer.Body)
+	err = x.explain(answer.StatusCode, answer.Body)
+	if x.refusal.Code == "AccessDenied" && statusOf(err) != 0 && x.shutOut(x.ctx, r) {
+		return nil, x.unavailable(errShutOut)
+	}
+	return nil, err
 }
 
 // roundTrip follows no redirect, and leaves "." and ".." in a key as they are.

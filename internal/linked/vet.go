@@ -33,6 +33,8 @@ const (
 // ErrOwnBucket means that a link leads to the bucket in which Mayfly keeps its own data.
 var ErrOwnBucket = errors.New("the store's own bucket cannot be linked")
 
+var errShutOut = errors.New("it denies this gateway everything")
+
 // Watch calls Vet until it succeeds, and again after any request has failed. A link that works
 // costs no requests. It returns ErrOwnBucket, or nil when ctx ends.
 func (b *Bucket) Watch(ctx context.Context, key, storeID string) error {
@@ -95,12 +97,24 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 	if bytes.Contains(record, []byte(storeID)) {
 		return ErrOwnBucket
 	}
+	b.vettedBy.Store(&key)
 	select {
 	case <-b.vetted:
 	default:
 		close(b.vetted)
 	}
 	return nil
+}
+
+// shutOut reports whether a bucket that has denied a request also denies what every link must be allowed.
+// The fault is then the link's, and perhaps only on this gateway.
+func (b *Bucket) shutOut(ctx context.Context, denied Request) bool {
+	key := b.vettedBy.Load()
+	if key == nil || denied.Key == *key {
+		return false
+	}
+	_, err := b.readRecord(ctx, *key)
+	return err != nil
 }
 
 // readRecord returns no bytes if the key is absent.

@@ -3,6 +3,9 @@ package s3api_test
 import (
 	"bufio"
 	"net/http"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 
 	"mayfly/internal/agent/protocol"
@@ -47,4 +50,27 @@ func TestABatchLeavesOutEveryKeyThatIsStuck(t *testing.T) {
 	c.do("POST /refs?delete", "<Delete><Object><Key>a</Key></Object><Object><Key>b</Key></Object><Object><Key>c</Key></Object></Delete>").
 		is("200").says("Code: SlowDown SlowDown")
 	c.do("HEAD /refs/c", "").is("404")
+}
+
+func TestAGatewayThatItsLinkedBucketDeniesEverythingAnswers503(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	for denied, want := range map[string]string{"/refs/k": "403", "/refs": "503"} {
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			denies := strings.HasPrefix(r.URL.Path, denied)
+			if denies {
+				refuse(w, http.StatusForbidden, "AccessDenied")
+			}
+			return denies
+		})
+		var calls sync.WaitGroup // each takes seconds
+		for _, method := range []string{"HEAD", "GET", "PUT", "DELETE"} {
+			calls.Go(func() {
+				if got := c.do(method+" /refs/k", ""); strconv.Itoa(got.status) != want {
+					t.Errorf("with %s denied, %s got %d", denied, method, got.status)
+				}
+			})
+		}
+		calls.Wait()
+	}
 }

@@ -349,7 +349,10 @@ func TestALinkedBucketDecidesOnEncryptionAndKeepsItsCredentialsToItself(t *testi
 	c.do("GET /bkt/copy", "").is("200").has(encryption + ": ")
 
 	for code, want := range map[string]string{"SignatureDoesNotMatch": "503 ServiceUnavailable", "AccessDenied": "403 AccessDenied"} {
-		c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != "/refs/k" {
+				return false
+			}
 			w.WriteHeader(http.StatusForbidden)
 			fmt.Fprintf(w, "<Error><Code>%s</Code><Message>SECRET</Message><CanonicalRequest>SECRET</CanonicalRequest></Error>", code)
 			return true
