@@ -1,15 +1,15 @@
-# If the object server's clock is fast, Last-Modified is in the future
+# If the object server's clock was fast, Last-Modified was in the future
 
-**State:** open. **Found by:** a tester. It came with [the second clock](bug-one-wrong-clock.md).
+**State:** fixed. **Found by:** a tester. It came with [the second clock](bug-one-wrong-clock.md).
 
-**How it showed.** With only the server's clock 120 s fast, `aws s3 sync` skipped a file that had been edited just after its upload and had kept its size. `If-Unmodified-Since` with the present time got 412. A gateway whose clock is fast does the same, as it did before.
+**How it showed.** With only the server's clock 120 s fast, `aws s3 sync` skipped a file that had been edited just after its upload and had kept its size. `If-Unmodified-Since` with the present time got 412. A gateway whose clock is fast did the same.
 
 **Cause.** A write is dated by the later of its gateway's clock and the bucket's. Two clocks cannot tell which is wrong.
 
-**Fix.** None was built. The second clock stays, because a date that is too early lets a lifecycle rule delete a fresh object, which is worse. A third clock was considered. But the leader may share the gateway's machine, and so may the client, and then the two would outvote a bucket that is right.
+**Fix.** A gateway asks the catalog's leader for the time with each [proof](bug-copy-of-the-bucket.md). If the leader agrees with the earlier of the two clocks, writes are dated by that one (`Clock.Date`), and no answer's `Date` is later.
+The leader may share the gateway's machine, and the two must not outvote a bucket that is right. So the later clock stands if a client has signed by it in the last 15 minutes. The Go SDK has no say, as it signs by the answers' `Date`.
+It also stands if it is over 15 minutes ahead, where S3 refuses signatures anyway. That bounds what two slow clocks can take from a lifecycle rule. Expiry, tickets and the judging of late writes use the clocks as before.
 
-**What a user can do.** Keep the object server's clock right, as its own dates need too. Compare by checksum where the client can.
+**Test.** `TestAFastClockOfTheBucketDatesNothingInTheFuture` in `internal/backing`, and `TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket` in `internal/s3api`, which fail without the fix.
 
-**Test.** `TestAFastClockOfTheBucketDatesNothingInTheFuture` in `internal/backing`, which is expected to fail.
-
-**Cost.** None.
+**Cost.** One call to the leader for each gateway every 10 s. If a gateway and the leader are both slow, and no client shows it, dates are as slow, by 15 minutes at most. That cannot be told from a fast bucket.

@@ -12,4 +12,4 @@ A date is still taken before its commit, and HTTP's have whole seconds. So a cli
 
 **Test.** `TestAFastCollectorExpiresNothingEarly` and `TestASlowWriterDoesNotMakeItsWritesOld` in `internal/metadata/gc`, which fail without the fix, and `TestTheClockFollowsTheBucketsBothWays` in `internal/backing`.
 
-**Cost.** No request. On a server whose clock is ahead, [dates are in the future](bug-fast-clock-of-the-bucket.md). On one whose clock is behind, expiry is late by as much. On one that sends no `Date`, nothing expires and nothing is swept.
+**Cost.** No request. On a server whose clock is ahead, dates were in the future, until [a third clock was asked](bug-fast-clock-of-the-bucket.md). On one whose clock is behind, expiry is late by as much. On one that sends no `Date`, nothing expires and nothing is swept.

@@ -788,3 +788,6 @@ Both were the bug. `TestNoSegmentCountsUntilTheLeaderHasAnswered` replaces it. `
 ## A linked bucket that denies everything
 
 `TestALinkedBucketDecidesOnEncryptionAndKeepsItsCredentialsToItself` had its bucket deny every request, and wanted 403. [That is now a 503](bug-linked-gateway-shut-out.md). Its bucket denies one key, and it demands the same as before.
+## A fast clock of the bucket
+
+`TestAFastClockOfTheBucketDatesNothingInTheFuture` gave the clock two witnesses, which cannot tell a fast bucket from a slow gateway. It now gives it [the third](bug-fast-clock-of-the-bucket.md), and has seven more cases. It allows 30 s of the 120 for a stalled test, where it allowed 1 s.

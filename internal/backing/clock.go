@@ -6,6 +6,15 @@ import (
 	"time"
 )
 
+// These are round numbers that were not measured.
+const (
+	// A clock is outvoted only if it is between these two ahead. Less may be the coarseness of a Date. More
+	// gets signatures refused, and would let two slow clocks, as on one machine, make a fresh object look old.
+	leastOutvoted, mostOutvoted = 3 * time.Second, 15 * time.Minute
+	// secondedFor is how long one client's word protects the later clock.
+	secondedFor = 15 * time.Minute
+)
+
 // Clock tells the time by two witnesses: this machine, and the Date of the bucket's answers.
 // Whoever uses it takes the one that errs on the safe side, so one wrong clock does no harm.
 // A nil Clock is this machine's alone.
@@ -13,17 +22,62 @@ type Clock struct {
 	mu sync.Mutex
 	// The bucket's clock had reached date when the answer was heard.
 	date, heard time.Time
+	// Likewise for the clock of the catalog's leader.
+	leaderDate, leaderHeard time.Time
+	// seconded is when a client last signed by the later of the two witnesses.
+	seconded time.Time
 }
 
 // ClockOf takes a bucket as Flags.Open returned it.
 func ClockOf(bare Bucket) *Clock { return &servers(bare)[0].transport.clock }
 
-// Later returns the later of the two times. It dates what must not seem older than it is.
+// Later returns the later of the two times. It is for what must not end early.
 func (c *Clock) Later() time.Time {
 	if c == nil {
 		return time.Now()
 	}
 	return latest(time.Now().Round(0), c.bucketTime())
+}
+
+// Date returns the date for a write. A date in the past would hide the write from If-Modified-Since, and age it
+// for lifecycle rules. So it is Later, unless that is outvoted: the catalog's leader agrees with
+// the earlier clock, and no client has lately agreed with the later one.
+func (c *Clock) Date() time.Time {
+	if c == nil {
+		return time.Now()
+	}
+	earlier, later := c.Earlier(), c.Later()
+	lead := later.Sub(earlier)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	leaderAgrees := c.leaderDate.Add(time.Since(c.leaderHeard)).Sub(earlier).Abs() < lead/2
+	if lead >= leastOutvoted && lead <= mostOutvoted && leaderAgrees && time.Since(c.seconded) > secondedFor {
+		return earlier
+	}
+	return later
+}
+
+// NoteLeader takes in a time that the catalog's leader has just told.
+func (c *Clock) NoteLeader(date time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leaderDate = date
+	c.leaderHeard = time.Now()
+}
+
+// NoteClient takes in the date of a request that has just arrived.
+func (c *Clock) NoteClient(date time.Time) {
+	if c == nil {
+		return
+	}
+	earlier, later := c.Earlier(), c.Later()
+	lead := later.Sub(earlier)
+	if lead < leastOutvoted || lead > mostOutvoted || date.Sub(earlier) <= lead/2 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seconded = time.Now()
 }
 
 // Earlier returns the earlier of the two, and the zero time until the bucket has answered.

@@ -1,7 +1,6 @@
 package backing_test
 
 import (
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 )
 
 func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
@@ -38,9 +36,23 @@ func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
 }
 
 func TestAFastClockOfTheBucketDatesNothingInTheFuture(t *testing.T) {
-	var failure error
-	if ahead := time.Until(backingtest.ClockAhead(t, 2*time.Minute).Later()); ahead > time.Second {
-		failure = fmt.Errorf("a write would be dated %v ahead", ahead)
+	const off = 2 * time.Minute
+	// All are relative to the gateway's clock.
+	for name, c := range map[string]struct{ bucket, leader, client, want time.Duration }{
+		"a fast bucket":                 {bucket: off},
+		"a fast gateway":                {-off, -off, -off, -off},
+		"a slow gateway":                {off, off, off, off},
+		"a slow gateway and client":     {off, off, 0, off},
+		"a slow gateway and leader":     {off, 0, off, off},
+		"a slow bucket":                 {bucket: -off},
+		"a slow leader":                 {leader: -off},
+		"everybody else is a month off": {bucket: 720 * time.Hour, want: 720 * time.Hour},
+	} {
+		clock := backingtest.ClockAhead(t, c.bucket)
+		clock.NoteLeader(time.Now().Add(c.leader))
+		clock.NoteClient(time.Now().Add(c.client))
+		if got := time.Until(clock.Date()); (got - c.want).Abs() > off/4 {
+			t.Errorf("%s: a write is dated %v ahead, want %v", name, got, c.want)
+		}
 	}
-	knownissue.Expect(t, "bug-fast-clock-of-the-bucket.md", failure)
 }

@@ -95,7 +95,9 @@ func (g *gateway) awaitProof(ctx context.Context) error {
 	}
 }
 
+// prove also learns the time by the leader's clock.
 func (g *gateway) prove(ctx context.Context, limit time.Duration) error {
+	identity.Witness(g.etcd.Witness).TellTime(ctx, g.clock)
 	return identity.Prove(ctx, g.way.Bucket, func(ctx context.Context, question []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()

@@ -114,6 +114,13 @@ func (c *call) signedAt() int64 {
 	return 0
 }
 
+// noteClock makes the client a witness of the time, if its dates are those of its own clock.
+func (c *call) noteClock() {
+	if signed := c.signedAt(); signed > 0 && dateSlack(c.r.UserAgent()) == 0 {
+		c.config.Clock.NoteClient(time.Unix(signed, 0))
+	}
+}
+
 // holdIfSuperseded delays that refusal until a new attempt can show that its client's clock is behind.
 // Asking whether anyone waits for it takes in the rest of the body, so the connection can be used again.
 func (c *call) holdIfSuperseded(err error) {

@@ -79,7 +79,7 @@ func New(cfg Config) *Store {
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.
 // It takes the later of two clocks: a date that was too early would expire early, and hide a change from If-Modified-Since.
-func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Later().UnixMilli()).UTC() }
+func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Date().UnixMilli()).UTC() }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
 func (s *Store) CreateBucket(ctx context.Context, b object.Bucket) error {

@@ -32,6 +32,8 @@ const (
 	// A request for a segment is sent again after findAgainAfter, and a whole question after askAgainAfter.
 	findAgainAfter = 250 * time.Millisecond
 	askAgainAfter  = 2 * time.Second
+	// timeKeepsFor is how old a telling of the time may be.
+	timeKeepsFor = time.Second
 )
 
 // tokens names the objects that a node has just left on its servers.
@@ -40,6 +42,8 @@ type tokens struct {
 	Servers int    `json:"servers"`
 	// Segments, if there are any, stand in for the tokens.
 	Segments []string `json:"segments,omitempty"`
+	// Time, if set, asks only for that.
+	Time bool `json:"time,omitempty"`
 }
 
 func (t tokens) key(place int) string { return fmt.Sprintf("probe/token-%s-%d", t.Name, place) }
@@ -82,6 +86,19 @@ func Confirm(ctx context.Context, bucket backing.Bucket, segments []string, witn
 	return nil
 }
 
+// TellTime gives the clock the witness's time, if that arrives while it is still true.
+func (witness Witness) TellTime(ctx context.Context, clock *backing.Clock) {
+	asked := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeKeepsFor)
+	defer cancel()
+	question, _ := json.Marshal(tokens{Time: true}) // which cannot fail
+	answer, err := witness(ctx, question)
+	var told time.Time
+	if err == nil && json.Unmarshal(answer, &told) == nil && time.Since(asked) <= timeKeepsFor {
+		clock.NoteLeader(told)
+	}
+}
+
 func (witness Witness) ask(ctx context.Context, left tokens) error {
 	question, err := json.Marshal(left)
 	if err != nil {
@@ -103,6 +120,9 @@ func Testify(ctx context.Context, bucket backing.Bucket, question []byte) ([]byt
 	var left tokens
 	if err := json.Unmarshal(question, &left); err != nil {
 		return nil, err
+	}
+	if left.Time {
+		return json.Marshal(time.Now())
 	}
 	servers := backing.Servers(bucket)
 	if len(servers) != left.Servers {

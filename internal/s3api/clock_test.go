@@ -1,0 +1,30 @@
+package s3api_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/s3api"
+	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
+)
+
+func TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket(t *testing.T) {
+	clock := backingtest.ClockAhead(t, 10*time.Minute)
+	clock.NoteLeader(time.Now())
+	rig := storetest.New(t)
+	s := &site{t: t, store: store.New(store.Config{Catalog: rig.Catalog, CommitLog: rig.CommitLog, Tier: storetest.Tier{}, Clock: clock})}
+	c := s.gateway(func(c *s3api.Config) { c.Clock = clock })
+	c.do("PUT /bkt", "").is("200")
+	c.do("PUT /bkt/k", "x").is("200")
+	got := c.do("HEAD /bkt/k", "")
+	for _, name := range []string{"Last-Modified", "Date"} {
+		date, err := http.ParseTime(got.header.Get(name))
+		must(t, err)
+		if ahead := time.Until(date); ahead > time.Second {
+			t.Errorf("%s is %v ahead", name, ahead)
+		}
+	}
+}
