@@ -791,3 +791,13 @@ Both were the bug. `TestNoSegmentCountsUntilTheLeaderHasAnswered` replaces it. `
 ## A fast clock of the bucket
 
 `TestAFastClockOfTheBucketDatesNothingInTheFuture` gave the clock two witnesses, which cannot tell a fast bucket from a slow gateway. It now gives it [the third](bug-fast-clock-of-the-bucket.md), and has seven more cases. It allows 30 s of the 120 for a stalled test, where it allowed 1 s.
+## The checker's narrow excuses are its only ones
+
+`--strict` is gone, and [its rules](strict-checks.md) hold in every run. No limit was raised. Four unit tests of `lab/check/validate` changed with that:
+
+- `TestEachRowOfTheTable` let a victim fail with 500. That case now has 503, and 500 is a violation.
+- `TestAStrictCheckNarrowsAGatewaysExcuses` is now `TestAGatewaysFaultExcusesLittleAndOnlyUntilItServes`, with the same cases and four more.
+- `TestTheTableAsSeenThroughAnAgent` names the gateway in each 503. It and `TestTheTableForALinkedBucket` had histories in which any failed request showed that a fault bit. The first now leaves that rule to `TestOnlyItsVictimShowsThatAFaultBit`, and the second has a failed write.
+
+Three things are excused that no run could meet before: a 403 while a gateway's clock is over 15 minutes wrong, the bucket's 409 for a linked write with a condition of its client's, and a slow client's own stall beside a node's fault.
+`--clocks`, `--chores` and `--linked` each gained a kind of client, and lost none.

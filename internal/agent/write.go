@@ -22,6 +22,9 @@ const (
 	discardLimit = 30 * time.Second
 )
 
+// hostHeader is where S3 names the host that had a request. In a write's 503 it says which gateway failed.
+const hostHeader = "X-Amz-Id-2"
+
 var errAbandoned = errors.New("it has stopped answering, or has lost touch with the catalog")
 
 // write serves a request that may change something.
@@ -53,6 +56,9 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u.client().lag = response.Header.Get(protocol.LagHeader)
 	u.prepareAnswer()
 	copyHeaders(w, response)
+	if response.StatusCode == http.StatusServiceUnavailable {
+		w.Header().Set(hostHeader, c.address)
+	}
 	w.WriteHeader(response.StatusCode)
 	if relayBody(w, u.withoutQuestions(c, response)) != nil {
 		c.close()
@@ -103,6 +109,7 @@ func (a *Agent) failWrite(ctx context.Context, u *upload, c *conn, err error) {
 		refuse(u.w, u.r, http.StatusBadRequest, "IncompleteBody", "The request's body ended early, or stalled.")
 		return
 	}
+	u.w.Header().Set(hostHeader, c.address)
 	a.unavailable(u.w, u.r, explain(ctx, c.address, err))
 }
 

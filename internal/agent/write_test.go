@@ -31,7 +31,10 @@ func TestAWriteThatAPausedGatewayHasIsNotRepeated(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
 	home := s.homeOf("/bkt/k")
 	home.pause()
-	s.do("PUT /bkt/k", []byte("first")).is(503)
+	refusal := s.do("PUT /bkt/k", []byte("first")).is(503)
+	if named := refusal.Header.Get("X-Amz-Id-2"); named != home.address {
+		t.Errorf("the 503 names %q, but %s had the write", named, home.address)
+	}
 	s.do("GET /bkt/k", nil).is(404)
 	s.do("PUT /bkt/k", []byte("second")).is(200)
 	s.do("GET /bkt/k", nil).is(200).holds([]byte("second"))

@@ -35,7 +35,7 @@ type Command struct {
 	// change to, in turn, the log's appenders (journal/final-check.md), dates (journal/last-modified.md), and identity or repair
 	// (journal/store-identity.md). What each catches beyond the tour was not measured.
 	Rivals      bool   `help:"Instead, cut each gateway in turn from the other gateways alone, and the catalog's leader from one kind of node. With --duration, go on to add other faults."`
-	SlowClients int    `placeholder:"N" help:"Instead, have N slow, stalled and vanishing clients visit one gateway, with each habit in turn and then all mixed."`
+	SlowClients int    `placeholder:"N" help:"Instead, have N slow, stalled and vanishing clients visit one gateway, with each habit in turn and then all mixed. They also meet each episode that --only picks."`
 	Clocks      bool   `help:"Instead, set the clocks of gateways and members apart, while clients ask by date. With --duration, go on to add other faults."`
 	Days        int    `placeholder:"N" help:"Instead, let N platform days pass, three at least, with nights of rest. Give a --time-scale of up to 2880."`
 	Seed        uint64 `help:"Seed of the clients, the faults and the stand-ins. Random by default."`
@@ -51,7 +51,7 @@ type Command struct {
 	// for a soak. What each catches was not measured. See journal/final-check.md (Settings, Chores), journal/third-round-check.md (Transfers,
 	// Stream, Retries) and journal/fourth-round-check.md (Parts, Linked, ExpiringKeys).
 	Settings  bool `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
-	Chores    bool `help:"Add clients that delete in batches, copy parts, list uploads and parts, and have a lifecycle rule expire objects."`
+	Chores    bool `help:"Add clients that delete in batches, copy parts, list uploads, parts and pages, and have a lifecycle rule expire objects."`
 	Transfers bool `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
 	Stream    bool `help:"Add a client that reads one long object without a break, so that faults strike in the middle of its blocks."`
 	Retries   bool `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
@@ -62,11 +62,14 @@ type Command struct {
 	Parts        bool `help:"Add clients that send the parts of an upload at the same time, and repeat those that fail."`
 	Linked       bool `help:"Add clients of a linked bucket, some of which write and read it directly."`
 	ExpiringKeys bool `help:"Add clients that sign with expiring keys, also after those have expired or been revoked, and outside their policy."`
-	// Strict gains narrower excuses for a faulty gateway. It is off because it has been run only on the episodes of gateways and agents. Turn it
-	// on with those. No gain was measured. See journal/test-changes.md.
-	Strict    bool `help:"Excuse a faulty gateway only for a 503 or a broken connection, and only until it serves again. Give agents 4 s to refuse its writes."`
-	MinOps    int  `default:"2000" help:"Fail unless so many operations succeed."`
-	MinFaults int  `default:"1" help:"Fail unless so many faults are injected."`
+	// Quitters gains a check that no kind of write undoes a later one after it was given up. It is off because each of its writes is a
+	// commit. Give it a few hundred after a change to the fence or to a linked key's lock. See journal/strict-checks.md.
+	Quitters int `placeholder:"N" help:"Add N clients that give up every kind of write, in both kinds of bucket, and then send one that it must not undo."`
+	// WorkingSet gains a check of the instances beside a gateway cache, which would otherwise hold all that is read. It is off because the
+	// checker's gateways have no cache. Give it more than all caches hold together. See journal/strict-checks.md.
+	WorkingSet int64 `placeholder:"MiB" help:"Add a client that reads so many MiB round and round, and demand that instances serve reads."`
+	MinOps     int   `default:"2000" help:"Fail unless so many operations succeed."`
+	MinFaults  int   `default:"1" help:"Fail unless so many faults are injected."`
 
 	TimeScale     float64  `default:"30" help:"Speed of the clocks that count minutes, so that the window slides and garbage is collected."`
 	Up            []string `sep:"none" placeholder:"FLAG" help:"Flag for 'mayfly up', as in --up=--gateways=8; repeatable."`
@@ -99,6 +102,7 @@ func (*Command) Help() string {
     mayfly check --duration 5m --only 'amnesia|member-' --seed 7
     mayfly check --rivals --settings --up=--gateway-cache=24MiB
     mayfly check --retries --up=--agents=3
+    mayfly check --quitters 300 --linked --only '^(clients|one-way|refused|power|linked)-' --up=--agents=2
     mayfly check --late --only instances-kill --duration 30s --up=--agents=1
     mayfly check --transfers --only 'garbled-bodies|denied-segments|cold-outage'
     mayfly check --linked --expiring-keys --parts --up=--agents=3
@@ -193,7 +197,7 @@ func (c *Command) load() traffic.Config {
 	return traffic.Config{
 		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Transfers: c.Transfers,
 		Stream: c.Stream, Retries: c.Retries, Late: c.Late, Dates: c.Clocks, Aging: c.Days > 0,
-		Small: c.Small, Parts: c.Parts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
+		Small: c.Small, WorkingSet: c.WorkingSet << 20, Quitters: c.Quitters, Parts: c.Parts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }
@@ -202,9 +206,12 @@ func (c *Command) demands() validate.Demands {
 	outside := len(c.Endpoints) > 0
 	demands := validate.Demands{
 		Outside: outside, SafetyOnly: outside && c.Faults == "", MinOps: c.MinOps, MinFaults: c.MinFaults,
-		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil, Chores: c.Chores, Dates: c.Clocks,
-		Transfers: c.Transfers, Retries: c.Retries, Late: c.Late, Parts: c.Parts, Linked: c.Linked,
-		ExpiringKeys: c.ExpiringKeys, Revocations: !outside, Strict: c.Strict,
+		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil || c.WorkingSet > 0, Chores: c.Chores, Dates: c.Clocks,
+		Transfers: c.Transfers, Stream: c.Stream, Retries: c.Retries, Late: c.Late, Parts: c.Parts, Linked: c.Linked,
+		ExpiringKeys: c.ExpiringKeys, Revocations: !outside,
+	}
+	if c.Quitters > 0 {
+		demands.Quits = traffic.Quits(c.Linked)
 	}
 	if outside {
 		return demands

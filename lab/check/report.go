@@ -29,6 +29,12 @@ func report(w io.Writer, h *history.History, v *validate.Verdict) {
 	if v.Retries != (validate.Retries{}) {
 		fmt.Fprintln(w, v.Retries)
 	}
+	if v.StruckDownloads > 0 {
+		fmt.Fprintln(w, v.StruckDownloads, "long downloads met a gateway's fault half way")
+	}
+	if len(v.Quits) > 0 {
+		fmt.Fprintln(w, "given up and overruled:", v.Quits)
+	}
 	if v.Dates != (validate.Dates{}) {
 		fmt.Fprintln(w, v.Dates)
 	}
@@ -87,6 +93,7 @@ func reportLab(w io.Writer, h *history.History, v *validate.Verdict) {
 		stats.Instances.Killed, stats.Instances.ZombieCalls, stats.Instances.CorruptedBuffers,
 		float64(stats.Instances.BytesOut)/1e9, float64(stats.Backing.GetBytes)/1e9, stats.Backing.DeleteRequests)
 	fmt.Fprintf(w, "largest gateway %d MB; highest load average %.0f\n", v.GatewayMemory/1e6, busiest.Load)
+	fmt.Fprintln(w, v.Logged, "answers were found in the access logs")
 	if v.AgentMemory > 0 {
 		fmt.Fprintf(w, "largest agent %d MB\n", v.AgentMemory/1e6)
 	}

@@ -25,6 +25,7 @@ const (
 	auditLimit = 20 * time.Second
 
 	linkedBucket = "check-linked"
+	earlierLogs  = "logs-before-finale"
 )
 
 func (c *Command) runOutside(ctx context.Context, recorder *history.Recorder) error {
@@ -89,6 +90,11 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	if err := keepOnlyBucket(home, dir); err != nil {
 		return err
 	}
+	logged, err := readAccessLogs(filepath.Join(dir, earlierLogs))
+	if err != nil {
+		return err
+	}
+	recorder.Update(func(h *history.History) { h.Logged = logged })
 	restarted, err := c.start(ctx, home)
 	if err != nil {
 		return fmt.Errorf("restarting from the bucket alone: %w", err)
@@ -176,7 +182,7 @@ func keepOnlyBucket(home, dir string) error {
 	for _, disk := range append(disks, filepath.Join(home, "copies")) {
 		err = errors.Join(err, os.RemoveAll(disk))
 	}
-	return errors.Join(err, os.Rename(filepath.Join(home, "logs"), filepath.Join(dir, "logs-before-finale")))
+	return errors.Join(err, os.Rename(filepath.Join(home, "logs"), filepath.Join(dir, earlierLogs)))
 }
 
 // awaitZero checks that without traffic there is no instance and no bill within 90 platform minutes.

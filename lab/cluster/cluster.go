@@ -163,20 +163,24 @@ func (c *cluster) targets() map[labapi.Role]target {
 	faults := &activeFaults{gateways: c.withRole(labapi.RoleGateway), members: c.withRole(labapi.RoleCatalog), setBacking: c.panel.SetFaults}
 	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Wipe, labapi.Rollback, labapi.Skew, labapi.WrongBucket}
 	onBacking := []labapi.Action{labapi.Kill, labapi.Pause}
-	var onGateways, onMembers []labapi.Action
+	onGateways := []labapi.Action{labapi.Drain}
+	var onMembers []labapi.Action
 	if c.network != nil {
 		faults.isolate = c.network.Isolate
 		onStore = append(onStore, labapi.Cut)
-		onGateways = []labapi.Action{labapi.CutPeers}
+		onGateways = append(onGateways, labapi.CutPeers)
 		onMembers = []labapi.Action{labapi.CutPeers, labapi.CutGateways}
+	}
+	if c.flags.CutBy == "filters" {
+		onStore = append(onStore, labapi.CutIn, labapi.CutOut)
+		onGateways = append(onGateways, labapi.CutClients, labapi.LoseHangUps)
 	}
 	// The lab's object server carries out these faults itself.
 	if c.flags.Versitygw == "" {
 		onBacking = append(onBacking, labapi.Cut, labapi.Throttle, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies,
-			labapi.Garbles, labapi.DeniesSegments)
+			labapi.Conflicts, labapi.Garbles, labapi.DeniesSegments)
 		if c.network != nil {
-			onGateways = append(onGateways, labapi.CutBucket)
-			onMembers = append(onMembers, labapi.CutBucket)
+			onStore = append(onStore, labapi.CutBucket, labapi.Refused)
 		}
 	}
 	schedulers := c.withRole(labapi.RoleScheduler)

@@ -175,6 +175,7 @@ func (l *layout) addGateway(i int) {
 	// It is no flag, because --product may name a build from before the access log.
 	n.env = append(n.env, "MAYFLY_ACCESS_LOG="+l.home.path("logs", "access-"+name+".jsonl"))
 	n.ip = ip
+	n.s3 = s3
 }
 
 // gatewayCores is a gateway's share of this machine. Gateways that each took the whole machine for their

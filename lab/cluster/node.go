@@ -24,7 +24,8 @@ const restartDelay = time.Second
 type node struct {
 	role labapi.Role
 	name string
-	ip   netip.Addr // only gateways and catalog members have their own
+	ip   netip.Addr     // only gateways and catalog members have their own
+	s3   netip.AddrPort // where a gateway's clients reach it
 	argv []string
 	// once are further arguments for its first start only.
 	once []string

@@ -14,6 +14,9 @@ import (
 // defaultAccidentRate is the share of requests hit when a fault gives no rate.
 const defaultAccidentRate = 0.1
 
+// drainLimit is how long a gateway may take over its running requests before it is killed.
+const drainLimit = time.Minute
+
 // nodeTarget injects faults into the nodes of one role.
 type nodeTarget struct {
 	nodes   []*node
@@ -40,8 +43,15 @@ func (t *nodeTarget) admit(fault labapi.Fault) error {
 		return refuse("by_s must be within %d of 0", longestFault)
 	case fault.Rate < 0 || fault.Rate > 1:
 		return refuse("rate must be from 0 to 1")
+	case fault.LinkedOnly && !canSpareOwnBucket(fault):
+		return refuse("linked_only goes with a cut of the role backing, or with its errors, resets, hangs, lost_replies or conflicts")
 	}
 	return nil
+}
+
+func canSpareOwnBucket(fault labapi.Fault) bool {
+	actions := []labapi.Action{labapi.Cut, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies, labapi.Conflicts}
+	return fault.Role == labapi.RoleBacking && slices.Contains(actions, fault.Action)
 }
 
 func (t *nodeTarget) find(name string) *node {
@@ -76,6 +86,11 @@ func (t *nodeTarget) hit(fault labapi.Fault, victims []string) (undo, error) {
 			err = errors.Join(err, n.expectRefusal("--backing-bucket="+labapi.OtherBucket))
 		}
 		return restart, err
+	case labapi.Drain:
+		for _, n := range nodes {
+			n.stop(drainLimit)
+		}
+		return restarting(nodes), nil
 	case labapi.Pause:
 		return t.pause(nodes), nil
 	case labapi.Skew:
@@ -100,12 +115,16 @@ func kill(nodes []*node, action labapi.Action) (undo, error) {
 			err = errors.Join(err, n.disk.rollBack(now))
 		}
 	}
+	return restarting(nodes), err
+}
+
+func restarting(nodes []*node) undo {
 	return func() (err error) {
 		for _, n := range nodes {
 			err = errors.Join(err, n.up())
 		}
 		return err
-	}, err
+	}
 }
 
 // setClocks acts on the running processes. It does not carry over to the next ones.
@@ -169,7 +188,13 @@ func (w *activeFaults) apply(changed labapi.Role) error {
 
 func (w *activeFaults) cut() partition.Cut {
 	everyone := slices.Concat(w.gateways, w.members)
-	cut := partition.Cut{Isolated: addressesOf(w.victims(labapi.Cut, everyone))}
+	cut := partition.Cut{
+		Isolated:    addressesOf(w.victims(labapi.Cut, everyone)),
+		Deaf:        addressesOf(w.victims(labapi.CutIn, everyone)),
+		Mute:        addressesOf(w.victims(labapi.CutOut, everyone)),
+		Unreachable: endpointsOf(w.victims(labapi.CutClients, w.gateways)),
+		NoHangUps:   endpointsOf(w.victims(labapi.LoseHangUps, w.gateways)),
+	}
 	estrange := func(victims, peers []*node) {
 		if len(victims) > 0 {
 			cut.Groups = append(cut.Groups, partition.Group{Estranged: addressesOf(victims), Peers: addressesOf(peers)})
@@ -200,8 +225,27 @@ func addressesOf(nodes []*node) (addresses []netip.Addr) {
 	return addresses
 }
 
+func endpointsOf(gateways []*node) (endpoints []netip.AddrPort) {
+	for _, n := range gateways {
+		endpoints = append(endpoints, n.s3)
+	}
+	return endpoints
+}
+
+// sparesOwnBucket is false if a fault of a linked bucket overlaps one of the whole server.
+func sparesOwnBucket(conditions []*condition) (spares bool) {
+	for _, c := range conditions {
+		if c.fault.Role == labapi.RoleBacking && c.fault.Action != labapi.Throttle && !c.fault.LinkedOnly {
+			return false
+		}
+		spares = spares || c.fault.LinkedOnly
+	}
+	return spares
+}
+
 // combine takes the harshest of overlapping conditions.
 func combine(conditions []*condition) (faults fakes3.Faults) {
+	faults.LinkedOnly = sparesOwnBucket(conditions)
 	for _, c := range conditions {
 		rate := c.fault.Rate
 		if rate == 0 {
@@ -216,6 +260,8 @@ func combine(conditions []*condition) (faults fakes3.Faults) {
 					faults.CutSources = append(faults.CutSources, n.ip)
 				}
 			}
+		case labapi.Refused:
+			faults.RefusedSources = append(faults.RefusedSources, addressesOf(c.nodes)...)
 		case labapi.Throttle:
 			faults.Factor = tighter(faults.Factor, c.fault.Factor)
 			if c.fault.TotalMBPerS > 0 {
@@ -230,6 +276,8 @@ func combine(conditions []*condition) (faults fakes3.Faults) {
 			faults.Hangs = max(faults.Hangs, rate)
 		case labapi.LostReplies:
 			faults.LostReplies = max(faults.LostReplies, rate)
+		case labapi.Conflicts:
+			faults.Conflicts = max(faults.Conflicts, rate)
 		case labapi.Garbles:
 			faults.Garbles = max(faults.Garbles, rate)
 		case labapi.DeniesSegments:

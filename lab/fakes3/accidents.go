@@ -6,6 +6,31 @@ import (
 	"strings"
 )
 
+// spared reports whether the faults are meant for a linked bucket, and this request is for the store's own.
+func (x *exchange) spared() bool { return x.bucket == x.ownBucket && x.panel.linkedOnly.Load() }
+
+func (x *exchange) isCut() bool {
+	return x.panel.cutSources.has(x.source) || x.panel.cut.Load() && !x.spared()
+}
+
+// turnAway returns the error of a fault that keeps a request from having any effect.
+func (x *exchange) turnAway() error {
+	conditional := x.r.Header.Get("If-Match") != "" || x.r.Header.Get("If-None-Match") != ""
+	switch {
+	case x.panel.refusedSources.has(x.source):
+		x.panel.refusals.Add(1)
+		return accessDenied("The lab refuses this node.")
+	case x.accident == serverError:
+		return errInternal
+	case x.accident == hang:
+		return x.hang()
+	case x.accident == conflict && conditional && x.isWrite():
+		x.panel.conflicted.Add(1)
+		return newError(409, "ConditionalRequestConflict", "A conflicting operation occurred. Retry the request.")
+	}
+	return nil
+}
+
 // meetAccident does to a PUT what can happen only in the store's own bucket. It returns the size of what is left of the body.
 func (x *exchange) meetAccident(size int64) (int64, error) {
 	if x.bucket != x.ownBucket || x.isChunked() || size == 0 {
@@ -30,6 +55,7 @@ func (x *exchange) garble() (size int64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	x.panel.garbled.Add(1)
 	middle := len(body) / 2
 	if x.wait%2 == 0 { // it was drawn in nanoseconds
 		body = body[:middle]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/base64"
+	"net/netip"
 	"testing"
 
 	"mayfly/lab/fakes3"
@@ -38,4 +39,36 @@ func TestDenyingSegmentsSparesTheLog(t *testing.T) {
 	f.want(f.do("PUT", "3f/content/0/0-0", random(10)), 403, "AccessDenied")
 	f.want(f.do("GET", "3f/content/0/0-0", nil), 404, "")
 	f.put("log/1", random(10))
+}
+
+func TestAConflictHitsOnlyConditionalWritesAndHasNoEffect(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.inject(fakes3.Faults{Conflicts: 1})
+	f.want(f.do("PUT", "key", random(10), "If-None-Match", "*"), 409, "ConditionalRequestConflict")
+	f.want(f.do("GET", "key", nil, "If-Match", "*"), 404, "NoSuchKey")
+	f.put("key", random(10))
+}
+
+func TestOnlyTheRefusedSourceIsRefused(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.inject(fakes3.Faults{RefusedSources: []netip.Addr{netip.MustParseAddr("127.0.0.1")}})
+	f.want(f.do("PUT", "key", random(10)), 403, "AccessDenied")
+	f.inject(fakes3.Faults{RefusedSources: []netip.Addr{netip.MustParseAddr("127.0.0.9")}})
+	f.want(f.do("GET", "key", nil), 404, "NoSuchKey")
+}
+
+func TestALinkedBucketCanFailAlone(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t)
+	own := startWith(t, config)
+	own.inject(fakes3.Faults{Cut: true, Errors: 1, LinkedOnly: true})
+	own.put("key", random(10))
+
+	config = newConfig(t)
+	config.Bucket = "own," + config.Bucket
+	linked := startWith(t, config)
+	linked.inject(fakes3.Faults{Errors: 1, LinkedOnly: true})
+	linked.want(linked.do("PUT", "key", random(10)), 500, "InternalError")
 }

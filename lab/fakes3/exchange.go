@@ -35,6 +35,7 @@ const (
 	lostReply
 	garbledBody
 	deniedSegment
+	conflict
 )
 
 // exchange is one request and its answer. Its wait starts once the request is in whole; it
@@ -62,7 +63,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if source, err := netip.ParseAddrPort(r.RemoteAddr); err == nil {
 		x.source = sourceNumber(source.Addr())
 	}
+	spared := x.spared()
 	x.wait, x.accident = s.draw()
+	if spared || x.spared() { // the faults may have changed in between
+		x.accident = noAccident
+	}
 
 	err := x.serve()
 	if err != nil && !x.answered && !errors.Is(err, errDropped) {
@@ -82,7 +87,7 @@ func (s *Server) draw() (time.Duration, accident) {
 	luck := s.dice.Float64()
 	s.diceMu.Unlock()
 
-	shares := [...]*atomicFloat{&s.panel.errors, &s.panel.resets, &s.panel.hangs, &s.panel.lostReplies, &s.panel.garbles, &s.panel.deniedSegments}
+	shares := [...]*atomicFloat{&s.panel.errors, &s.panel.resets, &s.panel.hangs, &s.panel.lostReplies, &s.panel.garbles, &s.panel.deniedSegments, &s.panel.conflicts}
 	for i, share := range shares {
 		luck -= share.load()
 		if luck < 0 {
@@ -102,11 +107,8 @@ func (x *exchange) serve() (err error) {
 	if x.signature, err = x.verifier.verify(x.r, x.received); err != nil {
 		return err
 	}
-	switch x.accident {
-	case serverError:
-		return errInternal
-	case hang:
-		return x.hang()
+	if err := x.turnAway(); err != nil {
+		return err
 	}
 	if op.limitedBy != nil {
 		if err := x.admit(op.limitedBy); err != nil {
@@ -139,7 +141,7 @@ func (x *exchange) hang() error {
 }
 
 func (x *exchange) waitOutCut() error {
-	for x.panel.isCut(x.source) {
+	for x.isCut() {
 		if x.r.Context().Err() != nil {
 			return errDropped
 		}

@@ -17,6 +17,10 @@ type Faults struct {
 	Cut bool
 	// CutSources does the same to the connections from these IPv4 addresses only.
 	CutSources []netip.Addr
+	// RefusedSources get 403 for every request.
+	RefusedSources []netip.Addr
+	// LinkedOnly spares the store's own bucket Cut, and the accidents.
+	LinkedOnly bool
 	// Factor multiplies the rate limits and a connection's bandwidth; 0 leaves them alone.
 	Factor float64
 	// TotalMBps caps the bytes of all bodies, in and out together; 0 is no cap.
@@ -29,13 +33,14 @@ type Faults struct {
 	Resets      float64 // the connection is reset halfway through a body
 	Hangs       float64 // no answer until the client gives up
 	LostReplies float64 // a write takes effect, then its connection is reset
+	Conflicts   float64 // a conditional write gets 409, with no effect, as on S3 beside another write of its key
 
 	// The share of PUTs to the store's own bucket that meet each of these.
 	Garbles        float64 // the body has a bit flipped, or ends halfway, and only a checksum can tell
 	DeniedSegments float64 // a segment gets a 403, with no effect
 }
 
-const maxCutSources = 64
+const maxSources = 64
 
 // Panel reads a server's counters and sets its faults, from any process on its machine. It is
 // a shared file, so it works while the server is paused or dead, and both outlive a restart.
@@ -46,8 +51,7 @@ type panelFile struct {
 	getBytes, putBytes, throttled, storedBytes atomic.Int64
 
 	cut                                atomic.Bool
-	cutSourceCount                     atomic.Int32
-	cutSources                         [maxCutSources]atomic.Uint32
+	cutSources                         sources
 	factor, totalMBps                  atomicFloat
 	errors, resets, hangs, lostReplies atomicFloat
 
@@ -55,6 +59,33 @@ type panelFile struct {
 
 	garbles, deniedSegments atomicFloat
 	ownOnly                 atomic.Bool
+
+	linkedOnly                    atomic.Bool
+	refusedSources                sources
+	conflicts                     atomicFloat
+	refusals, conflicted, garbled atomic.Int64
+}
+
+// sources is a set of IPv4 addresses.
+type sources struct {
+	count   atomic.Int32
+	numbers [maxSources]atomic.Uint32
+}
+
+func (s *sources) store(addresses []netip.Addr) {
+	for i, address := range addresses {
+		s.numbers[i].Store(sourceNumber(address))
+	}
+	s.count.Store(int32(len(addresses)))
+}
+
+func (s *sources) has(source uint32) bool {
+	for i := range s.count.Load() {
+		if s.numbers[i].Load() == source {
+			return true
+		}
+	}
+	return false
 }
 
 type atomicFloat struct{ bits atomic.Uint64 }
@@ -79,19 +110,23 @@ func (p *Panel) Stats() labapi.BackingStats {
 		DeleteRequests: s.deletes.Load(), ListRequests: s.lists.Load(),
 		GetBytes: s.getBytes.Load(), PutBytes: s.putBytes.Load(),
 		Throttled: s.throttled.Load(), StoredBytes: s.storedBytes.Load(), Overruns: s.overruns.Load(),
+		Refusals: s.refusals.Load(), Conflicts: s.conflicted.Load(), Garbled: s.garbled.Load(),
 	}
 }
 
 // SetFaults replaces the faults. They are in effect when it returns. Calls must not overlap.
 func (p *Panel) SetFaults(f Faults) error {
-	if len(f.CutSources) > maxCutSources {
-		return fmt.Errorf("at most %d sources can be cut off", maxCutSources)
+	if max(len(f.CutSources), len(f.RefusedSources)) > maxSources {
+		return fmt.Errorf("at most %d sources can be cut off or refused", maxSources)
 	}
 	s := p.shared
-	for i, source := range f.CutSources {
-		s.cutSources[i].Store(sourceNumber(source))
+	// The store's own bucket must not meet, even for a moment, what was meant for a linked one.
+	if f.LinkedOnly {
+		s.linkedOnly.Store(true)
 	}
-	s.cutSourceCount.Store(int32(len(f.CutSources)))
+	defer s.linkedOnly.Store(f.LinkedOnly)
+	s.cutSources.store(f.CutSources)
+	s.refusedSources.store(f.RefusedSources)
 	s.cut.Store(f.Cut)
 	s.factor.store(f.Factor)
 	s.totalMBps.store(f.TotalMBps)
@@ -100,6 +135,7 @@ func (p *Panel) SetFaults(f Faults) error {
 	s.resets.store(f.Resets)
 	s.hangs.store(f.Hangs)
 	s.lostReplies.store(f.LostReplies)
+	s.conflicts.store(f.Conflicts)
 	s.garbles.store(f.Garbles)
 	s.deniedSegments.store(f.DeniedSegments)
 	return nil
@@ -108,15 +144,6 @@ func (p *Panel) SetFaults(f Faults) error {
 func sourceNumber(source netip.Addr) uint32 {
 	address := source.As16()
 	return binary.BigEndian.Uint32(address[12:])
-}
-
-func (s *panelFile) isCut(source uint32) bool {
-	for i := range s.cutSourceCount.Load() {
-		if s.cutSources[i].Load() == source {
-			return true
-		}
-	}
-	return s.cut.Load()
 }
 
 func (s *panelFile) throttleFactor() float64 {

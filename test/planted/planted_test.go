@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,8 +61,8 @@ func TestTheCheckerCatches(t *testing.T) {
 			}
 			func (r retrying) putLater(`},
 			"--only=instances-duplicate", validate.RuleDurable},
-		{"skipping the checksum", bug{"internal/stripe/cells.go",
-			"!= sums.sum(column, row, b[:cell]) {", "!= sums.sum(column, row, b[:cell]) && false {"},
+		{"skipping the checksum", bug{"internal/stripe/key.go",
+			"t.ending(column, row, cell[:t.cell])) {", "t.ending(column, row, cell[:t.cell])) && false {"},
 			"--only=instances-corrupt", validate.RuleRightBytes},
 		{"a stale catalog read, from a cache of 50 ms", bug{"internal/metadata/catalog/etcdkv/etcdkv.go",
 			"func (kv *KV) Get(", `type pastRead struct { values [][]byte; revision int64; at time.Time }
@@ -105,7 +106,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"Key: d.Key, If: d.If}", "Key: d.Key}"},
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
 		{"a part copied from the start of its source", bug{"internal/s3api/copy.go",
-			"reading.Open(c.ctx, wanted.offset,", "reading.Open(c.ctx, 0,"},
+			"reading.Open(ctx, wanted.offset,", "reading.Open(ctx, 0,"},
 			"--only=instances-kill --chores --duration=20s", validate.RuleRightBytes},
 		{"a completed upload that stays open", bug{"internal/metadata/catalog/ops_upload.go",
 			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content, parts)", ""},
@@ -124,9 +125,15 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a late write whose attempt's number is ignored", bug{"internal/s3api/origin.go",
 			`id != "" {`, `id != "" && false {`},
 			lateRun, validate.RuleNotUndone},
+		{"a client's TCP that is not waited for", bug{"internal/s3api/waiting.go",
+			"return network.AwaitAcknowledgement(conn.socket(), c.config.StallLimit/3)", "return nil"},
+			"--only=clients-unheard --quitters=100 --clients=16 --rate=100", validate.RuleNotUndone},
 		{"a late write whose date is ignored", bug{"internal/s3api/origin.go",
 			"if signed <= 0 {", "if signed <= 0 || true {"},
 			lateRun, validate.RuleNotUndone},
+		{"an expiry by the gateway's clock alone", bug{"internal/metadata/gc/lifecycle.go",
+			"now: c.cfg.Clock.Earlier()", "now: time.Now()"},
+			"--only=skew-by-days --clients=16 --rate=100", validate.RuleLinearizable},
 		{"a date from the writer's clock alone", bug{"internal/object/date.go",
 			"proposed.Unix() <= previous.Unix()", "proposed.Unix() == previous.Unix()"},
 			"--clocks", validate.RuleDatesRise},
@@ -153,6 +160,12 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=backing-(pause|cut)|stuttering-log --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"a block that resumes a byte early", resumingEarly(),
 			"--only=^gateway-kill$ --duration=60s --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
+		{"reading ahead with two columns swapped", bug{"internal/datapath/ahead.go",
+			"t.pieces.hold(pieces)", `for _, p := range pieces {
+				if p.await(ctx) == nil && len(p.columns) > 1 { p.columns[0], p.columns[1] = p.columns[1], p.columns[0] }
+			}
+			t.pieces.hold(pieces)`},
+			"--only=scheduler-kill --duration=50s --transfers --clients=16 --rate=100", validate.RuleRightBytes},
 		{"an expiry that deletes a later version", bug{"internal/metadata/gc/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
 			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
@@ -199,7 +212,8 @@ func TestTheCheckerCatches(t *testing.T) {
 			expiringRun, validate.RuleKeysAccepted},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			if c.rule != validate.RuleStall { // a neighbour's load could cause a stall, and pass for the bug
+			// A neighbour's load could cause a stall or fail a request, and that would pass for the bug.
+			if !slices.Contains([]validate.Rule{validate.RuleStall, validate.RuleReadsSucceed, validate.RuleWritesSucceed}, c.rule) {
 				t.Parallel()
 			}
 			bin := t.TempDir()
@@ -245,7 +259,7 @@ func TestTheStoreTestsCatch(t *testing.T) {
 	}
 }
 
-// The checker's linked objects are mostly young, and so read with one request. It seldom meets this bug.
+// The checker meets this bug before a read's first byte, and this test in the middle of its body.
 func TestTheLinkedTestsCatch(t *testing.T) {
 	output, err := run("go", "test", "-overlay", goingOnInANewVersion().plant(t), "-vet=off", "-run", "AReadFinishAfterAnOverwrite", "./internal/s3api")
 	expect(t, `--- FAIL: .*\n.*`, output, err)

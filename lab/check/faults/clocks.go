@@ -49,3 +49,15 @@ func skew(by time.Duration) episode {
 		s.wait(s.hold)
 	}}
 }
+
+// skewByDays puts every gateway three days ahead, beside a rule that expires objects after one. They then refuse
+// every signature, but whichever of them collects garbage must not take the objects for old.
+func skewByDays(s *scene) {
+	if err := s.Load.LeaveYoungObjects(s.ctx); err != nil {
+		s.fail(err)
+		return
+	}
+	fault := onAll(labapi.RoleGateway, labapi.Skew)
+	fault.ByS = 3 * 24 * 3600
+	s.suffer(fault, 15*time.Second)
+}

@@ -11,11 +11,7 @@ import (
 	"mayfly/lab/cluster/labapi"
 )
 
-const (
-	members = 3
-	// backlogMBPerS is far less than a flood offers.
-	backlogMBPerS = 40
-)
+const members = 3
 
 // episode is a short story of faults. Whoever plays it heals them afterwards.
 type episode struct {
@@ -82,7 +78,8 @@ func nodeActions() []labapi.Action {
 // episodes go from mild to grave, so that in one quick pass the time that the
 // store is given to recover from one never excuses it in a milder one.
 func episodes() []episode {
-	return slices.Concat(memoryEpisodes(), singleNodeEpisodes(), backingEpisodes(), outageEpisodes(), longEpisodes(), aimedEpisodes())
+	return slices.Concat(memoryEpisodes(), singleNodeEpisodes(), edgeEpisodes(), linkedEpisodes(), backingEpisodes(),
+		outageEpisodes(), longEpisodes(), aimedEpisodes())
 }
 
 func memoryEpisodes() (all []episode) {
@@ -200,7 +197,7 @@ func blackout(s *scene) {
 func longEpisodes() []episode {
 	const outlastsHang = 33 * time.Second
 	return []episode{
-		{name: "backlog", long: true, harmless: true, play: backlog},
+		{name: "backlog", long: true, harmless: true, play: usualBacklog().play},
 		{name: "blink", long: true, play: blink},
 		{name: "rewarm", long: true, play: func(s *scene) {
 			// With the bucket gone, only what is back in memory can be read.
@@ -236,24 +233,36 @@ func blink(s *scene) {
 	}
 }
 
-func throttled() labapi.Fault {
-	return labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Throttle, TotalMBPerS: backlogMBPerS}
+// backlog is writers that offer far more than the bucket takes.
+type backlog struct {
+	writers int
+	size    int64
+	mbPerS  float64
+	length  time.Duration
 }
 
-// backlog opens and closes its phase while no write is under way. The bytes of
+func usualBacklog() backlog {
+	return backlog{writers: 48, size: 2 << 20, mbPerS: 40, length: 30 * time.Second}
+}
+
+func (b backlog) throttle() labapi.Fault {
+	return labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Throttle, TotalMBPerS: b.mbPerS}
+}
+
+// play opens and closes its phase while no write is under way. The bytes of
 // one that spanned either end would use the bandwidth, and count as wasted.
-func backlog(s *scene) {
-	fault := throttled()
+func (b backlog) play(s *scene) {
+	fault := b.throttle()
 	fault.OwnOnly = true
 	var from history.Time
 	s.Load.BetweenWrites(func() {
 		s.start(fault)
 		from = s.Recorder.Now()
 	})
-	defer s.Load.Flood(s.ctx)()
-	s.wait(30 * time.Second)
+	defer s.Load.Flood(s.ctx, b.writers, b.size)()
+	s.wait(b.length)
 	s.Load.BetweenWrites(func() {
-		s.Recorder.EndPhase(history.Phase{Kind: history.Backlog, From: from, Bandwidth: backlogMBPerS * 1e6})
+		s.Recorder.EndPhase(history.Phase{Kind: history.Backlog, From: from, Bandwidth: b.mbPerS * 1e6})
 	})
 }
 

@@ -22,7 +22,9 @@ const never = history.Time(math.MaxInt64 / 2)
 
 // Load is the clients, as far as a plan steers them.
 type Load interface {
-	Flood(ctx context.Context) (stop func())
+	Flood(ctx context.Context, writers int, size int64) (stop func())
+	PrepareNibbling(ctx context.Context) (start func() (stop func()), err error)
+	LeaveYoungObjects(ctx context.Context) error
 	Rush(ctx context.Context) (stop func())
 	BetweenWrites(do func())
 	Lull(ctx context.Context, length time.Duration)
@@ -97,6 +99,35 @@ func (in *Injector) leader(ctx context.Context) int {
 	}
 	fmt.Fprintln(in.Progress, "         no member says that it leads")
 	return 0
+}
+
+// watchRejoin records when every member has answered a linearizable read, which only one that votes can. It gives
+// up at the end of the time to recover. It needs plain links, and without its record a member gets that whole time.
+func (in *Injector) watchRejoin(ctx context.Context) {
+	phase := history.Phase{Kind: history.Rejoin, From: in.Recorder.Now()}
+	ctx, cancel := context.WithTimeout(ctx, settling)
+	defer cancel()
+	for _, url := range in.Cluster.Etcd {
+		for !answersARead(ctx, url) {
+			sleep(ctx, 200*time.Millisecond)
+			if ctx.Err() != nil {
+				return
+			}
+		}
+	}
+	in.Recorder.EndPhase(phase)
+}
+
+func answersARead(ctx context.Context, url string) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{url}, Logger: zap.NewNop()})
+	if err != nil {
+		return false
+	}
+	defer etcd.Close()
+	_, err = etcd.Get(ctx, "any key")
+	return err == nil
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

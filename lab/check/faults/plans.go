@@ -176,6 +176,7 @@ func (in *Injector) perform(ctx context.Context, a act, cast scene, random *rand
 	if err := in.heal(ctx); err != nil {
 		return err
 	}
+	go in.watchRejoin(ctx)
 	defer in.Recorder.EndPhase(history.Phase{Kind: history.Recovery, Episode: a.name(), From: in.Recorder.Now()})
 	return in.Load.AwaitService(ctx, giveUp)
 }
@@ -184,7 +185,11 @@ func (in *Injector) perform(ctx context.Context, a act, cast scene, random *rand
 func (in *Injector) settle(ctx context.Context, a act, random *rand.Rand) error {
 	var length time.Duration
 	in.Recorder.Update(func(h *history.History) {
-		length = h.Phases[len(h.Phases)-1].From + settling - in.Recorder.Now()
+		for _, phase := range h.Phases {
+			if phase.Kind == history.Recovery {
+				length = phase.From + settling - in.Recorder.Now()
+			}
+		}
 	})
 	if a.harmless() && !a.drizzle {
 		length = 2 * time.Second
@@ -223,8 +228,9 @@ func (in *Injector) Storm(ctx context.Context, kills int, lull time.Duration) er
 func (in *Injector) Finale(ctx context.Context, destroy func()) error {
 	fmt.Fprintf(in.Progress, "%7.1fs finale\n", in.Recorder.Now().Seconds())
 	return in.stage(ctx, history.Finale, scene{}, rand.New(rand.NewPCG(in.Seed, 3)), func(s *scene) {
-		s.start(throttled())
-		defer in.Load.Flood(ctx)()
+		flood := usualBacklog()
+		s.start(flood.throttle())
+		defer in.Load.Flood(ctx, flood.writers, flood.size)()
 		s.wait(5 * time.Second)
 		death := history.Fault{Episode: s.name, Asked: in.Recorder.Now(), Undoing: never, Undone: never}
 		destroy()

@@ -99,6 +99,12 @@ const LinkedPrefix = "linked/"
 // AtOnce is in the name of every key whose parts are sent at the same time.
 const AtOnce = "at-once/"
 
+// StreamKey is the long object that one client reads without a break.
+const StreamKey = "stream"
+
+// Quitting is in the name of every key of the clients that give up most of their writes. The kind of write follows it.
+const Quitting = "quit-"
+
 // Grant is what a client knew of the key that it signed with, if that was not the run's lasting one.
 type Grant struct {
 	// Expires is what STS said. Revoked is when the key's parent had left the users file, or zero.
@@ -114,6 +120,8 @@ type Op struct {
 	Gateway int `json:"gateway"`
 	// Agent means that the request went to an agent, and Gateway is that agent's number.
 	Agent bool `json:"agent,omitempty"`
+	// Via is the gateway that an agent named with its 503.
+	Via string `json:"via,omitempty"`
 	// Bypass means that it went straight to the linked bucket's own server, and not to Mayfly.
 	Bypass bool   `json:"bypass,omitempty"`
 	Grant  *Grant `json:"grant,omitempty"`
@@ -132,12 +140,16 @@ type Op struct {
 	Late bool `json:"late,omitempty"`
 	// Listed has every key that may exist under a List's prefix.
 	Listed map[string]Content `json:"listed,omitempty"`
+	// After is the last key of the page before, if a List continues one.
+	After string `json:"after,omitempty"`
 	// Each has the key, condition and outcome of every delete of a DeleteMany.
 	Each []Op `json:"each,omitempty"`
 	// Upload, if the op's upload is watched, names it as a key of its own. That key's
 	// versions stand for lists of parts, and Parts is the one that the op leaves.
 	Upload string  `json:"upload,omitempty"`
 	Parts  Version `json:"parts,omitzero"`
+	// MayBeClosed marks a part that follows an Abort which was given up.
+	MayBeClosed bool `json:"may_be_closed,omitempty"`
 	// Expires marks a version that a lifecycle rule may delete at any time.
 	Expires bool `json:"expires,omitempty"`
 	// Ages marks one that a rule deletes once it is a platform day old.
@@ -145,6 +157,9 @@ type Op struct {
 	// Modified is the Last-Modified that a read was given, and IfModifiedSince the one that it quoted.
 	Modified        time.Time `json:"modified,omitzero"`
 	IfModifiedSince time.Time `json:"if_modified_since,omitzero"`
+	// ByDate means that the request did not name IfMatch, but quoted its date. Such a condition may
+	// also be refused because the version shares its second with another, so a refusal shows nothing.
+	ByDate bool `json:"by_date,omitempty"`
 	// Hot marks a read of an object that is read all the time, and Slow one
 	// whose client dawdles.
 	Hot  bool `json:"hot,omitempty"`
@@ -163,12 +178,13 @@ type Op struct {
 	Answer Time `json:"answer"`
 	Return Time `json:"return"`
 	// Stall is the longest that the client waited without progress.
-	Stall   time.Duration `json:"stall"`
-	Bytes   int64         `json:"bytes,omitempty"`
-	Outcome Outcome       `json:"outcome"`
-	Status  int           `json:"status,omitempty"`
-	Code    string        `json:"code,omitempty"`
-	Error   string        `json:"error,omitempty"`
+	Stall     time.Duration `json:"stall"`
+	Bytes     int64         `json:"bytes,omitempty"`
+	Outcome   Outcome       `json:"outcome"`
+	Status    int           `json:"status,omitempty"`
+	RequestID string        `json:"request_id,omitempty"`
+	Code      string        `json:"code,omitempty"`
+	Error     string        `json:"error,omitempty"`
 	// Lie says how the answer contradicts itself or the bytes that were written.
 	Lie string `json:"lie,omitempty"`
 }
@@ -244,12 +260,14 @@ type PhaseKind string
 
 // The phases.
 const (
-	Recovery PhaseKind = "recovery" // from an undoing until every gateway has served again
-	Backlog  PhaseKind = "backlog"  // writers offer more than the object store takes
-	Calm     PhaseKind = "calm"     // before a storm
-	Storm    PhaseKind = "storm"
-	Days     PhaseKind = "days"  // of platform time
-	Audit    PhaseKind = "audit" // every key is read once more
+	Recovery  PhaseKind = "recovery" // from an undoing until every gateway has served again
+	Rejoin    PhaseKind = "rejoin"   // from an undoing until every member has answered a read again
+	Backlog   PhaseKind = "backlog"  // writers offer more than the object store takes
+	Calm      PhaseKind = "calm"     // before a storm
+	Storm     PhaseKind = "storm"
+	RateLimit PhaseKind = "rate-limit" // readers ask for more than the object store answers
+	Days      PhaseKind = "days"       // of platform time
+	Audit     PhaseKind = "audit"      // every key is read once more
 )
 
 // Sample is the state of the machine at one moment.
@@ -269,5 +287,7 @@ type History struct {
 	Faults  []Fault  `json:"faults"`
 	Phases  []Phase  `json:"phases"`
 	Samples []Sample `json:"samples"`
-	Ops     []Op     `json:"-"`
+	// Logged has the status of each request in the gateways' access logs, by its id. It is nil if they were not read.
+	Logged map[string]int `json:"logged,omitempty"`
+	Ops    []Op           `json:"-"`
 }

@@ -60,6 +60,9 @@ func Check(ops []history.Op) (anomalies []Anomaly, keys int) {
 
 // project says what op did to, or learned of, each key that it touched.
 func project(op *history.Op, emit func(key string, s step, doubtful bool)) {
+	if op.ByDate && op.Outcome == history.Refused {
+		return
+	}
 	if op.Upload != "" {
 		projectUpload(op, emit)
 	}

@@ -28,6 +28,10 @@ func (t *Traffic) startChores(ctx context.Context) {
 			func(c *client) history.Op { return c.copyInParts(ctx, uploads) },
 			func(c *client) history.Op { return c.watchUploads(ctx, uploads) },
 			func(c *client) history.Op { return c.raceExpiry(ctx, expiring) },
+			func(c *client) history.Op {
+				g, _ := c.keys.turn(c.random)
+				return c.listInPages(ctx, g)
+			},
 		} {
 			c := t.newClient(i)
 			t.repeat(func() history.Op { return chore(c) })
@@ -51,13 +55,17 @@ func (c *client) deleteSome(ctx context.Context) history.Op {
 }
 
 func (c *client) deleteMany(ctx context.Context, deletes []history.Op) history.Op {
-	op := history.Op{Kind: history.DeleteMany, Key: deletes[len(deletes)-1].Key, Each: deletes}
+	return c.sendBatch(ctx, history.Op{Key: deletes[len(deletes)-1].Key, Each: deletes})
+}
+
+func (c *client) sendBatch(ctx context.Context, op history.Op) history.Op {
+	op.Kind = history.DeleteMany
 	request := new(types.Delete)
-	for _, each := range deletes {
+	for _, each := range op.Each {
 		request.Objects = append(request.Objects, types.ObjectIdentifier{Key: &each.Key, ETag: c.contents.etag(each.IfMatch)})
 	}
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
-		answer, err := c.s3.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &c.bucket, Delete: request})
+		answer, err := c.s3.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: c.bucketOf(op.Key), Delete: request})
 		if err != nil {
 			return err
 		}
@@ -108,10 +116,10 @@ func (c *client) raceExpiry(ctx context.Context, keys *keyspace) history.Op {
 
 // lifecycle is always the same rule, if any. Its id is the value.
 func lifecycle() setting {
-	return setting{"?lifecycle", false, (*client).setLifecycle, (*client).lifecycleID}
+	return setting{"?lifecycle", false, (*subject).setLifecycle, (*subject).lifecycleID}
 }
 
-func (c *client) setLifecycle(ctx context.Context, id uint32) error {
+func (c *subject) setLifecycle(ctx context.Context, id uint32) error {
 	if id == 0 {
 		_, err := c.s3.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: &c.bucket})
 		return err
@@ -129,7 +137,7 @@ func (c *client) setLifecycle(ctx context.Context, id uint32) error {
 	return err
 }
 
-func (c *client) lifecycleID(ctx context.Context) (uint32, error) {
+func (c *subject) lifecycleID(ctx context.Context) (uint32, error) {
 	answer, err := c.s3.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: &c.bucket})
 	if err != nil || len(answer.Rules) == 0 {
 		return 0, unless("NoSuchLifecycleConfiguration", err)

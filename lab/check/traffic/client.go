@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -60,6 +61,10 @@ func (c *client) do(ctx context.Context, op history.Op, send func(context.Contex
 	w.locked(func() {
 		op.Stall = w.longest
 		op.Status = w.status
+		op.RequestID = w.requestID
+		if op.Agent {
+			op.Via = c.target.gatewayAt(w.host)
+		}
 		op.Outcome = classify(&op, err, w.connected)
 	})
 	if op.Answer == 0 {
@@ -92,12 +97,12 @@ func classify(op *history.Op, err error, connected bool) history.Outcome {
 		return history.Denied
 	case op.Code == "NoSuchKey" && (op.Kind == history.Get || op.IfMatch != 0),
 		op.Status == http.StatusNotFound && op.Kind == history.Head,
-		op.Code == "NoSuchBucket" && op.Kind == history.Delete && op.Key == bucketKey,
-		op.Code == "NoSuchUpload" && (op.Kind == history.Abort || op.Kind == history.Get):
+		op.Code == "NoSuchBucket" && op.Kind == history.Delete && strings.HasSuffix(op.Key, bucketKey),
+		op.Code == "NoSuchUpload" && (op.Kind == history.Abort || op.Kind == history.Get || op.MayBeClosed):
 		return history.Absent
 	case op.Status == http.StatusPreconditionFailed && conditional:
 		return history.Refused
-	case op.Code == "OperationAborted" && op.Kind == history.Put && op.Key == bucketKey:
+	case op.Code == "OperationAborted" && op.Kind == history.Put && strings.HasSuffix(op.Key, bucketKey):
 		return history.Raced
 	case op.Status == http.StatusRequestedRangeNotSatisfiable && op.Offset > 0:
 		return history.TooShort

@@ -26,11 +26,18 @@ const (
 	StoppingChunks Habit = "chunks-stop" // aws-chunked
 	StoppingXML    Habit = "xml-stops"
 	StoppingHead   Habit = "headers-stop"
+	// These two are in the linked bucket, and never finish.
+	StoppingLinkedGet Habit = "linked-get-stops"
+	StoppingLinkedPut Habit = "linked-put-stops"
 )
 
-// Habits lists them all.
-func Habits() []Habit {
-	return []Habit{TricklingGet, StoppingGet, TricklingPut, StoppingPut, LatePut, StoppingPart, StoppingChunks, StoppingXML, StoppingHead}
+// Habits lists all that this run can have.
+func (c *Crowd) Habits() []Habit {
+	habits := []Habit{TricklingGet, StoppingGet, TricklingPut, StoppingPut, LatePut, StoppingPart, StoppingChunks, StoppingXML, StoppingHead}
+	if c.config.Linked {
+		habits = append(habits, StoppingLinkedGet, StoppingLinkedPut)
+	}
+	return habits
 }
 
 const (
@@ -67,10 +74,17 @@ func (t *Traffic) NewCrowd(ctx context.Context, gateway, size int) (*Crowd, erro
 			return nil, fmt.Errorf("before the slow clients: %v", op)
 		}
 	}
+	if t.config.Linked {
+		if err := t.stock(ctx, crowd.linkedSources(), crowd.sources(), sourceSize); err != nil {
+			return nil, err
+		}
+	}
 	return crowd, crowd.beginUpload(ctx)
 }
 
 func (c *Crowd) sources() int { return 1 + c.size/readersPerSource }
+
+func (c *Crowd) linkedSources() string { return c.linkedPrefix() + "crowd/source-" }
 
 func sourceKey(i int) string { return fmt.Sprint("crowd/source-", i) }
 
@@ -151,6 +165,9 @@ func (c *Crowd) act(ctx context.Context, member *client, habit Habit, finishes b
 		} else {
 			c.sendAndVanish(habit, p)
 		}
+	case StoppingLinkedGet:
+		p.vanishes = true
+		c.getAndVanish(fmt.Sprint(c.linkedSources(), member.random.IntN(c.sources())), span{member.between(1, sourceSize-crowdBody), crowdBody}, p)
 	case StoppingHead:
 		c.sendPartOfAHead(member)
 	default:

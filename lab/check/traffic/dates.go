@@ -21,13 +21,20 @@ const (
 	// Objects under agingPrefix expire after one platform day.
 	agingPrefix = "aging/"
 	litterings  = 20
+	// Keys under youngPrefix are in a bucket of their own, which has such a rule too.
+	youngPrefix  = "young/"
+	youngObjects = 8
 )
+
+func (c *client) datedKey() string {
+	return fmt.Sprint("dated/", int(c.recorder.Now()/datedKeyLife), "-", c.random.IntN(3))
+}
 
 // revalidate acts as a cache does: it reads a key, and asks by date whether its copy is still
 // current. In between, it or a client on another gateway may write or delete the key.
 func (c *client) revalidate(ctx context.Context) history.Op {
 	defer sleep(c.running, time.Duration(c.between(0, 300))*time.Millisecond)
-	op := history.Op{Key: fmt.Sprint("dated/", int(c.recorder.Now()/datedKeyLife), "-", c.random.IntN(3))}
+	op := history.Op{Key: c.datedKey()}
 	cached := c.get(ctx, op, span{}, nil)
 	if cached.Outcome != history.Done {
 		return c.put(ctx, op, c.size())
@@ -64,18 +71,97 @@ func (c *client) headIfModified(ctx context.Context, cached history.Op) history.
 	})
 }
 
-// startAging sets a rule that counts days, and has one client write objects for it and watch them go.
-func (t *Traffic) startAging(ctx context.Context) error {
+// actUnlessModified reads a key that others write, and then reads, copies or deletes it unless it has changed since that date.
+func (c *client) actUnlessModified(ctx context.Context) history.Op {
+	defer sleep(c.running, time.Duration(c.between(0, 300))*time.Millisecond)
+	seen := c.get(ctx, history.Op{Key: c.datedKey()}, span{}, nil)
+	if seen.Outcome != history.Done {
+		return seen
+	}
+	if c.random.IntN(2) == 0 {
+		c.put(ctx, history.Op{Key: seen.Key}, c.size())
+	}
+	op := history.Op{Key: seen.Key, IfMatch: seen.Version.Content, ByDate: true}
+	switch c.random.IntN(3) {
+	case 0:
+		return c.deleteByDate(ctx, op, seen.Modified)
+	case 1:
+		return c.copyByDate(ctx, op, seen.Modified)
+	}
+	return c.headByDate(ctx, op, seen.Modified)
+}
+
+func (c *client) deleteByDate(ctx context.Context, op history.Op, date time.Time) history.Op {
+	op.Kind = history.Delete
+	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
+		_, err := c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.bucket, Key: &op.Key, IfMatchLastModifiedTime: &date})
+		return err
+	})
+}
+
+func (c *client) copyByDate(ctx context.Context, op history.Op, date time.Time) history.Op {
+	op.Kind = history.Copy
+	op.Source = op.Key
+	op.Key = fmt.Sprint("copied-by-date/", c.id)
+	op.Version = c.contents.copyOf(op.IfMatch)
+	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
+		answer, err := c.s3.CopyObject(ctx, &s3.CopyObjectInput{
+			Bucket: &c.bucket, Key: &op.Key, CopySource: new(c.bucket + "/" + op.Source), CopySourceIfUnmodifiedSince: &date,
+			Metadata: describe(op.Version), MetadataDirective: types.MetadataDirectiveReplace,
+		})
+		if err == nil {
+			c.checkETag(op, answer.CopyObjectResult.ETag)
+		}
+		return err
+	})
+}
+
+func (c *client) headByDate(ctx context.Context, op history.Op, date time.Time) history.Op {
+	op.Kind = history.Head
+	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
+		object, err := c.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.bucket, Key: &op.Key, IfUnmodifiedSince: &date})
+		if err != nil {
+			return err
+		}
+		c.identify(op, object.Metadata, object.ETag, object.LastModified)
+		if op.Version.Content != op.IfMatch {
+			op.Lie = fmt.Sprintf("it is not modified since %v, which was the date of %v", date, op.IfMatch)
+		}
+		return nil
+	})
+}
+
+// LeaveYoungObjects writes objects that a rule expires after a day. No run lasts so long, so the audit must find them.
+func (t *Traffic) LeaveYoungObjects(ctx context.Context) error {
 	c := t.newClient(0)
 	watched, w := startWatch(ctx)
 	defer w.stop()
+	_, err := c.s3.CreateBucket(watched, &s3.CreateBucketInput{Bucket: t.bucketOf(youngPrefix)})
+	if err := unless("BucketAlreadyOwnedByYou", err); err != nil {
+		return err
+	}
+	if err := c.expireAfterADay(ctx, youngPrefix); err != nil {
+		return err
+	}
+	return t.stock(ctx, youngPrefix, youngObjects, 200*kiB)
+}
+
+func (c *client) expireAfterADay(ctx context.Context, prefix string) error {
+	watched, w := startWatch(ctx)
+	defer w.stop()
 	_, err := c.s3.PutBucketLifecycleConfiguration(watched, &s3.PutBucketLifecycleConfigurationInput{
-		Bucket: &t.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
-			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new(agingPrefix)},
+		Bucket: c.bucketOf(prefix), LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: &prefix},
 			Expiration: &types.LifecycleExpiration{Days: new(int32(1))},
 		}}},
 	})
-	if err != nil {
+	return err
+}
+
+// startAging sets a rule that counts days, and has one client write objects for it and watch them go.
+func (t *Traffic) startAging(ctx context.Context) error {
+	c := t.newClient(0)
+	if err := c.expireAfterADay(ctx, agingPrefix); err != nil {
 		return err
 	}
 	written := 0

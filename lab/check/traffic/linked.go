@@ -25,6 +25,9 @@ func (t *Traffic) bucketOf(key string) *string {
 	if strings.HasPrefix(key, history.LinkedPrefix) {
 		return &t.target.Linked.Bucket
 	}
+	if strings.HasPrefix(key, youngPrefix) {
+		return new(t.bucket + "-young")
+	}
 	return &t.bucket
 }
 
@@ -70,6 +73,29 @@ func (t *Traffic) startLinked(ctx context.Context) {
 	}
 	c := t.newClient(0)
 	t.repeat(func() history.Op { return c.replaceUnderReaders(ctx) })
+	for i := range t.gateways {
+		c := t.newClient(i)
+		t.repeat(func() history.Op { return c.replaceUnderFirstReader(ctx) })
+	}
+}
+
+// replaceUnderFirstReader has an object replaced between a gateway's lookup and its fetch. The others hardly ever
+// manage that: what they read is in memory already, or so young that it is passed on with a single request.
+func (c *client) replaceUnderFirstReader(ctx context.Context) history.Op {
+	const outlastsYouth = 2500 * time.Millisecond
+	op, size := history.Op{Key: fmt.Sprint(c.linkedPrefix(), "cold/", c.random.Uint32())}, c.between(200*kiB, miB)
+	rival := c.newBypassingClient()
+	if put := rival.put(ctx, op, size); put.Outcome != history.Done {
+		return put
+	}
+	sleep(c.running, outlastsYouth)
+	var replacing sync.WaitGroup
+	replacing.Go(func() {
+		sleep(c.running, time.Duration(rival.between(0, 80))*time.Millisecond)
+		rival.put(ctx, op, size)
+	})
+	defer replacing.Wait()
+	return c.get(ctx, op, span{}, nil)
 }
 
 // replaceUnderReaders writes an object that agents read in several blocks, and reads it three times by

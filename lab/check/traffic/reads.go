@@ -8,6 +8,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"mayfly/lab/bench/payload"
 	"mayfly/lab/check/history"
@@ -114,25 +115,61 @@ func (c *client) head(ctx context.Context, key string) history.Op {
 
 // list reads every key of a group at once.
 func (c *client) list(ctx context.Context, g *group) history.Op {
-	return c.do(ctx, history.Op{Kind: history.List, Key: g.prefix}, func(ctx context.Context, op *history.Op) error {
-		page, err := c.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: c.bucketOf(g.prefix), Prefix: &g.prefix})
-		if err != nil {
+	op, _ := c.listPage(ctx, g, "", &s3.ListObjectsV2Input{})
+	return op
+}
+
+// listInPages reads a group one or two keys at a time, each page by any way in.
+func (c *client) listInPages(ctx context.Context, g *group) history.Op {
+	defer sleep(c.running, 200*time.Millisecond)
+	input, after := &s3.ListObjectsV2Input{MaxKeys: new(1 + c.random.Int32N(2))}, ""
+	for {
+		op, page := c.newClient(c.random.IntN(len(c.gateways))).listPage(ctx, g, after, input)
+		if op.Outcome != history.Done || page.NextContinuationToken == nil || len(page.Contents) == 0 {
+			return op
+		}
+		input.ContinuationToken = page.NextContinuationToken
+		after = aws.ToString(page.Contents[len(page.Contents)-1].Key)
+	}
+}
+
+// listPage takes a page to speak for every key after the one given, and up to its own last if more follow.
+func (c *client) listPage(ctx context.Context, g *group, after string, input *s3.ListObjectsV2Input) (op history.Op, page *s3.ListObjectsV2Output) {
+	input.Bucket = c.bucketOf(g.prefix)
+	input.Prefix = &g.prefix
+	op = c.do(ctx, history.Op{Kind: history.List, Key: g.prefix, After: after}, func(ctx context.Context, op *history.Op) (err error) {
+		if page, err = c.s3.ListObjectsV2(ctx, input); err != nil {
 			return err
 		}
 		op.Listed = map[string]history.Content{}
 		for i := range g.keys {
-			op.Listed[g.keys[i].name] = 0
-		}
-		previous := ""
-		for _, entry := range page.Contents {
-			key := aws.ToString(entry.Key)
-			content, written := c.contents.byETag(aws.ToString(entry.ETag))
-			_, expected := op.Listed[key]
-			if !written || !expected || key <= previous || content.Size() != aws.ToInt64(entry.Size) {
-				op.Lie = fmt.Sprintf("lists %q after %q, with %d bytes and ETag %s", key, previous, aws.ToInt64(entry.Size), aws.ToString(entry.ETag))
+			if name := g.keys[i].name; name > after && reaches(page, name) {
+				op.Listed[name] = 0
 			}
-			op.Listed[key], previous = content, key
 		}
+		c.noteEntries(op, page.Contents)
 		return nil
 	})
+	return op, page
+}
+
+func reaches(page *s3.ListObjectsV2Output, key string) bool {
+	if !aws.ToBool(page.IsTruncated) {
+		return true
+	}
+	return len(page.Contents) > 0 && key <= aws.ToString(page.Contents[len(page.Contents)-1].Key)
+}
+
+func (c *client) noteEntries(op *history.Op, entries []types.Object) {
+	previous := op.After
+	for _, entry := range entries {
+		key := aws.ToString(entry.Key)
+		content, written := c.contents.byETag(aws.ToString(entry.ETag))
+		_, expected := op.Listed[key]
+		if !written || !expected || key <= previous || content.Size() != aws.ToInt64(entry.Size) {
+			op.Lie = fmt.Sprintf("lists %q after %q, with %d bytes and ETag %s", key, previous, aws.ToInt64(entry.Size), aws.ToString(entry.ETag))
+		}
+		op.Listed[key] = content
+		previous = key
+	}
 }

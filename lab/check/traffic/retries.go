@@ -75,7 +75,7 @@ func (r *retrier) quittersTurn(ctx context.Context) history.Op {
 		first, cancel = context.WithTimeoutCause(ctx, time.Duration(r.random.Int64N(int64(hastyTimeout))), errGaveUp)
 		defer cancel()
 	}
-	if last := r.try(first, r.nextWrite()); last.Outcome == history.Done {
+	if last := r.try(first, r.send, r.nextWrite()); last.Outcome == history.Done {
 		return last
 	}
 	home := r.gateway
@@ -85,7 +85,7 @@ func (r *retrier) quittersTurn(ctx context.Context) history.Op {
 	r.exists = r.exists && r.random.IntN(2) == 0 // a PUT is followed by a DELETE, or by another PUT
 	op := r.nextWrite()
 	op.Instead = true
-	return r.insist(ctx, op)
+	return r.insist(ctx, r.send, op)
 }
 
 func (r *retrier) leaveKey() {
@@ -105,12 +105,15 @@ func (r *retrier) nextWrite() history.Op {
 	return op
 }
 
-func (r *retrier) toggle(ctx context.Context) history.Op { return r.insist(ctx, r.nextWrite()) }
+func (r *retrier) toggle(ctx context.Context) history.Op { return r.insist(ctx, r.send, r.nextWrite()) }
 
-func (r *retrier) insist(ctx context.Context, op history.Op) history.Op {
+// sender makes one request for a call.
+type sender func(context.Context, history.Op) history.Op
+
+func (r *retrier) insist(ctx context.Context, send sender, op history.Op) history.Op {
 	for ; ; op.Try++ {
-		last := r.try(ctx, op)
-		if last.Outcome == history.Done || r.running.Err() != nil {
+		last := r.try(ctx, send, op)
+		if last.Outcome.Succeeded() || r.running.Err() != nil {
 			return last
 		}
 		sleep(r.running, backoff)
@@ -125,14 +128,14 @@ func (r *retrier) send(ctx context.Context, op history.Op) history.Op {
 }
 
 // try sends one request. After a failure without an agent, it moves to the next gateway, as DNS might have it.
-func (r *retrier) try(ctx context.Context, op history.Op) history.Op {
+func (r *retrier) try(ctx context.Context, send sender, op history.Op) history.Op {
 	if r.gateway < r.agents {
-		return r.send(ctx, op)
+		return send(ctx, op)
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, readTimeout, errGaveUp)
 	defer cancel()
-	op = r.send(ctx, op)
-	if op.Outcome != history.Done {
+	op = send(ctx, op)
+	if !op.Outcome.Succeeded() {
 		r.moveTo(max((r.gateway+1)%len(r.gateways), r.agents))
 	}
 	return op

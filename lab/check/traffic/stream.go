@@ -15,7 +15,7 @@ const streamSize = 256 * miB
 // On loopback a block takes milliseconds, so a fault hardly ever meets one of the other clients'
 // half way. With gateways whose links are slow, it always meets some of this one's.
 func (t *Traffic) startStream(ctx context.Context) {
-	c, op, written := t.newClient(0), history.Op{Key: "stream"}, false
+	c, op, written := t.newClient(0), history.Op{Key: history.StreamKey}, false
 	t.repeat(func() history.Op {
 		if written {
 			return c.get(ctx, op, span{}, nil)

@@ -23,10 +23,7 @@ const (
 	// backoff keeps an outage from filling the history with instant failures.
 	backoff = 200 * time.Millisecond
 
-	floodWriters = 48
-	floodSize    = 2 * miB
-	rushReaders  = 600
-	auditors     = 32
+	auditors = 32
 )
 
 // Config shapes the load.
@@ -50,6 +47,8 @@ type Config struct {
 	// Retries adds clients that repeat a write until it succeeds, as SDKs do, and others
 	// that send a different write instead.
 	Retries bool
+	// Quitters is how many clients give up every kind of write, and then send one that it must not undo.
+	Quitters int
 	// Late adds clients behind a proxy that delivers their writes late.
 	Late bool
 	// Parts adds clients that send the parts of an upload at the same time.
@@ -58,6 +57,8 @@ type Config struct {
 	Linked bool
 	// ExpiringKeys adds clients that sign with expiring keys, and others that misuse such keys.
 	ExpiringKeys bool
+	// WorkingSet is the bytes of objects that one more client reads round and round.
+	WorkingSet int64
 	// Dates adds clients that ask by date whether their copy is current.
 	Dates bool
 	// Aging adds a rule that counts days, and a client whose objects it expires.
@@ -118,6 +119,16 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 		c, rival := t.newClient(i), t.newClient(i+1)
 		t.repeat(func() history.Op { return c.readSlowly(ctx, rival, size) })
 	}
+	if err := t.startOthers(ctx); err != nil {
+		t.Stop()
+		return nil, err
+	}
+	return t, nil
+}
+
+// startOthers starts the clients that the Config asks for.
+func (t *Traffic) startOthers(ctx context.Context) error {
+	config := t.config
 	for i := 0; config.Settings && i < len(t.gateways); i++ {
 		c := t.newClient(i)
 		t.repeat(func() history.Op { return c.raceSettings(ctx) })
@@ -134,6 +145,7 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	if config.Retries {
 		t.startRetriers(ctx)
 	}
+	t.startQuitters(ctx)
 	if config.Late {
 		t.startLate(ctx)
 	}
@@ -150,13 +162,19 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	if config.ExpiringKeys {
 		t.startExpiringKeys(ctx)
 	}
-	if config.Aging {
-		if err := t.startAging(ctx); err != nil {
-			t.Stop()
-			return nil, err
+	for i := 0; config.Dates && i < len(t.gateways); i++ {
+		c := t.newClient(i)
+		t.repeat(func() history.Op { return c.actUnlessModified(ctx) })
+	}
+	if config.WorkingSet >= scannedSize {
+		if err := t.startScan(ctx); err != nil {
+			return err
 		}
 	}
-	return t, nil
+	if config.Aging {
+		return t.startAging(ctx)
+	}
+	return nil
 }
 
 func (t *Traffic) connect(target Target) {
@@ -214,40 +232,6 @@ func (t *Traffic) BetweenWrites(do func()) {
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	do()
-}
-
-// Flood adds writers that send as fast as they can, and returns their end.
-func (t *Traffic) Flood(ctx context.Context) (stop func()) {
-	return t.swarm(ctx, floodWriters, func(c *client, i int) history.Op {
-		return c.put(ctx, history.Op{Key: fmt.Sprint("flood/", i)}, floodSize)
-	})
-}
-
-// Rush adds readers of the hot objects that ask as fast as they can, and returns their end.
-func (t *Traffic) Rush(ctx context.Context) (stop func()) {
-	return t.swarm(ctx, rushReaders, func(c *client, i int) history.Op {
-		return c.get(ctx, history.Op{Key: hotKey(i % len(t.hot))}, span{}, nil)
-	})
-}
-
-// swarm has so many clients repeat a request. Their end waits for the requests under way.
-func (t *Traffic) swarm(ctx context.Context, size int, request func(c *client, i int) history.Op) (stop func()) {
-	swarming, cancel := context.WithCancel(ctx)
-	var clients sync.WaitGroup
-	for i := range size {
-		c := t.newClient(i)
-		clients.Go(func() {
-			for swarming.Err() == nil {
-				if request(c, i).Outcome != history.Done {
-					sleep(swarming, backoff)
-				}
-			}
-		})
-	}
-	return func() {
-		cancel()
-		clients.Wait()
-	}
 }
 
 // AwaitService returns once every gateway has served a write and then a read,

@@ -16,6 +16,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -113,13 +114,17 @@ func (c *client) uploadAndHandOver(ctx context.Context) history.Op {
 }
 
 func (c *client) sendWatchedPart(ctx context.Context, u handover, index int) history.Op {
-	part := u.parts[index]
-	_, id, _ := strings.Cut(u.complete.Upload, uploadMark)
-	op := history.Op{Kind: history.Part, Key: u.complete.Key, Upload: u.complete.Upload, Parts: versionOf(u.parts[:index+1]), Bytes: *part.Size}
+	op := history.Op{Key: u.complete.Key, Upload: u.complete.Upload, Parts: versionOf(u.parts[:index+1])}
+	return c.putWatchedPart(ctx, op, u.parts[index], section(u.complete.Version.Content, int64(index)*partSize, partSize))
+}
+
+func (c *client) putWatchedPart(ctx context.Context, op history.Op, part types.Part, body io.Reader) history.Op {
+	_, id, _ := strings.Cut(op.Upload, uploadMark)
+	op.Kind = history.Part
+	op.Bytes = *part.Size
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.UploadPart(ctx, &s3.UploadPartInput{
-			Bucket: &c.bucket, Key: &op.Key, UploadId: &id, PartNumber: part.PartNumber,
-			Body: section(u.complete.Version.Content, int64(index)*partSize, partSize),
+			Bucket: &c.bucket, Key: &op.Key, UploadId: &id, PartNumber: part.PartNumber, Body: body,
 		})
 		if err == nil && aws.ToString(answer.ETag) != *part.ETag {
 			op.Lie = fmt.Sprintf("ETag %s, but those bytes have %s", aws.ToString(answer.ETag), *part.ETag)

@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,6 +43,16 @@ type Target struct {
 	UsersFile string
 }
 
+// gatewayAt names the gateway with that address, if there is one.
+func (t Target) gatewayAt(address string) string {
+	for i, endpoint := range t.Endpoints {
+		if strings.HasSuffix(endpoint, "://"+address) {
+			return fmt.Sprint("gateway-", i)
+		}
+	}
+	return address
+}
+
 // dial returns an SDK client that sends each request once.
 func (t Target) dial(endpoint string) *s3.Client {
 	transport := &http.Transport{
@@ -70,6 +82,8 @@ type watch struct {
 	connected bool
 	sent      bool
 	status    int
+	// host and requestID are as the answer names them.
+	host, requestID string
 }
 
 type watchKey struct{}
@@ -129,7 +143,11 @@ func (t watchedTransport) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	w.progress()
-	w.locked(func() { w.status = response.StatusCode })
+	w.locked(func() {
+		w.status = response.StatusCode
+		w.requestID = response.Header.Get("X-Amz-Request-Id")
+		w.host = response.Header.Get("X-Amz-Id-2")
+	})
 	response.Body = watchedBody{response.Body, w}
 	return response, nil
 }

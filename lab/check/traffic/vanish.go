@@ -62,6 +62,8 @@ func (c *Crowd) sendAndVanish(habit Habit, p *pace) {
 	switch habit {
 	case StoppingPart:
 		target = uploadKey + "?partNumber=1&uploadId=" + url.QueryEscape(c.uploadID)
+	case StoppingLinkedPut:
+		target = c.linkedSources() + "0"
 	case StoppingXML:
 		method = http.MethodPost
 		target = "?delete"
@@ -92,7 +94,7 @@ func chunksWithoutEnd(body io.Reader, size int64) io.Reader {
 
 // send signs a request, and sends it on a connection that breaks when the crowd leaves.
 func (c *Crowd) send(method, target string, header http.Header, body io.Reader, size int64) (*http.Response, error) {
-	address := c.endpoint() + "/" + c.bucket + "/" + target
+	address := c.endpoint() + "/" + *c.bucketOf(target) + "/" + target
 	request, err := http.NewRequestWithContext(c.leaving, method, address, body)
 	if err != nil {
 		return nil, err

@@ -53,10 +53,14 @@ func (c *client) delete(ctx context.Context, op history.Op) history.Op {
 // copy always names the content that it wants, so that the model knows what a
 // copy of unknown fate would have written.
 func (c *client) copy(ctx context.Context, source, key string, content history.Content) history.Op {
-	op := history.Op{Kind: history.Copy, Key: key, Source: source, IfMatch: content, Version: c.contents.copyOf(content)}
+	return c.sendCopy(ctx, history.Op{Key: key, Source: source, IfMatch: content, Version: c.contents.copyOf(content)})
+}
+
+func (c *client) sendCopy(ctx context.Context, op history.Op) history.Op {
+	op.Kind = history.Copy
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.CopyObject(ctx, &s3.CopyObjectInput{
-			Bucket: c.bucketOf(key), Key: &key, CopySource: new(*c.bucketOf(source) + "/" + source), CopySourceIfMatch: c.contents.etag(content),
+			Bucket: c.bucketOf(op.Key), Key: &op.Key, CopySource: new(*c.bucketOf(op.Source) + "/" + op.Source), CopySourceIfMatch: c.contents.etag(op.IfMatch),
 			Metadata: describe(op.Version), MetadataDirective: types.MetadataDirectiveReplace,
 		})
 		if err == nil {
@@ -97,8 +101,8 @@ func (c *client) begin(ctx context.Context, op history.Op) (id *string, last his
 	return id, last
 }
 
-func (c *client) abort(ctx context.Context, op history.Op, id *string) {
-	c.do(ctx, history.Op{Kind: history.Abort, Key: op.Key, Upload: op.Upload}, func(ctx context.Context, _ *history.Op) error {
+func (c *client) abort(ctx context.Context, op history.Op, id *string) history.Op {
+	return c.do(ctx, history.Op{Kind: history.Abort, Key: op.Key, Upload: op.Upload, Try: op.Try}, func(ctx context.Context, _ *history.Op) error {
 		_, err := c.s3.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: c.bucketOf(op.Key), Key: &op.Key, UploadId: id})
 		return err
 	})

@@ -2,33 +2,50 @@ package validate
 
 import (
 	"net/http"
+	"time"
 
 	"mayfly/lab/check/history"
 	"mayfly/lab/cluster/labapi"
 )
 
-// agentMemory is the default limit, in bytes.
-const agentMemory = 256e6
+const (
+	// agentMemory is the default limit, in bytes.
+	agentMemory = 256e6
+	// agentRefusalLimit is the time of docs/guide/agent.md in which a write gets its 503 if its gateway is silent.
+	agentRefusalLimit = 4 * time.Second
+)
 
 // addForAgents notes what a gateway's fault may do to requests through agents.
 //
-// Nobody outside can tell which gateway had a write. So it may have been the victim
-// until the agents have had their time to notice the fault, and again while the
-// victim recovers. In between, a write through an agent has no excuse.
-func (w *activeFaults) addForAgents(f history.Fault) {
-	recovered := f.Undone + recoveryLimit
+// They may give the victim a write until they have had their time to notice the fault, and again
+// until it serves. In between, and for a gateway that drains, a write through an agent has no excuse.
+func (w *activeFaults) addForAgents(f history.Fault, served history.Time) {
 	if len(f.Victims) > 1 {
-		w.gatewayOutage = w.gatewayOutage.with(f.Asked, recovered)
+		w.gatewayOutage = w.gatewayOutage.with(f.Asked, served)
 	}
-	notice := stallLimit
-	if f.Action == labapi.CutBucket {
-		notice = divertLimit
+	if f.Action == labapi.Drain {
+		return
 	}
-	w.writeAtRisk = w.writeAtRisk.with(f.Asked, f.Began+notice).with(f.Undoing, recovered)
+	for _, name := range f.Victims {
+		notice := stallLimit
+		if f.Action == labapi.CutBucket || f.Action == labapi.Refused {
+			notice = divertLimit
+			w.withoutBucket[name] = w.withoutBucket[name].with(f.Asked, f.Undone)
+		}
+		w.writeAtRisk[name] = w.writeAtRisk[name].with(f.Asked, f.Began+notice).with(f.Undoing, served)
+	}
 }
 
-// excusesWrite reports whether an agent answered 503 to a write that a faulty gateway may have had.
+// excusesWrite reports whether an agent answered 503 to a write, and named a faulty gateway as the one that had it.
 func (w *activeFaults) excusesWrite(op *history.Op) bool {
 	sentOnce := !op.Kind.Reads() || op.Kind == history.AssumeRole
-	return op.Agent && sentOnce && op.Status == http.StatusServiceUnavailable && w.writeAtRisk.touch(op)
+	return op.Agent && sentOnce && op.Status == http.StatusServiceUnavailable && w.writeAtRisk[op.Via].touch(op)
+}
+
+// limitOfExcuse is how long such a write may wait for its 503.
+func (w *activeFaults) limitOfExcuse(op *history.Op) time.Duration {
+	if w.withoutBucket[op.Via].touch(op) {
+		return refusalLimit
+	}
+	return agentRefusalLimit
 }

@@ -35,8 +35,8 @@ func TestTheTableAsSeenThroughAnAgent(t *testing.T) {
 		"the agent itself is the victim":   {own, get(101, 102, 0), ""},
 		"another agent is the victim":      {another, put(101, 102, 503), RuleWritesSucceed},
 	} {
-		c.op.Agent = true
-		got := broken(run(c.faults, c.op), Demands{})
+		got := broken(run(c.faults, viaAgent("gateway-0", c.op)), Demands{})
+		got = slices.DeleteFunc(got, func(r Rule) bool { return r == RuleEvidence }) // no other request meets the victim
 		if want := slices.DeleteFunc([]Rule{c.want}, func(r Rule) bool { return r == "" }); !slices.Equal(got, want) {
 			t.Errorf("%s: got %q, want %q", name, got, want)
 		}

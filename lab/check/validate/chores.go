@@ -8,11 +8,11 @@ import (
 )
 
 // Chores counts what the clients of that name got done.
-type Chores struct{ Batches, CopiedParts, PartLists, UploadLists, Expiries int }
+type Chores struct{ Batches, CopiedParts, PartLists, UploadLists, Expiries, LaterPages int }
 
 func (c Chores) String() string {
-	return fmt.Sprintf("%d batches deleted, %d parts copied, %d listings of parts and %d of uploads, %d expiries seen",
-		c.Batches, c.CopiedParts, c.PartLists, c.UploadLists, c.Expiries)
+	return fmt.Sprintf("%d batches deleted, %d parts copied, %d listings of parts and %d of uploads, %d expiries seen, %d later pages of listings",
+		c.Batches, c.CopiedParts, c.PartLists, c.UploadLists, c.Expiries, c.LaterPages)
 }
 
 // countChores takes a key that has vanished since it was given an expiring version for an
@@ -27,6 +27,8 @@ func countChores(ops []history.Op) (c Chores) {
 		}
 		switch {
 		case !op.Outcome.Succeeded():
+		case op.After != "":
+			c.LaterPages++
 		case op.Kind == history.DeleteMany:
 			c.Batches++
 		case op.Kind == history.CopyPart && op.Outcome == history.Done:

@@ -16,13 +16,15 @@ type Dates struct {
 	// SameSecond counts the answers in full to a client that quoted the version's own date.
 	SameSecond int
 	// Skewed counts the reads of a version that is dated over a minute in the future.
-	Skewed  int
-	Expired int // reads that found an aging object gone
+	Skewed int
+	// Passed and Refused count the other conditions by date.
+	Passed, Refused int
+	Expired         int // reads that found an aging object gone
 }
 
 func (d Dates) String() string {
-	return fmt.Sprintf("%d answers of 304, %d in full for a shared second, %d dated by a fast clock; %d reads of objects that had aged away",
-		d.NotModified, d.SameSecond, d.Skewed, d.Expired)
+	return fmt.Sprintf("%d answers of 304, %d in full for a shared second, %d dated by a fast clock; %d other conditions by date held, and %d did not; "+
+		"%d reads of objects that had aged away", d.NotModified, d.SameSecond, d.Skewed, d.Passed, d.Refused, d.Expired)
 }
 
 // checkDates holds each read's Last-Modified against those of the key's reads that ended before it began.
@@ -33,6 +35,12 @@ func (v *Verdict) checkDates(h *history.History) {
 		op := &h.Ops[i]
 		if op.Status == http.StatusNotModified {
 			v.Dates.NotModified++
+		}
+		if op.ByDate && op.Outcome == history.Done {
+			v.Dates.Passed++
+		}
+		if op.ByDate && op.Outcome == history.Refused {
+			v.Dates.Refused++
 		}
 		if op.Modified.IsZero() || op.Linked() { // a linked bucket dates its own objects
 			continue

@@ -8,29 +8,74 @@ import (
 	"mayfly/lab/cluster/labapi"
 )
 
-func TestAStrictCheckNarrowsAGatewaysExcuses(t *testing.T) {
-	viaAgent := func(op history.Op) history.Op { op.Agent = true; return op }
+func viaAgent(gateway string, op history.Op) history.Op {
+	op.Agent = true
+	op.Via = gateway
+	return op
+}
+
+func TestAGatewaysFaultExcusesLittleAndOnlyUntilItServes(t *testing.T) {
+	errorInBody := put(101, 102, 200)
+	errorInBody.Outcome, errorInBody.Code = history.Failed, "InternalError"
 	for name, c := range map[string]struct {
-		op      history.Op
-		excused bool
+		op   history.Op
+		want Rule
 	}{
-		"503":                             {put(101, 102, 503), true},
-		"a broken connection":             {put(101, 102, 0), true},
-		"500":                             {put(101, 102, 500), false},
-		"403":                             {get(101, 102, 403), false},
-		"503 while it recovers":           {put(116, 118, 503), true},
-		"503 after it has served":         {put(118, 119, 503), false},
-		"an agent's 503 in time":          {viaAgent(put(101, 104.9, 503)), true},
-		"an agent's 503 too late":         {viaAgent(put(101, 105.1, 503)), false},
-		"an agent's 503 after all served": {viaAgent(put(118, 119, 503)), false},
+		"503":                             {put(101, 102, 503), ""},
+		"a broken connection":             {put(101, 102, 0), ""},
+		"500":                             {put(101, 102, 500), RuleExcuse},
+		"500 after a 200":                 {errorInBody, RuleExcuse},
+		"403":                             {get(101, 102, 403), RuleExcuse},
+		"503 while it recovers":           {put(116, 118, 503), ""},
+		"503 after it has served":         {put(118, 119, 503), RuleWritesSucceed},
+		"a stall after it has served":     {put(118, 122, 200), RuleStall},
+		"an agent's 503 in time":          {viaAgent("gateway-0", put(101, 104.9, 503)), ""},
+		"an agent's 503 too late":         {viaAgent("gateway-0", put(101, 105.1, 503)), RuleAgentGivesUp},
+		"an agent's 503 after all served": {viaAgent("gateway-0", put(118, 119, 503)), RuleWritesSucceed},
+		"an agent's 503 for another":      {viaAgent("gateway-1", put(101, 102, 503)), RuleWritesSucceed},
+		"an agent's 503 for nobody":       {viaAgent("", put(101, 102, 503)), RuleWritesSucceed},
 	} {
 		h := run(fault(labapi.RoleGateway, labapi.Pause, "gateway-0"), c.op)
 		h.Phases = append(h.Phases, history.Phase{Kind: history.Recovery, From: at(115), To: at(117)})
-		if got := broken(h, Demands{}); len(got) > 0 {
-			t.Errorf("%s: the table alone gives %q", name, got)
-		}
-		if got := broken(h, Demands{Strict: true}); slices.Contains(got, RuleExcuse) == c.excused {
-			t.Errorf("%s: got %q", name, got)
+		wantRule(t, name, h, c.want)
+	}
+}
+
+func TestAMemberIsLostOnlyUntilItServes(t *testing.T) {
+	second := fault(labapi.RoleCatalog, labapi.Cut, "catalog-1")
+	second[0].Asked, second[0].Began, second[0].Undoing, second[0].Undone = at(120), at(120), at(125), at(125)
+	for rejoined, want := range map[float64]Rule{119: RuleReadsSucceed, 121: ""} {
+		h := run(slices.Concat(fault(labapi.RoleCatalog, labapi.Kill, "catalog-0"), second), get(122, 123, 503))
+		h.Phases = append(h.Phases,
+			history.Phase{Kind: history.Recovery, From: at(115), To: at(116)}, history.Phase{Kind: history.Rejoin, From: at(115), To: at(rejoined)})
+		wantRule(t, at(rejoined).String(), h, want)
+	}
+}
+
+func TestSomeFaultsExcuseNobodyElse(t *testing.T) {
+	linkedAlone := fault(labapi.RoleBacking, labapi.Errors, "backing")
+	linkedAlone[0].LinkedOnly = true
+	wantRule(t, "a linked bucket fails", run(linkedAlone, put(101, 102, 503)), RuleWritesSucceed)
+	wantRule(t, "hang-ups are lost", run(fault(labapi.RoleGateway, labapi.LoseHangUps, "gateway-0"), put(101, 102, 503)), RuleWritesSucceed)
+	drained := run(fault(labapi.RoleGateway, labapi.Drain, "gateway-0"), put(101, 102, 0), viaAgent("gateway-0", put(101, 102, 503)))
+	wantRule(t, "a gateway drains", drained, RuleWritesSucceed)
+}
+
+func TestOnlyItsVictimShowsThatAFaultBit(t *testing.T) {
+	elsewhere := put(101, 116, 200)
+	elsewhere.Gateway = 1
+	for name, c := range map[string]struct {
+		op   history.Op
+		felt bool
+	}{
+		"a failure":               {put(101, 102, 503), true},
+		"a stall until the end":   {put(110, 116, 200), true},
+		"a stall that ends early": {put(101, 103, 200), false},
+		"a stall elsewhere":       {elsewhere, false},
+	} {
+		h := run(fault(labapi.RoleGateway, labapi.Pause, "gateway-0"), c.op)
+		if felt := len(unfelt(h, []string{"gateway pause"})) == 0; felt != c.felt {
+			t.Errorf("%s: felt is %v", name, felt)
 		}
 	}
 }

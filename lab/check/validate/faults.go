@@ -22,29 +22,34 @@ const (
 // activeFaults says which rows of the table apply at each moment. What excuses the
 // store is drawn as wide as the fault may have been; what accuses it, as narrow.
 type activeFaults struct {
-	memoryFault spans // of instances or the scheduler
-	nodeFault   spans // of a gateway or a member, with the time to recover
-	victim      map[string]spans
-	struck      map[string]spans // as victim, without the time to recover
+	memoryFault spans            // of instances or the scheduler
+	nodeFault   spans            // of a gateway or a member, with the time to recover
+	victim      map[string]spans // until it serves again
+	struck      map[string]spans // as victim, until the undoing
 	paused      map[string]spans
 	throttled   spans
 	slowClients spans
-	// With the time to recover: the catalog may lack a majority, or the bucket may fail.
-	catalogOutage, bucketOutage spans
+	conflicts   spans // the bucket answers some conditional writes with 409
+	skewed      spans // a gateway's clock is so wrong that it refuses every signature
+	// With the time to recover: the catalog may lack a majority, or the bucket may fail, or the linked one.
+	catalogOutage, bucketOutage, linkedOutage spans
 	// rebuild is when a majority was lost together with some member's data, without the time to recover.
 	rebuild spans
 	// For certain.
-	noMajority, noBucket spans
-	// As agents see it: several gateways fail at once, or one may have been given a write in vain.
-	gatewayOutage, writeAtRisk spans
+	noMajority, noBucket, noLinked spans
+	// As agents see it: several gateways fail at once, or one may have been given a write in vain, or has lost only the bucket.
+	gatewayOutage              spans
+	writeAtRisk, withoutBucket map[string]spans
 	// disturbed is when memory may have been lost, or kept from being refilled.
 	disturbed spans
 }
 
-func newActiveFaults(faults []history.Fault) *activeFaults {
-	w := &activeFaults{victim: map[string]spans{}, struck: map[string]spans{}, paused: map[string]spans{}}
-	// No answer may depend on a clock, so a wrong one excuses nothing.
-	faults = slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return f.Action == labapi.Skew })
+func newActiveFaults(h *history.History) *activeFaults {
+	w := &activeFaults{
+		victim: map[string]spans{}, struck: map[string]spans{}, paused: map[string]spans{},
+		writeAtRisk: map[string]spans{}, withoutBucket: map[string]spans{},
+	}
+	faults := slices.DeleteFunc(slices.Clone(h.Faults), excusesNothing)
 	for i, f := range faults {
 		recovered := f.Undone + recoveryLimit
 		switch f.Role {
@@ -52,14 +57,14 @@ func newActiveFaults(faults []history.Fault) *activeFaults {
 			w.memoryFault = w.memoryFault.with(f.Asked, f.Undone)
 		case labapi.RoleGateway:
 			w.nodeFault = w.nodeFault.with(f.Asked, recovered)
-			w.addVictims(f)
-			w.addForAgents(f)
+			w.addVictims(f, servedAfter(h, f))
+			w.addForAgents(f, servedAfter(h, f))
 		case labapi.RoleAgent:
-			w.addVictims(f)
+			w.addVictims(f, servedAfter(h, f))
 		case labapi.RoleCatalog:
 			w.nodeFault = w.nodeFault.with(f.Asked, recovered)
 			for _, other := range faults[:i+1] {
-				w.addMajority(f, other)
+				w.addMajority(h, f, other)
 			}
 		case labapi.RoleBacking:
 			w.addBacking(f)
@@ -73,10 +78,37 @@ func newActiveFaults(faults []history.Fault) *activeFaults {
 	return w
 }
 
-func (w *activeFaults) addVictims(f history.Fault) {
+// excusesNothing holds that no answer may depend on a hang-up, or on a clock for as long as signatures are accepted.
+func excusesNothing(f history.Fault) bool {
+	const mostSkew = 15 * 60
+	return f.Action == labapi.LoseHangUps || f.Action == labapi.Skew && max(f.ByS, -f.ByS) < mostSkew
+}
+
+// servedAfter is when a fault stops being an excuse: once every gateway has served again, and after a member's
+// fault every member too. If that was not seen, it is the end of the time to recover.
+func servedAfter(h *history.History, f history.Fault) history.Time {
+	endOf := func(kind history.PhaseKind) history.Time {
+		end := f.Undone + recoveryLimit
+		for _, phase := range h.Phases {
+			if phase.Kind == kind && phase.From >= f.Undone {
+				end = min(end, phase.To)
+			}
+		}
+		return end
+	}
+	if f.Role == labapi.RoleCatalog {
+		return max(endOf(history.Recovery), endOf(history.Rejoin))
+	}
+	return endOf(history.Recovery)
+}
+
+func (w *activeFaults) addVictims(f history.Fault, served history.Time) {
 	for _, name := range f.Victims {
-		w.victim[name] = w.victim[name].with(f.Asked, f.Undone+recoveryLimit)
+		w.victim[name] = w.victim[name].with(f.Asked, served)
 		w.struck[name] = w.struck[name].with(f.Asked, f.Undone)
+		if f.Action == labapi.Skew {
+			w.skewed = w.skewed.with(f.Asked, f.Undone)
+		}
 		if f.Action == labapi.Pause {
 			w.paused[name] = w.paused[name].with(f.Asked, f.Undone)
 		}
@@ -84,15 +116,19 @@ func (w *activeFaults) addVictims(f history.Fault) {
 }
 
 // addMajority notes if two faults, or one given twice, take two of the three
-// members. A member counts as lost until it has had its time to catch up.
-func (w *activeFaults) addMajority(f, other history.Fault) {
+// members. A member counts as lost until it serves again.
+func (w *activeFaults) addMajority(h *history.History, f, other history.Fault) {
 	victims := slices.Concat(f.Victims, other.Victims)
 	slices.Sort(victims)
 	from := max(f.Asked, other.Asked)
-	if other.Role != labapi.RoleCatalog || len(slices.Compact(victims)) < 2 || from > min(f.Undone, other.Undone)+recoveryLimit {
+	if other.Role != labapi.RoleCatalog || len(slices.Compact(victims)) < 2 {
 		return
 	}
-	w.catalogOutage = w.catalogOutage.with(from, max(f.Undone, other.Undone)+recoveryLimit)
+	served, otherServed := servedAfter(h, f), servedAfter(h, other)
+	if from > min(served, otherServed) {
+		return
+	}
+	w.catalogOutage = w.catalogOutage.with(from, max(served, otherServed))
 	w.noMajority = w.noMajority.with(max(f.Began, other.Began), min(f.Undoing, other.Undoing))
 	if !keepsData(f) || !keepsData(other) {
 		w.rebuild = w.rebuild.with(from, max(f.Undone, other.Undone))
@@ -101,7 +137,7 @@ func (w *activeFaults) addMajority(f, other history.Fault) {
 
 // keepsData is false for a member that is killed, since it empties its directory when it starts.
 func keepsData(f history.Fault) bool {
-	return f.Action == labapi.Pause || f.Action == labapi.Cut
+	return !slices.Contains([]labapi.Action{labapi.Kill, labapi.Wipe, labapi.Rollback, labapi.WrongBucket}, f.Action)
 }
 
 // addBacking takes a bucket that fails some requests for one that is now and then unreachable.
@@ -112,10 +148,26 @@ func (w *activeFaults) addBacking(f history.Fault) {
 	case labapi.Throttle:
 		w.throttled = w.throttled.with(f.Asked, f.Undone)
 		return
+	case labapi.Conflicts:
+		w.conflicts = w.conflicts.with(f.Asked, f.Undone)
 	case labapi.Kill, labapi.Pause, labapi.Cut:
-		w.noBucket = w.noBucket.with(f.Began, f.Undoing)
+		w.noLinked = w.noLinked.with(f.Began, f.Undoing)
+		if !f.LinkedOnly {
+			w.noBucket = w.noBucket.with(f.Began, f.Undoing)
+		}
 	}
-	w.bucketOutage = w.bucketOutage.with(f.Asked, f.Undone+recoveryLimit)
+	w.linkedOutage = w.linkedOutage.with(f.Asked, f.Undone+recoveryLimit)
+	if !f.LinkedOnly {
+		w.bucketOutage = w.bucketOutage.with(f.Asked, f.Undone+recoveryLimit)
+	}
+}
+
+// noBucketFor is when the bucket that has the request's key was certainly away.
+func (w *activeFaults) noBucketFor(op *history.Op) spans {
+	if op.Linked() {
+		return w.noLinked
+	}
+	return w.noBucket
 }
 
 // Row is a row of the table: the weakest that applied while a request ran.
@@ -148,7 +200,7 @@ func (w *activeFaults) row(op *history.Op) Row {
 		return NoGateway
 	case w.catalogOutage.touch(op):
 		return NoMajority
-	case w.bucketOutage.touch(op):
+	case w.bucketOutage.touch(op), op.Linked() && w.linkedOutage.touch(op):
 		return NoBucket
 	case w.throttled.touch(op):
 		return SlowBucket

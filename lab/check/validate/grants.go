@@ -26,7 +26,7 @@ func (k ExpiringKeys) String() string {
 
 // checkGrants judges every answer to a request with an expiring key. One that was under way when its key ended may go either way.
 func (v *Verdict) checkGrants(h *history.History) {
-	faults := newActiveFaults(h.Faults)
+	faults := newActiveFaults(h)
 	for i := range h.Ops {
 		op := &h.Ops[i]
 		if op.Kind == history.AssumeRole && op.Outcome == history.Done {

@@ -102,9 +102,15 @@ func (t table) metLock(op *history.Op) bool {
 	return op.Linked() && !op.Kind.Reads() && op.Code == "SlowDown" && (rebuilt || t.locked[op.Key].touch(op))
 }
 
+// metConflict reports whether a linked write with a condition of its client's got the 409 that its bucket may give to such a write.
+func (t table) metConflict(op *history.Op) bool {
+	conditional := op.IfAbsent || op.IfMatch != 0 && op.Kind != history.Copy
+	return op.Linked() && conditional && op.Code == "ConditionalRequestConflict" && t.faults.conflicts.touch(op)
+}
+
 // checkLinkedRead holds that a linked read asks its bucket, even if memory has the object.
 func (t table) checkLinkedRead(op *history.Op, row Row) {
-	outage, found := t.faults.noBucket.first(op.Call, op.Answer)
+	outage, found := t.faults.noLinked.first(op.Call, op.Answer)
 	if !op.Linked() || !found {
 		return
 	}

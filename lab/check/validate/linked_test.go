@@ -28,7 +28,9 @@ func TestTheTableForALinkedBucket(t *testing.T) {
 		noBucket   = fault(labapi.RoleBacking, labapi.Cut, "backing")
 		noMajority = fault(labapi.RoleCatalog, labapi.Kill, "catalog-0", "catalog-1")
 		brokenOff  = ending(get(101, 102, 200), history.Broken)
+		absent     = get(1000, 1001, 404)
 	)
+	absent.Version = history.Version{}
 	for name, c := range map[string]struct {
 		faults []history.Fault
 		ops    []history.Op
@@ -50,7 +52,7 @@ func TestTheTableForALinkedBucket(t *testing.T) {
 			h.Ops[i].Hot = false
 		}
 		if c.faults != nil {
-			h.Ops = append(h.Ops, request(history.Head, 110, 111, 503)) // the fault must be seen to bite
+			h.Ops = append(h.Ops, put(110, 111, 503), ending(absent, history.Absent)) // the fault must be seen to bite
 		}
 		wantRule(t, name, h, c.want)
 	}

@@ -1,8 +1,10 @@
 package validate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"mayfly/lab/check/history"
 	"mayfly/lab/check/model"
@@ -43,18 +45,46 @@ func (v *Verdict) checkCalls(h *history.History) {
 	v.Anomalies = append(v.Anomalies, anomalies...)
 }
 
+// Quits counts, by their kinds, the writes that a quitter sent in vain before another of their key succeeded.
+type Quits map[string]int
+
+func countQuits(ops []history.Op) Quits {
+	quits, failed := Quits{}, map[string]bool{}
+	for _, op := range ops {
+		_, name, quitting := strings.Cut(op.Key, history.Quitting)
+		if !quitting || op.Try == 0 {
+			continue
+		}
+		kind, _, _ := strings.Cut(name, "-")
+		if op.Linked() {
+			kind = history.LinkedPrefix + kind
+		}
+		if op.Outcome == history.Failed {
+			failed[op.Key] = true
+		} else if op.Outcome.Succeeded() && failed[op.Key] {
+			quits[kind]++
+			delete(failed, op.Key)
+		}
+	}
+	return quits
+}
+
 // asCalled returns all that happened to those keys, without the failed writes that a successful one
 // followed. A key has one writer, so its writes are in order, and it is read only after the last.
 func asCalled(ops []history.Op) (calls []history.Op) {
 	retried, settled := map[string]bool{}, map[string]bool{}
 	for _, op := range ops {
-		retried[op.Key] = retried[op.Key] || op.Try > 0
+		if op.Try > 0 {
+			retried[op.Key] = true
+			retried[cmp.Or(op.Upload, op.Key)] = true
+		}
 	}
 	for _, op := range slices.Backward(ops) {
 		if op.Try > 0 && op.Outcome == history.Done {
 			settled[op.Key] = true
 		}
-		if retried[op.Key] && (op.Outcome.Succeeded() || !settled[op.Key]) {
+		// A refusal may rest on a failed write, and so is left out with it.
+		if retried[op.Key] && (op.Outcome == history.Done || op.Kind.Reads() || !settled[op.Key]) {
 			calls = append(calls, op)
 		}
 	}

@@ -35,3 +35,20 @@ func TestARepeatedWriteIsJudgedByWhatItsCallerSaw(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartThatWasGivenUpMayNotReplaceALaterOne(t *testing.T) {
+	onUpload := func(kind history.Kind, from float64, status int, parts uint32) history.Op {
+		op := request(kind, from, from+1, status)
+		op.Key, op.Upload, op.Parts, op.Try = "quit-part-1", "upload", history.Version{Write: parts}, 1
+		return op
+	}
+	for listed, want := range map[uint32][]Rule{2: {RuleNotUndone}, 3: nil} {
+		listing, object := get(1000, 1001, 200), get(1000, 1001, 404)
+		listing.Key, listing.Version = "upload", history.Version{Write: listed}
+		object.Key, object.Version, object.Outcome = "quit-part-1", history.Version{}, history.Absent
+		h := run(nil, onUpload(history.Begin, 100, 200, 1), onUpload(history.Part, 102, 0, 2), onUpload(history.Part, 104, 200, 3), listing, object)
+		if got := broken(h, Demands{SafetyOnly: true, Quits: []string{"part"}}); !slices.Equal(got, want) {
+			t.Errorf("parts %d: got %q, want %q", listed, got, want)
+		}
+	}
+}

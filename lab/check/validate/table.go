@@ -23,7 +23,7 @@ type table struct {
 }
 
 func (v *Verdict) checkTable(h *history.History) {
-	t := table{Verdict: v, faults: newActiveFaults(h.Faults), hotReads: map[string][]span{}, linkedWrites: linkedWrites(h.Ops)}
+	t := table{Verdict: v, faults: newActiveFaults(h), hotReads: map[string][]span{}, linkedWrites: linkedWrites(h.Ops)}
 	t.locked = t.faults.lockedKeys(h.Ops)
 	t.spared = overtakenCopies(h.Ops)
 	for i := range h.Ops {
@@ -56,15 +56,20 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 		t.MemoryOnlyReads++
 	}
 	// A client that gave up has had no answer to judge. The others show how long it would have waited.
-	if op.Outcome.Succeeded() || row == Victim || op.GaveUp {
+	if op.Outcome.Succeeded() || op.GaveUp {
 		return
 	}
 	switch {
 	case inMemory:
 		t.breach(RuleMemoryServes, op, "")
-	case op.Kind == history.AssumeRole && !op.Agent:
+	case op.Kind == history.AssumeRole && !op.Agent && row != Victim:
 		t.breach(RuleReadsSucceed, op, "issuing needs neither the catalog nor the bucket")
-	case t.replacedUnder(op), t.metLock(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op]:
+	case t.replacedUnder(op), t.metLock(op), t.metConflict(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op]:
+	case op.Status == http.StatusForbidden && t.faults.skewed.touch(op):
+	case row == Victim:
+		if !unavailable(op) {
+			t.breach(RuleExcuse, op, "")
+		}
 	case row == NoMajority, row == NoBucket, row == NoGateway:
 		// Once a body has begun, breaking off is the only way to refuse.
 		if op.Status != http.StatusServiceUnavailable && op.Outcome != history.Broken {
@@ -80,6 +85,12 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 	default:
 		t.breach(RuleWritesSucceed, op, string(row))
 	}
+}
+
+// unavailable reports whether a request got 503, or lost its connection before the end of any answer.
+func unavailable(op *history.Op) bool {
+	cutShort := op.Status == 0 || op.Status < http.StatusMultipleChoices && op.Code == ""
+	return cutShort || op.Status == http.StatusServiceUnavailable
 }
 
 // inMemory reports whether a hot object had been read, with nothing going
@@ -100,8 +111,12 @@ func (t table) checkWait(op *history.Op, row Row) {
 	if op.Stall >= hangLimit && !t.faults.paused[op.Endpoint()].touch(op) {
 		t.breach(RuleNoHang, op, string(row))
 	}
-	oneNode := row == OneNode || row == BehindAgent && !t.faults.excusesWrite(op)
-	if oneNode && op.Stall > stallLimit {
+	excused := row == BehindAgent && t.faults.excusesWrite(op)
+	if excused && op.Stall > t.faults.limitOfExcuse(op) {
+		t.breach(RuleAgentGivesUp, op, fmt.Sprintf("after %.2f s", op.Stall.Seconds()))
+	}
+	oneNode := row == OneNode || row == BehindAgent && !excused
+	if oneNode && !op.Crowd && op.Stall > stallLimit {
 		t.breach(RuleStall, op, fmt.Sprintf("stalled %.2f s", op.Stall.Seconds()))
 	}
 	if row == SlowClients && !op.Crowd && op.Stall > stallLimit {
@@ -121,10 +136,10 @@ func (t table) checkRefusal(op *history.Op, row Row) {
 		t.checkLinkedRead(op, row)
 		return
 	}
-	if op.Outcome == history.Done && t.faults.noBucket.cover(op) {
+	if op.Outcome == history.Done && t.faults.noBucketFor(op).cover(op) {
 		t.breach(RuleNoBucket, op, "")
 	}
-	outage, found := t.faults.noBucket.first(op.Call, op.Return)
+	outage, found := t.faults.noBucketFor(op).first(op.Call, op.Return)
 	if waited := min(op.Return, outage.to) - max(op.Call, outage.from); found && row == NoBucket && waited > refusalLimit {
 		t.breach(RuleQuickRefusal, op, "")
 	}

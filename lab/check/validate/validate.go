@@ -33,7 +33,8 @@ const (
 	RuleStall         Rule = "one node's fault stalls a request 3 s at most"
 	RuleSlowClients   Rule = "slow clients stall another client's request 3 s at most"
 	RuleRefusal       Rule = "an outage is answered with 503"
-	RuleExcuse        Rule = "a faulty gateway fails only with 503 or a broken connection, and only until it serves"
+	RuleExcuse        Rule = "a faulty gateway fails only with 503 or a broken connection"
+	RuleAgentGivesUp  Rule = "an agent refuses a faulty gateway's write within 4 s, or 10 s if that has lost only the bucket"
 	RuleNoMajority    Rule = "nothing is answered without a catalog majority"
 	RuleNoBucket      Rule = "no write is acknowledged without the bucket"
 	RuleQuickRefusal  Rule = "without the bucket, writes are refused within 10 s"
@@ -46,6 +47,7 @@ const (
 	RuleMemoryLimit   Rule = "a gateway stays within its memory limit"
 	RuleAgentMemory   Rule = "an agent stays under 256 MB"
 	RuleNoCrash       Rule = "no node crashes by itself"
+	RuleLogged        Rule = "the access log has a line for each answer, with its status"
 	RuleDaysPass      Rule = "what lasts a day is gone within two, and not before"
 )
 
@@ -63,12 +65,12 @@ type Demands struct {
 	MinFaults, MinOps    int
 	GatewayMemory        int64
 	NeedsMemory, NeedsGC bool
-	// Strict narrows what a gateway's fault excuses: see checkExcuses.
-	Strict bool
+	// Quits names the kinds of write that must have been given up.
+	Quits []string
 	// Soak is for a run that has had time for every long episode.
 	Soak bool
 	// These are for a run with those clients. Revocations is for one that can change the users file.
-	Chores, Transfers, Retries, Late, Parts, Linked, ExpiringKeys, Revocations bool
+	Chores, Transfers, Stream, Retries, Late, Parts, Linked, ExpiringKeys, Revocations bool
 	// Crowd is the size of each crowd of slow clients.
 	Crowd int
 	// Dates is for a run with skewed clocks.
@@ -122,8 +124,11 @@ type Verdict struct {
 	Transfers                                Transfers
 	Dates                                    Dates
 	Retries                                  Retries
+	Quits                                    Quits
 	Linked                                   Linked
 	ExpiringKeys                             ExpiringKeys
+	// StruckDownloads counts the long reads that a gateway's fault met half way, and Logged the requests found in an access log.
+	StruckDownloads, Logged int
 	// UploadsAtOnce counts the completed uploads whose parts were sent at the same time.
 	UploadsAtOnce int
 }
@@ -139,9 +144,7 @@ func Judge(h *history.History, demands Demands) *Verdict {
 	v.checkAudit(h)
 	if !demands.SafetyOnly {
 		v.checkTable(h)
-		if demands.Strict {
-			v.checkExcuses(h)
-		}
+		v.checkAccessLog(h)
 		v.checkNodes(h, demands)
 	}
 	v.checkEvidence(h, demands)

@@ -78,7 +78,7 @@ func TestEachRowOfTheTable(t *testing.T) {
 		"instances, read is slow":     {instances, get(101, 111, 200), ""},
 		"instances, read fails":       {instances, get(101, 102, 503), RuleReadsSucceed},
 		"instances, write fails":      {instances, put(101, 102, 503), RuleWritesSucceed},
-		"victim fails":                {own, get(134, 135, 500), ""},
+		"victim fails":                {own, get(134, 135, 503), ""},
 		"victim fails too late":       {own, get(135.1, 136, 503), RuleReadsSucceed},
 		"victim lies":                 {own, lie, RuleRightBytes},
 		"victim is stale":             {own, stale, RuleLinearizable},

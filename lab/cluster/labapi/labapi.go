@@ -108,6 +108,10 @@ type BackingStats struct {
 	StoredBytes    int64 `json:"stored_bytes"`
 	// Overruns counts the PUTs that the server's own disk or processors made much later than it meant to.
 	Overruns int64 `json:"overruns"`
+	// These count the requests that met the faults Refused, Conflicts and Garbles.
+	Refusals  int64 `json:"refusals"`
+	Conflicts int64 `json:"conflicts"`
+	Garbled   int64 `json:"garbled"`
 }
 
 // Role is a kind of process.
@@ -133,7 +137,7 @@ type Process struct {
 // Action is what a fault does to its victims; docs/testing/lab.md describes each.
 type Action string
 
-// The actions. The last six make the object server misbehave on a share of
+// The actions. The last seven make the object server misbehave on a share of
 // its requests.
 const (
 	Kill        Action = "kill"
@@ -142,13 +146,23 @@ const (
 	CutPeers    Action = "cut_peers"
 	CutGateways Action = "cut_gateways"
 	CutBucket   Action = "cut_bucket"
-	Duplicate   Action = "duplicate"
-	Corrupt     Action = "corrupt"
-	Forget      Action = "forget"
-	Throttle    Action = "throttle"
-	Wipe        Action = "wipe"
-	Rollback    Action = "rollback"
-	Skew        Action = "skew"
+	// CutIn loses what other nodes send to the victim, and CutOut what it sends to them.
+	CutIn  Action = "cut_in"
+	CutOut Action = "cut_out"
+	// CutClients loses what clients and agents send to a gateway, and LoseHangUps only their FINs and resets.
+	CutClients  Action = "cut_clients"
+	LoseHangUps Action = "lose_hang_ups"
+	// Refused has the object server answer the victim with 403.
+	Refused Action = "refused"
+	// Drain sends a gateway SIGTERM, and waits for it to end.
+	Drain     Action = "drain"
+	Duplicate Action = "duplicate"
+	Corrupt   Action = "corrupt"
+	Forget    Action = "forget"
+	Throttle  Action = "throttle"
+	Wipe      Action = "wipe"
+	Rollback  Action = "rollback"
+	Skew      Action = "skew"
 	// WrongBucket kills a node, and starts it once with OtherBucket.
 	WrongBucket Action = "wrong_bucket"
 
@@ -156,6 +170,8 @@ const (
 	Resets      Action = "resets"
 	Hangs       Action = "hangs"
 	LostReplies Action = "lost_replies"
+	// Conflicts hits only conditional writes.
+	Conflicts Action = "conflicts"
 	// These hit only PUTs to the store's own bucket.
 	Garbles        Action = "garbles"
 	DeniesSegments Action = "denies_segments"
@@ -184,6 +200,8 @@ type Fault struct {
 	TotalMBPerS float64 `json:"total_mb_s,omitempty"`
 	// OwnOnly spares a linked bucket the cap of TotalMBPerS.
 	OwnOnly bool `json:"own_only,omitempty"`
+	// LinkedOnly spares the store's own bucket a Cut of the object server, or its misbehaviour.
+	LinkedOnly bool `json:"linked_only,omitempty"`
 	// ByS is how many seconds Skew puts a clock ahead; it may be negative.
 	ByS int64 `json:"by_s,omitempty"`
 	// Rate is the share of requests, up to 1, that a misbehaving object server hits.

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -139,45 +138,4 @@ func attach(socket int, cut Cut) error {
 	code := program(cut)
 	return unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
 		&unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]})
-}
-
-// program is severs in classic BPF, over a packet's source and destination.
-// One program suits every socket, and accepted sockets inherit their listener's.
-func program(cut Cut) []unix.SockFilter {
-	const (
-		ipHeader            = 1<<32 - 0x100000 // SKF_NET_OFF
-		source, destination = ipHeader + 12, ipHeader + 16
-		load                = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
-		ifEqual             = unix.BPF_JMP | unix.BPF_JEQ
-	)
-	accept := unix.SockFilter{Code: unix.BPF_RET, K: 1<<32 - 1}
-	drop := unix.SockFilter{Code: unix.BPF_RET, K: 0}
-
-	code := []unix.SockFilter{
-		{Code: load, K: source}, {Code: unix.BPF_MISC | unix.BPF_TAX},
-		{Code: load, K: destination}, {Code: ifEqual | unix.BPF_X, Jf: 1}, accept,
-	}
-	dropEither := func(nodes []netip.Addr) (code []unix.SockFilter) {
-		for _, field := range []uint32{source, destination} {
-			code = append(code, unix.SockFilter{Code: load, K: field})
-			for _, node := range nodes {
-				code = append(code, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(node.AsSlice()), Jf: 1}, drop)
-			}
-		}
-		return code
-	}
-	// ifAmong runs then if the field holds one of the nodes, and otherwise jumps past it.
-	ifAmong := func(field uint32, nodes []netip.Addr, then []unix.SockFilter) []unix.SockFilter {
-		code := []unix.SockFilter{{Code: load, K: field}}
-		for i, node := range nodes {
-			code = append(code, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(node.AsSlice()), Jt: uint8(len(nodes) - i)})
-		}
-		code = append(code, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JA, K: uint32(len(then))})
-		return append(code, then...)
-	}
-	code = append(code, dropEither(cut.Isolated)...)
-	for _, g := range cut.Groups {
-		code = append(code, ifAmong(source, g.Peers, ifAmong(destination, g.Peers, dropEither(g.Estranged)))...)
-	}
-	return append(code, accept)
 }

@@ -1,9 +1,9 @@
 // Package partition cuts nodes of a cluster on one machine off from all others, or
-// from their peers: silently, both ways, on existing connections and on new ones.
+// from their peers: silently, on existing connections and on new ones.
 //
 // A node is known by its own loopback IP, on which it listens and from which it
 // dials. Traffic that involves no such IP, like that of a gateway's clients on
-// 127.0.0.1, is never touched. Filters drop packets in the kernel and cost
+// 127.0.0.1, is touched only if a cut names its endpoint. Filters drop packets in the kernel and cost
 // nothing until a cut; Relays need no privilege but carry every byte.
 package partition
 
@@ -27,12 +27,21 @@ type Cut struct {
 	Isolated []netip.Addr
 	// Groups cut nodes from some others only.
 	Groups []Group
+
+	// Only Filters can do the rest, which goes one way.
+
+	// Deaf nodes get nothing from any other, and nothing from Mute ones arrives.
+	Deaf, Mute []netip.Addr
+	// Unreachable endpoints get nothing. NoHangUps get all but FINs and resets.
+	Unreachable, NoHangUps []netip.AddrPort
 }
 
 // Group is a set of Peers. Those of them that are Estranged reach none of the rest.
 type Group struct{ Estranged, Peers []netip.Addr }
 
-func (c Cut) empty() bool { return len(c.Isolated)+len(c.Groups) == 0 }
+func (c Cut) empty() bool {
+	return len(c.Isolated)+len(c.Groups)+len(c.Deaf)+len(c.Mute)+len(c.Unreachable)+len(c.NoHangUps) == 0
+}
 
 // severs reports whether the cut stops traffic between a and b.
 func (c Cut) severs(a, b netip.Addr) bool {

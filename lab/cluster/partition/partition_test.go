@@ -210,3 +210,55 @@ func TestAnEstrangedNodeLosesOnlyItsPeers(t *testing.T) {
 		}
 	})
 }
+
+// withFilters returns both ends of a connection from one node to another, after the cut has begun.
+func withFilters(t *testing.T, cut func(to *node) Cut) (near, far net.Conn) {
+	self := func() []int { return []int{os.Getpid()} }
+	filters, err := NewFilters(Processes{All: self, Listening: self})
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(filters.Close)
+	from, to := newNode(t, filters), newNode(t, filters)
+	near, far = connect(t, from, to, patience)
+	if err := filters.Isolate(cut(to)); err != nil {
+		t.Fatal(err)
+	}
+	return near, far
+}
+
+func TestSomeCutsGoOneWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut     func(*node) Cut
+		inwards bool // is the way that stays open
+	}{
+		"deaf":        {func(n *node) Cut { return Cut{Deaf: []netip.Addr{n.ip}} }, false},
+		"mute":        {func(n *node) Cut { return Cut{Mute: []netip.Addr{n.ip}} }, true},
+		"unreachable": {func(n *node) Cut { return Cut{Unreachable: []netip.AddrPort{n.exposed}} }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hears, deaf := withFilters(t, c.cut)
+			if c.inwards {
+				hears, deaf = deaf, hears
+			}
+			fmt.Fprintln(deaf, "hello")
+			if !arrives(t, hears, patience) {
+				t.Error("the open way is cut")
+			}
+			fmt.Fprintln(hears, "hello")
+			if arrives(t, deaf, silence) {
+				t.Error("the cut way is open")
+			}
+		})
+	}
+}
+
+func TestALostHangUpLeavesTheConnectionOpen(t *testing.T) {
+	near, far := withFilters(t, func(n *node) Cut { return Cut{NoHangUps: []netip.AddrPort{n.exposed}} })
+	fmt.Fprintln(near, "hello")
+	if !arrives(t, far, patience) {
+		t.Error("data was lost too")
+	}
+	near.Close()
+	arrives(t, far, silence) // which fails the test at the end of the stream
+}

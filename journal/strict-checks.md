@@ -1,0 +1,3 @@
+# Making the checker strict
+
+The runs are being made.
