@@ -1,15 +1,14 @@
-# Through a crowded agent, a download of an object of many parts ends with its gateway
+# Through a crowded agent, a download of an object of many parts ended with its gateway
 
-**State:** open. **Found by:** a tester. It came with [the bound on tickets](bug-many-parts-exhaust-memory.md).
+**State:** fixed. **Found by:** a tester. It came with [the bound on tickets](bug-many-parts-exhaust-memory.md).
 
-**How it showed.** Beside 950 stalled readers of 2 GB in 400 parts, a prompt download broke off after 11 MB when its gateway was killed. Beside 300 it went on.
-By arithmetic, 27 readers are enough with 10,000 parts. The client sees a broken connection, and no wrong byte.
+**How it showed.** Beside 950 stalled readers of 2 GB in 400 parts, a prompt download broke off after 11 MB when its gateway was killed. The client saw a broken connection, and no wrong byte.
 
-**Cause.** Tickets of over 16 KiB, for more than about 300 parts, share a budget. A download that finds no room goes without one (`agent/read.go`), and nothing can resume it.
+**Cause.** A ticket took 47 bytes for each part. Those of over 16 KiB shared a sixteenth of the agent's memory, and a download that found no room went without one.
 
-**What was tried.** No fix was built. SlowDown before the body would let stalled readers fail these downloads with no fault at all. Undoing the bound brings back
-an agent at three times its memory limit, which endangers all its requests. What is left to try is to fetch such an object in ranges, with tickets that name only the blobs of their range.
+**Fix.** A ticket packs its blobs as the catalog does, in 7 bytes for each of equal parts. So no object of 2 GB needs the shared budget. Larger tickets may also take the memory of the read-ahead,
+which stops meanwhile. With the default memory and plain HTTP, every connection can then hold a ticket of 10,000 equal parts. No download goes without a ticket any more: if even that memory is full, it gets SlowDown before its first byte.
 
-**Test.** `TestADownloadKeepsItsTicketWhateverOthersHold` in `internal/agent`, which is expected to fail. It shows the loss of the ticket, and kills no gateway.
+**Test.** `TestADownloadKeepsItsTicketWhateverOthersHold` in `internal/agent`, which fails with the old packing or the old budget, and `TestADownloadKeepsNoTicketForWhichThereIsNoRoom`.
 
-**What a user can do.** Repeat the download. Upload in larger parts, or raise the agent's `--memory-limit`, of which tickets have a sixteenth.
+**Cost.** Tickets have a new layout, which agents never read. By arithmetic, SlowDown takes over 500 downloads at once on one agent, each of 10,000 unequal parts. Such a download used to be served, unprotected.

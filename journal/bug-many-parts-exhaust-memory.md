@@ -9,8 +9,8 @@
 **Fix.** On a gateway, the readers of one content share its lists of blobs and parts, and so do those of its copies (`store/layouts.go`). Readers of different objects
 still keep 2 MB for each 50 GB object that is being read.
 
-On an agent, tickets of over 16 KiB share a sixteenth of its memory. A download that finds no room asks again without a ticket, and its body is passed on as it comes.
+On an agent, tickets of over 16 KiB share a sixteenth of its memory. At first a download that found no room went without a ticket.
 
 **Test.** `TestReadersOfAnObjectOfManyPartsShareItsRecord` in `internal/store`, which fails without the fix, and `TestADownloadKeepsNoTicketForWhichThereIsNoRoom` in `internal/agent`.
 
-**Cost.** A download without a ticket does not outlive its gateway, which is [an open bug](bug-large-download-has-no-ticket.md). That takes a crowd on one agent, of objects of more than about 300 parts: by arithmetic, 27 downloads at once of 10,000 parts.
+**Cost.** A download without a ticket did not outlive its gateway, which was [mended later](bug-large-download-has-no-ticket.md).

@@ -801,3 +801,7 @@ Both were the bug. `TestNoSegmentCountsUntilTheLeaderHasAnswered` replaces it. `
 
 Three things are excused that no run could meet before: a 403 while a gateway's clock is over 15 minutes wrong, the bucket's 409 for a linked write with a condition of its client's, and a slow client's own stall beside a node's fault.
 `--clocks`, `--chores` and `--linked` each gained a kind of client, and lost none.
+## No download goes without a ticket
+
+`TestADownloadKeepsItsTicketWhateverOthersHold` was an expected failure that filled the tickets' budget by hand, which no bounded agent could pass. It now gives every connection that an agent allows a real ticket of 10,000 parts.
+`TestADownloadKeepsNoTicketForWhichThereIsNoRoom` still demands that a ticket beyond the budget is not kept, and now expects SlowDown in place of an unprotected download.

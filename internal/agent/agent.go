@@ -78,8 +78,7 @@ type Agent struct {
 	budget      *aheadBudget
 	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
-	tickets     *semaphore.Weighted // the bytes of large ones
-	connections int                 // the most that clients may have
+	connections int // the most that clients may have
 
 	complaints rate.Sometimes
 }
@@ -116,10 +115,9 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	signer := newSigner(c)
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
-		buffers: newBuffers(memory.buffers), budget: newAheadBudget(memory.readAhead),
+		buffers: newBuffers(memory.buffers), budget: newAheadBudget(memory),
 		link:        pace.New(usableShare*c.NetworkGbit*1e9/8, readBurst),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
-		tickets:    semaphore.NewWeighted(memory.buffers),
 		complaints: rate.Sometimes{Interval: time.Second},
 	}
 	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, logger: logger}

@@ -32,13 +32,15 @@ type aheadBudget struct {
 	blocks   *semaphore.Weighted
 	frames   *buffers
 	requests atomic.Int64 // under way in the agent
+	tickets  atomic.Int64 // the bytes of large ones
+	memory   allowances
 
 	mu      sync.Mutex
 	readers map[string]int64 // by path
 }
 
-func newAheadBudget(memory int64) *aheadBudget {
-	return &aheadBudget{blocks: semaphore.NewWeighted(mostBlocksAhead), frames: newBuffers(memory), readers: map[string]int64{}}
+func newAheadBudget(memory allowances) *aheadBudget {
+	return &aheadBudget{blocks: semaphore.NewWeighted(mostBlocksAhead), frames: newBuffers(memory.readAhead), memory: memory, readers: map[string]int64{}}
 }
 
 // join counts a reader of a path until leave is called.
@@ -56,8 +58,17 @@ func (w *aheadBudget) count(path string, change int64) {
 	}
 }
 
-// crowded reports whether there are too many requests for any to read ahead.
-func (w *aheadBudget) crowded() bool { return w.requests.Load() > crowdOfRequests }
+// crowded reports whether there are too many requests, or tickets, for any to read ahead.
+func (w *aheadBudget) crowded() bool {
+	return w.requests.Load() > crowdOfRequests || w.tickets.Load() > w.memory.tickets
+}
+
+// holdTicket counts a large ticket until release is called. A download needs its ticket, and can do
+// without reading ahead. So tickets that outgrow their own memory take that of the read-ahead.
+func (w *aheadBudget) holdTicket(size int64) (release func(), fits bool) {
+	held := w.tickets.Add(size)
+	return func() { w.tickets.Add(-size) }, held <= w.memory.tickets+w.memory.readAhead
+}
 
 // share returns one reader's part of the budget. Ten ranges of an object get a tenth each,
 // since together they need no more than one stream does.

@@ -12,7 +12,7 @@ import (
 const (
 	smallBuffer = 16 << 10
 	largeBuffer = 256 << 10
-	// smallTicket, with its plan, is enough for 2 GB in parts of 8 MiB. Larger ones share a budget.
+	// smallTicket, with its plan, is enough for about 2,000 equal parts. Larger ones share a budget.
 	smallTicket = 16 << 10
 )
 
@@ -27,12 +27,12 @@ const (
 
 // allowances is how an agent's memory is divided.
 type allowances struct {
-	buffers, readAhead int64 // bytes
-	connections        int64
+	buffers, tickets, readAhead int64 // bytes
+	connections                 int64
 }
 
 func divideMemory(limit int64, encrypted bool) allowances {
-	a := allowances{buffers: limit / 16, readAhead: limit / 3}
+	a := allowances{buffers: limit / 16, tickets: limit / 16, readAhead: limit / 3}
 	perConnection := int64(perPlainConnection)
 	if encrypted {
 		perConnection = perTLSConnection

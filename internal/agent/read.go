@@ -12,18 +12,14 @@ import (
 	"mayfly/internal/agent/route"
 )
 
-var (
-	errGoneAtOnce      = errors.New("the linked object was replaced before its client had been answered")
-	errNoRoomForTicket = errors.New("other downloads have the memory for large tickets")
-)
+var errGoneAtOnce = errors.New("the linked object was replaced before its client had been answered")
 
 // delivery is how the body of a GET is asked for.
 type delivery int
 
 const (
-	inBlocks   delivery = iota
-	inOnePiece          // with a ticket still
-	withoutTicket
+	inBlocks delivery = iota
+	inOnePiece
 )
 
 // answer is a gateway's answer, as far as it has been read. Its body is in one of two places.
@@ -76,15 +72,12 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 		// Without a plan the gateway sends the body itself, and it can pass on a version that has just arrived.
 		err = a.readOnce(w, r, request, inOnePiece)
 	}
-	if err == errNoRoomForTicket {
-		err = a.readOnce(w, r, request, withoutTicket)
-	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // net/http's way to break the connection, so that the body never looks whole
 	}
 }
 
-// readOnce returns errGoneAtOnce or errNoRoomForTicket, or else an error only if the body has begun.
+// readOnce returns errGoneAtOnce, or else an error only if the body has begun.
 func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery) error {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
@@ -96,9 +89,6 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	}
 	key := keyOf(r, block)
 	found, err := a.askHome(r.Context(), route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
-		if how == withoutTicket {
-			return a.fetch(ctx, address, request, spill)
-		}
 		return a.fetch(ctx, address, a.askingForTicket(request), spill)
 	})
 	switch {
@@ -125,12 +115,13 @@ func (a *Agent) askingForTicket(r request) request {
 // download serves an object's bytes. Its errors are those of readOnce.
 func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, key route.Key) error {
 	if size := ticketMemory(found); size > smallTicket {
-		fits := a.tickets.TryAcquire(size)
+		release, fits := a.budget.holdTicket(size)
+		defer release()
 		if !fits {
 			found.close()
-			return errNoRoomForTicket
+			refuse(w, r, http.StatusServiceUnavailable, "SlowDown", "The Mayfly agent's memory is full of downloads of objects of many parts.")
+			return nil
 		}
-		defer a.tickets.Release(size)
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()

@@ -6,34 +6,41 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
-	"mayfly/internal/base/knownissue"
+	"mayfly/internal/object"
+	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/stripe"
 )
 
 func TestADownloadKeepsNoTicketForWhichThereIsNoRoom(t *testing.T) {
-	a := &Agent{tickets: semaphore.NewWeighted(2 * smallTicket)}
+	a := &Agent{budget: newAheadBudget(allowances{tickets: smallTicket, readAhead: smallTicket})}
 	found := &answer{Response: &http.Response{Header: http.Header{protocol.TicketHeader: {strings.Repeat("x", 3*smallTicket)}}}}
 	reply := httptest.NewRecorder()
 	err := a.download(reply, httptest.NewRequest(http.MethodGet, "/bkt/k", nil), found, route.AnyKey())
-	if err != errNoRoomForTicket || len(reply.Header()) > 0 {
-		t.Errorf("got %v, and the client got %v", err, reply.Header())
+	if err != nil || !strings.Contains(reply.Body.String(), "SlowDown") || a.budget.tickets.Load() != 0 {
+		t.Errorf("got %v, and the client got %q", err, reply.Body)
 	}
 }
 
-// A download without its ticket cannot be resumed, and so ends with its gateway.
+// A download without its ticket cannot be resumed, and so would end with its gateway.
 func TestADownloadKeepsItsTicketWhateverOthersHold(t *testing.T) {
-	const budget = 100 * smallTicket
-	a := &Agent{tickets: semaphore.NewWeighted(budget)}
-	if err := a.tickets.Acquire(t.Context(), budget); err != nil { // as stalled readers do
+	var largest ticket.Ticket
+	for part := range object.MaxParts {
+		largest.Blobs = append(largest.Blobs, stripe.NewPart(stripe.ContentID{7}, part+1, 8<<20, stripe.Shape{Data: 10, Rows: 64, Key: 9}))
+	}
+	text, err := ticket.Sealer{}.Seal(largest, "ada")
+	if err != nil {
 		t.Fatal(err)
 	}
-	found := &answer{Response: &http.Response{Header: http.Header{protocol.TicketHeader: {strings.Repeat("x", 2*smallTicket)}}}}
-	err := a.download(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/bkt/k", nil), found, route.AnyKey())
-	if err != nil && err != errNoRoomForTicket {
-		t.Fatal(err)
+	memory := divideMemory(256e6, false)
+	budget := newAheadBudget(memory)
+	for reader := range memory.connections {
+		if _, fits := budget.holdTicket(int64(len(text))); !fits {
+			t.Fatalf("only %d of %d connections can have a ticket of %d bytes", reader, memory.connections, len(text))
+		}
 	}
-	knownissue.Expect(t, "bug-large-download-has-no-ticket.md", err)
+	if !budget.crowded() {
+		t.Error("downloads may read ahead into the memory that tickets have taken")
+	}
 }

@@ -19,6 +19,15 @@ func VersionRecord(bucket string, v object.Version) Pair {
 	return Pair{versionKey(bucket, v.Key), encode(v, codeVersion)}
 }
 
+// PackBlobs encodes blobs of one content as a record does, in about 5 bytes each.
+func PackBlobs(blobs []stripe.Blob) []byte { return encode(Release{Blobs: blobs}, codeRelease) }
+
+// UnpackBlobs is the inverse of PackBlobs.
+func UnpackBlobs(data []byte) ([]stripe.Blob, error) {
+	r, err := decode(data, codeRelease)
+	return r.Blobs, err
+}
+
 func codeRef(c *coder, r *object.BucketRef) {
 	c.text(&r.Name)
 	number(c, &r.Incarnation)

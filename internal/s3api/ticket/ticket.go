@@ -13,15 +13,14 @@ package ticket
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/s3api/seal"
 	"mayfly/internal/store"
-	"mayfly/internal/stripe"
 )
 
 // ErrInvalid means that a ticket is forged, damaged, expired or somebody else's.
@@ -64,10 +63,7 @@ type Sealer struct{ Secret string }
 
 // Seal returns a ticket that only holder can use.
 func (s Sealer) Seal(t Ticket, holder string) (string, error) {
-	blobs, err := binary.Append(nil, binary.BigEndian, t.Blobs)
-	if err != nil {
-		return "", err
-	}
+	blobs := catalog.PackBlobs(t.Blobs)
 	t.Blobs = nil
 	plain, err := cbor.Marshal(contents{Ticket: t, Blobs: blobs})
 	if err != nil {
@@ -87,12 +83,12 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 	if err != nil || now.Unix() > c.Ticket.Expires.Unix() {
 		return Ticket{}, ErrInvalid
 	}
-	c.Ticket.Blobs = make([]stripe.Blob, len(c.Blobs)/binary.Size(stripe.Blob{}))
-	if _, err := binary.Decode(c.Blobs, binary.BigEndian, c.Ticket.Blobs); err != nil {
+	c.Ticket.Blobs, err = catalog.UnpackBlobs(c.Blobs)
+	if err != nil {
 		return Ticket{}, ErrInvalid
 	}
 	return c.Ticket, nil
 }
 
 // Change the label if the layout of a ticket or of a blob changes.
-func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v7"} }
+func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v8"} }
