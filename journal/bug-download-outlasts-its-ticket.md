@@ -1,16 +1,15 @@
-# A very slow download through an agent breaks if its gateway fails
+# A very slow download through an agent broke if its gateway failed
 
-**State:** open. **Found by:** the journal.
+**State:** fixed. **Found by:** the journal.
 
-**How it showed.** A ticket lasts 15 minutes, and 10 s more for each MB, up to 6 hours. A download that takes longer goes on, but if its gateway then fails, its connection is closed short of
-its length. It never gets wrong bytes.
+**How it showed.** A ticket lasts 15 minutes, and 10 s more for each MB, up to 6 hours. A download that took longer went on, but if its gateway then failed, its connection was closed short of its length.
 
 **Cause.** No gateway serves a ticket that has ended, and the agent has no other right to those bytes.
 
-**What was tried.** Three ways were weighed, and each breaks another promise. Prolonging a ticket at each renewal, as earlier versions did, lets its holder keep a deleted object readable and
-uncollected for ever, where security.md promises a fixed time. Sending the client's GET again fails once its signature is 15 minutes old. Asking with the agent's own key would lend its
-rights, and an ETag does not name a version. So the fixed time stays.
+**Fix.** The agent's renewals, every 8 s, now ask for the ticket to be prolonged, and it goes on with the new one. A gateway prolongs a ticket that is still good, and whose rights still hold, to 15 minutes from then.
+A bound of 7 days after the GET is sealed into it. An agent gives a download up once its client has taken nothing for 5 minutes, so it prolongs only those that move.
 
-**Test.** `TestASlowDownloadCanBeResumedAfterItsTicketsTime` in `internal/s3api` is expected to fail.
+**Test.** `TestASlowDownloadCanBeResumedAfterItsTicketsTime` in `internal/s3api`, and `TestADownloadGoesOnWithTheTicketThatItHadProlonged` in `internal/agent`. Both fail without the fix.
 
-**What a user can do.** A client that reads at under 100 kB/s, or holds a download open while it works, should read in ranges with `If-Match`, or resume that way, as the SDKs' download managers do.
+**Cost.** One header; older agents do not send it, and keep the old limit. A holder can now keep the bytes of one GET readable and uncollected for 7 days, where it was 6 hours. A direct client that reads slowly
+could always hold them for longer. Revoking or narrowing the key still ends the ticket at once.

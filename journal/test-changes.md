@@ -805,3 +805,8 @@ Three things are excused that no run could meet before: a 403 while a gateway's 
 
 `TestADownloadKeepsItsTicketWhateverOthersHold` was an expected failure that filled the tickets' budget by hand, which no bounded agent could pass. It now gives every connection that an agent allows a real ticket of 10,000 parts.
 `TestADownloadKeepsNoTicketForWhichThereIsNoRoom` still demands that a ticket beyond the budget is not kept, and now expects SlowDown in place of an unprotected download.
+
+## A ticket can be prolonged
+
+`TestASlowDownloadCanBeResumedAfterItsTicketsTime` was an expected failure that wanted an ended ticket served, which `TestRenewingATicketDoesNotProlongIt` forbids. It now prolongs the ticket as an agent does, resumes after
+nearly 7 days, and is refused after them. The other test is unchanged. The planted bug "a slow gateway that is taken for a slow client" takes the download's start from a new field.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -38,7 +39,7 @@ var errGone = errors.New("the linked object was replaced or deleted while it was
 type block struct {
 	*Agent
 	ctx    context.Context
-	ticket string
+	ticket *atomic.Pointer[string]
 	key    route.Key
 	slack  time.Duration // how long its bytes can be put off at this machine's link
 
@@ -109,7 +110,7 @@ func (b *block) open() error {
 func (b *block) findSource(insist bool) error {
 	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
 	resume := func(ctx context.Context, address string, spill bool) (*answer, error) {
-		r := b.signer.own(http.MethodPost, address, protocol.ResumePath, b.ticket)
+		r := b.signer.own(http.MethodPost, address, protocol.ResumePath, *b.ticket.Load())
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
 		found, err := b.fetch(ctx, address, r, spill)

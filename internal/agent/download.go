@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -28,8 +29,6 @@ const (
 	// which takes at least 1.7 s from its death. Later ones are well within a lease of 30 s.
 	firstRenewal = 500 * time.Millisecond
 	laterRenewal = 8 * time.Second
-	// ticketMargin is far longer than a ticket takes to arrive, or a resumption to be answered.
-	ticketMargin = time.Minute
 	// leaseHolders is how many gateways keep a download's bytes from being collected.
 	leaseHolders = 2
 )
@@ -61,8 +60,8 @@ type download struct {
 	slack time.Duration
 	skims bool // the client will probably hang up early
 
-	ticket       string
-	ticketEnds   time.Time // a little before gateways begin to refuse it
+	ticket       atomic.Pointer[string] // the latest
+	began        time.Time
 	length, sent int64
 	waited       time.Duration // for the client, in all
 
@@ -76,6 +75,9 @@ type download struct {
 
 // begin takes over the first gateway's answer, and returns once bytes are on their way.
 func (d *download) begin(found *answer, key route.Key) (err error) {
+	d.began = time.Now()
+	d.ticket.Store(new(found.Header.Get(protocol.TicketHeader)))
+	found.Header.Del(protocol.TicketHeader) // or it would be kept beside its successor
 	d.planned = found.Header.Get(protocol.PlanHeader) != ""
 	if d.planned {
 		found.close()
@@ -93,13 +95,12 @@ func (d *download) begin(found *answer, key route.Key) (err error) {
 		d.first = d.newBlock(key, 0, d.length)
 		d.first.source = found
 	}
-	d.ticketEnds = time.Now().Add(protocol.TicketLife(d.length) - ticketMargin)
 	time.AfterFunc(firstRenewal, d.keepRenewing)
 	return d.first.open()
 }
 
 func (d *download) newBlock(key route.Key, from, to int64) *block {
-	return &block{Agent: d.Agent, ctx: d.ctx, ticket: d.ticket, key: key, slack: d.slack, next: from, end: to}
+	return &block{Agent: d.Agent, ctx: d.ctx, ticket: &d.ticket, key: key, slack: d.slack, next: from, end: to}
 }
 
 // nextBlock takes a block off the plan.
@@ -199,14 +200,14 @@ func (d *download) sendFirst(client net.Conn) error {
 	return nil
 }
 
-// give writes to the client. It returns errNarrow if the client is too slow for blocks, if a crowd
-// needs the memory of its read-ahead, or if the ticket will soon be too old to ask for any.
+// give writes to the client. It returns errNarrow if the client is too slow for blocks, or if a crowd
+// needs the memory of its read-ahead.
 func (d *download) give(client net.Conn, bytes []byte) error {
 	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()
 		tooSlow := d.waited-d.since >= slowWait
 		inTheWay := len(d.ahead) > 0 && d.budget.crowded()
-		if d.planned && (tooSlow || inTheWay || began.After(d.ticketEnds)) {
+		if d.planned && (tooSlow || inTheWay) {
 			return errNarrow
 		}
 		_ = client.SetWriteDeadline(began.Add(clientCheck)) // a dead connection fails the write
@@ -225,9 +226,9 @@ func (d *download) give(client net.Conn, bytes []byte) error {
 	return nil
 }
 
-// keepRenewing keeps the ticket's bytes in the bucket, until the download or the ticket ends.
+// keepRenewing keeps the ticket good, and its bytes in the bucket. A download whose client takes nothing ends at stallLimit.
 func (d *download) keepRenewing() {
-	ctx, cancel := context.WithDeadline(d.ctx, d.ticketEnds)
+	ctx, cancel := context.WithDeadline(d.ctx, d.began.Add(protocol.LongestDownload))
 	defer cancel()
 	key := route.AnyKey()
 	for ctx.Err() == nil {
@@ -252,13 +253,21 @@ func (d *download) renew(ctx context.Context, key route.Key) bool {
 	holders := ranked[:min(leaseHolders, len(ranked))]
 	errs := make(chan error, len(holders))
 	for _, g := range holders {
-		go func() {
-			errs <- d.pool.call(ctx, g.Address, d.signer.own(http.MethodPost, g.Address, protocol.RenewPath, d.ticket))
-		}()
+		go func() { errs <- d.renewAt(ctx, g.Address) }()
 	}
 	var failures error
 	for range holders {
 		failures = errors.Join(failures, <-errs)
 	}
 	return failures == nil && len(holders) > 0
+}
+
+func (d *download) renewAt(ctx context.Context, address string) error {
+	r := d.signer.own(http.MethodPost, address, protocol.RenewPath, *d.ticket.Load())
+	r.header.Set(protocol.ProlongHeader, "1")
+	header, err := d.pool.call(ctx, address, r)
+	if prolonged := header.Get(protocol.TicketHeader); err == nil && prolonged != "" {
+		d.ticket.Store(&prolonged)
+	}
+	return err
 }

@@ -186,16 +186,16 @@ func (p *pool) send(ctx context.Context, address string, r request) (*conn, *htt
 }
 
 // call makes one of the agent's own small calls.
-func (p *pool) call(ctx context.Context, address string, r request) error {
+func (p *pool) call(ctx context.Context, address string, r request) (http.Header, error) {
 	c, err := p.get(ctx, address)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, _, err = c.call(ctx, r)
+	header, _, err := c.call(ctx, r)
 	if err == nil {
 		p.put(c)
 	}
-	return err
+	return header, err
 }
 
 // send returns the head of the answer to a request. If it fails, it closes the connection.

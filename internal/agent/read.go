@@ -125,7 +125,7 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r), ticket: found.Header.Get(protocol.TicketHeader)}
+	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r)}
 	slack, _ := strconv.ParseInt(found.Header.Get(protocol.SlackHeader), 10, 64) // absent is 0
 	d.slack = time.Duration(slack) * time.Millisecond
 	defer d.close()

@@ -141,9 +141,11 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	}
 	origin := c.served.Origin
 	origin.ReadID = c.served.RequestID
+	now := c.config.Clock.Later()
 	return planned, c.issueTicket(ticket.Ticket{
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
-		Expires: c.config.Clock.Later().Add(protocol.TicketLife(part.length)), Grantor: c.grantor, Listed: c.user.Buckets != nil,
+		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
+		Grantor: c.grantor, Listed: c.user.Buckets != nil,
 	}, holder)
 }
 
@@ -191,6 +193,9 @@ func (c *call) renewTicket() error {
 	t, err := c.readTicket()
 	if err != nil {
 		return err
+	}
+	if c.header(protocol.ProlongHeader) != "" {
+		t.Prolong(c.config.Clock.Later().Add(protocol.LeastTicketLife))
 	}
 	if err := c.issueTicket(t, c.holder()); err != nil {
 		return err

@@ -2,7 +2,6 @@ package s3api_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
@@ -142,15 +140,24 @@ func TestARefusedPollIsLoggedAsAPoll(t *testing.T) {
 
 func TestASlowDownloadCanBeResumedAfterItsTicketsTime(t *testing.T) {
 	c, sealer := newSite(t).gateway(servesAgents), ticket.Sealer{Secret: "secret"}
-	issued, err := sealer.Open(ticketForBob(c), "bob", time.Now())
-	must(t, err)
-	issued.Expires = issued.Expires.Add(-16 * time.Minute)
-	text, err := sealer.Seal(issued, "bob")
-	must(t, err)
-	if c.as("bob").do("POST "+protocol.ResumePath, text, fromTheStart).header.Get("Content-Length") != "100000" {
-		err = errors.New("no gateway goes on with a download that has outlasted its ticket")
+	text, bob := ticketForBob(c), c.as("bob")
+	pass := func(by time.Duration) {
+		held, err := sealer.Open(text, "bob", time.Time{})
+		must(t, err)
+		held.Expires = held.Expires.Add(-by)
+		held.Bound = held.Bound.Add(-by)
+		text, err = sealer.Seal(held, "bob")
+		must(t, err)
 	}
-	knownissue.Expect(t, "bug-download-outlasts-its-ticket.md", err)
+	const prolong, step = protocol.ProlongHeader + ": 1", 11 * time.Minute
+	for range protocol.LongestDownload / step {
+		pass(step)
+		text = bob.do("POST "+protocol.RenewPath, text, prolong).is("200").header.Get(protocol.TicketHeader)
+	}
+	bob.do("POST "+protocol.ResumePath, text, fromTheStart).is("200").has("Content-Length: 100000")
+	pass(step)
+	bob.do("POST "+protocol.RenewPath, text, prolong).is("403 AccessDenied")
+	bob.do("POST "+protocol.ResumePath, text, fromTheStart).is("403 AccessDenied")
 }
 
 func TestAGatewayProvesItselfToAnAgentWhoseKeyHasEnded(t *testing.T) {

@@ -281,7 +281,7 @@ func TestTheAgentTestsCatch(t *testing.T) {
 			"if d.planned && (", "if false && ("},
 			"AStalledClient"},
 		{"a slow gateway that is taken for a slow client", bug{"internal/agent/download.go",
-			"before := d.waited\n", "d.waited += time.Since(d.ticketEnds.Add(ticketMargin - protocol.TicketLife(d.length))); before := d.waited\n"},
+			"before := d.waited\n", "d.waited += time.Since(d.began); before := d.waited\n"},
 			"ASlowGateway"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

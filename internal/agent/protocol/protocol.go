@@ -27,8 +27,7 @@ const (
 	// 410 if they were of a linked object that has been replaced since, so that no gateway has them.
 	ResumePath = Prefix + "resume"
 	// RenewPath takes a POST of a ticket, keeps its bytes from being collected for
-	// a while longer, and answers with a ticket that ends at the same time in TicketHeader.
-	// Only agents of earlier versions use that one.
+	// a while longer, and answers with a ticket in TicketHeader. That one ends at the same time, but see ProlongHeader.
 	RenewPath = Prefix + "renew"
 )
 
@@ -57,6 +56,9 @@ const (
 	// OffsetHeader and LengthHeader are the part of a ticket's bytes that is wanted.
 	OffsetHeader = HeaderPrefix + "Offset"
 	LengthHeader = HeaderPrefix + "Length"
+	// ProlongHeader says in a renewal that the download still goes on. The new ticket
+	// then lasts for LeastTicketLife at least, but not beyond LongestDownload after its GET.
+	ProlongHeader = HeaderPrefix + "Prolong"
 	// AskHeader forbids the gateway to commit a write without first asking whether the agent
 	// still waits for it. The question is the interim answer 102, or the byte Waiting in an
 	// answer that has begun. The agent says yes by sending that byte after the request's
@@ -130,8 +132,14 @@ func ProofOfEnd(secretKey, challenge, address string) string {
 	return Proof(secretKey, challenge, []byte("ended at "+address)) // no status begins so
 }
 
-// TicketLife is how long after its GET the ticket for a body ends. Nothing prolongs it. It is
-// a quarter of an hour, and the time that a client takes at 100 kB a second.
+// These are round numbers that were not measured. LongestDownload is the longest life of a presigned URL.
+const (
+	LeastTicketLife = 15 * time.Minute
+	LongestDownload = 7 * 24 * time.Hour
+)
+
+// TicketLife is how long after its GET the ticket for a body ends, unless it is prolonged. It
+// includes the time that a client takes at 100 kB a second.
 func TicketLife(length int64) time.Duration {
-	return min(15*time.Minute+time.Duration(length/100_000)*time.Second, 6*time.Hour)
+	return min(LeastTicketLife+time.Duration(length/100_000)*time.Second, 6*time.Hour)
 }

@@ -7,8 +7,8 @@
 // a single version.
 //
 // A ticket cannot be forged, read or widened. It is good for the bytes of one
-// answer, for one holder, and until a time that is fixed when the GET is
-// authorised. The package does no I/O.
+// answer, for one holder, and for a limited time, which can be prolonged only
+// up to a bound that is fixed when the GET is authorised. The package does no I/O.
 package ticket
 
 import (
@@ -30,13 +30,23 @@ var ErrInvalid = errors.New("the ticket is not valid")
 type Ticket struct {
 	store.Excerpt
 	store.Intent
-	// Expires is when the ticket ends, in whole seconds.
-	Expires time.Time
+	// Expires is when the ticket ends, and Bound how far that can be put off, in whole seconds.
+	Expires, Bound time.Time
 	// Grantor is the fingerprint of the key that signed the GET.
 	Grantor [sha256.Size]byte
 	// Listed means that this key had a list of buckets.
 	Listed bool `cbor:",omitempty"`
 	Origin Origin
+}
+
+// Prolong puts the ticket's end off until a time, or as far as its bound allows.
+func (t *Ticket) Prolong(until time.Time) {
+	if until.After(t.Bound) {
+		until = t.Bound
+	}
+	if until.After(t.Expires) {
+		t.Expires = until
+	}
 }
 
 // Origin names a request in the access log. A ticket carries that of its GET, so that the
@@ -91,4 +101,4 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 }
 
 // Change the label if the layout of a ticket or of a blob changes.
-func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v8"} }
+func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v9"} }

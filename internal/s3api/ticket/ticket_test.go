@@ -14,7 +14,7 @@ import (
 func TestATicketOpensOnlyUnchangedInTimeAndForItsHolder(t *testing.T) {
 	const lifetime = 15 * time.Minute
 	ours, now := Sealer{Secret: "ours"}, time.Unix(1_800_000_000, 0)
-	want := Ticket{Excerpt: store.Excerpt{Offset: 3, Length: 5 << 30}, Intent: store.Intent{Skim: true, Slack: 7}, Expires: now.Add(lifetime), Grantor: [32]byte{9}}
+	want := Ticket{Excerpt: store.Excerpt{Offset: 3, Length: 5 << 30}, Intent: store.Intent{Skim: true, Slack: 7}, Expires: now.Add(lifetime), Bound: now.Add(time.Hour), Grantor: [32]byte{9}}
 	want.Linked = `{"Bucket": "refs"}`
 	want.Origin = Origin{User: "ada", AccessKey: "a", Bucket: "b", Key: "k\x00<", ReadID: "r", IssuedFrom: "i", Session: "s", Subject: "u"}
 	for part := range object.MaxParts {
