@@ -8,7 +8,7 @@
 
 **Fix.** Agents name themselves in a new header. A lease runs out in its agent's own time, which passes only while the gateway hears from it, and at the latest with the ticket (`store/leases.go`). For 12 s after its first agent has polled it, a gateway tells the collector that it cannot say what is in use.
 
-What is left: a lease is still lost if both its gateways restart while the agent is paused, and agents of earlier versions have 30 s of real time.
+What is left: agents of earlier versions have 30 s of real time. A restart while the agent is paused was [mended later](bug-lease-lost-in-a-pause.md).
 
 **Test.** `TestALeaseRunsOutOnlyWhileItsAgentIsHeard` in `internal/store`, and `TestARestartedGatewayLetsAgentsRenewBeforeAnythingIsCollected` in `internal/gateway`, which fail without the fix.
 

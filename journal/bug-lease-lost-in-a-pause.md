@@ -1,15 +1,17 @@
-# The download of a deleted key breaks off if its gateways restart while its agent is paused
+# The download of a deleted key broke off if its gateways restarted while its agent was paused
 
-**State:** open. **Found by:** review of the fixes.
+**State:** fixed. **Found by:** review of the fixes.
 
-**How it showed.** It takes all three: the key is deleted or replaced, the agent is paused or cut off, and both gateways that hold its lease restart meanwhile. The download fails, and never yields other bytes.
+**How it showed.** It took all three: the key is deleted or replaced, the agent is paused or cut off, and both gateways that hold its lease restart meanwhile. The download failed, and never yielded other bytes.
 
-**Cause.** Leases live in the gateways' memory, and a paused agent cannot renew them.
+**Cause.** Leases lived only in the gateways' memory, and a paused agent cannot renew them.
 
-**Fix.** [Each fault alone is now survived](bug-bytes-collected-under-an-agent.md). For both together, leases would have to be written to the bucket as they are given, which was not built.
+**Fix.** Each gateway writes its leases to `leases/<boot>` in the bucket when they change, and as it stops. Before it deletes anything, the collector takes over those of a process that has ended, and saves them as its own (`gc/leases.go`).
 
-**What a user can do.** Do not replace or delete an object that is being downloaded. After a break, read the key again.
+No read waits for that write, since reads from memory must succeed without the bucket. So a lease is still lost if every gateway that has it dies before it could be written, which is within about a second of the GET
+unless the bucket is away, and the agent is paused too.
 
-**Test.** `TestALeaseOutlastsARestartWhileItsAgentIsPaused` in `internal/store`, which is expected to fail.
+**Test.** `TestALeaseOutlastsARestartWhileItsAgentIsPaused` in `internal/metadata/gc`, which fails without the fix, and `TestAnInheritedLeaseRunsOutLikeAnyOther` in `internal/store`.
 
-**Cost.** None.
+**Cost.** Up to one PUT a second for each gateway while agents begin downloads of other objects, and one more listing in each collection. What an agent read in its last 30 s now stays uncollected
+until its tickets end even if all gateways restart. Nothing was measured.

@@ -810,3 +810,7 @@ Three things are excused that no run could meet before: a 403 while a gateway's 
 
 `TestASlowDownloadCanBeResumedAfterItsTicketsTime` was an expected failure that wanted an ended ticket served, which `TestRenewingATicketDoesNotProlongIt` forbids. It now prolongs the ticket as an agent does, resumes after
 nearly 7 days, and is refused after them. The other test is unchanged. The planted bug "a slow gateway that is taken for a slow client" takes the download's start from a new field.
+
+## Leases outlast a restart through the bucket
+
+`TestALeaseOutlastsARestartWhileItsAgentIsPaused` was an expected failure in `internal/store`, with two stores that shared nothing. It is now in `internal/metadata/gc`, where they share a bucket, and demands that the segments stay through two restarts.

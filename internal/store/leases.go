@@ -5,9 +5,12 @@ package store
 // of either, or a cut between them, ends no lease before its ticket ends.
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"mayfly/internal/stripe"
 )
@@ -20,6 +23,8 @@ const (
 	longestGap = time.Second
 	// maxLessees agents have a time of their own. The leases of any more run out in real time.
 	maxLessees = 4096
+	// savedLifeStep keeps the saved leases from changing with every second.
+	savedLifeStep = 5 * time.Minute
 )
 
 // Lease keeps an excerpt's bytes from being collected for a while, if they are still there.
@@ -37,6 +42,44 @@ func (s *Store) HeardFrom(agent string) {
 	if l := s.inUse.lessees.named[agent]; l != nil {
 		l.hear(time.Now())
 	}
+}
+
+// savedLessee is one agent's leases as the bucket holds them. It has no date, since clocks may differ.
+type savedLessee struct {
+	Agent    []byte // which need not be text
+	Life     time.Duration
+	Contents []stripe.ContentID
+}
+
+// SavedLeases encodes the leases of agents that have names, for a gateway that outlives this one.
+func (s *Store) SavedLeases() []byte {
+	s.inUse.mu.Lock()
+	saved := s.inUse.lessees.saved(time.Now())
+	s.inUse.mu.Unlock()
+	if len(saved) == 0 {
+		return nil
+	}
+	slices.SortFunc(saved, func(a, b savedLessee) int { return bytes.Compare(a.Agent, b.Agent) })
+	for _, l := range saved {
+		slices.SortFunc(l.Contents, func(a, b stripe.ContentID) int { return bytes.Compare(a[:], b[:]) })
+	}
+	record, _ := cbor.Marshal(saved) // bytes and numbers always encode
+	return record
+}
+
+// InheritLeases gives the leases that another process saved anew, and returns their contents. A damaged record has none.
+func (s *Store) InheritLeases(record []byte) (contents []stripe.ContentID) {
+	var saved []savedLessee
+	_ = cbor.Unmarshal(record, &saved)
+	s.inUse.mu.Lock()
+	defer s.inUse.mu.Unlock()
+	for _, l := range saved {
+		for _, content := range l.Contents {
+			s.inUse.lessees.lease(string(l.Agent), content, l.Life, time.Now())
+		}
+		contents = append(contents, l.Contents...)
+	}
+	return contents
 }
 
 // lessees holds the leases of all agents. It reads no clock.
@@ -97,6 +140,15 @@ func (all *lessees) contents(now time.Time) []stripe.ContentID {
 		contents = slices.AppendSeq(contents, maps.Keys(l.until))
 	}
 	return contents
+}
+
+func (all *lessees) saved(now time.Time) (saved []savedLessee) {
+	all.sweep(now)
+	for agent, l := range all.named {
+		life := l.ends.Sub(now).Round(savedLifeStep) + savedLifeStep/2
+		saved = append(saved, savedLessee{[]byte(agent), life, slices.Collect(maps.Keys(l.until))})
+	}
+	return saved
 }
 
 // leases is a set of contents that forgets each after leaseTime, or up to a second

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -41,16 +39,26 @@ func TestALeaseRunsOutOnlyWhileItsAgentIsHeard(t *testing.T) {
 	})
 }
 
-func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
-	content := stripe.ContentID{1}
-	var shared Config // all that a gateway's processes have in common
-	New(shared).Lease("paused", Excerpt{Blobs: []stripe.Blob{{Content: content}}}, time.Hour)
-	contents, err := New(shared).InUse(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !slices.Contains(contents, content) {
-		err = errors.New("the restarted gateway does not know of the lease")
-	}
-	knownissue.Expect(t, "bug-lease-lost-in-a-pause.md", err)
+func TestAnInheritedLeaseRunsOutLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ended, heir := New(Config{}), New(Config{})
+		for i, agent := range []string{"running", "paused"} {
+			ended.Lease(agent, Excerpt{Blobs: []stripe.Blob{{Content: stripe.ContentID{byte(i)}}}}, time.Hour)
+		}
+		heir.InheritLeases(ended.SavedLeases())
+		expect := func(after time.Duration, want ...stripe.ContentID) {
+			t.Helper()
+			for end := time.Now().Add(after); time.Now().Before(end); time.Sleep(time.Second / 2) {
+				heir.HeardFrom("running")
+			}
+			if got, _ := heir.InUse(t.Context()); !slices.Equal(got, want) {
+				t.Errorf("%v have leases, want %v", got, want)
+			}
+		}
+		expect(time.Hour, stripe.ContentID{1})
+		expect(savedLifeStep)
+		if heir.SavedLeases() != nil {
+			t.Error("there is something to save")
+		}
+	})
 }

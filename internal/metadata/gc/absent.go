@@ -77,6 +77,9 @@ func (c *Collector) needed(ctx context.Context) (func(stripe.Blob) bool, error) 
 	}
 	silent, err := c.askAbsent(ctx, &count)
 	if err == nil {
+		err = c.inherit(ctx, &count, silent)
+	}
+	if err == nil {
 		err = c.reserveFor(ctx, silent)
 	}
 	reserved := c.reserve.blobs

@@ -71,6 +71,8 @@ type Config struct {
 	// Self is this gateway. Register is the bucket in which gateways say that they run. If it is nil, none do.
 	Self     membership.Gateway
 	Register backing.Bucket
+	// Leases, if set, are kept in Register too.
+	Leases Leases
 	// InUse lists the contents that this gateway is reading or writing. It must
 	// cover every read whose catalog lookup began before the call.
 	InUse func(context.Context) ([]stripe.ContentID, error)
@@ -98,12 +100,13 @@ type Stats struct {
 
 // Collector runs on every gateway, and works on the one that leads the log.
 type Collector struct {
-	cfg     Config
-	census  *census
-	deletes *rate.Limiter
-	horizon horizon
-	reserve reserve
-	failure atomic.Pointer[failure] // nil if the last collection succeeded
+	cfg         Config
+	census      *census
+	deletes     *rate.Limiter
+	horizon     horizon
+	reserve     reserve
+	failure     atomic.Pointer[failure] // nil if the last collection succeeded
+	leaseRecord leaseRecord
 	// abandoned has been taken from cfg.Abandoned, and is not known to be in the log yet.
 	abandoned []catalog.Attempt
 
@@ -141,6 +144,9 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	if c.cfg.Register != nil {
 		passes.Go(func() { stayRegistered(ctx, c.cfg.Register, c.cfg.Self) })
+	}
+	if c.cfg.Leases != nil {
+		passes.Go(func() { c.keepLeasesSaved(ctx) })
 	}
 	c.census.follow(ctx)
 	passes.Wait()
