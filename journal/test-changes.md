@@ -814,3 +814,7 @@ nearly 7 days, and is refused after them. The other test is unchanged. The plant
 ## Leases outlast a restart through the bucket
 
 `TestALeaseOutlastsARestartWhileItsAgentIsPaused` was an expected failure in `internal/store`, with two stores that shared nothing. It is now in `internal/metadata/gc`, where they share a bucket, and demands that the segments stay through two restarts.
+
+## The impostor on loopback is another user's
+
+`TestAnImpostorOnLoopbackGetsNoTokenFromANewAgent` was an expected failure whose impostor ran as the agent's own user, who can read the token's file. The agent is now told that it is another user, and the demand is the same.

@@ -25,6 +25,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -79,6 +80,8 @@ type Agent struct {
 	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
+	// trustedUsers could read the file of a web identity's token anyway.
+	trustedUsers []int
 
 	complaints rate.Sometimes
 }
@@ -118,7 +121,8 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 		buffers: newBuffers(memory.buffers), budget: newAheadBudget(memory),
 		link:        pace.New(usableShare*c.NetworkGbit*1e9/8, readBurst),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
-		complaints: rate.Sometimes{Interval: time.Second},
+		trustedUsers: []int{os.Geteuid(), 0},
+		complaints:   rate.Sometimes{Interval: time.Second},
 	}
 	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, logger: logger}
 	return a, nil

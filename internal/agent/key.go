@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -36,16 +37,20 @@ const (
 
 var (
 	errNoKey           = errors.New("the agent has no key yet")
-	errTokenInTheClear = errors.New("a web identity's token is not sent to another machine over plain HTTP: give --gateway an https address")
+	errTokenInTheClear = errors.New("a web identity's token is not sent there over plain HTTP: give --gateway an https address")
 )
 
 // findKeySource reads the SDK's configuration. It makes no call.
 func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, error) {
+	var holdsToken atomic.Bool // the SDK makes one request at a time, each on a new connection
 	client := awshttp.NewBuildableClient().WithTimeout(keyLimit).WithTransportOptions(func(t *http.Transport) {
-		t.Proxy = a.vetSTS // which names no proxy
+		t.Proxy = func(r *http.Request) (*url.URL, error) { // it sees each request, and names no proxy
+			holdsToken.Store(r.URL.Host == a.monitor.seeds[0] && r.Header.Get("Authorization") == "")
+			return nil, a.vetSTS(holdsToken.Load())
+		}
 		t.DisableKeepAlives = true
-		t.DialContext = a.dialSTS(t.DialContext)
-		t.DialTLSContext = a.dialSTS((&tls.Dialer{}).DialContext)
+		t.DialContext = a.dialSTS(t.DialContext, &holdsToken)
+		t.DialTLSContext = a.dialSTS((&tls.Dialer{}).DialContext, &holdsToken)
 	})
 	found, err := config.LoadDefaultConfig(ctx, config.WithRegion(a.config.Region), config.WithHTTPClient(client),
 		config.WithBaseEndpoint(a.config.Gateway[0].Scheme+"://"+a.monitor.seeds[0]))
@@ -61,25 +66,31 @@ func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, err
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// vetSTS sees each of the SDK's requests. One to STS that is unsigned holds a web identity's token. Before
-// its first key the agent shares no secret with the gateways, so only HTTPS can tell it who would get that.
-func (a *Agent) vetSTS(r *http.Request) (*url.URL, error) {
-	holdsToken := r.URL.Host == a.monitor.seeds[0] && r.Header.Get("Authorization") == ""
+// vetSTS judges a request to STS. One that is unsigned holds a web identity's token. Before its first key
+// the agent shares no secret with the gateways, so only HTTPS can tell it who would get that on another machine.
+func (a *Agent) vetSTS(holdsToken bool) error {
 	remote := slices.ContainsFunc(a.monitor.seeds, func(seed string) bool { return !network.IsLoopback(seed) })
 	if holdsToken && remote && a.pool.tls == nil {
-		return nil, errTokenInTheClear
+		return errTokenInTheClear
 	}
-	return nil, nil
+	return nil
 }
 
 // dialSTS leads connections for the first --gateway to any gateway, because that one may be long gone when the key is due.
-func (a *Agent) dialSTS(other dialFunc) dialFunc {
+func (a *Agent) dialSTS(other dialFunc, holdsToken *atomic.Bool) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != a.monitor.seeds[0] {
 			return other(ctx, network, address)
 		}
 		c, err := a.connectToSTS(ctx)
 		if err != nil {
+			return nil, err
+		}
+		if holdsToken.Load() && a.pool.tls == nil {
+			err = checkOwner(c.socket, a.trustedUsers)
+		}
+		if err != nil {
+			c.close()
 			return nil, err
 		}
 		return c, nil

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -14,13 +15,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/s3api/session"
 )
 
 var endedKey = aws.Credentials{AccessKeyID: "key", SecretAccessKey: "secret", SessionToken: session.TokenPrefix + "token"}
 
-func askForKey(t *testing.T, address string, had aws.Credentials) error {
+func askForKey(t *testing.T, address string, had aws.Credentials, changes ...func(*Agent)) error {
 	file := filepath.Join(t.TempDir(), "token")
 	if err := os.WriteFile(file, []byte("the token"), 0o600); err != nil {
 		t.Fatal(err)
@@ -37,12 +37,15 @@ func askForKey(t *testing.T, address string, had aws.Credentials) error {
 		t.Fatal(err)
 	}
 	a.signer.current.Store(&had)
+	for _, change := range changes {
+		change(a)
+	}
 	_, err = a.fetchKey(t.Context())
 	return err
 }
 
 // getsToken reports whether a listener gets the token, if it names itself server and proves that it is at provedAt.
-func getsToken(t *testing.T, had aws.Credentials, server string, provedAt func(*http.Request) string) bool {
+func getsToken(t *testing.T, had aws.Credentials, server string, provedAt func(*http.Request) string, changes ...func(*Agent)) bool {
 	var got atomic.Bool
 	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.FormValue("WebIdentityToken") != "" {
@@ -53,7 +56,7 @@ func getsToken(t *testing.T, had aws.Credentials, server string, provedAt func(*
 		w.WriteHeader(http.StatusForbidden)
 	}))
 	defer listener.Close()
-	_ = askForKey(t, listener.Listener.Addr().String(), had) // it is refused in any case
+	_ = askForKey(t, listener.Listener.Addr().String(), had, changes...) // it is refused in any case
 	return got.Load()
 }
 
@@ -76,9 +79,35 @@ func TestAWebIdentitysTokenGoesToNoStranger(t *testing.T) {
 }
 
 func TestAnImpostorOnLoopbackGetsNoTokenFromANewAgent(t *testing.T) {
-	var err error
-	if getsToken(t, aws.Credentials{}, "Mayfly", elsewhere) {
-		err = errors.New("a local program that posed as a gateway got the token")
+	ofAnotherUser := func(a *Agent) { a.trustedUsers = []int{os.Geteuid() + 1} }
+	if getsToken(t, aws.Credentials{}, "Mayfly", elsewhere, ofAnotherUser) {
+		t.Error("another user's program that posed as a gateway got the token")
 	}
-	knownissue.Expect(t, "bug-token-goes-to-a-stranger.md", err)
+	if !getsToken(t, aws.Credentials{}, "Mayfly", elsewhere) {
+		t.Error("a gateway of the agent's own user was not asked")
+	}
+}
+
+func TestTheOwnerOfAListenerOnAllAddressesIsKnown(t *testing.T) {
+	listener, err := net.Listen("tcp", ":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	near, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: listener.Addr().(*net.TCPAddr).Port})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	far, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := checkOwner(near, []int{os.Geteuid()}); err != nil {
+		t.Error(err)
+	}
+	far.Close()
+	if checkOwner(near, []int{os.Geteuid(), 0}) == nil {
+		t.Error("a socket that was closed has an owner")
+	}
 }
