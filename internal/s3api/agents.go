@@ -12,12 +12,13 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
 
-// This file is the gateway's half of package protocol. None of its calls reads the
-// catalog, and none yields a byte that an authorised GET did not already promise.
+// This file is the gateway's half of package protocol. Its calls read the
+// catalog only for a guest, and none yields a byte that an authorised GET did not already promise.
 
 // resumeOperation is the Operation in which an agent fetches some of a ticket's bytes.
 const resumeOperation = "ResumeRead"
@@ -145,8 +146,36 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	return planned, c.issueTicket(ticket.Ticket{
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
 		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
-		Grantor: c.grantor, Listed: c.user.Buckets != nil,
+		Grantor: c.grantor, Listed: c.user.Buckets != nil, GuestOf: c.guestOf(reading.Bucket),
 	}, holder)
+}
+
+func (c *call) guestOf(b object.Bucket) *object.BucketRef {
+	if c.controls(b) || c.config.Linked.Find(b.Name) != nil {
+		return nil
+	}
+	return &b.BucketRef
+}
+
+// checkGrant fails if a ticket rests on an ACL that has dropped its user. A version that
+// has been replaced or deleted has no ACL to change, and its download goes on.
+func (c *call) checkGrant(t ticket.Ticket) error {
+	if t.GuestOf == nil {
+		return nil
+	}
+	now, err := c.store.Get(c.ctx, *t.GuestOf, t.Origin.Key)
+	if errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrNoSuchBucket) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer now.Close()
+	allowed := acl.Decode(now.Version.ACL, now.Bucket.Owner).Allows(t.Origin.User, acl.Read, c.config.AllowPublicACLs)
+	if !allowed && now.Version.Content == t.Blobs[0].Content {
+		return errAccessDenied()
+	}
+	return nil
 }
 
 // turnAwayCrowd counts a read, and fails if it should go to another gateway.
@@ -185,7 +214,7 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 	if err != nil || !c.keys.honours(t) {
 		return t, errAccessDenied()
 	}
-	return t, nil
+	return t, c.checkGrant(t)
 }
 
 func (c *call) renewTicket() error {

@@ -171,3 +171,17 @@ func TestAGatewayProvesItselfToAnAgentWhoseKeyHasEnded(t *testing.T) {
 		t.Errorf("the proof is %q", proof)
 	}
 }
+
+func TestAGuestsTicketEndsWithItsGrant(t *testing.T) {
+	for change, want := range map[string]string{"GET /bkt/k": "200", "PUT /bkt/k": "200", "DELETE /bkt/k": "200", "PUT /bkt/k?acl": "403 AccessDenied"} {
+		t.Run(change, func(t *testing.T) {
+			_, ada := withBucket(t, servesAgents)
+			bob := ada.as("bob")
+			ada.do("PUT /bkt/k", strings.Repeat("x", 100_000), "X-Amz-Grant-Read: id=bob").is("200")
+			text := bob.do("GET /bkt/k", "", protocol.HolderHeader+": bob").is("200").header.Get(protocol.TicketHeader)
+			ada.do(change, "", "X-Amz-Acl: private")
+			bob.do("POST "+protocol.RenewPath, text).is(want)
+			bob.do("POST "+protocol.ResumePath, text, fromTheStart).is(want)
+		})
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api/seal"
 	"mayfly/internal/store"
 )
@@ -36,7 +37,9 @@ type Ticket struct {
 	Grantor [sha256.Size]byte
 	// Listed means that this key had a list of buckets.
 	Listed bool `cbor:",omitempty"`
-	Origin Origin
+	// GuestOf is the bucket, if the GET was allowed by the object's ACL alone.
+	GuestOf *object.BucketRef `cbor:",omitempty"`
+	Origin  Origin
 }
 
 // Prolong puts the ticket's end off until a time, or as far as its bound allows.
@@ -101,4 +104,4 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 }
 
 // Change the label if the layout of a ticket or of a blob changes.
-func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v9"} }
+func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v10"} }
