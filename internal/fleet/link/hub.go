@@ -52,7 +52,7 @@ var (
 // These are round numbers that were not measured.
 const (
 	helloTimeout = 5 * time.Second
-	// maxUnproven bounds the sockets that have yet to prove themselves.
+	// maxUnproven bounds the sockets that have yet to prove themselves. The oldest makes room, or silent strangers would keep instances out.
 	maxUnproven = 2048
 )
 
@@ -114,9 +114,8 @@ func (h *Hub) HungUp() <-chan wire.Instance { return h.hungUp }
 // Serve accepts instances' sockets until ctx ends, and then closes them all.
 func (h *Hub) Serve(ctx context.Context, l net.Listener) error {
 	defer context.AfterFunc(ctx, func() { l.Close() })()
-	unproven := make(chan struct{}, maxUnproven)
-	for {
-		unproven <- struct{}{}
+	unproven := make([]atomic.Pointer[net.Conn], maxUnproven)
+	for turn := 0; ; turn++ {
 		conn, err := l.Accept()
 		if ctx.Err() != nil {
 			return nil
@@ -127,15 +126,19 @@ func (h *Hub) Serve(ctx context.Context, l net.Listener) error {
 		if err != nil {
 			h.cfg.Logger.Warn("accepting an instance", "error", err)
 			time.Sleep(100 * time.Millisecond)
-			<-unproven
 			continue
+		}
+		place := &unproven[turn%maxUnproven]
+		oldest := place.Swap(&conn)
+		if oldest != nil {
+			underlying(*oldest).Close()
 		}
 		go func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			r := h.identify(conn)
-			<-unproven
-			if r == nil {
+			open := place.CompareAndSwap(&conn, nil)
+			if r == nil || !open {
 				h.refused.Add(1)
 				return
 			}
