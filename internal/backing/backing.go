@@ -33,6 +33,11 @@ var (
 	ErrUnreachable = fmt.Errorf("%w altogether", ErrStalled)
 )
 
+// MayBeDamage reports whether a read may have failed for the sake of its own object, and not of the whole bucket.
+func MayBeDamage(ctx context.Context, err error) bool {
+	return ctx.Err() == nil && !errors.Is(err, ErrThrottled) && !errors.Is(err, ErrUnreachable)
+}
+
 // MaxKeys is the most keys that one request lists or deletes.
 const MaxKeys = 1000
 

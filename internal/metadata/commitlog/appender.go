@@ -339,7 +339,7 @@ func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) ([]catalo
 		<-checked
 		return replaced
 	}
-	run, err := fetch(ctx, a.bucket, head.Number+1, count)
+	run, err := fetch(ctx, a.bucket, head.Number+1, count, head.Number)
 	if err == nil {
 		err = run.mend(ctx, a.bucket, head.Number, verdict)
 	}

@@ -95,9 +95,10 @@ func (m manifest) write(ctx context.Context, bucket backing.Bucket) error {
 func bothCopies(key string) []string { return []string{key, key + copySuffix} }
 
 // readEither returns the first copy of a checkpoint's object that is there and sound.
-// If neither is, it returns ErrIncomplete.
+// If the bucket has answered for both and neither is, it returns ErrIncomplete.
 func readEither[T any](ctx context.Context, bucket backing.Bucket, key string, parse func([]byte) (T, error)) (value T, err error) {
 	var faults []string
+	var failure error
 	for _, key := range bothCopies(key) {
 		data, err := bucket.Get(ctx, key)
 		if errors.Is(err, backing.ErrNotFound) {
@@ -105,13 +106,20 @@ func readEither[T any](ctx context.Context, bucket backing.Bucket, key string, p
 			continue
 		}
 		if err != nil {
-			return value, fmt.Errorf("%s: %w", key, err)
+			failure = fmt.Errorf("%s: %w", key, err)
+			if !backing.MayBeDamage(ctx, err) {
+				break
+			}
+			continue
 		}
 		parsed, err := parse(data)
 		if err == nil {
 			return parsed, nil
 		}
 		faults = append(faults, unreadable(key, err))
+	}
+	if failure != nil {
+		return value, failure
 	}
 	return value, fmt.Errorf("%w: %s", ErrIncomplete, strings.Join(faults, ", and "))
 }

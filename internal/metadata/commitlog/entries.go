@@ -92,17 +92,20 @@ func (p pair) differs() bool {
 	return p.original.entry != nil && p.copy.entry != nil && !bytes.Equal(p.original.data, p.copy.data)
 }
 
-func readPair(ctx context.Context, bucket backing.Bucket, number uint64) (pair, error) {
-	var objects [2]stored
-	var requests errgroup.Group
-	for i, key := range entryKeys(number) {
-		requests.Go(func() (err error) {
-			objects[i], err = readStored(ctx, bucket, key, number)
-			return err
-		})
+// readPair takes an object that the server cannot read for a damaged one, if the other is sure to be the entry. A copy
+// is only if the log has been applied up to it. Otherwise it may be a rival's, and the original may be read tomorrow.
+func readPair(ctx context.Context, bucket backing.Bucket, number, applied uint64) (pair, error) {
+	objects, unreadable, err := readTwins(ctx, entryKeys(number), func(key string) (stored, error) { return readStored(ctx, bucket, key, number) })
+	p := pair{number, objects[0], objects[1]}
+	switch {
+	case unreadable[0] != nil && p.copy.entry != nil && number <= applied:
+		p.original = stored{exists: true, damage: unreadable[0]}
+	case unreadable[1] != nil && p.original.entry != nil:
+		p.copy = stored{exists: true, damage: unreadable[1]}
+	default:
+		err = errors.Join(err, unreadable[0], unreadable[1])
 	}
-	err := requests.Wait()
-	return pair{number, objects[0], objects[1]}, err
+	return p, err
 }
 
 func readStored(ctx context.Context, bucket backing.Bucket, key string, number uint64) (stored, error) {
@@ -132,8 +135,8 @@ func readStored(ctx context.Context, bucket backing.Bucket, key string, number u
 }
 
 // fetchOne returns nil if there is no such entry.
-func fetchOne(ctx context.Context, bucket backing.Bucket, number uint64) (*catalog.Entry, error) {
-	p, err := readPair(ctx, bucket, number)
+func fetchOne(ctx context.Context, bucket backing.Bucket, number, applied uint64) (*catalog.Entry, error) {
+	p, err := readPair(ctx, bucket, number, applied)
 	if err != nil {
 		return nil, err
 	}
@@ -147,12 +150,13 @@ type fetched struct {
 }
 
 // fetch returns up to count consecutive entries, stopping at the first that is missing. It changes nothing.
-func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int) (run fetched, err error) {
+// The log is known to have been applied up to the last number.
+func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int, applied uint64) (run fetched, err error) {
 	pairs := make([]pair, count)
 	errs := make([]error, count)
 	var requests sync.WaitGroup
 	for i := range count {
-		requests.Go(func() { pairs[i], errs[i] = readPair(ctx, bucket, first+uint64(i)) })
+		requests.Go(func() { pairs[i], errs[i] = readPair(ctx, bucket, first+uint64(i), applied) })
 	}
 	requests.Wait()
 	for i, p := range pairs {

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,25 +47,29 @@ func (m manifest) itemsUpTo(last uint64) (items []item) {
 
 func checkpointItem[T any](weight int, key string, parse func([]byte) (T, error)) item {
 	return item{weight, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
-		for _, key := range bothCopies(key) {
+		keys := [2]string(bothCopies(key))
+		damage, failures, err := readTwins(ctx, keys, func(key string) (damage, err error) {
 			data, err := bucket.Get(ctx, key)
-			if errors.Is(err, backing.ErrNotFound) {
-				continue // the survey knows whether it should be there
+			switch {
+			case errors.Is(err, backing.ErrNotFound):
+				return nil, nil // the survey knows whether it should be there
+			case err == nil:
+				_, damage = parse(data)
 			}
-			if err != nil {
-				return nil, err
-			}
-			if _, err := parse(data); err != nil {
-				faults = append(faults, unreadable(key, err))
+			return damage, err
+		})
+		for i, key := range keys {
+			if fault := cmp.Or(damage[i], failures[i]); fault != nil {
+				faults = append(faults, unreadable(key, fault))
 			}
 		}
-		return faults, nil
+		return faults, err
 	}}
 }
 
 func entryItem(number uint64) item {
 	return item{1, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
-		p, err := readPair(ctx, bucket, number)
+		p, err := readPair(ctx, bucket, number, number)
 		keys := entryKeys(number)
 		for i, s := range []stored{p.original, p.copy} {
 			if s.damage != nil {

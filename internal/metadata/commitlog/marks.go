@@ -148,7 +148,7 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 	}
 	applied := slices.Max(slices.Concat(checkpoints, noted, []uint64{newest.number}))
 	for _, number := range later[max(0, len(later)-witnesses):] {
-		e, err := fetchOne(ctx, bucket, number)
+		e, err := fetchOne(ctx, bucket, number, applied)
 		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return 0, err
 		}

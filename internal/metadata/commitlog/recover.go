@@ -130,7 +130,7 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	}
 	for batch := firstReplayBatch; ; batch = min(4*batch, maxReplayBatch) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
-		run, err := fetch(ctx, r.bucket, head.Number+1, count)
+		run, err := fetch(ctx, r.bucket, head.Number+1, count, known.number)
 		if err != nil {
 			return err
 		}

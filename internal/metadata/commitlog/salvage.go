@@ -155,7 +155,7 @@ func (s *Salvaged) replay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	entries, err := s.survivors(ctx)
+	entries, err := s.survivors(ctx, applied)
 	if err != nil {
 		return err
 	}
@@ -253,7 +253,7 @@ func (m mark) chainThrough(run []catalog.Entry) map[uint64]bool {
 }
 
 // survivors returns the readable entries after the checkpoint, in order.
-func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
+func (s *Salvaged) survivors(ctx context.Context, applied uint64) ([]catalog.Entry, error) {
 	numbers, err := listEntries(ctx, s.bucket, s.number+1)
 	if err != nil {
 		return nil, err
@@ -264,7 +264,7 @@ func (s *Salvaged) survivors(ctx context.Context) ([]catalog.Entry, error) {
 	reads.SetLimit(maxReplayBatch)
 	for i, number := range numbers {
 		reads.Go(func() (err error) {
-			found[i], err = fetchOne(ctx, s.bucket, number)
+			found[i], err = fetchOne(ctx, s.bucket, number, applied)
 			damaged[i] = errors.Is(err, ErrIncomplete)
 			if damaged[i] {
 				return nil

@@ -47,7 +47,7 @@ func salvageFromOlder(ctx context.Context, bucket backing.Bucket, newest manifes
 
 // olderStart returns the manifest of that number, if it can be read and the log goes on from there.
 func olderStart(ctx context.Context, bucket backing.Bucket, number uint64) (m manifest, usable bool, err error) {
-	next, err := fetchOne(ctx, bucket, number+1)
+	next, err := fetchOne(ctx, bucket, number+1, 0)
 	if err == nil && next != nil && number > 0 {
 		m, err = readEither(ctx, bucket, numbered(manifestPrefix, number), parseManifest)
 	}

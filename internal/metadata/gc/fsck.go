@@ -13,7 +13,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// maxListed bounds each list in a Report. Its counts are complete. It is a round number that was not measured.
+// maxListed bounds the list of leaks in a Report, whose counts are complete. It is a round number that was not measured.
 const maxListed = 1000
 
 // Report compares the catalog with the bucket.
@@ -188,9 +188,7 @@ func (r *Report) check(owner Damage, blobs []stripe.Blob, books ledger) {
 		return
 	}
 	r.DamagedCount++
-	if len(r.Damaged) < maxListed {
-		r.Damaged = append(r.Damaged, owner)
-	}
+	r.Damaged = append(r.Damaged, owner)
 }
 
 func (r *Report) sum(books ledger) {

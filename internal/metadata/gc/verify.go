@@ -50,7 +50,7 @@ func (l ledger) verify(ctx context.Context, bucket backing.Bucket) error {
 // spoiltSegments leaves a missing segment to the listing: it may have been collected since.
 func spoiltSegments(ctx context.Context, bucket backing.Bucket, s stripe.Stripe) (count int64, _ error) {
 	for _, segment := range s.Segments() {
-		data, err := bucket.Get(ctx, segment.Key)
+		data, err := readSegment(ctx, bucket, segment.Key)
 		switch {
 		case errors.Is(err, backing.ErrNotFound):
 		case err != nil:
@@ -60,6 +60,21 @@ func spoiltSegments(ctx context.Context, bucket backing.Bucket, s stripe.Stripe)
 		}
 	}
 	return count, nil
+}
+
+// readSegment returns no bytes and no error for a segment that the server cannot read, although it answers otherwise.
+func readSegment(ctx context.Context, bucket backing.Bucket, key string) ([]byte, error) {
+	for range 2 {
+		data, err := bucket.Get(ctx, key)
+		// A refusal is more likely to be of this user than of this segment.
+		if err == nil || errors.Is(err, backing.ErrNotFound) || errors.Is(err, backing.ErrRejected) || !backing.MayBeDamage(ctx, err) {
+			return data, err
+		}
+		if _, err := bucket.List(ctx, key, ""); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 func sound(s stripe.Stripe, segment stripe.Segment, data []byte) bool {

@@ -2,10 +2,13 @@ package gc
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
 )
 
 func TestAuditFindsSpoiltSegments(t *testing.T) {
@@ -29,6 +32,36 @@ func TestAuditFindsSpoiltSegments(t *testing.T) {
 	}
 	read, err := AuditBytes(t.Context(), r.Catalog, r.Backing, time.Now())
 	if err != nil || !slices.Equal(read.Damaged, []Damage{cut, flipped}) || read.SpoiltSegments != 2 {
+		t.Errorf("by reading: %+v, %v", read, err)
+	}
+}
+
+func TestAuditNamesEveryDamagedKey(t *testing.T) {
+	r := newRig(t)
+	v := r.put("lost", nil)
+	var copies []catalog.Op
+	for i := range maxListed {
+		copies = append(copies, catalog.Copy{Bucket: r.bucket, Key: strconv.Itoa(i), Source: object.Copy{From: r.bucket, FromKey: "lost"}})
+	}
+	r.must(r.collector.commit(t.Context(), copies...))
+	r.must(r.Backing.Delete(t.Context(), v.Blobs[0].SegmentKeys()...))
+	if report, err := Audit(t.Context(), r.Catalog, r.Backing, time.Now()); err != nil || len(report.Damaged) != maxListed+1 {
+		t.Errorf("it names %d keys: %v", len(report.Damaged), err)
+	}
+}
+
+func TestAuditNamesTheKeyOfASegmentThatTheServerCannotRead(t *testing.T) {
+	r := newRig(t)
+	r.put("sound", nil)
+	segment := r.put("unreadable", nil).Blobs[0].SegmentKeys()[0]
+	r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+		if c.Op == "get" && c.Key == segment {
+			return backingtest.Fail
+		}
+		return backingtest.None
+	})
+	read, err := AuditBytes(t.Context(), r.Catalog, r.Backing, time.Now())
+	if err != nil || !slices.Equal(read.Damaged, []Damage{{Bucket: "b", Key: "unreadable", Spoilt: 1}}) {
 		t.Errorf("by reading: %+v, %v", read, err)
 	}
 }

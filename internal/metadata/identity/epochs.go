@@ -1,12 +1,15 @@
 package identity
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +30,9 @@ const (
 	// docs/design/format.md says what each format added.
 	StoreFormat = 4
 )
+
+// checksumField ends every record from format 4 on.
+var checksumField = regexp.MustCompile(`,"crc":[0-9]+}$`)
 
 // EpochRecord opens an epoch, which is one incarnation of the catalog. It names processes, not members:
 // a founder that restarts is no longer one, so no founding identity is ever used twice.
@@ -93,11 +99,13 @@ func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 	}
 	for _, key := range e.records {
 		body, err := bucket.Get(ctx, key)
+		if err != nil && backing.MayBeDamage(ctx, err) && slices.Contains(e.records, key+openedSuffix) {
+			continue
+		}
 		if err != nil {
 			return Epochs{}, fmt.Errorf("%s: %w", key, err)
 		}
-		var record EpochRecord
-		err = json.Unmarshal(body, &record)
+		record, err := parseRecord(body)
 		if record.Format > StoreFormat {
 			return Epochs{}, fmt.Errorf("%s: the store has format %d, and this version of Mayfly reads up to format %d", key, record.Format, StoreFormat)
 		}
@@ -157,7 +165,7 @@ func checkVacant(ctx context.Context, bucket backing.Bucket) error {
 func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (record EpochRecord, err error) {
 	body, err := bucket.Get(ctx, epochKey(epoch))
 	if err == nil {
-		err = json.Unmarshal(body, &record)
+		record, err = parseRecord(body)
 	}
 	if err == nil {
 		err = create(ctx, bucket, epochKey(epoch)+openedSuffix, record)
@@ -179,7 +187,21 @@ func create(ctx context.Context, bucket backing.Bucket, key string, record Epoch
 	if err != nil {
 		return err
 	}
-	return bucket.Create(ctx, key, body)
+	return bucket.Create(ctx, key, sealed(bytes.TrimSuffix(body, []byte("}"))))
+}
+
+// sealed ends an epoch record with a field that holds the checksum of all before it. Later formats must do so too.
+func sealed(fields []byte) []byte {
+	return fmt.Appendf(slices.Clone(fields), `,"crc":%d}`, crc32.ChecksumIEEE(fields))
+}
+
+// parseRecord returns the zero record with its error if the checksum shows damage, for that may lie in the format's number.
+func parseRecord(body []byte) (record EpochRecord, err error) {
+	if at := checksumField.FindIndex(body); at != nil && !bytes.Equal(body, sealed(body[:at[0]])) {
+		return record, errors.New("the epoch record fails its checksum")
+	}
+	err = json.Unmarshal(body, &record)
+	return record, err
 }
 
 // epochKey counts down, so that a listing opens with the newest epoch.

@@ -1,7 +1,10 @@
 package identity_test
 
 import (
+	"reflect"
+	"slices"
 	"testing"
+	"testing/synctest"
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/identity"
@@ -44,4 +47,42 @@ func TestADamagedEpochRecordIsPassedOver(t *testing.T) {
 	if err != nil || next.Store != first.Store || next.Epoch != 3 {
 		t.Errorf("after store %s, the next epoch is %+v, %v", first.Store, next, err)
 	}
+}
+
+func TestNoFlippedBitInAnEpochRecordChangesWhatIsRead(t *testing.T) {
+	const key = "epochs/4294967294"
+	ctx := t.Context()
+	bucket := newStore(t)
+	want, err := identity.MarkOpened(ctx, bucket, 1)
+	must(t, err)
+	sound, err := bucket.Get(ctx, key)
+	must(t, err)
+	for bit := range 8 * len(sound) {
+		damaged := slices.Clone(sound)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		must(t, bucket.Put(ctx, key, damaged))
+		if epochs, err := identity.ReadEpochs(ctx, bucket); err != nil || !reflect.DeepEqual(epochs.Last, want) {
+			t.Fatalf("%s gives %+v, %v", damaged, epochs.Last, err)
+		}
+	}
+}
+
+func TestAnEpochRecordThatTheServerCannotReadIsReadFromItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		bucket := newStore(t)
+		want, err := identity.MarkOpened(ctx, bucket, 1)
+		must(t, err)
+		way := startNode(t, addressOf(startServer(t, bucket)))
+		bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Key == "epochs/4294967294" {
+				return backingtest.Fail
+			}
+			return backingtest.None
+		})
+		if epochs, err := identity.ReadEpochs(ctx, bucket); err != nil || epochs.Last.Store != want.Store {
+			t.Errorf("the last record is %+v, %v", epochs.Last, err)
+		}
+		must(t, way.Bucket.Delete(ctx, "key"))
+	})
 }

@@ -62,6 +62,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		io.WriteString(w, "</ListBucketResult>")
 	default:
 		data, err := disk.Get(r.Context(), key)
+		if errors.Is(err, backingtest.ErrInjected) {
+			http.Error(w, "<Error><Code>InternalError</Code></Error>", http.StatusInternalServerError)
+			return
+		}
 		if err != nil {
 			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 			return

@@ -40,7 +40,7 @@ func (w *Way) recognise(ctx context.Context, place int, server backing.Bucket) e
 		return w.findLabel(ctx, place, server)
 	}
 	if known := w.known.Load(); known != nil {
-		body, err := server.Get(ctx, known.key)
+		body, err := w.readKnown(ctx, known, server)
 		if err != nil && !errors.Is(err, backing.ErrNotFound) {
 			return err
 		}
@@ -50,6 +50,21 @@ func (w *Way) recognise(ctx context.Context, place int, server backing.Bucket) e
 		}
 	}
 	return w.readID(ctx, server)
+}
+
+// readKnown turns to the record's copy, for good, if the server answers for that but cannot read the record.
+func (w *Way) readKnown(ctx context.Context, known *sighted, server backing.Bucket) ([]byte, error) {
+	body, err := server.Get(ctx, known.key)
+	if err == nil || errors.Is(err, backing.ErrNotFound) || errors.Is(err, backing.ErrStalled) || !backing.MayBeDamage(ctx, err) {
+		return body, err
+	}
+	other := &sighted{known.id, known.key + openedSuffix}
+	body, otherErr := server.Get(ctx, other.key)
+	if otherErr != nil {
+		return nil, err
+	}
+	w.known.CompareAndSwap(known, other)
+	return body, nil
 }
 
 func (w *Way) readID(ctx context.Context, server backing.Bucket) error {
