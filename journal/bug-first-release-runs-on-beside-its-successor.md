@@ -1,14 +1,18 @@
-# A catalog of the first release that is left running serves old data beside its successor
+# A catalog of the first release that was left running served old data beside its successor, and acknowledged writes that were lost
 
-**State:** open. **Found by:** review of ced245f, by reading.
+**State:** fixed. **Found by:** review of ced245f, by reading.
 
-**How it showed.** Members of e720583, and an outside etcd, answer no challenge. If they still run at other addresses while new members open the store, their gateways go on answering reads from the old catalog.
+**How it showed.** New members at other addresses opened a store of e720583 unasked, while its members still ran. The old gateways went on answering reads from the old catalog.
+Tried with the real program, it was worse: once the new store had truncated its log, an old gateway acknowledged a PUT that no rebuild would read.
 
-**Cause.** That release recorded only its members' names, and reads nothing from the bucket before it answers a lookup.
+**Cause.** That release recorded only its members' names, and answers no challenge. Its writes were stopped only by the new entries, which it cannot read, and which truncation deletes. It knows nothing of [the copies that are kept taken](bug-replaced-catalog-acknowledges-a-write.md).
 
-**What was tried.** Its writes are stopped, since it cannot read the entries of [format 3](bug-mixed-versions.md). Its reads look at nothing that a later version can change, and it leaves no sign of life in the bucket, so no fix is possible in this version.
-Asking for `--old-catalog-stopped`, as for an outside etcd, would prove nothing more than the guide's first step does.
+**Fix.** Members follow that release only with `--old-catalog-stopped`, as they follow an outside etcd. And should the operator be mistaken, the first rebuild of a store before format 3 ends its log with an entry that no
+earlier release can read, whose key truncation leaves taken (`commitlog/barrier.go`). So the old catalog commits nothing, and without a commit its sweep deletes nothing.
 
-**What a user can do.** Stop every old node before starting a new one, as [the guide](../docs/guide/deploy.md#upgrades) says. New members on the old members' addresses cannot start until those have ended.
+Its reads cannot be stopped after such a mistake. A lookup of that release reads only its own etcd, whose address nothing records, and no part of it heeds the bucket unless it has something to commit.
 
-**Test.** `TestMembersElsewhereDoNotFollowTheFirstReleaseUnasked` in `internal/metadata/etcdnode`, which is expected to fail.
+**Test.** `TestMembersElsewhereDoNotFollowTheFirstReleaseUnasked` in `internal/metadata/etcdnode` and `TestAfterAnUpgradeNoNumberIsFreeForAnOlderAppender` in `internal/metadata/commitlog`, which fail without the fix.
+So does `TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning` in `test`, which needs `-earlier`.
+
+**Cost.** An upgrade from e720583 needs the flag once. An upgraded store keeps up to 13 empty objects under `log/`, and each rebuild makes one more listing.

@@ -818,3 +818,8 @@ nearly 7 days, and is refused after them. The other test is unchanged. The plant
 ## The impostor on loopback is another user's
 
 `TestAnImpostorOnLoopbackGetsNoTokenFromANewAgent` was an expected failure whose impostor ran as the agent's own user, who can read the token's file. The agent is now told that it is another user, and the demand is the same.
+
+## The first release needs the operator's word
+
+`TestAStoreFromBeforeStoreIdsOpens` demanded that members open a store of e720583 without `--old-catalog-stopped`, which pinned [the bug](bug-first-release-runs-on-beside-its-successor.md). It now demands that a member
+without the flag exits and says why, and that with it the store opens with the same contents as before. `TestAnUpgradeUnderLoadLosesNothing` passes the flag after that release only.

@@ -208,10 +208,13 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 // a store id, a checkpoint without copies, entries without marks, and segments. Byte i of an object is i % 251.
 func TestAStoreFromBeforeStoreIdsOpens(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t)
+	dir := t.TempDir()
+	c := labtest.StartIn(t, dir)
+	member := strayLike(t, c, "catalog-0")
 	replaceStore(t, c, "testdata/bucket-e720583.zip")
-	must(t, c.API.Heal(t.Context()))
-	expectFixture(t, c)
+	member.expectExit(t, nil, "the first release", "--old-catalog-stopped")
+	must(t, c.Stop())
+	expectFixture(t, labtest.StartIn(t, dir)) // `mayfly up` gives its members that flag
 }
 
 // This fixture holds the same keys. A gateway of commit 662a557 wrote it, beside an outside etcd.

@@ -3,8 +3,10 @@ package test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"mayfly/lab/cluster/labtest"
 )
@@ -36,6 +39,8 @@ type upgrade struct {
 	site
 	running map[int]func() // kills the node on a port
 	acked   atomic.Int64
+	// vouch is a flag for new members, if the old ones did not record their addresses.
+	vouch string
 }
 
 func (u *upgrade) stop(ports ...int) {
@@ -48,7 +53,11 @@ func (u *upgrade) stop(ports ...int) {
 
 func (u *upgrade) member(i int, program string) {
 	u.stop(2380 + i)
-	u.running[2380+i] = u.start(2380+i, program, memberArguments(i))
+	arguments := memberArguments(i)
+	if program == "mayfly" {
+		arguments += u.vouch
+	}
+	u.running[2380+i] = u.start(2380+i, program, arguments)
 }
 
 func (u *upgrade) gateway(i int, program string) {
@@ -130,12 +139,69 @@ func TestAnUpgradeUnderLoadLosesNothing(t *testing.T) {
 				u := &upgrade{site: newSite(t), running: map[int]func(){}}
 				u.startBucket("mayfly")
 				u.startAll(old)
+				if u.isFirstRelease() {
+					u.vouch = " --old-catalog-stopped"
+				}
 				u.client(9000).makeBucket(t)
 				ways := append(u.oldAgent(old), u.client(9000), u.client(9001))
 				u.expectNoLoss(ways, func() { steps(u) })
 				u.expectRefusal(old)
 			})
 		}
+	}
+}
+
+// isFirstRelease goes by the first epoch record, which then names no format.
+func (u *upgrade) isFirstRelease() bool {
+	record, err := u.client(9200).GetObject(u.t.Context(), &s3.GetObjectInput{Bucket: new("mayfly"), Key: new("epochs/4294967294")})
+	must(u.t, err)
+	defer record.Body.Close()
+	text, err := io.ReadAll(record.Body)
+	must(u.t, err)
+	return !bytes.Contains(text, []byte(`"format"`))
+}
+
+// The operator has vouched for it by mistake. Later releases answer the new members' challenge.
+func TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning(t *testing.T) {
+	t.Parallel()
+	if *earlier == "" {
+		t.Skip("no -earlier programs were given")
+	}
+	for program := range strings.SplitSeq(*earlier, ",") {
+		t.Run(program, func(t *testing.T) {
+			old := &upgrade{site: newSite(t), running: map[int]func(){}}
+			old.startBucket("mayfly")
+			old.startAll(program)
+			if !old.isFirstRelease() {
+				t.Skip("this is a later release")
+			}
+			old.client(9000).makeBucket(t)
+
+			next, elsewhere := newSite(t), strings.NewReplacer("IP:9200", old.ip+":9200")
+			for i := range 3 {
+				next.start(2380+i, "mayfly", elsewhere.Replace(memberArguments(i))+" --old-catalog-stopped")
+			}
+			next.start(9090, "mayfly", elsewhere.Replace(next.gatewayArguments(0)))
+			next.awaitGateway(0)
+			var keys types.Delete
+			for i := range 1000 {
+				keys.Objects = append(keys.Objects, types.ObjectIdentifier{Key: new(sampleKey(i))})
+			}
+			for range 21 { // enough for a checkpoint
+				_, err := next.client(9000).DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: new(bucket), Delete: &keys})
+				must(t, err)
+			}
+			labtest.Eventually(t, patience, func() error {
+				log, err := old.client(9200).ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new("mayfly"), Prefix: new("log/")})
+				if err == nil && len(log.Contents) > 20 {
+					err = errors.New("the log is not truncated")
+				}
+				return err
+			})
+			if old.client(9000).put(within(t, patience), "through an old gateway", nil) == nil {
+				t.Error("the old catalog has acknowledged a write")
+			}
+		})
 	}
 }
 

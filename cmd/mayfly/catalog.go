@@ -32,7 +32,7 @@ type catalogCommand struct {
 	// OldCatalogStopped gains a start with new names, addresses or secret. It is off because members cannot tell a catalog that is gone from one
 	// that is cut off. Give it for one start, once you know that the old members can never run again. Nothing was measured. See
 	// journal/store-identity.md.
-	OldCatalogStopped bool `help:"Take over a bucket whose last catalog had other names, peer addresses or secret, or was an earlier version's outside etcd. You guarantee that it can never answer again. Give it for one start only."`
+	OldCatalogStopped bool `help:"Take over a bucket whose last catalog had other names, peer addresses or secret, or was the first release's, or an outside etcd. You guarantee that it can never answer again. Give it for one start only."`
 
 	Bucket  backing.Flags  `embed:""`
 	Network network.Config `embed:""`

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,26 +125,29 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error
 }
 
 func (r recovery) replay(ctx context.Context, head catalog.Head) error {
-	known, err := r.prepare(ctx)
+	known, unbarred, err := r.prepare(ctx)
 	if err != nil {
 		return err
 	}
 	for batch := firstReplayBatch; ; batch = min(4*batch, maxReplayBatch) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
 		run, err := fetch(ctx, r.bucket, head.Number+1, count, known.number)
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return err
 		}
 		entries := run.entries
 		ended := len(entries) < count
-		loss := known.contradicts(head.Position, entries)
+		loss := cmp.Or(err, known.contradicts(head.Position, entries))
 		if loss == nil && ended {
 			loss = checkEnd(ctx, r.bucket, head.Number+uint64(len(entries))+1)
+		}
+		if loss == nil && ended && unbarred {
+			loss = endWithBarrier(ctx, r.bucket, head.Position, entries)
 		}
 		if loss == nil && !r.trial {
 			loss = r.secure(ctx, run, known, head.Number+uint64(len(entries)), ended)
 		}
-		// If a checkpoint has covered these numbers by now, a missing entry may have
+		// If a checkpoint has covered these numbers by now, a missing or empty entry may have
 		// been truncated, and one that is there may be a paused gateway's forgery.
 		if covered, err := covered(ctx, r.bucket, head.Number+1); covered || err != nil {
 			return err
@@ -174,9 +178,13 @@ func (r recovery) open(ctx context.Context, head catalog.Head) error {
 	return r.catalog.Move(ctx, head, ready)
 }
 
-// prepare sees to it that the bucket is whole and says so, and returns its newest mark.
-func (r recovery) prepare(ctx context.Context) (known mark, err error) {
+// prepare sees to it that the bucket is whole and says so, and returns its newest mark, and whether it needs a barrier.
+func (r recovery) prepare(ctx context.Context) (known mark, unbarred bool, err error) {
 	var requests errgroup.Group
+	requests.Go(func() (err error) {
+		unbarred, err = r.needsBarrier(ctx)
+		return err
+	})
 	requests.Go(func() (err error) {
 		known, err = newestMark(ctx, r.bucket)
 		return err
@@ -189,7 +197,7 @@ func (r recovery) prepare(ctx context.Context) (known mark, err error) {
 		return writeLastKeys(ctx, r.bucket)
 	})
 	err = requests.Wait()
-	return known, err
+	return known, unbarred, err
 }
 
 // secure makes a run of entries, which ends at last, fit to be applied. If the log has ended there, it keeps it so.

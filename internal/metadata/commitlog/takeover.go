@@ -45,10 +45,13 @@ func stopOlderAppenders(ctx context.Context, bucket backing.Bucket, free uint64)
 	return err
 }
 
-// keptTaken returns the copies' keys of rule 3. Each rebuild notes its first free number under startPrefix.
+// keptTaken returns the copies' keys of rule 3, and those of barrier.go. Each rebuild notes its first free number under startPrefix.
 func keptTaken(ctx context.Context, bucket backing.Bucket) (map[string]bool, error) {
 	starts, err := listNumbers(ctx, bucket, startPrefix, 1)
-	keys := map[string]bool{}
+	if len(starts) == 0 {
+		return nil, err
+	}
+	keys := keptBarred(starts[0])
 	for _, start := range starts {
 		for back := range min(start, defaultDepth+1) {
 			keys[numbered(copyPrefix, start-back)] = true

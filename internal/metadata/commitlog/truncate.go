@@ -92,29 +92,23 @@ func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) e
 	if err := kept.write(ctx, bucket); err != nil {
 		return err
 	}
-	if err := truncateCopies(ctx, bucket, at.Number); err != nil {
+	taken, err := keptTaken(ctx, bucket)
+	if err != nil {
 		return err
 	}
 	for _, r := range []catalog.Range{
+		{From: copyPrefix, To: numbered(copyPrefix, at.Number+1)},
 		{From: manifestPrefix, To: numbered(manifestPrefix, at.Number)},
 		{From: partPrefix, To: numbered(partPrefix, at.Number)},
 		{From: appliedPrefix, To: numbered(appliedPrefix, at.Number)},
 		{From: salvagePrefix, To: numbered(salvagePrefix, at.Number)},
 		{From: logPrefix, To: numbered(logPrefix, at.Number+1)},
 	} {
-		if err := deleteRange(ctx, bucket, r.From, "", r.To, nil); err != nil {
+		if err := deleteRange(ctx, bucket, r.From, "", r.To, taken); err != nil {
 			return err
 		}
 	}
 	return deleteRange(ctx, bucket, markPrefix, kept.key(), markPrefix+"~", nil) // older marks sort later
-}
-
-func truncateCopies(ctx context.Context, bucket backing.Bucket, last uint64) error {
-	taken, err := keptTaken(ctx, bucket)
-	if err != nil {
-		return err
-	}
-	return deleteRange(ctx, bucket, copyPrefix, "", numbered(copyPrefix, last+1), taken)
 }
 
 // deleteRange deletes the keys under prefix that lie strictly between after and end. Those that are spared are emptied instead.

@@ -78,16 +78,17 @@ func (cfg Config) setup() string {
 // mayFollow returns errSecondCatalog unless next is the catalog that wrote last,
 // or the operator has promised (takeOver) that that one is gone.
 func mayFollow(last, next EpochRecord, takeOver bool) error {
-	namesOnly := last.Format == 0 // the first format recorded nothing else
 	var difference string
 	switch {
 	case last.Epoch == 0, takeOver:
 		return nil
 	case len(last.Members) == 0 && len(next.Members) > 0:
 		difference = "an outside etcd, which this version no longer uses"
-	case !slices.Equal(last.Members, next.Members), !namesOnly && !slices.Equal(last.Addresses, next.Addresses):
+	case last.Format == 0:
+		difference = "members of the first release, which neither recorded their addresses nor answer a challenge"
+	case !slices.Equal(last.Members, next.Members), !slices.Equal(last.Addresses, next.Addresses):
 		difference = fmt.Sprintf("the members %q at %q, and this one has %q at %q", last.Members, last.Addresses, next.Members, next.Addresses)
-	case !namesOnly && last.SecretHash != next.SecretHash:
+	case last.SecretHash != next.SecretHash:
 		difference = "another cluster secret than this one"
 	default:
 		return nil

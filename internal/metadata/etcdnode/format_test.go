@@ -12,7 +12,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
@@ -80,9 +79,10 @@ func TestAnOlderStoreIsLeftAloneIfThisVersionCannotUseItsBucket(t *testing.T) {
 func TestMembersElsewhereDoNotFollowTheFirstReleaseUnasked(t *testing.T) {
 	first := EpochRecord{Epoch: 1, Members: []string{"a"}}
 	elsewhere := EpochRecord{Members: []string{"a"}, Addresses: []string{"192.0.2.1:2380"}}
-	var failure error
 	if mayFollow(first, elsewhere, false) == nil {
-		failure = errors.New("they may, although nothing shows that the old members have ended")
+		t.Error("they may, although nothing shows that the old members have ended")
 	}
-	knownissue.Expect(t, "bug-first-release-runs-on-beside-its-successor.md", failure)
+	if err := mayFollow(first, elsewhere, true); err != nil {
+		t.Errorf("on the operator's word: %v", err)
+	}
 }

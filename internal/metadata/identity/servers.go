@@ -5,6 +5,7 @@ package identity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,18 +13,25 @@ import (
 	"mayfly/internal/backing"
 )
 
-const serversPrefix = "servers/"
+const (
+	serversPrefix = "servers/"
+	countPrefix   = serversPrefix + "count-"
+)
 
 // NoteServers records over how many servers the store is spread.
 func NoteServers(ctx context.Context, bucket backing.Bucket, count int) error {
-	return bucket.Put(ctx, serversPrefix+strconv.Itoa(count))
+	err := bucket.Create(ctx, countPrefix+strconv.Itoa(count), []byte("The segments are dealt over so many servers.\n"))
+	if errors.Is(err, backing.ErrExists) {
+		return nil
+	}
+	return err
 }
 
 // CheckServers returns ErrMismatch if the bucket has recorded another number.
 func CheckServers(ctx context.Context, bucket backing.Bucket, count int) error {
 	page, err := bucket.List(ctx, serversPrefix, "")
 	for _, e := range page.Entries {
-		noted, malformed := strconv.Atoi(strings.TrimPrefix(e.Key, serversPrefix))
+		noted, malformed := strconv.Atoi(strings.TrimPrefix(e.Key, countPrefix))
 		if malformed == nil && noted != count {
 			return fmt.Errorf("%w: the store is spread over %d servers, as its object %s says, but --backing-endpoint names %d",
 				ErrMismatch, noted, e.Key, count)

@@ -1,0 +1,52 @@
+package commitlog_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/store/storetest"
+)
+
+// An appender before format 3 applies the entries that it can read, and takes the first number that is free.
+func TestAfterAnUpgradeNoNumberIsFreeForAnOlderAppender(t *testing.T) {
+	for _, entries := range []uint64{0, 4, 40} { // a rebuild first reads four
+		synctest.Test(t, func(t *testing.T) {
+			ctx, r := t.Context(), storetest.New(t)
+			for range entries {
+				_, err := r.CommitLog.Commit(ctx, catalog.Collected{})
+				must(t, err)
+			}
+			bucket := copyWhere(t, r, func(key string) bool { return slices.Contains(under(r, "log/"), key) })
+			expectBarred := func(when string) {
+				for number := entries + 1 - min(entries, 12); ; number++ {
+					data, err := bucket.Get(ctx, entryKey(number))
+					if errors.Is(err, backing.ErrNotFound) {
+						t.Fatalf("%s a log of %d entries, number %d is free", when, entries, number)
+					}
+					if number > entries && (len(data) == 0 || data[0] > 2) {
+						return
+					}
+				}
+			}
+
+			c := catalog.New(memkv.New())
+			must(t, commitlog.Recover(ctx, c, bucket, 2))
+			expectBarred("after the rebuild of")
+			log := storetest.StartLog(t, c, bucket)
+			must(t, log.Repair(ctx))
+			expectBarred("after the truncation of")
+
+			time.Sleep(time.Minute)
+			if proof, err := commitlog.Prove(ctx, c, bucket); err != nil || len(proof.Faults) > 0 || log.Health().Repairs > 0 {
+				t.Errorf("afterwards: %+v, %v, %+v", proof, err, log.Health())
+			}
+		})
+	}
+}
