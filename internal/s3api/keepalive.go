@@ -57,6 +57,10 @@ func (c *call) conclude(status int, document []byte) {
 	if bytes.HasPrefix(document, []byte("<?xml")) {
 		_, document, _ = bytes.Cut(document, []byte("?>"))
 	}
+	if status != http.StatusOK {
+		// Some clients read any document after a 200 as the result. That must fail, or a move deletes its source.
+		document = bytes.Replace(document, []byte("</Error>"), []byte("<LastModified>never</LastModified></Error>"), 1)
+	}
 	n, _ := c.w.Write(document)
 	c.served.Status = status
 	c.served.BytesOut += int64(n)

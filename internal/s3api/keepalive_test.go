@@ -64,5 +64,9 @@ func TestALongCopyShowsLifeAndEndsWithItsOutcome(t *testing.T) {
 		if !strings.HasPrefix(strings.TrimSpace(rest.body), "<"+k.root) {
 			t.Errorf("%s: want one <%s>, got %q", k.line, k.root, rest.body)
 		}
+		var asResult struct{ LastModified time.Time } // how minio-go reads whatever follows a 200
+		if err := xml.Unmarshal([]byte(rest.body), &asResult); (err == nil) != (k.outcome == nil) {
+			t.Errorf("%s: reading %q as a result gave %v", k.line, rest.body, err)
+		}
 	}
 }
