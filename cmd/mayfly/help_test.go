@@ -8,7 +8,7 @@ import (
 
 func TestTheUsualWaysToAskForHelpAndTheVersion(t *testing.T) {
 	var out strings.Builder
-	if err := run(t.Context(), []string{"--version"}, &out); err != nil || !strings.HasPrefix(out.String(), "mayfly ") {
+	if err := run(t.Context(), []string{"--version"}, &out, &out); err != nil || !strings.HasPrefix(out.String(), "mayfly ") {
 		t.Errorf("--version printed %q: %v", out.String(), err)
 	}
 	// Help ends the process, so it is not run here.

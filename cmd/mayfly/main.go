@@ -11,8 +11,11 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
+
+	"mayfly/internal/base/logqueue"
 )
 
 // commands is the whole command line. A command's Run may ask for a
@@ -46,15 +49,42 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal cuts the drain short
-	if err := run(ctx, os.Args[1:], os.Stdout); err != nil {
-		fmt.Fprintln(os.Stderr, "mayfly:", strings.ReplaceAll(err.Error(), "\n", "; "))
+	if run(ctx, os.Args[1:], os.Stdout, os.Stderr) != nil {
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, args []string, out io.Writer) error {
+// run carries out a command, and reports its failure to stderr too.
+func run(ctx context.Context, args []string, out, stderr io.Writer) error {
 	var cli commands
-	parser, err := kong.New(&cli,
+	command, err := cli.parse(ctx, args, out)
+	if err != nil {
+		return report(stderr, err)
+	}
+	isNode := slices.Contains([]string{"gateway", "catalog", "agent"}, command.Command())
+	if isNode {
+		var queue *logqueue.Writer
+		queue = logqueue.New(stderr, func(lines int64) {
+			cli.logger(queue).Warn("lines of this log were lost, because it was not being read", "lines", lines)
+		})
+		defer queue.Flush(lastLinesWait)
+		stderr = queue
+	}
+	return report(stderr, command.Run(cli.logger(stderr)))
+}
+
+// lastLinesWait is how long a node that ends waits for its log to be read. It is a round number that was not measured.
+const lastLinesWait = 2 * time.Second
+
+func report(stderr io.Writer, err error) error {
+	if err != nil {
+		fmt.Fprintln(stderr, "mayfly:", strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+	return err
+}
+
+func (c *commands) parse(ctx context.Context, args []string, out io.Writer) (*kong.Context, error) {
+	parser, err := kong.New(c,
 		kong.Name("mayfly"),
 		kong.Description("An S3-compatible store that keeps hot data in the memory of short-lived functions."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
@@ -64,13 +94,9 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(out, (*io.Writer)(nil)))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	command, err := parser.Parse(respell(args))
-	if err != nil {
-		return err
-	}
-	return command.Run(cli.logger())
+	return parser.Parse(respell(args))
 }
 
 // respell accepts the other usual ways of asking for help and for the version.
@@ -86,10 +112,10 @@ func respell(args []string) []string {
 	return args
 }
 
-func (c *commands) logger() *slog.Logger {
+func (c *commands) logger(to io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(to, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(to, options))
 }

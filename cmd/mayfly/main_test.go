@@ -39,7 +39,7 @@ func refusal(t *testing.T, extra ...string) string {
 		"--peer-listen=127.0.0.1:0", "--peer-advertise=127.0.0.1:1", "--link-listen=127.0.0.1:0", "--link-advertise=127.0.0.1:1"}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	err := run(ctx, append(args, extra...), io.Discard)
+	err := run(ctx, append(args, extra...), io.Discard, io.Discard)
 	if err == nil {
 		t.Fatalf("%v: the gateway ran", extra)
 	}
@@ -119,8 +119,22 @@ func TestFlagsBeatTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 }
 
 func TestFsckRefusesToRepairWithoutLooking(t *testing.T) {
-	err := run(t.Context(), []string{"fsck", "--repair", "--skip-rebuild", "--backing-bucket=b", "--etcd=:"}, io.Discard)
+	err := run(t.Context(), []string{"fsck", "--repair", "--skip-rebuild", "--backing-bucket=b", "--etcd=:"}, io.Discard, io.Discard)
 	if err == nil || !strings.Contains(err.Error(), "--skip-rebuild") {
 		t.Errorf("fsck says %v", err)
+	}
+}
+
+func TestANodeEndsThoughNobodyReadsItsLog(t *testing.T) {
+	unread, log := io.Pipe()
+	defer unread.Close()
+	ended := make(chan error, 1)
+	go func() {
+		ended <- run(t.Context(), []string{"agent", "--gateway=http://127.0.0.1:1", "--access-key=k", "--secret-key=s", "--listen=nowhere"}, io.Discard, log)
+	}()
+	select {
+	case <-ended:
+	case <-time.After(20 * time.Second):
+		t.Error("it waits for its log")
 	}
 }
