@@ -2,11 +2,16 @@
 
 **State:** open. **Found by:** review of ced245f.
 
-**How it showed.** A client downloads a key at 12:00:05.2, the key is replaced at 12:00:05.8, and `If-Modified-Since: 12:00:05` gets 304. So does a write that was dated before the download and committed after it. No clock need be wrong. S3 answers the same.
+**How it showed.** A client downloads a key at 12:00:05.2, the key is replaced at 12:00:05.8, and `If-Modified-Since: 12:00:05` gets 304. So does a write that was dated just before the download and committed just after it. No clock need be wrong. S3 answers the same.
 
 **Cause.** That request is byte for byte the one of a client that holds the new version and quotes its `Last-Modified`.
 
-**Fix.** [A wrong clock no longer widens this](bug-one-wrong-clock.md). The rest could be closed only by never answering 304 to a version's own date, which is what the header is for.
+**Fix.** Neither [a wrong clock](bug-one-wrong-clock.md) nor [a slow commit](bug-delayed-write-is-not-modified.md) widens this any more. For the rest there is none that is not worse.
+The two clients send the same bytes, and the store holds the same for both. So either both get 200, and no key that was ever replaced gets 304 for its own `Last-Modified`, or the new version has another second than 12:00:05.
+That second is then either waited for, which limits a client to one overwrite a second, or it lies in the future.
+
+**What was tried.** The last was built: each replacement was dated at the start of the next second. On a real cluster, 20 keys were each downloaded, replaced, and then edited locally to the same size.
+The stale 304s fell from 20 to none. But `aws s3 sync` then skipped 18 of the 20 edits, where it had skipped none. That loses data where S3 does not, to cure an answer that S3 gives too, so it was taken out.
 
 **What a user can do.** Quote `Last-Modified`, as `curl -R -z` does, or use `If-None-Match`.
 

@@ -52,3 +52,9 @@ func (v *Version) modifiedSince(since time.Time) bool {
 	}
 	return v.Modified.Unix() > since.Unix()
 }
+
+// delayedAt reports whether v was dated before a second, and may not have taken effect by its start.
+// A client that quotes such a time has it from its own clock, and may hold the version before.
+func (v *Version) delayedAt(date time.Time) bool {
+	return v.Modified.Unix() < date.Unix() && date.Unix() <= v.DelayedUntil.Unix()
+}

@@ -41,6 +41,8 @@ type Version struct {
 	Key      string
 	Size     int64
 	Modified time.Time
+	// DelayedUntil, if set, is how long after Modified readers may still have been given the version before.
+	DelayedUntil time.Time
 	Digest
 	Attributes
 	// Parts is empty unless the object came from a multipart upload. Their ETags

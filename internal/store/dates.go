@@ -3,10 +3,37 @@ package store
 import (
 	"context"
 	"errors"
+	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
+
+// These are round numbers that were not measured.
+const (
+	// longDelay is the least time from a write's date to its answer that is worth a note. HTTP's dates are no finer.
+	longDelay = time.Second
+	// noteWait is how long the answer waits for that note, which goes on without it.
+	noteWait = 500 * time.Millisecond
+)
+
+// noteDelay is called when a version has taken effect. If that was long after its date, a client
+// may have downloaded the version before in between, and may quote that time in If-Modified-Since.
+func (s *Store) noteDelay(ctx context.Context, b object.BucketRef, key string, date time.Time) {
+	now := s.now()
+	if now.Sub(date) < longDelay {
+		return
+	}
+	noted := make(chan struct{})
+	go func() {
+		defer close(noted)
+		_, _ = s.log.Commit(context.WithoutCancel(ctx), catalog.NoteDelay{Bucket: b, Key: key, Modified: date, Until: now}) // the write stands anyway
+	}()
+	select {
+	case <-noted:
+	case <-time.After(noteWait):
+	}
+}
 
 // RedateIfRefused is given the outcome of a condition. If that refused the key's version only for sharing
 // its second, the version is soon given a date of its own, by which its holder can then go on.

@@ -1,10 +1,12 @@
 package store_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/object"
 )
 
@@ -69,4 +71,34 @@ func TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce(t *testing.T) {
 		must(t, putting("k", 3)(t.Context(), s))
 		must(t, byDate(t, s)["delete"](dateOf(t, s)))
 	})
+}
+
+func TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween(t *testing.T) {
+	copying := func(ctx context.Context, s *scene) error {
+		_, err := s.Copy(ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
+		return err
+	}
+	for _, replace := range []write{putting("k", 3), copying} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			time.Sleep(time.Minute)
+			downloaded := time.Now().Add(2 * time.Second)
+			s.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
+				time.Sleep(time.Until(downloaded) + 1)
+				return backingtest.None
+			})
+			must(t, replace(t.Context(), s))
+			v, err := s.Head(t.Context(), s.full, "k")
+			must(t, err)
+			for since, want := range map[time.Time]bool{downloaded: true, v.Modified: false, downloaded.Add(time.Second): false} {
+				if modified := (object.Condition{ModifiedSince: since}).Check(&v) == nil; modified != want {
+					t.Errorf("dated %v, and modified since %v: %v", v.Modified, since, modified)
+				}
+			}
+			page, err := s.List(t.Context(), s.full, object.Query{Limit: 10})
+			if err != nil || len(page.Items) != 2 {
+				t.Errorf("the listing has %v: %v", page.Items, err)
+			}
+		})
+	}
 }

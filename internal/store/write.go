@@ -59,7 +59,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 		Key: key, Size: part.Size, Modified: part.Modified, Digest: part.Digest, Attributes: a,
 		Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
 	}
-	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: found.Entry}, &v)
+	err = s.commitVersion(ctx, b, catalog.Put{Bucket: b, Version: v, If: c, Began: found.Entry}, &v)
 	s.abandonUnlessJudged(part, err)
 	return v, err
 }
@@ -133,6 +133,7 @@ func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c obje
 	if err != nil {
 		return object.Version{}, err
 	}
+	s.noteDelay(ctx, b, key, result.Modified)
 	return object.Version{Key: key, Size: result.Copied.Size, Modified: result.Modified, Digest: result.Copied.Digest}, nil
 }
 

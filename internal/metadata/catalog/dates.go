@@ -124,3 +124,34 @@ func (o Redate) apply(s *state) error {
 	v.Modified = object.NextSecond(v.Modified)
 	return s.store(VersionRecord(o.Bucket.Name, *v))
 }
+
+// NoteDelay says that a version's write was still under way at a time well after its date.
+// It does nothing unless the key's version has that date, or has been moved on from it by Redate.
+type NoteDelay struct {
+	Bucket          object.BucketRef
+	Key             string
+	Modified, Until time.Time
+}
+
+func (o NoteDelay) code(c *coder) Op {
+	codeRef(c, &o.Bucket)
+	c.text(&o.Key)
+	c.time(&o.Modified)
+	c.time(&o.Until)
+	return o
+}
+
+func (o NoteDelay) touches() []string { return objectKeys(o.Bucket, o.Key) }
+
+func (o NoteDelay) apply(s *state) error {
+	v, err := s.existing(o.Bucket, o.Key)
+	if err != nil {
+		return err
+	}
+	if v.Modified.Sub(o.Modified).Abs() > time.Millisecond || o.Until.Before(v.DelayedUntil) {
+		return object.ErrPreconditionFailed
+	}
+	v.Key = o.Key
+	v.DelayedUntil = o.Until
+	return s.store(VersionRecord(o.Bucket.Name, *v))
+}

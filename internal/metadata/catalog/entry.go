@@ -42,6 +42,7 @@ func opKinds() []Op {
 		AnnouncePart{}, ConfirmPart{},
 		Redate{}, ExpireUpload{}, LinkName{}, UnlinkName{},
 		50: ChangeLinked{}, SetLinkedSource{},
+		75: NoteDelay{},
 	}
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"testing"
+	"time"
 
 	"mayfly/internal/object"
 )
@@ -16,5 +17,17 @@ func TestForecastsHaveFormatFour(t *testing.T) {
 	compareWithStored(t, "testdata/entry-v4.hex", e)
 	if first := e.Seal()[0]; first != 4 {
 		t.Errorf("the entry has format %d", first)
+	}
+}
+
+func TestADelayHasFormatFour(t *testing.T) {
+	until := time.UnixMilli(1_800_000_000_000).UTC()
+	e := Entry{Commands: []Command{{Op: NoteDelay{object.BucketRef{Name: "b", Incarnation: 7}, "k", until, until}}}}
+	record := encode(object.Version{DelayedUntil: until}, codeVersion)
+	if e.Seal()[0] != 4 || record[0] != 4 {
+		t.Errorf("the entry has format %d, and the record %d", e.Seal()[0], record[0])
+	}
+	if _, err := decode(record, skimVersion); err != nil {
+		t.Error(err)
 	}
 }

@@ -31,7 +31,7 @@ type Put struct {
 func (o Put) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
 	c.text(&o.Version.Key)
-	codeVersion(c, &o.Version)
+	codeWritten(c, &o.Version)
 	codeCondition(c, &o.If)
 	number(c, &o.Began)
 	return o
@@ -104,6 +104,7 @@ func (o Copy) plan(s *state) (old, v *object.Version, err error) {
 	}
 	given := o.Source.Attributes
 	v.Modified = o.Time
+	v.DelayedUntil = time.Time{}
 	v.ACL = given.ACL
 	if o.Source.ReplaceMetadata {
 		v.Headers = given.Headers

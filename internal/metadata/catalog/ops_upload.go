@@ -154,7 +154,7 @@ func (o Complete) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
 	c.hash(&o.ID)
 	c.text(&o.Version.Key)
-	codeVersion(c, &o.Version)
+	codeWritten(c, &o.Version)
 	codeCondition(c, &o.If)
 	return o
 }

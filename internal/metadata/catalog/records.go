@@ -92,7 +92,17 @@ func codeDigest(c *coder, d *object.Digest) {
 	codeChecksum(c, &d.Checksum)
 }
 
+// codeVersion is for a record. An op has only codeWritten.
 func codeVersion(c *coder, v *object.Version) {
+	delayed := !v.DelayedUntil.IsZero()
+	c.otherFormat(fourthFormat, &delayed)
+	codeWritten(c, v)
+	if delayed {
+		c.time(&v.DelayedUntil)
+	}
+}
+
+func codeWritten(c *coder, v *object.Version) {
 	codeUpToParts(c, v)
 	codeCompletedParts(c, v.Checksum.Algorithm, v.Blobs, &v.Parts)
 }
@@ -100,12 +110,18 @@ func codeVersion(c *coder, v *object.Version) {
 // skimVersion reads a version but for its parts, which are most of the work.
 func skimVersion(c *coder, v *object.Version) {
 	codeUpToParts(c, v)
-	c.buf = nil
+	skipRest(c)
 }
 
 // summariseVersion reads what a listing shows of a version.
 func summariseVersion(c *coder, v *object.Version) {
 	codeUpToAttributes(c, v)
+	skipRest(c)
+}
+
+// skipRest ends the reading of a version's record, whichever format it has.
+func skipRest(c *coder) {
+	c.otherFormat(fourthFormat, new(bool))
 	c.buf = nil
 }
 
