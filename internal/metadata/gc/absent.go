@@ -34,10 +34,12 @@ func (c *Collector) askAbsent(ctx context.Context, count *headcount) (silent []s
 	replies, failures := c.askAll(ctx, absent)
 	var dead []string
 	for i, r := range absent {
+		now := c.cfg.Clock.Earlier()
+		refuses := errors.Is(failures[i], syscall.ECONNREFUSED) && !r.showsLife(now)
 		switch {
 		case failures[i] == nil && replies[i].Boot == r.boot:
 			count.add(replies[i])
-		case failures[i] == nil, errors.Is(failures[i], syscall.ECONNREFUSED), c.cfg.Clock.Earlier().Sub(r.renewed) > longestSilence:
+		case failures[i] == nil, refuses, now.Sub(r.renewed) > longestSilence:
 			dead = append(dead, r.key)
 		default:
 			silent = append(silent, r.boot)

@@ -7,9 +7,12 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"mayfly/internal/cluster/membership"
 	"mayfly/internal/stripe"
 )
 
@@ -61,4 +64,39 @@ func TestTheRegisterForgetsTheDead(t *testing.T) {
 	if keys := r.Backing.Keys(); slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key, registerPrefix) }) {
 		t.Errorf("the bucket holds %v", keys)
 	}
+}
+
+func TestAGatewayBehindAFirewallThatRejectsIsNotTakenForDead(t *testing.T) {
+	r := newRig(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(errors.Join(err, listener.Close()))
+	r.collector.cfg.Register = r.Backing
+	expectEntries := func(count int, suffix string) {
+		t.Helper()
+		for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+			page, err := r.Backing.List(t.Context(), registerPrefix, "")
+			r.must(err)
+			if len(page.Entries) == count && strings.HasSuffix(page.Entries[count-1].Key, suffix) {
+				return
+			}
+			if time.Since(began) > 20*time.Second {
+				t.Fatalf("the register holds %v", page.Entries)
+			}
+		}
+	}
+	self, itsRoster := membership.Gateway{Boot: "WALLED", Peer: listener.Addr().String()}, &fakeRoster{}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { stayRegistered(t.Context(), r.Backing, self, itsRoster) })
+	expectEntries(1, url.QueryEscape(self.Peer))
+
+	itsRoster.age.Store(int64(time.Minute))
+	expectEntries(2, cutOffSuffix)
+	r.put("key", nil)
+	r.delete("key")
+	r.collect()
+	r.expectSegments(1)
+
+	itsRoster.age.Store(0)
+	expectEntries(1, url.QueryEscape(self.Peer))
 }

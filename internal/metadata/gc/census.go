@@ -55,6 +55,7 @@ var errUnsettled = errors.New("the list of gateways has not settled")
 type Roster interface {
 	Members() []membership.Gateway
 	Registered() bool
+	Age() time.Duration
 }
 
 // census asks every gateway that may be serving what it has in use.

@@ -143,7 +143,7 @@ func (c *Collector) Run(ctx context.Context) error {
 		passes.Go(func() { c.repeat(ctx, p) })
 	}
 	if c.cfg.Register != nil {
-		passes.Go(func() { stayRegistered(ctx, c.cfg.Register, c.cfg.Self) })
+		passes.Go(func() { stayRegistered(ctx, c.cfg.Register, c.cfg.Self, c.cfg.Roster) })
 	}
 	if c.cfg.Leases != nil {
 		passes.Go(func() { c.keepLeasesSaved(ctx) })

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,7 +38,10 @@ type rig struct {
 type fakeRoster struct {
 	mu      sync.Mutex
 	members []membership.Gateway
+	age     atomic.Int64
 }
+
+func (f *fakeRoster) Age() time.Duration { return time.Duration(f.age.Load()) }
 
 func (*fakeRoster) Registered() bool { return true }
 
