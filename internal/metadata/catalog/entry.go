@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 // CommandLife is how many entries a command stays valid for, and so how long its
@@ -185,7 +186,8 @@ func (c Command) needsThirdFormat() bool {
 }
 
 func (c Command) needsFourthFormat() bool {
-	return c.Forecast != nil || kindOf(c.Op) >= firstKindOfFourthFormat
+	tagged := slices.ContainsFunc(namedBy(c.Op), func(b stripe.Blob) bool { return b.Shape.Key != 0 })
+	return tagged || c.Forecast != nil || kindOf(c.Op) >= firstKindOfFourthFormat
 }
 
 // These stand where a command's kind would, and no kind may be given their numbers.

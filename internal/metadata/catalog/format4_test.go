@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 func TestForecastsHaveFormatFour(t *testing.T) {
@@ -29,5 +30,16 @@ func TestADelayHasFormatFour(t *testing.T) {
 	}
 	if _, err := decode(record, skimVersion); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnEntryThatNamesATaggedBlobHasFormatFour(t *testing.T) {
+	blob := stripe.Blob{Size: 5000, Shape: stripe.Shape{Data: 10, Rows: 64, Key: 7}}
+	version, part := object.Version{Blobs: []stripe.Blob{blob}}, PutPart{Part: object.Part{Blob: blob}}
+	for _, op := range []Op{Put{Version: version}, Complete{Version: version}, part, AnnouncePart(part)} {
+		e := Entry{Commands: []Command{{Op: op}}}
+		if first := e.Seal()[0]; first != 4 {
+			t.Errorf("an entry with %T has format %d", op, first)
+		}
 	}
 }

@@ -346,21 +346,22 @@ func (r *Salvager) doubt(entry uint64, op Op, outcome string) {
 // noteDropped notes the blobs that an op has released, and those that it names, in case it was refused.
 func (r *Salvager) noteDropped(op Op, released []stripe.Blob) {
 	bucket, key := target(op)
-	var named []stripe.Blob
-	switch o := op.(type) {
-	case Put:
-		named = o.Version.Blobs
-	case PutPart:
-		named = BlobsOf(o.Part)
-	case AnnouncePart:
-		named = BlobsOf(o.Part)
-	case Complete:
-		named = o.Version.Blobs
-	case DropUpload:
+	if o, drops := op.(DropUpload); drops {
 		bucket.Name = o.Bucket
 		key = o.Key
 	}
-	for _, b := range slices.Concat(released, named) {
+	for _, b := range slices.Concat(released, namedBy(op)) {
 		r.dropped = append(r.dropped, Dropped{bucket.Name, key, b})
 	}
+}
+
+// namedBy returns the blobs that an op names.
+func namedBy(op Op) []stripe.Blob {
+	switch o := op.(type) {
+	case AnnouncePart:
+		return BlobsOf(o.Part)
+	case Complete:
+		return o.Version.Blobs
+	}
+	return broughtBy(op)
 }
