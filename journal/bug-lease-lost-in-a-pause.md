@@ -3,6 +3,7 @@
 **State:** fixed. **Found by:** review of the fixes.
 
 **How it showed.** It took all three: the key is deleted or replaced, the agent is paused or cut off, and both gateways that hold its lease restart meanwhile. The download failed, and never yielded other bytes.
+A tester found a twin that needs no pause: both gateways die between two renewals and stay dead, and a third collects. The same fix ends it.
 
 **Cause.** Leases lived only in the gateways' memory, and a paused agent cannot renew them.
 

@@ -59,7 +59,7 @@ func (p *pool) greet(ctx context.Context, c *conn) (status protocol.Status, err 
 	}
 	p.store.CompareAndSwap(nil, status.Cluster)
 	if p.store.Load() != status.Cluster {
-		return status, fmt.Errorf("gateway %s belongs to another store than the one that this agent began with", c.address)
+		return status, fmt.Errorf("gateway %s belongs to another store than the one that this agent began with: restart the agent if its store has moved", c.address)
 	}
 	p.signer.holder.Store(new(cmp.Or(status.Holder, key.AccessKeyID)))
 	return status, nil
