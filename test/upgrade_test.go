@@ -25,11 +25,16 @@ import (
 var earlier = flag.String("earlier", "", "paths of earlier releases' mayfly programs, with commas between them, to upgrade from")
 
 // This fixture holds the keys of the others. Eight clients raced for each, so its log has writes that were overtaken.
-func TestAStoreOfFormatTwoOpens(t *testing.T) {
+func TestAStoreOfFormatTwoOpens(t *testing.T) { expectToOpen(t, "testdata/bucket-ced245f.zip") }
+
+// This one was made in the same way.
+func TestAStoreOfFormatThreeOpens(t *testing.T) { expectToOpen(t, "testdata/bucket-11bfd11.zip") }
+
+func expectToOpen(t *testing.T, fixture string) {
 	t.Parallel()
 	dir := t.TempDir()
 	c := labtest.StartIn(t, dir)
-	replaceStore(t, c, "testdata/bucket-ced245f.zip")
+	replaceStore(t, c, fixture)
 	must(t, c.Stop())
 	expectFixture(t, labtest.StartIn(t, dir))
 }
