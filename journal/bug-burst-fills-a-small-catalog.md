@@ -1,13 +1,13 @@
-# A burst of large settings can fill a catalog with a very small `--quota`
+# A burst of large settings could fill a catalog with a very small `--quota`
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 **How it showed.** With a quota of 32 MiB, a user sent long lifecycle rules for many buckets at once. Afterwards deletes got 503, also after the members had restarted.
 
-**Cause.** Each gateway measures the catalog once a second, and the room above the limit for writes is a fifth of the quota. There that is 6.4 MiB, less than one second admits. By arithmetic the default of 8 GiB has room enough.
+**Cause.** Each gateway measures the catalog once a second, and the room above the limit for writes was a fifth of the quota. There that is 6.4 MiB, less than one second admits.
 
-**What is left to try.** Give etcd a gigabyte more than `--quota`, and go on judging fullness by `--quota`. That has not been tried. Counting what one gateway admits between two measurements would not do, since there are several.
+**Fix.** That room is now at least 1 GiB: etcd is given the difference on top of `--quota`, and gateways go on judging fullness by `--quota`. Nothing changes from 5 GiB on, so not for the default.
 
-**What a user can do.** Keep `--quota` at some gigabytes. If it has happened, restart the members with a higher one.
+**Test.** `TestABurstOfRulesDoesNotStopASmallCatalog` in `test`, which fails without the fix.
 
-**Test.** `TestABurstOfRulesDoesNotPassASmallQuota` in `internal/store`, which is expected to fail.
+**Cost.** A member with a small quota may need up to 1 GiB more of its disk.

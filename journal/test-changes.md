@@ -823,3 +823,8 @@ nearly 7 days, and is refused after them. The other test is unchanged. The plant
 
 `TestAStoreFromBeforeStoreIdsOpens` demanded that members open a store of e720583 without `--old-catalog-stopped`, which pinned [the bug](bug-first-release-runs-on-beside-its-successor.md). It now demands that a member
 without the flag exits and says why, and that with it the store opens with the same contents as before. `TestAnUpgradeUnderLoadLosesNothing` passes the flag after that release only.
+
+## A burst and a small quota
+
+`TestABurstOfRulesDoesNotPassASmallQuota` was an expected failure on a catalog in memory, which has no quota that refuses anything. It stood for the outage by demanding that the quota is never passed, and
+[the fix](bug-burst-fills-a-small-catalog.md) makes passing it harmless instead. `TestABurstOfRulesDoesNotStopASmallCatalog` replaces it: on real members, it demands that deletes go on after a burst of twice the quota.

@@ -2,8 +2,11 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -51,6 +54,42 @@ func TestANearlyFullEtcdRefusesWritesUntilDeletesMakeRoom(t *testing.T) {
 	if again := fillUntilRefused(t, e, data); again < stored/2 {
 		t.Errorf("there was room for %d objects, and after their deletion for only %d", stored, again)
 	}
+	expectNoCrashes(t, c)
+}
+
+// Gateways measure the catalog once a second, so they let in most of these rules, which are twice its quota.
+func TestABurstOfRulesDoesNotStopASmallCatalog(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, "--catalog-flag=--quota=8MiB")
+	e := gateway(c, 0)
+	e.makeBucket(t)
+	must(t, e.put(t.Context(), "key", nil))
+	var rules types.BucketLifecycleConfiguration
+	for i := range 300 {
+		rules.Rules = append(rules.Rules, types.LifecycleRule{
+			ID: new(strconv.Itoa(i)), Status: types.ExpirationStatusEnabled,
+			Filter: &types.LifecycleRuleFilter{Prefix: new(strings.Repeat("-", 1000))}, Expiration: &types.LifecycleExpiration{Days: new(int32(1))},
+		})
+	}
+	var names []*string
+	for i := range 56 {
+		names = append(names, new(fmt.Sprint("burst-", i)))
+		_, err := e.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: names[i]})
+		must(t, err)
+	}
+	var burst sync.WaitGroup
+	for i, name := range names {
+		burst.Go(func() { // each may be refused
+			in := &s3.PutBucketLifecycleConfigurationInput{Bucket: name, LifecycleConfiguration: &rules}
+			_, _ = gateway(c, i%len(c.S3)).PutBucketLifecycleConfiguration(t.Context(), in)
+		})
+	}
+	burst.Wait()
+
+	labtest.Eventually(t, patience, func() error {
+		_, err := e.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("key")})
+		return err
+	})
 	expectNoCrashes(t, c)
 }
 

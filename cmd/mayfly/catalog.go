@@ -28,7 +28,7 @@ type catalogCommand struct {
 	PeerListen      string            `default:"127.0.0.1:2380" help:"Address for the other members, and for GET /status."`
 	ClientListen    string            `default:"127.0.0.1:2379" help:"Address for gateways."`
 	ClientAdvertise string            `help:"How the other members reach --client-listen, if that differs." placeholder:"HOST:PORT"`
-	Quota           bytesize.Size     `default:"8GiB" help:"Most that the database may hold."`
+	Quota           bytesize.Size     `default:"8GiB" help:"Most that the database may hold. A burst of writes may pass a small one by up to 1GiB."`
 	// OldCatalogStopped gains a start with new names, addresses or secret. It is off because members cannot tell a catalog that is gone from one
 	// that is cut off. Give it for one start, once you know that the old members can never run again. Nothing was measured. See
 	// journal/store-identity.md.
@@ -74,7 +74,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
 	m, err = etcdnode.New(etcdnode.Config{
-		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota),
+		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), Reserve: etcdnode.ReserveFor(int64(c.Quota)),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger),

@@ -1,12 +1,9 @@
 package store_test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
@@ -25,23 +22,5 @@ func TestAFullCatalogLetsABucketsSettingsOnlyShrink(t *testing.T) {
 		f.KV.SetQuota(1 << 20) // there is room, but the last measurement stands for a second
 		_, err := f.CommitLog.Commit(f.t.Context(), catalog.SetBucket{Bucket: f.b, Settings: none})
 		f.want(err, nil)
-	})
-}
-
-func TestABurstOfRulesDoesNotPassASmallQuota(t *testing.T) {
-	run(t, func(f fixture) {
-		const quota = 1 << 20
-		f.KV.SetQuota(quota)
-		time.Sleep(time.Second)
-		rules := []object.Rule{{Prefix: strings.Repeat("-", quota/4)}}
-		for i := range 5 { // on the fake clock, all within one measurement
-			name := fmt.Sprint("burst-", i)
-			_ = f.CreateBucket(f.t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: name}, Lifecycle: rules})
-		}
-		var failure error
-		if used, _, _ := f.KV.Usage(f.t.Context()); used >= quota {
-			failure = fmt.Errorf("%d of %d bytes are in use", used, quota)
-		}
-		knownissue.Expect(f.t, "bug-burst-fills-a-small-catalog.md", failure)
 	})
 }

@@ -115,11 +115,11 @@ func (c *Catalog) Head(ctx context.Context) (Head, error) {
 	return parseHead(values[0])
 }
 
-// See journal/full-catalog.md for fullShare and measureEvery. measureLimit is a round number that was not measured.
+// See journal/full-catalog.md for FullShare and measureEvery. measureLimit is a round number that was not measured.
 const (
-	// fullShare leaves room for deletes: until it is compacted, etcd grows with
+	// FullShare leaves room for deletes: until it is compacted, etcd grows with
 	// those too, and at its quota it refuses every write.
-	fullShare    = 0.8
+	FullShare    = 0.8
 	measureEvery = time.Second
 	measureLimit = 100 * time.Millisecond
 )
@@ -151,7 +151,7 @@ func (c *Catalog) Full(ctx context.Context) bool {
 // Fullness measures the catalog afresh. At 1 and above it is Full.
 func (c *Catalog) Fullness(ctx context.Context) (float64, error) {
 	used, quota, err := c.kv.Usage(ctx)
-	return float64(used) / (fullShare * float64(max(quota, 1))), err
+	return float64(used) / (FullShare * float64(max(quota, 1))), err
 }
 
 // Reset empties a catalog whose head is from, and gives it the head to.

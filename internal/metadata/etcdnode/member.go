@@ -67,7 +67,9 @@ type Config struct {
 	// SourceAddress is the IP address that raft dials from; it may be empty.
 	SourceAddress string
 	// Quota bounds the database, in bytes.
-	Quota   int64
+	Quota int64
+	// Reserve is how far the database may pass Quota before etcd refuses every write. Clients are not told of it.
+	Reserve int64
 	Network *network.Network
 	// Bucket must also carry the requests of Rebuild and of the Appender.
 	Bucket *handover.Watch

@@ -95,7 +95,7 @@ func (m *Member) serverConfig(id credentials, logger *slog.Logger) config.Server
 		StrictReconfigCheck: false,
 		MaxLearners:         maxLearners,
 
-		QuotaBackendBytes:       m.cfg.Quota,
+		QuotaBackendBytes:       m.cfg.Quota + m.cfg.Reserve,
 		BackendFreelistType:     bolt.FreelistMapType,
 		AutoCompactionMode:      embed.CompactorModePeriodic,
 		AutoCompactionRetention: history,
@@ -130,9 +130,9 @@ type server struct {
 // startServer returns early if ctx ends: etcd cannot be interrupted while it
 // asks a silent peer for the membership. Only a joiner asks, and a learner that
 // comes up late is stopped before anyone could promote it.
-func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*server, error) {
+func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, reserve int64) (*server, error) {
 	if cfg.NewCluster {
-		return newServer(cfg, epoch)
+		return newServer(cfg, epoch, reserve)
 	}
 	type result struct {
 		server *server
@@ -140,7 +140,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*s
 	}
 	started := make(chan result)
 	go func() {
-		s, err := newServer(cfg, epoch)
+		s, err := newServer(cfg, epoch, reserve)
 		select {
 		case started <- result{s, err}:
 		case <-ctx.Done():
@@ -157,7 +157,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*s
 	}
 }
 
-func newServer(cfg config.ServerConfig, epoch uint64) (*server, error) {
+func newServer(cfg config.ServerConfig, epoch uint64, reserve int64) (*server, error) {
 	etcd, err := etcdserver.NewServer(cfg)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(cfg.DataDir))
@@ -170,7 +170,7 @@ func newServer(cfg config.ServerConfig, epoch uint64) (*server, error) {
 	s := &server{
 		etcd:    etcd,
 		peers:   etcdhttp.NewPeerHandler(cfg.Logger, etcd),
-		rpc:     v3rpc.Server(etcd, nil, nil, grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit)),
+		rpc:     v3rpc.Server(etcd, nil, hiding(reserve), grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit)),
 		clients: newHandoff(),
 	}
 	return s, nil

@@ -8,12 +8,35 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"google.golang.org/grpc"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
 )
 
 // alarmCheckEvery is a round number that was not measured.
 const alarmCheckEvery = time.Second
+
+// leastRoom is what gateways can admit before they next measure the catalog, which they do once a second.
+// It is a round number that was not measured.
+const leastRoom = 1 << 30
+
+// ReserveFor returns the Reserve that leaves leastRoom above the point at which a catalog counts as full.
+// What has entered the log must be applied, and an etcd that refuses it would stop deletes and rebuilds too.
+func ReserveFor(quota int64) int64 {
+	return max(0, leastRoom-int64((1-catalog.FullShare)*float64(quota)))
+}
+
+// hiding takes the reserve off the quota that etcd reports, by which gateways judge fullness.
+func hiding(reserve int64) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		reply, err := handler(ctx, request)
+		if status, isStatus := reply.(*pb.StatusResponse); isStatus && err == nil {
+			status.DbSizeQuota -= reserve
+		}
+		return reply, err
+	}
+}
 
 // reclaimSpace ends etcd's out-of-space alarm, which otherwise refuses every
 // write, deletes included, until an operator comes.
