@@ -74,7 +74,7 @@ Runs 20 and 21 are on the final product. From run 16 on, no promise was broken i
 
 | | promise | what was seen | |
 | --- | --- | --- | --- |
-| n | P4 | A linked read with `If-Unmodified-Since` got another version. In every case both versions had the same second. | [open](bug-linked-unmodified-since.md) |
+| n | P4 | A linked read with `If-Unmodified-Since` got another version. In every case both versions had the same second. | [fixed later](bug-linked-unmodified-since.md) |
 | o | P34 | A write of a locked linked key made its gateway panic, and the client's retries reached the others. | new, and [fixed](bug-locked-key-crashes-gateways.md) in 187a9c1 |
 | p | P28 | With the bucket cut off, a copy from an own bucket to a linked one got its 503 after 18 s. At ced245f that took 8 s. | new, and [fixed](bug-copy-is-refused-late.md) in 6c4d01d |
 | q | P25 | Changes of contested linked keys stalled for 3.0 to 3.4 s while a member was stopped. | not explained; it may be the load |

@@ -828,3 +828,7 @@ without the flag exits and says why, and that with it the store opens with the s
 
 `TestABurstOfRulesDoesNotPassASmallQuota` was an expected failure on a catalog in memory, which has no quota that refuses anything. It stood for the outage by demanding that the quota is never passed, and
 [the fix](bug-burst-fills-a-small-catalog.md) makes passing it harmless instead. `TestABurstOfRulesDoesNotStopASmallCatalog` replaces it: on real members, it demands that deletes go on after a burst of twice the quota.
+## Two linked versions of one second
+
+`TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart` was an expected failure. Its bucket gave a second version the date of a second that had ended 25 years before, which no store could notice.
+Its bucket now writes again while the second lasts by its own `Date`. It demands, for GET and HEAD, that the date which the client was told leads to the version that it was told, and fails without [the fix](bug-linked-unmodified-since.md).

@@ -9,7 +9,10 @@ import (
 // maxSkew is how far S3 lets a signature's date be from its clock.
 const maxSkew = 15 * time.Minute
 
-// clock follows a bucket's time by the dates of its answers. It is never ahead of the bucket, and about a second behind.
+// readingLife is too short for two clocks to drift apart.
+const readingLife = 10 * time.Second
+
+// clock follows a bucket's time by the dates of its answers. It is never ahead of the bucket, and up to a second behind.
 type clock struct {
 	last atomic.Pointer[clockReading]
 	// expired is when a signature last ended under a body that could not be sent again.
@@ -18,8 +21,12 @@ type clock struct {
 
 type clockReading struct{ theirs, ours time.Time }
 
+// note keeps a recent reading that falls in an answer's own second, since that one is closer.
 func (c *clock) note(h http.Header) {
-	if date, err := http.ParseTime(h.Get("Date")); err == nil {
+	date, err := http.ParseTime(h.Get("Date"))
+	last := c.last.Load()
+	closer := last != nil && time.Since(last.ours) < readingLife && c.now().Truncate(time.Second).Equal(date)
+	if err == nil && !closer {
 		c.last.Store(&clockReading{theirs: date, ours: time.Now()})
 	}
 }

@@ -25,17 +25,20 @@ const (
 	settleGap = 250 * time.Millisecond
 )
 
-// isYoung reports whether a later version might yet get the date that an answer has. The clock of a server's
-// disk may be ahead of the server's, but a date far in the future was chosen by somebody, and was not stamped.
+// isYoung reports whether other bytes might yet get the marks that an answer has. A file that was put
+// in the server's folder by other means has no ETag, and its date alone is too little.
 func (b *Bucket) isYoung(key string, h http.Header) bool {
-	if h.Get("ETag") == "" { // a file that was put in the server's folder by other means. Its date alone is too little
-		return true
-	}
+	return h.Get("ETag") == "" || b.justWritten(key, h)
+}
+
+// justWritten reports whether a later version might yet get the date that an answer has. The clock of a server's
+// disk may be ahead of the server's, but a date far in the future was chosen by somebody, and was not stamped.
+func (b *Bucket) justWritten(key string, h http.Header) bool {
 	now, err := http.ParseTime(h.Get("Date"))
 	if err != nil {
 		now = time.Now()
 	}
-	modified, _ := http.ParseTime(h.Get("Last-Modified")) // without one, waiting would not help
+	modified := dateOf(h) // without one, waiting would not help
 	return now.Sub(modified) < settleTime && modified.Sub(now) < maxSkew && !b.lasting(key)
 }
 

@@ -155,20 +155,6 @@ func (rig *linkRig) showFile(text, etag string, date time.Time) {
 	})
 }
 
-func TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	second := time.Unix(1e9, 0)
-	c.showFile("first", etagOf("first"), second)
-	date := c.do("HEAD /refs/k", "").is("200").header.Get("Last-Modified")
-	c.showFile("later", etagOf("later"), second)
-	var wrong error
-	if c.do("GET /refs/k", "", "If-Unmodified-Since: "+date).status != http.StatusPreconditionFailed {
-		wrong = errors.New("a later version passed for the one of that date")
-	}
-	knownissue.Expect(t, "bug-linked-unmodified-since.md", wrong)
-}
-
 func TestAFileThatIsDatedByASlowClockIsNotTakenForSettled(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)

@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -58,9 +61,6 @@ func (c *call) passObject(r route) error {
 		return err
 	}
 	defer func() { answer.Body.Close() }()
-	if answer.StatusCode == http.StatusNotModified {
-		return c.relay(answer)
-	}
 	found, first, err := c.link.Adopt(c.ctx, c.key, answer)
 	if errors.Is(err, object.ErrChanged) {
 		return fmt.Errorf("%w: %v", object.ErrUnavailable, err)
@@ -70,8 +70,15 @@ func (c *call) passObject(r route) error {
 	}
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)
-	if done, err := c.judgeRead(v); done || err != nil {
+	part, done, err := c.selectPassed(v)
+	if done || err != nil {
 		return err
+	}
+	if part.partial && answer.StatusCode == http.StatusOK {
+		first = part.offset
+		if err := cutTo(answer, part); err != nil {
+			return err
+		}
 	}
 	if c.r.Method == http.MethodGet && v.ETag != "" && len(v.Blobs) > 0 { // an agent can finish it through the data path
 		c.r.Header.Del(protocol.BlockHeader)
@@ -82,29 +89,64 @@ func (c *call) passObject(r route) error {
 			return err
 		}
 	}
+	for _, name := range contentHeaders() { // not every server does that
+		if override := c.query.Get(overrideOf(name)); override != "" {
+			answer.Header.Set(name, override)
+		}
+	}
 	return c.relay(answer)
 }
 
-// askForObject keeps conditions by date from the bucket, which may ignore them, and judges If-Range, which S3 does not know.
+// selectPassed is selectBytes, unless only the bucket can tell which bytes are meant.
+func (c *call) selectPassed(v object.Version) (part span, done bool, err error) {
+	if c.query.Has("partNumber") || v.Size < 0 {
+		done, err = c.judgeRead(v)
+		return span{}, done, err
+	}
+	return c.selectBytes(v)
+}
+
+// cutTo makes the answer for a range out of that for a whole object.
+func cutTo(answer *http.Response, part span) error {
+	answer.Header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", part.offset, part.offset+part.length-1, answer.ContentLength))
+	answer.Header.Set("Content-Length", strconv.FormatInt(part.length, 10))
+	maps.DeleteFunc(answer.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Amz-Checksum-") })
+	answer.StatusCode = http.StatusPartialContent
+	answer.ContentLength = part.length
+	if answer.Request.Method == http.MethodHead {
+		return nil
+	}
+	whole := answer.Body
+	answer.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.LimitReader(whole, part.length), whole}
+	_, err := io.CopyN(io.Discard, whole, part.offset)
+	return err
+}
+
+// askForObject keeps conditions from the bucket, since servers judge them in different ways.
+// It asks for the whole object if the range may not apply, or cannot be judged without the size.
 func (c *call) askForObject(r route) (*http.Response, error) {
 	request, err := c.beginPassing(r)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Del("If-Modified-Since")
-	request.Header.Del("If-Unmodified-Since")
-	answer, err := c.link.Ask(c.ctx, request)
+	for _, name := range []string{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"} {
+		request.Header.Del(name)
+	}
+	answer, err := c.link.AskDated(c.ctx, request)
 	refusal, _ := errors.AsType[linked.Refusal](err)
 	held := c.header("If-Range")
-	replaced := err == nil && answer.Header.Get("ETag") != held || refusal.Status == http.StatusRequestedRangeNotSatisfiable
-	if held == "" || request.Header.Get("Range") == "" || !replaced {
+	replaced := err == nil && held != "" && answer.Header.Get("ETag") != held
+	if request.Header.Get("Range") == "" || !replaced && refusal.Status != http.StatusRequestedRangeNotSatisfiable {
 		return answer, err
 	}
 	if err == nil {
 		answer.Body.Close()
 	}
 	request.Header.Del("Range")
-	return c.link.Ask(c.ctx, request)
+	return c.link.AskDated(c.ctx, request)
 }
 
 // resolveLinked is resolve for a linked bucket, which may be the source of a copy.
@@ -116,7 +158,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	if err != nil {
 		return nil, err
 	}
-	if !c.isCopy() && (found.Young && c.r.Method == http.MethodGet || found.Version.ETag == "") {
+	if !c.isCopy() && (found.Young && c.r.Method == http.MethodGet || found.Version.ETag == "" || link.Unsealed(key, found.Header)) {
 		return nil, object.ErrChanged
 	}
 	v := found.Version

@@ -1,0 +1,59 @@
+package s3api_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// The bucket's second lasts until it has answered so often, and the key is written again in it.
+func TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{"GET", "HEAD"} {
+		c := newLinkRig(t)
+		second := time.Unix(1e9, 0)
+		var answers atomic.Int64
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			text, now := "first", second
+			if answers.Add(1) > 2 {
+				text, now = "later", second.Add(5*time.Second)
+			}
+			w.Header().Set("ETag", etagOf(text))
+			w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+			http.ServeContent(w, r, "", second, strings.NewReader(text))
+			return true
+		})
+		told := c.do(method+" /refs/k", "").is("200").header
+		answers.Add(2)
+		c.do("GET /refs/k", "", "If-Unmodified-Since: "+told.Get("Last-Modified")).is("200").has("ETag: " + told.Get("ETag"))
+	}
+}
+
+func TestAYoungLinkedObjectIsJudgedAsASettledOneIs(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	const text = "0123456789"
+	etag := etagOf(text)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { // it knows no lists of ETags, and no range of a suffix
+		if asked := r.Header.Get("If-Match"); asked != "" && asked != etag {
+			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+			return true
+		}
+		if strings.HasPrefix(r.Header.Get("Range"), "bytes=-") {
+			r.Header.Del("Range")
+		}
+		r.Header.Del("If-Range")
+		w.Header().Set("ETag", etag)
+		w.Header().Set("Cache-Control", "no-cache")
+		w.Header().Set("Date", time.Unix(1e9+1, 0).UTC().Format(http.TimeFormat))
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader(text))
+		return true
+	})
+	c.do("GET /refs/k", "", `If-Match: "other", `+etag).is("200").holds(text)
+	c.do("GET /refs/k", "", "If-None-Match: "+etag).is("304").has("ETag: " + etag).has("Cache-Control: no-cache")
+	c.do("GET /refs/k", "", "Range: bytes=20-", "If-Range: "+etag).is("416 InvalidRange").has("Content-Range: bytes */10")
+	c.do("GET /refs/k?response-content-type=text%2Fcsv", "").has("Content-Type: text/csv")
+	c.do("GET /refs/k", "", "Range: bytes=-3").is("206").holds("789").has("Content-Range: bytes 7-9/10")
+}
