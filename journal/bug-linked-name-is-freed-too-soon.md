@@ -1,13 +1,17 @@
-# A linked name is freed while every gateway that links it is down
+# A linked name was freed while every gateway that linked it was down
 
-**State:** open. **Found by:** review of [the fix for rollouts](bug-linked-name-is-created-during-a-rollout.md).
+**State:** fixed. **Found by:** review of [the fix for rollouts](bug-linked-name-is-created-during-a-rollout.md).
 
-**How it showed.** In a test, a gateway without the link started while no live gateway had it. It freed the name, and CreateBucket then took it. A gateway with the link exits when it finds that.
+**How it showed.** In a test, a gateway without the link started while no live gateway had it. It freed the name, and CreateBucket then took it. A
+gateway with the link exits when it finds that.
 
-**Cause.** A gateway that starts frees the names that no live gateway links. It cannot tell a link that was removed from one whose gateways are down or paused.
+**Cause.** A gateway that started freed the names that no live gateway linked. It could not tell a link that was removed from one whose gateways were
+down or paused.
 
-**What was tried.** Each gateway reserves its names again within a second of coming back, and exits rather than hide a bucket. Freeing a name only at an operator's command would close the gap, and was not tried.
+**Fix.** Each gateway notes in the log that it links a name, and the name is freed when the last note goes. A gateway removes its own note when it
+starts without the link. Since gateways are replaced, one that starts with the link also removes the notes of those that are absent.
 
-**What a user can do.** Give every gateway the same file of links, and create no bucket of that name during a rollout. If one was created, empty and delete it through a gateway without the link.
+**Test.** `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` in `internal/gateway`, which fails without the fix.
 
-**Test.** `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` in `internal/gateway`, which is expected to fail.
+**Cost.** If the last gateways with a link never return, its name stays reserved. To free it, start a gateway with the link, and then again without
+it. Each gateway reads two records a second for each link, where it read one. The notes need no new kind of op.

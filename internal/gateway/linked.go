@@ -49,7 +49,6 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	if name := g.config.Bucket.BackingBucket; g.linked.Find(name) != nil {
 		return fmt.Errorf("linked bucket %q: %w", name, linked.ErrOwnBucket)
 	}
-	askLinks.Handle(g.peerServer, g.tellLinks)
 	askReach.Handle(g.peerServer, g.tellReach)
 	askOrigin.Handle(g.peerServer, func(_ context.Context, content *stripe.ContentID) (*string, error) {
 		return new(g.linked.Origin(*content)), nil

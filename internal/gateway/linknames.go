@@ -2,38 +2,37 @@ package gateway
 
 // This file keeps the names of linked buckets from being taken through gateways that lack the link.
 //
-// A gateway reserves a name in the log before it serves the link. A gateway that starts frees the names
-// that no live gateway links any more. The list of live gateways may lack one that is paused, so
-// each also goes on looking that its names are reserved.
+// A gateway reserves a name in the log before it serves the link. It also reserves "name/gateway", which no bucket
+// can be called, as a note that it has the link. A name is freed when its last note goes. A note goes when its gateway
+// starts without the link, or, since gateways are replaced, when another starts with the link and finds it absent.
+// That one may only be paused, so each also goes on looking that its names are reserved.
 
 import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/cluster/membership"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
-// askLinks asks a gateway which buckets it links.
-const askLinks rpc.Method[struct{}, []string] = "LinkedNames"
-
 var errNameTaken = errors.New("a bucket of that name exists in Mayfly, and the link would hide it: empty and delete that one first")
-
-func (g *gateway) tellLinks(context.Context, *struct{}) (*[]string, error) {
-	names := []string{}
-	for _, b := range g.linked.All() {
-		names = append(names, b.Bucket)
-	}
-	return &names, nil
-}
 
 // reserveName returns nil once the name is reserved, and errNameTaken if it cannot be.
 func (g *gateway) reserveName(ctx context.Context, name string) error {
+	note := name + "/" + g.config.Name
+	noted, err := g.catalog.IsLinked(ctx, note)
+	if err == nil && !noted {
+		_, err = g.commits.Commit(ctx, catalog.LinkName{Name: note})
+	}
+	if err != nil {
+		return err
+	}
 	reserved, err := g.catalog.IsLinked(ctx, name)
-	if reserved || err != nil {
+	if noted && reserved || err != nil { // otherwise a gateway that has not seen the note may be freeing it
 		return err
 	}
 	_, err = g.commits.Commit(ctx, catalog.LinkName{Name: name})
@@ -67,45 +66,41 @@ func (g *gateway) freeNames(ctx context.Context) error {
 	return nil
 }
 
-// unusedNames returns the ops that free them. It fails unless every live gateway answers.
+// unusedNames returns the ops that free them, and that remove the notes which are out of date.
 func (g *gateway) unusedNames(ctx context.Context) (unused []catalog.Op, err error) {
+	if !g.roster.Registered() {
+		return nil, errors.New("the live gateways are not known yet")
+	}
 	snapshot, err := g.catalog.Snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var reserved []catalog.UnlinkName
+	var names []catalog.UnlinkName
+	noted := map[string]bool{}
 	err = snapshot.LinkedNames(ctx, func(op catalog.UnlinkName) {
-		if g.linked.Find(op.Name) == nil {
-			reserved = append(reserved, op)
+		name, gateway, isNote := strings.Cut(op.Name, "/")
+		switch {
+		case !isNote:
+			names = append(names, op)
+		case g.knowsOutdated(name, gateway):
+			unused = append(unused, op)
+		default:
+			noted[name] = true
 		}
 	})
-	if err != nil || len(reserved) == 0 {
-		return nil, err
-	}
-	inUse, err := g.namesLinkedByAnyone(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, op := range reserved {
-		if !slices.Contains(inUse, op.Name) {
+	for _, op := range names {
+		if !noted[op.Name] && g.linked.Find(op.Name) == nil {
 			unused = append(unused, op)
 		}
 	}
-	return unused, nil
+	return unused, err
 }
 
-func (g *gateway) namesLinkedByAnyone(ctx context.Context) (names []string, err error) {
-	if !g.roster.Registered() {
-		return nil, errors.New("the live gateways are not known yet")
+// knowsOutdated reports whether this gateway may remove the note that a gateway links a name.
+func (g *gateway) knowsOutdated(name, gateway string) bool {
+	links := g.linked.Find(name) != nil
+	if gateway == g.config.Name {
+		return !links
 	}
-	for _, member := range g.roster.Members() {
-		call, cancel := context.WithTimeout(ctx, probeTimeout)
-		its, err := askLinks.Call(call, g.peerClient, member.Peer, new(struct{}))
-		cancel()
-		if err != nil {
-			return nil, err
-		}
-		names = append(names, *its...)
-	}
-	return names, nil
+	return links && !slices.ContainsFunc(g.roster.Members(), func(m membership.Gateway) bool { return m.Name == gateway })
 }

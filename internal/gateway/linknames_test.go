@@ -4,56 +4,46 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"sync"
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/membership"
-	"mayfly/internal/cluster/network"
-	"mayfly/internal/cluster/rpc"
-	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/linked"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
-	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
 
 func TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown(t *testing.T) {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
+	r := storetest.New(t)
+	for _, step := range []struct {
+		gateway         string
+		links, reserved bool
+	}{
+		{"retired", true, true}, {"lacks-the-link", false, true}, {"successor", true, true}, {"lacks-the-link", false, true}, {"successor", false, false},
+	} {
+		g := &gateway{catalog: r.Catalog, commits: r.CommitLog, config: Config{Name: step.gateway}}
+		if err := startAloneAndStop(t, g, step.links); err != nil {
 			t.Fatal(err)
 		}
+		if reserved, err := r.Catalog.IsLinked(t.Context(), "refs"); reserved != step.reserved || err != nil {
+			t.Fatalf("after %+v, reserved is %v, and the error %v", step, reserved, err)
+		}
 	}
-	r := storetest.New(t)
-	etcd := etcdtest.Start(t)
-	_, err := r.CommitLog.Commit(t.Context(), catalog.LinkName{Name: "refs"}) // by a gateway that has since died
-	must(err)
+}
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(err)
-	plain, err := network.New(network.Config{})
-	must(err)
-	g := &gateway{
-		catalog: r.Catalog, commits: r.CommitLog, peerServer: rpc.NewServer("secret"), peerClient: rpc.NewClient(plain, "secret"),
-		roster: membership.New(etcd.Client, membership.Gateway{Name: "lacks-the-link", Peer: listener.Addr().String()}, slog.New(slog.DiscardHandler)),
-	}
-	askLinks.Handle(g.peerServer, g.tellLinks)
+// startAloneAndStop has a gateway, the only live one, do what it does about the name "refs" when it starts.
+func startAloneAndStop(t *testing.T, g *gateway, links bool) (err error) {
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	defer stop()
-	defer g.peerClient.Close()
+	g.roster = membership.New(etcdtest.Start(t).Client, membership.Gateway{Name: g.config.Name}, slog.New(slog.DiscardHandler))
 	parts.Go(func() { g.roster.Run(ctx) })
-	parts.Go(func() { g.peerServer.Serve(ctx, listener) })
-	must(errors.Join(g.freeNames(ctx), ctx.Err()))
-
-	var failure error
-	if err := r.Store.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "refs"}}); err == nil {
-		failure = errors.New("a bucket has taken the linked name")
-	} else if !errors.Is(err, object.ErrBucketExists) {
-		t.Fatal(err)
+	if links {
+		link := linked.Link{Bucket: "refs", AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}
+		g.linked, err = linked.New(ctx, linked.Config{Region: "us-east-1", Links: []linked.Link{link}})
+		err = errors.Join(err, g.reserveName(ctx, "refs"))
 	}
-	knownissue.Expect(t, "bug-linked-name-is-freed-too-soon.md", failure)
+	return errors.Join(err, g.freeNames(ctx), ctx.Err())
 }
