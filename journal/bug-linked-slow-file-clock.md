@@ -1,16 +1,18 @@
-# If a linked server's files are dated by a clock that is behind its own, memory can keep a replaced version
+# If a linked server's files were dated by a clock that was behind its own, memory could keep a replaced version
 
-**State:** open. **Found by:** a tester, by reading.
+**State:** fixed. **Found by:** a tester, by reading.
 
-**How it showed.** Only in the test below. A file that has just been written seems settled, and other bytes with the same ETag, size and date get the same id. Reads could then be stale or mixed.
+**How it showed.** Only in the test below. A file that had just been written seemed settled, and other bytes with the same ETag, size and date got the
+same id. Reads could then be stale or mixed.
 
-**Cause.** [An object counts as young](bug-linked-versions-of-one-second.md) by comparing its date with that of the answer. That fails if the first clock, an NFS server's for example, is behind the second by a second or more.
+**Cause.** [An object counts as young](bug-linked-versions-of-one-second.md) by comparing its date with that of the answer. That fails if the first
+clock, an NFS server's for example, is behind the second by a second or more.
 
-**Fix.** None was built. One answer cannot tell such a file from an older one. A gateway could count every version as young until it has itself known it for two seconds. But then no first read would
-fill memory, or could be spread over gateways, on any server, S3 included.
+**Fix.** On a server that names itself versitygw, a gateway takes no range of a file until it has itself known that file's date for 1.2 s. Until then
+a GET is passed on, and a copy or `warm` waits. Files that are dated over 15 minutes back are spared that, so the two clocks must agree as well as S3
+demands of a client's. [The wait before a date is told](bug-linked-unmodified-since.md) still goes by the file's date.
 
-**What a user can do.** Keep the two clocks in step. S3 is not affected.
+**Test.** `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` in `internal/linked`, which fails without the fix.
 
-**Test.** `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` in `internal/s3api` is expected to fail.
-
-**Cost.** None.
+**Cost.** On versitygw, a gateway's first GET of a file that is under 15 minutes old does not fill memory, and its first copy waits for 1.2 s. Not
+measured.

@@ -832,3 +832,6 @@ without the flag exits and says why, and that with it the store opens with the s
 
 `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart` was an expected failure. Its bucket gave a second version the date of a second that had ended 25 years before, which no store could notice.
 Its bucket now writes again while the second lasts by its own `Date`. It demands, for GET and HEAD, that the date which the client was told leads to the version that it was told, and fails without [the fix](bug-linked-unmodified-since.md).
+
+`TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` was an expected failure too, and asked whether the file was called young. It has moved to `internal/linked` and a fake clock, its server names itself versitygw, and it asks which bytes memory gets.
+`TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` now has a gateway reserve the name, where it wrote the record itself, and also demands that the name is freed in the end.

@@ -145,6 +145,10 @@ type Bucket struct {
 	// earlierMisses are those of changes whose bodies could not be sent again, by key. The client's next try goes on from there.
 	earlierMisses *lru.Cache[string, misses]
 
+	// See young.go.
+	keepsFiles atomic.Bool
+	knownSince *lru.Cache[string, time.Time] // by date and key
+
 	// See turn.go.
 	heard  atomic.Pointer[time.Time]
 	probes rate.Sometimes
@@ -197,6 +201,7 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
 	}
 	b.heard.Store(new(time.Time))
+	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
 	if l.AccessKey != "" {
 		return b, nil
 	}

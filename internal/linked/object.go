@@ -39,6 +39,8 @@ type Object struct {
 	Origin string
 	// Young means that the blob cannot be read without a wait, or not at all. See young.go.
 	Young bool
+	// MaybeYoung means that only a short wait can show that it is not.
+	MaybeYoung bool
 
 	origin origin
 }
@@ -81,7 +83,7 @@ func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 	if size > 0 {
 		v.Blobs = []stripe.Blob{stripe.LinkedBlob(v.Content, size, o.Shape)}
 	}
-	return &Object{Version: v, Header: h, Origin: encoded, Young: b.isYoung(key, h), origin: o}
+	return &Object{Version: v, Header: h, Origin: encoded, Young: b.isYoung(key, h), MaybeYoung: b.doubtTime(o) > 0, origin: o}
 }
 
 // checksumOf picks the first by name, so that every gateway derives the same id if there are several.

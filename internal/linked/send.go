@@ -216,6 +216,9 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 	}
 	x.noteProgress()
 	x.heard.Store(new(time.Now()))
+	if answer.Header.Get("Server") == fileServer {
+		x.keepsFiles.Store(true)
+	}
 	x.clock.note(answer.Header)
 	body := watchedBody{body: answer.Body, exchange: x, stall: readStall}
 	if r.Method == http.MethodPost {

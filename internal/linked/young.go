@@ -6,6 +6,9 @@ package linked
 // it before it opens the file, and keeps it when a program rewrites the file in place. So while an object's
 // second lasts, other bytes may appear under all the same marks. Until it has passed, by the bucket's own
 // clock, no range counts as part of that version. A read takes its bytes from one GET, and nothing keeps them.
+//
+// The files of such a server may be dated by another clock, an NFS server's for one, which may be behind. But
+// whatever a clock says, a file's second has passed once this gateway has known of its date for that long.
 
 import (
 	"context"
@@ -23,6 +26,10 @@ const (
 	settleTime = 2 * time.Second
 	// settleGap is how often a range of a young object is asked for again. It was not measured.
 	settleGap = 250 * time.Millisecond
+	// fileServer is how versitygw names itself.
+	fileServer = "VERSITYGW"
+	// recentFiles is how many dates of files a gateway remembers. One that it has forgotten is waited for again.
+	recentFiles = 8192
 )
 
 // isYoung reports whether other bytes might yet get the marks that an answer has. A file that was put
@@ -42,8 +49,24 @@ func (b *Bucket) justWritten(key string, h http.Header) bool {
 	return now.Sub(modified) < settleTime && modified.Sub(now) < maxSkew && !b.lasting(key)
 }
 
+// doubtTime is for how much longer a file might be young, if it was dated by a clock that is up to maxSkew behind.
+func (b *Bucket) doubtTime(o origin) time.Duration {
+	modified, _ := http.ParseTime(o.Modified)
+	if !b.keepsFiles.Load() || b.lasting(o.Key) || b.clock.now().Sub(modified) > maxSkew {
+		return 0
+	}
+	known, found, _ := b.knownSince.PeekOrAdd(o.Modified+o.Key, time.Now())
+	if !found {
+		known = time.Now()
+	}
+	return time.Until(known.Add(time.Second + publishTime))
+}
+
 // readSettled is readRange for bytes that will be kept, or joined to others. It waits while the object is young.
 func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {
+	if query == nil {
+		sleep.For(ctx, b.doubtTime(o))
+	}
 	for deadline := time.Now().Add(2 * settleTime); o.ETag != "" && time.Now().Before(deadline); sleep.For(ctx, settleGap) {
 		answer, err := b.readRange(ctx, o, query, first, length)
 		if err != nil {

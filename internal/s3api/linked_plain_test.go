@@ -3,16 +3,12 @@ package s3api_test
 // These are about a server that keeps files, whose conditions and dates may disagree with its HEAD.
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"mayfly/internal/base/knownissue"
-	"mayfly/internal/linked"
 )
 
 // showPlainFile answers reads of k until that is written. Like versitygw, the bucket's conditions take it for absent.
@@ -144,31 +140,4 @@ func TestACopyOfAFileWithoutAnETagOntoItselfUndoesNoWrite(t *testing.T) {
 	})
 	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE")
 	c.direct.do("GET /refs/k", "").holds("later")
-}
-
-// showFile has the bucket answer every request with that file.
-func (rig *linkRig) showFile(text, etag string, date time.Time) {
-	rig.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		w.Header().Set("ETag", etag)
-		http.ServeContent(w, r, "", date, strings.NewReader(text))
-		return true
-	})
-}
-
-func TestAFileThatIsDatedByASlowClockIsNotTakenForSettled(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	lookUp := func(text string, date time.Time) *linked.Object {
-		c.showFile(text, etagOf("first"), date)
-		found, err := c.links.Find("refs").Lookup(t.Context(), "k")
-		must(t, err)
-		return found
-	}
-	diskTime := time.Now().Add(-time.Minute)
-	first, later := lookUp("first", diskTime), lookUp("later", diskTime)
-	var wrong error
-	if !first.Young && first.Version.Content == later.Version.Content {
-		wrong = errors.New("memory may keep the first bytes under the id of the later ones")
-	}
-	knownissue.Expect(t, "bug-linked-slow-file-clock.md", wrong)
 }

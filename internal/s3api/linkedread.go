@@ -158,7 +158,8 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	if err != nil {
 		return nil, err
 	}
-	if !c.isCopy() && (found.Young && c.r.Method == http.MethodGet || found.Version.ETag == "" || link.Unsealed(key, found.Header)) {
+	wouldWait := c.r.Method == http.MethodGet && (found.Young || found.MaybeYoung)
+	if !c.isCopy() && (wouldWait || found.Version.ETag == "" || link.Unsealed(key, found.Header)) {
 		return nil, object.ErrChanged
 	}
 	v := found.Version
