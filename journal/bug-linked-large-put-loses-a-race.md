@@ -1,14 +1,16 @@
-# Of racing PUTs of over 64 MiB to one linked key, the losers get SlowDown
+# Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown
 
-**State:** open. **Found by:** a tester, attacking [the lock on linked keys](bug-linked-late-write.md), which caused it.
+**State:** partly fixed. **Found by:** a tester, attacking [the lock on linked keys](bug-linked-late-write.md), which caused it.
 
 **How it showed.** Four PUTs of 70 MiB at once got 503, 503, 503 and 200. Nothing wrong is stored.
 
-**Cause.** The gateway's own condition fails, and it keeps only the start of so large a body to send again.
+**Cause.** The gateway's own condition fails, and it kept only 64 MiB of a body to send again.
 
-**Fix.** None yet. Keeping every body on the scratch disk would do, but takes its room from slow clients, and the client would wait in silence while
-gigabytes are sent again. **What a user can do.** Let the SDK repeat the call, as it does by default, or upload in parts.
+**Fix.** It keeps 256 MiB, which is more than the 200 MiB that rclone sends in one PUT by default. To keep every body would have the client wait in silence, and its rivals in line, while gigabytes are sent again.
+To acknowledge the loser unwritten, as own buckets do, would be wrong if the winner had a condition, and the bucket does not say whether it had.
 
-**Test.** `TestALargeLinkedPutThatLosesARaceSucceeds` in `internal/s3api` is expected to fail.
+**What a user can do.** Let the SDK repeat the call, as it does by default, or upload in parts.
 
-**Cost.** None.
+**Test.** `TestALargeLinkedPutThatLosesARaceSucceeds` in `internal/s3api` fails without the fix. `TestALinkedPutThatIsTooLargeToKeepSucceedsThoughItLosesARace` is expected to fail.
+
+**Cost.** Up to 256 MiB of each linked PUT go to the scratch disk. Not measured.

@@ -17,7 +17,7 @@ A second try with the same effect shares the lock, and so succeeds at once. [One
 
 **Test.** `linked_order_test.go` in `internal/s3api`, the tests of `internal/linked/keylock`, and `TestLinkedBucketsOnAThirdPartyServer` in `test`. The checker's `--retries --linked` judges linked keys.
 
-**Cost.** A change costs a HEAD, two writes to etcd and an entry of the log, and a PUT of up to 64 MiB a copy on the scratch disk. It needs a catalog majority and the store's own bucket. Changes of one key [take turns](bug-faulty-node-holds-linked-keys.md), and of racing PUTs above 64 MiB the losers get SlowDown. After a change of unknown fate its key is refused for about 45 s, and after a rebuild every key is. Format 3 has a new kind, 50. The bucket must take a signature that is almost 15 minutes old, as S3 does.
+**Cost.** A change costs a HEAD, two writes to etcd and an entry of the log, and a PUT of up to 256 MiB a copy on the scratch disk. It needs a catalog majority and the store's own bucket. Changes of one key [take turns](bug-faulty-node-holds-linked-keys.md), and of racing PUTs above 256 MiB the losers get SlowDown. After a change of unknown fate its key is refused for about 45 s, and after a rebuild every key is. Format 3 has a new kind, 50. The bucket must take a signature that is almost 15 minutes old, as S3 does.
 
 | median of 15, in ms | ced245f | with these fixes |
 | --- | --- | --- |

@@ -11,4 +11,4 @@
 **Test.** `TestAProxyWhoseClockIsBehindStopsNoWrite` in `internal/s3api` fails without the fix.
 
 **Cost.** Behind such a proxy each change is sent three times, and has only the lock and the condition, so [the remaining
-case](bug-linked-write-held-for-minutes.md) is wider there. One of over 64 MiB gets a 503 every 15 minutes.
+case](bug-linked-write-held-for-minutes.md) is wider there. One of over 256 MiB gets a 503 every 15 minutes.

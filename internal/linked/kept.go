@@ -8,9 +8,9 @@ import (
 	"mayfly/internal/object"
 )
 
-// maxKept is the most that can be sent again, which a client waits for in silence. Of a larger body the start
-// is kept, in case the bucket refuses it early. It is a round number that was not measured.
-const maxKept = 64 << 20
+// maxKept is the most that can be sent again, which a client and its rivals wait for in silence. It is more than
+// the 200 MiB that rclone sends in one PUT. Of a larger body the start is kept, in case the bucket refuses it early.
+const maxKept = 256 << 20
 
 var errNotKept = fmt.Errorf("%w: the key was changed by others meanwhile, and the body cannot be sent again", object.ErrBusy)
 
@@ -19,13 +19,14 @@ type keptBody struct {
 	disk       *spool.Disk
 	from       io.Reader
 	size, left int64
+	limit      int64
 	copy       *spool.Buffer // nil if there is none
 	buffers    []*spool.Buffer
 }
 
 // keep uses the disk only for a body that may meet a condition.
-func keep(disk *spool.Disk, body Body, conditional bool) *keptBody {
-	k := &keptBody{disk: disk, from: body.Reader, size: body.Size, left: body.Size}
+func keep(disk *spool.Disk, limit int64, body Body, conditional bool) *keptBody {
+	k := &keptBody{disk: disk, limit: limit, from: body.Reader, size: body.Size, left: body.Size}
 	if body.Size <= spool.BlockSize || conditional && disk.HasRoom() {
 		k.beginCopy()
 	}
@@ -34,11 +35,11 @@ func keep(disk *spool.Disk, body Body, conditional bool) *keptBody {
 
 func (k *keptBody) beginCopy() {
 	k.copy = k.disk.NewBuffer()
-	k.copy.JobSize = min(k.size, maxKept)
+	k.copy.JobSize = min(k.size, k.limit)
 	k.buffers = append(k.buffers, k.copy)
 }
 
-func (k *keptBody) whole() bool { return k.copy != nil && k.size <= maxKept }
+func (k *keptBody) whole() bool { return k.copy != nil && k.size <= k.limit }
 
 func (k *keptBody) Read(p []byte) (int, error) {
 	n, err := k.from.Read(p)
@@ -46,7 +47,7 @@ func (k *keptBody) Read(p []byte) (int, error) {
 	if k.copy == nil {
 		return n, err
 	}
-	if _, err := k.copy.Write(p[:n]); err != nil || k.size-k.left > maxKept { // it will probably not be needed
+	if _, err := k.copy.Write(p[:n]); err != nil || k.size-k.left > k.limit { // it will probably not be needed
 		k.copy.Close()
 		k.copy = nil
 	}

@@ -118,9 +118,11 @@ type Config struct {
 	// InMemory reports whether a stripe can be read without the bucket.
 	InMemory func(ctx context.Context, s stripe.Stripe) bool
 	// Join is keylock.Join.
-	Join   func(ctx context.Context, names []string, effect string, canGetOn func() bool) (Hold, error)
-	Spool  *spool.Disk
-	Logger *slog.Logger
+	Join  func(ctx context.Context, names []string, effect string, canGetOn func() bool) (Hold, error)
+	Spool *spool.Disk
+	// MaxKept, unless it is 0, replaces the most bytes of a body that are kept there. It is for tests.
+	MaxKept int64
+	Logger  *slog.Logger
 }
 
 // Set is a gateway's linked buckets. It is safe for concurrent use. A nil Set has none.

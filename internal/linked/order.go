@@ -19,6 +19,7 @@ package linked
 // the lock, from a copy of its body. See journal/bug-linked-late-write.md.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -167,7 +168,7 @@ func (c *change) mustStop() bool {
 
 // run sends the change until it has an outcome that is the client's business.
 func (c *change) run(ctx context.Context) (*http.Response, error) {
-	c.kept = keep(c.set.config.Spool, c.body, c.request.replaces())
+	c.kept = keep(c.set.config.Spool, cmp.Or(c.set.config.MaxKept, maxKept), c.body, c.request.replaces())
 	defer c.kept.close()
 	c.misses, _ = c.earlierMisses.Peek(c.request.Key)
 	for range maxSends {

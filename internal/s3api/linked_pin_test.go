@@ -80,9 +80,8 @@ func TestAProxyWhoseClockIsBehindStopsNoWrite(t *testing.T) {
 	c.do("PUT /refs/k", "x").is("200")
 }
 
-func TestALargeLinkedPutThatLosesARaceSucceeds(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
+// putAndLose sends 65 MiB, which a rival's PUT overtakes.
+func putAndLose(c *linkRig) answer {
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 		loses := r.Method == http.MethodPut && r.Header.Get("If-None-Match") != ""
 		if loses {
@@ -92,8 +91,18 @@ func TestALargeLinkedPutThatLosesARaceSucceeds(t *testing.T) {
 		}
 		return loses
 	})
+	return c.do("PUT /refs/k", strings.Repeat("x", 65<<20))
+}
+
+func TestALargeLinkedPutThatLosesARaceSucceeds(t *testing.T) {
+	t.Parallel()
+	putAndLose(newLinkRig(t)).is("200")
+}
+
+func TestALinkedPutThatIsTooLargeToKeepSucceedsThoughItLosesARace(t *testing.T) {
+	t.Parallel()
 	var failure error
-	if got := c.do("PUT /refs/k", strings.Repeat("x", 65<<20)); got.status != http.StatusOK {
+	if got := putAndLose(newLinkRig(t, keeping64MiB)); got.status != http.StatusOK {
 		got.is("503 SlowDown")
 		failure = errors.New("it got SlowDown")
 	}

@@ -39,7 +39,7 @@ func TestAFileWhoseETagNoConditionAcceptsCanBeReplaced(t *testing.T) {
 
 func TestALargeBodyReplacesADeleteMarkerThatConditionsTakeForAnObject(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
+	c := newLinkRig(t, keeping64MiB)
 	var late atomic.Bool
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Header.Get("If-None-Match") == "" {

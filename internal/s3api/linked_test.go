@@ -72,13 +72,16 @@ type wholeStream struct{ *bytes.Reader }
 
 func (wholeStream) Close() error { return nil }
 
-func newLinkRig(t *testing.T) *linkRig {
-	rig := newUnvettedLinkRig(t)
+// keeping64MiB lets a test have a body that is too large to be sent again.
+func keeping64MiB(c *linked.Config) { c.MaxKept = 64 << 20 }
+
+func newLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig {
+	rig := newUnvettedLinkRig(t, changes...)
 	must(t, rig.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"))
 	return rig
 }
 
-func newUnvettedLinkRig(t *testing.T) *linkRig {
+func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig {
 	rig := &linkRig{locks: &memoryLocks{}, direct: newSite(t).gateway(func(c *s3api.Config) {
 		c.Users = append(c.Users, s3api.User{Name: "ada", AccessKey: "link", SecretKey: "link-secret"})
 	})}
@@ -105,7 +108,7 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 	t.Cleanup(front.Close)
 
 	s := newSite(t)
-	rig.links, err = linked.New(t.Context(), linked.Config{
+	config := linked.Config{
 		Links: []linked.Link{{
 			Bucket: "refs", Endpoint: front.URL, AccessKey: "link", SecretKey: "link-secret",
 			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"},
@@ -114,7 +117,11 @@ func newUnvettedLinkRig(t *testing.T) *linkRig {
 		InMemory: func(_ context.Context, s stripe.Stripe) bool { return rig.warm.Load() && s.ID.Index != 1 },
 		Join:     rig.locks.join, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
-	})
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	rig.links, err = linked.New(t.Context(), config)
 	must(t, err)
 	rig.site = s
 	s.tier.Tier = linkedTier{s.tier.Tier, rig.links}
