@@ -163,9 +163,9 @@ func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, st
 
 type idleHold struct{}
 
-func (idleHold) Await(context.Context) error { return nil }
-func (idleHold) Good() bool                  { return true }
-func (idleHold) Release([]string)            {}
+func (idleHold) Await(context.Context, ...string) error { return nil }
+func (idleHold) Good() bool                             { return true }
+func (idleHold) Release([]string)                       {}
 
 func clientThat(abandoned func() bool) Client {
 	yes := func() error { return nil }

@@ -107,10 +107,14 @@ func (r Request) completes() bool { return r.Method == http.MethodPost && r.Quer
 // replaces reports whether a change makes or deletes a version.
 func (r Request) replaces() bool { return len(r.Query) == 0 || r.completes() }
 
-// Names returns what a change could undo: a key, a part, or nothing if it begins or aborts an upload.
+// Names returns what a change could undo: a key, a part, an upload that it ends, or nothing if it begins one.
 func (b *Bucket) Names(r Request) []string {
 	key := b.Bucket + "/" + asPath(r.Key)
 	switch {
+	case r.completes():
+		return []string{key, b.ending(r, http.MethodPost)}
+	case r.Method == http.MethodDelete && r.Query.Has("uploadId"):
+		return []string{b.ending(r, http.MethodDelete)}
 	case r.replaces(), r.Query.Has("tagging"):
 		return []string{key}
 	case r.Query.Has("partNumber"):
@@ -118,6 +122,11 @@ func (b *Bucket) Names(r Request) []string {
 		return []string{fmt.Sprintf("%s/%s/%d", r.Query.Get("uploadId"), key, number)}
 	}
 	return nil
+}
+
+// ending names the Completes or the Aborts of an upload. Either would take a later part away, but they need not wait for each other.
+func (b *Bucket) ending(r Request, method string) string {
+	return fmt.Sprintf("%s/%s/%s/%s", r.Query.Get("uploadId"), b.Bucket, asPath(r.Key), method)
 }
 
 // effect is the same only for changes that leave the same behind. So a client's second try need not wait for
@@ -139,7 +148,11 @@ func (c *change) lock(ctx context.Context) error {
 	if names == nil {
 		return c.client.Waiting()
 	}
-	hold, err := c.takeTurn(ctx, names, c.effect(), c.client)
+	var after []string
+	if c.request.Query.Has("partNumber") {
+		after = []string{c.ending(c.request, http.MethodPost), c.ending(c.request, http.MethodDelete)}
+	}
+	hold, err := c.takeTurn(ctx, names, c.effect(), c.client, after...)
 	if err == nil {
 		c.hold.Store(&hold)
 	}

@@ -36,7 +36,7 @@ const (
 
 // Hold is a place in the lines of some names, as package keylock gives it.
 type Hold interface {
-	Await(ctx context.Context) error
+	Await(ctx context.Context, after ...string) error
 	Good() bool
 	Release(inDoubt []string)
 }
@@ -55,15 +55,15 @@ type Client struct {
 	Abandoned func() bool
 }
 
-// takeTurn returns once a change may be sent.
-func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, client Client) (Hold, error) {
+// takeTurn returns once a change may be sent. It also waits for earlier changes of the names in after.
+func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, client Client, after ...string) (Hold, error) {
 	hold, err := b.joinWhileWanted(ctx, names, effect, client)
 	if err != nil {
 		return nil, err
 	}
 	err = client.Admit(names)
 	if err == nil {
-		err = hold.Await(ctx)
+		err = hold.Await(ctx, after...)
 	}
 	if err == nil {
 		err = client.Check()

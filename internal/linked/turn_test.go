@@ -24,7 +24,7 @@ type watchedHold struct {
 	released atomic.Bool
 }
 
-func (h *watchedHold) Await(ctx context.Context) error {
+func (h *watchedHold) Await(ctx context.Context, _ ...string) error {
 	if !sleep.For(ctx, h.wait) {
 		return object.ErrUnavailable
 	}

@@ -74,3 +74,19 @@ func TestAGatewayThatItsLinkedBucketDeniesEverythingAnswers503(t *testing.T) {
 		calls.Wait()
 	}
 }
+
+func TestAnAbortOrACompleteOfUnknownFateKeepsPartsFromItsUploadAlone(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	begin := func() string { return "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId") }
+	for method, body := range map[string]string{"DELETE": "", "POST": onePart(etagOf("part"))} {
+		upload := begin()
+		c.do("PUT "+upload+"&partNumber=1", "part").is("200")
+		c.holdBack(method)
+		c.do(method+" "+upload, body).is("503 ServiceUnavailable")
+		c.do("PUT "+upload+"&partNumber=2", "later").is("503 SlowDown")
+		c.do("PUT "+begin()+"&partNumber=2", "later").is("200")
+		c.do("DELETE "+upload, "").is("204")
+		c.locks.lapse()
+	}
+}

@@ -49,9 +49,9 @@ func (l *memoryLocks) join(_ context.Context, names []string, effect string, _ f
 	return hold, nil
 }
 
-func (h *memoryHold) Await(context.Context) error {
+func (h *memoryHold) Await(_ context.Context, after ...string) error {
 	for ; ; time.Sleep(time.Millisecond) {
-		ahead, found := h.firstAhead()
+		ahead, found := h.firstAhead(after)
 		switch {
 		case !found:
 			return nil
@@ -62,11 +62,11 @@ func (h *memoryHold) Await(context.Context) error {
 }
 
 // firstAhead finds a hold that h must wait for, and returns its names if they are in doubt.
-func (h *memoryHold) firstAhead() (inDoubt *stuckNames, found bool) {
+func (h *memoryHold) firstAhead(after []string) (inDoubt *stuckNames, found bool) {
 	h.locks.mu.Lock()
 	defer h.locks.mu.Unlock()
 	for _, other := range h.locks.holds[:slices.Index(h.locks.holds, h)] {
-		shares := slices.ContainsFunc(h.names, func(name string) bool { return slices.Contains(other.names, name) })
+		shares := slices.ContainsFunc(slices.Concat(h.names, after), func(name string) bool { return slices.Contains(other.names, name) })
 		if shares && !other.lapsed.Load() && (h.effect == "" || h.effect != other.effect) {
 			if other.released {
 				inDoubt = new(stuckNames(other.names))

@@ -191,15 +191,16 @@ func (h *Hold) renew(ctx context.Context, canGetOn func() bool) {
 	}
 }
 
-// Await waits until no other change of the names can take effect. An error wraps object.ErrBusy or object.ErrUnavailable.
+// Await waits until no other change of the names can take effect, nor an earlier one of the names in after, which it does not lock.
+// An error wraps object.ErrBusy or object.ErrUnavailable.
 // It does not count a long look as the other's silence, since nobody can renew during an election.
-func (h *Hold) Await(ctx context.Context) error {
+func (h *Hold) Await(ctx context.Context, after ...string) error {
 	var seen int64   // the revision of the last sign of life
 	var latest int64 // and the greatest of any entry at that time
 	var silence time.Duration
 	for began := time.Now(); ; {
 		looked := time.Now()
-		ahead, err := h.ahead(ctx)
+		ahead, err := h.ahead(ctx, after)
 		if err != nil || len(ahead) == 0 {
 			return err
 		}
@@ -245,9 +246,9 @@ func countChanges(entries []*mvccpb.KeyValue) int {
 }
 
 // ahead returns the entries that this change must wait for.
-func (h *Hold) ahead(ctx context.Context) (entries []*mvccpb.KeyValue, err error) {
+func (h *Hold) ahead(ctx context.Context, after []string) (entries []*mvccpb.KeyValue, err error) {
 	reads := []clientv3.Op{clientv3.OpGet(etcdclient.RebuiltPrefix, clientv3.WithPrefix())}
-	for _, name := range h.names {
+	for _, name := range slices.Concat(h.names, after) {
 		reads = append(reads, clientv3.OpGet(line(name), clientv3.WithPrefix()))
 	}
 	var result *clientv3.TxnResponse
@@ -264,21 +265,19 @@ func (h *Hold) ahead(ctx context.Context) (entries []*mvccpb.KeyValue, err error
 			lines = append(lines, read.GetResponseRange().Kvs)
 		}
 	}
-	entries = lines[0]
+	var joined int64
 	for i, name := range h.names {
-		all := lines[i+1]
-		own := slices.IndexFunc(all, func(e *mvccpb.KeyValue) bool { return string(e.Key) == h.entry(name) })
+		own := slices.IndexFunc(lines[i+1], func(e *mvccpb.KeyValue) bool { return string(e.Key) == h.entry(name) })
 		if own < 0 {
 			return nil, errForgotten
 		}
-		for _, e := range all {
-			alike := h.effect != "" && string(e.Value) == h.effect
-			if e.CreateRevision < all[own].CreateRevision && !alike {
-				entries = append(entries, e)
-			}
-		}
+		joined = max(joined, lines[i+1][own].CreateRevision)
 	}
-	return entries, nil
+	others := slices.DeleteFunc(slices.Concat(lines[1:]...), func(e *mvccpb.KeyValue) bool {
+		alike := h.effect != "" && string(e.Value) == h.effect
+		return alike || e.CreateRevision >= joined || path.Base(string(e.Key)) == h.id
+	})
+	return slices.Concat(lines[0], others), nil
 }
 
 // insist repeats a call, which must be harmless to repeat, until it succeeds or the time is up.

@@ -191,3 +191,16 @@ func TestAJoinThatAPausedMemberPassesOnAfterTheReleaseLocksNothing(t *testing.T)
 	}
 	mustTake(t, etcd, "", "k").Release(nil)
 }
+
+func TestAChangeWaitsForEarlierOnesOfANameThatItDoesNotLock(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	earlier := mustTake(t, etcd, "", "part 1")
+	defer earlier.Release(nil)
+	mustTake(t, etcd, "", "upload").Release([]string{"upload"})
+	later := mustTake(t, etcd, "", "part 2")
+	defer later.Release(nil)
+	if first, second := earlier.Await(t.Context(), "upload"), later.Await(t.Context(), "upload"); first != nil || !errors.Is(second, errStuck) {
+		t.Errorf("the earlier part got %v, and the later one %v", first, second)
+	}
+}
