@@ -6,9 +6,10 @@
 
 **Cause.** Nodes proved to each other that they had the same list, and labels gave each server its place. Nothing durable said how many there are.
 
-**Fix.** Each epoch's leader records the number, as an object under `servers/`. Founders, `fsck` and `salvage` exit if they were given another. It is an object of its own, so that an operator who has really joined the servers can delete it.
-A store of an earlier release gets it when it is upgraded.
+**Fix.** Each epoch's leader records the number, as an object under `servers/`. Founders, `fsck` and `salvage` exit if they were given another. It is an object of its own, so that an operator who has really joined the servers can replace it.
+A store of an earlier release gets it when it is upgraded. A tester gave the wrong list at that very start, so founders first look for a label that a lone server would not have, and for segments on the first server that their list
+deals to another. A store before format 3 has no labels, so there a list that is cut down to its first server passes for a store that never had more.
 
-**Test.** `TestNodesThatAreAllGivenAnotherNumberOfServersExit` in `test`, which fails without the fix.
+**Test.** `TestNodesThatAreAllGivenAnotherNumberOfServersExit` in `test` and `TestAnOlderStoreShowsOverHowManyServersItIsSpread` in `internal/metadata/identity`, which fail without the fix.
 
 **Cost.** Format 4. A listing and a PUT in each rebuild; not measured.

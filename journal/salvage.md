@@ -80,6 +80,8 @@ The test found these in the new code:
 
 ## What remains
 
+The first two were mended later, by [keeping doubtful bytes](bug-salvage-of-a-lost-move.md) and by [forecasts](bug-salvage-leaves-out-a-right-copy.md). A copy of a version that is itself lost cannot be made.
+
 - A copy, a conditional delete or a conditional Complete that depended on a lost write is judged without it. It is reported, but a move of a key that the lost entry wrote is lost with that write.
 - If the lost entry held the copy of a move, the delete still takes effect. The bytes are reported, but there is no command that makes an object of them again.
 - The report errs towards saying too much. It lists every copy of an older key, and every refusal, although most were the same the first time.

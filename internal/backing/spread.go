@@ -32,6 +32,9 @@ func (s spread) index(key string) int {
 	return int(crc32.ChecksumIEEE([]byte(key[:2])) % uint32(len(s)))
 }
 
+// PlaceOf returns which of Servers holds a key.
+func PlaceOf(b Bucket, key string) int { return spread(Servers(b)).index(key) }
+
 func (s spread) Put(ctx context.Context, key string, body ...[]byte) error {
 	return s[s.index(key)].Put(ctx, key, body...)
 }

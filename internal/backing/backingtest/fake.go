@@ -92,6 +92,18 @@ func (f *Fake) Keys() []string {
 	return slices.Sorted(maps.Keys(f.objects))
 }
 
+// Snapshot returns a function that puts the bucket back to its present state.
+func (f *Fake) Snapshot() (putBack func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	objects := maps.Clone(f.objects)
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.objects = maps.Clone(objects)
+	}
+}
+
 func (f *Fake) call(ctx context.Context, op, key string, perform func() error) error {
 	f.mu.Lock()
 	f.calls++

@@ -42,13 +42,24 @@ func (c *Catalog) Follows(before, found Sighting) error {
 	defer c.mu.Unlock()
 	lacksEntries := found.Opening != before.Opening && found.Opening.Number < before.Number
 	if lacksEntries && c.wentBack == nil {
-		c.wentBack = fmt.Errorf("%w: the bucket has gone back to an earlier state: the catalog was rebuilt up to entry %d, but this process has seen entry %d",
-			object.ErrUnavailable, found.Opening.Number, before.Number)
+		c.wentBack = wentBack(fmt.Sprintf("the catalog was rebuilt up to entry %d, but this process has seen entry %d", found.Opening.Number, before.Number))
 	}
 	if found.Number > c.furthest.Number {
 		c.furthest = found
 	}
 	return c.wentBack
+}
+
+// NoteWentBack is for a caller who has found that out from the bucket itself. It returns WentBack.
+func (c *Catalog) NoteWentBack(evidence string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wentBack = wentBack(evidence)
+	return c.wentBack
+}
+
+func wentBack(evidence string) error {
+	return fmt.Errorf("%w: the bucket has gone back to an earlier state: %s", object.ErrUnavailable, evidence)
 }
 
 // WentBack returns the error of Follows, with which every read now fails, or nil.

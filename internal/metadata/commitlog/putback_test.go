@@ -3,8 +3,10 @@ package commitlog_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
@@ -58,6 +60,35 @@ func TestAGatewayNeverServesAnEarlierStateThanItHasSeen(t *testing.T) {
 					t.Errorf("with an entry seen %s, %s a read gives %v", name, when, err)
 				}
 				rebuildFrom(earlier)
+			}
+		})
+	}
+}
+
+func TestTheUpkeepLeavesABucketAloneThatWasPutBackUnderIt(t *testing.T) {
+	for _, inline := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, ctx := storetest.New(t), t.Context()
+			grow(t, r, 5)
+			b, err := r.Bucket(ctx, "b")
+			must(t, err)
+			putBack, earlier := r.Backing.Snapshot(), r.Backing.Keys()
+			size := 2 * object.MaxInline
+			if inline {
+				size = 1
+			}
+			_, err = r.Put(ctx, b.BucketRef, "later", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, size)))
+			must(t, err)
+			time.Sleep(time.Minute)
+			putBack()
+			time.Sleep(time.Minute)
+
+			_, err = r.Bucket(ctx, "b")
+			if inline { // nothing that was acknowledged is gone, so this is a loss to repair
+				must(t, err)
+				same(t, r.Catalog, rebuilt(t, without(t, r)))
+			} else if !errors.Is(err, object.ErrUnavailable) || !slices.Equal(r.Backing.Keys(), earlier) {
+				t.Errorf("a read gives %v, and the bucket holds %v", err, r.Backing.Keys())
 			}
 		})
 	}

@@ -36,6 +36,13 @@ func (l *Log) Health() Health { return Health{l.atRisk.Load(), l.repairs.Load()}
 
 // checkAndRepair sees to it that the bucket holds all that a rebuild up to at needs.
 func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
+	m, faults, err := survey(ctx, l.cfg.Bucket, at.Number, l.rotation.next)
+	if err == nil && len(faults) > 0 {
+		err = l.CheckNotPutBack(ctx)
+	}
+	if err != nil {
+		return err
+	}
 	known, err := newestMark(ctx, l.cfg.Bucket)
 	if err != nil {
 		return err
@@ -44,10 +51,6 @@ func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
 		if err := (mark{at.Number, at.Hash}).write(ctx, l.cfg.Bucket); err != nil {
 			return err
 		}
-	}
-	m, faults, err := survey(ctx, l.cfg.Bucket, at.Number, l.rotation.next)
-	if err != nil {
-		return err
 	}
 	if len(faults) > 0 {
 		return l.repairLoss(ctx, faults)

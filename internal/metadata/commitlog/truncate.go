@@ -67,6 +67,9 @@ func (l *Log) checkpointIfDue(ctx context.Context) (catalog.Position, error) {
 	if err != nil || !l.due(newest.Position, snapshot.Head.Position) {
 		return newest.Position, err
 	}
+	if err := l.CheckNotPutBack(ctx); err != nil {
+		return newest.Position, err
+	}
 	if err := l.checkpoint(ctx, snapshot); err != nil {
 		return newest.Position, err
 	}

@@ -237,7 +237,7 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 	if err := holdsTheirStore(epochs, founders); err != nil {
 		return nil, err
 	}
-	if err := m.checkServers(ctx); err != nil {
+	if err := m.checkServers(ctx, epochs.Last.Store); err != nil {
 		return nil, err
 	}
 	if outsiders(epochs, founders) {

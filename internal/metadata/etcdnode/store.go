@@ -45,10 +45,10 @@ func (m *Member) readEpochs(ctx context.Context) (identity.Epochs, error) {
 }
 
 // checkServers is for founders. Every other node proves that it has the servers of a member.
-func (m *Member) checkServers(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+func (m *Member) checkServers(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	return identity.CheckServers(ctx, m.cfg.Bucket, len(backing.Servers(m.cfg.Servers)))
+	return identity.CheckServers(ctx, m.cfg.Servers, id)
 }
 
 // fellows returns the status of the other members that serve the same store. It ends

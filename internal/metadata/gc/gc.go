@@ -58,6 +58,7 @@ type Log interface {
 	CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error)
 	// Leads says whether this gateway should do the collecting.
 	Leads() bool
+	CheckNotPutBack(context.Context) error
 }
 
 // Config connects a collector to its gateway.

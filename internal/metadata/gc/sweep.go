@@ -80,6 +80,9 @@ func (c *Collector) sweep(ctx context.Context) error {
 	if err := c.brake(ctx, found, listed); err != nil || len(found) == 0 {
 		return err
 	}
+	if err := c.cfg.CommitLog.CheckNotPutBack(ctx); err != nil {
+		return err
+	}
 	if err := c.condemn(ctx, found); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
@@ -89,6 +90,21 @@ func TestTheSweepTakesNothingFromACatalogThatHasLostOnePart(t *testing.T) {
 	time.Sleep(leastOrphanAge)
 	if err := r.collector.sweep(t.Context()); err == nil || r.collector.Stats().HeldSegments != 1 {
 		t.Errorf("the sweep gives %v, and %+v", err, r.collector.Stats())
+	}
+	r.expectSegments(1)
+}
+
+func TestTheSweepTakesNothingFromABucketThatWasPutBack(t *testing.T) {
+	r := newRig(t)
+	r.put("key", nil)
+	putBack := r.Backing.Snapshot()
+	r.put("key", nil)
+	r.collect()
+	time.Sleep(leastOrphanAge)
+	putBack()
+
+	if err := r.collector.sweep(t.Context()); !errors.Is(err, object.ErrUnavailable) {
+		t.Errorf("the sweep gives %v", err)
 	}
 	r.expectSegments(1)
 }

@@ -95,9 +95,9 @@ func (w *Way) named(id string) Store {
 }
 
 // labelKey marks a server as one of the store's. Only the first has epoch records.
-func (w *Way) labelKey(place int) string {
-	return fmt.Sprintf("probe/server-%s-%d", w.known.Load().id, place)
-}
+func labelKey(id string, place int) string { return fmt.Sprintf("probe/server-%s-%d", id, place) }
+
+func (w *Way) labelKey(place int) string { return labelKey(w.known.Load().id, place) }
 
 func (w *Way) findLabel(ctx context.Context, place int, server backing.Bucket) error {
 	if !w.labelled.Load() {

@@ -1,0 +1,73 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mayfly/internal/object"
+)
+
+// A bucket may be put back to an earlier state under a running catalog. To the upkeep that looks like lost
+// entries and orphans, and it would replace the restored log and delete the restored bytes. If the later
+// versions' bytes went with their entries, a key would then have neither version. So when entries
+// are gone with their copies, the upkeep first looks for the bytes of what was written since the checkpoint.
+// If all are there, the catalog's state is whole, and it is the one that clients were told of.
+
+// CheckNotPutBack fails if entries and bytes are both gone, and from then on so does every read of this
+// gateway's catalog. Call it before anything is deleted that an earlier state of the store may need.
+func (l *Log) CheckNotPutBack(ctx context.Context) error {
+	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	m, lost, err := l.firstLostEntry(ctx, snapshot.Head.Number)
+	if err != nil || lost == 0 {
+		return err
+	}
+	return snapshot.Buckets(ctx, func(b object.Bucket) error {
+		return snapshot.Versions(ctx, b.Name, "", func(v object.Version) error {
+			if v.Stamp <= m.Position.Stamp {
+				return nil
+			}
+			gone, err := l.bytesAreGone(ctx, b.BucketRef, v)
+			if err != nil || !gone {
+				return err
+			}
+			return l.cfg.Catalog.NoteWentBack(fmt.Sprintf("it lacks entry %d, and the bytes of %q", lost, b.Name+"/"+v.Key))
+		})
+	})
+}
+
+// firstLostEntry returns the newest checkpoint, and the first number from there to last that has neither an entry nor a copy, or 0.
+func (l *Log) firstLostEntry(ctx context.Context, last uint64) (m manifest, lost uint64, _ error) {
+	m, err := newestCheckpoint(ctx, l.cfg.Bucket)
+	if errors.Is(err, ErrIncomplete) {
+		return m, 0, nil // no earlier state of the bucket was like that
+	}
+	if err != nil {
+		return m, 0, err
+	}
+	next := m.Position.Number + 1
+	numbers, err := listEntries(ctx, l.cfg.Bucket, next)
+	for i := 0; i < len(numbers) && numbers[i] == next; i++ {
+		next++
+	}
+	if err != nil || next > last {
+		return m, 0, err
+	}
+	if truncated, err := covered(ctx, l.cfg.Bucket, next); truncated || err != nil {
+		return m, 0, err
+	}
+	return m, next, nil
+}
+
+// bytesAreGone is false for a version that has been replaced, since its bytes may have been collected.
+func (l *Log) bytesAreGone(ctx context.Context, b object.BucketRef, v object.Version) (bool, error) {
+	stored, err := storedIn(l.cfg.Bucket)(ctx, v.Blobs)
+	if err != nil || stored {
+		return false, err
+	}
+	found, err := l.cfg.Catalog.Lookup(ctx, b, v.Key)
+	return found.Version != nil && found.Version.Content == v.Content, err
+}
