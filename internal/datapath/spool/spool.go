@@ -3,8 +3,8 @@
 //
 // It guarantees that a Buffer gives back exactly the bytes that were written to it, or
 // an error; that a Buffer uses one block of memory; that all Buffers together use a
-// bounded amount of disk, and write to it only a few at a time; and that nothing is left on
-// the disk when the process ends.
+// bounded amount of disk, and write to it only a few at a time; that nobody waits long for a disk that hangs;
+// and that nothing is left on the disk when the process ends.
 // Nothing here is durable. See journal/slow-clients.md.
 package spool
 
@@ -28,7 +28,7 @@ const BlockSize = 64 << 10
 // failureTTL is how long HasRoom remembers a failure. It is a round number that was not measured.
 const failureTTL = 10 * time.Second
 
-// ErrFailed means that the scratch disk is full or broken. It is never the client's fault.
+// ErrFailed means that the scratch disk is full, broken or hung. It is never the client's fault.
 var ErrFailed = errors.New("the scratch disk failed")
 
 // Disk is a directory for Buffers. It is safe for concurrent use. The zero value has
@@ -38,6 +38,8 @@ type Disk struct {
 	Limit int64  // in bytes
 
 	writers  turns.Line
+	closers  turns.Line
+	hung     atomic.Int64 // calls that were given up, and have not ended
 	used     atomic.Int64
 	failures atomic.Int64
 	failedAt atomic.Int64 // the last failure, in Unix nanoseconds
@@ -58,17 +60,23 @@ func (d *Disk) Stats() Stats {
 // limit, and has not failed lately.
 func (d *Disk) HasRoom() bool {
 	failedLately := time.Since(time.Unix(0, d.failedAt.Load())) < failureTTL
-	return d.used.Load() < d.Limit-d.Limit/8 && !failedLately
+	return d.used.Load() < d.Limit-d.Limit/8 && !failedLately && d.hung.Load() == 0
 }
 
 // Check reports whether files can be made and written in the directory.
 func (d *Disk) Check() error {
-	file, err := d.create()
-	if err != nil {
-		return err
+	err := d.call(func() error {
+		file, err := d.create()
+		if err != nil {
+			return err
+		}
+		_, err = file.Write([]byte{0})
+		return errors.Join(err, file.Close())
+	})
+	if err == errHung {
+		return d.failure(err)
 	}
-	_, err = file.Write([]byte{0})
-	return errors.Join(err, file.Close())
+	return err
 }
 
 // create returns a file with no name, which the system frees when it is closed.
@@ -168,21 +176,30 @@ func (b *Buffer) Extend(most int64) ([]byte, error) {
 }
 
 // store moves the block to the end of the file.
-func (b *Buffer) store() (err error) {
-	if b.file == nil {
-		b.file, err = b.disk.create()
+func (b *Buffer) store() error {
+	file, block, disk := b.file, b.block, b.disk
+	if file == nil {
+		err := disk.call(func() (err error) {
+			file, err = disk.create()
+			return err
+		})
 		if err != nil {
-			return b.failure(err)
+			return b.disk.failure(err)
 		}
+		b.file = file
 	}
 	size := int64(len(b.block))
 	b.fileSize += size
 	used := b.disk.used.Add(size)
 	if used > b.disk.Limit {
-		return b.failure(errors.New("its limit is reached"))
+		return b.disk.failure(errors.New("its limit is reached"))
 	}
-	if _, err := b.file.Write(b.block); err != nil {
-		return b.failure(err)
+	err := disk.call(func() error {
+		_, err := file.Write(block)
+		return err
+	})
+	if err != nil {
+		return b.disk.failure(err)
 	}
 	b.sums = append(b.sums, checksum(b.block))
 	b.block = b.block[:0]
@@ -245,12 +262,16 @@ func (b *Buffer) load() error {
 	if len(b.unread) > 0 {
 		return nil
 	}
-	block := b.block[:min(BlockSize, b.length)]
-	if _, err := b.file.ReadAt(block, int64(b.loaded)*BlockSize); err != nil {
-		return b.failure(err)
+	file, block, offset := b.file, b.block[:min(BlockSize, b.length)], int64(b.loaded)*BlockSize
+	err := b.disk.call(func() error {
+		_, err := file.ReadAt(block, offset)
+		return err
+	})
+	if err != nil {
+		return b.disk.failure(err)
 	}
 	if checksum(block) != b.sums[b.loaded] {
-		return b.failure(errors.New("a block failed its checksum"))
+		return b.disk.failure(errors.New("a block failed its checksum"))
 	}
 	b.unread = block
 	b.loaded++
@@ -260,15 +281,15 @@ func (b *Buffer) load() error {
 // Close frees the buffer's disk and memory. It may be called more than once.
 func (b *Buffer) Close() {
 	if b.file != nil {
-		_ = b.file.Close() // nothing in it is wanted any more
+		b.disk.discard(b.file)
 	}
 	b.disk.used.Add(-b.fileSize)
 	*b = Buffer{disk: b.disk}
 }
 
-func (b *Buffer) failure(cause error) error {
-	b.disk.failures.Add(1)
-	b.disk.failedAt.Store(time.Now().UnixNano())
+func (d *Disk) failure(cause error) error {
+	d.failures.Add(1)
+	d.failedAt.Store(time.Now().UnixNano())
 	return fmt.Errorf("%w: %v", ErrFailed, cause)
 }
 

@@ -1,0 +1,52 @@
+package spool
+
+import (
+	"errors"
+	"os"
+	"time"
+)
+
+// hangLimit is how long one call to the disk may take. It is a round number that was not measured.
+const hangLimit = 5 * time.Second
+
+var errHung = errors.New("it does not answer")
+
+// call runs one call to the file system, which nothing can interrupt, and gives up on it after hangLimit.
+// Until that call has ended no other begins, so a disk that hangs holds only a few threads.
+// After errHung, f may still be using whatever it was given.
+func (d *Disk) call(f func() error) error {
+	if d.hung.Load() > 0 {
+		return errHung
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- f() }()
+	limit := time.NewTimer(hangLimit)
+	defer limit.Stop()
+	select {
+	case err := <-ended:
+		return err
+	case <-limit.C:
+	}
+	// If it is this process that stood still, the call ends now.
+	limit.Reset(hangLimit / 5)
+	select {
+	case err := <-ended:
+		return err
+	case <-limit.C:
+	}
+	d.hung.Add(1)
+	go func() {
+		<-ended
+		d.hung.Add(-1)
+	}()
+	return errHung
+}
+
+// discard closes a file in the background, since freeing it needs the disk too.
+func (d *Disk) discard(file *os.File) {
+	go func() {
+		d.closers.Enter(0)
+		defer d.closers.Leave()
+		_ = file.Close() // nothing in it is wanted any more
+	}()
+}
