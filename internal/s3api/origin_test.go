@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/s3api"
 )
 
@@ -130,6 +132,20 @@ func TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt(t *testing.T) {
 		}
 	}
 	c.do("GET /bkt/k", "").holds("behind")
+}
+
+func TestAClientWhoseClockIsBehindSucceedsOnNewConnections(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "on time").is("200")
+	failure := errors.New("all three attempts were refused")
+	for attempt := 1; attempt <= 3 && failure != nil; attempt++ {
+		r := c.signedAt(time.Now().Add(-5*time.Minute), "DELETE /bkt/k", "", "Amz-Sdk-Invocation-Id: one", fmt.Sprint("Amz-Sdk-Request: attempt=", attempt))
+		if c.sendAlone(r).status == http.StatusNoContent {
+			failure = nil
+		}
+	}
+	knownissue.Expect(t, "bug-slow-clock-behind-a-proxy.md", failure)
 }
 
 // A proxy that speaks HTTP may send what it has held up on one connection.
