@@ -9,6 +9,7 @@ Tried with the real program, it was worse: once the new store had truncated its 
 
 **Fix.** Members follow that release only with `--old-catalog-stopped`, as they follow an outside etcd. And should the operator be mistaken, the first rebuild of a store before format 3 ends its log with an entry that no
 earlier release can read, whose key truncation leaves taken (`commitlog/barrier.go`). So the old catalog commits nothing, and without a commit its sweep deletes nothing.
+At first salvage took those keys for a log that had not been truncated, and so trusted no checkpoint that had lost both its manifest and a part. It now leaves them out (`TestTheKeysOfABarrierDoNotHideATruncationFromSalvage`).
 
 Its reads cannot be stopped after such a mistake. A lookup of that release reads only its own etcd, whose address nothing records, and no part of it heeds the bucket unless it has something to commit.
 

@@ -88,6 +88,11 @@ func guessManifest(ctx context.Context, bucket backing.Bucket, known manifest) (
 	if err != nil {
 		return manifest{}, err
 	}
+	taken, err := keptTaken(ctx, bucket)
+	if err != nil {
+		return manifest{}, err
+	}
+	entries = slices.DeleteFunc(entries, func(number uint64) bool { return taken[numbered(logPrefix, number)] })
 	for _, m := range folders {
 		truncated := len(entries) == 0 || entries[0] > m.Position.Number
 		if truncated && m.Position.Number > known.Position.Number {
