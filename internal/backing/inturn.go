@@ -67,8 +67,8 @@ func (b *InTurn) ReadsAreThrottled() bool { return b.gets.throttledLately() }
 
 // GetRange implements Bucket. The turn lasts until the body is closed.
 func (b *InTurn) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	body := &bodyInTurn{window: b.gets}
-	err := sendInTurn(ctx, b.gets, func() (err error) {
+	body := &bodyInTurn{window: b.gets, content: contentIn(key)}
+	err := sendInTurn(ctx, b.gets, body.content, func() (err error) {
 		began := time.Now()
 		body.ReadCloser, err = b.Bucket.GetRange(ctx, key, offset, length)
 		body.longestWait = time.Since(began)
@@ -77,12 +77,14 @@ func (b *InTurn) GetRange(ctx context.Context, key string, offset, length int64)
 	if err != nil {
 		return nil, err
 	}
+	b.gets.noteWait(body.longestWait)
 	return body, nil
 }
 
 type bodyInTurn struct {
 	io.ReadCloser
 	window      *window
+	content     string
 	longestWait time.Duration
 	leave       sync.Once
 }
@@ -91,11 +93,14 @@ func (b *bodyInTurn) Read(p []byte) (int, error) {
 	began := time.Now()
 	n, err := b.ReadCloser.Read(p)
 	b.longestWait = max(b.longestWait, time.Since(began))
+	if n > 0 {
+		b.window.noteWait(time.Since(began))
+	}
 	return n, err
 }
 
 func (b *bodyInTurn) Close() error {
-	defer b.leave.Do(func() { b.window.leaveServed(b.longestWait < longWait) })
+	defer b.leave.Do(func() { b.window.leaveServed(b.content, b.longestWait < longWait) })
 	return b.ReadCloser.Close()
 }
 
@@ -129,9 +134,9 @@ func (b *InTurn) Delete(ctx context.Context, keys ...string) error {
 }
 
 func (b *InTurn) writeInTurn(ctx context.Context, write func() error) error {
-	err := sendInTurn(ctx, b.puts, write)
+	err := sendInTurn(ctx, b.puts, "", write)
 	if err == nil {
-		b.puts.leaveServed(true) // package admission follows the bucket's bandwidth
+		b.puts.leaveServed("", true) // package admission follows the bucket's bandwidth
 	}
 	return err
 }
@@ -139,13 +144,20 @@ func (b *InTurn) writeInTurn(ctx context.Context, write func() error) error {
 // isSegment goes by the two hexadecimal digits that begin a segment's key, and no other.
 func isSegment(key string) bool { return strings.IndexByte(key, '/') == 2 }
 
+// contentIn returns the part of a segment's key that all segments of an object have in common.
+func contentIn(key string) string {
+	_, rest, _ := strings.Cut(key, "/")
+	content, _, _ := strings.Cut(rest, "/")
+	return content
+}
+
 // sendInTurn sends a request when the window has room, and again for as long as it is throttled.
 // If it returns nil, the request still has its turn.
-func sendInTurn(ctx context.Context, w *window, send func() error) error {
+func sendInTurn(ctx context.Context, w *window, content string, send func() error) error {
 	arrived := time.Now()
 	pauses := newPauses()
 	for {
-		if err := w.enter(ctx, arrived); err != nil {
+		if err := w.enter(ctx, arrived, content); err != nil {
 			return err
 		}
 		began := time.Now()
@@ -160,7 +172,7 @@ func sendInTurn(ctx context.Context, w *window, send func() error) error {
 		if throttled {
 			sleep.For(ctx, pauses.NextBackOff()) // in its turn, or the next in line would be sent at once
 		}
-		w.leave()
+		w.leave(content)
 		switch {
 		case !throttled || ctx.Err() != nil:
 			return err

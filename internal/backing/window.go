@@ -17,6 +17,9 @@ const (
 	throttleMemory = 2 * maxBackoff
 	// narrowFor is how long a window stays narrow without a new reason. A bucket that is still at its limit gives one.
 	narrowFor = 5 * time.Second
+	// Reads may pass a line that is passAfter long, and mostPassing may be beyond the widest window. See mayPass.
+	passAfter   = 500 * time.Millisecond
+	mostPassing = 512
 )
 
 // window bounds the requests of one kind that are under way. It narrows by one for each that the
@@ -29,22 +32,25 @@ type window struct {
 	mu        sync.Mutex
 	width     float64
 	running   int
-	waiting   []*place // in order of arrival, and with those that have left
+	byContent map[string]int // of those running
+	waiting   []*place       // in order of arrival, and with those that have left
 	heard     time.Time
 	silent    time.Time // when the first request since then was sent that stalled; zero if none
 	throttled time.Time
 	narrowed  time.Time
+	trickled  time.Time // when bytes last came after a wait
 }
 
 // place is one request in line.
 type place struct {
 	arrived time.Time
+	content string // that it reads; empty for a write
 	verdict chan error
 	left    bool
 }
 
 func newWindow(narrowest, widest, growth float64) *window {
-	return &window{narrowest: narrowest, widest: widest, growth: growth, width: widest}
+	return &window{narrowest: narrowest, widest: widest, growth: growth, width: widest, byContent: map[string]int{}}
 }
 
 // update makes a change, and then lets in as many as there is room for.
@@ -59,44 +65,88 @@ func (w *window) update(change func()) {
 		next := w.waiting[0]
 		w.waiting = w.waiting[1:]
 		if !next.left {
-			w.running++
-			next.verdict <- nil
+			w.admit(next)
 		}
 	}
 }
 
+func (w *window) admit(p *place) {
+	w.running++
+	w.byContent[p.content]++
+	p.decide(nil)
+}
+
+func (p *place) decide(verdict error) {
+	p.left = true
+	p.verdict <- verdict
+}
+
+// mayPass reports whether a read may go beyond the window. A bucket can stall on some
+// objects and send all others at once. Then the window is full, and yet the bucket shows no sign of being busy.
+func (w *window) mayPass(p *place) bool {
+	if p.left || p.content == "" || time.Since(w.waiting[0].arrived) < passAfter {
+		return false
+	}
+	busy := time.Since(w.throttled) < narrowFor || time.Since(w.trickled) < narrowFor
+	hasRoom := w.byContent[p.content] < fewestGets && w.running < int(w.widest)+mostPassing
+	return !busy && hasRoom
+}
+
 // enter waits for a turn. If it returns nil, call leave.
-func (w *window) enter(ctx context.Context, arrived time.Time) error {
-	p := &place{arrived: arrived, verdict: make(chan error, 1)}
+func (w *window) enter(ctx context.Context, arrived time.Time, content string) error {
+	p := &place{arrived: arrived, content: content, verdict: make(chan error, 1)}
 	w.update(func() { w.waiting = bydue.Insert(w.waiting, p, func(p *place) time.Time { return p.arrived }) })
-	select {
-	case err := <-p.verdict:
-		return err
-	case <-ctx.Done():
+	for ctx.Err() == nil {
+		w.update(func() {
+			if w.mayPass(p) {
+				w.admit(p)
+			}
+		})
+		select {
+		case err := <-p.verdict:
+			return err
+		case <-time.After(passAfter):
+		case <-ctx.Done():
+		}
 	}
 	w.update(func() { p.left = true })
 	select {
 	case err := <-p.verdict:
 		if err == nil {
-			w.leave()
+			w.leave(content)
 		}
 	default:
 	}
 	return context.Cause(ctx)
 }
 
-func (w *window) leave() { w.update(func() { w.running-- }) }
+func (w *window) leave(content string) { w.update(func() { w.release(content) }) }
+
+func (w *window) release(content string) {
+	w.running--
+	w.byContent[content]--
+	if w.byContent[content] == 0 {
+		delete(w.byContent, content)
+	}
+}
 
 // leaveServed is leave for a request that the bucket has served, promptly or not.
-func (w *window) leaveServed(promptly bool) {
+func (w *window) leaveServed(content string, promptly bool) {
 	w.update(func() {
 		if promptly {
 			w.width = min(w.widest, w.width+w.growth)
 		} else {
 			w.narrow()
 		}
-		w.running--
+		w.release(content)
 	})
+}
+
+// noteWait learns from an answer's head or bytes, which have come after so long.
+func (w *window) noteWait(waited time.Duration) {
+	if waited >= passAfter {
+		w.update(func() { w.trickled = time.Now() })
+	}
 }
 
 // note learns from the outcome of a request that was sent at began, and still has its turn.
@@ -127,7 +177,9 @@ func (w *window) noteFailure(now, began time.Time, err error) {
 	}
 	if errors.Is(err, ErrUnreachable) || !w.silent.IsZero() && now.Sub(w.silent) >= silenceLimit {
 		for _, p := range w.waiting {
-			p.verdict <- ErrUnreachable
+			if !p.left {
+				p.decide(ErrUnreachable)
+			}
 		}
 		w.waiting = nil
 	}

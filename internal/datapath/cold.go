@@ -39,11 +39,24 @@ func (f *fetcher) noteNeedOfBucket() {
 	f.heldUp = !f.inTurn && f.bucketIsBehind(f.stripe)
 }
 
-// countBody notes that a bucket is sending an answer, until done is called.
-func (f *fetcher) countBody() (done func()) {
-	bodies := &f.lineFor(f.stripe).bodies
-	bodies.Add(1)
-	return func() { bodies.Add(-1) }
+// watchedBody is an answer of a bucket. It tells the line when bytes come well after its head. Those that
+// come with the head show nothing: a quick answer has them, and so has one that then stalls.
+type watchedBody struct {
+	io.Reader
+	opened time.Time
+	line   *bucketLine
+}
+
+func (f *fetcher) watch(body io.Reader) io.Reader {
+	return watchedBody{body, time.Now(), f.lineFor(f.stripe)}
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	if n > 0 && time.Since(b.opened) > quickTurn {
+		b.line.laboured.Store(new(time.Now()))
+	}
+	return n, err
 }
 
 // readBucket reads one data column of the pieces [from, end).
@@ -67,12 +80,12 @@ func (f *fetcher) readBucket(column, from, end int, why Miss) {
 func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bool, err error) {
 	segment, chunk := f.stripe.FindColumn(column)
 	offset, length := stripe.Span{Stripe: f.stripe, From: f.wanted[next].span.From, To: f.wanted[end-1].span.To}.InChunk()
-	body, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, int64(chunk+offset), int64(length))
+	answer, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, int64(chunk+offset), int64(length))
 	if err != nil {
 		return next, false, err // the bucket's own wrapper has retried already
 	}
-	defer body.Close()
-	defer f.countBody()()
+	defer answer.Close()
+	body := f.watch(answer)
 	for ; next < end; next++ {
 		i := next
 		span := f.wanted[next].span

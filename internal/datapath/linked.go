@@ -76,12 +76,12 @@ func (f *fetcher) readLinked(i int, why Miss) {
 
 // dealLinked makes one request, and reports whether another is worth making.
 func (f *fetcher) dealLinked(span stripe.Span, columns [][]byte, reached *linkedProgress) (again bool, err error) {
-	body, err := f.cfg.Linked.ReadSpan(f.ctx, span)
+	answer, err := f.cfg.Linked.ReadSpan(f.ctx, span)
 	if err != nil {
 		return false, err // it has been retried already
 	}
-	defer body.Close()
-	defer f.countBody()()
+	defer answer.Close()
+	body := f.watch(answer)
 	data := f.buffers.Get(span.Stripe.RowSize())
 	defer f.buffers.Put(data)
 	cells := make([][]byte, len(columns))

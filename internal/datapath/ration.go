@@ -77,8 +77,8 @@ type bucketLine struct {
 	memory *turnMemory
 	// throttled reports whether the bucket is short of requests, and not of bandwidth.
 	throttled func() bool
-	// bodies counts the answers of the bucket that are being read.
-	bodies atomic.Int32
+	// laboured is when an answer last brought bytes slowly, or a turn ended slowly.
+	laboured atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	waiting  []*turn               // in order of due time
@@ -87,7 +87,6 @@ type bucketLine struct {
 	stuck    int // of those running
 	ration   int64
 	served   time.Time // when a turn last brought its bytes
-	laboured time.Time // when one last did so slowly
 	strained time.Time // when one last was slow, or brought less than was wanted
 }
 
@@ -161,6 +160,9 @@ func (l *bucketLine) serve() {
 		t := l.waiting[0]
 		span := cutToRation(t.span, l.ration)
 		turns := min(max(fewestTurns, (l.running+len(l.waiting))/turnsPerRound), mostTurns)
+		if l.stuck > 0 && !l.bucketIsSlow() {
+			turns = mostTurns // only a try tells which of those in line are stuck too
+		}
 		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(span.Size()) > l.memory.limit {
 			return
 		}
@@ -177,19 +179,25 @@ func (l *bucketLine) serve() {
 }
 
 // review gives the place of an overdue turn to the next, since the bucket may stall on some segments
-// and send all others at once. If it is sending, or turns are ending slowly, it is the bucket that is slow, and more would not help.
+// and send all others at once. If it is the bucket that is slow, more would not help.
 func (l *bucketLine) review(t *turn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case t.streams == 0:
-	case l.bodies.Load() > 0 || time.Since(l.laboured) < longestTurn:
+	case l.bucketIsSlow():
 		t.watch.Reset(turnLength)
 	default:
 		t.isStuck = true
 		l.stuck++
 		l.serve()
 	}
+}
+
+// bucketIsSlow reports whether answers are trickling in, or turns are ending slowly.
+func (l *bucketLine) bucketIsSlow() bool {
+	laboured := l.laboured.Load()
+	return laboured != nil && time.Since(*laboured) < turnLength
 }
 
 func cutToRation(span stripe.Span, ration int64) stripe.Span {
@@ -231,7 +239,7 @@ func (l *bucketLine) learn(t *turn, err error) {
 	case err == nil:
 		l.served = time.Now()
 		if took > turnLength/2 {
-			l.laboured = l.served
+			l.laboured.Store(new(l.served))
 		}
 		l.ration = l.nextRation(int64(t.span.Size()), took)
 	case errors.Is(err, errHeldUp) && took >= longestTurn:

@@ -32,6 +32,8 @@ type narrowBucket struct {
 	sent int
 
 	stalled map[string]bool // keys whose GETs get no answer
+	// midAnswer makes those get a few bytes first.
+	midAnswer bool
 }
 
 func (b *narrowBucket) setRate(rate float64) {
@@ -59,6 +61,9 @@ func (b *narrowBucket) pace(ctx context.Context, n int) error {
 }
 
 func (b *narrowBucket) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if b.stalled[key] && b.midAnswer {
+		return io.NopCloser(io.MultiReader(bytes.NewReader(make([]byte, 2000)), narrowBody{io.NopCloser(new(bytes.Buffer)), ctx, new(narrowBucket)})), nil
+	}
 	if b.stalled[key] {
 		return nil, new(narrowBucket).pace(ctx, 0)
 	}

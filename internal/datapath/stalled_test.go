@@ -1,20 +1,18 @@
 package datapath_test
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"mayfly/internal/base/knownissue"
 )
 
 // readBesideStalled reads sound objects, one a second, beside the readers of so many whose segments
 // the bucket never sends. It returns the longest that one took.
-func readBesideStalled(t *testing.T, stalled int64) (longest time.Duration) {
+func readBesideStalled(t *testing.T, stalled int64, midAnswer bool) (longest time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		r, bucket := newBucketRig(t, 1e9)
+		bucket.midAnswer = midAnswer
 		bucket.stalled = map[string]bool{}
 		for _, blob := range r.blobs[:stalled] {
 			for column := range usual().shape.Data {
@@ -42,15 +40,21 @@ func readBesideStalled(t *testing.T, stalled int64) (longest time.Duration) {
 }
 
 func TestSegmentsThatStallHoldUpNoReadOfOthers(t *testing.T) {
-	if took := readBesideStalled(t, 10); took > 3*time.Second {
+	if took := readBesideStalled(t, 10, false); took > 3*time.Second {
+		t.Errorf("a read took %v", took)
+	}
+}
+
+func TestSegmentsThatStallInMidAnswerHoldUpNoReadOfOthers(t *testing.T) {
+	if took := readBesideStalled(t, 10, true); took > 3*time.Second {
 		t.Errorf("a read took %v", took)
 	}
 }
 
 func TestNoNumberOfStalledSegmentsHoldsUpOtherReads(t *testing.T) {
-	var heldUp error
-	if took := readBesideStalled(t, 30); took > 3*time.Second {
-		heldUp = fmt.Errorf("a read took %v", took)
+	for _, midAnswer := range []bool{false, true} {
+		if took := readBesideStalled(t, 30, midAnswer); took > 3*time.Second {
+			t.Errorf("a read took %v", took)
+		}
 	}
-	knownissue.Expect(t, "bug-many-stalled-reads-hold-up-others.md", heldUp)
 }
