@@ -1,14 +1,15 @@
-# With a bucket that takes over 2 s a request, a write on a new connection can get 503
+# With a bucket that took over 2 s a request, a write on a new connection could get 503
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 **How it showed.** At 2.2 s a request, a restarted gateway's first PUT got 503. At 1.7 s it succeeded.
 
-**Cause.** An entry on a new connection waits for [the guard's](bug-bucket-changes-under-running-nodes.md) look, and so takes two trips. It has 5 s for both (`requestLimit` in `commitlog/hedge.go`).
-With only the log and the guard, on a fake clock, such a commit succeeds at 2.4 s a request and fails at 2.6 s. At 3 s the next two failed as well. Why the real programs already fail at 2.2 s was not traced.
+**Cause.** An entry on a new connection waits for [the guard's](bug-bucket-changes-under-running-nodes.md) look, and so takes two trips. It had 5 s for both, and its commit 6.
 
-**What was tried.** [A look no longer counts as a stall](bug-guard-gives-up-on-a-slow-bucket.md), which was enough for a busy gateway at 2.2 s. A limit that follows the bucket's speed was not tried.
+**Fix.** An entry has 9 s. A commit has 6 s, and then as long again as the guard's latest look took, up to 9 s in all. So a bucket that was quick and falls silent gets writes refused as soon as before, and any other within 10 s.
+A bucket that needs 4 s for a request counts as gone.
 
-**What a user can do.** Repeat the write, as SDKs do. If the bucket stays at about 3 s a request, that may not help until it is faster.
+**Test.** `TestAnEntryOnANewConnectionIsCommittedToASlowBucket`, which fails without the fix, and `TestACommitIsRefusedInTimeWhenASlowBucketFallsSilent`, in `internal/metadata/identity`.
+With real processes at 2.2 and at 3 s a request, three PUTs after an idle spell and three after a gateway's restart all succeeded, in 7 to 13 s each. At 2.2 s so did those of 11bfd11, so the tester's own case did not recur.
 
-**Test.** `TestAnEntryOnANewConnectionIsCommittedToASlowBucket` in `internal/metadata/identity`, at 2.6 s a request, which is expected to fail.
+**Cost.** An entry that hangs is given up 4 s later. Not measured.

@@ -10,4 +10,4 @@
 
 **Test.** `TestTheWaitForALookIsNoStall` and `TestASlowAnswerNeedsNoLookAfterIt` in `internal/metadata/identity`, which fail without the fix. The proof's limit was checked only by the tester's script.
 
-**Cost.** A request that hangs on a new connection is given up later, by the time of one look. Behind a proxy, a change of bucket during a slow request can go unnoticed for as much longer. An entry on a new connection still takes two trips, and has 5 s. In the tester's cases at 2.2 s a request, a busy gateway now acknowledged all 35 PUTs. A restarted one became ready after 47 s, but [its first PUT got 503](bug-first-write-to-a-slow-bucket.md). At 1.7 s that succeeded.
+**Cost.** A request that hangs on a new connection is given up later, by the time of one look. Behind a proxy, a change of bucket during a slow request can go unnoticed for as much longer. An entry on a new connection still takes two trips. In the tester's cases at 2.2 s a request, a busy gateway now acknowledged all 35 PUTs. A restarted one became ready after 47 s, but [its first PUT got 503](bug-first-write-to-a-slow-bucket.md). At 1.7 s that succeeded.

@@ -836,3 +836,6 @@ Its bucket now writes again while the second lasts by its own `Date`. It demands
 `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` was an expected failure too, and asked whether the file was called young. It has moved to `internal/linked` and a fake clock, its server names itself versitygw, and it asks which bytes memory gets.
 `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` now has a gateway reserve the name, where it wrote the record itself, and also demands that the name is freed in the end.
 `TestALargeBodyReplacesADeleteMarkerThatConditionsTakeForAnObject` sets the old limit of 64 MiB on what is kept of a body, so that its body is still too large to keep.
+## An entry on a new connection
+
+`TestAnEntryOnANewConnectionIsCommittedToASlowBucket` is no longer expected to fail. Its gateway now has a way of its own, which lists the bucket as a real one does, and it makes three commits of a client, at 2.6 s a request and at 3.8.

@@ -72,6 +72,14 @@ func LookAgain(ctx context.Context, server Bucket) error {
 	return server.(guarded).lookout.await(ctx, time.Now())
 }
 
+// Trip returns how long the guard's latest look took, on the slowest server of a bucket that WithGuard returned.
+func Trip(b Bucket) (longest time.Duration) {
+	for _, server := range Servers(b) {
+		longest = max(longest, server.(guarded).lookout.trip())
+	}
+	return longest
+}
+
 // Has reports whether a bucket that WithGuard returned has the key. The answer has no body, so it does not
 // queue behind uploads at a slow bucket. It waits for no look, so ask only for a key that no other store can have.
 func Has(ctx context.Context, b Bucket, key string) (bool, error) {

@@ -212,8 +212,9 @@ func (g *gateway) buildStore() {
 	g.catalog = catalog.New(etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix))
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
-		Catalog: g.catalog, Bucket: g.bucket, Witness: g.way.Bare, Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
-		Leads: g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
+		Catalog: g.catalog, Bucket: g.bucket, Witness: g.way.Bare, Trip: g.way.Trip,
+		Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
+		Leads:   g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
 	})
 	g.watchdog = commitlog.NewWatchdog(g.commits)
 	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier, Confirm: g.confirm}, Clock: g.clock})

@@ -67,7 +67,7 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	if offer.Store != a.catalog.Store() {
 		return catalog.Outcome{}, catalog.ErrOtherStore
 	}
-	ctx, cancel := context.WithTimeout(ctx, commitLimit)
+	ctx, cancel := context.WithTimeout(ctx, longestCommit)
 	defer cancel()
 	outcome, err := a.submit(ctx, offer.Commands)
 	if errors.Is(err, object.ErrBusy) {

@@ -50,7 +50,9 @@ func entryKeys(number uint64) [2]string {
 // create returns nil if key now holds data, and errTaken if it holds anything else. Every
 // try sends the same bytes, so it does not matter which of them lands, or when.
 func create(ctx context.Context, bucket backing.Bucket, key string, data []byte, delay time.Duration) error {
-	won, err := insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryCreate(ctx, bucket, key, data) })
+	ctx, cancel := context.WithTimeout(ctx, longestCommit)
+	defer cancel()
+	won, err := backing.Insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryCreate(ctx, bucket, key, data) })
 	if err == nil && !won {
 		return errTaken
 	}

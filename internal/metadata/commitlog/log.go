@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -44,6 +45,8 @@ import (
 const (
 	// commitLimit keeps a refusal within 10 s, and outlasts an election in the catalog.
 	commitLimit = 6 * time.Second
+	// longestCommit is the limit at a slow bucket, where an entry on a new connection takes two trips.
+	longestCommit = 9 * time.Second
 	// seenFor is how long one reading of the catalog's position serves for new
 	// command ids. An older one is safe too, but leaves less of catalog.CommandLife.
 	seenFor = time.Second
@@ -59,6 +62,8 @@ type Config struct {
 	// Witness, if set, is where a client's commit must be found before it is acknowledged: Bucket without its
 	// guard, whose look would cost a trip and prove less than the command's own id does. See confirm.go.
 	Witness backing.Bucket
+	// Trip, if set, says how long the bucket has lately taken to answer. A commit has that much longer.
+	Trip func() time.Duration
 	// Members run the appender.
 	Members Members
 	// Leads reports whether this gateway believes itself the first, which does the upkeep.
@@ -139,9 +144,9 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 
 // CommitFenced is CommitAll for the commands of a client, which the fence may refuse. It gives them their ids.
 func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []catalog.Command) ([]catalog.Result, error) {
-	delivering, cancel := context.WithTimeout(ctx, commitLimit)
+	delivering, cancel := l.withCommitLimit(ctx)
 	defer cancel()
-	commands, err := l.commandsOf(delivering, fence, drafts)
+	commands, err := l.commandsOf(ctx, fence, drafts)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +160,25 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []c
 	return outcome.Results, nil
 }
 
+// withCommitLimit asks for the bucket's speed only once commitLimit is over, since the bucket may just have become slow.
+func (l *Log) withCommitLimit(ctx context.Context) (context.Context, context.CancelFunc) {
+	if l.cfg.Trip == nil {
+		return context.WithTimeout(ctx, commitLimit)
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestCommit)
+	limit := time.AfterFunc(commitLimit, func() {
+		sleep.For(ctx, l.cfg.Trip())
+		cancel()
+	})
+	return ctx, func() {
+		limit.Stop()
+		cancel()
+	}
+}
+
 func (l *Log) commandsOf(ctx context.Context, fence *catalog.Fence, drafts []catalog.Command) ([]catalog.Command, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitLimit)
+	defer cancel()
 	if err := l.cfg.Catalog.WentBack(); err != nil {
 		return nil, err
 	}

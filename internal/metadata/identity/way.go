@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"mayfly/internal/backing"
 )
@@ -34,6 +35,9 @@ func NewWay(bare backing.Bucket, at Store, exit func(error)) *Way {
 	w.Bucket = backing.WithGuard(bare, w.recognise)
 	return w
 }
+
+// Trip returns how long the bucket has lately taken to answer.
+func (w *Way) Trip() time.Duration { return backing.Trip(w.Bucket) }
 
 func (w *Way) recognise(ctx context.Context, place int, server backing.Bucket) error {
 	if place > 0 {
