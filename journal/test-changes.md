@@ -839,3 +839,8 @@ Its bucket now writes again while the second lasts by its own `Date`. It demands
 ## An entry on a new connection
 
 `TestAnEntryOnANewConnectionIsCommittedToASlowBucket` is no longer expected to fail. Its gateway now has a way of its own, which lists the bucket as a real one does, and it makes three commits of a client, at 2.6 s a request and at 3.8.
+
+## `--clocks` needed one fast gateway to date a write in the future
+
+`TestThePromisesHoldWhileClocksAreWrong` failed after [the fix](bug-fast-clock-of-the-bucket.md), with no promise broken. Its evidence demands a read of a version that is dated over a minute ahead, and got that from one fast gateway, which was the bug.
+The demand, the seed and every episode stay as they were. One episode is added at the end, in which a gateway and all members are ten minutes fast for 14 s, so that such dates still arise. **Nobody but its author has checked this yet.**

@@ -34,7 +34,18 @@ func (in *Injector) Clocks(ctx context.Context, until history.Time) error {
 			return err
 		}
 	}
-	return nil
+	// A gateway asks the leader for the time every 10 s.
+	return in.perform(ctx, act{episodes: []episode{skewTogether(gravely)}}, scene{hold: 14 * time.Second}, random)
+}
+
+// skewTogether puts the first gateway and every member ahead. One fast clock is outvoted, so it takes this to get a date in the future.
+func skewTogether(by time.Duration) episode {
+	return episode{name: fmt.Sprint("skew-together-by-", by), harmless: true, play: func(s *scene) {
+		members := onAll(labapi.RoleCatalog, labapi.Skew)
+		members.ByS = int64(by / time.Second)
+		s.start(members)
+		s.suffer(labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Skew, Names: []string{"gateway-0"}, ByS: members.ByS}, s.hold)
+	}}
 }
 
 // skew puts the first gateway and the first member ahead by so much, and the second of each as far behind.
