@@ -844,3 +844,6 @@ Its bucket now writes again while the second lasts by its own `Date`. It demands
 
 `TestThePromisesHoldWhileClocksAreWrong` failed after [the fix](bug-fast-clock-of-the-bucket.md), with no promise broken. Its evidence demands a read of a version that is dated over a minute ahead, and got that from one fast gateway, which was the bug.
 The demand, the seed and every episode stay as they were. One episode is added at the end, in which a gateway and all members are ten minutes fast for 14 s, so that such dates still arise. **Nobody but its author has checked this yet.**
+
+Since [the leader's clock outvotes a fast one](bug-fast-clock-of-the-bucket.md), `--clocks` saw a date in the future only by luck, and once failed for lack of one. Its demand is the same.
+It now has a client whose clock is as fast as the first gateway's, which is the case in which such dates remain.

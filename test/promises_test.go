@@ -59,11 +59,15 @@ func TestThePromisesHoldBesideSlowClients(t *testing.T) {
 // Gateways and members disagree on the time by up to 20 minutes, while clients ask by date.
 func TestThePromisesHoldWhileClocksAreWrong(t *testing.T) {
 	t.Parallel()
-	if runtime.GOOS != "linux" || runtime.GOARCH != "amd64" {
-		t.Skip("the lab can set a process's clock only on linux/amd64")
-	}
+	skipUnlessClocksCanBeSet(t)
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--clocks",
 		"--seed=1", "--clients=16", "--rate=60", "--min-ops=500", "--min-faults=12", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)
 	must(t, err)
+}
+
+func skipUnlessClocksCanBeSet(t *testing.T) {
+	if runtime.GOOS != "linux" || runtime.GOARCH != "amd64" {
+		t.Skip("the lab can set a process's clock only on linux/amd64")
+	}
 }

@@ -20,7 +20,7 @@ const crowdStay = 12 * time.Second
 // not nil, it picks visits by name, and also episodes, each of which a mixed crowd then meets. Like Rivals it is a plan apart.
 func (in *Injector) Crowds(ctx context.Context, crowd *traffic.Crowd, only *regexp.Regexp) error {
 	var visits []episode
-	for _, habit := range crowd.Habits() {
+	for _, habit := range append(crowd.Habits(), traffic.Pecking) {
 		visits = append(visits, visit("slow-"+string(habit), crowd, habit))
 	}
 	mixed := visit("slow-mixed", crowd, crowd.Habits()...)

@@ -29,6 +29,8 @@ const (
 	// These two are in the linked bucket, and never finish.
 	StoppingLinkedGet Habit = "linked-get-stops"
 	StoppingLinkedPut Habit = "linked-put-stops"
+	// Pecking is not slow, and so is not among the Habits. Such a client reads a few bytes every second.
+	Pecking Habit = "many-small-reads"
 )
 
 // Habits lists all that this run can have.
@@ -140,6 +142,10 @@ func (c *client) deleteLongKeys(ctx context.Context) {
 
 // act plays one member of the crowd.
 func (c *Crowd) act(ctx context.Context, member *client, habit Habit, finishes bool) {
+	if habit == Pecking {
+		c.peck(ctx, member)
+		return
+	}
 	p := &pace{crowd: c, vanishes: !finishes, stopAt: member.random.Int64N(crowdBody)}
 	switch habit {
 	case TricklingGet, TricklingPut:
@@ -173,6 +179,13 @@ func (c *Crowd) act(ctx context.Context, member *client, habit Habit, finishes b
 	default:
 		p.vanishes = true
 		c.sendAndVanish(habit, p)
+	}
+}
+
+func (c *Crowd) peck(ctx context.Context, member *client) {
+	c.slowed.Add(1)
+	for ; c.leaving.Err() == nil; sleep(c.leaving, time.Second) {
+		member.get(ctx, history.Op{Key: hotKey(0), Crowd: true}, span{member.between(1, 100*kiB), 100}, nil)
 	}
 }
 

@@ -71,6 +71,21 @@ func (t Target) dial(endpoint string) *s3.Client {
 	})
 }
 
+// sendSigned sends a request without the SDK, on a connection of its own.
+func (t Target) sendSigned(request *http.Request, date time.Time) (*http.Response, error) {
+	const payloadHash = "X-Amz-Content-Sha256"
+	if request.Header.Get(payloadHash) == "" {
+		request.Header.Set(payloadHash, "UNSIGNED-PAYLOAD")
+	}
+	key := aws.Credentials{AccessKeyID: t.AccessKey, SecretAccessKey: t.SecretKey}
+	err := v4.NewSigner().SignHTTP(request.Context(), key, request, request.Header.Get(payloadHash), "s3", t.Region, date)
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{DisableKeepAlives: true, DisableCompression: true, TLSClientConfig: &tls.Config{RootCAs: t.Roots}}
+	return transport.RoundTrip(request)
+}
+
 // watch follows one request: whether it left, and its longest wait.
 type watch struct {
 	cancel context.CancelCauseFunc

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"mayfly/lab/check/history"
@@ -99,18 +98,9 @@ func (c *Crowd) send(method, target string, header http.Header, body io.Reader, 
 	if err != nil {
 		return nil, err
 	}
-	if header.Get("X-Amz-Content-Sha256") == "" {
-		header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
-	}
 	request.Header = header
 	request.ContentLength = size
-	key := aws.Credentials{AccessKeyID: c.target.AccessKey, SecretAccessKey: c.target.SecretKey}
-	err = v4.NewSigner().SignHTTP(c.leaving, key, request, header.Get("X-Amz-Content-Sha256"), "s3", c.target.Region, time.Now())
-	if err != nil {
-		return nil, err
-	}
-	transport := &http.Transport{DisableKeepAlives: true, DisableCompression: true, TLSClientConfig: &tls.Config{RootCAs: c.target.Roots}}
-	return transport.RoundTrip(request)
+	return c.target.sendSigned(request, time.Now())
 }
 
 func (c *Crowd) sendPartOfAHead(member *client) {
