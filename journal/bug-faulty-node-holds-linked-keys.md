@@ -15,6 +15,9 @@ again when the answer comes. So its rivals succeed. A place is renewed only whil
 sees to. So the rivals of a cut gateway get SlowDown after about 2 s, as after any write of unknown fate, and those of a slow, sound write still wait
 for it. A client that is late twice keeps its place at the third question, or one on a very slow link could never write.
 
+Seed 41018 then passed. Seed 10048 failed, at a load average of 205: one SlowDown behind a paused gateway took 3.04 s, and half of them over 2.3 s. The 1.5 s of silence were counted only after the change's own commit,
+and without the time that a busy machine adds to each sleep. They now run beside the commit, and count that time (`TestAChangeIsAdmittedWhileItWaitsInLine`).
+
 **Test.** `TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey` in `internal/s3api`, and `TestAChangeShowsLifeWhileItsBucketAnswersAndNoLonger` and
 `TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame` in `internal/linked`, which fail without the fix.
 

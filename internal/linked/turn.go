@@ -61,9 +61,13 @@ func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, cl
 	if err != nil {
 		return nil, err
 	}
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	front := make(chan error, 1)
+	go func() { front <- hold.Await(waiting, after...) }() // meanwhile, or a refusal would take too much of the 3 s
 	err = client.Admit(names)
 	if err == nil {
-		err = hold.Await(ctx, after...)
+		err = <-front
 	}
 	if err == nil {
 		err = client.Check()

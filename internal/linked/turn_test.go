@@ -137,3 +137,18 @@ func TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame(t *tes
 		}
 	})
 }
+
+func TestAChangeIsAdmittedWhileItWaitsInLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rig := newTurnRig(t, 2*time.Second, 0)
+		client := patientClient()
+		client.Admit = func([]string) error {
+			time.Sleep(time.Second)
+			return nil
+		}
+		start := time.Now()
+		if err := <-rig.put(client); err != nil || time.Since(start) > 2*time.Second {
+			t.Errorf("got %v after %v", err, time.Since(start))
+		}
+	})
+}

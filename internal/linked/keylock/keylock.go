@@ -218,8 +218,8 @@ func (h *Hold) Await(ctx context.Context, after ...string) error {
 			return errCrowded
 		}
 		pause := max(lookGap, time.Duration(waiting)*lookGap, silence/16)
-		silence += pause + min(time.Since(looked), renewPeriod/4)
 		sleep.For(ctx, pause)
+		silence += min(time.Since(looked), pause+renewPeriod/2)
 	}
 }
 
