@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Checks a record of record.py against docs/testing/promise-list.md.
 
-    judge.py OUT [--plant stale|revived|byte|lost|late|twice] [--as-plain]"""
-import argparse, collections, contextlib, glob, json, multiprocessing, re, sys, zlib
+    judge.py OUT [--plant stale|revived|byte|lost|late|twice|part|batch|label|tags] [--as-plain]"""
+import argparse, collections, contextlib, datetime, glob, json, multiprocessing, re, sys, zlib
 
 sys.dont_write_bytecode = True
 from record import KEYS, POOL
@@ -65,6 +65,37 @@ def linearize(ops, strict):
     return bad
 
 
+def judge_value(r, add, report):
+    """Takes in a call of --wide that sets or reads a value: tags, a bucket's existence, or a part."""
+    for _, t0, t1, status, code, _ in r["attempts"] if "sets" in r else ():
+        if status in (200, 204) or status >= 500 or status == 0 and code != "EndpointConnectionError":
+            add(t0, t1, among("there") if r["kind"] == "remove" else ANY, [r["sets"]], status in (200, 204))
+        elif status == 404:
+            add(t0, t1, among(None))
+    answered = [a for a in r["attempts"] if a[3] in (200, 404) and re.match("List|Head|Get.*Tagging", a[0])]
+    if "reads" in r and answered:
+        add(*answered[-1][1:3], among(r["reads"]))
+    if r["client"] == 63 and (not answered or r["kind"] == "close_upload" and r.get("md5", "") != r["reads"]):
+        report("P2, P12 a value or a part cannot be read after the rebuild", r)
+
+
+def has_cause(r, name, status, code):
+    """Whether such a request can get that 4xx at all. Whether it was true at the time is for linearize."""
+    conditional = any(k in r for k in ("match", "absent", "match_date", "source_match")) or tuple(r.get("source", ())) == (r["bucket"], r["key"])
+    if status == 404:
+        return (r["key"] == "fleeting" or code == "NoSuchTagSet" or name == "HeadObject" or code == "NoSuchUpload" and re.match("Abort|Complete", name)
+                or code == "NoSuchKey" and (name == "GetObject" or "source" in r or "match" in r))
+    if status == 400:
+        return r["kind"] == "spoilt" and code == "BadDigest"
+    return conditional and (status == 412 or code == "ConditionalRequestConflict") or code == "OperationAborted" and r["key"] == "fleeting"
+
+
+def logged_at(out, notes, message):
+    """When a member's log said so, on the record's clock, and which member's."""
+    return [(datetime.datetime.fromisoformat(line.split()[0][5:]).timestamp() - notes["began"] + notes["zero"], f.split("/")[-1][:-4])
+            for f in glob.glob(out + "/up/logs/catalog-*.log") for line in open(f, errors="replace") if f'msg="{message}' in line]
+
+
 def both(item):
     strict = linearize(item[1], True)
     return item[0], strict, strict and linearize(item[1], False)
@@ -89,8 +120,9 @@ def main():
         fields = {k: v for k, v in r.items() if k not in ("attempts", "t0", "t1", "etags", "crc", "ids")}
         broken[f"{promise} [{r['bucket']}]"].append(f"{r['t0'] - zero:.3f}-{r['t1'] - zero:.3f} {why} {fields} {tries} {near}")
 
+    labelled = {((r["bucket"], r["key"]), r["etags"][0]) for r in records if r["kind"] == "put" and r["key"].startswith("kept/")}
     held = collections.defaultdict(list)  # what each key was seen or asked to hold, and when
-    for r in records:
+    for r in (r for r in records if r["kind"] != "spoilt"):
         for e in r.get("etags", []) + alike.get(r.get("etag"), []):
             held[r["bucket"], r["key"]].append((r["t0"], r["t1"], e))
         for page in r.get("pages", ()):
@@ -98,6 +130,7 @@ def main():
                 held[r["bucket"], k] += [(r["t0"], r["t1"], x) for x in alike.get(e, [])]
         if "source" in r:
             held[tuple(r["source"])] += [(r["t0"], r["t1"], x) for x in alike.get(r.get("etag"), [])]
+    races = []
     for r in records:
         key, kind, etag = (r["bucket"], r["key"]), r["kind"], r.get("etag")
         add = lambda t0, t1, test, values=(), sure=True, key=key: ops[key].append(Op(t0, t1, test, tuple(values), sure, r))
@@ -105,6 +138,13 @@ def main():
         unsure = lambda a: a[3] == 0 or a[3] >= 500
         test = among(r["match"]) if "match" in r else among(None) if "absent" in r else ANY
         refused = (not test[0], test[1])
+        if "sets" in r or "reads" in r:
+            judge_value(r, add, report)
+            continue
+        if r["kind"] == "spoilt":  # it is given no effect, so whoever reads its bytes is reported
+            if "error" not in r:
+                report("P8 a wrong checksum was accepted", r)
+            continue
         if "wrong" in r:
             report("P12 parts are listed", r)
         if "other_parts" in r:
@@ -114,6 +154,8 @@ def main():
             continue
         if r.get("label") and r["label"] != str(content[etag][0]):
             report("P102 another version's metadata", r)
+        if etag and "label" in r and not r["label"] and (key, etag) in labelled:
+            report("P102 metadata is missing", r)
         if r["client"] == 63 and ("broken" in r or not etag and "NoSuchKey" not in r.get("error", "")):
             report("P2 a key cannot be read after the rebuild", r)
         if "length" in r:
@@ -198,11 +240,15 @@ def main():
             if last[3] == 200 or any(map(unsure, tries)):
                 add(tries[0][1], last[2], among(r["source_match"]) if source == key and not args.as_plain else test, [value], last[3] == 200)
             elif source == key and last[3] in (404, 409, 412) or last[4] == "ConditionalRequestConflict" and test != ANY:
-                pass  # it lost a race, perhaps to a version with the same ETag
+                races.append((r, key))  # it lost one, perhaps to a version with the same ETag
             elif last[3] == 412 or last[4] == "NoSuchKey":
                 add(last[1], last[2], refused if last[3] == 412 else among(None))
             else:
                 report("P13 Complete was refused", r)
+
+    for r, key in races:
+        if not any(o.record is not r and (o.values or o.record.get("source") == list(key)) and o.t0 < r["t1"] and (o.t1 > r["t0"] or not o.sure) for o in ops[key]):
+            report("P13 Complete lost a race against nobody", r)
 
     with multiprocessing.Pool(4) as pool:
         for key, strict, loose in pool.map(both, ops.items()):
@@ -221,26 +267,34 @@ def main():
                 elif dated[i]["date"] < top:
                     report("P16 a date went back", dated[i])
 
-    faults, last_member, stall = notes["faults"], -99, 0
-    for f in faults:
-        f["grave"] = f["role"] in ("backing", "log") or f["role"] == "catalog" and (len(f["victims"]) > 1 or f["t0"] < last_member + 20)
+    faults, voting = notes["faults"], logged_at(out, notes, "caught up and voting")
+    founded = [t for t, _ in logged_at(out, notes, "founding a new epoch") if t > faults[0]["t0"]]
+    for i, f in enumerate(faults):
+        behind = [v for g in faults[:i] if g["role"] == "catalog" and g["action"] != "skew" and f["t0"] < g["undone"] + 20 for v in g["victims"]
+                  if not any(who == v and g["undoing"] < t < f["t0"] for t, who in voting)]  # members that may not have caught up yet
+        f["grave"] = f["role"] in ("backing", "log") or f["role"] == "catalog" and f["action"] != "skew" and len({*f["victims"], *behind}) > 1
+        f["grave"] |= f["role"] == "gateway" and len(f["victims"]) > 1
         f["grave"] |= f["role"] == "gateway" and any(g is not f and g["role"] == "gateway" and g["undone"] == f["undone"] for g in faults)
-        last_member = f["undone"] if f["role"] == "catalog" else last_member
         if f["served"] - f["undone"] > 20:
             broken["P32 recovery"].append(str(f))
+    for t in founded if "--upgrade-from" not in notes["argv"] else ():
+        if not any(f["role"] == "catalog" and f["grave"] and f["t0"] < t < f["served"] + 2 for f in faults):
+            broken["P106 a rebuild without the loss of a majority"].append(f"{t - zero:.1f}")
     # What may hold up a change of a linked key for 60 s: a write of that key whose fate is unknown, or a rebuild.
     doubts, rebuilds = collections.defaultdict(list), [f for f in faults if f["role"] == "catalog" and f["grave"] and any(
         g["role"] == "catalog" and g["action"] in ("kill", "wipe", "rollback") and g["t0"] <= f["served"] and f["t0"] < g["undone"] + 20 for g in faults)]
+    rebuilds = [f for f in rebuilds if any(f["t0"] < t < f["served"] + 2 for t in founded)]
+    subjects = lambda r, name: [(r["key"], r["t0"])] if "UploadPart" in name else [] if re.match("Create|Abort|Head|Get|List", name) else r.get("keys", [r["key"]])
     beside = lambda t0, t1: {f["role"] for f in faults if f["role"] != "instance" and f["action"] != "skew" and f["t0"] < t1 and t0 < f["served"]}
     for r in records:
-        for _, t0, t1, status, code, _ in r["attempts"] if r["bucket"] == "lnk" and r["way"] != "bucket" and r["kind"] not in ("get", "head", "listing") else ():
-            if (status == 0 or status >= 500) and ("backing" in beside(t0, t1) if code == "SlowDown" else beside(t0, t1)):  # the lock's own refusal prolongs nothing
-                for k in r.get("keys", [r["key"]]):
+        for name, t0, t1, status, code, _ in r["attempts"] if r["bucket"] == "lnk" and r["way"] != "bucket" and r["kind"] != "spoilt" else ():
+            if (status == 0 and code != "EndpointConnectionError" or status >= 500) and ("backing" in beside(t0, t1) if code == "SlowDown" else beside(t0, t1)):  # the lock's own refusal prolongs nothing
+                for k in subjects(r, name):
                     doubts[k].append((t0, t1))
     for r in records:
         if r["bucket"] == "lnk" and r["kind"] in ("cli_put", "cli_delete") and beside(r["t0"], r["t1"]):
             doubts[r["key"]].append((r["t0"], r["t1"]))
-    held_up = lambda keys, t0, t1: any(f["t0"] < t1 and t0 < f["served"] + 60 for f in rebuilds) or all(
+    held_up = lambda keys, t0, t1: any(f["t0"] < t1 and t0 < f["served"] + 60 for f in rebuilds) or keys and all(
         any(d0 < t1 and t0 < d1 + 60 and (d0, d1) != (t0, t1) for d0, d1 in doubts[k]) for k in keys)
     excused = 0
     for r in records:
@@ -253,30 +307,42 @@ def main():
             silence, failed = r["gap"] if name == "body" else t1 - t0, status == 0 or status >= 500
             if silence > 30 and not any(f["action"] == "pause" or f["role"] == "relay" for f in mine):
                 report("P33 a hang", r, name)
-            if 400 <= status < 500 and status not in (404, 412) and code not in ("ConditionalRequestConflict", "OperationAborted") or status >= 500 and status != 503 and not (code is None and re.search("Copy|Complete", name) and t1 - t0 > 10):
+            if 400 <= status < 500 and not has_cause(r, name, status, code) or status >= 500 and status != 503 and not (code is None and re.search("Copy|Complete", name) and t1 - t0 > 10):
                 report(f"P58 {name} got {status} {code}", r)
             for f in near:
-                if f["role"] == "backing" and f["action"] in ("kill", "pause", "cut") and f["hit"] < t0 and writes and not mine:
-                    if status in (200, 204) and t1 < f["undoing"] and (name != "DeleteObjects" or r.get("deleted")):
-                        report("P28 a write without the bucket", r, name)
-                    if min(t1, f["undoing"]) - t0 > 10 and len(near) == 1:
-                        report("P28 no refusal in 10 s", r, name)
+                if f["role"] == "backing" and f["action"] in ("kill", "pause", "cut") and not mine and name != "body" and (writes or r["bucket"] == "lnk"):
+                    if f["hit"] < t0 and status in (200, 204, 206, 304) and t1 < f["undoing"] and (name != "DeleteObjects" or r.get("deleted")):
+                        report("P28 a write without the bucket" if writes else "P55 a linked read without the bucket", r, name)
+                    if min(t1, f["undoing"]) - max(t0, f["hit"]) > 10 and len(near) == 1:
+                        report("P28, P55 no refusal in 10 s", r, name)
+            if failed and r["bucket"] == "own" and re.match("Head|ListObjects|ListBuckets|Get.*Tagging", name) and near and all(f["role"] in ("backing", "instance") for f in near):
+                report(f"P29 {name} failed, and needs no bucket", r)
             slow_bucket = grave and all(f["action"] == "throttle" or f["role"] == "instance" for f in near)
             if slow_bucket and failed and not writes and r["bucket"] == "own":
                 report(f"P30 {name} failed beside a slow bucket", r)
             if mine or grave:
                 continue
-            if r["bucket"] == "lnk" and writes and code == "SlowDown" and held_up(r.get("keys", [r["key"]]), t0, t1):
+            if r["bucket"] == "lnk" and writes and code == "SlowDown" and held_up(subjects(r, name), t0, t1):
                 excused += 1
                 continue
             if r["bucket"] == "lnk" and status == 200 and "SlowDown" in r.get("errors", ()) and not held_up(set(r["keys"]) - set(r["deleted"]), t0, t1):
                 report("P101 a batch was refused a key that was not in doubt", r)
+            moved = not any(f["role"] == "gateway" and f["action"] not in ("drain", "skew") and t0 < f["hit"] + 10 for f in near)  # the agents have had time to leave the victim
+            if name == "DeleteObjects" and status == 200 and any(e != "SlowDown" or r["bucket"] == "own" for e in r.get("errors", ())) and (moved or not way.startswith("agent")):
+                report("P19-25 a batch failed for a key", r)
             if failed and name == "body" and r["bucket"] == "lnk" and any(o.values and o.t0 < t1 and o.t1 > r["t0"] for o in ops["lnk", r["key"]]):
                 report("P52 an overwrite broke off a download", r)
-            elif failed and not (writes and status == 503 and way.startswith("agent") and any(f["role"] == "gateway" and f["action"] not in ("drain", "skew") for f in near)):
+            elif failed and not (writes and status == 503 and way.startswith("agent") and not moved):
                 report(f"P19-25 {name} failed with {status} {code}", r)
             elif silence > 3 and not failed and any(f["role"] in ("gateway", "catalog") for f in near) and not (writes and way.startswith("agent")):
                 report("P21-25 a stall over 3 s", r, f"{name} {silence:.1f}")
+            elif silence > 10 and writes and way.startswith("agent") and any(f["role"] in ("gateway", "catalog") for f in near):
+                report("P23-24 an agent's write took over 10 s", r, f"{name} {silence:.1f}")
+            elif silence > 3 and not failed and near and all(f["role"] == "agent" for f in near):
+                report("P35 a stall over 3 s beside another's agent", r, f"{name} {silence:.1f}")
+        if r.get("exit") and "NoSuchKey" not in r["said"] and not any(f["role"] != "instance" and f["t0"] < r["t1"] and r["t0"] < f["served"] + .5 for f in faults):
+            if r["bucket"] == "own" or "SlowDown" not in r["said"] or not held_up([r["key"]], r["t0"], r["t1"]):
+                report("P58 the CLI failed beside no fault", r)
     lines = collections.defaultdict(list)
     for f in glob.glob(out + "/up/logs/access-*"):
         for line in open(f):
@@ -299,6 +365,8 @@ def main():
         text = open(f, errors="replace").read()
         if any(secret in text for secret in secrets + ["X-Amz-Signature="]):
             broken["P85 a secret in a log"].append(f)
+    if lingering := [r for r in records if r.get("lingers") and "length" in r]:
+        print(f"{sum('broken' not in r for r in lingering)} of {len(lingering)} slow downloads of a deleted key ended whole")
     print(f"{excused} linked changes were held up, as P101 allows")
     print(f"{logged} requests were looked for in the access log, and {len(secrets)} secrets in all logs")
     drains = sum(f["action"] == "drain" for f in faults)
@@ -340,6 +408,16 @@ def sow(plant, records):
         del last["etag"], last["length"], last["gap"]
     if plant == "byte":
         next(r for r in own if "crc" in r)["crc"] ^= 1
+    if plant == "part":
+        next(a for r in records if r["bucket"] == "own" and r["way"] != "bucket" for a in r["attempts"] if a[0] == "UploadPart")[3:5] = 404, "NoSuchUpload"
+    if plant == "batch":
+        for r in [r for r in records if r["bucket"] == "own" and r.get("deleted")][:10]:
+            r["errors"] = ["InternalError"]
+    if plant == "label":
+        [r for r in records if r["client"] == 63 and r.get("label") and any(p["kind"] == "put" and p["key"] == r["key"] for p in records if p.get("etag") == r["etag"])][-1]["label"] = None
+    if plant == "tags":  # needs --wide
+        reads = [r for r in records if r["kind"] == "tags" and r["key"] == "bucket-tags" and r["reads"]]
+        reads[-1]["reads"] = reads[0]["reads"]
     if plant == "twice":
         for r in [r for r in own if r["kind"] == "put" and "absent" in r and r["attempts"][0][3] == 412][:10]:
             r["attempts"][0][3] = 200

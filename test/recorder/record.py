@@ -13,6 +13,11 @@ MIB, now = 1 << 20, time.monotonic
 POOL = memoryview(random.Random(1).randbytes(64 * MIB))
 MAYFLY = os.environ.get("MAYFLY", os.path.abspath("bin/mayfly"))
 KEYS = ["hot/a", "hot/b c", "hot/d+é", "hot/e/f"]
+OPEN = dict(Bucket="own", Key="open")  # an upload that stays open for the whole run
+WIDE = [(kind, "own", k) for k in ("tagged", "bucket-tags") for kind in ("tag", "tags")]
+WIDE += [(kind, "own", "fleeting") for kind in ("create", "remove", "exists", "exists")] + [(kind, "own", "open") for kind in ("part", "parts")]
+LINKED_TAGS = [(kind, "lnk", "tagged") for kind in ("tag", "tags")]  # the lab's object server has no tags
+LINGERERS = 57, 58, 59
 local, resolve = threading.local(), socket.getaddrinfo
 
 
@@ -156,7 +161,7 @@ class Client:
                 return
             more = {"Marker": found[-1][0]} if first else {"ContinuationToken": page["NextContinuationToken"]}
 
-    def get(self, b, k, plain=False):
+    def get(self, b, k, plain=False, rest=0):
         more, known, r = {}, self.seen.get((b, k)), 1 if plain else self.rng.random()
         if r < .15 and known:
             self.r["match"], more["IfMatch"] = known, f'"{known}"'
@@ -180,7 +185,7 @@ class Client:
         try:
             for chunk in reply["Body"].iter_chunks(256 << 10):
                 self.r.update(got=self.r["got"] + len(chunk), crc=zlib.crc32(chunk, self.r["crc"]), gap=max(self.r["gap"], now() - last))
-                time.sleep(.04 * slow)
+                time.sleep(rest or .04 * slow)
                 last = now()
         except Exception as e:
             self.r.update(broken=type(e).__name__, gap=max(self.r["gap"], now() - last))
@@ -194,6 +199,69 @@ class Client:
         with contextlib.suppress(bx.ClientError):
             self.s3.put_object(Bucket="absent", Key="_SUCCESS", Body=b"")
         self.attempts.clear()
+
+    def tag(self, b, k):
+        """This and the next few set or read one value that is no object. Their key names it."""
+        self.count += 1
+        self.r["sets"] = value = f"{self.number}-{self.count}"
+        tags = {"TagSet": [{"Key": "n", "Value": value}]}
+        self.s3.put_bucket_tagging(Bucket=b, Tagging=tags) if k == "bucket-tags" else self.s3.put_object_tagging(Bucket=b, Key=k, Tagging=tags)
+
+    def tags(self, b, k):
+        self.r["reads"] = None
+        tags = (self.s3.get_bucket_tagging(Bucket=b) if k == "bucket-tags" else self.s3.get_object_tagging(Bucket=b, Key=k))["TagSet"]
+        self.r["reads"] = tags[0]["Value"] if tags else None
+
+    def create(self, b, k):
+        self.r["sets"] = "there"
+        self.s3.create_bucket(Bucket=k)
+
+    def remove(self, b, k):
+        self.r["sets"] = None
+        self.s3.delete_bucket(Bucket=k)
+
+    def exists(self, b, k):
+        self.r["reads"] = None
+        if self.rng.random() < .5:
+            self.s3.head_bucket(Bucket=k)
+        elif k not in [found["Name"] for found in self.s3.list_buckets()["Buckets"]]:
+            return
+        self.r["reads"] = "there"
+
+    def part(self, b, k):
+        data = self.content()
+        self.r["sets"] = self.r["etags"][0]
+        self.s3.upload_part(**OPEN, UploadId=self.info["upload"], PartNumber=1, Body=data)
+
+    def parts(self, b, k):
+        self.r["reads"] = None
+        listed = self.s3.list_parts(**OPEN, UploadId=self.info["upload"]).get("Parts")
+        self.r["reads"] = listed[0]["ETag"].strip('"') if listed else None
+
+    def close_upload(self, b, k):
+        """The part that is listed last must still have its bytes."""
+        self.parts(b, k)
+        self.s3.complete_multipart_upload(**OPEN, UploadId=self.info["upload"], MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": self.r["reads"]}]})
+        self.r["md5"] = hashlib.md5(self.s3.get_object(**OPEN)["Body"].read()).hexdigest()
+
+    def spoilt(self, b, k):
+        self.s3.put_object(Bucket=b, Key=k, Body=self.content(), **self.rng.choice([{"ChecksumCRC32": "AAAAAA=="}, {"ContentMD5": "A" * 22 + "=="}]))
+
+    def linger(self, b, k):
+        """Reads an object for about 40 s, and deletes it as soon as that has begun. The collector must wait."""
+        self.count += 1
+        first, data = self.r, body((self.count * 64 + self.number, 40 * MIB))
+        first.update(kind="put", content=(self.count * 64 + self.number, len(data)), etags=etags(data))
+        self.saw((b, k), self.s3.put_object(Bucket=b, Key=k, Body=data, Metadata=self.label())["ETag"])
+        self.emit(dict(first, t1=now(), attempts=self.attempts))
+        self.r, self.attempts = dict(kind="get", bucket=b, key=k, client=self.number, way=self.way, t0=now(), lingers=True), []
+        other = Client(self.info, self.args, self.number, self.way, self.url, self.emit)
+        deleting = threading.Timer(2, other.one, ("delete", b, k))
+        deleting.start()
+        try:
+            self.get(b, k, plain=True, rest=.25)
+        finally:
+            deleting.join()
 
     def cli(self, b, k):
         path, kind = f"{self.args.out}/cli-{self.number}", self.rng.choice(["put", "put", "get", "get", "delete", "listing"])
@@ -236,7 +304,12 @@ class Client:
         mix = dict(put=18, multipart=4, managed=.6, copy=7, copy_parts=2, delete=4, batch=1.5, listing=8, get=42, head=10, empty_refused=0 if self.args.gentle else .05)
         if self.way == "bucket":
             mix = dict(put=2, delete=.5, get=5, head=3, listing=1)
+        while self.number in LINGERERS and self.args.wide and not stop.is_set():
+            self.one("linger", "own", f"kept/{self.number}-{now()}")
+            time.sleep(1)
         while not stop.is_set():
+            if self.args.wide and not cli and self.way != "bucket" and self.rng.random() < .2:
+                self.one(*self.rng.choice(WIDE + LINKED_TAGS * self.args.versitygw + [("spoilt", b, self.rng.choice(KEYS)) for b in ("own", "lnk") if self.number % 2]))  # the others would repeat it
             b = "lnk" if self.way == "bucket" else self.rng.choice(["own", "own", "lnk"])
             kind = "cli" if cli else self.rng.choices(list(mix), mix.values())[0]
             self.one(kind, *self.target(kind, b))
@@ -334,10 +407,12 @@ def main():
     parser.add_argument("out"), parser.add_argument("seed", type=int), parser.add_argument("seconds", type=int), parser.add_argument("up", nargs="*")
     parser.add_argument("--gentle", action="store_true"), parser.add_argument("--skip", default="^$"), parser.add_argument("--only", default=""), parser.add_argument("--clients", type=int, default=28)
     parser.add_argument("--objects", type=int, default=0), parser.add_argument("--hold", type=float), parser.add_argument("--versitygw", action="store_true")
-    parser.add_argument("--upgrade-from")
+    parser.add_argument("--upgrade-from"), parser.add_argument("--wide", action="store_true")
     args = parser.parse_intermixed_args()
-    if args.clients > 60:
-        parser.error("at most 60 clients")
+    if args.clients > (57 if args.wide else 60):
+        parser.error("at most 60 clients, or 57 with --wide")
+    if args.wide and args.upgrade_from:
+        parser.error("--wide needs this build's lab")
     server = ["--md5-etags"]
     if args.versitygw:
         server = ["--versitygw", subprocess.check_output(["go", "tool", "-C", "test/testdata/versitygw", "-n", "versitygw"], text=True).strip()]
@@ -374,6 +449,9 @@ def main():
         probe = lambda u: boto3.client("s3", "us-east-1", endpoint_url=u, aws_access_key_id=info["access_key"], aws_secret_access_key=info["secret_key"], config=quick)
         first = probe(ways[0][1])
         first.create_bucket(Bucket="own")
+        if args.wide:
+            [first.put_object(Bucket=b, Key="tagged", Body=b"x" * 9000) for b in ("own", "lnk")]
+            info["upload"] = first.create_multipart_upload(**OPEN)["UploadId"]
         first.close()
         backing = info["backing"]
         boto3.client("s3", "us-east-1", endpoint_url=backing["endpoint"], aws_access_key_id=backing["access_key"],
@@ -390,6 +468,7 @@ def main():
         cycle = ways + ways[3:] + [dns, dns]
         plan = [(n, *cycle[n % len(cycle)], False) for n in range(args.clients)]
         plan += [(60, "bucket", info["backing"]["endpoint"], False), (61, *ways[1], True), (62, *ways[3], True)]
+        plan += [(n, *way, False) for n, way in zip(LINGERERS, (ways[0], ways[2], ways[4])) if args.wide]
         workers = [multiprocessing.Process(target=worker, args=(info, args, plan[i::6], stop, f"w{i}")) for i in range(6)]
         [w.start() for w in workers]
         probes = [probe(u) for _, u in ways]
@@ -406,9 +485,16 @@ def main():
                         break
                     time.sleep(.1)
 
+        def leader():
+            """The member that said so last."""
+            said = [(line.split()[0], os.path.basename(f)[:-4]) for f in glob.glob(args.out + "/up/logs/catalog-*.log") for line in open(f) if "leading the catalog" in line]
+            return max(said)[1]
+
         def episode(name, *hits, seconds=None):
             made, lost = [], None
             for role, action, more in hits:
+                if "leader" in more:
+                    more = {k: v for k, v in more.items() if k != "leader"} | dict(names=[leader()])
                 f = dict(episode=name, role=role, action=action, t0=now(), **more)
                 if action == "drain":
                     victim = rng.choice([p for p in lab("GET", "/processes") if p["role"] == role])
@@ -425,7 +511,7 @@ def main():
                     f["victims"] = lab("POST", "/faults", dict(role=role, action=action, **more))["victims"]
                 f["hit"] = now()
                 made.append(f)
-                time.sleep(rng.random() * .7 if name not in ("everything", "lost-entry") else 0)
+                time.sleep(rng.random() * (3 if name == "storm" else .7) if name not in ("everything", "lost-entry") else 0)
             if lost:
                 lab("DELETE", "/faults")
                 time.sleep(5)
@@ -436,7 +522,7 @@ def main():
             relay and relay.flowing.set()
             undone = now()
             served()
-            faults.extend(dict(f, undoing=undoing, undone=undone, served=now()) for f in made)
+            faults.extend(dict(f, undoing=min(undoing, f["t0"] + f.get("for_s", 1e9)), undone=undone, served=now()) for f in made)
             print(f"{undone - notes['zero']:6.1f} {name} {[f['victims'][:3] for f in made]} served after {now() - undone:.1f}", flush=True)
             time.sleep(1.5 + rng.random() * 2)
 
@@ -461,6 +547,14 @@ def main():
                 e.update({"skew": [one("gateway", "skew", by_s=120)], "relay": [one("relay", "stuck")], "relay-again": [one("relay", "stuck")],
                           "bucket-slow": [one("backing", "throttle", total_mb_s=20), one("instance", "kill", count=-1)],
                           "lost-entry": [one("catalog", "wipe", count=-1), one("gateway", "kill", count=-1), one("log", "lose")]})
+            if args.wide:
+                of_leader = lambda: one("catalog", "kill", "pause", "pause", "cut", "cut_bucket", "cut_peers", leader=True)
+                hits = [rng.choice([gateway, gateway, member, of_leader, of_leader, agent, bucket, instances])() for _ in range(20)]
+                e["storm"] = [(role, action, dict(more, for_s=rng.choice([.1, .5, 1.5, 3, 6]))) for role, action, more in hits]
+                e.update({"leader-down": [one("catalog", "kill", "pause", "wipe", "rollback", leader=True)], "leader-cut": [one("catalog", "cut", "cut_peers", "cut_gateways", leader=True)],
+                          "leader-bucket": [one("catalog", "cut_bucket", leader=True)], "leader-skew": [one("catalog", "skew", leader=True, by_s=rng.choice([-600, 600]))],
+                          "skew-back": [one("gateway", "skew", by_s=-120)], "gateways": [one("gateway", "kill", "pause", count=rng.choice([2, 3]))],
+                          "bucket-garbles": [one("backing", "garbles", rate=.2)], "bucket-denies": [one("backing", "denies_segments", rate=.3)]})
             chosen = [(name, hits) for name, hits in e.items() if all(hits) and re.search(args.only, name) and not re.search(args.skip, name)]
             return rng.sample(chosen, len(chosen))
         time.sleep(5)
@@ -485,8 +579,11 @@ def main():
                 for way, url in ways:
                     reader = Client(info, args, 63, way, url, lambda r: out.write(json.dumps(r) + "\n"))
                     [reader.one("get", b, k, plain=True) for b in ("own", "lnk") for k in KEYS]
+                    [reader.one(*call) for call in WIDE + LINKED_TAGS * args.versitygw if args.wide and call[0] in ("tags", "exists", "parts")]
                 if not _:
                     episode("everything", ("gateway", "wipe", dict(count=-1)), ("catalog", "wipe", dict(count=-1)), ("instance", "kill", dict(count=-1)), seconds=1)
+            if args.wide:
+                reader.one("close_upload", "own", "open")
             kept = []
             read_kept(info, args, ways, kept.append)
             out.writelines(json.dumps(r) + "\n" for r in kept)
