@@ -405,7 +405,7 @@ def sow(plant, records):
     if plant == "lost":
         last = [r for r in records if r["client"] == 63 and "etag" in r][-1]
         last["attempts"][-1][3] = 404
-        del last["etag"], last["length"], last["gap"]
+        del last["etag"], last["length"], last["gap"], last["label"]
     if plant == "byte":
         next(r for r in own if "crc" in r)["crc"] ^= 1
     if plant == "part":

@@ -529,7 +529,7 @@ def main():
         def draw():
             """Every episode that was asked for, once, in random order."""
             def one(role, *actions, **more):
-                possible = [a for a in actions if not args.versitygw or a != "cut_bucket" and (role != "backing" or a in ("kill", "pause"))]
+                possible = [a for a in actions if not args.versitygw or a not in ("cut_bucket", "refused") and (role != "backing" or a in ("kill", "pause"))]
                 return possible and (role, rng.choice(possible), more)
             gateway = lambda: one("gateway", "kill", "pause", "pause", "cut", "cut_bucket", "cut_peers")
             member = lambda: one("catalog", "kill", "pause", "cut", "wipe", "rollback", "cut_bucket", "cut_peers", "cut_gateways")
@@ -554,6 +554,8 @@ def main():
                 e.update({"leader-down": [one("catalog", "kill", "pause", "wipe", "rollback", leader=True)], "leader-cut": [one("catalog", "cut", "cut_peers", "cut_gateways", leader=True)],
                           "leader-bucket": [one("catalog", "cut_bucket", leader=True)], "leader-skew": [one("catalog", "skew", leader=True, by_s=rng.choice([-600, 600]))],
                           "skew-back": [one("gateway", "skew", by_s=-120)], "gateways": [one("gateway", "kill", "pause", count=rng.choice([2, 3]))],
+                          "gateway-one-way": [one("gateway", "cut_in", "cut_out", "cut_clients", "lose_hang_ups")], "leader-one-way": [one("catalog", "cut_in", "cut_out", leader=True)],
+                          "gateway-refused": [one("gateway", "refused")], "leader-refused": [one("catalog", "refused", leader=True)], "bucket-conflicts": [one("backing", "conflicts", rate=.2)],
                           "bucket-garbles": [one("backing", "garbles", rate=.2)], "bucket-denies": [one("backing", "denies_segments", rate=.3)]})
             chosen = [(name, hits) for name, hits in e.items() if all(hits) and re.search(args.only, name) and not re.search(args.skip, name)]
             return rng.sample(chosen, len(chosen))
