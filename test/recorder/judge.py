@@ -277,6 +277,8 @@ def main():
         f["grave"] |= f["role"] == "gateway" and any(g is not f and g["role"] == "gateway" and g["undone"] == f["undone"] for g in faults)
         if f["served"] - f["undone"] > 20:
             broken["P32 recovery"].append(str(f))
+        if f.get("draining", 0) > 35:
+            broken["P110 a process outlasted its drain"].append(str(f))
     for t in founded if "--upgrade-from" not in notes["argv"] else ():
         if not any(f["role"] == "catalog" and f["grave"] and f["t0"] < t < f["served"] + 2 for f in faults):
             broken["P106 a rebuild without the loss of a majority"].append(f"{t - zero:.1f}")

@@ -500,6 +500,9 @@ def main():
                     victim = rng.choice([p for p in lab("GET", "/processes") if p["role"] == role])
                     os.kill(victim["pid"], signal.SIGTERM)
                     f["victims"] = [victim["name"]]
+                    while args.wide and os.path.exists(f"/proc/{victim['pid']}") and now() < f["t0"] + 60:  # a slow download keeps it for 30 s
+                        time.sleep(.1)
+                    f["draining"] = now() - f["t0"]
                 elif role == "log":
                     time.sleep(.2)  # for the bucket to finish what the dead had sent
                     lost = LostEntry(backing)
