@@ -847,3 +847,19 @@ The demand, the seed and every episode stay as they were. One episode is added a
 
 Since [the leader's clock outvotes a fast one](bug-fast-clock-of-the-bucket.md), `--clocks` saw a date in the future only by luck, and once failed for lack of one. Its demand is the same.
 It now has a client whose clock is as fast as the first gateway's, which is the case in which such dates remain.
+
+## The recorder's judge was reviewed, and demands more
+
+A tester who had written none of it read every allowance. The two that only their author had seen are sound in kind: SlowDown after a write of unknown fate or a rebuild, and a 503 in the body of a long copy.
+These were too wide, or missing. Each change only takes an excuse away or adds a demand. Nobody else has checked them yet.
+
+- Any 404, 409 or 412 passed, so an UploadPart that got NoSuchUpload, or a listing that got NoSuchBucket, was no breach. Each now needs a request that can get it.
+- A batch's errors for single keys, a failure of the AWS CLI, and metadata that is missing were not looked at.
+- An agent's 503 was excused for the whole of a gateway's fault, and its writes had no time limit. Both now have the promised 10 s.
+- A stall beside another client's agent had no limit, nor had a request that began just before the bucket went, nor a linked read without it.
+- A member's fault within 20 s of another's counted as the loss of the majority, even if that one had caught up or was the same.
+- A lock on all linked keys now needs a rebuild in the members' logs, and a rebuild needs the loss of a majority. A failed part, or a connection that was never made, no longer puts its key in doubt.
+- A copy in parts onto its own key could be refused with no other change near.
+
+**One change followed a failure.** In seed 82543629, the first with `--wide` and a drain, a gateway served again only 31 s after the undoing. It had been finishing a slow download for the 30 s that P110 gives it,
+and the recorder had counted a fault as undone whose process still ran. With `--wide` it now waits for that end, as the lab's own `drain` does. The 20 s are the same, and a drain of over 35 s is a new breach. Nobody else has checked this yet.
