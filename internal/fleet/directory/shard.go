@@ -147,7 +147,7 @@ func (s *shard) record() {
 }
 
 // share passes on how many shards were recovering, if this one was counted among
-// them. A shard that was not keeps the even share, which is always safe.
+// them. A shard that was not keeps the even share.
 func (s *shard) share(sharers int, asOf time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

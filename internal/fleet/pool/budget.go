@@ -15,12 +15,15 @@ const (
 	// that have not heard of each other yet, and restores that fall back on the bucket.
 	planned = 0.9
 	step    = 25 * time.Millisecond
+	// joining is the time for the others to hear of a shard, and for what they have spent until then to pass.
+	joining = 1500 * time.Millisecond
 )
 
 // budget is this shard's part of the fleet's allowance of bucket reads for
 // recovery: a token bucket that users' own reads drain, and SlowDown halves.
 type budget struct {
 	fleet   float64 // requests a second
+	spare   float64 // this shard's even part of what is not planned
 	sharers int
 	fewer   int // sharers from fewerAt on, if not zero
 	fewerAt time.Duration
@@ -29,7 +32,9 @@ type budget struct {
 	owed    float64 // users' reads, to be paid out of future tokens
 	at      time.Duration
 	nextCut time.Duration
-	recent  lastSecond
+	// The shard last had work at wanted, and is new to the others until joined.
+	wanted, joined time.Duration
+	recent         lastSecond
 }
 
 // lastSecond counts requests in steps of time, enough of them to cover any second.
@@ -55,7 +60,7 @@ func (l *lastSecond) add(requests int) {
 }
 
 func newBudget(cfg Config) budget {
-	return budget{fleet: planned * cfg.RecoveryReads, sharers: cfg.Shards, factor: 1}
+	return budget{fleet: planned * cfg.RecoveryReads, spare: (1 - planned) * cfg.RecoveryReads / float64(cfg.Shards), sharers: cfg.Shards, factor: 1}
 }
 
 // Share tells the pool how many shards, itself included, are drawing on the
@@ -96,7 +101,15 @@ func (b *budget) has(now time.Duration, requests int) bool {
 	b.advance(now)
 	// What was saved up may bring requests forward, but not add to a second's share.
 	b.recent.advance(now)
-	fits := b.recent.total == 0 || float64(b.recent.total+requests) <= b.fleet/float64(b.sharers)
+	if now-b.wanted > time.Second {
+		b.joined = now + joining
+	}
+	b.wanted = now
+	share := b.fleet / float64(b.sharers)
+	if now < b.joined && b.sharers > 1 { // the others may have all that is planned
+		share = b.spare
+	}
+	fits := b.recent.total == 0 || float64(b.recent.total+requests) <= share
 	return fits && b.tokens >= min(float64(requests), minBurst)
 }
 
