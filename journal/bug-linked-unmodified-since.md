@@ -13,8 +13,10 @@ key has a later date by then, the first answer is served, and otherwise the seco
 This needs a bucket that dates its versions in their order, and shows each within 0.2 s. S3 dates an upload in parts by its beginning, so there a date
 proves nothing, with or without Mayfly. Nor does one that the client has from the bucket itself, from its own clock, or from the answer to a copy.
 
-**Test.** `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart` in `internal/s3api`, which fails without the fix, and
+A listing waits likewise, and then looks up the keys whose second was running (`linked/listing.go`). That needs the scratch disk, and a page that a strict parser can read.
+
+**Test.** `TestALinkedListingTellsNoDateThatALaterVersionHas` and `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart` in `internal/s3api`, which fail without the fix, and
 `TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas` in `internal/linked`.
 
 **Cost.** A read of an object that is about a second old or less waits for up to 1.2 s, and costs the bucket one more GET, or two more HEADs. So does
-a client's HEAD just after its own PUT. Not measured.
+a client's HEAD just after its own PUT. A listing that has such objects waits as long, and costs a HEAD for each. Not measured.

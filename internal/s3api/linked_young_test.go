@@ -1,6 +1,8 @@
 package s3api_test
 
 import (
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -56,4 +58,27 @@ func TestAYoungLinkedObjectIsJudgedAsASettledOneIs(t *testing.T) {
 	c.do("GET /refs/k", "", "Range: bytes=20-", "If-Range: "+etag).is("416 InvalidRange").has("Content-Range: bytes */10")
 	c.do("GET /refs/k?response-content-type=text%2Fcsv", "").has("Content-Type: text/csv")
 	c.do("GET /refs/k", "", "Range: bytes=-3").is("206").holds("789").has("Content-Range: bytes 7-9/10")
+}
+
+func TestALinkedListingTellsNoDateThatALaterVersionHas(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	second := time.Unix(1e9, 0).UTC()
+	page := func(etag string, size int) string {
+		entry := "<Contents><Key>%s</Key><LastModified>%s</LastModified><ETag>%s</ETag><Size>%d</Size></Contents>"
+		old := fmt.Sprintf(entry, "a", "2000-01-01T00:00:00.000Z", "&quot;old&quot;", 1)
+		return "<ListBucketResult>" + strings.Repeat(old, 900) + fmt.Sprintf(entry, "k%20k", "2001-09-09T01:46:40.123Z", etag, size) +
+			fmt.Sprintf(entry, "same", "2001-09-09T01:46:40.000Z", "&quot;same&quot;", 11) + "<EncodingType>url</EncodingType></ListBucketResult>"
+	}
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Date", second.Format(http.TimeFormat))
+		if r.Method == http.MethodGet {
+			io.WriteString(w, page("&quot;first&quot;", 5))
+			return true
+		}
+		w.Header().Set("ETag", map[string]string{"/refs/k k": `"later"`, "/refs/same": `"same"`}[r.URL.Path])
+		http.ServeContent(w, r, "", second, strings.NewReader("later bytes"))
+		return true
+	})
+	c.do("GET /refs?list-type=2&encoding-type=url", "").is("200").holds(page("&#34;later&#34;", 11))
 }
