@@ -65,6 +65,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer exit(nil)
 	way := identity.NewWay(opened, identity.At(c.Bucket), exit)
 	bucket := handover.NewWatch(way.Bucket, logger)
+	bucket.TrySegmentsWith(func(ctx context.Context) error { return identity.LookForSegments(ctx, way.Bucket) })
 	throttling := backing.WithThrottling(bucket)
 	vetted := backing.WithVetting(backing.WithRetry(throttling), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)

@@ -33,7 +33,7 @@ func (m *Member) witnessForGateway(ctx context.Context, question []byte) ([]byte
 // testify is watched, because writes wait for it before they commit. A leader that
 // has lost the bucket would otherwise see no reason to hand the leadership on.
 func (m *Member) testify(ctx context.Context, question []byte) (answer []byte, err error) {
-	err = m.cfg.Bucket.Observe(ctx, func() error {
+	err = m.cfg.Bucket.Witness(ctx, func() error {
 		answer, err = identity.Testify(ctx, m.cfg.Servers, question)
 		return err
 	})

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/stripe"
 )
 
 // These are round numbers that were not measured.
@@ -145,6 +146,21 @@ func (t tokens) find(ctx context.Context, bucket backing.Bucket) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, key := range t.Segments {
 		group.Go(func() error { return findSegment(ctx, bucket, key) })
+	}
+	return group.Wait()
+}
+
+// LookForSegments fails unless each server of bucket says, as Testify would ask it, that it lacks a segment.
+func LookForSegments(ctx context.Context, bucket backing.Bucket) error {
+	key := stripe.Blob{Size: 1, Shape: stripe.Shape{Data: 1, Rows: 1}}.SegmentKeys()[0]
+	var group errgroup.Group
+	for _, server := range backing.Servers(bucket) {
+		group.Go(func() error {
+			if err := findSegment(ctx, server, key); !errors.Is(err, backing.ErrNotFound) {
+				return err
+			}
+			return nil
+		})
 	}
 	return group.Wait()
 }

@@ -80,6 +80,10 @@ type Watch struct {
 	inDoubt atomic.Bool
 	writes  atomic.Uint64 // counts those that the bucket has answered
 	tallies [2]tally      // by folders
+
+	look       func(context.Context) error // see segments.go; may be nil
+	looks      atomic.Uint64               // counts those that have passed
+	suspecting atomic.Bool
 }
 
 // NewWatch returns a Watch that makes no request of its own until there is a doubt.
@@ -107,6 +111,7 @@ func (w *Watch) InDoubt() bool { return w.inDoubt.Load() }
 func (w *Watch) settle(ctx context.Context, council Council) {
 	began := time.Now()
 	writes := w.writes.Load()
+	looks := w.looks.Load()
 	answered := [2]uint64{w.tallies[0].answered.Load(), w.tallies[1].answered.Load()}
 	voters := council.Voters()
 	if len(voters) == 0 {
@@ -125,7 +130,8 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 	if err == nil || ctx.Err() != nil {
 		return
 	}
-	onlySlow := w.writes.Load() > writes && !errors.Is(err, backing.ErrRejected) && !w.anyFolderShut(answered)
+	blind := w.look != nil && w.looks.Load() == looks
+	onlySlow := w.writes.Load() > writes && !blind && !errors.Is(err, backing.ErrRejected) && !w.anyFolderShut(answered)
 	if onlySlow {
 		w.inDoubt.Store(false)
 		return
@@ -147,7 +153,7 @@ func (w *Watch) anyFolderShut(answered [2]uint64) bool {
 	return false
 }
 
-// Try makes a write to each folder, and one listing. If the bucket answers them all, that clears any doubt.
+// Try makes a write to each folder, one listing, and a look for segments. If the bucket answers them all, that clears any doubt.
 func (w *Watch) Try(ctx context.Context) error {
 	var requests errgroup.Group
 	var written atomic.Bool
@@ -165,6 +171,7 @@ func (w *Watch) Try(ctx context.Context) error {
 		_, err := w.Bucket.List(ctx, folders()[0]+trialName, "")
 		return failure(err)
 	})
+	requests.Go(func() error { return w.trySegments(ctx) })
 	err := requests.Wait()
 	if written.Load() {
 		go w.tidy(context.WithoutCancel(ctx))

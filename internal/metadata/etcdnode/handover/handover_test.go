@@ -90,9 +90,16 @@ func (c *council) HandOver(_ context.Context, member string) error {
 
 // lead has the first member write and list for ten minutes of a fake clock, or until it hands over.
 func lead(t *testing.T, first, second, third fate) (c *council, lasted time.Duration) {
+	return leadWatches(t, first, second, third, func(bucket backing.Bucket, f fate) *handover.Watch {
+		return handover.NewWatch(route{bucket, f}, slog.New(slog.DiscardHandler))
+	}, nil)
+}
+
+// leadWatches is lead, where the first member also searches for segments if search is set.
+func leadWatches(t *testing.T, first, second, third fate, newWatch func(backing.Bucket, fate) *handover.Watch, search fate) (c *council, lasted time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		bucket, quiet := backingtest.New(), slog.New(slog.DiscardHandler)
-		watch := func(f fate) *handover.Watch { return handover.NewWatch(route{bucket, f}, quiet) }
+		bucket := backingtest.New()
+		watch := func(f fate) *handover.Watch { return newWatch(bucket, f) }
 		ctx, resign := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer resign()
 		c = &council{others: map[string]*handover.Watch{"second": watch(second), "third": watch(third)}, resign: resign}
@@ -102,6 +109,9 @@ func lead(t *testing.T, first, second, third fate) (c *council, lasted time.Dura
 			for sleep.For(ctx, 50*time.Millisecond) {
 				requests.Go(func() { leader.Create(ctx, "entry", []byte("x")) })
 				requests.Go(func() { leader.List(ctx, "epochs/", "") })
+				if search != nil {
+					requests.Go(func() { leader.Witness(ctx, func() error { return search(ctx, false) }) })
+				}
 			}
 		})
 		leader.Lead(ctx, c)
@@ -118,6 +128,22 @@ func TestALeaderWithoutTheBucketHandsOverToAMemberWithIt(t *testing.T) {
 	} {
 		if c, lasted := lead(t, fault, fault, healthy); c.successor != "third" || lasted > time.Second {
 			t.Errorf("%s: handed over to %q after %v", name, c.successor, lasted)
+		}
+	}
+}
+
+func TestALeaderThatReachesTheLogButNotTheSegmentsHandsOver(t *testing.T) {
+	onlySegments := func(bucket backing.Bucket, f fate) *handover.Watch {
+		w := handover.NewWatch(route{bucket, healthy}, slog.New(slog.DiscardHandler))
+		w.TrySegmentsWith(func(ctx context.Context) error { return f(ctx, false) })
+		return w
+	}
+	for name, fault := range map[string]fate{"silent": silent, "broken": broken, "refused": refused} {
+		if c, lasted := leadWatches(t, fault, fault, healthy, onlySegments, fault); c.successor != "third" || lasted > 2*time.Second {
+			t.Errorf("%s: handed over to %q after %v", name, c.successor, lasted)
+		}
+		if c, _ := leadWatches(t, fault, fault, fault, onlySegments, fault); c.successor != "" {
+			t.Errorf("%s for all: handed over to %q", name, c.successor)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (w *Watch) Create(ctx context.Context, key string, body ...[]byte) error {
 
 // Get implements backing.Bucket.
 func (w *Watch) Get(ctx context.Context, key string) (data []byte, err error) {
-	err = w.Observe(ctx, func() error {
+	err = w.observe(ctx, &w.writes, func() error {
 		data, err = w.Bucket.Get(ctx, key)
 		return err
 	})
@@ -32,16 +32,11 @@ func (w *Watch) Get(ctx context.Context, key string) (data []byte, err error) {
 
 // List implements backing.Bucket.
 func (w *Watch) List(ctx context.Context, prefix, after string) (page backing.Page, err error) {
-	err = w.Observe(ctx, func() error {
+	err = w.observe(ctx, &w.writes, func() error {
 		page, err = w.Bucket.List(ctx, prefix, after)
 		return err
 	})
 	return page, err
-}
-
-// Observe notes how a read fares that does not pass through w.
-func (w *Watch) Observe(ctx context.Context, request func() error) error {
-	return w.observe(ctx, &w.writes, request)
 }
 
 func (w *Watch) write(ctx context.Context, key string, request func() error) error {
