@@ -863,3 +863,13 @@ These were too wide, or missing. Each change only takes an excuse away or adds a
 
 **One change followed a failure.** In seed 82543629, the first with `--wide` and a drain, a gateway served again only 31 s after the undoing. It had been finishing a slow download for the 30 s that P110 gives it,
 and the recorder had counted a fault as undone whose process still ran. With `--wide` it now waits for that end, as the lab's own `drain` does. The 20 s are the same, and a drain of over 35 s is a new breach. Nobody else has checked this yet.
+
+## `TestUploadSeeds` took a part that was never sent for one of unknown fate
+
+Under the race detector it failed in 15 of 24 runs of 558ece3, with no violation: its 75 seeds gave about 575 acknowledged parts and 585 of unknown fate, and it demands no fewer of the first.
+The store had hardly changed. Over 500 seeds the ratio was 1.05 at 11bfd11, and 1.03 now. No fix of the store was made: the one in sight, a write that waits for a rebuild, would be a feature.
+
+The test was wrong about a sixth of those parts. They had failed at the first look at the catalog, before the store had taken a byte, and it let each take effect at any later time.
+Such a part now must change nothing, like one that was sent to a dead gateway. So **the model is stricter, and the demand for evidence is easier to meet**, since these parts no longer count as unknown.
+The seeds, the faults, the clients and the inequality are the same, and every planted bug is still caught. In 24 runs under the detector the acknowledged parts led by 80 to 141, and over all 2,500 seeds by 19,868 to 15,068.
+**Nobody but its author has checked this yet.**

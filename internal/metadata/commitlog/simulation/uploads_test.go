@@ -115,6 +115,9 @@ func partBody(value byte) []byte { return bytes.Repeat([]byte{value}, object.Max
 
 var errBadChecksum = errors.New("the body does not match its checksum")
 
+// errUnread marks the failure of a part of which the store took no byte. Its fate is known.
+var errUnread = errors.New("the body was not read")
+
 // request performs and records a request. A listing is recorded once for each part number,
 // because it promises the state of each at some moment, and not the same moment for all.
 func (h *uploadHistory) request(gateway int, in partRequest) (values [partNumbers + 1]byte, answered bool) {
@@ -134,7 +137,7 @@ func (h *uploadHistory) request(gateway int, in partRequest) (values [partNumber
 		return values, false
 	case in.verb == sendBadPart, refusal == object.ErrCondemned: // these must change nothing
 		return values, true
-	case err != nil && !refused && (down || in.verb == listPart || in.verb == readObject): // and so must these
+	case err != nil && !refused && (down || errors.Is(err, errUnread) || in.verb == listPart || in.verb == readObject): // and so must these
 		return values, false
 	case err != nil && !refused:
 		op.Output = partReply{unknown: true}
@@ -159,7 +162,8 @@ func (h *uploadHistory) performOnUpload(ctx context.Context, p *process, in part
 	key, id, digest := keyOf(in.upload), h.ids[in.upload], object.Digest{ETag: fmt.Sprint(in.value)}
 	switch in.verb {
 	case sendPart, sendBadPart:
-		body := storetest.Body(partBody(in.value))
+		body, source := storetest.Body(partBody(in.value)), bytes.NewReader(partBody(in.value))
+		body.Reader = source
 		body.Finish = func() (object.Digest, error) {
 			if in.verb == sendBadPart {
 				return digest, errBadChecksum
@@ -167,6 +171,9 @@ func (h *uploadHistory) performOnUpload(ctx context.Context, p *process, in part
 			return digest, nil
 		}
 		_, err = p.store.PutPart(ctx, h.ref, key, id, in.number, body)
+		if err != nil && int64(source.Len()) == body.Size {
+			err = errors.Join(err, errUnread)
+		}
 	case listPart:
 		var parts []object.Part
 		_, parts, _, err = p.store.Parts(ctx, h.ref, key, id, 0, partNumbers)
