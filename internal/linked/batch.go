@@ -34,21 +34,15 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	sending, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	go b.endInOutage(sending, stop)
-	hold, err := b.takeTurn(sending, names, deletes, client)
-	for time.Now().Before(deadline) { // a stuck key alone is refused, and others may have got stuck meanwhile
-		stuck, ok := errors.AsType[stuckError](err)
-		if !ok || len(stuck.Stuck()) == 0 {
-			break
-		}
-		names = b.leaveOut(stuck.Stuck(), changes, outcomes)
-		if names == nil {
-			break
-		}
-		hold, err = b.takeTurn(sending, names, deletes, client)
-	}
+	var stuck []string
+	hold, err := b.takeTurn(sending, names, deletes, client, func(ctx context.Context, h Hold) (err error) {
+		stuck, err = awaitUnstuck(ctx, h, names, deadline)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
+	b.leaveOut(stuck, changes, outcomes)
 	defer func() { hold.Release(b.namesInDoubt(changes...)) }()
 	err = inParallel(ctx, len(changes), func(others context.Context, i int) error {
 		switch {
@@ -67,27 +61,35 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	return outcomes, err
 }
 
-// stuckError is how a lock tells which of its names wait for a change of unknown fate.
+// stuckError is how a lock tells which of its names wait for a change of unknown fate. It waits for those no more.
 type stuckError interface {
 	error
 	Stuck() []string
 }
 
-// leaveOut refuses the changes of some names, and returns the names of the others.
-func (b *Bucket) leaveOut(stuck []string, changes []*change, outcomes []error) (others []string) {
-	for i, c := range changes {
-		if c == nil {
-			continue
+// awaitUnstuck waits for the names that are not stuck, and returns the others. It fails if those are all.
+func awaitUnstuck(ctx context.Context, h Hold, names []string, deadline time.Time) (stuck []string, err error) {
+	for {
+		err = h.Await(ctx)
+		found, ok := errors.AsType[stuckError](err)
+		if !ok || len(found.Stuck()) == 0 || time.Now().After(deadline) {
+			return stuck, err
 		}
-		name := b.Names(c.request)[0]
-		if slices.Contains(stuck, name) {
-			changes[i] = nil
-			outcomes[i] = object.ErrBusy
-		} else {
-			others = append(others, name)
+		stuck = append(stuck, found.Stuck()...)
+		if !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(stuck, name) }) {
+			return stuck, err
 		}
 	}
-	return others
+}
+
+// leaveOut refuses the changes of some names.
+func (b *Bucket) leaveOut(stuck []string, changes []*change, outcomes []error) {
+	for i, c := range changes {
+		if c != nil && slices.Contains(stuck, b.Names(c.request)[0]) {
+			changes[i] = nil
+			outcomes[i] = object.ErrBusy
+		}
+	}
 }
 
 func noChecks() (string, error) { return "", nil }

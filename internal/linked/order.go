@@ -152,7 +152,7 @@ func (c *change) lock(ctx context.Context) error {
 	if c.request.Query.Has("partNumber") {
 		after = []string{c.ending(c.request, http.MethodPost), c.ending(c.request, http.MethodDelete)}
 	}
-	hold, err := c.takeTurn(ctx, names, c.effect(), c.client, after...)
+	hold, err := c.takeTurn(ctx, names, c.effect(), c.client, func(ctx context.Context, h Hold) error { return h.Await(ctx, after...) })
 	if err == nil {
 		c.hold.Store(&hold)
 	}

@@ -55,8 +55,8 @@ type Client struct {
 	Abandoned func() bool
 }
 
-// takeTurn returns once a change may be sent. It also waits for earlier changes of the names in after.
-func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, client Client, after ...string) (Hold, error) {
+// takeTurn returns once a change may be sent. await is how it waits in line.
+func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, client Client, await func(context.Context, Hold) error) (Hold, error) {
 	hold, err := b.joinWhileWanted(ctx, names, effect, client)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, cl
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	front := make(chan error, 1)
-	go func() { front <- hold.Await(waiting, after...) }() // meanwhile, or a refusal would take too much of the 3 s
+	go func() { front <- await(waiting, hold) }() // meanwhile, or a refusal would take too much of the 3 s
 	err = client.Admit(names)
 	if err == nil {
 		err = <-front

@@ -70,6 +70,7 @@ func (h *memoryHold) firstAhead(after []string) (inDoubt *stuckNames, found bool
 		if shares && !other.lapsed.Load() && (h.effect == "" || h.effect != other.effect) {
 			if other.released {
 				inDoubt = new(stuckNames(other.names))
+				h.names = slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return slices.Contains(other.names, name) })
 			}
 			return inDoubt, true
 		}

@@ -81,6 +81,7 @@ type Hold struct {
 	stop    context.CancelFunc
 	// strayJoin means that a try at joining went unanswered. A member that was paused may pass it on at any time.
 	strayJoin bool
+	forgone   []string // the names that were stuck
 }
 
 // Join takes a place in the lines of up to 1,000 names. Changes with the same effect, unless that is
@@ -192,7 +193,7 @@ func (h *Hold) renew(ctx context.Context, canGetOn func() bool) {
 }
 
 // Await waits until no other change of the names can take effect, nor an earlier one of the names in after, which it does not lock.
-// An error wraps object.ErrBusy or object.ErrUnavailable.
+// An error wraps object.ErrBusy or object.ErrUnavailable. If it has names that are stuck, a further call is for the others only.
 // It does not count a long look as the other's silence, since nobody can renew during an election.
 func (h *Hold) Await(ctx context.Context, after ...string) error {
 	var seen int64   // the revision of the last sign of life
@@ -213,7 +214,9 @@ func (h *Hold) Await(ctx context.Context, after ...string) error {
 		waiting := countChanges(ahead)
 		switch {
 		case silence > stuckTime:
-			return h.stuck(ahead, latest)
+			stuck := h.stuck(ahead, latest)
+			h.forgone = append(h.forgone, stuck.names...)
+			return stuck
 		case waiting > longestLine, time.Since(began) > waitTime:
 			return errCrowded
 		}
@@ -226,7 +229,7 @@ func (h *Hold) Await(ctx context.Context, after ...string) error {
 func byRenewal(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) }
 
 // stuck names the lines in which an entry has not been renewed since a revision.
-func (h *Hold) stuck(ahead []*mvccpb.KeyValue, since int64) error {
+func (h *Hold) stuck(ahead []*mvccpb.KeyValue, since int64) *stuckError {
 	lines := map[string]bool{}
 	for _, e := range ahead {
 		if folder, _ := path.Split(string(e.Key)); e.ModRevision <= since {
@@ -248,7 +251,8 @@ func countChanges(entries []*mvccpb.KeyValue) int {
 // ahead returns the entries that this change must wait for.
 func (h *Hold) ahead(ctx context.Context, after []string) (entries []*mvccpb.KeyValue, err error) {
 	reads := []clientv3.Op{clientv3.OpGet(etcdclient.RebuiltPrefix, clientv3.WithPrefix())}
-	for _, name := range slices.Concat(h.names, after) {
+	names := slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return slices.Contains(h.forgone, name) })
+	for _, name := range slices.Concat(names, after) {
 		reads = append(reads, clientv3.OpGet(line(name), clientv3.WithPrefix()))
 	}
 	var result *clientv3.TxnResponse
@@ -266,7 +270,7 @@ func (h *Hold) ahead(ctx context.Context, after []string) (entries []*mvccpb.Key
 		}
 	}
 	var joined int64
-	for i, name := range h.names {
+	for i, name := range names {
 		own := slices.IndexFunc(lines[i+1], func(e *mvccpb.KeyValue) bool { return string(e.Key) == h.entry(name) })
 		if own < 0 {
 			return nil, errForgotten

@@ -204,3 +204,17 @@ func TestAChangeWaitsForEarlierOnesOfANameThatItDoesNotLock(t *testing.T) {
 		t.Errorf("the earlier part got %v, and the later one %v", first, second)
 	}
 }
+
+func TestAHoldKeepsItsPlaceForTheNamesThatAreNotStuck(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	mustTake(t, etcd, "", "a").Release([]string{"a"})
+	batch, err := Join(t.Context(), etcd, []string{"a", "b"}, "", func() bool { return true })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer batch.Release(nil)
+	if first, second := batch.Await(t.Context()), batch.Await(t.Context()); !errors.Is(first, errStuck) || second != nil {
+		t.Errorf("got %v, and then %v", first, second)
+	}
+}
