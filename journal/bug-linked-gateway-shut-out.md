@@ -7,7 +7,8 @@ through agents. SDKs do not repeat those. The contract wants the right answer or
 
 **Cause.** AccessDenied was always passed on, since a bucket's policy may deny some keys.
 
-**Fix.** After a denial the gateway reads the key by which it checks the link, which every link must be allowed. If that fails too, the answer is 503.
+**Fix.** After a denial the gateway reads the key by which it checks the link, which every link must be allowed. If that fails too, the answer is 503, and so it is for 5 s more: a tester saw 403 when the refusal ended between the two requests
+(`TestADenialIsNotPassedOnWhenTheLinkHasJustBeenLetInAgain`). A HEAD that is denied, though a GET is not, is sent again.
 
 **Test.** `TestAGatewayThatItsLinkedBucketDeniesEverythingAnswers503` in `internal/s3api`, which fails without the fix.
 

@@ -156,10 +156,11 @@ type Bucket struct {
 	probes rate.Sometimes
 
 	// See vet.go.
-	vetted   chan struct{}
-	vettedBy atomic.Pointer[string] // the key that was read
-	failed   chan struct{}
-	trouble  atomic.Pointer[error]
+	vetted    chan struct{}
+	shutOutAt atomic.Pointer[time.Time]
+	vettedBy  atomic.Pointer[string] // the key that was read
+	failed    chan struct{}
+	trouble   atomic.Pointer[error]
 }
 
 // New checks the links, without contacting any bucket.

@@ -106,8 +106,11 @@ func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
 	}
 	answer, why := b.ask(ctx, probe)
 	switch {
-	case why == nil: // it has been written since
+	case why == nil: // it has been written since, or the link has been let in again
 		answer.Body.Close()
+		if statusOf(err) != http.StatusNotFound {
+			return b.ask(ctx, r)
+		}
 	case statusOf(why) == 0:
 		return nil, why
 	}

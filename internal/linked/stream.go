@@ -57,7 +57,7 @@ func (b *Bucket) Confirm(ctx context.Context, found *Object) error {
 func attributesIn(h http.Header) http.Header {
 	h = h.Clone()
 	maps.DeleteFunc(h, func(name string, _ []string) bool {
-		return !slices.ContainsFunc([]string{"Content-", "Cache-", "Expires", "X-Amz-Meta-"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		return !slices.ContainsFunc([]string{"Content-", "Cache-", "Expires", "X-Amz-Meta-", TagCount}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	})
 	return h
 }

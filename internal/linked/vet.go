@@ -26,6 +26,8 @@ const (
 	vetWait = 5 * time.Second
 	// vetGap is the least time between two checks of one link.
 	vetGap = time.Second
+	// shutOutTime is how long a denial is still put down to the link, since the check may come just after it was let in again.
+	shutOutTime = 5 * time.Second
 	// maxRecord is far more than the record that holds the store's id.
 	maxRecord = 1 << 20
 )
@@ -113,8 +115,11 @@ func (b *Bucket) shutOut(ctx context.Context, denied Request) bool {
 	if key == nil || denied.Key == *key {
 		return false
 	}
-	_, err := b.readRecord(ctx, *key)
-	return err != nil
+	if _, err := b.readRecord(ctx, *key); err != nil {
+		b.shutOutAt.Store(new(time.Now()))
+	}
+	when := b.shutOutAt.Load()
+	return when != nil && time.Since(*when) < shutOutTime
 }
 
 // readRecord returns no bytes if the key is absent.

@@ -12,6 +12,7 @@ package linked
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -31,6 +32,9 @@ const (
 	// recentFiles is how many dates of files a gateway remembers. One that it has forgotten is waited for again.
 	recentFiles = 8192
 )
+
+// TagCount is the header that an object with tags has.
+const TagCount = "X-Amz-Tagging-Count"
 
 // isYoung reports whether other bytes might yet get the marks that an answer has. A file that was put
 // in the server's folder by other means has no ETag, and its date alone is too little.
@@ -78,4 +82,23 @@ func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, fi
 		answer.Body.Close()
 	}
 	return nil, object.ErrChanged
+}
+
+// ConfirmUntagged fails with object.ErrChanged if a young version that was found without tags soon gets some, since versitygw
+// sets them after it has shown the file. It looks often at first, because the version may soon be replaced.
+func (b *Bucket) ConfirmUntagged(ctx context.Context, found *Object) error {
+	watches := b.keepsFiles.Load() && found.Header.Get(TagCount) == "" && b.justWritten(found.Version.Key, found.Header)
+	for gap := publishTime / 64; watches && gap < publishTime; gap *= 2 {
+		sleep.For(ctx, gap)
+		now, err := b.Lookup(ctx, found.Version.Key)
+		switch {
+		case errors.Is(err, object.ErrNoSuchKey), err == nil && now.Origin != found.Origin:
+			return nil
+		case err != nil:
+			return err
+		case now.Header.Get(TagCount) != "":
+			return object.ErrChanged
+		}
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"mayfly/internal/agent/protocol"
@@ -54,8 +55,8 @@ func TestABatchLeavesOutEveryKeyThatIsStuck(t *testing.T) {
 
 func TestAGatewayThatItsLinkedBucketDeniesEverythingAnswers503(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
 	for denied, want := range map[string]string{"/refs/k": "403", "/refs": "503"} {
+		c := newLinkRig(t)
 		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 			denies := strings.HasPrefix(r.URL.Path, denied)
 			if denies {
@@ -89,4 +90,40 @@ func TestAnAbortOrACompleteOfUnknownFateKeepsPartsFromItsUploadAlone(t *testing.
 		c.do("DELETE "+upload, "").is("204")
 		c.locks.lapse()
 	}
+}
+
+func TestADenialIsNotPassedOnWhenTheLinkHasJustBeenLetInAgain(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "x").is("200")
+	var denials atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		denies := denials.Add(-1) >= 0
+		if denies {
+			refuse(w, http.StatusForbidden, "AccessDenied")
+		}
+		return denies
+	})
+	denials.Store(1)
+	c.do("HEAD /refs/k", "").is("200")
+	denials.Store(3) // the listing, the check of the link, and the listing again
+	c.do("GET /refs", "").is("200")
+}
+
+// versitygw shows a new file a moment before it has its tags.
+func TestACopyOfAYoungObjectGetsTheTagsThatFollowItsBytes(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "x").is("200")
+	c.fresh.Store(true)
+	var requests atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		if requests.Add(1) == 5 {
+			c.direct.do("PUT /refs/k?tagging", "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>").is("200")
+		}
+		return false
+	})
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
+	c.do("GET /bkt/copy?tagging", "").says("Value: b")
 }

@@ -169,7 +169,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 		c.returnHeaders(found.Header, c.linkedWords.reported)
 	}
 	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
-	if copiesTags && found.Header.Get("X-Amz-Tagging-Count") != "" {
+	if copiesTags && found.Header.Get(linked.TagCount) != "" {
 		v.Tags, err = link.Tags(c.ctx, key)
 		if err == nil {
 			err = link.Confirm(c.ctx, found) // or they may be a later version's
@@ -181,7 +181,15 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	reading := c.linkedReading(link, found, v)
 	if found.Young {
 		reading.Source = func(ctx context.Context, offset, length int64, _ store.Intent) (io.ReadCloser, error) {
-			return link.ReadAtOnce(ctx, found, offset, length)
+			body, err := link.ReadAtOnce(ctx, found, offset, length)
+			if err != nil || !copiesTags {
+				return body, err
+			}
+			if err := link.ConfirmUntagged(ctx, found); err != nil {
+				body.Close()
+				return nil, err
+			}
+			return body, nil
 		}
 	} else if c.r.Method == http.MethodGet {
 		c.outlastOverwrite(reading, found)

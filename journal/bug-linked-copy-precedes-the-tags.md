@@ -1,0 +1,14 @@
+# On versitygw, a copy of a key that was being written got its bytes and no tags
+
+**State:** fixed. **Found by:** a tester.
+
+**How it showed.** In about 1 of 100 copies of a key that was written all the while, each time with tags.
+
+**Cause.** versitygw shows a new file a moment before it has its tags. A copy that saw none never looked again.
+
+**Fix.** A copy of a young file that has no tags watches it for about 0.2 s, and begins anew if it gets some. One more look was not enough: 2 of 286
+copies still had none. A server that takes longer than that still deceives a copy, as it does its direct readers.
+
+**Test.** `TestACopyOfAYoungObjectGetsTheTagsThatFollowItsBytes` in `internal/s3api`, which fails without the fix.
+
+**Cost.** On versitygw, a copy of such a file takes 0.2 s and six HEADs more. Not measured.
