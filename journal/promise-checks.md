@@ -111,3 +111,58 @@ Each command is `mayfly check --seed SEED --clients 32 --rate 200 --up=--agents=
 
 At 8bc2ac9, one run of all 170 reproductions of the bugs that were known at ced245f gave 167 that hold. One shows [the tail of a hot object](bug-hot-tail-stays-in-the-bucket.md), which is open.
 The other two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit).
+
+## At 11bfd11, and while format 4 was landing
+
+A third tester, who wrote none of the store, made these runs on six cores of a machine that was full throughout. The reproductions below shared those cores at times, so **no stall here is known to be the store's alone**.
+No run of the recorder was repeated, none was void, and none is left out. All were judged by [the narrower judge](test-changes.md#the-recorders-judge-was-reviewed-and-demands-more); a `*` marks what the earlier one, which also judged runs 22 to 26, did not report.
+**No run lost data, and no answer from an own bucket was wrong.**
+
+| run | commit | arguments | seed | calls | faults | load | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 22 | 11bfd11 | `200` | 297498500 | 14,588 | 35 | 131 | n (4) |
+| 23 | 11bfd11 | `120 --versitygw -- --https --gateway-cache 0` | 1064773299 | 9,839 | 30 | 79 | note 7 (2) |
+| 24 | 11bfd11 | `120 --skip majority\|lost-entry\|wild -- --tls --profile rough` | 621260865 | 11,324 | 23 | 119 | n (1), s (9, and 7\*) |
+| 25 | 11bfd11 | `110 --hold 35 --only gateway-pause\|agent-pause\|bucket-cut` | 1000707714 | 8,338 | 10 | 113 | n (2), s (1), t (3, and 4\*) |
+| 26 | ced245f, read back by 11bfd11 | `40 --gentle --only gateway-kill\|member\|instances --upgrade-from …` | 362346040 | 7,978 | 13 | 150 | h (3), before the upgrade, which lost nothing |
+| 27 | 11bfd11 | `150 --wide --only leader\|skew-back\|gateways\|garbles\|denies\|majority\|lost-entry` | 435204090 | 9,525 | 22 | 126 | n (1); note 8 |
+| 28 | 11bfd11 | `200 --wide --only storm` | 409748836 | 9,202 | 107 | 129 | note 8 |
+| 29 | 12e014a | `330 --wide --skip storm --hold 4` | 82543629 | 29,287 | 52 | 132 | n (2), s (2); note 9 |
+| 30 | 11bfd11, read back by 8f0019d | `40 --only gateway-kill\|member\|instances --upgrade-from …` | 742019135 | 6,624 | 12 | 188 | s (1), before the upgrade, which lost nothing |
+| 31 | 8f0019d | `130 --wide --only one-way\|refused\|conflicts\|leader-bucket -- --tls --https` | 436218952 | 16,134 | 21 | 142 | n (1), s (4), u (3) |
+| 32 | 2523d7b | `150 --wide --only storm -- --gateway-cache 0` | 1072888193 | 12,702 | 87 | 108 | none |
+| 33 | 2523d7b | `125 --wide --hold 35 --only gateway-pause\|agent-pause\|bucket-cut` | 635990831 | 9,930 | 11 | 119 | note 10 (2) |
+| 34 | 2523d7b | `130 --wide --versitygw --skip storm\|lost-entry\|majority\|wild --hold 3 -- --https` | 223055460 | 18,857 | 28 | 187 | v (1); note 7 (1) |
+| 35 | e175e0a | `150 --wide --hold 4 --only drain\|member\|leader-down\|gateway-\|bucket-slow\|bucket-flaky\|instances\|relay$\|agent-` | 572389679 | 15,374 | 24 | 116 | note 11 (1) |
+
+| | promise | what was seen | |
+| --- | --- | --- | --- |
+| n | P4 | As above. In runs 22 to 29 both versions always had the same second; run 31's case was not looked at. | known; not seen from 4e03944 on |
+| s | P21, P25, P35 | Changes of contested linked keys took over 3 s, and 5.5 s in the longest that was read. Some waited behind a faulty node, some were batches with a locked key, and some had begun before any fault was near. Only a sample was read. | in part [known](bug-faulty-node-holds-linked-keys.md) |
+| t | P28 | With the bucket cut off, linked changes that waited in a key's line got their 503 after up to 22 s. | [known](bug-linked-delete-outwaits-an-outage.md); not seen in run 33, after 71897d1 |
+| u | P24, P58 | Just as a linked bucket stopped refusing a gateway, a request there got 403, once through an agent. A second question had passed, and so the first answer was believed. A script of its own showed it at 2523d7b, in one of two runs with 120 refusals, and in neither of two with ten. | new |
+| v | P22, P52 | A linked download through an agent broke off when its key was replaced while its gateway was cut off from its clients. | [known](bug-linked-overwrite-breaks-download.md) |
+
+7. A listing showed a temporary file of versitygw's, as in note 2.
+8. The judge also reported 501 for every PutObjectTagging of a linked key. The lab's object server has no tags, so the recorder now sends those only to versitygw.
+9. The judge also reported P32, wrongly: see [the change to the recorder](test-changes.md#the-recorders-judge-was-reviewed-and-demands-more).
+10. Two parts got 400 RequestTimeout through an agent that was paused for 35 s, and boto3 sent them again. That is how a stalled upload is dropped (P64). The judge has no allowance for it, and was left so.
+11. A linked batch got SlowDown while a gateway was paused, and succeeded when repeated. Both its keys had writes under way from before the pause, which ended just after it.
+    Their fate was unknown meanwhile, so P101 seems to allow it. The judge counts only writes that failed, and was left so.
+
+**The judge can fail.** Each of the ten kinds of `--plant` was caught in the record of run 27.
+
+**What these runs looked at:** P1 to P19, P21 to P30, P32 to P35, P37, P41, P46, P49 to P53, P55, P58, P60, P85, P87, P92, P101, P102, P104 to P106 and P110.
+Of these, P8, P15, P29, P37, P41, P46, P49, P55, P58, P105 and P110 were looked at only in part. For P41 only the original of the last entry was taken, and for P29 only what needs no bytes was demanded.
+**They did not look at** P20, P31, P36, P38 to P40, P42 to P45, P47, P48, P54, P56, P57, P59, P61 to P84, P86, P88 to P91, P93 to P100, P103, P107 to P109, or P111 to P120.
+No object was over 40 MiB. Between 50 and 635 linked changes were held up in each run but the upgrades, so the linked bucket got under half as many PUTs as the own one.
+
+### Attacks on the newest code
+
+| aim | on the real programs | result |
+| --- | --- | --- |
+| e7f27bb, turns that the bucket leaves unanswered | The bucket stalls in mid-answer on one download's ten ranges. | **Other cold reads waited 26.5 s**, twice. [Fixed](bug-object-stalls-in-mid-answer.md) in a49a8bf; one run at e175e0a held. |
+| Leases of an agent's downloads | Two of three gateways die and stay dead, and the keys are replaced. The agent is not paused. | **4 and 5 of 12 downloads broke**, in two of three runs (P22, P46). Three runs with one death, and one with no replacement, held. So did three of the whole case after 8d4732f. Seven more runs are void: the script failed to start, was too short, or had a race that looked like a break. |
+| 5461d80, prefixes that take turns | Four crowds of 300 listings, of which most hang up and the rest never read, once beside a paused majority. | No turn leaked, and a small listing was served beside them. |
+| 0e380df, a linked PUT's ETag | PUTs of 1 to 100 MiB over plain files of versitygw with `--default-etag`, by HTTP and HTTPS. | All succeeded. Through a proxy that takes the body whole and loses the early answer some got 503, as a write of unknown fate must. |
+| 0e380df, unconfirmed parts | Only by the recorder, which lists parts right behind their upload while the leader fails. | Nothing. A copy of the bucket was not tried. |
