@@ -18,11 +18,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // These are round numbers that were not measured.
@@ -53,7 +50,7 @@ func WithGuard(bare Bucket, recognise Recogniser) Bucket {
 	for place, server := range servers(bare) {
 		all = append(all, guarded{server, &lookout{server: server, recognise: func(ctx context.Context, b Bucket) error {
 			return recognise(ctx, place, b)
-		}}})
+		}}, newWindow(fewestHeads, mostHeads, putGrowth)})
 	}
 	return Spread(all...)
 }
@@ -80,25 +77,10 @@ func Trip(b Bucket) (longest time.Duration) {
 	return longest
 }
 
-// Has reports whether a bucket that WithGuard returned has the key. The answer has no body, so it does not
-// queue behind uploads at a slow bucket. It waits for no look, so ask only for a key that no other store can have.
-func Has(ctx context.Context, b Bucket, key string) (bool, error) {
-	all := spread(Servers(b))
-	g, ok := all[all.index(key)].(guarded)
-	if !ok {
-		return false, errors.ErrUnsupported
-	}
-	server := g.lookout.server
-	_, err := server.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: server.bucket, Key: &key})
-	if statusOf(err) == http.StatusNotFound {
-		return false, nil
-	}
-	return err == nil, classify("head", key, err)
-}
-
 type guarded struct {
 	Bucket
 	lookout *lookout
+	heads   *window // see Has
 }
 
 // send makes a request, and returns its answer once a look that began at since or later has passed.

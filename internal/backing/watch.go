@@ -7,8 +7,12 @@ import (
 	"sync/atomic"
 )
 
-// reachKey is the object that a probe writes and reads.
-const reachKey = "probe/reach"
+const (
+	// reachKey is the object that a probe writes.
+	reachKey = "probe/reach"
+	// absentKey is what a probe reads. It is in the log's folder, since a gateway that cannot read there can acknowledge no write.
+	absentKey = "log/-absent"
+)
 
 // Watched is a bucket that keeps evidence of whether this node can use it, so that a busy
 // node need not probe, and so that a probe which is merely slow is not taken for an outage.
@@ -30,6 +34,19 @@ type Evidence struct {
 // WithWatching counts the outcomes of reads and writes. Put it inside WithRetry, so that
 // each attempt counts.
 func WithWatching(b Bucket) *Watched { return &Watched{Bucket: b} }
+
+// Also returns another way to the same bucket, whose Gets count too.
+func (w *Watched) Also(other Bucket) Bucket { return alsoWatched{other, w} }
+
+type alsoWatched struct {
+	Bucket
+	counts *Watched
+}
+
+func (a alsoWatched) Get(ctx context.Context, key string) ([]byte, error) {
+	data, err := a.Bucket.Get(ctx, key)
+	return data, a.counts.count(err)
+}
 
 // Evidence returns the counts so far.
 func (w *Watched) Evidence() Evidence {
@@ -86,7 +103,7 @@ func (w *Watched) GetRange(ctx context.Context, key string, offset, length int64
 
 // ProbeRead returns nil if the bucket answers a read.
 func ProbeRead(ctx context.Context, b Bucket) error {
-	_, err := b.Get(ctx, reachKey)
+	_, err := b.Get(ctx, absentKey)
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	}

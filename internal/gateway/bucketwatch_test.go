@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,5 +108,29 @@ func TestAGatewayThatCannotAskGoesByTheRoster(t *testing.T) {
 	members[1].NoBucket = true
 	if othersKeepBucket(lasting, "self", members) {
 		t.Error("an outage for all is taken for this gateway's alone")
+	}
+}
+
+// withoutTheLog refuses only the reads of entries.
+type withoutTheLog struct{ backing.Bucket }
+
+func (b withoutTheLog) Get(ctx context.Context, key string) ([]byte, error) {
+	if strings.HasPrefix(key, "log/") {
+		return nil, backing.ErrRejected
+	}
+	return b.Bucket.Get(ctx, key)
+}
+
+func TestTheBucketIsLostIfOnlyTheReadsOfEntriesAreRefused(t *testing.T) {
+	bucket := withoutTheLog{backingtest.New()}
+	watched := backing.WithWatching(bucket)
+	r := newReach(nil, true)
+	r.bucket = watched
+	r.evidence = watched.Evidence
+	_ = watched.Put(t.Context(), "a client's")
+	_, _ = watched.Also(bucket).Get(t.Context(), "log/1")
+	r.check(t.Context())
+	if r.loss.Load() == nil {
+		t.Error("the gateway stays ready")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -39,7 +40,11 @@ func (m MemoryTier) confirm(ctx context.Context, blob stripe.Blob) error {
 	if m.Confirm == nil {
 		return nil
 	}
-	if err := m.Confirm(ctx, blob.SegmentKeys()); err != nil {
+	err := m.Confirm(ctx, blob.SegmentKeys())
+	if errors.Is(err, backing.ErrThrottled) {
+		return fmt.Errorf("%w: %w", object.ErrBusy, err)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: the segments were not confirmed: %w", object.ErrUnavailable, err)
 	}
 	return nil

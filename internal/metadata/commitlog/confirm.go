@@ -36,7 +36,7 @@ func (f *flight) noteEntry(applied catalog.Applied) {
 
 // confirm returns nil if the witness holds the commands. All were sent after entry sentAfter.
 func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome catalog.Outcome, sentAfter uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	ctx, cancel := context.WithTimeout(ctx, commitLimit) // longer than one read, whose own error says more
 	defer cancel()
 	sought := map[catalog.CommandID]uint64{}
 	for i, c := range commands {

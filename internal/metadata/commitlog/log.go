@@ -25,6 +25,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -154,7 +155,11 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []c
 	if err != nil || fence == nil || l.cfg.Witness == nil {
 		return outcome.Results, err
 	}
-	if err := l.confirm(ctx, commands, outcome, fence.Wanted); err != nil {
+	err = l.confirm(ctx, commands, outcome, fence.Wanted)
+	if errors.Is(err, backing.ErrThrottled) {
+		return nil, fmt.Errorf("%w: the commit was not confirmed: %w", object.ErrBusy, err)
+	}
+	if err != nil {
 		return nil, unconfirmed(err)
 	}
 	return outcome.Results, nil

@@ -30,12 +30,15 @@ const (
 	segmentsPerQuestion = 100
 	// answerWithin outlasts an election, and keeps a refusal within 10 s of the loss of the bucket.
 	answerWithin = 8 * time.Second
-	// A request for a segment is sent again after findAgainAfter, and a whole question after askAgainAfter.
-	findAgainAfter = 250 * time.Millisecond
-	askAgainAfter  = 2 * time.Second
+	// findWithin leaves the witness time to say that the bucket is at its rate limit.
+	findWithin    = answerWithin - time.Second
+	askAgainAfter = 2 * time.Second
 	// timeKeepsFor is how old a telling of the time may be.
 	timeKeepsFor = time.Second
 )
+
+// throttled is a witness's answer, beside true and false, if the bucket's rate limit kept it from finding out.
+const throttled = `"throttled"`
 
 // tokens names the objects that a node has just left on its servers.
 type tokens struct {
@@ -109,6 +112,9 @@ func (witness Witness) ask(ctx context.Context, left tokens) error {
 	if err != nil {
 		return err
 	}
+	if string(answer) == throttled {
+		return backing.ErrThrottled
+	}
 	var seen bool
 	if err := json.Unmarshal(answer, &seen); err != nil || seen {
 		return err
@@ -130,6 +136,9 @@ func Testify(ctx context.Context, bucket backing.Bucket, question []byte) ([]byt
 		return json.Marshal(false)
 	}
 	err := left.find(ctx, bucket)
+	if errors.Is(err, backing.ErrThrottled) {
+		return []byte(throttled), nil
+	}
 	if err != nil && !errors.Is(err, backing.ErrNotFound) {
 		return nil, err
 	}
@@ -143,6 +152,8 @@ func (t tokens) find(ctx context.Context, bucket backing.Bucket) error {
 			return err
 		})
 	}
+	ctx, cancel := context.WithTimeout(ctx, findWithin)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, key := range t.Segments {
 		group.Go(func() error { return findSegment(ctx, bucket, key) })
@@ -150,23 +161,18 @@ func (t tokens) find(ctx context.Context, bucket backing.Bucket) error {
 	return group.Wait()
 }
 
-// LookForSegments fails unless each server of bucket says, as Testify would ask it, that it lacks a segment.
+// LookForSegments fails unless each server of bucket answers when it is asked for a segment, as Testify would ask it.
 func LookForSegments(ctx context.Context, bucket backing.Bucket) error {
 	key := stripe.Blob{Size: 1, Shape: stripe.Shape{Data: 1, Rows: 1}}.SegmentKeys()[0]
 	var group errgroup.Group
 	for _, server := range backing.Servers(bucket) {
-		group.Go(func() error {
-			if err := findSegment(ctx, server, key); !errors.Is(err, backing.ErrNotFound) {
-				return err
-			}
-			return nil
-		})
+		group.Go(func() error { return backing.AnswersFor(ctx, server, key) })
 	}
 	return group.Wait()
 }
 
 func findSegment(ctx context.Context, bucket backing.Bucket, key string) error {
-	has, err := backing.Insist(ctx, findAgainAfter, func(ctx context.Context) (bool, error) { return backing.Has(ctx, bucket, key) })
+	has, err := backing.Has(ctx, bucket, key)
 	if err == nil && !has {
 		return backing.ErrNotFound
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/test/bufconn"
 
 	"mayfly/internal/backing"
@@ -25,8 +26,11 @@ const trip = 20 * time.Millisecond
 
 // server speaks S3 in memory, on the fake clock. Its disk can be changed while it runs.
 type server struct {
-	disk     atomic.Pointer[backingtest.Fake]
-	delay    atomic.Int64 // is added to each trip
+	disk  atomic.Pointer[backingtest.Fake]
+	delay atomic.Int64 // is added to each trip
+	// limit, if set, is the rate limit for HEADs.
+	limit    atomic.Pointer[rate.Limiter]
+	refused  atomic.Int64
 	listener *bufconn.Listener
 }
 
@@ -47,7 +51,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(trip + time.Duration(s.delay.Load()))
 	disk := s.disk.Load()
 	key := strings.TrimPrefix(r.URL.Path, "/bucket/")
-	switch {
+	switch limit := s.limit.Load(); {
+	case r.Method == http.MethodHead && limit != nil && !limit.Allow():
+		s.refused.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.Method == http.MethodPut:
 		disk.Put(r.Context(), key, body)
 	case r.Method == http.MethodPost:

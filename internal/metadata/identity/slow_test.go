@@ -2,10 +2,14 @@ package identity_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"mayfly/internal/backing"
 	"mayfly/internal/object"
 )
 
@@ -34,6 +38,26 @@ func TestACommitIsRefusedInTimeWhenASlowBucketFallsSilent(t *testing.T) {
 		began := time.Now()
 		if err := w.commit(t); !errors.Is(err, object.ErrUnavailable) || time.Since(began) >= 10*time.Second {
 			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestConfirmationsGiveWayAtTheRateLimitForReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writes = 300
+		w := newWriter(t)
+		w.leaderProxy.limit.Store(rate.NewLimiter(10, 1))
+		var writers sync.WaitGroup
+		for range writes {
+			writers.Go(func() {
+				if err := w.store(t, "ab/segment"); err != nil && !errors.Is(err, backing.ErrThrottled) {
+					t.Errorf("a write is not told to slow down: %v", err)
+				}
+			})
+		}
+		writers.Wait()
+		if refused := w.leaderProxy.refused.Load(); refused > 4*writes {
+			t.Errorf("%d writes took %d refusals from the readers' rate limit", writes, refused)
 		}
 	})
 }
