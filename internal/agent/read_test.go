@@ -165,7 +165,7 @@ func TestADownloadIsSpreadOverAllGateways(t *testing.T) {
 }
 
 func TestRangesMeetAndObjectsSpreadAndACrowdSpills(t *testing.T) {
-	s := newSite(t, options{gateways: 3})
+	s := newSite(t, options{gateways: 3, atOnce: true})
 	const size = 12 << 20
 	s.putLong("/bkt/k", size)
 	home := s.homeOf("/bkt/k")
@@ -193,7 +193,7 @@ func TestRangesMeetAndObjectsSpreadAndACrowdSpills(t *testing.T) {
 }
 
 func TestACrowdOnABlockSpillsAndGetsItsBytes(t *testing.T) {
-	s := newSite(t, options{gateways: 3})
+	s := newSite(t, options{gateways: 3, atOnce: true})
 	data := s.putLong("/bkt/k", 12<<20) // two blocks, so one gateway is home to neither
 	s.eventually("every gateway has served a block", func() bool {
 		for range 20 {
@@ -223,8 +223,8 @@ func TestGatewaysAreFollowedAsTheyComeAndGo(t *testing.T) {
 	}
 }
 
+// It has the process to itself, so that the time which it measures is the agent's and not a neighbour's.
 func TestWithNoGatewayEveryRequestGets503InTime(t *testing.T) {
-	t.Parallel()
 	for name, fault := range map[string]func(*gateway){"killed": (*gateway).kill, "paused": (*gateway).pause} {
 		for _, line := range []string{"GET /bkt/k", "PUT /bkt/k"} {
 			t.Run(name+" "+line, func(t *testing.T) {

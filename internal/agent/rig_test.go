@@ -64,6 +64,8 @@ type options struct {
 	tls, trust bool
 	stallLimit time.Duration // of the gateways
 	memory     bytesize.Size // of the agent
+	// atOnce has the gateways take all reads for a crowd, however slowly this machine sends them.
+	atOnce bool
 }
 
 func newSite(t *testing.T, o options) *site {
@@ -85,7 +87,7 @@ func startSite(t *testing.T, o options) *site {
 	}
 	rig := storetest.New(t)
 	for range o.gateways {
-		s.gateways = append(s.gateways, s.startGateway(rig, serverTLS, o.stallLimit))
+		s.gateways = append(s.gateways, s.startGateway(rig, serverTLS, o))
 	}
 	s.listed.Store(int64(o.gateways))
 	seed.Host = s.gateways[0].address
@@ -108,15 +110,19 @@ func (s *site) serve(serve func(context.Context, net.Listener) error) (address s
 	return l.Addr().String()
 }
 
-func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, stallLimit time.Duration) *gateway {
+func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *gateway {
 	g := &gateway{served: map[string]int{}, running: make(chan struct{})}
 	g.store = store.New(store.Config{Catalog: rig.Catalog, CommitLog: rig.CommitLog, Tier: &s.tier})
 	g.cluster.Store("ours")
 	close(g.running)
+	agents := s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }}
+	if o.atOnce {
+		agents.DemandClock = sync.OnceValue(time.Now)
+	}
 	server, err := s3api.New(s3api.Config{
-		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: stallLimit,
+		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: o.stallLimit,
 		Users:  []s3api.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
-		Agents: s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }},
+		Agents: agents,
 	})
 	must(s.t, err)
 	inner := s.serve(server.Serve)

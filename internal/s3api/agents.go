@@ -33,6 +33,8 @@ type AgentConfig struct {
 	Tickets ticket.Sealer
 	// Status must answer from memory. If it is nil, agents are not served.
 	Status func() protocol.Status
+	// DemandClock, if set, replaces the clock by which a crowd is judged. Only tests set it.
+	DemandClock func() time.Time
 }
 
 func (c *call) isAgentCall() bool {
@@ -180,7 +182,11 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 
 // turnAwayCrowd counts a read, and fails if it should go to another gateway.
 func (c *call) turnAwayCrowd(e store.Excerpt) error {
-	admitted := c.demand.admit(e, c.header(protocol.SpillHeader) != "", time.Now())
+	now := time.Now
+	if c.config.Agents.DemandClock != nil {
+		now = c.config.Agents.DemandClock
+	}
+	admitted := c.demand.admit(e, c.header(protocol.SpillHeader) != "", now())
 	if admitted {
 		return nil
 	}
