@@ -153,6 +153,24 @@ func TestASlowReaderIsNotAStall(t *testing.T) {
 	})
 }
 
+func TestAPauseBetweenTwoReadsIsNotAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 8 << 20
+		bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, size)) })
+		body, err := bucket.GetRange(t.Context(), "key", 0, size)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer body.Close()
+		for half := range 2 {
+			if _, err := io.CopyN(io.Discard, body, size/2); err != nil {
+				t.Fatalf("in half %d: %v", half, err)
+			}
+			time.Sleep(2 * stall)
+		}
+	})
+}
+
 func TestAListingGoesOnPastEmptyPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const empty = "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>"

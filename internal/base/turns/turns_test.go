@@ -2,9 +2,11 @@ package turns
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestACrowdOfLikeJobsSharesItsTurns(t *testing.T) {
@@ -80,6 +82,40 @@ func TestWritesDoNotWaitBehindACrowdOfReaders(t *testing.T) {
 		synctest.Wait()
 		if want := []Work{Serving, Coding, Requesting}; !slices.Equal(order[:3], want) {
 			t.Errorf("the first were %v, want %v", order[:3], want)
+		}
+	})
+}
+
+func TestTheWaitBesideBulkWorkIsBounded(t *testing.T) {
+	const crowd, cores, step = 1000, 4, time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		line := &Line{Width: cores}
+		wait := func(kind Work, bytes int) (waited time.Duration) {
+			began := time.Now()
+			line.Do(kind, bytes, func() { waited = time.Since(began) })
+			return waited
+		}
+		if waited := wait(Serving, leastBulk); waited > 0 {
+			t.Errorf("on calm cores a step waited %v", waited)
+		}
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for range crowd {
+			readers.Go(func() {
+				for range 5 {
+					line.Do(Serving, leastBulk, func() { time.Sleep(step) })
+				}
+			})
+		}
+		synctest.Wait()
+		if waited := wait(Serving, leastBulk-1); waited > 0 {
+			t.Errorf("a small call waited %v", waited)
+		}
+		if waited := wait(Coding, leastBulk); waited == 0 || waited > step {
+			t.Errorf("a write's step waited %v", waited)
+		}
+		if waited := wait(Serving, leastBulk); waited > crowd/cores*step {
+			t.Errorf("one more reader waited %v, which is over a round of the crowd", waited)
 		}
 	})
 }

@@ -51,6 +51,7 @@ type gateway struct {
 	unresponsive atomic.Bool
 	// delay is how long that port takes over each thing it sends.
 	delay atomic.Int64
+	lease *lease
 	// crash stops everything but the roster entry, which stays as if its lease ran on.
 	crash func()
 }
@@ -77,7 +78,8 @@ func (c *cluster) start(name string) *gateway {
 	listener, err := n.ListenForNodes("127.0.0.1:0")
 	c.must(err)
 	hub, link := c.platform.NewHub()
-	g := &gateway{name: name, roster: membership.New(c.etcd.Client, membership.Gateway{Name: name, Peer: listener.Addr().String(), Link: link}, logger)}
+	g := &gateway{name: name, lease: &lease{Lease: c.etcd.Lease}}
+	g.roster = membership.New(g.lease.client(c), membership.Gateway{Name: name, Peer: listener.Addr().String(), Link: link}, logger)
 	server := rpc.NewServer(secret)
 	g.Keeper = directory.New(directory.Config{
 		// Two shards of 65 slots.

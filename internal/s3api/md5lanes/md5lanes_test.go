@@ -7,6 +7,9 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
+
+	"mayfly/internal/base/turns"
 )
 
 func randomBlocks(n int) [][BlockSize]byte {
@@ -40,6 +43,34 @@ func TestEveryLaneAgreesWithTheStandardLibrary(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestHashingTakesATurnButNotBehindACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cores, kinds := &turns.Line{Width: 1}, []turns.Work{turns.Serving, turns.Coding, turns.Requesting}
+		cores.Enter(0)
+		next := make(chan struct{})
+		defer close(next)
+		for i := range 300 {
+			go cores.Do(kinds[i%len(kinds)], BlockSize, func() { <-next })
+		}
+		synctest.Wait()
+		hashed := make(chan struct{}, 1)
+		pool := Pool{Cores: cores}
+		pool.NewStream(md5.New()).Add(new([BlockSize]byte), func() { hashed <- struct{}{} })
+		synctest.Wait()
+		if len(hashed) > 0 {
+			t.Error("it took no turn")
+		}
+		cores.Leave()
+		for range kinds {
+			next <- struct{}{}
+		}
+		synctest.Wait()
+		if len(hashed) == 0 {
+			t.Error("it waits for more than one step of each kind")
+		}
+	})
 }
 
 func TestStreamsThatComeAndGoGetTheirOwnSums(t *testing.T) {
