@@ -9,7 +9,7 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: planted dist image build up bench peak test tools lint unit simulate stack s3server e2e clean
+.PHONY: large-catalog planted dist image build up bench peak test tools lint unit simulate stack s3server e2e clean
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -47,7 +47,9 @@ lint:
 	go vet ./...
 	go tool staticcheck ./...
 
-RACE = go test -race -p $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )) -timeout 15m
+# go test, which also lists its skips, and fails on one that is not expected.
+TEST = go run ./test/skips
+RACE = $(TEST) -race -p $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )) -timeout 15m
 # These run on a fake clock or on none: they take every core, and no delay can fail them.
 # The commit log's simulation is not among them, because under the race detector it takes one core.
 MODELS := ./internal/datapath/admission ./internal/metadata/commitlog ./internal/fleet/pool ./internal/fleet/ownership ./lab/bench/load ./lab/bench/daysim
@@ -58,7 +60,7 @@ unit: build
 	$(RACE) $(MODELS)
 
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
-	go test ./internal/metadata/commitlog/simulation
+	$(TEST) ./internal/metadata/commitlog/simulation
 
 stack: build deploy/aws/node_modules ## synthesise the CDK stack, check its template, and boot its machines on loopback
 	cd deploy/aws && MAYFLY_TEST_BIN=$(abspath $(BIN)) node --test test/*.test.js
@@ -71,7 +73,10 @@ s3server:
 	go tool -C test/testdata/versitygw -n versitygw
 
 e2e: build s3server ## real clients against real clusters: one package at a time, and one cluster for each eight cores
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -p 1 -timeout 45m ./test/...
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -p 1 -timeout 45m ./test/...
+
+large-catalog: build ## every fault of the members at 100,000 objects, held to the promised times (about 10 minutes)
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -timeout 30m -v ./test -run TestCatalogFaultTimes -catalog-objects 100000
 
 planted: ## build the store with one bug at a time, and see each caught (about 12 minutes on 32 cores, and 30 or more on under 16)
 	go test -count 1 -tags planted -timeout 90m -v ./test/planted

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/lab/cluster/harness"
@@ -19,7 +21,7 @@ import (
 
 var catalogObjects = flag.Int("catalog-objects", 0, "run the measurements of catalog faults and of garbage, on this many objects")
 
-// TestCatalogFaultTimes is a measurement, and so is not part of the suite.
+// TestCatalogFaultTimes holds a large catalog to the promised times. It takes too long for the suite: `make large-catalog` runs it.
 func TestCatalogFaultTimes(t *testing.T) {
 	if *catalogObjects == 0 {
 		t.Skip("pass -catalog-objects=100000 -v")
@@ -35,17 +37,64 @@ func TestCatalogFaultTimes(t *testing.T) {
 				time.Sleep(8 * time.Second)
 				must(t, c.API.Heal(t.Context()))
 				undone := time.Now()
-				labtest.Eventually(t, patience, func() error { return gateway(c, 1).put(t.Context(), "back", nil) })
+				for i := range c.S3 {
+					labtest.Eventually(t, patience, func() error { return gateway(c, i).put(t.Context(), "back", nil) })
+				}
 				service := time.Since(undone).Round(10 * time.Millisecond)
 				time.Sleep(6 * time.Second)
-				t.Logf("%-8s %v: service %v after the undoing; %s", action, names, service, probe())
+				seen := probe()
+				t.Logf("%-8s %v: service %v after the undoing; %v", action, names, service, seen)
+				if err := seen.judge(count, service); err != nil {
+					t.Errorf("%s %v: %v", action, names, err)
+				}
 			}
 		}
 	}
+	expectSamples(t, c, *catalogObjects)
 	expectNoCrashes(t, c)
 }
 
-// TestGarbageTimes is a measurement too: of a backlog of one segment an object, at time scale 1.
+// probed is what the probe's requests met in a while.
+type probed struct {
+	done, failed int64
+	slowest      time.Duration
+}
+
+func (p probed) String() string {
+	return fmt.Sprintf("%d of %d requests failed, the slowest took %v", p.failed, p.done, p.slowest.Round(10*time.Millisecond))
+}
+
+// judge applies the table of docs/design/promises.md to a fault of so many members.
+func (p probed) judge(members int, service time.Duration) error {
+	switch {
+	case p.done == p.failed:
+		return errors.New("no request succeeded")
+	case members == 1 && p.failed > 0:
+		return errors.New("one member's fault failed requests")
+	case members == 1 && p.slowest > 3*time.Second:
+		return errors.New("one member's fault stalled a request for over 3 s")
+	case p.slowest >= 30*time.Second:
+		return errors.New("a request hung for 30 s")
+	case service > 20*time.Second:
+		return errors.New("service took over 20 s to return")
+	}
+	return nil
+}
+
+func expectSamples(t *testing.T, c *harness.Cluster, want int) {
+	listed := 0
+	pages := s3.NewListObjectsV2Paginator(gateway(c, 0), &s3.ListObjectsV2Input{Bucket: new(bucket), Prefix: new("run-")})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(t.Context())
+		must(t, err)
+		listed += len(page.Contents)
+	}
+	if listed != want {
+		t.Errorf("%d of %d objects are left", listed, want)
+	}
+}
+
+// TestGarbageTimes is a measurement: of a backlog of one segment an object, at time scale 1.
 func TestGarbageTimes(t *testing.T) {
 	if *catalogObjects == 0 {
 		t.Skip("pass -catalog-objects=30000 -v")
@@ -76,7 +125,7 @@ func fill(t *testing.T, c *harness.Cluster, objects int, data []byte) {
 
 // startProbe writes through one gateway and reads through the other, in both
 // directions. Its function tells what has happened since the last call.
-func startProbe(t *testing.T, c *harness.Cluster) (report func() string) {
+func startProbe(t *testing.T, c *harness.Cluster) (report func() probed) {
 	var slowest, done, failed atomic.Int64
 	timed := func(request func(context.Context) error) bool {
 		began := time.Now()
@@ -84,7 +133,7 @@ func startProbe(t *testing.T, c *harness.Cluster) (report func() string) {
 		for took := int64(time.Since(began)); took > slowest.Load(); {
 			slowest.Store(took)
 		}
-		if status := httpStatus(err); errors.Is(err, errWrongBytes) || status >= 400 && status < 500 {
+		if status := httpStatus(err); errors.Is(err, errWrongBytes) || status >= 400 && status != http.StatusServiceUnavailable {
 			t.Error(err)
 		}
 		if done.Add(1); err != nil {
@@ -106,8 +155,7 @@ func startProbe(t *testing.T, c *harness.Cluster) (report func() string) {
 			}
 		})
 	}
-	return func() string {
-		return fmt.Sprintf("%d of %d requests failed, the slowest took %v",
-			failed.Swap(0), done.Swap(0), time.Duration(slowest.Swap(0)).Round(10*time.Millisecond))
+	return func() probed {
+		return probed{done: done.Swap(0), failed: failed.Swap(0), slowest: time.Duration(slowest.Swap(0))}
 	}
 }
