@@ -8,7 +8,7 @@
 **Cause.** Both carried only a fingerprint of the parent's secret.
 
 **Fix.** Each use of a ticket is held to the users file as it is then, by the same code as a commit. An issued key ends when its parent could no
-longer issue it. A ticket still reads no ACL, so a removed guest can finish reading the one version that it was allowed to begin.
+longer issue it. A guest's ticket [ends with its grant](bug-guest-keeps-a-ticket.md).
 
 **Test.** `TestATicketEndsWithTheRightToRead` and `TestAnIssuedKeyEndsWithTheRightToIssueIt` in `internal/s3api` fail without the fix.
 
