@@ -159,9 +159,12 @@ func (c *call) guestOf(b object.Bucket) *object.BucketRef {
 	return &b.BucketRef
 }
 
-// checkGrant fails if a ticket rests on an ACL that has dropped its user. A version that
+// checkGrant fails if a ticket rests on an ACL or a link that has dropped its user. A version that
 // has been replaced or deleted has no ACL to change, and its download goes on.
 func (c *call) checkGrant(t ticket.Ticket) error {
+	if t.Linked != "" {
+		return c.checkLink(t.Origin)
+	}
 	if t.GuestOf == nil {
 		return nil
 	}
@@ -175,6 +178,17 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 	defer now.Close()
 	allowed := acl.Decode(now.Version.ACL, now.Bucket.Owner).Allows(t.Origin.User, acl.Read, c.config.AllowPublicACLs)
 	if !allowed && now.Version.Content == t.Blobs[0].Content {
+		return errAccessDenied()
+	}
+	return nil
+}
+
+func (c *call) checkLink(o ticket.Origin) error {
+	link := c.config.Linked.Find(o.Bucket)
+	if link == nil {
+		return object.ErrUnavailable // during a rollout, another gateway has it
+	}
+	if !link.Admits(o.User, false) {
 		return errAccessDenied()
 	}
 	return nil

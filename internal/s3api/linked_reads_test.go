@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
+	"mayfly/internal/linked"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
@@ -222,4 +223,18 @@ func TestADownloadWhoseEndsAloneAreWarmGetsASpare(t *testing.T) {
 	if stripes := found.Version.Blobs[0].Stripes(); stripes < 3 || !link.NeedsSpare(t.Context(), found, 0, found.Version.Size) {
 		t.Errorf("an object of %d stripes, whose second is cold, gets no spare", stripes)
 	}
+}
+
+func TestATicketEndsWithItsUsersPlaceInTheLink(t *testing.T) {
+	t.Parallel()
+	rig := newLinkRig(t)
+	rig.direct.do("PUT /refs/k", strings.Repeat("x", 100_000)).is("200")
+	with := func(links *linkRig) client {
+		return rig.site.gateway(servesAgents, func(c *s3api.Config) { c.Linked = links.links })
+	}
+	issued := with(rig).as("bob").do("GET /refs/k", "", protocol.HolderHeader+": ada").is("200").header.Get(protocol.TicketHeader)
+	with(rig).do("POST "+protocol.ResumePath, issued, fromTheStart).is("200")
+	withoutBob := newLinkRig(t, func(c *linked.Config) { c.Links[0].Readers = nil })
+	with(withoutBob).do("POST "+protocol.ResumePath, issued, fromTheStart).is("403 AccessDenied")
+	rig.site.gateway(servesAgents).do("POST "+protocol.RenewPath, issued).is("503 ServiceUnavailable")
 }
