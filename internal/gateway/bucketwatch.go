@@ -13,6 +13,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -42,6 +43,8 @@ const (
 type bucketWatch struct {
 	bucket   backing.Bucket
 	evidence func() backing.Evidence
+	// strayServer fails if a server beyond the first does not hold the store. Probes reach only one of them.
+	strayServer func(context.Context) error
 	// othersCan reports whether another gateway can use the bucket now.
 	othersCan func(context.Context) bool
 	logger    *slog.Logger
@@ -89,9 +92,12 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	} else if r.unanswered > 0 || now.WritesBegun > earlier.WritesBegun {
 		r.unanswered++
 	}
+	err := r.strayServer(ctx)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	var err error
 	switch {
 	case now.Rejections > earlier.Rejections || r.loss.Load() != nil || r.unanswered > 1:
 		err = backing.ProbeBoth(ctx, r.bucket)
@@ -123,7 +129,18 @@ func (g *gateway) watchBucket(ctx context.Context) error {
 }
 
 func (g *gateway) probeForPeer(ctx context.Context, _ *struct{}) (*struct{}, error) {
-	return &struct{}{}, backing.ProbeBoth(ctx, g.bucket)
+	return &struct{}{}, errors.Join(g.strayServer(ctx), backing.ProbeBoth(ctx, g.bucket))
+}
+
+func (g *gateway) strayServer(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout/2)
+	defer cancel()
+	for i, server := range backing.Servers(g.way.Bucket)[1:] {
+		if err := backing.LookAgain(ctx, server); errors.Is(err, backing.ErrNotOurs) {
+			return fmt.Errorf("server %d of --backing-endpoint: %w", i+2, err)
+		}
+	}
+	return nil
 }
 
 func (g *gateway) othersReachBucket(ctx context.Context) bool {

@@ -33,7 +33,8 @@ func newReach(bucket *moodyBucket, othersCan bool) *bucketWatch {
 	watched := backing.WithWatching(bucket)
 	return &bucketWatch{
 		bucket: watched, evidence: watched.Evidence, logger: slog.New(slog.DiscardHandler),
-		othersCan: func(context.Context) bool { return othersCan },
+		othersCan:   func(context.Context) bool { return othersCan },
+		strayServer: func(context.Context) error { return nil },
 	}
 }
 
@@ -132,5 +133,14 @@ func TestTheBucketIsLostIfOnlyTheReadsOfEntriesAreRefused(t *testing.T) {
 	r.check(t.Context())
 	if r.loss.Load() == nil {
 		t.Error("the gateway stays ready")
+	}
+}
+
+func TestTheBucketIsLostIfOneOfItsServersDoesNotHoldTheStore(t *testing.T) {
+	r := newReach(&moodyBucket{}, false)
+	r.strayServer = func(context.Context) error { return backing.ErrNotOurs }
+	r.check(t.Context())
+	if loss := r.loss.Load(); loss == nil || loss.cause != backing.ErrNotOurs {
+		t.Errorf("the loss is %v", loss)
 	}
 }

@@ -160,7 +160,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.witness = watched.Also(bucket)
 	g.bucketTurns = backing.WithTurns(backing.WithHedging(watched))
 	g.bucket = backing.WithVetting(backing.WithRetry(g.bucketTurns), bucket)
-	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, othersCan: g.othersReachBucket, logger: g.logger}
+	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, strayServer: g.strayServer, othersCan: g.othersReachBucket, logger: g.logger}
 
 	g.etcd, err = links.Connect(g.network)
 	if err != nil {
