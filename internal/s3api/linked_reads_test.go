@@ -14,8 +14,8 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/knownissue"
-	"mayfly/internal/object"
 	"mayfly/internal/linked"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
