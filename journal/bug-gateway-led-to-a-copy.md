@@ -18,7 +18,7 @@ The bookkeeping of new connections is gone. The proof every 10 s stays, and only
 **What no node can know.** If the gateway and the leader are both led to the copy, every request of that write gets the answers that the true bucket would give. If all nodes are, the copy *is* their bucket, as after a move.
 And the leader applies an entry before the gateway looks for it. So a write that got 503 can be seen, and yet be missing from the true log. That is a lost object of the log, which [the leading gateway repairs](lost-history.md) with a checkpoint.
 
-**Test.** `TestARunningGatewayIsNotLedToACopyOfItsBucket`, `TestNoSegmentCountsUntilTheLeaderHasAnswered`, `TestALeaderThatIsLedToACopyHasNoCommitAcknowledged` and the others of `confirm_test.go` in `internal/metadata/identity`.
+**Test.** `TestARunningGatewayIsNotLedToACopyOfItsBucket`, `TestNoSegmentCountsUntilTheLeaderHasAnswered`, `TestALeaderThatIsLedToACopyHasNoCommitAcknowledged` and the others of `confirm_test.go` in `internal/metadata/identity`, and `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` in `test`.
 With real processes on versitygw, behind such a proxy for the gateway or for the members, a PUT of 1 MiB, a tiny one and a delete were all acknowledged at 11bfd11. Now each gets 503.
 
 **Cost.** A client's commit takes one more trip to the bucket, and a write with segments two. The leader sends a HEAD for each segment, and each gateway a GET for each entry with a command of its clients. A gateway without the bucket no longer acknowledges deletes or tiny objects.

@@ -11,6 +11,6 @@ and says that the bucket has gone back (`commitlog/putback.go`). If none are, ev
 
 Other gateways may go on serving the later state until the members restart. A write that they take meanwhile lies beyond a gap, so that rebuild waits for the operator.
 
-**Test.** `TestTheUpkeepLeavesABucketAloneThatWasPutBackUnderIt` in `internal/metadata/commitlog` and `TestTheSweepTakesNothingFromABucketThatWasPutBack` in `internal/metadata/gc`, which fail without the fix.
+**Test.** `TestTheUpkeepLeavesABucketAloneThatWasPutBackUnderIt` and `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` in `internal/metadata/commitlog` and `TestTheSweepTakesNothingFromABucketThatWasPutBack` in `internal/metadata/gc`, which fail without the fix.
 
 **Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.

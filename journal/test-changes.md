@@ -615,6 +615,7 @@ judges each backlog beside a linked bucket by the old arithmetic too. Runs witho
 
 `TestCompleteLosesToAPartSentAgainOrAnAbort` sent the same bytes again and wanted `InvalidPart`, which is [the bug](bug-complete-beside-a-repeated-part.md).
 It now sends other bytes, with the same checks, and a new test wants success for the same bytes.
+
 ## A rebuild's scans
 
 `TestAClientInsideTheServerCanScan` held the scan without a stream, which was [the cause of a stuck rebuild](bug-slow-scan-stops-the-log.md) and is gone.
@@ -625,6 +626,7 @@ It now sends other bytes, with the same checks, and a new test wants success for
 `TestLinkedBuckets/a download never mixes versions` began its downloads at once after the write. So young an object is now
 [read with one request](bug-linked-versions-of-one-second.md), and the downloads finished whole, where the test expects them to break. It now waits
 three seconds first, so that it still tries the reading in ranges. What it demands is unchanged.
+
 ## Entries have copies
 
 With [its copy](bug-last-entry-lost-without-a-mark.md) left, an entry is not lost. So every test that loses or damages an entry now does the same to the copy, and asserts what it did before:
@@ -645,6 +647,7 @@ In `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` the lost write now has
 
 The tests of parts in `store` give the log's fault to the entries' copies too, and not the segments' fault. Their `rest` also waits for requests that are asleep in the slow bucket:
 `TestAPartIsRefusedUnlessTheBucketTakesBothItsSegmentsAndItsRecord` ended in the fake clock's panic about such requests, after all its checks had passed.
+
 ## Ranged GETs are no longer all sent after 2 s
 
 `TestRangesWaitForTheirTurnButNotForEver` required that the requests in line be sent to a bucket that hangs, after 2 s. That is what
@@ -653,6 +656,7 @@ width for a first and a second crowd, that a cancelled request is never sent, an
 So the reviewer's `TestARangeThatIsCancelledInLineIsNeverSentAndKeepsNoPlace` now stands beside it. It counts every request once the line has drained, for two crowds.
 
 `TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` also plants its unreadable object under the copy's key. With that key free, the next commit takes it and is applied, so commits were stuck only if the appender happened to look first, and the test failed once.
+
 ## The audit's sizes, and the stack's rights to keys
 
 - `storetest.Tier` now stores a blob's columns with their checksums, as the real tier does, because `fsck` compares sizes. So `TestAudit` expects a segment's true size
@@ -665,6 +669,7 @@ So the reviewer's `TestARangeThatIsCancelledInLineIsNeverSentAndKeepsNoPlace` no
 Review had a case that upgraded gateways from 662a557 one at a time beneath a running agent, and wanted no read to fail. Old and new gateways [no longer serve together](bug-mixed-versions.md), and the guide now stops all nodes.
 `TestAnUpgradeUnderLoadLosesNothing` takes its place. It keeps the old agent running and writing through that upgrade, and through one that is rolled by mistake, and then reads every acknowledged key through it.
 `TestTheStoredFormatIsUnchanged` now counts its ops against the kinds of format 2. `TestOriginsAndTheirKindsHaveFormatThree` requires stored bytes for every later kind, and has taken in the two for linked buckets.
+
 ## Linked changes begin with a HEAD
 
 A change of a linked key now [looks at the key first](bug-linked-late-write.md), and three tests in `internal/s3api` took every request for the change itself.
@@ -675,10 +680,12 @@ A change of a linked key now [looks at the key first](bug-linked-late-write.md),
 
 A change of a linked key may get SlowDown for 60 s after one of unknown fate, and any may after a rebuild. The checker now excuses that (`lockedKeys` in `lab/check/validate`),
 which `TestThePromisesHoldWithTheDefaultCache` meets when it kills a gateway. In return `--retries --linked` now holds linked keys to `RuleNotUndone`, which never judged them.
+
 ## A failed part that was announced is now condemned
 
 `TestWritesThatFailedBeforeTheirCommitDoNotStopTheSweep` required that such a part is not abandoned, which is [what stopped the sweep](bug-failed-commits-stop-the-sweep.md).
 That one condition is gone, and the rest is unchanged. What it guarded, that the bytes of a committed part stay, is now asserted directly by `TestAFailedWriteThatWasCommittedKeepsItsBytes`.
+
 ## A planted rebuild, and gateways that remember
 
 The planted "rebuild that takes a lost entry for the end of the log" would now be stopped by [the gateways](bug-bucket-put-back.md), and give 503 where the checker must find a wrong answer. So the planted rebuild also claims to have reached every entry. Its flags and its rule are the same.
@@ -686,6 +693,7 @@ The planted "rebuild that takes a lost entry for the end of the log" would now b
 Since [a cold download has a spare GET](bug-linked-overwrite-breaks-download.md), the same test demands that both downloads finish, whole and with no byte of the new version. Before, it demanded that they break off with none.
 
 `AVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` had a bucket whose every HEAD showed the old version, also after a GET had shown the new one. Only its first HEAD does so now, as on a real bucket. It demands the same.
+
 ## Two counts in the pool's transcript of recovery
 
 [Recovery waits less after a failure](bug-pool-does-not-converge.md), so the pool makes its random draws in another order. In `fleet/pool/testdata/recovery.txt`, two lines now have 52 and 92 probes for 55 and 84.
@@ -735,6 +743,7 @@ which is promised, and which both judges would have failed. As the reviewer aske
 
 "A linked read that goes on in a new version of the same size" was missed in the checker's latest run, so `make planted` may fail there. It is still demanded, with the same flags and rule. Meeting it reliably would take a change of the checker's linked workload, which was not made.
 `TestAVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` in `internal/s3api` catches that bug.
+
 ## The crowd at the admin port
 
 `TestStrangersHoldFewConnections`, new in this round, opens 1,400 connections where it opened 600, because [the port's limit](bug-commands-crowd-out-probes.md) rose from 256 to 1,280. A reviewer noted that it so demands less.
@@ -757,16 +766,19 @@ Such a key's value now always counts. The tester who ran it wrote the change, an
 forger would have had the key. It now changes the instances' chunks without the key, so that CRCs and parity still fit, and demands the same: the reader gets the true bytes.
 
 The tests of pins in `internal/fleet/directory` wait for records of an exact size, which rose from 41 to 43 bytes with the key id.
+
 ## Tails, and listings that share a scan
 
 - The end of `pool/testdata/position.txt` pinned that a full pool leaves a tail to the bucket, which was [the bug](bug-hot-tail-stays-in-the-bucket.md). It now demands all of the object from memory.
 - `TestOnlyAFewListingsAreMadeAtOnce` and `TestAListingDoesNotWaitBehindACrowdThatListsAnotherPrefix` sent like listings, which now share scans, so they would have passed with no bound at all. Their listings now differ. Their limits are the same.
 - `TestAListingDoesNotWaitBehindACrowdThatListsTheSamePrefix` drove the line alone, and so could not see a shared scan. It now sends the same crowd, with scans of the same length, to the server.
+
 ## A holder of a linked key that gets nowhere
 
 `TestAChangeBehindOneThatGetsNowhereIsAnsweredInThreeSeconds` was an expected failure, in which any hold that was renewed stood for a cut gateway. A slow, sound write looks the same, and its rivals must wait.
 [Now the holder says which it is](bug-faulty-node-holds-linked-keys.md). `TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne` demands the refusal that comes after 1.5 s, and `TestAChangeShowsLifeWhileItsBucketAnswersAndNoLonger` that the holder stops within 1 s of a cut.
 `TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey` demands that the rival succeeds before the agent's change is given up, and that this then succeeds too. Its limit on the real clock became 1.1 s on a fake one, in `TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame`.
+
 ## A note with every mark
 
 `TestASecondSyncOfAStoppedStoreIsNotServedUntilItHasTheLog` is now the first case of `TestASecondSyncOfTheBucketThatHasNotEndedIsNotServed`, which demands the same refusal although no gateway was stopped.
@@ -779,6 +791,7 @@ The same seeds still run without forecasts and with the excuse for copies, as `T
 
 `TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` demanded a copy in a log without forecasts once something had been collected. That pinned [the rule that gave a key wrong bytes](bug-salvage-copies-a-replaced-version.md).
 It now demands the copy in a log with forecasts, and in the other that the key is reported, its bytes are kept, and no key has bytes that are gone. The three expected failures are plain tests, with forecasts; that of the replaced version runs without them too.
+
 ## The leader finds every segment
 
 [The fix](bug-gateway-led-to-a-copy.md) removed the bookkeeping of connections. `TestAConnectionIsInDoubtUntilASegmentThatOnlyItCarriedIsSeen` demanded that a write pass without the leader's answer, and that a proved connection be asked about no more.
@@ -788,9 +801,11 @@ Both were the bug. `TestNoSegmentCountsUntilTheLeaderHasAnswered` replaces it. `
 ## A linked bucket that denies everything
 
 `TestALinkedBucketDecidesOnEncryptionAndKeepsItsCredentialsToItself` had its bucket deny every request, and wanted 403. [That is now a 503](bug-linked-gateway-shut-out.md). Its bucket denies one key, and it demands the same as before.
+
 ## A fast clock of the bucket
 
 `TestAFastClockOfTheBucketDatesNothingInTheFuture` gave the clock two witnesses, which cannot tell a fast bucket from a slow gateway. It now gives it [the third](bug-fast-clock-of-the-bucket.md), and has seven more cases. It allows 30 s of the 120 for a stalled test, where it allowed 1 s.
+
 ## The checker's narrow excuses are its only ones
 
 `--strict` is gone, and [its rules](strict-checks.md) hold in every run. No limit was raised. Four unit tests of `lab/check/validate` changed with that:
@@ -801,6 +816,7 @@ Both were the bug. `TestNoSegmentCountsUntilTheLeaderHasAnswered` replaces it. `
 
 Three things are excused that no run could meet before: a 403 while a gateway's clock is over 15 minutes wrong, the bucket's 409 for a linked write with a condition of its client's, and a slow client's own stall beside a node's fault.
 `--clocks`, `--chores` and `--linked` each gained a kind of client, and lost none.
+
 ## No download goes without a ticket
 
 `TestADownloadKeepsItsTicketWhateverOthersHold` was an expected failure that filled the tickets' budget by hand, which no bounded agent could pass. It now gives every connection that an agent allows a real ticket of 10,000 parts.
@@ -828,6 +844,7 @@ without the flag exits and says why, and that with it the store opens with the s
 
 `TestABurstOfRulesDoesNotPassASmallQuota` was an expected failure on a catalog in memory, which has no quota that refuses anything. It stood for the outage by demanding that the quota is never passed, and
 [the fix](bug-burst-fills-a-small-catalog.md) makes passing it harmless instead. `TestABurstOfRulesDoesNotStopASmallCatalog` replaces it: on real members, it demands that deletes go on after a burst of twice the quota.
+
 ## Two linked versions of one second
 
 `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart` was an expected failure. Its bucket gave a second version the date of a second that had ended 25 years before, which no store could notice.
@@ -836,6 +853,7 @@ Its bucket now writes again while the second lasts by its own `Date`. It demands
 `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` was an expected failure too, and asked whether the file was called young. It has moved to `internal/linked` and a fake clock, its server names itself versitygw, and it asks which bytes memory gets.
 `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` now has a gateway reserve the name, where it wrote the record itself, and also demands that the name is freed in the end.
 `TestALargeBodyReplacesADeleteMarkerThatConditionsTakeForAnObject` sets the old limit of 64 MiB on what is kept of a body, so that its body is still too large to keep.
+
 ## An entry on a new connection
 
 `TestAnEntryOnANewConnectionIsCommittedToASlowBucket` is no longer expected to fail. Its gateway now has a way of its own, which lists the bucket as a real one does, and it makes three commits of a client, at 2.6 s a request and at 3.8.
@@ -843,7 +861,7 @@ Its bucket now writes again while the second lasts by its own `Date`. It demands
 ## `--clocks` needed one fast gateway to date a write in the future
 
 `TestThePromisesHoldWhileClocksAreWrong` failed after [the fix](bug-fast-clock-of-the-bucket.md), with no promise broken. Its evidence demands a read of a version that is dated over a minute ahead, and got that from one fast gateway, which was the bug.
-The demand, the seed and every episode stay as they were. One episode is added at the end, in which a gateway and all members are ten minutes fast for 14 s, so that such dates still arise. **Nobody but its author has checked this yet.**
+The demand, the seed and every episode stay as they were. One episode is added at the end, in which a gateway and all members are ten minutes fast for 14 s, so that such dates still arise. It was accepted in [the review after 11bfd11](#a-review-after-11bfd11).
 
 Since [the leader's clock outvotes a fast one](bug-fast-clock-of-the-bucket.md), `--clocks` saw a date in the future only by luck, and once failed for lack of one. Its demand is the same.
 It now has a client whose clock is as fast as the first gateway's, which is the case in which such dates remain.
@@ -872,4 +890,58 @@ The store had hardly changed. Over 500 seeds the ratio was 1.05 at 11bfd11, and 
 The test was wrong about a sixth of those parts. They had failed at the first look at the catalog, before the store had taken a byte, and it let each take effect at any later time.
 Such a part now must change nothing, like one that was sent to a dead gateway. So **the model is stricter, and the demand for evidence is easier to meet**, since these parts no longer count as unknown.
 The seeds, the faults, the clients and the inequality are the same, and every planted bug is still caught. In 24 runs under the detector the acknowledged parts led by 80 to 141, and over all 2,500 seeds by 19,868 to 15,068.
-**Nobody but its author has checked this yet.**
+In [the review after 11bfd11](#a-review-after-11bfd11) the model was accepted, and the old demand was restored for the run of all seeds.
+
+## A review after 11bfd11
+
+The reviewer wrote none of these changes, and read every difference in tests, testdata, planted bugs and `lab/check` from 11bfd11 to 322a426, except in `test/recorder`.
+Five tests are gone by name, and each has the successor that is named above. No seed was changed.
+
+### Weaker than before
+
+| change | verdict |
+| --- | --- |
+| `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` has its server name itself versitygw | **Not accepted.** The move to a fake clock was right, but the name hides a part of [the bug](bug-linked-slow-file-clock.md). With `Server: nginx`, as behind a proxy, the test failed at 322a426. |
+| `TestAFastClockOfTheBucketDatesNothingInTheFuture` allowed 30 s | The third witness was needed, and the 30 s were not: a stall can only make the date seem earlier. **The 1 s is restored**, and passes. |
+| the refusal behind a holder that gets nowhere had lost its 3 s | The old holder was wrong, but the new test passed with a wait of 5 s. **Restored** on a fake clock, as `TestAChangeBehindASilentOneIsRefusedInTwoSeconds`, beside the holder's 1 s. |
+| `TestUploadSeeds` | The model is right, and stricter. But a store that failed most parts unread would have passed. **The old inequality is restored for all 2,500 seeds**, where it holds by 19,802 to 18,175. The 75 seeds under the detector are among those, and keep the easier one. |
+| `TestALeaseOutlastsARestartWhileItsAgentIsPaused` | The old stores shared nothing, so no fix could pass. But the new gateway stops in good order, and nothing tested the saving that outlasts a kill. **Added:** `TestALeaseIsSavedSoonAfterItIsGiven`. A kill within that second still [loses the lease](bug-lease-lost-in-a-pause.md). |
+| `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` | It had stopped asking CreateBucket. **Restored.** The old record without a note is what 11bfd11 wrote, and at 322a426 such a name was still freed too soon. |
+| `TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost` | Forecasts are needed. But the demand that an older log's report names the owner was dropped, which was not listed. **Restored**, as `TestSalvageOfAnOlderLogNamesAnOwnerWhoMayBeAStranger`. |
+| `TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` | It is right to give up the copy in an older log, since that rule gave wrong bytes. The case in which nothing was collected was dropped, which was not listed. **Restored**, for both kinds of log. |
+| the linked bucket that denies one key | Right. But nothing checked any more that a denial of everything tells no secret. **Restored**, in `TestAGatewayThatItsLinkedBucketDeniesEverythingAnswers503`. |
+
+### Accepted
+
+| change | verdict |
+| --- | --- |
+| forged bytes; the size of a pin; tails; a note with every mark; the leader finds every segment; the first release | The old tests pinned a bug or a layout. The new ones demand as much or more. |
+| listings that share a scan | The line alone could not show the fix. A count of scans stands for the 3 s. Unlike listings of one prefix still wait in order, which the old crowd could also have stood for. |
+| a paused agent and a linked key | As strict: the rival must now succeed, and the time is held on a fake clock. |
+| random histories of salvage | Stricter with forecasts, and the same without. |
+| tickets, and their prolonging; the impostor on loopback | No bounded agent could pass the first, the second contradicted another test, and the third's impostor could read the token anyway. |
+| a burst and a small quota | The promise is that deletes go on. Without the fix the new test fails for that reason. |
+| two linked versions of one second; 64 MiB of a body kept | As strict. The old bucket contradicted its own clock. |
+| an entry on a new connection | It fails without the added listing. That is fair, since a gateway probes every second, and it also passes with a real probe and its limit of 1.5 s. |
+| the checker's narrow excuses | Stricter. Each new excuse needs a fault or a client that is new. |
+| the added episode and client of `--clocks` | Both followed a failure, but of the demand for evidence, which had relied on a bug. They take nothing away. The client shows that one fast gateway and one fast client still date writes in the future. |
+
+### Not listed before
+
+| change | verdict |
+| --- | --- |
+| `TestWithNoGatewayEveryRequestGets503InTime` no longer runs beside others (1ce878c) | Accepted. Its faults and its 10 s are the same. It loses the accidental crowding by tests that share its process under the race detector, which is no load on an agent. |
+| the two tests of a crowd on a block stop the clock by which a crowd is judged (1ce878c) | Accepted. Their demands are the same. `s3api/demand_test.go` tests the passing of time. |
+| `TestALargeLinkedPutThatLosesARaceSucceeds` is a plain test | Stricter. The expected failure goes on, with the old 64 MiB. |
+| salvage's histories count a copy as held even if its own entry replaces it | Right, and only the new check needs it: the histories of older formats pass without. |
+| the checker leaves a refused write out of a settled key's calls, and a retrier stops at a refusal | Only quitters send writes that can be refused. |
+| the checker's evidence that a fault bit; `TestCatalogFaultTimes`; `make test` lists its skips | Stricter. |
+| three more planted bugs; four follow their code; two run alone | As strict. The flags and rules of the old ones are the same. |
+
+### Do the fixes' tests fail without them?
+
+Every test that a bug's entry names exists. For some twenty of the worst bugs the reviewer took the fix's key line out, and the named test failed. But in three fixes, a line had no test that noticed:
+
+- A write's call of the leader, and the gateway's use of a witness, in [the fix for a copy of the bucket](bug-gateway-led-to-a-copy.md). The rig did both itself. `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` now runs real programs.
+- The look before a checkpoint that is due, in [the fix for a restore](bug-restore-under-running-members.md). `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` is new.
+- The holding back of [a linked write's last bytes](bug-linked-last-byte-outlives-a-pause.md). Its test's reset overtook them anyway, and now comes 10 ms later.

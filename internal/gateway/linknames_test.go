@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
 
@@ -26,8 +27,9 @@ func TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown(t *testing.T) {
 		if err := startAloneAndStop(t, g, step.links); err != nil {
 			t.Fatal(err)
 		}
-		if reserved, err := r.Catalog.IsLinked(t.Context(), "refs"); reserved != step.reserved || err != nil {
-			t.Fatalf("after %+v, reserved is %v, and the error %v", step, reserved, err)
+		err := r.Store.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "refs"}})
+		if step.reserved && !errors.Is(err, object.ErrBucketExists) || !step.reserved && err != nil {
+			t.Fatalf("after %+v, CreateBucket gives %v", step, err)
 		}
 	}
 }

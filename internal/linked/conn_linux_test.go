@@ -26,6 +26,7 @@ type pausingConn struct {
 func (c pausingConn) Write(p []byte) (int, error) {
 	if bytes.HasSuffix(p, []byte("!")) {
 		c.pause()
+		defer time.Sleep(10 * time.Millisecond) // or the reset could overtake bytes that were not held back
 	}
 	return c.TCPConn.Write(p)
 }

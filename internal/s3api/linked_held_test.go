@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"bufio"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -60,15 +61,16 @@ func TestAGatewayThatItsLinkedBucketDeniesEverythingAnswers503(t *testing.T) {
 		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 			denies := strings.HasPrefix(r.URL.Path, denied)
 			if denies {
-				refuse(w, http.StatusForbidden, "AccessDenied")
+				w.WriteHeader(http.StatusForbidden)
+				io.WriteString(w, "<Error><Code>AccessDenied</Code><Message>SECRET</Message></Error>")
 			}
 			return denies
 		})
 		var calls sync.WaitGroup // each takes seconds
 		for _, method := range []string{"HEAD", "GET", "PUT", "DELETE"} {
 			calls.Go(func() {
-				if got := c.do(method+" /refs/k", ""); strconv.Itoa(got.status) != want {
-					t.Errorf("with %s denied, %s got %d", denied, method, got.status)
+				if got := c.do(method+" /refs/k", ""); strconv.Itoa(got.status) != want || strings.Contains(got.body, "SECRET") {
+					t.Errorf("with %s denied, %s got %d: %s", denied, method, got.status, got.body)
 				}
 			})
 		}

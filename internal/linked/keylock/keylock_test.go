@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -158,6 +159,55 @@ func TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne(t *testing.T) 
 	if _, err := take(t.Context(), etcd, []string{"k"}, ""); !errors.Is(err, errStuck) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// stillCatalog answers every transaction as etcd answered the first, so that it can be asked on the fake clock.
+type stillCatalog struct {
+	clientv3.KV
+	answer *clientv3.TxnResponse
+}
+
+func (c *stillCatalog) Txn(ctx context.Context) clientv3.Txn { return &stillTxn{catalog: c, ctx: ctx} }
+
+type stillTxn struct {
+	clientv3.Txn
+	catalog *stillCatalog
+	ctx     context.Context
+	ops     []clientv3.Op
+}
+
+func (x *stillTxn) Then(ops ...clientv3.Op) clientv3.Txn {
+	x.ops = ops
+	return x
+}
+
+func (x *stillTxn) Commit() (_ *clientv3.TxnResponse, err error) {
+	if x.catalog.answer == nil {
+		x.catalog.answer, err = x.catalog.KV.Txn(x.ctx).Then(x.ops...).Commit()
+	}
+	return x.catalog.answer, err
+}
+
+// A gateway without its bucket may renew for 1 s more, and the two make the 3 s for which one node's fault may stall others.
+func TestAChangeBehindASilentOneIsRefusedInTwoSeconds(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	mustTake(t, etcd, "", "k").Release([]string{"k"})
+	joined, err := Join(t.Context(), etcd, []string{"k"}, "", func() bool { return false })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer joined.Release(nil)
+	rival := &Hold{etcd: &stillCatalog{KV: etcd}, id: joined.id, names: joined.names}
+	if _, err := rival.ahead(t.Context(), nil); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		if err := rival.Await(t.Context()); !errors.Is(err, errStuck) || time.Since(began) > 2*time.Second {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
 }
 
 // pausedMember takes the first transaction, and answers nothing.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,6 +93,32 @@ func TestTheUpkeepLeavesABucketAloneThatWasPutBackUnderIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ctx := storetest.New(t), t.Context()
+		grow(t, r, 5)
+		b, err := r.Bucket(ctx, "b")
+		must(t, err)
+		putBack, earlier := r.Backing.Snapshot(), under(r, "checkpoints/")
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if strings.HasPrefix(c.Key, "checkpoint-parts/") {
+				return backingtest.Fail
+			}
+			return backingtest.None
+		})
+		_, err = r.Put(ctx, b.BucketRef, "later", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 2*object.MaxInline)))
+		must(t, err)
+		grow(t, r, 20_000) // so many make one due
+		putBack()
+		r.Backing.SetHook(nil)
+		time.Sleep(time.Minute)
+
+		if now := under(r, "checkpoints/"); !slices.Equal(now, earlier) {
+			t.Errorf("the checkpoints were %v, and are %v", earlier, now)
+		}
+	})
 }
 
 var alone = commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}

@@ -194,6 +194,18 @@ func TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost(t *testing.T) {
 	}
 }
 
+// An older log cannot show whose creation was refused, so the operator must be told who got the bucket.
+func TestSalvageOfAnOlderLogNamesAnOwnerWhoMayBeAStranger(t *testing.T) {
+	s := script{history: newHistory(t, 0)}
+	lost := []uint64{s.commit("", catalog.Collected{}), s.commit("", creation("owner"))}
+	s.commit("", creation("stranger"))
+	s.use()
+	s.mark()
+	if o := s.lose(lost...); o.got["a/"] == "stranger" && !strings.Contains(fmt.Sprint(o.report.Doubts), "its owner is stranger") {
+		o.fail("the report does not name the owner")
+	}
+}
+
 func TestSalvageGivesNoBucketToTheLastOwnerOfItsName(t *testing.T) {
 	for _, creationIsLost := range []bool{false, true} {
 		s := script{history: newHistory(t, 0)}
@@ -219,9 +231,9 @@ func TestSalvageGivesNoBucketToTheLastOwnerOfItsName(t *testing.T) {
 
 // An older log does not show whether the copy was right. It is left out, but no key is left with bytes that are gone.
 func TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss(t *testing.T) {
-	for _, foreseeing := range []bool{true, false} {
+	for _, c := range []struct{ foreseeing, collected bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		s := newScript(t)
-		s.foreseeing = foreseeing
+		s.foreseeing = c.foreseeing
 		replaced := s.putBytes("final")
 		s.commit("final", replaced)
 		s.commit("tmp", s.putBytes("tmp"))
@@ -230,12 +242,14 @@ func TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss(t *testing.T) {
 		release := 2 * s.head.Stamp
 		s.commit("tmp", catalog.Delete{Bucket: s.bucket, Key: "tmp"})
 		delete(s.objects, replaced.Version.Blobs[0].SegmentKeys()[0])
-		s.commit("", catalog.Collected{IDs: []uint64{release}})
+		if c.collected {
+			s.commit("", catalog.Collected{IDs: []uint64{release}})
+		}
 		s.mark()
 		o := s.lose(lost)
 		o.expectEveryChangeIsTold()
 		o.expectSurvivingWritesAreKept()
-		o.expectSameBut(map[string]bool{"a/unrelated": true, "a/final": !foreseeing && o.got["a/final"] == ""})
+		o.expectSameBut(map[string]bool{"a/unrelated": true, "a/final": !c.foreseeing && o.got["a/final"] == ""})
 	}
 }
 

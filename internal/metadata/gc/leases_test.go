@@ -5,9 +5,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
@@ -46,4 +49,21 @@ func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
 	if slices.Contains(r.Backing.Keys(), leasePrefix+"THIRD") {
 		t.Error("a record of no leases is left")
 	}
+}
+
+// A gateway that is killed writes nothing more, so the record must be there while it runs.
+func TestALeaseIsSavedSoonAfterItIsGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, leases := backingtest.New(), store.New(store.Config{})
+		running := &Collector{cfg: Config{Register: bucket, Leases: leases}}
+		go running.keepLeasesSaved(t.Context())
+		for i := range 3 {
+			leases.Lease("paused", store.Excerpt{Blobs: []stripe.Blob{{Content: stripe.ContentID{byte(i)}}}}, time.Hour)
+			time.Sleep(1100 * time.Millisecond)
+			saved, err := bucket.Get(t.Context(), leasePrefix)
+			if inherited := store.New(store.Config{}).InheritLeases(saved); err != nil || len(inherited) != i+1 {
+				t.Errorf("%d of %d leases are saved: %v", len(inherited), i+1, err)
+			}
+		}
+	})
 }

@@ -129,13 +129,14 @@ func (h *uploadHistory) act(dice *rand.Rand, in partRequest) {
 
 // uploadTally guards against a pass in which nothing happened.
 type uploadTally struct {
-	mu                                         sync.Mutex
-	acknowledged, unknown, completed, rejected int
+	mu                                                 sync.Mutex
+	acknowledged, unknown, unread, completed, rejected int
 }
 
 func (c *uploadTally) add(h *uploadHistory) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.unread += h.unread
 	for _, op := range slices.Concat(h.byUpload...) {
 		switch verb, out := op.Input.(partRequest).verb, op.Output.(partReply); {
 		case verb == sendPart && out.unknown:
@@ -176,8 +177,13 @@ func TestUploadSeeds(t *testing.T) {
 			})
 		}
 	})
-	t.Logf("%d parts acknowledged, %d of unknown fate; %d Completes done, %d rejected", total.acknowledged, total.unknown, total.completed, total.rejected)
-	if passed && (min(total.unknown, total.completed, total.rejected) == 0 || total.acknowledged < total.unknown) {
+	t.Logf("%d parts acknowledged, %d of unknown fate, %d failed unread; %d Completes done, %d rejected",
+		total.acknowledged, total.unknown, total.unread, total.completed, total.rejected)
+	failed := total.unknown
+	if thorough { // in the few seeds of the race detector, chance outweighs the margin
+		failed += total.unread
+	}
+	if passed && (min(total.unknown, total.completed, total.rejected) == 0 || total.acknowledged < failed) {
 		t.Fatal("the runs were too tame, or too wild, to show anything")
 	}
 }

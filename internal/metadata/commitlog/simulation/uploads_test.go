@@ -95,6 +95,7 @@ type uploadHistory struct {
 	*history
 	ids      []string
 	byUpload [][]porcupine.Operation // guarded by mu
+	unread   int                     // counts the parts that failed with errUnread; guarded by mu
 }
 
 func newUploadHistory(w *world, uploads int) *uploadHistory {
@@ -137,7 +138,10 @@ func (h *uploadHistory) request(gateway int, in partRequest) (values [partNumber
 		return values, false
 	case in.verb == sendBadPart, refusal == object.ErrCondemned: // these must change nothing
 		return values, true
-	case err != nil && !refused && (down || errors.Is(err, errUnread) || in.verb == listPart || in.verb == readObject): // and so must these
+	case err != nil && !refused && (down || in.verb == listPart || in.verb == readObject): // and so must these
+		return values, false
+	case !refused && errors.Is(err, errUnread): // and this
+		h.unread++
 		return values, false
 	case err != nil && !refused:
 		op.Output = partReply{unknown: true}
