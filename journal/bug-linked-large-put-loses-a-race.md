@@ -1,6 +1,6 @@
 # Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown
 
-**State:** partly fixed. **Found by:** a tester, attacking [the lock on linked keys](bug-linked-late-write.md), which caused it.
+**State:** open. **Found by:** a tester, attacking [the lock on linked keys](bug-linked-late-write.md), which caused it.
 
 **How it showed.** Four PUTs of 70 MiB at once got 503, 503, 503 and 200. Nothing wrong is stored.
 

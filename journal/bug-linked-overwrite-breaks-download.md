@@ -1,6 +1,6 @@
 # An overwrite broke off a linked download that the bucket itself would have finished
 
-**State:** partly fixed. **Found by:** review of ced245f.
+**State:** open. **Found by:** review of ced245f.
 
 **How it showed.** Every run of real clients met it. A tester saw it on a versioned bucket of versitygw too.
 

@@ -10,6 +10,10 @@ The byte arrives, and the key is back. The same happens if the key is given its 
 **Why no PUT can be stopped.** It checks the date once it has 8,192 bytes of the body: held for 5 s past its signature, a PUT of 8,192 bytes got 403, and one of 8,193 got 200. The body goes to a file without a name, which no request can reach.
 After the last byte it compares only the key's ETag with the condition. When the key is absent again, the server's state is the one in which it would rightly have stored the PUT, so it must store it now.
 
+**No gateway can mend that within the promises.** versitygw's source reads no clock between a PUT's first 8,192 bytes and its file's appearance, however the request is signed. A presigned PUT, held 3 s past its end, fared the same: 403 at 8,192 bytes, and 200 at 8,193.
+Nor does any request show whether a PUT is still open. So after a PUT of unknown fate there are only three choices. The gateway refuses that key's delete for ever, against the promised 60 s. Or it leaves something at the key that
+fails the condition, which direct readers would see in place of an absent key. Or it never sends such a PUT, which the table rules out.
+
 **What was tried.** Each other way to make an object was run against versitygw. All three expire as they should, and each has a fault that is met far more easily than this one:
 
 | way | what happened |
@@ -20,7 +24,10 @@ After the last byte it compares only the key's ETag with the condition. When the
 
 Undoing a late arrival would not help: direct readers see it first, and the bytes that it replaced are gone. What could be closed was: [a PUT over a delete marker](bug-linked-put-over-a-marker.md), and [one that had lost two connections](bug-linked-resets-drop-the-condition.md), were sent with no condition at all.
 
-**What a user can do.** Reach versitygw directly, or through a proxy that drops a request which it has not passed on within 20 s. Or upload in parts. S3 needs none of this.
+**A Complete** that the server has begun [is aborted by the key's next change](bug-linked-join-outlasts-its-lock.md). It can still land late in three cases. A proxy holds it as above, and its list of parts is over 8,192 bytes.
+Or the server runs with `--sidecar`, and has reached the last part, after which it no longer misses the upload: that was tried, and revived the key. Or, by reading, the removal of an earlier Complete's note is held up until it takes the new one away.
+
+**What a user can do.** Reach versitygw directly, or through a proxy that drops a request which it has not passed on within 20 s. Or upload in under 50 parts. Keep its metadata in extended attributes, as is its default. S3 needs none of this.
 
 **Test.** `TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain` in `internal/s3api`, which is expected to fail.
 

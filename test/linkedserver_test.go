@@ -193,8 +193,11 @@ func TestLinkedBucketsOnAThirdPartyServer(t *testing.T) {
 		t.Run(name+": a body that is cut short is no object", func(t *testing.T) { s.shortBody(t, name) })
 		t.Run(name+": a file that is rewritten in its second is not stale", func(t *testing.T) { s.rewrittenInPlace(t, name) })
 		t.Run(name+": racing writers all succeed", func(t *testing.T) { s.racingWriters(t, name) })
+		t.Run(name+": a Complete that made nothing is no success", func(t *testing.T) { s.idleCompletes(t, name) })
 	}
+	overtake := s.beginSlowJoins(t) // their gateway dies, and their locks lapse, in the next test
 	t.Run("a dead gateway's write undoes no later one", s.lateWrites)
+	t.Run("a dead gateway's Complete undoes no later delete", overtake)
 	t.Run("agents avoid a gateway that has lost a link", s.linkLostByOne)
 	t.Run("a rebuilt catalog holds changes back", s.rebuild)
 }

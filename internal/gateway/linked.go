@@ -28,6 +28,8 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 		Join: func(ctx context.Context, names []string, effect string, canGetOn func() bool) (linked.Hold, error) {
 			return keylock.Join(ctx, g.etcd, names, effect, canGetOn)
 		},
+		Note:    func(ctx context.Context, name string) (string, error) { return g.store.LinkedSource(ctx, name) },
+		SetNote: func(ctx context.Context, name, text string) error { return g.store.SetLinkedSource(ctx, name, text) },
 		InMemory: func(ctx context.Context, s stripe.Stripe) bool {
 			state, err := g.keeper.Stat(ctx, s)
 			return err == nil && state.Columns >= int(s.Data)

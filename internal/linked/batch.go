@@ -51,7 +51,12 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 			outcomes[i] = object.ErrBusy
 		default:
 			changes[i].hold.Store(&hold)
-			_, outcomes[i] = changes[i].run(sending)
+			if b.keepsFiles.Load() {
+				outcomes[i] = changes[i].endJoin(sending)
+			}
+			if outcomes[i] == nil {
+				_, outcomes[i] = changes[i].run(sending)
+			}
 			if statusOf(outcomes[i]) == 0 {
 				return outcomes[i]
 			}

@@ -63,6 +63,11 @@ type change struct {
 	// tooOld counts the tries whose signature had ended. Once is bad luck, and twice is the server's way.
 	tooOld int
 	misses misses
+
+	// These are for a server that keeps files. See pin.go and join.go.
+	before                 marks // of what the key held when its turn came
+	overMarker             bool  // the client wants the key absent, and the request says so by a deleted version's ETag
+	notedJoin, repeatsJoin bool
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -89,7 +94,11 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 		return trailer, c.lock(sending)
 	})
 	defer c.unlock()
-	return c.run(sending)
+	answer, err := c.run(sending)
+	if c.hold.Load() != nil {
+		c.forgetJoin(sending, err)
+	}
+	return answer, err
 }
 
 func (b *Bucket) admitChange(ctx context.Context, r Request) error {
@@ -109,7 +118,7 @@ func (r Request) replaces() bool { return len(r.Query) == 0 || r.completes() }
 
 // Names returns what a change could undo: a key, a part, an upload that it ends, or nothing if it begins one.
 func (b *Bucket) Names(r Request) []string {
-	key := b.Bucket + "/" + asPath(r.Key)
+	key := b.keyName(r)
 	switch {
 	case r.completes():
 		return []string{key, b.ending(r, http.MethodPost)}
@@ -124,6 +133,8 @@ func (b *Bucket) Names(r Request) []string {
 	return nil
 }
 
+func (b *Bucket) keyName(r Request) string { return b.Bucket + "/" + asPath(r.Key) }
+
 // ending names the Completes or the Aborts of an upload. Either would take a later part away, but they need not wait for each other.
 func (b *Bucket) ending(r Request, method string) string {
 	return fmt.Sprintf("%s/%s/%s/%s", r.Query.Get("uploadId"), b.Bucket, asPath(r.Key), method)
@@ -131,10 +142,11 @@ func (b *Bucket) ending(r Request, method string) string {
 
 // effect is the same only for changes that leave the same behind. So a client's second try need not wait for
 // its first to lapse. A Complete has none: versitygw acknowledges a second one while the first is still at work.
+// Nor has a change there that wants its key absent, since over a delete marker two of those could both succeed.
 func (c *change) effect() string {
 	r := c.request
 	switch {
-	case r.completes():
+	case r.completes(), c.wantsAbsence():
 		return ""
 	case r.replaces() && r.Method == http.MethodDelete:
 		return deletes
@@ -152,9 +164,31 @@ func (c *change) lock(ctx context.Context) error {
 	if c.request.Query.Has("partNumber") {
 		after = []string{c.ending(c.request, http.MethodPost), c.ending(c.request, http.MethodDelete)}
 	}
-	hold, err := c.takeTurn(ctx, names, c.effect(), c.client, func(ctx context.Context, h Hold) error { return h.Await(ctx, after...) })
+	client := c.client
+	if c.keepsFiles.Load() && names[0] == c.keyName(c.request) {
+		client.Check = func() error { return c.prepareKey(ctx) }
+	}
+	hold, err := c.takeTurn(ctx, names, c.effect(), client, func(ctx context.Context, h Hold) error { return h.Await(ctx, after...) })
 	if err == nil {
 		c.hold.Store(&hold)
+	}
+	return err
+}
+
+// prepareKey is Client.Check with what a server that keeps files needs before it.
+func (c *change) prepareKey(ctx context.Context) error {
+	err := c.endJoin(ctx)
+	if err == nil {
+		err = c.judgePresence(ctx)
+	}
+	if err == nil && c.request.completes() {
+		err = c.noteJoin(ctx)
+	}
+	if err == nil {
+		err = c.client.Check()
+	}
+	if err != nil {
+		c.forgetJoin(ctx, err)
 	}
 	return err
 }
@@ -244,6 +278,10 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	case pinned && failsCondition(err):
 		c.misses.count++
 		return nil, errOvertaken
+	case err == nil && c.notedJoin:
+		if err := c.confirmJoined(ctx, answer); err != nil {
+			return nil, err
+		}
 	}
 	return answer, err
 }

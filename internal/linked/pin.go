@@ -6,6 +6,8 @@ package linked
 // for an object, and a file that it did not write for none, even if it shows an ETag for it. The condition
 // that fits the HEAD would then fail for ever. So one that keeps failing while the HEAD stays the same
 // gives way to the next: the ETag to the key's absence, or that to the ETag under a delete marker, and only then to none.
+//
+// A client's own conditions meet the same delete markers. So whether its key exists is judged here, under the lock.
 
 import (
 	"cmp"
@@ -26,6 +28,8 @@ const (
 	keysWithMisses = 1024
 	// versionsLookedAt allows for a pile of delete markers. It was not measured.
 	versionsLookedAt = 100
+	// hidden is the size of what the bucket refuses to describe.
+	hidden = -1
 )
 
 // misses counts how often in a row our condition has failed although a HEAD showed the same.
@@ -48,6 +52,9 @@ func (m *misses) choose(h http.Header, shown string, conditions ...[2]string) (p
 
 // pin adds the condition that the key is as it is now, unless the client has given one as narrow.
 func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error) {
+	if c.wantsAbsence() && !c.unconditional {
+		return c.pinWantedAbsence(ctx, h)
+	}
 	match := strings.Join(h.Values("If-Match"), ",")
 	if !c.request.replaces() || c.unconditional || h.Get("If-None-Match") != "" || match != "" && match != object.Any {
 		return false, nil
@@ -102,6 +109,67 @@ func (c *change) pinAbsent(ctx context.Context, h http.Header) (pinned bool, err
 		}
 	}
 	return false, nil
+}
+
+// makesVersion is true of a PUT of an object, and of a Complete.
+func (r Request) makesVersion() bool { return r.replaces() && r.Method != http.MethodDelete }
+
+// wantsAbsence is false on a server that can be left to judge that.
+func (c *change) wantsAbsence() bool {
+	h := c.request.Header
+	return c.keepsFiles.Load() && c.request.makesVersion() && h.Get("If-None-Match") == object.Any && h.Get("If-Match") == ""
+}
+
+// pinWantedAbsence replaces the client's condition only by the ETag under a delete marker, and never drops it.
+func (c *change) pinWantedAbsence(ctx context.Context, h http.Header) (pinned bool, err error) {
+	c.overMarker = false
+	now, err := c.look(ctx)
+	if err != nil || now != (marks{}) {
+		return false, err
+	}
+	pinned, err = c.pinAbsent(ctx, h)
+	c.overMarker = h.Get("If-Match") != ""
+	if c.overMarker {
+		h.Del("If-None-Match")
+	}
+	return pinned, err
+}
+
+// look returns the marks of what the key holds, which are zero if the bucket shows no object.
+func (c *change) look(ctx context.Context) (marks, error) {
+	answer, err := c.head(ctx, Request{Method: http.MethodHead, Key: c.request.Key})
+	if statusOf(err) == http.StatusNotFound {
+		return marks{}, nil
+	}
+	if statusOf(err) != 0 { // the change may be allowed all the same
+		return marks{Size: hidden}, nil
+	}
+	if err != nil {
+		return marks{}, err
+	}
+	defer answer.Body.Close()
+	found := marksOf(answer.Header, answer.ContentLength)
+	found.ETag = cmp.Or(found.ETag, NoETag)
+	return found, nil
+}
+
+// judgePresence refuses a change whose If-Match would be met by a deleted version, or by one that is no longer deleted.
+func (c *change) judgePresence(ctx context.Context) (err error) {
+	wantsPresence := c.request.makesVersion() && c.request.Header.Get("If-Match") != ""
+	if !wantsPresence && !c.overMarker && !c.request.completes() {
+		return nil
+	}
+	c.before, err = c.look(ctx)
+	absent := c.before == marks{}
+	switch {
+	case err != nil:
+		return err
+	case wantsPresence && absent:
+		return Refusal{http.StatusNotFound, "NoSuchKey", "The specified key does not exist."}
+	case c.overMarker && !absent:
+		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The key exists."}
+	}
+	return nil
 }
 
 // differs judges the conditions of a delete that DeleteHeader has spelt, but for the ETag.

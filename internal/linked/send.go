@@ -219,7 +219,7 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 	}
 	x.noteProgress()
 	x.heard.Store(new(time.Now()))
-	if answer.Header.Get("Server") == fileServer {
+	if mayKeepFiles(answer) {
 		x.keepsFiles.Store(true)
 	}
 	x.clock.note(answer.Header)

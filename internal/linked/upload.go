@@ -45,6 +45,8 @@ type Body struct {
 	Vouch func() (trailer string, err error)
 	// Digest is called after Vouch, and returns a hash of the bytes.
 	Digest func() string
+	// Document is all of the body, if that is XML.
+	Document []byte
 }
 
 // change sends a request once, and takes the whole of its answer.

@@ -27,14 +27,20 @@ const (
 	settleTime = 2 * time.Second
 	// settleGap is how often a range of a young object is asked for again. It was not measured.
 	settleGap = 250 * time.Millisecond
-	// fileServer is how versitygw names itself.
-	fileServer = "VERSITYGW"
 	// recentFiles is how many dates of files a gateway remembers. One that it has forgotten is waited for again.
 	recentFiles = 8192
 )
 
 // TagCount is the header that an object with tags has.
 const TagCount = "X-Amz-Tagging-Count"
+
+// mayKeepFiles is true unless the server is known not to, since a proxy may have changed its name. It
+// does not go by errors that a proxy may have made.
+func mayKeepFiles(answer *http.Response) bool {
+	name := answer.Header.Get("Server")
+	fromServer := answer.StatusCode/100 == 2 || answer.StatusCode == http.StatusNotFound
+	return fromServer && name != "AmazonS3" && name != "Mayfly"
+}
 
 // isYoung reports whether other bytes might yet get the marks that an answer has. A file that was put
 // in the server's folder by other means has no ETag, and its date alone is too little.

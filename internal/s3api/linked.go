@@ -173,8 +173,11 @@ func (c *call) passRead(r route) error {
 		c.served.Operation = "ListObjectsV2"
 	}
 	ask := c.link.Ask
-	if r.name == "ListObjects" {
+	switch r.name {
+	case "ListObjects":
 		ask = c.link.AskListing
+	case "GetObjectAttributes":
+		ask = c.link.AskDated
 	}
 	answer, err := ask(c.ctx, request)
 	if err != nil {

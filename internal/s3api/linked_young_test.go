@@ -82,3 +82,21 @@ func TestALinkedListingTellsNoDateThatALaterVersionHas(t *testing.T) {
 	})
 	c.do("GET /refs?list-type=2&encoding-type=url", "").is("200").holds(page("&#34;later&#34;", 11))
 }
+
+func TestTheAttributesOfALinkedObjectTellNoDateThatALaterVersionHas(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	second := time.Unix(1e9, 0).UTC().Format(http.TimeFormat)
+	var asked atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		etag := "first"
+		if asked.Swap(true) {
+			etag = "later"
+		}
+		w.Header().Set("Date", second)
+		w.Header().Set("Last-Modified", second)
+		fmt.Fprintf(w, "<GetObjectAttributesResponse><ETag>%s</ETag></GetObjectAttributesResponse>", etag)
+		return true
+	})
+	c.do("GET /refs/k?attributes", "", "X-Amz-Object-Attributes: ETag").is("200").says("ETag: later")
+}

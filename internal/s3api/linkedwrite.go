@@ -119,7 +119,7 @@ func (c *call) passDocument(r route) error {
 	}
 	hash := sha256.Sum256(text)
 	body := linked.Body{
-		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]),
+		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]), Document: text,
 		Vouch: func() (string, error) { return "", nil }, Digest: func() string { return string(hash[:]) },
 	}
 	switch r.name {

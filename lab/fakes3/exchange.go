@@ -59,6 +59,7 @@ type exchange struct {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x := &exchange{Server: s, w: w, r: r, query: r.URL.Query()}
+	w.Header().Set("Server", "AmazonS3") // a link is wary of any other
 	x.bucket, x.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	if source, err := netip.ParseAddrPort(r.RemoteAddr); err == nil {
 		x.source = sourceNumber(source.Addr())

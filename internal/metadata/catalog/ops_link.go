@@ -58,6 +58,7 @@ func (ChangeLinked) apply(*state) error { return nil }
 
 // SetLinkedSource notes that a part of an upload in a linked bucket is copied from the upload's own key, which
 // had that ETag. It is refused if another part came from another version. An empty ETag removes the note.
+// Package linked keeps its notes of Completes in the same way, under names that no upload has.
 type SetLinkedSource struct{ Upload, ETag string }
 
 func (o SetLinkedSource) code(c *coder) Op {

@@ -1,0 +1,162 @@
+package linked
+
+// This file deals with how versitygw completes an upload. It gives the upload another id, and joins its
+// parts in silence, which may take minutes. That makes two problems.
+//
+//  1. It answers 200 to a Complete that does not find its upload, if that join is running or has crashed, and
+//     also if the key holds anything at all. Only a Complete that has made its object tells the type of its
+//     checksum. So any other answer is checked. See journal/bug-linked-complete-that-made-nothing.md.
+//  2. A join goes on when its gateway has died, and may outlast the lock. So the catalog has a note of each Complete
+//     until its outcome is known. The next change of the key finds that, and aborts the upload under its
+//     other id, which makes the join fail. See journal/bug-linked-join-outlasts-its-lock.md.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// forgetTime outlasts an election.
+const forgetTime = 5 * time.Second
+
+var errJoining = fmt.Errorf("%w: an earlier Complete of this key has not made its object yet", object.ErrBusy)
+
+// joinedETag is that of the object which a Complete makes. If the parts' ETags are no MD5s, as with
+// versitygw's --data-integrity-etag, it is only what the server takes in its place for joiningID.
+func (c *change) joinedETag() string {
+	var document struct {
+		Part []struct {
+			PartNumber int
+			ETag       string
+		}
+	}
+	_ = xml.Unmarshal(c.body.Document, &document) // the server joins nothing that it cannot read
+	sum, substitute := md5.New(), sha256.New()
+	chosen := sum
+	for _, part := range document.Part {
+		etag := strings.Trim(part.ETag, `"`)
+		raw, err := hex.DecodeString(etag)
+		if err != nil {
+			chosen = substitute
+		}
+		sum.Write(raw)
+		fmt.Fprintf(substitute, "%d:%s;", part.PartNumber, etag)
+	}
+	return fmt.Sprintf("%x-%d", chosen.Sum(nil), len(document.Part))
+}
+
+// joiningID is the id that a Complete's upload has while its parts are being joined.
+func (c *change) joiningID() string {
+	return c.request.Query.Get("uploadId") + "." + c.joinedETag() + ".inprogress"
+}
+
+// joinNote names a key's note, which holds the joining id, a slash, and the key as it was spelt.
+func (c *change) joinNote() string { return "joining\x00" + c.keyName(c.request) }
+
+// ownJoin is what a Complete notes.
+func (c *change) ownJoin() string {
+	if !c.request.completes() {
+		return ""
+	}
+	return c.joiningID() + "/" + c.request.Key
+}
+
+// endJoin sees to it, under the key's lock, that no other Complete's object can still appear there.
+func (c *change) endJoin(ctx context.Context) error {
+	noted, err := c.set.config.Note(ctx, c.joinNote())
+	if err != nil || noted == "" {
+		return err
+	}
+	if noted == c.ownJoin() {
+		c.repeatsJoin = true
+		return nil
+	}
+	id, key, _ := strings.Cut(noted, "/")
+	running, err := c.hasParts(ctx, key, id)
+	if err != nil {
+		return err
+	}
+	if running {
+		answer, err := c.ask(ctx, Request{Method: http.MethodDelete, Key: key, Query: url.Values{"uploadId": {id}}})
+		if err == nil {
+			answer.Body.Close()
+		} else if statusOf(err) != http.StatusNotFound {
+			return fmt.Errorf("%w, and could not be aborted: %v", errJoining, err)
+		}
+	}
+	return c.set.config.SetNote(ctx, c.joinNote(), "")
+}
+
+// noteJoin comes after endJoin, and before a Complete is sent.
+func (c *change) noteJoin(ctx context.Context) error {
+	err := c.set.config.SetNote(ctx, c.joinNote(), c.ownJoin())
+	if errors.Is(err, object.ErrPreconditionFailed) { // another's note has come late
+		return errJoining
+	}
+	c.notedJoin = err == nil
+	return err
+}
+
+// forgetJoin removes a Complete's note, unless it or an earlier try may still be at work. If
+// that fails, the key's next change removes it.
+func (c *change) forgetJoin(ctx context.Context, outcome error) {
+	if !c.notedJoin || c.inDoubt || c.repeatsJoin && outcome != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, forgetTime)
+	defer cancel()
+	_ = c.set.config.SetNote(ctx, c.joinNote(), "")
+}
+
+// hasParts does not go by the status alone, since a server may list an upload that it lacks as an empty one.
+func (b *Bucket) hasParts(ctx context.Context, key, id string) (bool, error) {
+	var upload struct{ Part []struct{} }
+	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: url.Values{"uploadId": {id}, "max-parts": {"1"}}}, &upload)
+	if statusOf(err) != 0 {
+		return false, nil
+	}
+	return len(upload.Part) > 0, err
+}
+
+// confirmJoined fails if the bucket has acknowledged a Complete whose object it does not have. An object
+// with another ETag proves that only if it was there before, since anybody may have written it since.
+func (c *change) confirmJoined(ctx context.Context, answer *http.Response) error {
+	document, _ := io.ReadAll(answer.Body) // it is in memory
+	answer.Body = io.NopCloser(bytes.NewReader(document))
+	var result struct{ ETag, ChecksumType string }
+	_ = xml.Unmarshal(document, &result) // checkCompletion has read it
+	if result.ChecksumType != "" || result.ETag == "" {
+		return nil
+	}
+	if err := c.checkGone(ctx, c.joiningID()); err != nil {
+		return err
+	}
+	now, err := c.look(ctx)
+	if err != nil || now != c.before || now.Size == hidden || strings.Trim(now.ETag, `"`) == c.joinedETag() {
+		return err
+	}
+	err = c.checkGone(ctx, c.request.Query.Get("uploadId")) // a join that fails gives the id back
+	return cmp.Or[error](err, Refusal{http.StatusNotFound, "NoSuchUpload", "The specified upload does not exist."})
+}
+
+// checkGone returns errJoining if the parts are still there under that id.
+func (c *change) checkGone(ctx context.Context, id string) error {
+	found, err := c.hasParts(ctx, c.request.Key, id)
+	if found {
+		return errJoining
+	}
+	return err
+}
