@@ -200,6 +200,7 @@ func TestLinkedBucketsOnAThirdPartyServer(t *testing.T) {
 	t.Run("a dead gateway's Complete undoes no later delete", overtake)
 	t.Run("agents avoid a gateway that has lost a link", s.linkLostByOne)
 	t.Run("a rebuilt catalog holds changes back", s.rebuild)
+	t.Run("that ends though the gateways restart", s.lapseWithoutGateways)
 }
 
 func (s serverSite) uploadIDs(t *testing.T, name string) {
@@ -309,4 +310,12 @@ func (s serverSite) rebuild(t *testing.T) {
 	s.await(t, patience, s.S3[1], "GET /", "", http.StatusOK)
 	must(t, s.try(t, s.S3[1], "PUT /via-https/k", "x", http.StatusServiceUnavailable, "SlowDown"))
 	must(t, s.try(t, s.S3[1], "GET /via-https/kept/1", "", http.StatusOK, "kept"))
+}
+
+// lapseWithoutGateways follows rebuild. A gateway that had to wait out the lock by itself would take 45 s.
+func (s serverSite) lapseWithoutGateways(t *testing.T) {
+	inject(t, s.Cluster, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: -1})
+	time.Sleep(40 * time.Second)
+	must(t, s.API.Heal(t.Context()))
+	s.await(t, 40*time.Second, s.S3[1], "PUT /via-https/k", "x", http.StatusOK)
 }

@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/linked/keylock"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/etcdkv"
 	"mayfly/internal/metadata/commitlog"
@@ -78,7 +79,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), Reserve: etcdnode.ReserveFor(int64(c.Quota)),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
-		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger),
+		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
 		Examine: func(ctx context.Context) error { return vetted.Examine(ctx, logger) },
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)

@@ -5,7 +5,7 @@
 // a change of the catalog's leader, and across a rebuild, which forgets every lock.
 //
 // Each name has a line of entries in the catalog's etcd, in the order of their creation. A change waits
-// until it is at the front, and rewrites its entries four times a second to show that it can get on. Any gateway
+// until it is at the front, and rewrites its entries four times a second to show that it can get on. Any node
 // removes an entry that it has seen unchanged for lapseTime. Only the lengths of times are compared, each
 // on one machine. etcd's leases are not used, because every election begins them anew.
 //

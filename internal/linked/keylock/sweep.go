@@ -11,7 +11,8 @@ import (
 	"mayfly/internal/cluster/etcdclient"
 )
 
-// Sweep removes the entries that have lapsed, until ctx ends. Every gateway runs it.
+// Sweep removes the entries that have lapsed, until ctx ends. Every gateway and every member of the catalog
+// runs it, since a node that restarts begins to count anew.
 func Sweep(ctx context.Context, etcd clientv3.KV) {
 	s := sweeper{etcd: etcd, now: time.Now}
 	for ; ctx.Err() == nil; sleep.For(ctx, sweepPeriod) {

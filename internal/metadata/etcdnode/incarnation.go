@@ -125,6 +125,7 @@ func (l *incarnation) run(ctx context.Context) error {
 		s.duringEachTerm(ctx, func(ctx context.Context) { l.member.cfg.Bucket.Lead(ctx, council{l.member, s}) })
 	})
 	duties.Go(func() { l.reclaimSpace(ctx, s) })
+	duties.Go(func() { l.sweep(ctx, s) })
 	if appender := l.member.cfg.Appender; appender != nil {
 		duties.Go(func() { l.admit(ctx, s, appender) })
 		duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.lead(ctx, s, appender) }) })
@@ -231,6 +232,15 @@ func removeDead(ctx context.Context, cluster clientv3.Cluster, address string) e
 		}
 	}
 	return nil
+}
+
+func (l *incarnation) sweep(ctx context.Context, s *server) {
+	if l.member.cfg.Sweep == nil {
+		return
+	}
+	client := s.localClient()
+	defer client.Close()
+	l.member.cfg.Sweep(ctx, client)
 }
 
 // rebuild sees to it that the epoch gets filled, should this member lead it.

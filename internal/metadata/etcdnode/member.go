@@ -87,6 +87,8 @@ type Config struct {
 	// Examine, if set, is called before an older store is raised to this format, after which there is no way
 	// back. It returns an error only if this version could not use the bucket, and that ends the process.
 	Examine func(ctx context.Context) error
+	// Sweep, if set, runs for as long as this member votes, and must return when ctx ends.
+	Sweep func(ctx context.Context, etcd clientv3.KV)
 	// Appender, if set, is the commit log's part of this process.
 	Appender *Appender
 	Logger   *slog.Logger
