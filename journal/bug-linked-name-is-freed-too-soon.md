@@ -10,8 +10,9 @@ down or paused.
 
 **Fix.** Each gateway notes in the log that it links a name, and the name is freed when the last note goes. A gateway removes its own note when it
 starts without the link. Since gateways are replaced, one that starts with the link also removes the notes of those that are absent.
+Review found that a name which 11bfd11 had reserved, and so had no notes, was still freed in an upgrade. Now only a gateway that has removed one of its notes frees a name.
 
-**Test.** `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` in `internal/gateway`, which fails without the fix.
+**Test.** `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` and `TestANameWithoutNotesIsNotFreedByAGatewayThatNeverLinkedIt` in `internal/gateway`, which fail without the fix.
 
 **Cost.** If the last gateways with a link never return, its name stays reserved. To free it, start a gateway with the link, and then again without
 it. Each gateway reads two records a second for each link, where it read one. The notes need no new kind of op.

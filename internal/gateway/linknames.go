@@ -52,22 +52,27 @@ func (g *gateway) keepName(ctx context.Context, name string) error {
 	return nil
 }
 
-// freeNames returns once it has freed the names that nobody links, or ctx has ended.
+// freeNames returns once it has freed the names that nobody links, or ctx has ended. It looks
+// twice, since gateways that remove their notes at the same time each see the other's at first.
 func (g *gateway) freeNames(ctx context.Context) error {
-	for ; ctx.Err() == nil; sleep.For(ctx, probePeriod) {
-		unused, err := g.unusedNames(ctx)
+	dropped := map[string]bool{}
+	for looks := 0; looks < 2 && ctx.Err() == nil; {
+		unused, err := g.unusedNames(ctx, dropped)
 		if err == nil && len(unused) > 0 {
 			_, err = g.commits.CommitAll(ctx, unused)
 		}
 		if err == nil {
-			break
+			looks++
+		} else {
+			sleep.For(ctx, probePeriod)
 		}
 	}
 	return nil
 }
 
-// unusedNames returns the ops that free them, and that remove the notes which are out of date.
-func (g *gateway) unusedNames(ctx context.Context) (unused []catalog.Op, err error) {
+// unusedNames returns the ops that free them, and that remove the notes which are out of date. It adds the names
+// of those notes to dropped, and frees no others: a name that format 3 reserved has no notes, though it is linked.
+func (g *gateway) unusedNames(ctx context.Context, dropped map[string]bool) (unused []catalog.Op, err error) {
 	if !g.roster.Registered() {
 		return nil, errors.New("the live gateways are not known yet")
 	}
@@ -84,12 +89,13 @@ func (g *gateway) unusedNames(ctx context.Context) (unused []catalog.Op, err err
 			names = append(names, op)
 		case g.knowsOutdated(name, gateway):
 			unused = append(unused, op)
+			dropped[name] = true
 		default:
 			noted[name] = true
 		}
 	})
 	for _, op := range names {
-		if !noted[op.Name] && g.linked.Find(op.Name) == nil {
+		if dropped[op.Name] && !noted[op.Name] && g.linked.Find(op.Name) == nil {
 			unused = append(unused, op)
 		}
 	}

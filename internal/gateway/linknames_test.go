@@ -10,6 +10,7 @@ import (
 
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/linked"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -48,4 +49,17 @@ func startAloneAndStop(t *testing.T, g *gateway, links bool) (err error) {
 		err = errors.Join(err, g.reserveName(ctx, "refs"))
 	}
 	return errors.Join(err, g.freeNames(ctx), ctx.Err())
+}
+
+// Format 3 reserved names without notes.
+func TestANameWithoutNotesIsNotFreedByAGatewayThatNeverLinkedIt(t *testing.T) {
+	r := storetest.New(t)
+	_, err := r.CommitLog.Commit(t.Context(), catalog.LinkName{Name: "refs"})
+	g := &gateway{catalog: r.Catalog, commits: r.CommitLog, config: Config{Name: "lacks-the-link"}}
+	if err = errors.Join(err, startAloneAndStop(t, g, false)); err != nil {
+		t.Fatal(err)
+	}
+	if reserved, err := r.Catalog.IsLinked(t.Context(), "refs"); !reserved {
+		t.Errorf("the name is free (%v)", err)
+	}
 }

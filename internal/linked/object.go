@@ -106,7 +106,7 @@ func (b *Bucket) ETag(ctx context.Context, change Request) (string, error) {
 	if err := b.admitChange(ctx, change); err != nil {
 		return "", err
 	}
-	answer, err := b.ask(ctx, Request{Method: http.MethodHead, Key: change.Key})
+	answer, err := b.headBeforeChange(ctx, Request{Method: http.MethodHead, Key: change.Key})
 	if statusOf(err) != 0 {
 		return "", nil
 	}

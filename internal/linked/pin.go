@@ -59,7 +59,7 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	if !c.request.replaces() || c.unconditional || h.Get("If-None-Match") != "" || match != "" && match != object.Any {
 		return false, nil
 	}
-	head := c.ask // it need not be explained, if the change will be sent anyway
+	head := c.headBeforeChange
 	if c.request.Method == http.MethodDelete {
 		head = c.head
 	}

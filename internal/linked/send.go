@@ -105,16 +105,24 @@ func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
 		probe = Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}, "max-keys": {"1"}}}
 	}
 	answer, why := b.ask(ctx, probe)
-	switch {
-	case why == nil: // it has been written since, or the link has been let in again
+	if why == nil {
 		answer.Body.Close()
-		if statusOf(err) != http.StatusNotFound {
-			return b.ask(ctx, r)
-		}
-	case statusOf(why) == 0:
+	} else if statusOf(why) == 0 {
 		return nil, why
 	}
+	if statusOf(err) != http.StatusNotFound && statusOf(why) != statusOf(err) { // the link may have been let in again
+		return b.ask(ctx, r)
+	}
 	return nil, err
+}
+
+// headBeforeChange is head, but for a 404, which the change itself will explain.
+func (b *Bucket) headBeforeChange(ctx context.Context, r Request) (*http.Response, error) {
+	answer, err := b.ask(ctx, r)
+	if status := statusOf(err); status != 0 && status != http.StatusNotFound {
+		return b.head(ctx, r)
+	}
+	return answer, err
 }
 
 // ask makes at least two attempts, since the first may have met a dead connection.

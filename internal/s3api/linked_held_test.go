@@ -129,3 +129,42 @@ func TestACopyOfAYoungObjectGetsTheTagsThatFollowItsBytes(t *testing.T) {
 	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
 	c.do("GET /bkt/copy?tagging", "").says("Value: b")
 }
+
+func TestAPassingDenialOfAHeadDecidesNothing(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/empty", "").is("200")
+	var denies atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.Header.Get("If-Match") == "" {
+			t.Error("a PUT was sent with no condition")
+		}
+		denied := r.Method == http.MethodHead && r.URL.Path != "/refs" && denies.Swap(false)
+		if denied {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return denied
+	})
+	for key, want := range map[string]string{"empty": "200", "absent": "404 NoSuchKey"} {
+		denies.Store(true)
+		c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/"+key).is(want)
+	}
+	denies.Store(true)
+	c.do("PUT /refs/empty", "x").is("200")
+}
+
+// versitygw answers 405 for the tags of a delete marker.
+func TestACopyWhoseSourceIsDeletedBeforeItsTagsAreReadGets404(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "x", "X-Amz-Tagging: a=b").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		tags := r.URL.Query().Has("tagging")
+		if tags {
+			c.direct.do("DELETE /refs/k", "").is("204")
+			refuse(w, http.StatusMethodNotAllowed, "MethodNotAllowed")
+		}
+		return tags
+	})
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("404 NoSuchKey")
+}

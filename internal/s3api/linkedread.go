@@ -3,6 +3,7 @@ package s3api
 // This file reads objects of linked buckets. See linked.go.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -171,8 +172,8 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
 	if copiesTags && found.Header.Get(linked.TagCount) != "" {
 		v.Tags, err = link.Tags(c.ctx, key)
-		if err == nil {
-			err = link.Confirm(c.ctx, found) // or they may be a later version's
+		if _, refused := errors.AsType[linked.Refusal](err); err == nil || refused {
+			err = cmp.Or(link.Confirm(c.ctx, found), err) // or the answer may be about a later version, or a delete marker
 		}
 		if err != nil {
 			return nil, err
