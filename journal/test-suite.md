@@ -85,3 +85,9 @@ on those 20 cores and at a load average of 48 to 201, it caught all 31 bugs in 1
 
 **No run of the checker had the default cache.** The checker turns the cache off, and one run gave it 24 MiB. `TestThePromisesHoldWithTheDefaultCache` now kills and pauses
 instances and gateways with 256 MiB. In its first run it checked 3.5 GB, of which instances and the bucket sent 0.2, so the caches served nearly all.
+
+## The race detector crashed in tests that speak HTTP on the fake clock
+
+A run of the suite failed in `internal/metadata/identity` with `ThreadSanitizer: CHECK failed`, and within 60 repeats six of its tests crashed or failed. All came from gRPC's `bufconn`, which starts timers that are due at once.
+Go runs two such timers of one bubble with one context of the detector (golang.org/issue/78156). One could also fire late, and cancel the server's next request. `backingtest.Listener` replaces it, and starts no timer.
+No demand changed. 150 repeats of each test then passed.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/test/bufconn"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
 )
 
 const stall, socketBuffer = time.Second, 1 << 20
@@ -24,7 +24,7 @@ const stall, socketBuffer = time.Second, 1 << 20
 // serve connects in memory, so that the tests can run on the fake clock. On the real
 // one, a pause of this process would look like the server's silence.
 func serve(t *testing.T, handler http.HandlerFunc) *backing.S3 {
-	listener, server := bufconn.Listen(socketBuffer), &http.Server{Handler: handler}
+	listener, server := backingtest.Listen(socketBuffer), &http.Server{Handler: handler}
 	go server.Serve(listener)
 	t.Cleanup(func() { server.Close() })
 	return backing.NewS3(backing.Config{

@@ -15,7 +15,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/test/bufconn"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
@@ -31,11 +30,11 @@ type server struct {
 	// limit, if set, is the rate limit for HEADs.
 	limit    atomic.Pointer[rate.Limiter]
 	refused  atomic.Int64
-	listener *bufconn.Listener
+	listener *backingtest.Listener
 }
 
 func startServer(t *testing.T, disk *backingtest.Fake) *server {
-	s := &server{listener: bufconn.Listen(1 << 16)}
+	s := &server{listener: backingtest.Listen(1 << 16)}
 	s.disk.Store(disk)
 	web := &http.Server{Handler: s}
 	go web.Serve(s.listener)
