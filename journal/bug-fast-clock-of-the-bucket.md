@@ -7,7 +7,7 @@
 **Cause.** A write is dated by the later of its gateway's clock and the bucket's. Two clocks cannot tell which is wrong.
 
 **Fix.** A gateway asks the catalog's leader for the time with each [proof](bug-copy-of-the-bucket.md). If the leader agrees with the earlier of the two clocks, writes are dated by that one (`Clock.Date`), and no answer's `Date` is later.
-The leader may share the gateway's machine, and the two must not outvote a bucket that is right. So the later clock stands if a client has signed by it in the last 15 minutes. The Go SDK has no say, as it signs by the answers' `Date`.
+The leader may share the gateway's machine, and the two must not outvote a bucket that is right. So the later clock stands if a client has signed by it in the last 15 minutes. [Every client counts](bug-two-slow-clocks-outvote-the-bucket.md).
 It also stands if it is over 15 minutes ahead, where S3 refuses signatures anyway. That bounds what two slow clocks can take from a lifecycle rule. Expiry, tickets and the judging of late writes use the clocks as before.
 
 **Test.** `TestAFastClockOfTheBucketDatesNothingInTheFuture` in `internal/backing`, and `TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket` in `internal/s3api`, which fail without the fix.

@@ -24,8 +24,8 @@ type Clock struct {
 	date, heard time.Time
 	// Likewise for the clock of the catalog's leader.
 	leaderDate, leaderHeard time.Time
-	// seconded is when a client last signed by the later of the two witnesses.
-	seconded time.Time
+	// Likewise for the fastest clock by which a client has lately signed.
+	clientDate, clientHeard time.Time
 }
 
 // ClockOf takes a bucket as Flags.Open returned it.
@@ -51,7 +51,8 @@ func (c *Clock) Date() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	leaderAgrees := c.leaderDate.Add(time.Since(c.leaderHeard)).Sub(earlier).Abs() < lead/2
-	if lead >= leastOutvoted && lead <= mostOutvoted && leaderAgrees && time.Since(c.seconded) > secondedFor {
+	seconded := time.Since(c.clientHeard) <= secondedFor && c.clientDate.Add(time.Since(c.clientHeard)).Sub(earlier) > lead/2
+	if lead >= leastOutvoted && lead <= mostOutvoted && leaderAgrees && !seconded {
 		return earlier
 	}
 	return later
@@ -70,14 +71,13 @@ func (c *Clock) NoteClient(date time.Time) {
 	if c == nil {
 		return
 	}
-	earlier, later := c.Earlier(), c.Later()
-	lead := later.Sub(earlier)
-	if lead < leastOutvoted || lead > mostOutvoted || date.Sub(earlier) <= lead/2 {
-		return
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.seconded = time.Now()
+	age := time.Since(c.clientHeard)
+	if age > secondedFor || date.After(c.clientDate.Add(age)) {
+		c.clientDate = date
+		c.clientHeard = time.Now()
+	}
 }
 
 // Earlier returns the earlier of the two, and the zero time until the bucket has answered.

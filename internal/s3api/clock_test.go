@@ -28,3 +28,14 @@ func TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGoSDKKeepsASlowGatewayAndLeaderFromOutvotingTheBucket(t *testing.T) {
+	const behind = 10 * time.Minute
+	clock := backingtest.ClockAhead(t, behind)
+	c := newSite(t).gateway(func(c *s3api.Config) { c.Clock = clock })
+	c.sendAlone(c.signedAt(time.Now().Add(behind), "GET /", "", "User-Agent: aws-sdk-go-v2/1.39")).is("200")
+	clock.NoteLeader(time.Now())
+	if ahead := time.Until(clock.Date()); ahead < behind/2 {
+		t.Errorf("a write is dated %v before the bucket's time", behind-ahead)
+	}
+}

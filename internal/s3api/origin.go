@@ -114,9 +114,10 @@ func (c *call) signedAt() int64 {
 	return 0
 }
 
-// noteClock makes the client a witness of the time, if its dates are those of its own clock.
+// noteClock makes the client a witness of the time. One that signs by the Date of our answers counts too:
+// it remembers the right time when this gateway and the leader both fall behind.
 func (c *call) noteClock() {
-	if signed := c.signedAt(); signed > 0 && dateSlack(c.r.UserAgent()) == 0 {
+	if signed := c.signedAt(); signed > 0 {
 		c.config.Clock.NoteClient(time.Unix(signed, 0))
 	}
 }
