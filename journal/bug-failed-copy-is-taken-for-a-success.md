@@ -8,7 +8,7 @@ was in neither bucket.
 **Cause.** As on S3, a long copy is answered 200, and its error follows in the body. That client reads any document there as the result, and an
 error's has no field that it minds.
 
-**Fix.** Such an error has `<LastModified>never</LastModified>`, which cannot be read as a result's date. Clients that know S3's rule still get the
+**Fix.** Such an error has a `LastModified` in [a form](bug-late-copy-error-is-not-retried.md) that this client cannot read. Clients that know S3's rule still get the
 error's code, which breaking the connection would have cost them. A script that looks only at the status is deceived, as on S3.
 
 **Test.** `TestALongCopyShowsLifeAndEndsWithItsOutcome` in `internal/s3api`, which fails without the fix.

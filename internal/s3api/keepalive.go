@@ -59,7 +59,8 @@ func (c *call) conclude(status int, document []byte) {
 	}
 	if status != http.StatusOK {
 		// Some clients read any document after a 200 as the result. That must fail, or a move deletes its source.
-		document = bytes.Replace(document, []byte("</Error>"), []byte("<LastModified>never</LastModified></Error>"), 1)
+		// minio-go cannot read a date in this form. botocore can, and must: it looks for the error only afterwards.
+		document = bytes.Replace(document, []byte("</Error>"), []byte("<LastModified>Thu, 01 Jan 1970 00:00:00 GMT</LastModified></Error>"), 1)
 	}
 	n, _ := c.w.Write(document)
 	c.served.Status = status

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/xml"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +68,11 @@ func TestALongCopyShowsLifeAndEndsWithItsOutcome(t *testing.T) {
 		var asResult struct{ LastModified time.Time } // how minio-go reads whatever follows a 200
 		if err := xml.Unmarshal([]byte(rest.body), &asResult); (err == nil) != (k.outcome == nil) {
 			t.Errorf("%s: reading %q as a result gave %v", k.line, rest.body, err)
+		}
+		var asText struct{ LastModified string } // botocore gives up at what is no date in any form
+		must(t, xml.Unmarshal([]byte(rest.body), &asText))
+		if _, err := http.ParseTime(asText.LastModified); k.outcome != nil && err != nil {
+			t.Errorf("%s: %v", k.line, err)
 		}
 	}
 }
