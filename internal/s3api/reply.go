@@ -3,6 +3,7 @@ package s3api
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"strings"
@@ -127,7 +128,11 @@ func (c *call) fail(err error) {
 	if status := answer.StatusCode(); status == http.StatusInternalServerError {
 		c.config.Logger.Error("S3 request failed", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
 	} else if status == http.StatusServiceUnavailable {
-		c.config.Logger.Debug("S3 request refused", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
+		level := slog.LevelWarn
+		if c.user.Name == "" {
+			level = slog.LevelDebug // or strangers could crowd out the other lines
+		}
+		c.config.Logger.Log(c.ctx, level, "S3 request refused", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
 	}
 	if errors.Is(err, object.ErrNoSuchKey) {
 		c.set("x-amz-delete-marker", "false")
