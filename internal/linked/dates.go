@@ -28,10 +28,18 @@ func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error
 	if err != nil || !b.Unsealed(r.Key, first.Header) {
 		return first, err
 	}
+	first, sound, err := b.checkLabel(ctx, r, first)
+	if err != nil {
+		return nil, err
+	}
 	sleep.For(ctx, b.restOfSecond(first.Header))
 	second, err := b.Ask(ctx, r)
 	if err == nil && dateOf(second.Header).After(dateOf(first.Header)) {
 		second.Body.Close()
+		if !sound {
+			first.Body.Close()
+			return nil, errRestless
+		}
 		return first, nil
 	}
 	first.Body.Close()

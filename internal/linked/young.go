@@ -91,19 +91,17 @@ func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, fi
 }
 
 // ConfirmUntagged fails with object.ErrChanged if a young version that was found without tags soon gets some, since versitygw
-// sets them after it has shown the file. It looks often at first, because the version may soon be replaced.
+// sets them after it has shown the file. If the key is deleted, or a later version has tags, this one may have had some unseen.
 func (b *Bucket) ConfirmUntagged(ctx context.Context, found *Object) error {
 	watches := b.keepsFiles.Load() && found.Header.Get(TagCount) == "" && b.justWritten(found.Version.Key, found.Header)
 	for gap := publishTime / 64; watches && gap < publishTime; gap *= 2 {
 		sleep.For(ctx, gap)
 		now, err := b.Lookup(ctx, found.Version.Key)
-		switch {
-		case errors.Is(err, object.ErrNoSuchKey), err == nil && now.Origin != found.Origin:
-			return nil
-		case err != nil:
-			return err
-		case now.Header.Get(TagCount) != "":
+		if errors.Is(err, object.ErrNoSuchKey) || err == nil && now.Header.Get(TagCount) != "" {
 			return object.ErrChanged
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

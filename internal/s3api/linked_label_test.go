@@ -1,0 +1,72 @@
+package s3api_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mayfly/internal/base/knownissue"
+)
+
+// readAcrossARace reads a range of a busy key. The bucket's first GET has the new bytes under the old ETag, as
+// versitygw's may. From then on the key holds the new bytes, or with returns, the old ones once more.
+func readAcrossARace(t *testing.T, size int, returns bool) error {
+	c := newLinkRig(t)
+	old, next := strings.Repeat("A", size), strings.Repeat("B", size)
+	var raced atomic.Pointer[time.Time]
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		label, text, date := old, old, time.Unix(1e9, 0)
+		switch when := raced.Load(); {
+		case when == nil && r.Method == http.MethodGet:
+			raced.Store(new(time.Now()))
+			text = next
+		case when != nil && !returns:
+			label, text = next, next
+		}
+		if when := raced.Load(); when != nil && time.Since(*when) > time.Second {
+			date = date.Add(time.Second)
+		}
+		w.Header().Set("Server", "VERSITYGW")
+		w.Header().Set("ETag", etagOf(label))
+		w.Header().Set("Date", date.UTC().Format(http.TimeFormat))
+		http.ServeContent(w, r, "", date, strings.NewReader(text))
+		return true
+	})
+	got := c.do("GET /refs/k", "", "Range: bytes=5-6").is("206")
+	if got.header.Get("ETag") != etagOf(strings.Repeat(got.body[:1], size)) {
+		return errors.New("the bytes are not those of their ETag")
+	}
+	return nil
+}
+
+func TestARangeOfABusyLinkedKeyHasItsOwnETag(t *testing.T) {
+	t.Parallel()
+	must(t, readAcrossARace(t, 1000, false))
+	must(t, readAcrossARace(t, 1000, true))
+	must(t, readAcrossARace(t, 300_000, false))
+}
+
+func TestARangeOfALargeLinkedKeyThatGetsItsOldBytesBackAtOnceHasItsOwnETag(t *testing.T) {
+	t.Parallel()
+	knownissue.Allow(t, "bug-linked-etag-of-another-version.md", readAcrossARace(t, 300_000, true))
+}
+
+func TestACopyOfAVersionThatIsReplacedBeforeItShowsItsTagsBeginsAnew(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "first").is("200")
+	c.fresh.Store(true)
+	var requests atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		if requests.Add(1) == 5 {
+			c.direct.do("PUT /refs/k", "later", "X-Amz-Tagging: a=b").is("200")
+		}
+		return false
+	})
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
+	c.do("GET /bkt/copy?tagging", "").says("Value: b")
+}
