@@ -66,7 +66,7 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		m.serveTrial(w, r)
 		return
 	}
-	if r.URL.Path == rpc.PathPrefix+string(witnessCall) {
+	if r.URL.Path == rpc.PathPrefix+string(witnessCall) || r.URL.Path == rpc.PathPrefix+string(leaderCall) {
 		m.witness.ServeHTTP(w, r)
 		return
 	}

@@ -18,14 +18,18 @@ import (
 
 const (
 	witnessCall rpc.Method[[]byte, []byte] = "Witness"
+	// leaderCall is witnessCall for a question that only the leader may answer.
+	leaderCall rpc.Method[[]byte, []byte] = "WitnessAsLeader"
 	// proofTimeout is a round number that was not measured.
 	proofTimeout = 3 * recordTimeout
 )
 
+var errNotLeading = errors.New("this member does not lead the catalog")
+
 // witnessForGateway leaves the answer to the leader, whose bucket takes the log.
 func (m *Member) witnessForGateway(ctx context.Context, question []byte) ([]byte, error) {
 	if leader, known := m.OtherLeader(); known {
-		return m.askWitness(ctx, leader, question)
+		return m.askWitness(ctx, leaderCall, leader, question)
 	}
 	return m.testify(ctx, question)
 }
@@ -42,15 +46,23 @@ func (m *Member) testify(ctx context.Context, question []byte) (answer []byte, e
 
 func (m *Member) witnessServer() *rpc.Server {
 	server := rpc.NewServer(m.cfg.Secret)
-	witnessCall.Handle(server, func(ctx context.Context, question *[]byte) (*[]byte, error) {
+	testify := func(ctx context.Context, question *[]byte) (*[]byte, error) {
 		answer, err := m.testify(ctx, *question)
 		return &answer, err
+	}
+	witnessCall.Handle(server, testify)
+	// Until the next election, the others call whatever process has the last leader's address. That may have any bucket.
+	leaderCall.Handle(server, func(ctx context.Context, question *[]byte) (*[]byte, error) {
+		if s := m.incarnation.Load().running(); s == nil || !s.leads() {
+			return nil, errNotLeading
+		}
+		return testify(ctx, question)
 	})
 	return server
 }
 
-func (m *Member) askWitness(ctx context.Context, address string, question []byte) ([]byte, error) {
-	answer, err := witnessCall.Call(ctx, m.calls, address, &question)
+func (m *Member) askWitness(ctx context.Context, call rpc.Method[[]byte, []byte], address string, question []byte) ([]byte, error) {
+	answer, err := call.Call(ctx, m.calls, address, &question)
 	if err != nil {
 		return nil, err
 	}
@@ -120,6 +132,6 @@ func (m *Member) prove(ctx context.Context, other Status) error {
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
 	return identity.Prove(ctx, m.cfg.Servers, func(ctx context.Context, question []byte) ([]byte, error) {
-		return m.askWitness(ctx, m.cfg.Members[other.Name], question)
+		return m.askWitness(ctx, witnessCall, m.cfg.Members[other.Name], question)
 	})
 }
