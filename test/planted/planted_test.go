@@ -19,6 +19,8 @@ import (
 
 const root = "../.."
 
+var missedAudit = regexp.MustCompile(`VIOLATED .*\n.*\n *` + validate.NoAudit)
+
 func TestMain(m *testing.M) { labtest.RunSideBySide(m) }
 
 // bug replaces one text in one file.
@@ -50,16 +52,17 @@ func TestTheCheckerCatches(t *testing.T) {
 		flags string
 		rule  validate.Rule
 	}{
-		// Only segments are put off, or no gateway could prove that it has the catalog's bucket.
-		{"acknowledging before the bucket has the data", bug{"internal/backing/retry.go",
-			"func (r retrying) Put(", `func (r retrying) Put(ctx context.Context, key string, body ...[]byte) error {
-				if len(key) < 3 || key[2] != '/' { return r.putLater(ctx, key, body...) }
-				var kept []byte
-				for _, b := range body { kept = append(kept, b...) }
-				go r.putLater(context.WithoutCancel(ctx), key, kept)
+		// The leader's look for the segments is put off with them, or it would refuse the write.
+		{"acknowledging before the bucket has the data", bug{"internal/store/tier.go",
+			"func (m MemoryTier) Write(", `func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+				kept := make([]byte, blob.Size)
+				if _, err := io.ReadFull(body, kept); err != nil { return err }
+				later, sender := io.Pipe()
+				go func() { sender.Write(kept); sender.Close() }()
+				go func() { m.writeLater(context.WithoutCancel(ctx), blob, client, later); later.Close() }()
 				return nil
 			}
-			func (r retrying) putLater(`},
+			func (m MemoryTier) writeLater(`},
 			"--only=instances-duplicate", validate.RuleDurable},
 		{"skipping the checksum", bug{"internal/stripe/key.go",
 			"t.ending(column, row, cell[:t.cell])) {", "t.ending(column, row, cell[:t.cell])) && false {"},
@@ -222,6 +225,8 @@ func TestTheCheckerCatches(t *testing.T) {
 			}
 			flags := append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(c.flags)...)
 			output, err := run(filepath.Join(bin, "mayfly"), flags...)
+			// A run that broke off has missed its audit, whatever the reason. That shows no lost data.
+			output = missedAudit.ReplaceAll(output, []byte(validate.NoAudit))
 			expect(t, `VIOLATED \d+ times: `+regexp.QuoteMeta(string(c.rule))+`\n.*\n.*`, output, err)
 		})
 	}

@@ -130,6 +130,9 @@ func (s *scene) lose(prefix string, choose func([]string) []string) map[string][
 	bucket, lost := s.bucket(s.Cluster.Backing.Bucket), map[string][]byte{}
 	for _, key := range record.Victims {
 		data, err := bucket.Get(s.ctx, key)
+		if errors.Is(err, backing.ErrNotFound) {
+			continue // a gateway has truncated it since the listing, behind a checkpoint
+		}
 		if err != nil {
 			s.fail(err)
 		}

@@ -54,6 +54,9 @@ const (
 // RuleEvidence fails a run that proves too little.
 const RuleEvidence Rule = "the run has teeth"
 
+// NoAudit is the detail with which a run that broke off violates RuleDurable.
+const NoAudit = "the run ended before its audit"
+
 // Demands are what a run must show, besides safety.
 type Demands struct {
 	// SafetyOnly is for faults that the history does not know.
@@ -201,7 +204,7 @@ func (v *Verdict) checkOrder(h *history.History) {
 func (v *Verdict) checkAudit(h *history.History) {
 	at := slices.IndexFunc(h.Phases, func(p history.Phase) bool { return p.Kind == history.Audit })
 	if at < 0 {
-		v.add(RuleDurable, 0, "the run ended before its audit")
+		v.add(RuleDurable, 0, NoAudit)
 		return
 	}
 	latest, read := map[string]*history.Op{}, map[string]bool{}
