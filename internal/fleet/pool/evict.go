@@ -17,9 +17,13 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// evictionPause is longer than the wait between two calls of one eviction.
+const evictionPause = time.Second
+
 // Evict takes a stripe out of memory, pinned or not. Evicted says when it has gone.
 func (p *Pool) Evict(now time.Duration, id stripe.ID) {
 	p.now = now
+	p.evictingUntil = now + evictionPause
 	if e := p.stripes[id]; e != nil {
 		p.remove(e)
 	}
@@ -31,6 +35,7 @@ func (p *Pool) Evict(now time.Duration, id stripe.ID) {
 // Evicted goes on with an eviction, and reports whether it is complete. A reader may bring the stripe back meanwhile.
 func (p *Pool) Evicted(now time.Duration, s stripe.Stripe) bool {
 	p.now = now
+	p.evictingUntil = now + evictionPause
 	if e := p.stripes[s.ID]; e != nil && e.fromInventory {
 		p.remove(e)
 	}
@@ -59,6 +64,12 @@ func (p *Pool) purge(in *instance, id stripe.ID) {
 	if in.nextCheck.failures == 0 {
 		in.nextCheck.until = p.now
 	}
+}
+
+// awaitsDrops reports whether an eviction may be waiting for the instance to drop chunks. If it
+// were released first, it would be a stray, and be adopted again with the same chunks.
+func (p *Pool) awaitsDrops(in *instance) bool {
+	return p.now < p.evictingUntil && len(in.drops)+len(in.purges) > 0
 }
 
 // purged takes note of drops that the instance has confirmed.

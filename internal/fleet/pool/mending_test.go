@@ -181,3 +181,28 @@ func TestAnEvictionReachesInstancesThatTheOwnerDoesNotKnowOf(t *testing.T) {
 		}
 	}
 }
+
+func TestANewOwnerCanEvictAllThatItsShardHolds(t *testing.T) {
+	for _, handedOver := range []bool{true, false} {
+		w := filled(t, pool.Fleet{MaxInstances: 32, InstanceMemory: 64 << 20}, 3)
+		var handoff pool.Handoff
+		if handedOver {
+			handoff = w.pool.Handoff()
+		}
+		w.cfg.Floor = 0
+		w.takeOver(handoff, 2)
+		w.advance(time.Second)
+		for _, s := range w.known {
+			w.pool.Evict(w.now(), s.ID)
+		}
+		for i, s := range w.known {
+			if complete := w.evict(s); !complete || w.holding(s) > 0 {
+				t.Errorf("handed over: %v. For stripe %d, complete is %v, and %d instances hold it", handedOver, i, complete, w.holding(s))
+			}
+		}
+		w.advance(time.Minute)
+		if left := len(w.pool.Handoff().Instances); left > 0 {
+			t.Errorf("handed over: %v. The empty pool keeps %d instances", handedOver, left)
+		}
+	}
+}

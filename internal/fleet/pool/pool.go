@@ -59,7 +59,9 @@ type Pool struct {
 	answers   uint64  // to probes
 	nextSweep time.Duration
 	nextSlide time.Duration
-	nextUnpin time.Duration
+	// evictingUntil is in the future while an eviction waits.
+	evictingUntil time.Duration
+	nextUnpin     time.Duration
 
 	backlog  backlog
 	budget   budget

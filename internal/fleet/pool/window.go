@@ -86,6 +86,7 @@ func (p *Pool) age() {
 			if in.room() < in.capacity/64 {
 				p.seal(in)
 			}
+		case p.awaitsDrops(in):
 		case in.used == 0 || in.retiring && p.now >= in.reviewAt:
 			if in.duplicated {
 				spare--
