@@ -226,7 +226,11 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 	if err != nil {
 		return ticket.Ticket{}, err
 	}
-	t, err := c.config.Agents.Tickets.Open(string(text), c.holder(), c.config.Clock.Earlier())
+	now := c.config.Clock.Earlier()
+	if now.IsZero() { // the bucket has not answered yet
+		now = time.Now()
+	}
+	t, err := c.config.Agents.Tickets.Open(string(text), c.holder(), now)
 	if err == nil {
 		c.served.Origin = t.Origin
 		c.served.AgentKey = c.identity.AccessKey

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
@@ -184,4 +185,17 @@ func TestAGuestsTicketEndsWithItsGrant(t *testing.T) {
 			bob.do("POST "+protocol.ResumePath, text, fromTheStart).is(want)
 		})
 	}
+}
+
+func TestATicketEndsOnAGatewayThatHasNotHeardTheBucketsTime(t *testing.T) {
+	c := newSite(t).gateway(servesAgents, func(c *s3api.Config) { c.Clock = new(backing.Clock) })
+	sealer := ticket.Sealer{Secret: "secret"}
+	text := ticketForBob(c)
+	c.as("bob").do("POST "+protocol.RenewPath, text).is("200")
+	issued, err := sealer.Open(text, "bob", time.Now())
+	must(t, err)
+	issued.Expires = time.Now().Add(-time.Minute)
+	text, err = sealer.Seal(issued, "bob")
+	must(t, err)
+	c.as("bob").do("POST "+protocol.RenewPath, text, protocol.ProlongHeader+": 1").is("403 AccessDenied")
 }
