@@ -901,12 +901,12 @@ Five tests are gone by name, and each has the successor that is named above. No 
 
 | change | verdict |
 | --- | --- |
-| `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` has its server name itself versitygw | **Not accepted.** The move to a fake clock was right, but the name hides a part of [the bug](bug-linked-slow-file-clock.md). With `Server: nginx`, as behind a proxy, the test failed at 322a426. |
+| `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` has its server name itself versitygw | **Not accepted.** The move to a fake clock was right, but the name hides a part of [the bug](bug-linked-slow-file-clock.md). With `Server: nginx`, as behind a proxy, the test failed at 322a426. The store was mended in 24459ef, and the test now runs with that name and with none. |
 | `TestAFastClockOfTheBucketDatesNothingInTheFuture` allowed 30 s | The third witness was needed, and the 30 s were not: a stall can only make the date seem earlier. **The 1 s is restored**, and passes. |
 | the refusal behind a holder that gets nowhere had lost its 3 s | The old holder was wrong, but the new test passed with a wait of 5 s. **Restored** on a fake clock, as `TestAChangeBehindASilentOneIsRefusedInTwoSeconds`, beside the holder's 1 s. |
 | `TestUploadSeeds` | The model is right, and stricter. But a store that failed most parts unread would have passed. **The old inequality is restored for all 2,500 seeds**, where it holds by 19,802 to 18,175. The 75 seeds under the detector are among those, and keep the easier one. |
 | `TestALeaseOutlastsARestartWhileItsAgentIsPaused` | The old stores shared nothing, so no fix could pass. But the new gateway stops in good order, and nothing tested the saving that outlasts a kill. **Added:** `TestALeaseIsSavedSoonAfterItIsGiven`. A kill within that second still [loses the lease](bug-lease-lost-in-a-pause.md). |
-| `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` | It had stopped asking CreateBucket. **Restored.** The old record without a note is what 11bfd11 wrote, and at 322a426 such a name was still freed too soon. |
+| `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` | It had stopped asking CreateBucket. **Restored.** The old record without a note is what 11bfd11 wrote, and at 322a426 such a name was still freed too soon. 8e3a819 mended that, with a test. |
 | `TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost` | Forecasts are needed. But the demand that an older log's report names the owner was dropped, which was not listed. **Restored**, as `TestSalvageOfAnOlderLogNamesAnOwnerWhoMayBeAStranger`. |
 | `TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` | It is right to give up the copy in an older log, since that rule gave wrong bytes. The case in which nothing was collected was dropped, which was not listed. **Restored**, for both kinds of log. |
 | the linked bucket that denies one key | Right. But nothing checked any more that a denial of everything tells no secret. **Restored**, in `TestAGatewayThatItsLinkedBucketDeniesEverythingAnswers503`. |
@@ -937,6 +937,16 @@ Five tests are gone by name, and each has the successor that is named above. No 
 | the checker leaves a refused write out of a settled key's calls, and a retrier stops at a refusal | Only quitters send writes that can be refused. |
 | the checker's evidence that a fault bit; `TestCatalogFaultTimes`; `make test` lists its skips | Stricter. |
 | three more planted bugs; four follow their code; two run alone | As strict. The flags and rules of the old ones are the same. |
+
+### Later changes, up to 4e18a51
+
+| change | verdict |
+| --- | --- |
+| the planted early acknowledgement now puts off the leader's look too, and a run that broke off is no catch (52a4029) | Stricter. The store now refuses the old bug's writes. The flags and the rule are the same, and the reviewer saw it caught by keys that could not be read. |
+| a slip passes over an object that has gone since its listing (52a4029) | Right: a truncation may take it. The store is judged as before. |
+| two rigs connect through `backingtest.Listen` (fc42d98) | As strict. No limit, case or buffer size changed. |
+
+All other changes up to there only add cases or checks.
 
 ### Do the fixes' tests fail without them?
 
