@@ -122,6 +122,13 @@ func (s *Set) BucketOf(content stripe.ContentID) string {
 	return o.Bucket
 }
 
+// LeadsTo reports whether an origin is at this link's endpoint, and not at another that had its name.
+func (b *Bucket) LeadsTo(encodedOrigin string) bool {
+	var o origin
+	_ = json.Unmarshal([]byte(encodedOrigin), &o) // it leaves the place empty
+	return o.Place == b.root.String()
+}
+
 func (s *Set) findOrigin(ctx context.Context, content stripe.ContentID) (o origin, err error) {
 	encoded := s.Origin(content)
 	if encoded == "" {

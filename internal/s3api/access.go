@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"mayfly/internal/object"
@@ -79,8 +81,20 @@ func (c *call) freshBucket(name string) (object.Bucket, error) {
 		c.buckets.Add(b.Name, b)
 	} else if errors.Is(err, object.ErrNoSuchBucket) {
 		c.buckets.Remove(name)
+		err = c.explainAbsence(name)
 	}
 	return b, err
+}
+
+var errLinkedElsewhere = fmt.Errorf("%w: that bucket is linked on other gateways, but not on this one", object.ErrUnavailable)
+
+// explainAbsence keeps a gateway that lacks a link, as in a rollout, from saying that its objects do not exist.
+func (c *call) explainAbsence(name string) error {
+	reserved, err := c.store.IsLinked(c.ctx, name)
+	if reserved {
+		return errLinkedElsewhere
+	}
+	return cmp.Or[error](err, object.ErrNoSuchBucket)
 }
 
 // mayReach applies the limit on the caller's key.

@@ -163,7 +163,7 @@ func (c *call) guestOf(b object.Bucket) *object.BucketRef {
 // has been replaced or deleted has no ACL to change, and its download goes on.
 func (c *call) checkGrant(t ticket.Ticket) error {
 	if t.Linked != "" {
-		return c.checkLink(t.Origin)
+		return c.checkLink(t.Origin, t.Linked)
 	}
 	if t.GuestOf == nil {
 		return nil
@@ -183,13 +183,16 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 	return nil
 }
 
-func (c *call) checkLink(o ticket.Origin) error {
+func (c *call) checkLink(o ticket.Origin, version string) error {
 	link := c.config.Linked.Find(o.Bucket)
 	if link == nil {
 		return object.ErrUnavailable // during a rollout, another gateway has it
 	}
 	if !link.Admits(o.User, false) {
 		return errAccessDenied()
+	}
+	if !link.LeadsTo(version) {
+		return object.ErrUnavailable
 	}
 	return nil
 }

@@ -238,3 +238,13 @@ func TestATicketEndsWithItsUsersPlaceInTheLink(t *testing.T) {
 	with(withoutBob).do("POST "+protocol.ResumePath, issued, fromTheStart).is("403 AccessDenied")
 	rig.site.gateway(servesAgents).do("POST "+protocol.RenewPath, issued).is("503 ServiceUnavailable")
 }
+
+func TestATicketIsNotHonouredByALinkOfTheSameNameToAnotherServer(t *testing.T) {
+	t.Parallel()
+	rig := newLinkRig(t)
+	rig.direct.do("PUT /refs/k", strings.Repeat("x", 100_000)).is("200")
+	issuer := rig.site.gateway(servesAgents, func(c *s3api.Config) { c.Linked = rig.links })
+	issued := issuer.as("bob").do("GET /refs/k", "", protocol.HolderHeader+": ada").is("200").header.Get(protocol.TicketHeader)
+	elsewhere := rig.site.gateway(servesAgents, func(c *s3api.Config) { c.Linked = newLinkRig(t).links })
+	elsewhere.do("POST "+protocol.RenewPath, issued).is("503 ServiceUnavailable")
+}

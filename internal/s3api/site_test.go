@@ -20,6 +20,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -28,6 +29,7 @@ import (
 
 // site is one store in memory, with seams for watching and breaking it.
 type site struct {
+	log   *commitlog.Log
 	t     testing.TB
 	store *store.Store
 	other *store.Store // on the same catalog, as another gateway is
@@ -87,7 +89,7 @@ func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, leng
 
 func newSite(t testing.TB) *site {
 	rig := storetest.New(t)
-	s := &site{t: t, other: rig.Store, kv: &countingKV{KV: rig.KV}, tier: &hookedTier{Tier: storetest.Tier{Bucket: rig.Backing}}}
+	s := &site{t: t, log: rig.CommitLog, other: rig.Store, kv: &countingKV{KV: rig.KV}, tier: &hookedTier{Tier: storetest.Tier{Bucket: rig.Backing}}}
 	s.store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: rig.CommitLog, Tier: s.tier})
 	return s
 }

@@ -51,3 +51,8 @@ func (s *Store) SetLinkedSource(ctx context.Context, upload, etag string) error 
 func (s *Store) LinkedSource(ctx context.Context, upload string) (string, error) {
 	return s.catalog.LinkedSource(ctx, upload)
 }
+
+// IsLinked reports whether some gateway has reserved a name for a linked bucket.
+func (s *Store) IsLinked(ctx context.Context, name string) (bool, error) {
+	return s.catalog.IsLinked(ctx, name)
+}
