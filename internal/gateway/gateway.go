@@ -166,7 +166,10 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	self := membership.Gateway{Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address(), NoBucket: true}
+	self := membership.Gateway{
+		Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address(),
+		NoBucket: true, Format: identity.StoreFormat,
+	}
 	g.roster = membership.New(g.etcd.Client, self, g.logger)
 	g.peerServer = rpc.NewServer(links.ClusterSecret)
 	g.peerClient = rpc.NewClient(g.network, links.ClusterSecret)

@@ -45,6 +45,7 @@ type Gateway struct {
 	Boot     string `json:"boot"` // set by New; differs after every restart
 	Draining bool   `json:"draining,omitempty"`
 	NoBucket bool   `json:"no_bucket,omitempty"` // it cannot use the bucket
+	Format   int    `json:"format,omitempty"`    // of the store, as far as it knows them; 0 before format 4
 }
 
 // Roster registers one gateway and follows the others.
@@ -82,11 +83,12 @@ func (r *Roster) Members() []Gateway {
 }
 
 // First reports whether no other gateway ranks above this one. They rank by name, but those
-// that are draining come later, and those without the bucket last.
+// that are draining come later, then those without the bucket, and last those
+// that an upgrade has left behind.
 func (r *Roster) First() bool {
 	self := r.Self()
 	return !slices.ContainsFunc(r.Members(), func(m Gateway) bool {
-		return m.Name != self.Name && cmp.Or(m.handicap()-self.handicap(), cmp.Compare(m.Name, self.Name)) < 0
+		return m.Name != self.Name && cmp.Or(self.Format-m.Format, m.handicap()-self.handicap(), cmp.Compare(m.Name, self.Name)) < 0
 	})
 }
 

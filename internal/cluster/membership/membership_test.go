@@ -16,7 +16,11 @@ import (
 
 // join returns the roster, and a function that makes the gateway leave.
 func join(t *testing.T, etcd *clientv3.Client, name string) (*membership.Roster, func()) {
-	r := membership.New(etcd, membership.Gateway{Name: name}, slog.New(slog.DiscardHandler))
+	return joinAs(t, etcd, membership.Gateway{Name: name})
+}
+
+func joinAs(t *testing.T, etcd *clientv3.Client, self membership.Gateway) (*membership.Roster, func()) {
+	r := membership.New(etcd, self, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	go func() { r.Run(ctx); close(done) }()
@@ -107,5 +111,15 @@ func TestAGatewayWithoutTheBucketIsNotFirst(t *testing.T) {
 		if a.First() != c.aFirst || b.First() == c.aFirst {
 			t.Errorf("%+v: a is first: %v, and b: %v", c, a.First(), b.First())
 		}
+	}
+}
+
+func TestAGatewayThatAnUpgradeHasLeftBehindKeepsNoOtherFromLeading(t *testing.T) {
+	etcd := etcdtest.Start(t).Client
+	old, _ := join(t, etcd, "a")
+	upgraded, _ := joinAs(t, etcd, membership.Gateway{Name: "b", Format: 4})
+	await(t, upgraded, old.Self(), upgraded.Self())
+	if !upgraded.First() {
+		t.Error("it leaves the upkeep to a gateway that cannot read the store")
 	}
 }
