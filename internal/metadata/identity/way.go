@@ -19,10 +19,11 @@ type Way struct {
 	// Bare is Bucket without its guard, for the functions of package backing that need that.
 	Bare backing.Bucket
 
-	at       Store
-	exit     func(error)
-	known    atomic.Pointer[sighted]
-	labelled atomic.Bool
+	at          Store
+	exit        func(error)
+	known       atomic.Pointer[sighted]
+	labelled    atomic.Bool
+	listsLabels atomic.Bool
 }
 
 // sighted is a store's id, and an epoch record that has it.
@@ -107,11 +108,31 @@ func (w *Way) findLabel(ctx context.Context, place int, server backing.Bucket) e
 	if !w.labelled.Load() {
 		return nil
 	}
-	_, err := server.Get(ctx, w.labelKey(place))
+	err := w.seeLabel(ctx, place, server)
 	if errors.Is(err, backing.ErrNotFound) {
 		return fmt.Errorf("%w: server %d of %v lacks %s: is its disk mounted?", backing.ErrNotOurs, place+1, w.at, w.labelKey(place))
 	}
 	return err
+}
+
+// seeLabel turns to listing, for good, if a server has a label but cannot read it. Its bytes mean nothing.
+func (w *Way) seeLabel(ctx context.Context, place int, server backing.Bucket) error {
+	key := w.labelKey(place)
+	if !w.listsLabels.Load() {
+		_, err := server.Get(ctx, key)
+		if err == nil || errors.Is(err, backing.ErrNotFound) || !backing.MayBeDamage(ctx, err) {
+			return err
+		}
+	}
+	page, err := server.List(ctx, key, "")
+	if err != nil {
+		return err
+	}
+	if len(page.Entries) == 0 || page.Entries[0].Key != key {
+		return backing.ErrNotFound
+	}
+	w.listsLabels.Store(true)
+	return nil
 }
 
 // Label extends the guard to every server of several. A gateway calls it once it has proved
@@ -121,7 +142,7 @@ func (w *Way) Label(ctx context.Context) error {
 	if len(servers) == 1 {
 		return nil
 	}
-	_, err := servers[0].Get(ctx, w.labelKey(0))
+	err := w.seeLabel(ctx, 0, servers[0])
 	if errors.Is(err, backing.ErrNotFound) {
 		err = w.writeLabels(ctx, servers)
 	}

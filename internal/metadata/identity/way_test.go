@@ -3,6 +3,7 @@ package identity_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -161,4 +162,23 @@ func TestALookTravelsBesideItsCommit(t *testing.T) {
 			t.Errorf("a commit just behind another took %v, and one trip takes %v", took, trip)
 		}
 	})
+}
+
+func TestALabelThatCannotBeReadKeepsNoGatewayFromStarting(t *testing.T) {
+	for place := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			disks := []*backingtest.Fake{newStore(t), backingtest.New()}
+			addresses := []*address{addressOf(startServer(t, disks[0])), addressOf(startServer(t, disks[1]))}
+			must(t, startNode(t, addresses...).Label(t.Context()))
+			disks[place].SetHook(func(c backingtest.Call) backingtest.Fault {
+				if c.Op == "get" && strings.HasPrefix(c.Key, "probe/server-") {
+					return backingtest.Fail
+				}
+				return backingtest.None
+			})
+			restarted := startNode(t, addresses...)
+			must(t, restarted.Label(t.Context()))
+			must(t, backing.Servers(restarted.Bucket)[1].Put(t.Context(), "ab/segment"))
+		})
+	}
 }
