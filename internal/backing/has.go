@@ -15,7 +15,15 @@ const (
 	// The HEADs share the readers' rate limit. Their window is narrower and opens more slowly, since a write may be slowed, and a read must not fail.
 	fewestHeads, mostHeads = 6, 1024
 	headAgainAfter         = 250 * time.Millisecond
+	// refusalKept bounds for how long one object can put a node in doubt.
+	refusalKept = time.Minute
 )
+
+// refusal is a key that a server would not let Has ask for.
+type refusal struct {
+	key string
+	at  time.Time
+}
 
 // Has reports whether a bucket that WithGuard returned has the key. The answer has no body, so it does not
 // queue behind uploads at a slow bucket. It waits for no look, so ask only for a key that no other store can have.
@@ -34,6 +42,8 @@ func Has(ctx context.Context, b Bucket, key string) (bool, error) {
 		return err
 	})
 	switch {
+	case errors.Is(err, ErrRejected):
+		g.lookout.refused.Store(&refusal{key, time.Now()})
 	case err == nil:
 		g.heads.leaveServed("", true)
 		return status == http.StatusOK, nil
@@ -44,10 +54,14 @@ func Has(ctx context.Context, b Bucket, key string) (bool, error) {
 }
 
 // AnswersFor returns nil if one of a guarded bucket's Servers answers the request of Has, if only by asking it to slow down. It waits in no line.
+// A key that was lately refused takes the place of key, since S3 tells a role that may list, and not read, which keys are absent.
 func AnswersFor(ctx context.Context, server Bucket, key string) error {
 	g, ok := server.(guarded)
 	if !ok {
 		return errors.ErrUnsupported
+	}
+	if last := g.lookout.refused.Load(); last != nil && time.Since(last.at) < refusalKept {
+		key = last.key
 	}
 	_, err := g.insistOnHead(ctx, key)
 	return err

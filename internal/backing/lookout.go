@@ -25,6 +25,7 @@ type lookout struct {
 	server    *S3
 	recognise func(context.Context, Bucket) error
 	seen      atomic.Pointer[seenObject]
+	refused   atomic.Pointer[refusal]
 
 	mu sync.Mutex
 	// eyes has connections of its own, all dialled after eyesOpened.

@@ -4,22 +4,25 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 )
 
 const (
 	// reachKey is the object that a probe writes.
 	reachKey = "probe/reach"
-	// absentKey is what a probe reads. It is in the log's folder, since a gateway that cannot read there can acknowledge no write.
-	absentKey = "log/-absent"
+	// Probes read in the log's folder, since a gateway that cannot read there can acknowledge no write.
+	logFolder = "log/"
+	absentKey = logFolder + "-absent"
 )
 
 // Watched is a bucket that keeps evidence of whether this node can use it, so that a busy
 // node need not probe, and so that a probe which is merely slow is not taken for an outage.
 type Watched struct {
 	Bucket
-	answers, rejections         atomic.Uint64
-	writesBegun, writesAnswered atomic.Uint64
+	answers, rejections             atomic.Uint64
+	writesBegun, writesAnswered     atomic.Uint64
+	logReadsBegun, logReadsAnswered atomic.Uint64
 }
 
 // Evidence counts reads and writes. Only the difference between two has a meaning.
@@ -29,6 +32,8 @@ type Evidence struct {
 	Rejections uint64
 	// Reads do not show that writes get through, so those are also counted apart.
 	WritesBegun, WritesAnswered uint64
+	// So are the reads of the log.
+	LogReadsBegun, LogReadsAnswered uint64
 }
 
 // WithWatching counts the outcomes of reads and writes. Put it inside WithRetry, so that
@@ -44,8 +49,7 @@ type alsoWatched struct {
 }
 
 func (a alsoWatched) Get(ctx context.Context, key string) ([]byte, error) {
-	data, err := a.Bucket.Get(ctx, key)
-	return data, a.counts.count(err)
+	return a.counts.get(ctx, a.Bucket, key)
 }
 
 // Evidence returns the counts so far.
@@ -53,6 +57,7 @@ func (w *Watched) Evidence() Evidence {
 	return Evidence{
 		Answers: w.answers.Load(), Rejections: w.rejections.Load(),
 		WritesBegun: w.writesBegun.Load(), WritesAnswered: w.writesAnswered.Load(),
+		LogReadsBegun: w.logReadsBegun.Load(), LogReadsAnswered: w.logReadsAnswered.Load(),
 	}
 }
 
@@ -91,7 +96,18 @@ func (w *Watched) Create(ctx context.Context, key string, body ...[]byte) error 
 
 // Get implements Bucket.
 func (w *Watched) Get(ctx context.Context, key string) ([]byte, error) {
-	data, err := w.Bucket.Get(ctx, key)
+	return w.get(ctx, w.Bucket, key)
+}
+
+func (w *Watched) get(ctx context.Context, from Bucket, key string) ([]byte, error) {
+	ofTheLog := strings.HasPrefix(key, logFolder)
+	if ofTheLog {
+		w.logReadsBegun.Add(1)
+	}
+	data, err := from.Get(ctx, key)
+	if ofTheLog && isAnswer(err) {
+		w.logReadsAnswered.Add(1)
+	}
 	return data, w.count(err)
 }
 
@@ -111,10 +127,26 @@ func ProbeRead(ctx context.Context, b Bucket) error {
 }
 
 // ProbeBoth returns nil if the bucket answers a read and takes a write. That costs
-// thirteen times as much as a read alone.
+// some thirty times as much as a read alone.
 func ProbeBoth(ctx context.Context, b Bucket) error {
 	if err := ProbeRead(ctx, b); err != nil {
 		return err
 	}
-	return b.Put(ctx, reachKey, []byte("reached"))
+	if err := b.Put(ctx, reachKey, []byte("reached")); err != nil {
+		return err
+	}
+	if err := readAnEntry(ctx, b); errors.Is(err, ErrRejected) {
+		return err
+	}
+	return nil
+}
+
+// readAnEntry is needed because S3 tells a role that may list, and not read, which keys are absent.
+func readAnEntry(ctx context.Context, b Bucket) error {
+	page, err := b.List(ctx, logFolder, "")
+	if err != nil || len(page.Entries) == 0 {
+		return err
+	}
+	_, err = b.Get(ctx, page.Entries[0].Key)
+	return err
 }

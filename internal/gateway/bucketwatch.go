@@ -31,8 +31,8 @@ const (
 	// reachTimeout leaves room for a probe's requests to be retried and hedged.
 	reachTimeout = 1500 * time.Millisecond
 
-	// writesVanishAfter is how many checks in a row find no write answered before reads stop counting as proof.
-	writesVanishAfter = 3
+	// vanishAfter is how many checks in a row find no write answered, or no read of the log, before other answers stop counting as proof.
+	vanishAfter = 3
 	// noticeTime is long enough for every gateway to notice an outage, and to say so in the roster.
 	noticeTime = 7 * time.Second
 
@@ -50,9 +50,20 @@ type bucketWatch struct {
 	logger    *slog.Logger
 
 	seen backing.Evidence // at the start of the last check
-	// unanswered counts the checks since a write began, while none has been answered.
-	unanswered int
-	loss       atomic.Pointer[bucketLoss]
+	// Other answers do not show that these get through.
+	writes, logReads silence
+	loss             atomic.Pointer[bucketLoss]
+}
+
+// silence counts the checks since a request of some kind began, while none has been answered.
+type silence int
+
+func (s *silence) note(begun, answered bool) {
+	if answered {
+		*s = 0
+	} else if *s > 0 || begun {
+		*s++
+	}
 }
 
 // bucketLoss is why a gateway cannot use the bucket.
@@ -87,11 +98,8 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	earlier := r.seen
 	now := r.evidence()
 	r.seen = now
-	if now.WritesAnswered > earlier.WritesAnswered {
-		r.unanswered = 0
-	} else if r.unanswered > 0 || now.WritesBegun > earlier.WritesBegun {
-		r.unanswered++
-	}
+	r.writes.note(now.WritesBegun > earlier.WritesBegun, now.WritesAnswered > earlier.WritesAnswered)
+	r.logReads.note(now.LogReadsBegun > earlier.LogReadsBegun, now.LogReadsAnswered > earlier.LogReadsAnswered)
 	err := r.strayServer(ctx)
 	if err != nil {
 		return err
@@ -99,7 +107,7 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	switch {
-	case now.Rejections > earlier.Rejections || r.loss.Load() != nil || r.unanswered > 1:
+	case now.Rejections > earlier.Rejections || r.loss.Load() != nil || max(r.writes, r.logReads) > 1:
 		err = backing.ProbeBoth(ctx, r.bucket)
 	case now.Answers == earlier.Answers:
 		err = backing.ProbeRead(ctx, r.bucket)
@@ -107,8 +115,10 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	}
 	after := r.evidence()
 	served := after.Answers > now.Answers
-	if r.unanswered >= writesVanishAfter {
+	if r.writes >= vanishAfter {
 		served = after.WritesAnswered > now.WritesAnswered
+	} else if r.logReads >= vanishAfter {
+		served = after.LogReadsAnswered > now.LogReadsAnswered
 	}
 	merelySlow := served && !errors.Is(err, backing.ErrRejected)
 	if merelySlow {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"strings"
@@ -27,6 +28,10 @@ func (b *moodyBucket) Get(context.Context, string) ([]byte, error) {
 func (b *moodyBucket) Put(context.Context, string, ...[]byte) error {
 	b.puts++
 	return b.put
+}
+
+func (b *moodyBucket) List(context.Context, string, string) (backing.Page, error) {
+	return backing.Page{}, nil
 }
 
 func newReach(bucket *moodyBucket, othersCan bool) *bucketWatch {
@@ -85,10 +90,10 @@ func TestTheBucketIsLostIfWritesVanishThoughReadsAreAnswered(t *testing.T) {
 	bucket := moodyBucket{put: backing.ErrStalled}
 	r := newReach(&bucket, true)
 	_ = r.bucket.Put(t.Context(), "a client's")
-	for i := range 2 * writesVanishAfter {
+	for i := range 2 * vanishAfter {
 		_, _ = r.bucket.Get(t.Context(), "a client's")
 		r.check(t.Context())
-		if lost := r.loss.Load() != nil; lost != (i+1 >= writesVanishAfter) {
+		if lost := r.loss.Load() != nil; lost != (i+1 >= vanishAfter) {
 			t.Errorf("after %d checks, lost is %v", i+1, lost)
 		}
 	}
@@ -143,4 +148,49 @@ func TestTheBucketIsLostIfOneOfItsServersDoesNotHoldTheStore(t *testing.T) {
 	if loss := r.loss.Load(); loss == nil || loss.cause != backing.ErrNotOurs {
 		t.Errorf("the loss is %v", loss)
 	}
+}
+
+// listsOnly is refused every object that exists.
+type listsOnly struct{ backing.Bucket }
+
+func (b listsOnly) Get(ctx context.Context, key string) ([]byte, error) {
+	_, err := b.Bucket.Get(ctx, key)
+	return nil, cmp.Or(err, backing.ErrRejected)
+}
+
+func TestTheBucketIsLostIfNoEntryThatExistsCanBeRead(t *testing.T) {
+	failing := backingtest.New()
+	failing.SetHook(func(c backingtest.Call) backingtest.Fault {
+		if c.Op == "get" && strings.HasPrefix(c.Key, "log/") {
+			return backingtest.Fail
+		}
+		return backingtest.None
+	})
+	for name, bucket := range map[string]backing.Bucket{"refused": listsOnly{backingtest.New()}, "failing": failing} {
+		busy := &busyMeanwhile{Bucket: bucket}
+		watched := backing.WithWatching(busy)
+		busy.watched = watched
+		r := newReach(nil, true)
+		r.bucket = watched
+		r.evidence = watched.Evidence
+		for check := 1; check <= 6; check++ {
+			_ = watched.Put(t.Context(), "log/1", []byte("entry"))
+			_, _ = watched.Also(bucket).Get(t.Context(), "log/1")
+			r.check(t.Context())
+			if check >= 3 && r.loss.Load() == nil {
+				t.Errorf("%s: the gateway is ready at check %d", name, check)
+			}
+		}
+	}
+}
+
+// busyMeanwhile has a client's write answered during each read.
+type busyMeanwhile struct {
+	backing.Bucket
+	watched *backing.Watched
+}
+
+func (b *busyMeanwhile) Get(ctx context.Context, key string) ([]byte, error) {
+	_ = b.watched.Put(ctx, "a client's")
+	return b.Bucket.Get(ctx, key)
 }

@@ -192,3 +192,18 @@ func TestACommitWhoseEntryACheckpointHasJustReplacedIsAcknowledged(t *testing.T)
 		must(t, w.commit(t))
 	})
 }
+
+func TestALeaderThatIsRefusedOnlyTheSegmentsThatExistFailsItsLook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		w.leaderProxy.hidesSegments.Store(true)
+		if w.store(t, "ab/segment") == nil {
+			t.Fatal("the segment was confirmed")
+		}
+		if identity.LookForSegments(t.Context(), w.leader.Bucket) == nil {
+			t.Error("the leader passes its look")
+		}
+		w.leaderProxy.hidesSegments.Store(false)
+		must(t, identity.LookForSegments(t.Context(), w.leader.Bucket))
+	})
+}

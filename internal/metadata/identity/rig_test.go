@@ -28,9 +28,11 @@ type server struct {
 	disk  atomic.Pointer[backingtest.Fake]
 	delay atomic.Int64 // is added to each trip
 	// limit, if set, is the rate limit for HEADs.
-	limit    atomic.Pointer[rate.Limiter]
-	refused  atomic.Int64
-	listener *backingtest.Listener
+	limit   atomic.Pointer[rate.Limiter]
+	refused atomic.Int64
+	// hidesSegments refuses a HEAD of any key that exists.
+	hidesSegments atomic.Bool
+	listener      *backingtest.Listener
 }
 
 func startServer(t *testing.T, disk *backingtest.Fake) *server {
@@ -74,6 +76,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		if err != nil {
 			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+			return
+		}
+		if r.Method == http.MethodHead && s.hidesSegments.Load() {
+			w.WriteHeader(http.StatusForbidden)
 			return
 		}
 		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, data))
