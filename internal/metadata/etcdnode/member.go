@@ -110,6 +110,7 @@ type Member struct {
 	bucketTrouble atomic.Pointer[string] // as in Status
 	silent        sync.Map               // whether each other member, by name, failed its last poll
 	proofs        proofs
+	probingDisk   atomic.Pointer[time.Time] // since when, if it is
 }
 
 // New checks cfg.
@@ -171,6 +172,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 	background.Go(func() { m.fail(server.Serve(peers)) })
 	background.Go(func() { m.fail(m.acceptClients(clients)) })
 	background.Go(func() { m.learnStore(ctx) })
+	background.Go(func() { m.watchDisk(ctx) })
 
 	m.steer(ctx)
 	m.retire()

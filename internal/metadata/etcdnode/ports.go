@@ -57,6 +57,10 @@ func (m *Member) peerServer() *http.Server {
 }
 
 func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
+	if (r.URL.Path == statusPath || r.URL.Path == trialPath) && m.diskHangs() {
+		http.Error(w, "this member's disk hangs", http.StatusServiceUnavailable)
+		return
+	}
 	if r.URL.Path == statusPath {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(m.Status()) // the poller hung up
@@ -152,6 +156,9 @@ func (m *Member) ask(ctx context.Context, address string) (s Status, err error) 
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
 	if err != nil {
 		return s, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return s, fmt.Errorf("the member at %s answers %q", address, strings.TrimSpace(string(body)))
 	}
 	err = json.Unmarshal(body, &s)
 	if err == nil && s.Format != identity.StoreFormat {
