@@ -72,9 +72,10 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
 	var m *etcdnode.Member
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Throttled: throttling.Lately, Logger: logger, Others: commitlog.RemoteOthers{
-		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
-	}})
+	host := commitlog.NewHost(commitlog.HostConfig{
+		Bucket: vetted, Throttled: throttling.Lately, Now: backing.ClockOf(opened).Earlier, Logger: logger,
+		Others: commitlog.RemoteOthers{Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() }},
+	})
 	m, err = etcdnode.New(etcdnode.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), Reserve: etcdnode.ReserveFor(int64(c.Quota)),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,

@@ -41,7 +41,7 @@ func (c Condition) holds(v *Version) bool {
 	case len(c.Match) > 0 && !matches(c.Match, v.ETag),
 		matches(c.NoneMatch, v.ETag),
 		len(c.Match) == 0 && !c.UnmodifiedSince.IsZero() && v.modifiedSince(c.UnmodifiedSince),
-		len(c.NoneMatch) == 0 && !c.ModifiedSince.IsZero() && !v.modifiedSince(c.ModifiedSince) && !v.delayedAt(c.ModifiedSince),
+		len(c.NoneMatch) == 0 && !c.ModifiedSince.IsZero() && !v.modifiedSince(c.ModifiedSince),
 		!c.ModifiedAt.IsZero() && (!v.DatedAt(c.ModifiedAt) || v.SharesSecond()),
 		c.Size != nil && *c.Size != v.Size,
 		c.Stamp != 0 && c.Stamp != v.Stamp:

@@ -50,7 +50,7 @@ func (v *Version) modifiedSince(since time.Time) bool {
 	if v.DatedAt(since) {
 		return v.SharesSecond()
 	}
-	return v.Modified.Unix() > since.Unix()
+	return v.Modified.Unix() > since.Unix() || v.delayedAt(since)
 }
 
 // delayedAt reports whether v was dated before a second, and may not have taken effect by its start.

@@ -9,19 +9,15 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
-const (
-	// longDelay is the least time from a write's date to its answer that is worth a note. HTTP's dates are no finer.
-	longDelay = time.Second
-	// noteWait is how long the answer waits for that note, which goes on without it.
-	noteWait = 500 * time.Millisecond
-)
+// noteWait is how long an answer waits for its note, which goes on without it. It is a round number that was not measured.
+const noteWait = 500 * time.Millisecond
 
 // noteDelay is called when a version has taken effect. If that was long after its date, a client
-// may have downloaded the version before in between, and may quote that time in If-Modified-Since.
+// may have downloaded the version before in between, and may quote that time in a condition.
+// The appender notes it too, but may die first, and does not make the answer wait.
 func (s *Store) noteDelay(ctx context.Context, b object.BucketRef, key string, date time.Time) {
 	now := s.now()
-	if now.Sub(date) < longDelay {
+	if now.Sub(date) < catalog.LongDelay {
 		return
 	}
 	noted := make(chan struct{})

@@ -74,11 +74,7 @@ func TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce(t *testing.T) {
 }
 
 func TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween(t *testing.T) {
-	copying := func(ctx context.Context, s *scene) error {
-		_, err := s.Copy(ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
-		return err
-	}
-	for _, replace := range []write{putting("k", 3), copying} {
+	for _, replace := range []write{putting("k", 3), copyingToK} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newScene(t)
 			time.Sleep(time.Minute)
@@ -101,4 +97,46 @@ func TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween(
 			}
 		})
 	}
+}
+
+// The longer pause outlasts the gateway's patience, so the write fails, and takes effect later all the same.
+func TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile(t *testing.T) {
+	completing := func(ctx context.Context, s *scene) error {
+		digest := func(object.Upload, []object.Part) (object.Digest, error) { return object.Digest{ETag: "whole"}, nil }
+		_, err := s.Complete(ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
+		return err
+	}
+	for name, replace := range map[string]write{"put": putting("k", 3), "copy": copyingToK, "complete": completing} {
+		for _, pause := range []time.Duration{4 * time.Second, 8 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				time.Sleep(time.Minute)
+				s.NotesDelays.Store(true)
+				before := dateOf(t, s)
+				downloaded, resumed := time.Now().Add(3*time.Second), time.Now().Add(pause)
+				s.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
+					time.Sleep(time.Until(resumed))
+					return backingtest.None
+				})
+				err := replace(t.Context(), s)
+				time.Sleep(time.Minute)
+				v, _ := s.Head(t.Context(), s.full, "k")
+				if !v.Modified.After(before.Add(time.Second)) || (err != nil) != (pause > 6*time.Second) {
+					t.Fatalf("%s, paused for %v: the write got %v, and the key is dated %v", name, pause, err, v.Modified)
+				}
+				for since, want := range map[time.Time]bool{downloaded: true, v.Modified: false, resumed.Add(time.Second): false} {
+					modified := (object.Condition{ModifiedSince: since}).Check(&v) == nil
+					unmodified := (object.Condition{UnmodifiedSince: since}).Check(&v) == nil
+					if modified != want || unmodified == want {
+						t.Errorf("%s, paused for %v: dated %v, and since %v modified: %v, unmodified: %v", name, pause, v.Modified, since, modified, unmodified)
+					}
+				}
+			})
+		}
+	}
+}
+
+func copyingToK(ctx context.Context, s *scene) error {
+	_, err := s.Copy(ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
+	return err
 }

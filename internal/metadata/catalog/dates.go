@@ -133,6 +133,23 @@ type NoteDelay struct {
 	Modified, Until time.Time
 }
 
+// LongDelay is the least time from a version's date to its taking effect that is worth a note. HTTP's dates are no finer.
+const LongDelay = time.Second
+
+// Delays returns the notes that are due, if the entries have been applied just now.
+func (a Applied) Delays(entries []Entry, now time.Time) (notes []NoteDelay) {
+	for _, e := range entries {
+		for _, command := range e.Commands {
+			date := a.Results[command.ID].Modified
+			if !date.IsZero() && now.Sub(date) >= LongDelay {
+				bucket, key := target(command.Op)
+				notes = append(notes, NoteDelay{Bucket: bucket, Key: key, Modified: date, Until: now})
+			}
+		}
+	}
+	return notes
+}
+
 func (o NoteDelay) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
 	c.text(&o.Key)

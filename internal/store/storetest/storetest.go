@@ -11,7 +11,9 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
@@ -31,6 +33,8 @@ type Rig struct {
 	Backing   *backingtest.Fake
 	Catalog   *catalog.Catalog
 	CommitLog *commitlog.Log
+	// NotesDelays gives the appender a clock. Without one, a version that a test has dated by hand adds no entry.
+	NotesDelays atomic.Bool
 }
 
 // New returns an empty store that runs until the test ends.
@@ -41,16 +45,27 @@ func New(t testing.TB) *Rig {
 	if err := commitlog.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
-	r.CommitLog = StartLog(t, r.Catalog, r.Backing)
+	r.CommitLog = startLog(t, r.Catalog, r.Backing, r.now)
 	r.Store = store.New(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing}})
 	return r
 }
 
+func (r *Rig) now() time.Time {
+	if r.NotesDelays.Load() {
+		return time.Now()
+	}
+	return time.Time{}
+}
+
 // StartLog runs a gateway's log, and the appender of a catalog of one member, until the test ends.
 func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlog.Log {
+	return startLog(t, c, bucket, nil)
+}
+
+func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, now func() time.Time) *commitlog.Log {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
 	throttling := backing.WithThrottling(bucket)
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: throttling, Throttled: throttling.Lately, Others: alone})
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: throttling, Throttled: throttling.Lately, Now: now, Others: alone})
 	host.Admit(c.Store())
 	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: host})
 	var running sync.WaitGroup
