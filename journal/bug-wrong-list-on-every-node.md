@@ -7,9 +7,11 @@
 **Cause.** Nodes proved to each other that they had the same list, and labels gave each server its place. Nothing durable said how many there are.
 
 **Fix.** Each epoch's leader records the number, as an object under `servers/`. Founders, `fsck` and `salvage` exit if they were given another. It is an object of its own, so that an operator who has really joined the servers can replace it.
-A store of an earlier release gets it when it is upgraded. A tester gave the wrong list at that very start, so founders first look for a label that a lone server would not have, and for segments on the first server that their list
-deals to another. A store before format 3 has no labels, so there a list that is cut down to its first server passes for a store that never had more.
+A store of an earlier release gets it when it is upgraded. A tester gave the wrong list at that very start, so founders first look for a label that a lone server would not have, and for segments that their list
+deals to another server. At first they looked only on the first, and a tester swapped the second and the third. A store before format 3 has no labels, so a lone server there is also refused if it has just the share that a longer list deals to its first.
 
-**Test.** `TestNodesThatAreAllGivenAnotherNumberOfServersExit` in `test` and `TestAnOlderStoreShowsOverHowManyServersItIsSpread` in `internal/metadata/identity`, which fail without the fix.
+That takes up to 16 segments to tell. So a store of under about 50 objects can still be upgraded with its first server alone. Reads of what the others hold then get 503 until they are copied into the first. Nothing is lost, and no answer is wrong.
 
-**Cost.** Format 4. A listing and a PUT in each rebuild; not measured.
+**Test.** `TestNodesThatAreAllGivenAnotherNumberOfServersExit` in `test` and `TestAnOlderStoreShowsOverHowManyServersItIsSpread` and `TestAStoreWithoutLabelsShowsItsListOfServers` in `internal/metadata/identity`, which fail without the fix.
+
+**Cost.** Format 4. A listing and a PUT in each rebuild, and 16 listings of each server in an upgrade; not measured.

@@ -97,6 +97,14 @@ func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 	if err != nil {
 		return e, err
 	}
+	e, err = e.readLast(ctx, bucket)
+	if e.Last.Format == 0 && e.Opened > 0 && e.Opened < e.Last.Epoch {
+		return e.beforeFirstRelease(ctx, bucket)
+	}
+	return e, err
+}
+
+func (e Epochs) readLast(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 	for _, key := range e.records {
 		body, err := bucket.Get(ctx, key)
 		if err != nil && backing.MayBeDamage(ctx, err) && slices.Contains(e.records, key+openedSuffix) {
@@ -115,6 +123,20 @@ func ReadEpochs(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
 			break
 		}
 	}
+	return e, nil
+}
+
+// beforeFirstRelease passes over the records that the first release has written into a store of format 3 or later.
+// It knows no formats, and so writes one whenever it is started, although it cannot read that log. It marks none as opened.
+func (e Epochs) beforeFirstRelease(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
+	served := e
+	served.records = []string{epochKey(e.Opened), epochKey(e.Opened) + openedSuffix}
+	served, err := served.readLast(ctx, bucket)
+	if err != nil || served.Last.Format < 3 {
+		return e, err
+	}
+	e.Last = served.Last
+	e.lastKey = served.lastKey
 	return e, nil
 }
 

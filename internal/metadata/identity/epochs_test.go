@@ -86,3 +86,19 @@ func TestAnEpochRecordThatTheServerCannotReadIsReadFromItsCopy(t *testing.T) {
 		must(t, way.Bucket.Delete(ctx, "key"))
 	})
 }
+
+func TestTheFirstReleaseDoesNotTakeAnUpgradedStoresID(t *testing.T) {
+	ctx := t.Context()
+	bucket := newStore(t)
+	upgraded, err := identity.MarkOpened(ctx, bucket, 1)
+	must(t, err)
+	must(t, bucket.Put(ctx, "epochs/4294967293", []byte(`{"epoch":2,"members":["a"]}`)))
+	must(t, bucket.Put(ctx, "epochs/4294967292", []byte(`{"epoch":3,"members":["a"]}`)))
+
+	epochs, err := identity.ReadEpochs(ctx, bucket)
+	must(t, err)
+	next, err := epochs.Append(ctx, bucket, identity.EpochRecord{})
+	if err != nil || epochs.Last.Epoch != 1 || next.Store != upgraded.Store || next.Epoch != 4 {
+		t.Errorf("after %+v, the next epoch is %+v, %v", epochs.Last, next, err)
+	}
+}

@@ -4,10 +4,11 @@ package identity
 // they have the same list, but all may have been given the same wrong one. So the bucket keeps the number.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -38,18 +39,18 @@ func CheckServers(ctx context.Context, bucket backing.Bucket, id string) error {
 	if err != nil || evidence == "" {
 		return err
 	}
-	return fmt.Errorf("%w: --backing-endpoint names %d servers, but the first holds %s: if the list is right, make %s%[2]d the only object under %s",
+	return fmt.Errorf("%w: --backing-endpoint names %d servers, but %s: if the list is right, make %s%[2]d the only object under %s",
 		ErrMismatch, count, evidence, countPrefix, serversPrefix)
 }
 
-// contradiction returns a key that shows another number, or "". Before format 4 none was recorded.
+// contradiction says what shows another list, or returns "". Before format 4 none was recorded.
 func contradiction(ctx context.Context, bucket backing.Bucket, id string, count int) (string, error) {
 	page, err := bucket.List(ctx, serversPrefix, "")
 	recorded := false
 	for _, e := range page.Entries {
 		noted, malformed := strconv.Atoi(strings.TrimPrefix(e.Key, countPrefix))
 		if malformed == nil && noted != count {
-			return e.Key, nil
+			return "the first holds " + e.Key, nil
 		}
 		recorded = recorded || malformed == nil
 	}
@@ -61,27 +62,62 @@ func contradiction(ctx context.Context, bucket backing.Bucket, id string, count 
 	}
 	label := labelKey(id, 0) // which a lone server never gets
 	page, err = bucket.List(ctx, label, "")
-	if len(page.Entries) == 0 || page.Entries[0].Key != label {
-		return "", err
+	if err != nil || len(page.Entries) > 0 && page.Entries[0].Key == label {
+		return "the first holds " + label, err
 	}
-	return label, nil
+	return shareOfMore(ctx, bucket)
 }
 
-// misplacedSegment looks among some of the first server's segments for one that the list deals to another.
+// misplacedSegment looks among some of each server's segments for one that the list deals to another.
 func misplacedSegment(ctx context.Context, bucket backing.Bucket) (string, error) {
-	var found [16]string // by the first hex digit
+	for place, server := range backing.Servers(bucket) {
+		keys, err := sampleSegments(ctx, server)
+		if err != nil {
+			return "", err
+		}
+		for _, key := range keys {
+			if right := backing.PlaceOf(bucket, key); right != place {
+				return fmt.Sprintf("%s is on server %d, where the list has it on server %d", key, place+1, right+1), nil
+			}
+		}
+	}
+	return "", nil
+}
+
+// These are round numbers. By chance, a lone server passes for the first of several in under one of 10,000 very small stores.
+const (
+	mostServersGuessed = 16
+	leastOdds          = 1 << 16
+)
+
+// shareOfMore finds out whether a server has just those segments that a longer list deals to its first.
+func shareOfMore(ctx context.Context, server backing.Bucket) (string, error) {
+	keys, err := sampleSegments(ctx, server)
+	for count := 2; count <= mostServersGuessed; count++ {
+		longer := backing.Spread(slices.Repeat([]backing.Bucket{server}, count)...)
+		allOnFirst := !slices.ContainsFunc(keys, func(key string) bool { return backing.PlaceOf(longer, key) != 0 })
+		if allOnFirst && math.Pow(float64(count), float64(len(keys))) >= leastOdds {
+			return fmt.Sprintf("this one has only the segments that belong on the first of %d", count), err
+		}
+	}
+	return "", err
+}
+
+// sampleSegments returns one segment's key for each of the folders that a few listings show. A folder is dealt as a whole.
+func sampleSegments(ctx context.Context, server backing.Bucket) ([]string, error) {
+	var found [16][]string // by the first hex digit
 	var listings errgroup.Group
 	for digit := range found {
 		listings.Go(func() error {
-			page, err := backing.Servers(bucket)[0].List(ctx, fmt.Sprintf("%x", digit), "")
+			page, err := server.List(ctx, fmt.Sprintf("%x", digit), "")
 			for _, e := range page.Entries {
-				if _, isSegment := stripe.ParseSegmentKey(e.Key); isSegment && backing.PlaceOf(bucket, e.Key) != 0 {
-					found[digit] = e.Key
+				if _, isSegment := stripe.ParseSegmentKey(e.Key); isSegment {
+					found[digit] = append(found[digit], e.Key)
 				}
 			}
 			return err
 		})
 	}
 	err := listings.Wait()
-	return cmp.Or(found[:]...), err
+	return slices.CompactFunc(slices.Concat(found[:]...), func(a, b string) bool { return a[:2] == b[:2] }), err
 }

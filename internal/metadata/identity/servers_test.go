@@ -2,6 +2,8 @@ package identity_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"mayfly/internal/backing"
@@ -29,5 +31,32 @@ func TestAnOlderStoreShowsOverHowManyServersItIsSpread(t *testing.T) {
 		}
 		must(t, identity.NoteServers(ctx, servers[0], 1)) // the operator has joined them
 		must(t, identity.CheckServers(ctx, servers[0], "ID"))
+	}
+}
+
+// Before format 3 there were no labels. A listing of a large store shows only the first folder of each digit.
+func TestAStoreWithoutLabelsShowsItsListOfServers(t *testing.T) {
+	ctx := t.Context()
+	for right := 1; right <= 4; right++ {
+		for _, onlyFirstFolders := range []bool{false, true} {
+			servers := []backing.Bucket{backingtest.New(), backingtest.New(), backingtest.New(), backingtest.New()}[:right]
+			spread, shown := backing.Spread(servers...), map[string]bool{}
+			for n := range 2000 {
+				key := stripe.NewBlob(stripe.ContentID{byte(n), byte(n >> 8)}, 5000, stripe.Shape{Data: 10, Rows: 64}).SegmentKeys()[0]
+				listing := fmt.Sprint(backing.PlaceOf(spread, key), key[:1])
+				if !onlyFirstFolders || !shown[listing] {
+					must(t, spread.Put(ctx, key))
+				}
+				shown[listing] = true
+			}
+			must(t, identity.CheckServers(ctx, spread, "ID"))
+			if err := identity.CheckServers(ctx, servers[0], "ID"); errors.Is(err, identity.ErrMismatch) != (right > 1) {
+				t.Errorf("a store on %d servers is given the first: %v", right, err)
+			}
+			slices.Reverse(servers[1:])
+			if err := identity.CheckServers(ctx, backing.Spread(servers...), "ID"); errors.Is(err, identity.ErrMismatch) != (right > 2) {
+				t.Errorf("a store on %d servers is given all but the first in reverse: %v", right, err)
+			}
+		}
 	}
 }
