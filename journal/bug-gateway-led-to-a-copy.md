@@ -11,7 +11,7 @@ and [about each new connection](bug-new-connection-leads-to-a-copy.md), and a qu
 **Fix.** No write is acknowledged on one node's word.
 
 - Before a write commits, the leader must find every one of its segments (`identity.Confirm`). Without an answer in 8 s the write gets 503. A leader whose requests for them are late is in doubt, and hands the leadership on as it does for a late entry.
-- After the commit, the gateway must read the entry, and find its own command in it (`commitlog/confirm.go`). A checkpoint that covers the entry will do. A repeated Complete, which is answered from the catalog, commits an empty command for this.
+- After the commit, the gateway must read the entry, and find its own command in it (`commitlog/confirm.go`). A checkpoint that covers the entry will do. It must find [the entries before it](bug-acknowledged-beyond-a-gap.md) too. A repeated Complete, which is answered from the catalog, commits an empty command for this.
 
 The bookkeeping of new connections is gone. The proof every 10 s stays, and only makes a gateway exit. It does so too if it is the leader that is astray, since two nodes cannot tell which of them is wrong.
 

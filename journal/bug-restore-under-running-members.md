@@ -9,8 +9,13 @@
 **Fix.** Before a repair, a checkpoint or a sweep, it looks whether an entry is gone with its copy. If so, it looks for the bytes of every version since the checkpoint. If any are gone too, it changes nothing, answers 503
 and says that the bucket has gone back (`commitlog/putback.go`). If none are, every acknowledged write is still there, and the log is repaired as before.
 
-Other gateways may go on serving the later state until the members restart. A write that they take meanwhile lies beyond a gap, so that rebuild waits for the operator.
+A tester found two holes. The collector deleted the restored version's bytes before that look, and a bucket that had lost only the parts of open uploads passed, so that a Complete was acknowledged without its bytes.
+Now the look covers confirmed parts. And [while the log has a gap](bug-acknowledged-beyond-a-gap.md), no gateway collects anything or acknowledges a write.
+
+Other gateways may go on serving reads of the later state, which is the one that clients were told of, until the members restart. A write that they refuse meanwhile lies beyond the gap, so that rebuild waits for the operator.
+A delete that the collector had already sent when the bucket was put back cannot be called back: the server takes it for one of the restored bucket. So stop the members first, as the guide says.
 
 **Test.** `TestTheUpkeepLeavesABucketAloneThatWasPutBackUnderIt` and `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` in `internal/metadata/commitlog` and `TestTheSweepTakesNothingFromABucketThatWasPutBack` in `internal/metadata/gc`, which fail without the fix.
+So do `TestABucketThatWasPutBackIsKnownByTheBytesOfAPartToo` and `TestNoReleaseIsCollectedFromABucketThatWasPutBack`, beside them.
 
-**Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.
+**Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. Each round of collection looks for the latest entries. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.

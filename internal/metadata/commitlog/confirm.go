@@ -34,7 +34,7 @@ func (f *flight) noteEntry(applied catalog.Applied) {
 	}
 }
 
-// confirm returns nil if the witness holds the commands. All were sent after entry sentAfter.
+// confirm returns nil if the witness holds the commands, where a rebuild would reach them. All were sent after entry sentAfter.
 func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome catalog.Outcome, sentAfter uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit) // longer than one read, whose own error says more
 	defer cancel()
@@ -51,6 +51,17 @@ func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome c
 			numbers = append(numbers, n)
 		}
 	}
+	if len(numbers) == 0 {
+		return nil
+	}
+	searches, ctx := errgroup.WithContext(ctx)
+	searches.Go(func() error { return l.find(ctx, sought, numbers) })
+	searches.Go(func() error { return l.checkUnbrokenTo(ctx, slices.Max(numbers)) })
+	return searches.Wait()
+}
+
+// find returns nil if the entries of those numbers hold all the commands that are sought.
+func (l *Log) find(ctx context.Context, sought map[catalog.CommandID]uint64, numbers []uint64) error {
 	for some := range slices.Chunk(numbers, entriesPerSearch) {
 		found, err := l.commandsIn(ctx, some)
 		if err != nil {
@@ -62,9 +73,6 @@ func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome c
 		if len(sought) == 0 {
 			return nil
 		}
-	}
-	if len(numbers) == 0 {
-		return nil
 	}
 	return l.checkTruncated(ctx, slices.Max(numbers))
 }
@@ -102,7 +110,7 @@ func (l *Log) commandsIn(ctx context.Context, numbers []uint64) ([]catalog.Comma
 // readShared reads an object once for all the commits that are answered together.
 func (l *Log) readShared(ctx context.Context, key string, number uint64) (stored, error) {
 	reading := l.readings.DoChan(key, func() (any, error) {
-		return readStored(context.WithoutCancel(ctx), l.cfg.Witness, key, number)
+		return readStored(context.WithoutCancel(ctx), l.witness(), key, number)
 	})
 	select {
 	case read := <-reading:

@@ -5,7 +5,7 @@
 //
 //   - a commit is answered only once the catalog shows it applied, and only an
 //     entry that the bucket holds twice is ever applied (see entries.go);
-//   - a client's commit is acknowledged only once its gateway has found that entry too (see confirm.go);
+//   - a client's commit is acknowledged only once its gateway has found that entry too, and no gap before it (see confirm.go);
 //   - a catalog that has been replaced commits nothing more (see takeover.go);
 //   - a commit takes effect at most once, however it is retried or forwarded;
 //   - a commit that ends in an error may still take effect, whole, later;
@@ -84,6 +84,7 @@ type Config struct {
 type Log struct {
 	cfg         Config
 	spareMarker *marker
+	trail       trail
 	readings    singleflight.Group // of confirm, by the entry's key
 
 	atRisk   atomic.Bool

@@ -4,14 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
 // A bucket may be put back to an earlier state under a running catalog. To the upkeep that looks like lost
 // entries and orphans, and it would replace the restored log and delete the restored bytes. If the later
 // versions' bytes went with their entries, a key would then have neither version. So when entries
-// are gone with their copies, the upkeep first looks for the bytes of what was written since the checkpoint.
+// are gone with their copies, the upkeep first looks for the bytes of open uploads, and of what was written since the checkpoint.
 // If all are there, the catalog's state is whole, and it is the one that clients were told of.
 
 // CheckNotPutBack fails if entries and bytes are both gone, and from then on so does every read of this
@@ -26,6 +28,16 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 		return err
 	}
 	return snapshot.Buckets(ctx, func(b object.Bucket) error {
+		err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
+			gone, err := l.partIsGone(ctx, snapshot, b.BucketRef, u)
+			if err != nil || !gone {
+				return err
+			}
+			return l.cfg.Catalog.NoteWentBack(fmt.Sprintf("it lacks entry %d, and the bytes of a part of %q", lost, b.Name+"/"+u.Key))
+		})
+		if err != nil {
+			return err
+		}
 		return snapshot.Versions(ctx, b.Name, "", func(v object.Version) error {
 			if v.Stamp <= m.Position.Stamp {
 				return nil
@@ -70,4 +82,36 @@ func (l *Log) bytesAreGone(ctx context.Context, b object.BucketRef, v object.Ver
 	}
 	found, err := l.cfg.Catalog.Lookup(ctx, b, v.Key)
 	return found.Version != nil && found.Version.Content == v.Content, err
+}
+
+// partIsGone is likewise false for a part that has been replaced. One that is unconfirmed promises no bytes.
+func (l *Log) partIsGone(ctx context.Context, before *catalog.Snapshot, b object.BucketRef, u object.Upload) (bool, error) {
+	parts, err := before.Parts(ctx, u, 0, object.MaxParts)
+	if err != nil {
+		return false, err
+	}
+	var gone []object.Part
+	for _, p := range parts {
+		stored, err := storedIn(l.cfg.Bucket)(ctx, catalog.BlobsOf(p))
+		if err != nil {
+			return false, err
+		}
+		if !stored && !p.Unconfirmed {
+			gone = append(gone, p)
+		}
+	}
+	if len(gone) == 0 {
+		return false, nil
+	}
+	_, now, err := l.cfg.Catalog.Upload(ctx, b, u.Key, u.ID)
+	if _, closed := errors.AsType[object.Refusal](err); closed {
+		return false, fmt.Errorf("an upload of %q has just ended, and may have made a version without bytes", b.Name+"/"+u.Key)
+	}
+	if err == nil {
+		parts, err = now.Parts(ctx, u, 0, object.MaxParts)
+	}
+	stillNamed := func(p object.Part) bool {
+		return slices.ContainsFunc(gone, func(g object.Part) bool { return g.Blob == p.Blob })
+	}
+	return err == nil && slices.ContainsFunc(parts, stillNamed), err
 }

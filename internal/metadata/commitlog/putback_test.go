@@ -121,4 +121,25 @@ func TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack(t *testing.T) {
 	})
 }
 
+func TestABucketThatWasPutBackIsKnownByTheBytesOfAPartToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ctx := storetest.New(t), t.Context()
+		grow(t, r, 5)
+		b, err := r.Bucket(ctx, "b")
+		must(t, err)
+		putBack := r.Backing.Snapshot()
+		id, err := r.CreateUpload(ctx, b.BucketRef, object.Upload{Key: "later"})
+		must(t, err)
+		_, err = r.PutPart(ctx, b.BucketRef, "later", id, 1, storetest.Body(make([]byte, 2*object.MaxInline)))
+		must(t, err)
+		time.Sleep(time.Minute)
+		putBack()
+		time.Sleep(time.Minute)
+
+		if _, err := r.Upload(ctx, b.BucketRef, "later", id); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("a read of the upload gives %v", err)
+		}
+	})
+}
+
 var alone = commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}

@@ -75,6 +75,10 @@ func (c *Collector) collect(ctx context.Context) error {
 // finish takes releases off the queue only after their segments are gone, so a
 // crash in between leaks nothing.
 func (c *Collector) finish(ctx context.Context, r round) error {
+	// In a bucket that was put back to before the release, these bytes are a key's only version.
+	if err := c.cfg.CommitLog.CheckUnbroken(ctx); err != nil {
+		return err
+	}
 	if err := c.remove(ctx, r.segments, &c.released); err != nil {
 		return err
 	}

@@ -59,6 +59,7 @@ type Log interface {
 	// Leads says whether this gateway should do the collecting.
 	Leads() bool
 	CheckNotPutBack(context.Context) error
+	CheckUnbroken(context.Context) error
 }
 
 // Config connects a collector to its gateway.

@@ -108,3 +108,16 @@ func TestTheSweepTakesNothingFromABucketThatWasPutBack(t *testing.T) {
 	}
 	r.expectSegments(1)
 }
+
+func TestNoReleaseIsCollectedFromABucketThatWasPutBack(t *testing.T) {
+	r := newRig(t)
+	r.put("key", nil)
+	putBack := r.Backing.Snapshot()
+	r.put("key", nil)
+	putBack()
+
+	if err := r.collector.collect(t.Context()); err == nil {
+		t.Error("the collector has gone on")
+	}
+	r.expectSegments(1)
+}

@@ -207,3 +207,16 @@ func TestALeaderThatIsRefusedOnlyTheSegmentsThatExistFailsItsLook(t *testing.T) 
 		must(t, identity.LookForSegments(t.Context(), w.leader.Bucket))
 	})
 }
+
+func TestNoCommitIsAcknowledgedBeyondAnEntryThatWentToACopy(t *testing.T) {
+	withAndWithoutAnElection(t, func(t *testing.T, w *writer) {
+		original := w.leaderProxy.disk.Load()
+		w.leaderProxy.switchToACopy(t)
+		_, err := w.log.Commit(t.Context(), catalog.Collected{})
+		must(t, err)
+		w.leaderProxy.disk.Store(original)
+		if err := w.commit(t); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -65,7 +65,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		page, _ := disk.List(r.Context(), r.FormValue("prefix"), "")
 		io.WriteString(w, "<ListBucketResult>")
 		for _, entry := range page.Entries {
-			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", entry.Key)
+			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size></Contents>", entry.Key, entry.Size)
 		}
 		io.WriteString(w, "</ListBucketResult>")
 	default:

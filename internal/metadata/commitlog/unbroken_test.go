@@ -1,0 +1,84 @@
+package commitlog_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/object"
+)
+
+// witnessing is a gateway that confirms its clients' commits, and does no upkeep.
+type witnessing struct {
+	*commitlog.Log
+	t       *testing.T
+	bucket  *backingtest.Fake
+	catalog *catalog.Catalog
+}
+
+func newWitnessing(t *testing.T) witnessing {
+	bucket, c := backingtest.New(), catalog.New(memkv.New())
+	must(t, commitlog.Recover(t.Context(), c, bucket, 1))
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone})
+	host.Admit(c.Store())
+	var leading sync.WaitGroup
+	leading.Go(func() { host.Lead(t.Context(), c) })
+	t.Cleanup(leading.Wait)
+	return witnessing{commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Witness: bucket, Members: host}), t, bucket, c}
+}
+
+func (w witnessing) commitForAClient() error {
+	head, err := w.catalog.Head(w.t.Context())
+	must(w.t, err)
+	_, err = w.CommitFenced(w.t.Context(), &catalog.Fence{Began: head.Number, Wanted: head.Number}, []catalog.Command{{Op: catalog.Collected{}}})
+	return err
+}
+
+// commitElsewhere adds entries that this gateway does not look for.
+func (w witnessing) commitElsewhere(entries int) {
+	for range entries {
+		_, err := w.Commit(w.t.Context(), catalog.Collected{})
+		must(w.t, err)
+	}
+}
+
+func (w witnessing) lose(folder string, number int) {
+	must(w.t, w.bucket.Delete(w.t.Context(), fmt.Sprintf("%s/%020d", folder, number)))
+}
+
+// Entry 1 is one that the gateway has found before, as in a bucket that is put back. After many entries it lists the log.
+func TestNoCommitIsAcknowledgedBeyondAGapUntilThatIsRepaired(t *testing.T) {
+	for lost := 1; lost <= 2; lost++ {
+		for _, others := range []int{1, 100} {
+			w := newWitnessing(t)
+			must(t, w.commitForAClient())
+			w.commitElsewhere(others)
+			w.lose("log", lost)
+			w.lose("log-copies", lost)
+			for _, more := range []int{0, 9 * others} {
+				w.commitElsewhere(more)
+				if err := w.commitForAClient(); !errors.Is(err, object.ErrUnavailable) {
+					t.Errorf("without entry %d, and with %d others: %v", lost, others, err)
+				}
+			}
+			must(t, w.Repair(t.Context()))
+			must(t, w.commitForAClient())
+		}
+	}
+}
+
+func TestOneLostObjectOfEachEntryIsNoGap(t *testing.T) {
+	for _, others := range []int{4, 100} {
+		w := newWitnessing(t)
+		w.commitElsewhere(others)
+		for n := 1; n <= others; n++ {
+			w.lose([]string{"log", "log-copies"}[n%2], n)
+		}
+		must(t, w.commitForAClient())
+	}
+}

@@ -1,0 +1,16 @@
+# A write was acknowledged beyond a gap in the log, and no rebuild applied it
+
+**State:** fixed. **Found by:** a tester, attacking [the fix for a leader that is led to a copy](bug-gateway-led-to-a-copy.md).
+
+**How it showed.** A proxy switched the members to a copy of the bucket while 24 clients wrote. After a restart of all nodes, up to 14 acknowledged keys gave 404, and nothing was reported.
+
+**Cause.** Up to twelve entries are on their way together. One went to the copy, and the next still reached the true bucket. A gateway looked only for its own entry, and the rebuild took the gap for the log's end.
+
+**Fix.** Before it acknowledges a write, a gateway also finds every entry from the last that it found before up to its own, or a checkpoint in their place (`commitlog/unbroken.go`). It reads them if they are few, and lists them otherwise.
+A gateway that has long been idle goes back 900 entries. An older gap is shown by the entries after it, so a rebuild refuses, and loses nothing in silence.
+
+**Test.** `TestNoCommitIsAcknowledgedBeyondAGapUntilThatIsRepaired` in `internal/metadata/commitlog` and `TestNoCommitIsAcknowledgedBeyondAnEntryThatWentToACopy` in `internal/metadata/identity`, which fail without the fix.
+The tester's case lost keys in 5 of 7 runs, and now in none of 7.
+
+**Cost.** A commit waits for the slowest of at least two reads, where it had one, and a gateway that writes reads nearly every entry. Not measured.
+If one of the latest entries is lost together with its copy, writes get 503 until the repair, which takes about 10 s on a small store.
