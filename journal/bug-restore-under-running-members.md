@@ -11,6 +11,7 @@ and says that the bucket has gone back (`commitlog/putback.go`). If none are, ev
 
 A tester found two holes. The collector deleted the restored version's bytes before that look, and a bucket that had lost only the parts of open uploads passed, so that a Complete was acknowledged without its bytes.
 Now the look covers confirmed parts. And [while the log has a gap](bug-acknowledged-beyond-a-gap.md), no gateway collects anything or acknowledges a write.
+A restore between the upkeep's survey and its look for a mark got a later mark written, which stopped the rebuild and now and then failed the first test below. It now looks for the mark first.
 
 Other gateways may go on serving reads of the later state, which is the one that clients were told of, until the members restart. A write that they refuse meanwhile lies beyond the gap, so that rebuild waits for the operator.
 A delete that the collector had already sent when the bucket was put back cannot be called back: the server takes it for one of the restored bucket. So stop the members first, as the guide says.

@@ -36,14 +36,15 @@ func (l *Log) Health() Health { return Health{l.atRisk.Load(), l.repairs.Load()}
 
 // checkAndRepair sees to it that the bucket holds all that a rebuild up to at needs.
 func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
+	// The mark comes first. If it is gone because the bucket was put back, the survey then shows that, and none is written.
+	known, err := newestMark(ctx, l.cfg.Bucket)
+	if err != nil {
+		return err
+	}
 	m, faults, err := survey(ctx, l.cfg.Bucket, at.Number, l.rotation.next)
 	if err == nil && len(faults) > 0 {
 		err = l.CheckNotPutBack(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	known, err := newestMark(ctx, l.cfg.Bucket)
 	if err != nil {
 		return err
 	}
