@@ -63,6 +63,7 @@ func run(ctx context.Context, args []string, out, stderr io.Writer) error {
 	}
 	isNode := slices.Contains([]string{"gateway", "catalog", "agent"}, command.Command())
 	if isNode {
+		signal.Ignore(syscall.SIGPIPE) // or the death of whatever reads a log would end the node
 		var queue *logqueue.Writer
 		queue = logqueue.New(stderr, func(lines int64) {
 			cli.logger(queue).Warn("lines of this log were lost, because it was not being read", "lines", lines)

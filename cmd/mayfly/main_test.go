@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -136,5 +137,24 @@ func TestANodeEndsThoughNobodyReadsItsLog(t *testing.T) {
 	case <-ended:
 	case <-time.After(20 * time.Second):
 		t.Error("it waits for its log")
+	}
+}
+
+func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
+	if os.Getenv("LOG_TO_A_BROKEN_PIPE") != "" {
+		_ = run(t.Context(), []string{"agent", "--gateway=http://127.0.0.1:1", "--access-key=k", "--secret-key=s", "--listen=nowhere"}, io.Discard, os.Stderr)
+		os.Exit(0)
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader.Close()
+	defer writer.Close()
+	node := exec.Command(os.Args[0], "-test.run="+t.Name())
+	node.Env = []string{"LOG_TO_A_BROKEN_PIPE=1"}
+	node.Stderr = writer
+	if err := node.Run(); err != nil {
+		t.Errorf("its first line ended it: %v", err)
 	}
 }
