@@ -11,4 +11,4 @@ so its writes looked late. Versions were dated ten minutes early too.
 
 **Test.** `TestTheGoSDKKeepsASlowGatewayAndLeaderFromOutvotingTheBucket` in `internal/s3api`, which fails without the fix.
 
-**Cost.** If a gateway has dated an answer by a fast bucket before it first heard the leader, a Go SDK that follows it keeps that gateway's dates fast for as long as it goes on.
+**Cost.** If a starting gateway [gets no time from the leader](bug-fast-bucket-after-a-restart.md), and dates an answer by a fast bucket, a Go SDK that follows it keeps that gateway's dates fast for as long as it goes on.

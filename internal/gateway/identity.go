@@ -38,6 +38,7 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if inCatalog.ID == "" {
 		return nil
 	}
+	g.learnTime(ctx)
 	admit := sync.OnceFunc(func() {
 		g.catalog.Expect(inCatalog.Tag())
 		g.storeTag.Store(inCatalog.Tag())
@@ -73,6 +74,16 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	admit()
 	g.bucket.Pass()
 	return g.watchStore(ctx, inBucket)
+}
+
+// learnTime comes before the first write is dated, which may be before the first proof.
+func (g *gateway) learnTime(ctx context.Context) {
+	const tries = 3
+	for range tries {
+		if identity.Witness(g.etcd.Witness).TellTime(ctx, g.clock) {
+			return
+		}
+	}
 }
 
 // awaitProof waits until the catalog has seen what this gateway writes, on every server.

@@ -90,17 +90,19 @@ func Confirm(ctx context.Context, bucket backing.Bucket, segments []string, witn
 	return nil
 }
 
-// TellTime gives the clock the witness's time, if that arrives while it is still true.
-func (witness Witness) TellTime(ctx context.Context, clock *backing.Clock) {
+// TellTime gives the clock the witness's time, if that arrives while it is still true, and reports whether it did.
+func (witness Witness) TellTime(ctx context.Context, clock *backing.Clock) bool {
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, timeKeepsFor)
 	defer cancel()
 	question, _ := json.Marshal(tokens{Time: true}) // which cannot fail
 	answer, err := witness(ctx, question)
 	var told time.Time
-	if err == nil && json.Unmarshal(answer, &told) == nil && time.Since(asked) <= timeKeepsFor {
-		clock.NoteLeader(told)
+	if err != nil || json.Unmarshal(answer, &told) != nil || time.Since(asked) > timeKeepsFor {
+		return false
 	}
+	clock.NoteLeader(told)
+	return true
 }
 
 func (witness Witness) ask(ctx context.Context, left tokens) error {
