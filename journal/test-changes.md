@@ -955,3 +955,8 @@ Every test that a bug's entry names exists. For some twenty of the worst bugs th
 - A write's call of the leader, and the gateway's use of a witness, in [the fix for a copy of the bucket](bug-gateway-led-to-a-copy.md). The rig did both itself. `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` now runs real programs.
 - The look before a checkpoint that is due, in [the fix for a restore](bug-restore-under-running-members.md). `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` is new.
 - The holding back of [a linked write's last bytes](bug-linked-last-byte-outlives-a-pause.md). Its test's reset overtook them anyway, and now comes 10 ms later.
+
+## A test demanded that `If-None-Match: *` succeeds over a delete marker
+
+`TestExactlyOneOfThoseWhoWantADeletedLinkedKeyAbsentGetsIt` came with [a fix that was partly undone](bug-linked-conditions-over-a-marker.md), because the only request that can succeed there may overwrite a direct write.
+`TestAPutThatWantsADeletedLinkedKeyAbsentIsNotToldThatItExists` takes its place. It demands no winner, but also no false 412, and that no such request is sent. **Nobody but its author has checked this yet.**

@@ -66,7 +66,6 @@ type change struct {
 
 	// These are for a server that keeps files. See pin.go and join.go.
 	before                 marks // of what the key held when its turn came
-	overMarker             bool  // the client wants the key absent, and the request says so by a deleted version's ETag
 	notedJoin, repeatsJoin bool
 }
 
@@ -142,11 +141,10 @@ func (b *Bucket) ending(r Request, method string) string {
 
 // effect is the same only for changes that leave the same behind. So a client's second try need not wait for
 // its first to lapse. A Complete has none: versitygw acknowledges a second one while the first is still at work.
-// Nor has a change there that wants its key absent, since over a delete marker two of those could both succeed.
 func (c *change) effect() string {
 	r := c.request
 	switch {
-	case r.completes(), c.wantsAbsence():
+	case r.completes():
 		return ""
 	case r.replaces() && r.Method == http.MethodDelete:
 		return deletes

@@ -120,19 +120,17 @@ func (c *change) wantsAbsence() bool {
 	return c.keepsFiles.Load() && c.request.makesVersion() && h.Get("If-None-Match") == object.Any && h.Get("If-Match") == ""
 }
 
-// pinWantedAbsence replaces the client's condition only by the ETag under a delete marker, and never drops it.
+// pinWantedAbsence passes on no refusal of the client's condition while the key is absent. Nor does it put the
+// ETag under a delete marker in its place, which a direct writer could give the key again meanwhile.
 func (c *change) pinWantedAbsence(ctx context.Context, h http.Header) (pinned bool, err error) {
-	c.overMarker = false
 	now, err := c.look(ctx)
 	if err != nil || now != (marks{}) {
 		return false, err
 	}
-	pinned, err = c.pinAbsent(ctx, h)
-	c.overMarker = h.Get("If-Match") != ""
-	if c.overMarker {
-		h.Del("If-None-Match")
+	if c.misses.choose(h, "", ifAbsent()) {
+		return true, nil
 	}
-	return pinned, err
+	return false, Refusal{http.StatusServiceUnavailable, "ServiceUnavailable", "The key is absent, but the linked bucket refuses If-None-Match for it, as some do for a deleted key."}
 }
 
 // look returns the marks of what the key holds, which are zero if the bucket shows no object.
@@ -153,23 +151,17 @@ func (c *change) look(ctx context.Context) (marks, error) {
 	return found, nil
 }
 
-// judgePresence refuses a change whose If-Match would be met by a deleted version, or by one that is no longer deleted.
+// judgePresence refuses a change whose If-Match would be met by a deleted version.
 func (c *change) judgePresence(ctx context.Context) (err error) {
 	wantsPresence := c.request.makesVersion() && c.request.Header.Get("If-Match") != ""
-	if !wantsPresence && !c.overMarker && !c.request.completes() {
+	if !wantsPresence && !c.request.completes() {
 		return nil
 	}
 	c.before, err = c.look(ctx)
-	absent := c.before == marks{}
-	switch {
-	case err != nil:
-		return err
-	case wantsPresence && absent:
+	if err == nil && wantsPresence && c.before == (marks{}) {
 		return Refusal{http.StatusNotFound, "NoSuchKey", "The specified key does not exist."}
-	case c.overMarker && !absent:
-		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The key exists."}
 	}
-	return nil
+	return err
 }
 
 // differs judges the conditions of a delete that DeleteHeader has spelt, but for the ETag.

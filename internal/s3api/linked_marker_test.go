@@ -1,12 +1,14 @@
 package s3api_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"testing"
+
+	"mayfly/internal/base/knownissue"
 )
 
 // overAMarker has the bucket judge conditions on "k" as versitygw does once a version with those bytes has been deleted.
@@ -46,23 +48,41 @@ func TestADeletedLinkedVersionMeetsNoIfMatch(t *testing.T) {
 	c.do("HEAD /refs/k", "").is("404")
 }
 
-func TestExactlyOneOfThoseWhoWantADeletedLinkedKeyAbsentGetsIt(t *testing.T) {
+func TestAPutThatWantsADeletedLinkedKeyAbsentIsNotToldThatItExists(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
 	accepted := c.overAMarker("lock")
-	var winners atomic.Int64
-	var rivals sync.WaitGroup
-	for range 8 {
-		rivals.Go(func() {
-			if got := c.do("PUT /refs/k", "lock", "If-None-Match: *"); got.status == http.StatusOK {
-				winners.Add(1)
-			} else {
-				got.is("412 PreconditionFailed")
-			}
-		})
+	c.do("PUT /refs/k", "lock", "If-None-Match: *").is("503 ServiceUnavailable")
+	c.direct.do("PUT /refs/k", "lock").is("200")
+	c.do("PUT /refs/k", "lock", "If-None-Match: *").is("412 PreconditionFailed")
+	if accepted.Load() != 0 {
+		t.Error("it was sent with a condition that a direct writer's version would meet")
 	}
-	rivals.Wait()
-	if winners.Load() != 1 || accepted.Load() != 1 {
-		t.Errorf("%d were acknowledged, and %d stored", winners.Load(), accepted.Load())
+}
+
+// The bucket answers the second Complete as versitygw does.
+func TestTheCompleteOfAnAbortedUploadFailsThoughItsKeyHasTheSameParts(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	upload := func(metadata string) string {
+		upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "", "X-Amz-Meta-A: "+metadata).all("UploadId")
+		c.do("PUT "+upload+"&partNumber=1", "same").is("200")
+		return upload
 	}
+	etag := c.do("POST "+upload("old"), onePart(etagOf("same"))).is("200").all("ETag")
+	aborted := upload("new")
+	c.do("DELETE "+aborted, "").is("204")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		if r.Method == http.MethodPost {
+			fmt.Fprintf(w, "<CompleteMultipartUploadResult><ETag>%s</ETag></CompleteMultipartUploadResult>", etag)
+		}
+		return r.Method == http.MethodPost
+	})
+	var failure error
+	if got := c.do("POST "+aborted, onePart(etagOf("same"))); got.status != http.StatusNotFound {
+		got.is("200")
+		failure = errors.New("it was acknowledged, and its metadata was not stored")
+	}
+	knownissue.Expect(t, "bug-linked-complete-that-made-nothing.md", failure)
 }
