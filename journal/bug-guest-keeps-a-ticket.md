@@ -7,7 +7,7 @@
 **Cause.** A ticket was judged by the users file alone.
 
 **Fix.** A ticket says whether it rests on an ACL. Each use or renewal of such a one looks the key up, and is refused if it still holds that content and no longer lets that user read.
-A version that has been replaced or deleted has no ACL, so its ticket is good, as any download outlives its key.
+A version that has been replaced or deleted has no ACL, so its ticket is good, as any download outlives its key. That [revived a ticket which had ended](bug-guest-ticket-revived.md).
 
 **Test.** `TestAGuestsTicketEndsWithItsGrant` in `internal/s3api`, which fails without the fix.
 

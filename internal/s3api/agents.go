@@ -148,38 +148,42 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	return planned, c.issueTicket(ticket.Ticket{
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
 		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
-		Grantor: c.grantor, Listed: c.user.Buckets != nil, GuestOf: c.guestOf(reading.Bucket),
+		Grantor: c.grantor, Listed: c.user.Buckets != nil, Grant: c.grantFor(reading),
 	}, holder)
 }
 
-func (c *call) guestOf(b object.Bucket) *object.BucketRef {
-	if c.controls(b) || c.config.Linked.Find(b.Name) != nil {
+func (c *call) grantFor(reading *store.Reading) *ticket.Grant {
+	if c.controls(reading.Bucket) || c.config.Linked.Find(reading.Bucket.Name) != nil {
 		return nil
 	}
-	return &b.BucketRef
+	named := acl.Decode(reading.Version.ACL, reading.Bucket.Owner).Allows(c.user.Name, acl.Read, false)
+	return &ticket.Grant{Entry: reading.Entry, ByGroup: !named}
 }
 
-// checkGrant fails if a ticket rests on an ACL or a link that has dropped its user. A version that
-// has been replaced or deleted has no ACL to change, and its download goes on.
+// checkGrant fails if a ticket rests on an ACL or a link that has dropped its user, and otherwise brings t.Grant
+// up to date. The download of a version that has been replaced or deleted goes on, unless its ACL had changed
+// since the grant was last seen: nothing says any more what it was changed to.
 func (c *call) checkGrant(t ticket.Ticket) error {
 	if t.Linked != "" {
 		return c.checkLink(t.Origin, t.Linked)
 	}
-	if t.GuestOf == nil {
+	if t.Grant == nil {
 		return nil
 	}
-	now, err := c.store.Get(c.ctx, *t.GuestOf, t.Origin.Key)
-	if errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrNoSuchBucket) {
-		return nil
-	}
+	now, err := c.store.Grants(c.ctx, t.Origin.Bucket, t.Origin.Key, t.Blobs[0].Content)
 	if err != nil {
 		return err
 	}
-	defer now.Close()
-	allowed := acl.Decode(now.Version.ACL, now.Bucket.Owner).Allows(t.Origin.User, acl.Read, c.config.AllowPublicACLs)
-	if !allowed && now.Version.Content == t.Blobs[0].Content {
+	allowed := now.Changed <= t.Grant.Entry
+	if now.Current != nil {
+		list := acl.Decode(*now.Current, "") // a guest is not the owner
+		allowed = list.Allows(t.Origin.User, acl.Read, true)
+		t.Grant.ByGroup = !list.Allows(t.Origin.User, acl.Read, false)
+	}
+	if !allowed || t.Grant.ByGroup && !c.config.AllowPublicACLs {
 		return errAccessDenied()
 	}
+	t.Grant.Entry = now.Entry
 	return nil
 }
 

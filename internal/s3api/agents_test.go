@@ -199,3 +199,52 @@ func TestATicketEndsOnAGatewayThatHasNotHeardTheBucketsTime(t *testing.T) {
 	must(t, err)
 	c.as("bob").do("POST "+protocol.RenewPath, text, protocol.ProlongHeader+": 1").is("403 AccessDenied")
 }
+
+// guestsTicket returns bob's ticket for /bkt/k, which ada writes with a grant.
+func guestsTicket(ada client, grant string) string {
+	ada.do("PUT /bkt/k", strings.Repeat("x", 100_000), grant).is("200")
+	return ada.as("bob").do("GET /bkt/k", "", protocol.HolderHeader+": bob").is("200").header.Get(protocol.TicketHeader)
+}
+
+func TestAGuestsTicketStaysEndedOnceItsVersionIsGone(t *testing.T) {
+	const toBob, ofItself = "X-Amz-Grant-Read: id=bob", "X-Amz-Copy-Source: /bkt/k"
+	const anew = "X-Amz-Metadata-Directive: REPLACE"
+	changes := map[string]struct {
+		request string
+		headers []string
+		renews  bool // before the version goes
+		want    string
+	}{
+		"made private":          {"PUT /bkt/k?acl", []string{"X-Amz-Acl: private"}, false, "403 AccessDenied"},
+		"given to another":      {"PUT /bkt/k?acl", []string{"X-Amz-Grant-Read: id=ada"}, false, "403 AccessDenied"},
+		"copied without grants": {"PUT /bkt/k", []string{ofItself, anew}, false, "403 AccessDenied"},
+		"copied with the grant": {"PUT /bkt/k", []string{ofItself, anew, toBob}, false, "200"},
+		"granted again":         {"PUT /bkt/k?acl", []string{toBob}, false, "200"},
+		"granted more":          {"PUT /bkt/k?acl", []string{toBob, "X-Amz-Grant-Read-Acp: id=bob"}, true, "200"},
+	}
+	for name, change := range changes {
+		for _, end := range []string{"PUT /bkt/k", "DELETE /bkt/k", "PUT /bkt/k,PUT /bkt/k?acl", "DELETE /bkt/k,DELETE /bkt,PUT /bkt"} {
+			t.Run(name+", "+end, func(t *testing.T) {
+				_, ada := withBucket(t, servesAgents)
+				bob, text := ada.as("bob"), guestsTicket(ada, toBob)
+				ada.do(change.request, "", change.headers...).is("200")
+				if change.renews {
+					text = bob.do("POST "+protocol.RenewPath, text).is("200").header.Get(protocol.TicketHeader)
+				}
+				for i, request := range strings.Split(end, ",") {
+					ada.do(request, "", []string{toBob, "X-Amz-Acl: private", toBob}[i])
+				}
+				bob.do("POST "+protocol.RenewPath, text, protocol.ProlongHeader+": 1").is(change.want)
+				bob.do("POST "+protocol.ResumePath, text, fromTheStart).is(change.want)
+			})
+		}
+	}
+}
+
+func TestATicketOfThePublicStaysEndedOncePublicACLsAreOff(t *testing.T) {
+	s, ada := withBucket(t, servesAgents, allowPublic)
+	text := guestsTicket(ada, "X-Amz-Acl: public-read")
+	ada.do("DELETE /bkt/k", "").is("204")
+	ada.as("bob").do("POST "+protocol.RenewPath, text).is("200")
+	s.gateway(servesAgents).as("bob").do("POST "+protocol.RenewPath, text).is("403 AccessDenied")
+}

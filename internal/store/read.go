@@ -8,13 +8,16 @@ import (
 	"time"
 
 	"mayfly/internal/datapath/trace"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 // Reading is one version of a key, kept readable until Close.
 type Reading struct {
 	Bucket  object.Bucket // as it was at the same moment
 	Version object.Version
+	Entry   uint64 // of the log, at that moment
 	linked  string // the origin of a linked object
 	tier    Tier
 	release func()
@@ -42,7 +45,7 @@ func (s *Store) Get(ctx context.Context, b object.BucketRef, key string) (*Readi
 		endSharing()
 		endUse()
 	}
-	return &Reading{Bucket: found.Bucket, Version: *found.Version, tier: s.tier, release: release}, nil
+	return &Reading{Bucket: found.Bucket, Version: *found.Version, Entry: found.Entry, tier: s.tier, release: release}, nil
 }
 
 // ReadLinked is Get for a version that was found in a linked bucket, at an origin that package
@@ -117,6 +120,11 @@ func (s *Store) Head(ctx context.Context, b object.BucketRef, key string) (objec
 		return object.Version{}, err
 	}
 	return r.Version, r.Close()
+}
+
+// Grants tells what has become of the ACL that a key had with some content.
+func (s *Store) Grants(ctx context.Context, bucket, key string, content stripe.ContentID) (catalog.Grants, error) {
+	return s.catalog.Grants(ctx, bucket, key, content)
 }
 
 // List returns a page of a bucket's keys.

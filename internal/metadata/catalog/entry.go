@@ -64,6 +64,8 @@ type Command struct {
 	Fence *Fence
 	// Forecast is set if the op is a client's, and its outcome rests on what the catalog holds.
 	Forecast *Forecast
+	// NotesACL makes the catalog remember it if the op changes an object's ACL. No command had it before format 4.
+	NotesACL bool
 }
 
 // Size is the bytes that the command takes in an entry.
@@ -160,6 +162,7 @@ func codeCommands(c *coder, commands *[]Command) { list(c, commands, codeCommand
 func codeCommand(c *coder, command *Command) {
 	number(c, &command.ID.Seen)
 	c.fixed(command.ID.Nonce[:])
+	codeNotesACL(c, &command.NotesACL)
 	codeOptionalForecast(c, &command.Forecast)
 	codeOptionalFence(c, &command.Fence)
 	c.third = command.hasOrigin()
@@ -187,7 +190,7 @@ func (c Command) needsThirdFormat() bool {
 
 func (c Command) needsFourthFormat() bool {
 	tagged := slices.ContainsFunc(namedBy(c.Op), func(b stripe.Blob) bool { return b.Shape.Key != 0 })
-	return tagged || c.Forecast != nil || kindOf(c.Op) >= firstKindOfFourthFormat
+	return tagged || c.Forecast != nil || c.NotesACL || kindOf(c.Op) >= firstKindOfFourthFormat
 }
 
 // These stand where a command's kind would, and no kind may be given their numbers.

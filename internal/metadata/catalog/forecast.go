@@ -78,7 +78,7 @@ func (c *Catalog) Forecast(ctx context.Context, ops []Op) (commands []Command, e
 	commands = make([]Command, len(ops))
 	var wanting []*Command
 	for i, op := range ops {
-		commands[i].Op = op
+		commands[i] = Command{Op: op, NotesACL: mayChangeACL(op)}
 		if len(restsOn(op)) > 0 {
 			wanting = append(wanting, &commands[i])
 		}

@@ -74,6 +74,7 @@ const (
 	obstacleKey  = "!" // why a rebuild is stuck; not among the records
 	headKey      = "@" // sorts before the rest, so that they can be cleared without it
 	bucketKeys   = "b" // bucket
+	aclKeys      = "c" // slot; the latest entries that changed objects' ACLs; see acls.go
 	releaseKeys  = "g" // id
 	linkKeys     = "l" // the name of a linked bucket
 	sourceKeys   = "m" // hash of an upload in a linked bucket; the ETag of its own key, if it copies that

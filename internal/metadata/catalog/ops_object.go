@@ -127,6 +127,9 @@ func (o Copy) apply(s *state) error {
 	if len(v.Blobs) > 0 {
 		s.share(v.Content, +1) // before replace, in case the key is copied onto itself
 	}
+	if old != nil && old.Content == v.Content {
+		s.noteACL(o.Bucket.Name, o.Key, *old, v.ACL)
+	}
 	s.replace(o.Bucket.Name, o.Key, old, v)
 	s.copied = &Copied{Size: v.Size, Digest: v.Digest}
 	return nil
@@ -166,11 +169,16 @@ func (o SetObject) apply(s *state) error {
 	if err != nil {
 		return err
 	}
+	old := *v
 	change(&v.ACL, o.Settings.ACL)
 	change(&v.Tags, o.Settings.Tags)
 	v.Key = o.Key
 	v.Stamp = s.head.Stamp
-	return s.store(VersionRecord(o.Bucket.Name, *v))
+	if err := s.store(VersionRecord(o.Bucket.Name, *v)); err != nil {
+		return err
+	}
+	s.noteACL(o.Bucket.Name, o.Key, old, v.ACL)
+	return nil
 }
 
 // Delete removes a key. An absent key counts as deleted, whatever the condition.

@@ -17,3 +17,15 @@ func TestATableForgetsOnlyWhatWasNotedLongestAgo(t *testing.T) {
 		t.Errorf("the slot holds %v", slot)
 	}
 }
+
+func TestAForgottenChangeOfAnACLIsNotTakenForNone(t *testing.T) {
+	s := newState(t.Context(), nil)
+	at := func(name byte) place { return place{slot: "slot", name: [8]byte{name}} }
+	s.put("slot", nil)
+	for name := range byte(slotDepth + 1) {
+		s.raiseRank(at(name), 10+uint64(name))
+	}
+	if entry := at(0).latestPossibleIn(s.slotOf(at(0))); entry != 11 {
+		t.Errorf("a change at entry 10 is said to be no later than %d", entry)
+	}
+}

@@ -45,6 +45,7 @@ type state struct {
 
 	undated  bool          // the current op is of a kind that leaves dates alone
 	third    bool          // the current command has a fence of format 3
+	notesACL bool          // the current command has NotesACL
 	copied   *Copied       // by the current op
 	dated    time.Time     // the version that the current op made
 	released []stripe.Blob // by the pending writes
@@ -74,7 +75,7 @@ func (s *state) fetchFor(commands []Command) {
 	scanned := make(chan error)
 	go func() { scanned <- s.prescan(parts) }()
 	s.prefetch(keys)
-	s.prefetch(s.sharesOf(keys))
+	s.prefetch(append(s.sharesOf(keys), s.aclSlotsOf(commands)...))
 	s.check(<-scanned)
 }
 

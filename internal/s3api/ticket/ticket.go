@@ -19,7 +19,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/object"
 	"mayfly/internal/s3api/seal"
 	"mayfly/internal/store"
 )
@@ -37,9 +36,15 @@ type Ticket struct {
 	Grantor [sha256.Size]byte
 	// Listed means that this key had a list of buckets.
 	Listed bool `cbor:",omitempty"`
-	// GuestOf is the bucket, if the GET was allowed by the object's ACL alone.
-	GuestOf *object.BucketRef `cbor:",omitempty"`
-	Origin  Origin
+	// Grant is set if the GET was allowed by the object's ACL alone.
+	Grant  *Grant `cbor:",omitempty"`
+	Origin Origin
+}
+
+// Grant says when an object's ACL was last seen to let a ticket's user read.
+type Grant struct {
+	Entry   uint64 // of the log
+	ByGroup bool   // the ACL did not name that user
 }
 
 // Prolong puts the ticket's end off until a time, or as far as its bound allows.
@@ -104,4 +109,4 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 }
 
 // Change the label if the layout of a ticket or of a blob changes.
-func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v10"} }
+func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v11"} }

@@ -1,0 +1,106 @@
+package catalog
+
+// How a change of a version's ACL is remembered after that version is gone.
+//
+// A guest's download outlives its key, but must end with its grant. Once the key has been deleted or
+// replaced, no ACL is left to say which of the two happened. So the catalog keeps the entry at which the
+// ACL of each key and content last changed, in a table like those of origin.go. No op goes by that table.
+//
+// See journal/bug-guest-ticket-revived.md.
+
+import (
+	"context"
+	"fmt"
+
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// notesACLMark stands first in a command that has NotesACL, and no kind may be given its number.
+const notesACLMark = 124
+
+func codeNotesACL(c *coder, notes *bool) {
+	if c.reading && len(c.buf) > 0 && c.buf[0] == notesACLMark {
+		*notes = true
+	}
+	if *notes {
+		c.value(notesACLMark)
+	}
+}
+
+// mayChangeACL reports whether op can leave a key with the same content and another ACL.
+func mayChangeACL(op Op) bool {
+	switch o := op.(type) {
+	case SetObject:
+		return o.Settings.ACL != nil
+	case Copy:
+		return true
+	}
+	return false
+}
+
+func aclPlace(bucket, key string, content stripe.ContentID) place {
+	return placeOf(aclKeys, 0, string(content[:])+versionKey(bucket, key))
+}
+
+// aclSlotsOf lists the records that noteACL may read, once the commands' versions are known.
+func (s *state) aclSlotsOf(commands []Command) (keys []string) {
+	for _, c := range commands {
+		bucket, key := target(c.Op)
+		if record := s.stored[versionKey(bucket.Name, key)]; c.NotesACL && record != nil {
+			keys = append(keys, aclPlace(bucket.Name, key, contentOf(record)).slot)
+		}
+	}
+	return keys
+}
+
+// noteACL is told that a key's version keeps its content, and gets the ACL next. A private one had no guests.
+func (s *state) noteACL(bucket, key string, old object.Version, next string) {
+	if s.notesACL && old.ACL != "" && old.ACL != next {
+		s.raiseRank(aclPlace(bucket, key, old.Content), s.head.Number+1)
+	}
+}
+
+// Grants is what one read tells of the ACL that a key has, or had, with some content.
+type Grants struct {
+	Entry uint64 // the last one applied
+	// Current is the ACL, or nil if the key no longer has that content.
+	Current *string
+	// Changed is the last entry that may have changed it, or 0.
+	Changed uint64
+}
+
+// Grants works even if the key or its bucket is gone.
+func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe.ContentID) (Grants, error) {
+	p := aclPlace(bucket, key, content)
+	snapshot, records, err := c.read(ctx, versionKey(bucket, key), p.slot)
+	if err != nil {
+		return Grants{}, err
+	}
+	g := Grants{Entry: snapshot.Head.Number}
+	if records[0] != nil && contentOf(records[0]) == content {
+		v, err := decode(records[0], skimVersion)
+		if err != nil {
+			return Grants{}, err
+		}
+		g.Current = &v.ACL
+	}
+	if records[1] == nil {
+		return g, nil
+	}
+	slot, err := decode(records[1], codeSlot)
+	if err != nil {
+		return Grants{}, fmt.Errorf("catalog key %q: %w", p.slot, err)
+	}
+	g.Changed = p.latestPossibleIn(slot)
+	return g, nil
+}
+
+// latestPossibleIn allows for what a full slot may have forgotten, which was no later than the oldest that it has.
+func (p place) latestPossibleIn(slot []ranked) uint64 {
+	entry := p.rankIn(slot)
+	if entry == 0 && len(slot) == slotDepth {
+		return slot[0].rank
+	}
+	return entry
+}
