@@ -231,8 +231,15 @@ func TestAGuestsTicketStaysEndedOnceItsVersionIsGone(t *testing.T) {
 				if change.renews {
 					text = bob.do("POST "+protocol.RenewPath, text).is("200").header.Get(protocol.TicketHeader)
 				}
-				for i, request := range strings.Split(end, ",") {
-					ada.do(request, "", []string{toBob, "X-Amz-Acl: private", toBob}[i])
+				for request := range strings.SplitSeq(end, ",") {
+					switch {
+					case strings.HasPrefix(request, "DELETE"):
+						ada.do(request, "").is("204")
+					case strings.HasSuffix(request, "?acl"):
+						ada.do(request, "", "X-Amz-Acl: private").is("200")
+					default:
+						ada.do(request, "", toBob).is("200")
+					}
 				}
 				bob.do("POST "+protocol.RenewPath, text, protocol.ProlongHeader+": 1").is(change.want)
 				bob.do("POST "+protocol.ResumePath, text, fromTheStart).is(change.want)
