@@ -90,4 +90,4 @@ instances and gateways with 256 MiB. In its first run it checked 3.5 GB, of whic
 
 A run of the suite failed in `internal/metadata/identity` with `ThreadSanitizer: CHECK failed`, and within 60 repeats six of its tests crashed or failed. All came from gRPC's `bufconn`, which starts timers that are due at once.
 Go runs two such timers of one bubble with one context of the detector (golang.org/issue/78156). One could also fire late, and cancel the server's next request. `backingtest.Listener` replaces it, and starts no timer.
-No demand changed. 150 repeats of each test then passed.
+No demand changed. 150 repeats of each test then passed. A count of such timers over all tests on the fake clock showed one more large source, `sleep.For` with no time to wait, which now starts none.
