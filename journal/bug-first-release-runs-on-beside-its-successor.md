@@ -1,6 +1,6 @@
 # A catalog of the first release that was left running served old data beside its successor, and acknowledged writes that were lost
 
-**State:** fixed. **Found by:** review of ced245f, by reading.
+**State:** fixed. No fix is possible for the reads of that release, if it is falsely declared stopped. **Found by:** review of ced245f, by reading.
 
 **How it showed.** New members at other addresses opened a store of e720583 unasked, while its members still ran. The old gateways went on answering reads from the old catalog.
 Tried with the real program, it was worse: once the new store had truncated its log, an old gateway acknowledged a PUT that no rebuild would read.

@@ -1,6 +1,6 @@
 # If a proxy sent one running node to a copy of the bucket, writes were acknowledged there for up to 10 s
 
-**State:** fixed. **Found by:** review of the fixes.
+**State:** fixed. No fix is possible if a gateway and the leader are led to the copy together. **Found by:** review of the fixes.
 
 **How it showed.** The proxy keeps its connections open while it changes their target. If it did so for a gateway, the segments of its writes were in the copy only, and nobody else could read them.
 If it did so for the catalog's leader, the entries were.

@@ -1,12 +1,15 @@
 # If the log's last entry was lost before it had a mark, an acknowledged delete reappeared
 
-**State:** fixed. **Found by:** review of ced245f.
+**State:** fixed. No fix is possible if its copy is lost too, just as all nodes die. **Found by:** review of ced245f.
 
 **How it showed.** A key was deleted, all nodes were killed at once, and the last object under `log/` was removed. The rebuild served the key again. During an outage of the bucket the window was as long as the outage.
 
 **Cause.** Marks are written after the answer, so for a moment nothing but the entry itself showed that it had been applied.
 
 **Fix.** Each entry has [a whole copy](../docs/design/format.md#the-copy-of-an-entry), which is created at the same time, and nothing is applied until both are there. The copy has one key for each number. With a key for each rival's copy, a rebuild could not tell which had won, and would have to refuse although nothing was lost. So a loser's copy is overwritten before the winner is applied. One lost or damaged object now costs nothing, and needs no salvage.
+
+If both objects of the last entry are lost, and every node dies in the third of a second before its mark, the bucket is exactly as it was before that write, and nothing else is left.
+Waiting for the mark would only make that three objects: whatever a write stores before its answer, the loss of all of it looks like no write.
 
 **Test.** `TestLosingOrDamagingOneObjectOfAnEntryCostsNothingEvenWithoutAMark`, `TestNoCommitIsAnsweredBeforeItsCopyIsStored` and `TestARivalsCopyGivesWayToTheEntryThatWon` in `internal/metadata/commitlog`, which fail without the fix. Each run of the simulation checks that what was applied is stored twice, and has a planted bug for it.
 

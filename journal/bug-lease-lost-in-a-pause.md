@@ -1,6 +1,6 @@
 # The download of a deleted key broke off if its gateways restarted while its agent was paused
 
-**State:** fixed. **Found by:** review of the fixes.
+**State:** open, but only if every gateway that has the lease dies before it is saved. No byte is wrong. **Found by:** review of the fixes.
 
 **How it showed.** It took all three: the key is deleted or replaced, the agent is paused or cut off, and both gateways that hold its lease restart meanwhile. The download failed, and never yielded other bytes.
 A tester found a twin that needs no pause: both gateways die between two renewals and stay dead, and a third collects. The same fix ends it.
@@ -12,7 +12,11 @@ A tester found a twin that needs no pause: both gateways die between two renewal
 No read waits for that write, since reads from memory must succeed without the bucket. So a lease is still lost if every gateway that has it dies before it could be written, which is within about a second of the GET
 unless the bucket is away, and the agent is paused too.
 
-**Test.** `TestALeaseOutlastsARestartWhileItsAgentIsPaused` in `internal/metadata/gc`, which fails without the fix, and `TestAnInheritedLeaseRunsOutLikeAnyOther` in `internal/store`.
+For that no fix is in sight that keeps the promises. Either the read waits for the bucket, or after every gateway's death all garbage stays for as long as a ticket may last, which is six hours.
+
+**What a user can do.** Nothing is needed. The key was deleted or replaced, so a new download gets what it holds now.
+
+**Test.** `TestALeaseThatWasNeverSavedOutlastsItsGateway` in `internal/metadata/gc` is expected to fail. `TestALeaseOutlastsARestartWhileItsAgentIsPaused` in `internal/metadata/gc`, which fails without the fix, and `TestAnInheritedLeaseRunsOutLikeAnyOther` in `internal/store`.
 
 **Cost.** Up to one PUT a second for each gateway while agents begin downloads of other objects, and one more listing in each collection. What an agent read in its last 30 s now stays uncollected
 until its tickets end even if all gateways restart. Nothing was measured.

@@ -13,7 +13,20 @@ That second is then either waited for, which limits a client to one overwrite a 
 **What was tried.** The last was built: each replacement was dated at the start of the next second. On a real cluster, 20 keys were each downloaded, replaced, and then edited locally to the same size.
 The stale 304s fell from 20 to none. But `aws s3 sync` then skipped 18 of the 20 edits, where it had skipped none. That loses data where S3 does not, to cure an answer that S3 gives too, so it was taken out.
 
-**What a user can do.** Quote `Last-Modified`, as `curl -R -z` does, or use `If-None-Match`.
+Waiting was built too: a replacement was dated at the start of the next second, and answered only then. It passed `mayfly check --rivals`, and the faults of members.
+
+| on a real cluster | without it | with it |
+| --- | --- | --- |
+| stale 304s, of 20 keys that were downloaded and then replaced | 20 | 0 |
+| the same, of 10 whose commit met a pause of the bucket of 1.5 s | 10 | 10 |
+| another client that downloads the new version at once gets a date in the future, and then 412 for its own time, of 20 | 0 | 20 |
+| an overwrite's median | 0.15 s | 0.89 s |
+
+So it only moves the wrong answer to another client, for whom a date in the future is what made `aws s3 sync` skip edits. It was taken out. Readers could be made to wait as well, but that would leave the second row, and no choice of date cures that:
+the date is in the log before the write takes effect, the time in between has no bound, and so the old version may be downloaded in whichever second was chosen.
+`If-Unmodified-Since` has the same gap, so a download that is resumed with the client's own time can mix two versions.
+
+**What a user can do.** Quote `Last-Modified`, as `curl -R -z` does, or use `If-None-Match` and `If-Match`.
 
 **Test.** `TestAWriteInTheSecondOfADownloadIsModifiedSince` in `internal/object`, which is expected to fail.
 

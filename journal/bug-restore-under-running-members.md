@@ -1,6 +1,6 @@
 # A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed. No fix is possible for a delete that is on its way during the restore. **Found by:** a tester.
 
 **How it showed.** The object server came back on a snapshot of its disk, while the members ran on. `status` found no problem. After a restart a replaced key gave 503 for good, and none of the snapshot's segments was left.
 

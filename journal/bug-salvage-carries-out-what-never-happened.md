@@ -1,6 +1,6 @@
 # Salvage carried out a copy that had got 412, and gave another bytes that it never had
 
-**State:** fixed. **Found by:** review of ced245f.
+**State:** fixed, but for [an earlier release's log](bug-salvage-guesses-in-an-older-log.md). **Found by:** review of ced245f.
 
 **How it showed.** The lost entry had overwritten a key. Later copies of that key were judged against the older version. Salvage called them doubts, and applied them.
 

@@ -1,6 +1,6 @@
 # Salvage could carry out a copy with bytes that its key never had
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for [an earlier release's log](bug-salvage-guesses-in-an-older-log.md). **Found by:** a tester.
 
 **How it showed.** Two entries were lost, with their copies: a copy of `work` to `work.bak`, and an overwrite of `work`. A later copy of `work` to `published` survived, and something else was collected after it.
 After `salvage --accept-loss`, `published` held the old `work`. The report named the key.

@@ -1,6 +1,6 @@
 # Salvage gave a bucket to a user whose CreateBucket had been refused
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for [an earlier release's log](bug-salvage-guesses-in-an-older-log.md). **Found by:** a tester.
 
 **How it showed.** The entry that created a bucket was lost. Another user's refused CreateBucket of that name survived, and after salvage that user owned the bucket and its objects.
 Review found the same for the last owner of a name, if the deletion of that bucket was lost.

@@ -1,6 +1,6 @@
 # A second catalog opened beside members that had lost the bucket, and the first went on serving deleted keys
 
-**State:** fixed. **Found by:** review of ced245f.
+**State:** fixed. No fix is possible for the reads of a catalog that was falsely declared stopped, while none of its nodes reaches the bucket. **Found by:** review of ced245f.
 
 **How it showed.** All three members were cut off from the bucket, but their gateways were not. A second catalog was started with `--old-catalog-stopped`, and deleted a key. Fifteen seconds later the first still served it.
 

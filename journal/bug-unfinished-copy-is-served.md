@@ -1,6 +1,6 @@
 # Nodes that started on a copy of the bucket before it had ended served an earlier state
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed. No fix is possible for a copy that is exactly an earlier state. **Found by:** a tester.
 
 **How it showed.** The copy had the checkpoints and the epochs, but not yet the log or the marks. A delete reappeared, acknowledged keys gave 404, and the sweep deleted their bytes.
 

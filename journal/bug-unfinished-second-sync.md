@@ -1,6 +1,6 @@
 # If the gateways were killed, nodes that started on a copy of the bucket during its second sync served the state of the first
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed. No fix is possible for a copy that is exactly an earlier state. **Found by:** a tester.
 
 **How it showed.** A running store was synced to another bucket, stopped, and synced again. Nodes started before the second sync had reached the log. A delete reappeared, acknowledged keys gave 404, and the sweep deleted their bytes.
 

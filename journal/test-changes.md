@@ -960,3 +960,7 @@ Every test that a bug's entry names exists. For some twenty of the worst bugs th
 
 `TestExactlyOneOfThoseWhoWantADeletedLinkedKeyAbsentGetsIt` came with [a fix that was partly undone](bug-linked-conditions-over-a-marker.md), because the only request that can succeed there may overwrite a direct write.
 `TestAPutThatWantsADeletedLinkedKeyAbsentIsNotToldThatItExists` takes its place. It demands no winner, but also no false 412, and that no such request is sent. **Nobody but its author has checked this yet.**
+## Salvage of older logs is held to one more demand
+
+`TestSalvageOfRandomHistoriesOfOlderFormats` now also demands that no copy is made that never was, as its twin did already. One seed failed that until [salvage was mended](bug-salvage-guesses-in-an-older-log.md).
+And the object server of `internal/metadata/identity`'s tests lists sizes, as any real one does. No demand changed there.

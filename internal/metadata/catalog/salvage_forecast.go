@@ -43,9 +43,12 @@ func (r *Salvager) knowsSource(s *state, o Copy, c Command) bool {
 		copied, _ := s.try(o)
 		return copied == f.Copy
 	}
-	// In an older log, a stamp from before the loss shows which version the sender has just read.
+	// In an older log, a stamp from before the loss shows which version the sender has just read. That may have
+	// been replaced in time to refuse the copy: by a lost entry that it raced with, or by a command that is now left out.
+	source := versionKey(o.Source.From.Name, o.Source.FromKey)
 	stamp := o.Source.FromIf.Stamp
-	return c.Forecast == nil && stamp != 0 && stamp <= r.exact || r.settled[versionKey(o.Source.From.Name, o.Source.FromKey)]
+	undisturbed := sentAfter(c, r.lost) && r.tried[source] == 0
+	return c.Forecast == nil && stamp != 0 && stamp <= r.exact && undisturbed || r.settled[source]
 }
 
 // checkOwner takes a bucket from its owner, unless the forecast of a CreateBucket bears out how that was judged.

@@ -1,6 +1,7 @@
 package commitlog_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
@@ -204,6 +206,20 @@ func TestSalvageOfAnOlderLogNamesAnOwnerWhoMayBeAStranger(t *testing.T) {
 	if o := s.lose(lost...); o.got["a/"] == "stranger" && !strings.Contains(fmt.Sprint(o.report.Doubts), "its owner is stranger") {
 		o.fail("the report does not name the owner")
 	}
+}
+
+// Without forecasts, what survives is what would if the stranger's creation had succeeded.
+func TestSalvageOfAnOlderLogGivesNoBucketToAStranger(t *testing.T) {
+	s := script{history: newHistory(t, 0)}
+	lost := []uint64{s.commit("", catalog.Collected{}), s.commit("", creation("owner"))}
+	s.commit("", creation("stranger"))
+	s.use()
+	s.mark()
+	var failure error
+	if s.lose(lost...).got["a/"] == "stranger" {
+		failure = errors.New("the bucket belongs to the stranger")
+	}
+	knownissue.Expect(t, "bug-salvage-guesses-in-an-older-log.md", failure)
 }
 
 func TestSalvageGivesNoBucketToTheLastOwnerOfItsName(t *testing.T) {

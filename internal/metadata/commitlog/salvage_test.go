@@ -463,9 +463,7 @@ func loseEachEntryInTurn(t *testing.T, foreseeing bool) {
 						o := h.lose(lost...)
 						o.expectEveryChangeIsTold()
 						o.expectEveryDiscardIsTold()
-						if foreseeing {
-							o.expectNoCopyThatWasNeverMade()
-						}
+						o.expectNoCopyThatWasNeverMade()
 						if !races {
 							o.expectOnlyLostWritesAreLost()
 							o.expectNoKeyHoldsWhatItNeverHeld()

@@ -124,6 +124,7 @@ type ledger map[catalog.Attempt]*account
 type account struct {
 	blob                    stripe.Blob // if namedBefore
 	spoilt                  int64       // segments
+	absent                  int64       // segments that a read did not find, listed or not
 	stored                  Amount
 	example                 string // unless namedBefore
 	namedBefore, namedAfter bool
@@ -174,7 +175,7 @@ func (r *Report) check(owner Damage, blobs []stripe.Blob, books ledger) {
 	for _, b := range blobs {
 		a := books.of(attemptOf(b))
 		if a.namedBefore { // or else the listing may have passed before it was written
-			missing := max(0, int64(len(b.SegmentKeys()))-a.stored.Segments)
+			missing := max(a.absent, int64(len(b.SegmentKeys()))-a.stored.Segments)
 			owner.Missing += missing
 			owner.Spoilt += a.spoilt
 			if !a.needed { // copies share their blobs

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
 )
@@ -49,6 +50,19 @@ func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
 	if slices.Contains(r.Backing.Keys(), leasePrefix+"THIRD") {
 		t.Error("a record of no leases is left")
 	}
+}
+
+func TestALeaseThatWasNeverSavedOutlastsItsGateway(t *testing.T) {
+	r := newRig(t)
+	leased := r.put("leased", nil)
+	store.New(store.Config{}).Lease("paused", store.Excerpt{Blobs: leased.Blobs}, time.Hour) // on a gateway that is killed at once
+	r.delete("leased")
+
+	r.collector.cfg.Register = r.Backing
+	r.collector.cfg.Leases = store.New(store.Config{})
+	r.collect()
+	_, failure := r.Backing.Get(t.Context(), leased.Blobs[0].SegmentKeys()[0])
+	knownissue.Expect(t, "bug-lease-lost-in-a-pause.md", failure)
 }
 
 // A gateway that is killed writes nothing more, so the record must be there while it runs.

@@ -36,10 +36,11 @@ func (l ledger) verify(ctx context.Context, bucket backing.Bucket) error {
 		a.spoilt = 0
 		for i := range a.blob.Stripes() {
 			reads.Go(func() error {
-				spoilt, err := spoiltSegments(ctx, bucket, a.blob.Stripe(i))
+				spoilt, absent, err := badSegments(ctx, bucket, a.blob.Stripe(i))
 				mu.Lock()
 				defer mu.Unlock()
 				a.spoilt += spoilt
+				a.absent += absent
 				return err
 			})
 		}
@@ -47,19 +48,20 @@ func (l ledger) verify(ctx context.Context, bucket backing.Bucket) error {
 	return reads.Wait()
 }
 
-// spoiltSegments leaves a missing segment to the listing: it may have been collected since.
-func spoiltSegments(ctx context.Context, bucket backing.Bucket, s stripe.Stripe) (count int64, _ error) {
+// badSegments counts the absent ones apart, since their blob may have been collected since the listing.
+func badSegments(ctx context.Context, bucket backing.Bucket, s stripe.Stripe) (spoilt, absent int64, _ error) {
 	for _, segment := range s.Segments() {
 		data, err := readSegment(ctx, bucket, segment.Key)
 		switch {
 		case errors.Is(err, backing.ErrNotFound):
+			absent++
 		case err != nil:
-			return count, err
+			return spoilt, absent, err
 		case !sound(s, segment, data):
-			count++
+			spoilt++
 		}
 	}
-	return count, nil
+	return spoilt, absent, nil
 }
 
 // readSegment returns no bytes and no error for a segment that the server cannot read, although it answers otherwise.

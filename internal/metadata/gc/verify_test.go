@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -120,4 +121,17 @@ func TestNoReleaseIsCollectedFromABucketThatWasPutBack(t *testing.T) {
 		t.Error("the collector has gone on")
 	}
 	r.expectSegments(1)
+}
+
+// Of several servers, all are listed, but only one is asked for a segment.
+func TestAuditFindsASegmentOnTheWrongServer(t *testing.T) {
+	r := newRig(t)
+	segment := r.put("key", nil).Blobs[0].SegmentKeys()[0]
+	servers := []backing.Bucket{r.Backing, r.Backing}
+	servers[backing.PlaceOf(backing.Spread(servers...), segment)] = backingtest.New()
+
+	read, err := AuditBytes(t.Context(), r.Catalog, backing.Spread(servers...), time.Now())
+	if err != nil || !slices.Equal(read.Damaged, []Damage{{Bucket: "b", Key: "key", Missing: 1}}) {
+		t.Errorf("%+v, %v", read, err)
+	}
 }
