@@ -7,10 +7,10 @@
 **Cause.** Up to twelve entries are on their way together. One went to the copy, and the next still reached the true bucket. A gateway looked only for its own entry, and the rebuild took the gap for the log's end.
 
 **Fix.** Before it acknowledges a write, a gateway also finds every entry from the last that it found before up to its own, or a checkpoint in their place (`commitlog/unbroken.go`). It reads them if they are few, and lists them otherwise.
-A gateway that has long been idle goes back 900 entries. An older gap is shown by the entries after it, so a rebuild refuses, and loses nothing in silence.
+At first a new or idle gateway went back only 900 entries. A tester let refused writes add more than that to a bucket that had been put back, and a restarted gateway then collected the restored bytes. Now it goes back to the checkpoint.
 
-**Test.** `TestNoCommitIsAcknowledgedBeyondAGapUntilThatIsRepaired` in `internal/metadata/commitlog` and `TestNoCommitIsAcknowledgedBeyondAnEntryThatWentToACopy` in `internal/metadata/identity`, which fail without the fix.
+**Test.** `TestNoCommitIsAcknowledgedBeyondAGapUntilThatIsRepaired` and `TestAGatewayThatHasFoundNoEntryYetFindsAGapOfAnyAge` in `internal/metadata/commitlog` and `TestNoCommitIsAcknowledgedBeyondAnEntryThatWentToACopy` in `internal/metadata/identity`, which fail without the fix.
 The tester's case lost keys in 5 of 7 runs, and now in none of 7.
 
-**Cost.** A commit waits for the slowest of at least two reads, where it had one, and a gateway that writes reads nearly every entry. Not measured.
-If one of the latest entries is lost together with its copy, writes get 503 until the repair, which takes about 10 s on a small store.
+**Cost.** A commit waits for the slowest of at least two reads, where it had one, and a gateway that writes reads nearly every entry. Its first write lists the log. Not measured.
+If an entry that a gateway has yet to pass is lost together with its copy, its writes get 503 until the repair, which takes about 10 s on a small store.

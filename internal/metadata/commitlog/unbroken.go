@@ -14,46 +14,40 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/backing"
 )
 
-// lookBack is how far a gateway goes back that has looked at no entry for long. It fits one page of a listing.
-// An older gap is the upkeep's to find, and later entries show it to a rebuild.
-const lookBack = 900
+// entriesPerListing fit one page, and parallelListings is a round number that was not measured.
+const (
+	entriesPerListing = 999
+	parallelListings  = 32
+)
 
 // trail is how far a gateway has followed the log in the bucket.
 type trail struct {
-	mu     sync.Mutex
-	found  uint64 // the last entry before which none was missing
-	broken bool   // a later one is, so the search must not skip it
+	catchingUp *semaphore.Weighted // lets one search at a time go far, which the others then need not
+
+	mu    sync.Mutex
+	found uint64 // the last entry before which none was missing
 }
 
-// start returns the first entry to look for, on the way to last.
-func (t *trail) start(last uint64) uint64 {
+// start returns the first entry to look for on the way to last, and whether they are too many to read.
+func (t *trail) start(last uint64) (first uint64, far bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	first := max(1, min(t.found, last))
-	if t.broken {
-		return first
-	}
-	return max(first, last-min(last, lookBack))
+	first = max(1, min(t.found, last))
+	return first, last >= first+entriesPerSearch
 }
 
-func (t *trail) note(first, last uint64, whole bool) {
+func (t *trail) reach(last uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch {
-	case whole && last >= t.found:
-		t.found = last
-		t.broken = false
-	case !whole:
-		t.found = first
-		t.broken = true
-	}
+	t.found = max(t.found, last)
 }
 
-// CheckUnbroken fails if the bucket lacks one of the latest entries that the catalog has applied.
+// CheckUnbroken fails if the bucket lacks an entry that the catalog has applied, and that this gateway had not passed.
 func (l *Log) CheckUnbroken(ctx context.Context) error {
 	head, err := l.cfg.Catalog.Head(ctx)
 	if err != nil {
@@ -63,23 +57,34 @@ func (l *Log) CheckUnbroken(ctx context.Context) error {
 }
 
 func (l *Log) checkUnbrokenTo(ctx context.Context, last uint64) error {
-	first := l.trail.start(last)
-	search := l.lastUnread
-	if last >= first+entriesPerSearch {
-		search = l.lastUnlisted
+	first, far := l.trail.start(last)
+	if far {
+		if err := l.trail.catchingUp.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		first, far = l.trail.start(last)
+		if far {
+			defer l.trail.catchingUp.Release(1)
+			return l.follow(ctx, first, last, l.lastUnlisted)
+		}
+		l.trail.catchingUp.Release(1)
 	}
-	missing, err := search(ctx, first, last)
+	return l.follow(ctx, first, last, l.lastUnread)
+}
+
+func (l *Log) follow(ctx context.Context, first, last uint64, lastMissing func(ctx context.Context, first, last uint64) (uint64, error)) error {
+	missing, err := lastMissing(ctx, first, last)
 	whole := missing == 0
 	if err == nil && !whole {
 		whole, err = covered(ctx, insistent{l.witness()}, missing)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	l.trail.note(first, last, whole)
-	if !whole {
+	case !whole:
 		return fmt.Errorf("%s is missing with its copy: it is lost, the bucket was put back, or a node is led to a copy of it", numbered(logPrefix, missing))
 	}
+	l.trail.reach(last)
 	return nil
 }
 
@@ -106,18 +111,43 @@ func (l *Log) lastUnread(ctx context.Context, first, last uint64) (uint64, error
 	return slices.Max(missing[:]), err
 }
 
-// lastUnlisted is lastUnread for many entries, and believes the listings.
+// lastUnlisted is lastUnread for many entries, and believes the listings. It goes backwards, since most
+// of the numbers that a new gateway asks about have been truncated.
 func (l *Log) lastUnlisted(ctx context.Context, first, last uint64) (uint64, error) {
+	for width := 1; last >= first; width = min(4*width, parallelListings) {
+		var missing [parallelListings]uint64
+		var listings errgroup.Group
+		for i := 0; i < width && last >= first; i++ {
+			from, to := last-min(last-first, entriesPerListing-1), last
+			listings.Go(func() (err error) {
+				missing[i], err = lastUnlistedIn(ctx, insistent{l.witness()}, from, to)
+				return err
+			})
+			last = from - 1
+		}
+		err := listings.Wait()
+		if highest := slices.Max(missing[:]); highest > 0 || err != nil {
+			return highest, err
+		}
+	}
+	return 0, nil
+}
+
+func lastUnlistedIn(ctx context.Context, bucket backing.Bucket, first, last uint64) (uint64, error) {
 	listed := map[uint64]bool{}
 	for _, prefix := range []string{logPrefix, copyPrefix} {
-		err := backing.Walk(ctx, insistent{l.witness()}, prefix, numbered(prefix, first-1), func(e backing.Entry) error {
-			if number, ok := numberIn(e.Key, prefix); ok && e.Size > 0 {
-				listed[number] = true
+		for after, more := numbered(prefix, first-1), true; more && after < numbered(prefix, last); {
+			page, err := bucket.List(ctx, prefix, after)
+			if err != nil {
+				return 0, err
 			}
-			return nil
-		})
-		if err != nil {
-			return 0, err
+			for _, e := range page.Entries {
+				if number, ok := numberIn(e.Key, prefix); ok && e.Size > 0 {
+					listed[number] = true
+				}
+				after = e.Key
+			}
+			more = page.More
 		}
 		for last >= first && listed[last] {
 			last--

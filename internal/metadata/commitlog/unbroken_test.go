@@ -72,6 +72,22 @@ func TestNoCommitIsAcknowledgedBeyondAGapUntilThatIsRepaired(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatHasFoundNoEntryYetFindsAGapOfAnyAge(t *testing.T) {
+	const entries = 2100
+	w := newWitnessing(t)
+	w.commitElsewhere(entries)
+	for _, lost := range []int{1, 102, 103, 1101, 1102, entries} {
+		putBack := w.bucket.Snapshot()
+		w.lose("log", lost)
+		w.lose("log-copies", lost)
+		if w.CheckUnbroken(t.Context()) == nil {
+			t.Fatalf("entry %d is not missed", lost)
+		}
+		putBack()
+	}
+	must(t, w.CheckUnbroken(t.Context()))
+}
+
 func TestOneLostObjectOfEachEntryIsNoGap(t *testing.T) {
 	for _, others := range []int{4, 100} {
 		w := newWitnessing(t)
