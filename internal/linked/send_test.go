@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
 
@@ -48,10 +49,8 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 					} else if time.Since(start) >= c.silentFrom {
 						takes = never
 					}
-					select {
-					case <-time.After(takes):
+					if sleep.For(t.Context(), takes) {
 						_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
-					case <-t.Context().Done():
 					}
 				}
 				b := linkTo(t, "http://bucket", pipeTo(serve), nil)
