@@ -28,7 +28,7 @@ func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error
 	if err != nil || !b.Unsealed(r.Key, first.Header) {
 		return first, err
 	}
-	first, sound, err := b.checkLabel(ctx, r, first)
+	first, known, err := b.checkLabel(ctx, r, first)
 	if err != nil {
 		return nil, err
 	}
@@ -36,9 +36,9 @@ func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error
 	second, err := b.Ask(ctx, r)
 	if err == nil && dateOf(second.Header).After(dateOf(first.Header)) {
 		second.Body.Close()
-		if !sound {
+		if err := known.judge(r, first.Header.Get("ETag"), second.Header.Get("ETag")); err != nil {
 			first.Body.Close()
-			return nil, errRestless
+			return nil, err
 		}
 		return first, nil
 	}

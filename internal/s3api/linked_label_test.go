@@ -13,7 +13,7 @@ import (
 
 // readAcrossARace reads a range of a busy key. The bucket's first GET has the new bytes under the old ETag, as
 // versitygw's may. From then on the key holds the new bytes, or with returns, the old ones once more.
-func readAcrossARace(t *testing.T, size int, returns bool) error {
+func readAcrossARace(t *testing.T, size int, returns bool, headers ...string) error {
 	c := newLinkRig(t)
 	old, next := strings.Repeat("A", size), strings.Repeat("B", size)
 	var raced atomic.Pointer[time.Time]
@@ -35,8 +35,11 @@ func readAcrossARace(t *testing.T, size int, returns bool) error {
 		http.ServeContent(w, r, "", date, strings.NewReader(text))
 		return true
 	})
-	got := c.do("GET /refs/k", "", "Range: bytes=5-6").is("206")
-	if got.header.Get("ETag") != etagOf(strings.Repeat(got.body[:1], size)) {
+	got := c.do("GET /refs/k", "", append(headers, "Range: bytes=5-6")...)
+	if headers != nil && got.status == http.StatusServiceUnavailable {
+		return nil
+	}
+	if got.is("206"); got.header.Get("ETag") != etagOf(strings.Repeat(got.body[:1], size)) {
 		return errors.New("the bytes are not those of their ETag")
 	}
 	return nil
@@ -47,6 +50,7 @@ func TestARangeOfABusyLinkedKeyHasItsOwnETag(t *testing.T) {
 	must(t, readAcrossARace(t, 1000, false))
 	must(t, readAcrossARace(t, 1000, true))
 	must(t, readAcrossARace(t, 300_000, false))
+	must(t, readAcrossARace(t, 300_000, true, "If-Match: "+etagOf(strings.Repeat("A", 300_000))))
 }
 
 func TestARangeOfALargeLinkedKeyThatGetsItsOldBytesBackAtOnceHasItsOwnETag(t *testing.T) {
