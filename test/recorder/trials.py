@@ -1,0 +1,738 @@
+#!/usr/bin/python3
+"""Tries the promises that record.py does not look at, each trial on a new cluster of `mayfly up`.
+
+    trials.py OUT SEED TRIAL [-- FLAGS OF mayfly up]
+
+It prints a line for each demand, and exits with 1 if one is not met. README.md lists the trials."""
+import collections, contextlib, glob, hashlib, io, json, os, random, re, shutil, signal, socket, ssl, subprocess, sys, threading, time, urllib.error, urllib.request
+from concurrent.futures import ThreadPoolExecutor
+import boto3, botocore.auth, botocore.awsrequest, botocore.config, botocore.credentials, botocore.exceptions as bx
+
+MIB, now, TRIALS, broken = 1 << 20, time.monotonic, {}, []
+MAYFLY = os.environ.get("MAYFLY", os.path.abspath("bin/mayfly"))
+md5 = lambda data: hashlib.md5(data).hexdigest()
+
+
+def trial(*flags):
+    return lambda f: TRIALS.setdefault(f.__name__, (f, flags))[0]
+
+
+def demand(promise, ok, seen=""):
+    print(time.strftime("%T"), "holds " if ok else "BROKEN", promise, str(seen)[:200 if ok else 1500], flush=True)
+    ok or broken.append(promise)
+
+
+def within(seconds, ready):
+    end = now() + seconds
+    while not (done := ready()) and now() < end:
+        time.sleep(.25)
+    return done
+
+
+def status(call, **arguments):
+    """The HTTP status, or 0 if no whole answer came."""
+    try:
+        reply = call(**arguments)
+        "Body" in reply and reply["Body"].read()
+        return reply["ResponseMetadata"]["HTTPStatusCode"]
+    except bx.ClientError as e:
+        return e.response["ResponseMetadata"]["HTTPStatusCode"]
+    except Exception:
+        return 0
+
+
+def read(s3, bucket, key, **more):
+    """The MD5 of the body, or else the status."""
+    try:
+        digest = hashlib.md5()
+        for chunk in s3.get_object(Bucket=bucket, Key=key, **more)["Body"].iter_chunks(MIB):
+            digest.update(chunk)
+        return digest.hexdigest()
+    except bx.ClientError as e:
+        return e.response["ResponseMetadata"]["HTTPStatusCode"]
+    except Exception:
+        return 0
+
+
+def listed(s3, bucket, **more):
+    return [o for page in s3.get_paginator("list_objects_v2").paginate(Bucket=bucket, **more) for o in page.get("Contents", [])]
+
+
+def each(f, items, threads=16):
+    with ThreadPoolExecutor(threads) as pool:
+        return list(pool.map(f, items))
+
+
+class Cluster:
+    def __init__(self, out, seed, flags):
+        self.dir, self.rng = out + "/up", random.Random(seed)
+        self.argv = [MAYFLY, "up", "--dir", self.dir, "--port", "0", "--gateways", "3", "--agents", "2", "--linked-bucket", "lnk", "--seed", str(seed),
+                     "--instance-memory", "128MiB", "--max-instances", "32", *flags]
+        os.makedirs(out)
+
+    def start(self):
+        with contextlib.suppress(OSError):
+            os.remove(self.dir + "/cluster.json")
+        self.up = subprocess.Popen(self.argv, stdout=open(self.dir + ".log", "a"), stderr=subprocess.STDOUT)
+        within(90, lambda: os.path.exists(self.dir + "/cluster.json"))
+        self.info = i = json.load(open(self.dir + "/cluster.json"))
+        self.key, self.alt = (i["access_key"], i["secret_key"]), (i["alt_access_key"], i["alt_secret_key"])
+        self.urls = i["s3"] + i["agents"]
+        self.ways = [self.client(u, self.key) for u in self.urls]
+        self.s3, self.patient = self.ways[0], self.client(i["agents"][0], self.key, attempts=10)
+        self.backing = self.client(i["backing"]["endpoint"], (i["backing"]["access_key"], i["backing"]["secret_key"]), attempts=3)
+
+    def client(self, url, key, attempts=1):
+        config = botocore.config.Config(retries={"total_max_attempts": attempts, "mode": "standard"}, signature_version="s3v4", max_pool_connections=64)
+        return boto3.session.Session().client("s3", "us-east-1", endpoint_url=url, aws_access_key_id=key[0], aws_secret_access_key=key[1],
+                                              aws_session_token=key[2] if key[2:] else None, config=config, verify=self.info.get("ca"))
+
+    def http(self, method, url, body=None, headers={}, key=None):
+        """The status and the body; signed if there is a key."""
+        if key:
+            request = botocore.awsrequest.AWSRequest(method=method, url=url, headers=headers, data=body)
+            botocore.auth.S3SigV4Auth(botocore.credentials.Credentials(*key), "s3", "us-east-1").add_auth(request)
+            headers = dict(request.headers)
+        try:
+            with urllib.request.urlopen(urllib.request.Request(url, body, headers, method=method), timeout=70, context=ssl.create_default_context(cafile=self.info.get("ca"))) as reply:
+                return reply.status, reply.read()
+        except urllib.error.HTTPError as e:
+            return e.code, e.read()
+        except OSError as e:
+            return 0, str(e).encode()
+
+    def lab(self, path):
+        return json.loads(self.http("GET", self.info["lab"] + path)[1])
+
+    def fault(self, role, action, **more):
+        code, said = self.http("POST", self.info["lab"] + "/faults", json.dumps(dict(role=role, action=action, **more)).encode())
+        print(time.strftime("%T"), "fault ", role, action, more, code, said[:70].decode().strip(), flush=True)
+
+    def undo(self):
+        self.http("DELETE", self.info["lab"] + "/faults")
+        return within(60, lambda: all(status(s3.put_object, Bucket="own", Key="probe", Body=b"") == 200 for s3 in self.ways))
+
+    def destroy(self):
+        for role, action in ("gateway", "wipe"), ("catalog", "wipe"), ("instance", "kill"):
+            self.fault(role, action, count=-1)
+        demand("P27 service returns after the loss of every node", self.undo())
+
+    def storm(self, seconds):
+        """One short fault after another."""
+        end = now() + seconds
+        while now() < end:
+            role, actions, counts = self.rng.choice([("gateway", "kill pause cut cut_peers", [1]), ("gateway", "kill pause", [1, 2]), ("catalog", "kill pause wipe rollback cut", [1, 1, 2, 3]),
+                                                     ("agent", "kill pause", [1]), ("instance", "kill corrupt duplicate", [5, -1]), ("backing", "kill pause lost_replies", [1])])
+            self.fault(role, self.rng.choice(actions.split()), count=self.rng.choice(counts), for_s=self.rng.choice([.5, 2, 4]))
+            time.sleep(self.rng.uniform(2, 8))
+        demand("P32 service returns", self.undo())
+
+    @contextlib.contextmanager
+    def load(self, work, threads):
+        """Calls work(thread, rng) over and over, while the block runs."""
+        stop = threading.Event()
+
+        def loop(n, rng):
+            while not stop.is_set():
+                work(n, rng)
+        with ThreadPoolExecutor(threads) as pool:
+            running = [pool.submit(loop, n, random.Random(self.rng.random())) for n in range(threads)]
+            try:
+                yield
+            finally:
+                stop.set()
+            [r.result() for r in running]
+
+    def tool(self, *argv):
+        i, env = self.info, dict(os.environ, AWS_EC2_METADATA_DISABLED="true", **({"SSL_CERT_FILE": self.info["ca"]} if self.info.get("ca") else {}))
+        if argv[0] in ("fsck", "salvage"):
+            argv += "--etcd", ",".join(i["etcd"]), "--backing-endpoint", i["backing"]["endpoint"], "--backing-bucket", "mayfly", *["--internal-tls"] * ("--tls" in self.argv)
+            env.update(AWS_ACCESS_KEY_ID=i["backing"]["access_key"], AWS_SECRET_ACCESS_KEY=i["backing"]["secret_key"], MAYFLY_CLUSTER_SECRET=json.load(open(self.dir + "/secrets.json"))["cluster"])
+        script = 'exec "$@"' if argv[0] in ("fsck", "salvage") else f'. {self.dir}/env.sh; exec "$@"'
+        done = subprocess.run(["sh", "-c", script, "sh", MAYFLY, *argv], env=env, capture_output=True, text=True, timeout=300)
+        return done.returncode, done.stdout + done.stderr
+
+    def peaks(self, role):
+        """The most memory that each live process of the role has held, in MB."""
+        return [int(re.search(r"VmHWM:\s*(\d+)", open(f"/proc/{p['pid']}/status").read())[1]) * 1024 // 10**6 for p in self.lab("/processes") if p["role"] == role]
+
+    def fill(self, count, prefix="k", sizes=(10, 5000, 200_000)):
+        bodies = {f"{prefix}{n}": self.rng.randbytes(self.rng.choice(sizes)) for n in range(count)}
+        each(lambda k: self.patient.put_object(Bucket="own", Key=k, Body=bodies[k]), bodies)
+        return {k: md5(body) for k, body in bodies.items()}
+
+    def differing(self, wanted, s3=None):
+        return [(k, got) for k, got in zip(wanted, each(lambda k: read(s3 or self.patient, "own", k), wanted)) if got != wanted[k]]
+
+
+class Huge(io.RawIOBase):
+    """A file of any size that takes no room, and has no two blocks alike."""
+
+    def __init__(self, seed, size):
+        self.block, self.size, self.at = random.Random(seed).randbytes(MIB - 8), size, 0
+
+    def seek(self, offset, whence=0):
+        self.at = offset + (0, self.at, self.size)[whence]
+        return self.at
+
+    def read(self, n=-1):
+        end, pieces = self.size if n < 0 else min(self.size, self.at + n), []
+        while self.at < end:
+            number, i = divmod(self.at, MIB)
+            j = min(MIB, i + end - self.at)
+            pieces.append(number.to_bytes(8, "big")[i:j] + self.block[max(0, i - 8):max(0, j - 8)])
+            self.at += j - i
+        return b"".join(pieces)
+
+    def readinto(self, buffer):
+        data = self.read(len(buffer))
+        buffer[:len(data)] = data
+        return len(data)
+
+    def md5(self, start=0, end=None):
+        digest, end = hashlib.md5(), end or self.size
+        for at in range(start, end, MIB):
+            self.seek(at)
+            digest.update(self.read(min(MIB, end - at)))
+        self.seek(0)
+        return digest.hexdigest()
+
+    readable = seekable = lambda _: True
+
+
+@trial("--md5-etags", "--time-scale", "30", "--gateway-flag=--memory-limit=400MB", "--gateway-cache", "32MiB")
+def large(c):
+    """Objects of over 2 GiB, so that offsets pass 31 bits."""
+    size = 2048 * MIB + 12345
+    sums = {k: Huge(k, size).md5() for k in ("put", "parts", "linked")}
+    with c.load(lambda *_: (c.fault("instance", "kill", count=6), time.sleep(8)), 1):
+        etags = each(lambda f: f(), [lambda: c.ways[3].put_object(Bucket="own", Key="put", Body=Huge("put", size))["ETag"],
+                                     lambda: c.ways[1].put_object(Bucket="lnk", Key="linked", Body=Huge("linked", size))["ETag"],
+                                     lambda: c.patient.upload_fileobj(Huge("parts", size), "own", "parts")])
+    demand("P60, P61 the ETags of 2 GiB", etags[:2] == [f'"{sums["put"]}"', f'"{sums["linked"]}"'], etags)
+    demand("P65 gateways' memory", max(c.peaks("gateway")) <= 400, c.peaks("gateway"))
+    c.s3.copy_object(Bucket="own", Key="copy", CopySource="own/put")
+    with ThreadPoolExecutor(4) as pool:
+        reads = {(k, way): pool.submit(read, c.ways[way], b, k) for b, k, way in (("own", "put", 3), ("own", "parts", 4), ("lnk", "linked", 4), ("own", "put", 2))}
+        time.sleep(2)
+        c.s3.delete_object(Bucket="own", Key="put")
+        c.s3.put_object(Bucket="own", Key="parts", Body=b"new")
+        while not all(r.done() for r in reads.values()):
+            c.fault("instance", c.rng.choice(["kill", "corrupt", "pause"]), count=8, for_s=4)
+            c.fault("gateway", c.rng.choice(["kill", "pause", "cut"]), names=[f"gateway-{c.rng.randrange(2)}"], for_s=3)
+            time.sleep(9)
+    for (k, way), got in reads.items():
+        demand(f"P19, P22, P46 {k} is read whole through faults by way {way}", got.result() == sums[k], got.result())
+    c.undo()
+    demand("P65, P66 memory", max(c.peaks("gateway")) <= 400 and max(c.peaks("agent")) <= 256, (c.peaks("gateway"), c.peaks("agent")))
+    c.destroy()
+    demand("P2, P10 the copy outlives its source and every node", read(c.ways[4], "own", "copy") == sums["put"])
+    for b, k, seed in ("own", "copy", "put"), ("lnk", "linked", "linked"):
+        spans = [(i, min(size, i + c.rng.randint(1, 9 * MIB))) for i in [2**31 - 1, 2**31, size - 1, 2**31 - 4 * MIB] + [c.rng.randrange(size) for _ in range(16)]]
+        demand(f"P4 ranges of {k}", all(read(c.rng.choice(c.ways), b, k, Range=f"bytes={i}-{j - 1}") == Huge(seed, size).md5(i, j) for i, j in spans))
+    demand("P92 fsck --read", (said := c.tool("fsck", "--read"))[0] == 0, said)
+
+
+@trial("--md5-etags", "--time-scale", "60")
+def garbage(c, faults=lambda c: c.storm(110)):
+    """Many keys that share bytes through copies. Each has one writer, so that a loss is not hidden by the next write."""
+    may, wrong, names, changed, counts = collections.defaultdict(lambda: {404}), [], {}, [], collections.Counter()
+
+    def work(n, rng):
+        s3, key, source = rng.choice(c.ways), *(f"{n}/{i}" for i in rng.sample(range(8), 2))
+        kind, body = rng.choice(["put", "put", "copy", "copy", "parts", "part-copy", "delete", "get", "get", "retag", "abandon"]), rng.randbytes(rng.choice([9, 5000, 90_000, 1_200_000]))
+        at, new = dict(Bucket="own", Key=key), {md5(body)}
+        if kind == "get":
+            if (got := read(s3, "own", key)) not in (0, 503) and got not in may[key]:
+                wrong.append((time.strftime("%T"), key, got, set(may[key])))
+            return
+        if kind == "put":
+            code = status(s3.put_object, **at, Body=body)
+        elif kind == "delete":
+            code, new = status(s3.delete_object, **at), {404}
+        elif kind == "copy":
+            code, new = status(s3.copy_object, **at, CopySource="own/" + source), may[source] - {404}
+        elif kind == "retag":
+            return status(s3.copy_object, **at, CopySource="own/" + key, MetadataDirective="REPLACE", Metadata={"n": str(now())})
+        else:
+            try:
+                at["UploadId"] = s3.create_multipart_upload(**at)["UploadId"]
+                rng.choice(c.ways).upload_part(**at, PartNumber=3, Body=body[::-1])
+                if kind == "part-copy":
+                    etag, new = s3.upload_part_copy(**at, PartNumber=3, CopySource="own/" + source)["CopyPartResult"]["ETag"], may[source] - {404}
+                else:
+                    etag = s3.upload_part(**at, PartNumber=3, Body=body)["ETag"]
+            except Exception:
+                return time.sleep(.1)
+            if kind == "abandon":
+                return
+            code = status(rng.choice(c.ways).complete_multipart_upload, **at, MultipartUpload={"Parts": [{"PartNumber": 3, "ETag": etag}]})
+        counts[code] += 1
+        if code in (200, 204):
+            may[key] = new
+        elif code == 0 or code >= 500:
+            may[key] = may[key] | new
+            time.sleep(.2)
+
+    def watch(*_):
+        with contextlib.suppress(bx.ClientError, bx.BotoCoreError):
+            changed.extend(o["Key"] for o in listed(c.backing, "mayfly")  # docs/design/format.md has these exceptions
+                           if o["Size"] and not re.match("leases/|log-copies/", o["Key"]) and names.setdefault(o["Key"], o["ETag"]) != o["ETag"])
+        time.sleep(2)
+    with c.load(work, 20), c.load(watch, 1):
+        faults(c)
+        demand("P92 fsck beside traffic", (said := c.tool("fsck"))[0] == 0, said)
+    demand("P3, P5, P6, P10 each read was of a version that the key could have", not wrong and counts[200] > 500, (dict(counts), wrong))
+    demand("P103 no object of the bucket changed", not changed, (len(names), sorted(set(changed))))
+    time.sleep(20)
+    before = {k: read(c.patient, "own", k) for k in may}
+    c.destroy()
+    demand("P2, P46 each key after collection", all(before[k] in may[k] for k in may), [(k, before[k], may[k]) for k in may if before[k] not in may[k]])
+    demand("P104 and after a rebuild", not c.differing(before), c.differing(before))
+    demand("P92 fsck --read", (said := c.tool("fsck", "--read"))[0] == 0, said)
+    each(lambda k: c.patient.delete_object(Bucket="own", Key=k), [*may, "probe"])
+    c.patient.delete_bucket(Bucket="own")
+    left = lambda: [o["Key"] for o in listed(c.backing, "mayfly") if re.match("[0-9a-f]{2}/", o["Key"])]
+    demand("P47 all garbage leaves", within(120, lambda: not left()), (left()[:5], collections.Counter(o["Key"].split("/")[0] for o in listed(c.backing, "mayfly"))))
+    demand("P54 nothing is left in the linked bucket", not listed(c.backing, "lnk"))
+
+
+@trial("--md5-etags", "--time-scale", "120")
+def absence(c):
+    """The same, but gateways stay away until they have been given up, and the catalog may be rebuilt meanwhile."""
+    def faults(c):
+        for action in c.rng.sample(["pause", "cut", "cut_bucket"], 3):
+            time.sleep(8)
+            c.fault("gateway", action, for_s=50)
+            time.sleep(c.rng.uniform(1, 10))
+            c.fault("catalog", c.rng.choice(["wipe", "rollback", "pause"]), count=c.rng.choice([1, 3]), for_s=3)
+            time.sleep(50)
+        demand("P32 service returns", c.undo())
+    garbage(c, faults)
+
+
+@trial("--time-scale", "4320", "--max-instances", "0")
+def lifecycle(c):
+    """A day lasts 20 s."""
+    rule = lambda name, selects, **does: dict(ID=name, Status="Enabled", Filter=selects, **does or dict(Expiration={"Days": 1}))
+    c.s3.put_bucket_lifecycle_configuration(Bucket="own", LifecycleConfiguration={"Rules": [
+        rule("prefix", {"Prefix": "tmp/"}), rule("tag", {"Tag": {"Key": "t", "Value": "x"}}), dict(rule("off", {"Prefix": "off/"}), Status="Disabled"),
+        rule("both", {"And": {"Prefix": "big/", "Tags": [{"Key": "u", "Value": "y"}]}}), rule("uploads", {"Prefix": "tmp/"}, AbortIncompleteMultipartUpload={"DaysAfterInitiation": 1})]})
+    fates = {"tmp/a": ("", 404), "tmp": ("", 200), "off/a": ("", 200), "tagged": ("t=x", 404), "other": ("t=xx", 200), "big/a": ("u=y", 404), "big/b": ("", 200), "c": ("u=y", 200), "saved": ("t=x", 200)}
+    for k, (tags, _) in fates.items():
+        c.s3.put_object(Bucket="own", Key=k, Body=b"x" * 9000, **{"Tagging": tags} if tags else {})
+    c.s3.delete_object_tagging(Bucket="own", Key="saved")
+    [c.s3.create_multipart_upload(Bucket="own", Key=k) for k in ("tmp/u", "u")]
+    early, looks = [], []
+
+    def work(n, rng):
+        """Rewrites its key at about the age at which the rule takes it."""
+        began, key = now(), f"tmp/{n}"
+        if status(rng.choice(c.ways).put_object, Bucket="own", Key=key, Body=b"y" * 9000) != 200:
+            return time.sleep(.5)
+        end = began + rng.uniform(15, 45)
+        while now() < end:
+            time.sleep(.5)
+            looks.append(got := read(rng.choice(c.ways), "own", key))
+            if got == 404:
+                return now() - began < 20 and early.append((key, now() - began))
+    with c.load(work, 60):
+        c.storm(100)
+    demand("P48 nothing expires early", not early and 404 in looks, (early, collections.Counter(looks)))
+    seen = lambda: {k: status(c.patient.head_object, Bucket="own", Key=k) for k in fates}
+    demand("P48 a rule takes what it selects, and no more", within(60, lambda: seen() == {k: fate for k, (_, fate) in fates.items()}), seen())
+    demand("P48 and so for uploads", (open_ := [u["Key"] for u in c.s3.list_multipart_uploads(Bucket="own").get("Uploads", [])]) == ["u"], open_)
+    before = seen()
+    c.destroy()
+    demand("P104 a rebuild agrees", seen() == before)
+
+
+@trial("--time-scale", "30")
+def history(c):
+    """The bucket loses objects of the log and of checkpoints, beside a writer."""
+    wanted, stored = c.fill(200), lambda pattern: [o["Key"] for p in ("log", "checkpoint") for o in listed(c.backing, "mayfly", Prefix=p) if re.fullmatch(pattern, o["Key"])]
+    lose = lambda keys: [print("lost", k, c.backing.delete_object(Bucket="mayfly", Key=k) and "", flush=True) for k in keys]
+
+    def work(n, rng):
+        key, body = f"w{rng.random()}", rng.randbytes(rng.choice([9, 9000]))
+        if status(rng.choice(c.ways).put_object, Bucket="own", Key=key, Body=body) == 200:
+            wanted[key] = md5(body)
+            if rng.random() < .3:
+                wanted.pop(key)
+                if status(rng.choice(c.ways).delete_object, Bucket="own", Key=key) == 204:
+                    wanted[key] = 404
+        time.sleep(.3)
+    entry = lambda: [k := c.rng.choice(stored(r"log/\d+")[:-20] or stored(r"log/\d+")), k.replace("log/", "log-copies/")]
+    part = lambda pattern: [k := stored(pattern)[-1], k + ".copy"]
+    with c.load(work, 4):
+        for pick in entry, lambda: part(r"checkpoints/\d+"), lambda: part(r"checkpoint-parts/.*\d"):
+            lose(pick())
+            time.sleep(15)
+            demand("P42 a running catalog repairs the loss", (said := c.tool("fsck"))[0] == 0, said)
+            lose(pick()[:1])
+            c.destroy()
+            time.sleep(14)
+    demand("P2, P5, P42 every key", not c.differing(wanted), (len(wanted), c.differing(wanted)))
+    late = c.fill(1, "lost", [9000])
+    keys = [k := stored(r"log/\d+")[-1], k.replace("log/", "log-copies/")]
+    wanted |= c.fill(20, "later")
+    for role in "gateway", "catalog":
+        c.fault(role, "wipe", count=-1)
+    saved = {k: c.backing.get_object(Bucket="mayfly", Key=k)["Body"].read() for k in keys}
+    lose(keys)
+    c.http("DELETE", c.info["lab"] + "/faults")
+    time.sleep(12)
+    demand("P41 without an entry and its copy, answers are 503", set(got := each(lambda s3: read(s3, "own", "lost0"), c.ways)) <= {503, 0}, got)
+    names = stored(".*")
+    demand("P93 salvage alone names the loss, and changes nothing", "Lost" in (said := c.tool("salvage"))[1] and names == stored(".*"), said)
+    if c.rng.random() < .5:
+        [c.backing.put_object(Bucket="mayfly", Key=k, Body=body) for k, body in saved.items()]
+        wanted |= late
+    else:
+        print(c.tool("salvage", "--accept-loss"))
+    demand("P41, P93 service returns, with every other key", c.undo() and not c.differing(wanted), c.differing(wanted))
+    demand("P92 fsck passes", (said := c.tool("fsck", "--read"))[0] == 0, said)
+    before = {o["Key"] for o in listed(c.backing, "mayfly")}
+    c.fill(1, "damaged", [90_000])
+    lose([next(o["Key"] for o in listed(c.backing, "mayfly") if o["Key"] not in before and o["Key"][2] == "/")])
+    demand("P92 fsck fails for a lost segment, and names its key", (said := c.tool("fsck"))[0] == 1 and "damaged0" in said[1], said)
+
+
+@trial("--time-scale", "30")
+def access(c):
+    allow = lambda action, path: {"Effect": "Allow", "Action": action, "Resource": "arn:aws:s3:::" + path}
+
+    def issue(*statements, key=c.key, seconds=900):
+        sts = boto3.client("sts", "us-east-1", endpoint_url=c.urls[0], aws_access_key_id=key[0], aws_secret_access_key=key[1], aws_session_token=key[2] if key[2:] else None,
+                           config=botocore.config.Config(parameter_validation=False), verify=c.info.get("ca"))
+        try:
+            issued = sts.assume_role(RoleArn="arn:aws:iam::000000000000:role/any", RoleSessionName="trial", DurationSeconds=seconds,
+                                     **{"Policy": json.dumps({"Statement": statements})} if statements else {})["Credentials"]
+        except bx.ClientError as e:
+            return e.response["ResponseMetadata"]["HTTPStatusCode"]
+        return issued["AccessKeyId"], issued["SecretAccessKey"], issued["SessionToken"]
+
+    def answers(key, b, k):
+        """What the key gets for each kind of request, by every way in."""
+        at = dict(Bucket=b, Key=k)
+        upload = dict(at, UploadId=c.s3.create_multipart_upload(**at)["UploadId"])
+        calls = [("get_object", at), ("head_object", at), ("put_object", at), ("delete_object", at), ("list_objects_v2", dict(Bucket=b)), ("list_object_versions", dict(Bucket=b)),
+                 ("get_object_tagging", at), ("create_multipart_upload", at), ("list_parts", upload), ("upload_part", dict(upload, PartNumber=1)), ("abort_multipart_upload", upload),
+                 ("list_multipart_uploads", dict(Bucket=b)), ("copy_object", dict(Bucket="own", Key="mine/x", CopySource=f"{b}/{k}")), ("put_object_acl", dict(at, ACL="public-read")),
+                 ("get_object_attributes", dict(at, ObjectAttributes=["ETag"])), ("delete_bucket", dict(Bucket=b)), ("put_bucket_acl", dict(Bucket=b, ACL="public-read"))]
+        clients = [c.client(u, key) for u in c.urls]
+        [status(s3.delete_objects, Bucket=b, Delete={"Objects": [{"Key": k}]}) for s3 in clients]
+        return [(name, code) for s3 in clients for name, more in calls if (code := status(getattr(s3, name), **more)) not in (403, 501)]
+    secret = c.rng.randbytes(2 * MIB)
+    [c.s3.put_object(Bucket=b, Key="secret", Body=secret) for b in ("own", "lnk")]
+    narrow = issue(allow("s3:*", "own/mine/*"), allow("s3:*", "lnk/mine/*"))
+    for b in "own", "lnk":
+        demand(f"P56, P71 another user gets nothing of {b}", not (got := answers(c.alt, b, "secret")), got)
+        demand(f"P75 nor does a key for another prefix of {b}", not (got := answers(narrow, b, "secret")), got)
+        demand("P79 nor a caller without a key", (got := {c.http(m, f"{u}/{b}/secret")[0] for u in c.urls for m in ("GET", "DELETE")}) == {403}, got)
+        for k in "mine/../secret", "mine//../secret", "mine/..\\secret", "../mayfly/whole/end":
+            demand(f"P56, P61 {k} is no path in {b}", (got := read(c.client(c.urls[3], narrow), b, k)) in (400, 403, 404), got)
+        demand("P71 and nothing changed", read(c.s3, b, "secret") == md5(secret))
+        url = c.ways[3].generate_presigned_url("get_object", dict(Bucket=b, Key="secret"), 5)
+        altered = [c.http("DELETE", url), c.http("GET", url.replace("secret", "probe")), c.http("GET", url.replace("Expires=5", "Expires=500")), c.http("GET", url + "&tagging")]
+        demand("P73 a presigned URL works, and cannot be altered", c.http("GET", url) == (200, secret) and {a[0] for a in altered} == {403}, [a[0] for a in altered])
+    brief = issue(seconds=5)
+    demand("P74 every gateway takes a new key", {read(c.client(u, brief), "own", "secret") for u in c.urls} == {md5(secret)})
+    demand("P75 an expiring key issues none", issue(key=narrow) == 403)
+    time.sleep(6)
+    demand("P73, P76 expired and forged keys fail", c.http("GET", url)[0] == 403 and {read(c.client(u, key), "own", "secret") for u in c.urls for key in (brief, narrow[:2], narrow[:2] + brief[2:])} <= {400, 403})
+    c.fault("catalog", "pause", count=-1), c.fault("backing", "pause")
+    demand("P74 issuing needs neither catalog nor bucket", type(issue()) is tuple)
+    c.undo()
+
+    guests, wrong, counts = [c.client(u, c.alt) for u in c.urls], [], collections.Counter()
+    guest = guests[0].list_buckets()["Owner"]["ID"]
+
+    def work(n, rng):
+        """Grants a right or takes it, and tries it at once by another way in."""
+        bucket, granted = f"shared-{n}", rng.random() < .5
+        if n % 2:
+            code = status(rng.choice(c.ways).put_bucket_acl, Bucket=bucket, **{"GrantWrite": f"id={guest}"} if granted else {"ACL": "private"})
+            got = status(rng.choice(guests).put_object, Bucket=bucket, Key="new", Body=b"x" * 9000)
+        else:
+            code = status(rng.choice(c.ways).put_object_acl, Bucket=bucket, Key="k", **{"GrantRead": f"id={guest}"} if granted else {"ACL": "private"})
+            got = status(rng.choice(guests).get_object, Bucket=bucket, Key="k")
+        counts[code, got] += 1
+        if code == 200 and got not in (0, 503, 200 if granted else 403):
+            wrong.append((time.strftime("%T"), bucket, granted, got))
+        time.sleep(.05)
+    [(c.s3.create_bucket(Bucket=f"shared-{n}"), c.s3.put_object(Bucket=f"shared-{n}", Key="k", Body=secret[:50_000])) for n in range(16)]
+    with c.load(work, 16):
+        c.storm(70)
+    demand("P72 an ACL holds everywhere once acknowledged", not wrong and counts[200, 403] > 100, (dict(counts), wrong))
+
+    path = c.dir + "/users.json"
+    users, issued = json.load(open(path)), [c.client(u, issue(key=c.alt)) for u in c.urls]
+    write = lambda text: (open(path + ".new", "w").write(text), os.rename(path + ".new", path))
+    write("[{")
+    demand("P78 a broken users file is reported, and changes nothing", within(10, lambda: "users-file-broken" in c.tool("status", "--json")[1]) and {status(s3.list_buckets) for s3 in guests + issued} == {200})
+    write(json.dumps([u for u in users if u["access_key"] != c.alt[0]]))
+    demand("P76, P77 a revoked key ends with those that it issued", within(6, lambda: {status(s3.list_buckets) for s3 in guests + issued} == {403}))
+    admin = c.info["dashboard"]
+    demand("P84 open paths name nothing", not re.search(b"shared-|secret\"|" + guest.encode() + b'"', c.http("GET", admin + "/metrics")[1]))
+    demand("P84 other sites are refused", (got := {c.http("GET", admin + "/metrics/users", headers=h)[0] for h in ({"Host": "evil.example"}, {"Sec-Fetch-Site": "cross-site"})}) <= {401, 403, 421}, got)
+
+
+@trial("--time-scale", "30", "--md5-etags")
+def limits(c):
+    for b in "own", "lnk":
+        c.s3.put_object(Bucket=b, Key="k", Body=b"old" * 3000)
+        refused = [(q, h, code) for u in (c.urls[0], c.urls[3]) for method in ("PUT", "DELETE") for q, h in [
+            ("?append", {}), ("?versionId=7", {}), ("?retention", {}), ("", {"Content-Range": "bytes 0-2/9"}), ("", {"If-Unmodified-Since": "Thu, 01 Jan 1970 00:00:00 GMT"}), ("", {"If-Match": ""}),
+            ("", {"x-amz-write-offset-bytes": "9000"}), ("", {"x-amz-object-lock-mode": "COMPLIANCE"}), ("", {"x-oss-forbid-overwrite": "true"}), ("", {"x-amz-server-side-encryption-customer-algorithm": "AES256"})]
+            if (code := c.http(method, f"{u}/{b}/k{q}", b"new" if method == "PUT" else None, h, c.key)[0]) not in (400, 501)]
+        demand(f"P59 what is not understood changes nothing in {b}", not refused and read(c.s3, b, "k") == md5(b"old" * 3000), refused)
+        demand("P62 a refused upload gets its answer", (got := [c.http("PUT", f"{u}/{b}/k", bytes(30 * MIB), key=c.alt)[0] for u in c.urls]) == [403] * 5, got)
+    names = ["é" * 512, "a/../b", "a//b", "/", " ", "a%2Fb", "a+b", "a?b#c", "a\\b", "<&>", "\U0001f600", "\uffee", "x\ty", "x\ry", "."]
+    wanted = {k: md5(k.encode()) for k in names}
+    [c.rng.choice(c.ways).put_object(Bucket="own", Key=k, Body=k.encode()) for k in names]
+    demand("P61 a key of 1,025 bytes is refused", status(c.s3.put_object, Bucket="own", Key="x" * 1025) == 400)
+    at = dict(Bucket="own", Key="parts")
+    at["UploadId"] = c.s3.create_multipart_upload(**at)["UploadId"]
+    sent, body = {}, lambda n: n.to_bytes(2, "big") * (5 * MIB // 2 if n % 1000 == 0 else 5)
+    with ThreadPoolExecutor(1) as pool:
+        storm = pool.submit(c.storm, 25)
+        each(lambda n: within(90, lambda: status(c.ways[n % 5].upload_part, **at, PartNumber=n, Body=body(n)) == 200), range(1, 10001), 60)
+        storm.result()
+    demand("P61 part 10,001 is refused", status(c.s3.upload_part, **at, PartNumber=10001, Body=b"x") == 400)
+    c.destroy()
+    sent = {p["PartNumber"]: p["ETag"].strip('"') for page in c.patient.get_paginator("list_parts").paginate(**at) for p in page["Parts"]}
+    demand("P12, P61 10,000 parts outlive every node", sent == {n: md5(body(n)) for n in range(1, 10001)}, len(sent))
+    chosen = [*range(1000, 10000, 1000), 9999]
+    c.patient.complete_multipart_upload(**at, MultipartUpload={"Parts": [{"PartNumber": n, "ETag": sent[n]} for n in chosen]})
+    wanted["parts"] = md5(b"".join(map(body, chosen)))
+    pids = [p["pid"] for p in c.lab("/processes")]
+    c.fault("gateway", "pause")
+    c.up.kill(), c.up.wait()
+    alive = lambda: [pid for pid in pids if os.path.exists(f"/proc/{pid}") and "zombie" not in open(f"/proc/{pid}/status").read()]
+    demand("P99 no process outlives `up`", within(10, lambda: not alive()), alive())
+    c.start()
+    demand("P120 cluster.json is private, and comes once all serve", os.stat(c.dir + "/cluster.json").st_mode & 0o777 == 0o600 and {status(s3.list_buckets) for s3 in c.ways} == {200})
+    demand("P13, P61, P99 the same objects afterwards", not c.differing(wanted), c.differing(wanted))
+    demand("P14 odd keys are listed in order", (got := [o["Key"] for o in listed(c.ways[3], "own", PaginationConfig={"PageSize": 2})]) == sorted([*wanted, "k", "probe"], key=str.encode), got)
+
+
+@trial("--time-scale", "60", "--gateway-cache", "0", "--immutable-prefix", "ref/", "--churn", "0")
+def operate(c):
+    wanted, stat = c.fill(8, "hot", [4 * MIB]), lambda what, part: c.lab("/stats")[what][part]
+    problems = lambda: set(re.findall(r'mayfly_problem{problem="(.*?)"} 1', "".join(c.http("GET", u)[1].decode() for u in c.info["metrics"])))
+    ready = lambda: [c.http("GET", u.replace("metrics", "readyz"))[0] for u in c.info["metrics"]]
+
+    def from_memory():
+        """The log is read from the bucket too, but is small."""
+        before = stat("backing", "get_bytes")
+        return not c.differing(wanted) and stat("backing", "get_bytes") - before < MIB
+    demand("P94 warm", (said := c.tool("warm", "s3://own/hot"))[0] == 0 and from_memory(), said)
+    before = stat("instances", "bytes_out")
+    time.sleep(3), c.differing(wanted)
+    demand("P70 without a cache, each read is fetched", stat("instances", "bytes_out") - before >= 32 * MIB)
+    demand("P91 doctor passes a sound store", (said := c.tool("doctor"))[0] == 0, said)
+    c.fault("instance", "kill", count=-1)
+    demand("P20 hot data is back within 20 s", not c.differing(wanted) and within(20, from_memory))
+    demand("P89 no false alarm", within(15, lambda: not problems()), problems())
+    c.backing.put_object(Bucket="lnk", Key="ref/a", Body=(ref := c.rng.randbytes(MIB)))
+    time.sleep(3), [read(s3, "lnk", "ref/a") for s3 in c.ways[:3] * 2], c.tool("warm", "s3://lnk/ref/"), c.tool("warm", "s3://own/hot")
+    demand("P56 an immutable prefix cannot be changed", {status(c.s3.put_object, Bucket="lnk", Key="ref/a"), status(c.s3.delete_object, Bucket="lnk", Key="ref/a")} == {403})
+    c.fault("backing", "cut")
+    code, said = c.http("PUT", c.urls[0] + "/own/refused", bytes(9000), key=c.key)
+    demand("P28, P119 a refused write is logged with its id", code == 503 and re.search("<RequestId>(.*?)<", said.decode())[1] in open(c.dir + "/logs/gateway-0.log").read(), code)
+    demand("P89, P90 an outage of the bucket is reported, and all stay ready", within(15, lambda: "bucket-unreachable" in problems()) and ready() == [200] * 3, (problems(), ready()))
+    demand("P29 what is in memory is read", not any(got := [c.differing(wanted, s3) for s3 in c.ways]), got)
+    demand("P114 and so is a warm immutable object", (got := {read(s3, "lnk", "ref/a") for s3 in c.ways}) == {md5(ref)}, got)
+    demand("P91 doctor fails", c.tool("doctor")[0] == 1)
+    c.undo()
+    for count, problem, readiness in (1, "member-down", 200), (2, "catalog-unreachable", 503):
+        c.fault("catalog", "pause", count=count)
+        demand(f"P89, P90 {problem}", within(15, lambda: problem in problems() and ready() == [readiness] * 3), (problems(), ready()))
+        c.undo()
+    demand("P89 the problems end", within(20, lambda: not problems()), problems())
+    for role in "gateway", "catalog":
+        c.fault(role, "wrong_bucket")
+        demand(f"P39 a {role} with the wrong bucket changes nothing", not c.differing(wanted) and c.undo())
+        time.sleep(5)
+    c.fault("gateway", "kill", count=-1)
+    began = now()
+    demand("P36 an agent without gateways says 503 in 10 s", read(c.ways[3], "own", "hot0") == 503 and now() - began < 10, now() - began)
+    c.undo()
+    c.tool("warm", "s3://own/hot")
+    demand("P94 evict", (said := c.tool("evict", "s3://own/hot"))[0] == 0, said)
+    c.fault("backing", "cut")
+    demand("P29, P117 no evicted byte is served", (got := set(each(lambda k: read(c.s3, "own", k), wanted))) == {503}, got)
+    c.undo()
+    other = [c.client(u, c.alt) for u in c.urls]
+    other[0].create_bucket(Bucket="theirs")
+    [(s3.put_object(Bucket="theirs", Key="k", Body=bytes(10_000)), read(s3, "theirs", "k")) for s3 in other]
+    time.sleep(1)
+    said = c.tool("usage", "--json", *glob.glob(c.dir + "/logs/access-*"))[1]
+    demand("P88 usage adds up", len(re.findall(r"\b50000\b", said)) == 2, " ".join(said.split()))
+    demand("P69 no instance after 90 platform minutes", within(90, lambda: stat("instances", "alive") == 0), c.lab("/stats")["instances"])
+    demand("P69 the fleet grows back", not c.differing(wanted) and within(20, from_memory))
+
+
+@trial("--time-scale", "30")
+def restarts(c):
+    """Each node is restarted in turn, and no request may fail. The clients use agents, and never repeat a request."""
+    wanted, failed, counts = c.fill(30, sizes=(9000, 3 * MIB)), [], collections.Counter()
+
+    def work(n, rng):
+        s3, key, bucket, body = c.ways[3 + n % 2], rng.choice([*wanted]), rng.choice(["own", "lnk"]), rng.randbytes(rng.choice([9, 90_000, 2 * MIB]))
+        got = status(s3.put_object, Bucket=bucket, Key=f"new{n}", Body=body), read(s3, bucket, f"new{n}"), read(s3, "own", key)
+        counts[bucket] += 1
+        if got != (200, md5(body), wanted[key]):
+            failed.append((time.strftime("%T"), bucket, got))
+    with c.load(work, 12):
+        for name in [f"{role}-{i}" for _ in range(2) for role in ("catalog", "gateway") for i in range(3)]:
+            pid = lambda: next((p["pid"] for p in c.lab("/processes") if p["name"] == name), None)
+            os.kill(old := pid(), signal.SIGTERM)
+            print(time.strftime("%T"), "stopped", name, flush=True)
+            within(40, lambda: pid() not in (old, None))
+            time.sleep(6)
+    demand("P37, P96 no request fails", not failed and counts["own"] > 100, (dict(counts), failed))
+
+
+@trial()
+def lapse(c):
+    """After a rebuild, the gateways are restarted one at a time."""
+    c.destroy()
+    began = now()
+    with c.load(lambda *_: [(now() < began + 100 and c.fault("gateway", "drain", names=[f"gateway-{i}"], for_s=.1), time.sleep(10)) for i in range(3)], 1):
+        within(160, lambda: status(c.ways[3].put_object, Bucket="lnk", Key="new", Body=b"x") == 200)
+        demand("P101 linked changes are refused for 60 s at most", now() - began < 60, now() - began)
+
+
+@trial("--gateway-flag=--memory-limit=400MB", "--gateway-flag=--scratch-limit=500MB", "--gateway-cache", "32MiB")
+def crowd(c):
+    """Clients that stall, on one gateway, beside one that is slow and one that is not."""
+    big, url, slowest, failed = c.rng.randbytes(30 * MIB), c.urls[0], [0], []
+    c.s3.put_object(Bucket="own", Key="big", Body=big)
+    host, port = url.split("/")[2].split(":")
+
+    def begin(method, key, length=0):
+        s = socket.socket()
+        s.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096), s.connect((host, int(port)))
+        target = c.s3.generate_presigned_url(method.lower() + "_object", dict(Bucket="own", Key=key)).removeprefix(url)
+        s.sendall(f"{method} {target} HTTP/1.1\r\nHost: {host}:{port}\r\nContent-Length: {length}\r\n\r\n".encode())
+        return s
+
+    def work(n, rng):
+        began, body = now(), rng.randbytes(rng.choice([100, MIB]))
+        if (got := status(c.s3.put_object, Bucket="own", Key=f"k{n}", Body=body)) != 200:
+            failed.append(got)
+        middle = now()
+        if (got := read(c.s3, "own", f"k{n}")) != md5(body):
+            failed.append(got)
+        slowest.append(max(middle - began, now() - middle))
+        time.sleep(.2)
+    with c.load(work, 3):
+        slow, stalled = begin("PUT", "slow", 60 * 2000), []
+        for n in range(330):
+            stalled += begin("GET", "big"), begin("PUT", "big", 20 * MIB), socket.create_connection((host, port))
+            stalled[-2].send(big[:50_000]), stalled[-1].send(b"GET / HTTP/1.1\r\nX: " + b"y" * 20_000)
+        for n in range(60):
+            slow.sendall(big[:2000]), time.sleep(1)
+    demand("P63, P68 others succeed within 3 s", not failed and max(slowest) < 3, (len(slowest), max(slowest), failed))
+    demand("P64 a slow upload succeeds, and a stalled one changes nothing", [within(10, lambda: read(c.s3, "own", "slow") == md5(big[:2000] * 60)), read(c.s3, "own", "big")] == [True, md5(big)])
+    demand("P65 memory", max(c.peaks("gateway")) <= 400, c.peaks("gateway"))
+
+
+@trial("--catalog-flag=--quota=16MiB", "--max-instances", "0")
+def full(c):
+    wanted = {}
+
+    def put(n):
+        body = c.rng.randbytes(1000)
+        if (code := status(c.ways[n % 5].put_object, Bucket="own", Key=f"{n}" + "k" * 900, Body=body, Metadata={"m": "x" * 1500})) == 200:
+            wanted[f"{n}" + "k" * 900] = md5(body)
+        return code
+    codes = collections.Counter()
+    while 507 not in codes and codes.total() < 20_000:
+        codes.update(each(put, range(codes.total(), codes.total() + 500), 50))
+    demand("P44 a full catalog says 507", set(codes) == {200, 507}, codes)
+    for role in "gateway", "catalog":
+        c.fault(role, "wipe", count=-1, for_s=1)
+    time.sleep(3)
+    demand("P44 it can be rebuilt, and read", within(60, lambda: status(c.patient.list_buckets) == 200) and not c.differing(wanted))
+    demand("P7 a refused object is not there", {o["Key"] for o in listed(c.patient, "own")} == set(wanted))
+    demand("P44 deletes succeed", set(each(lambda k: status(c.patient.delete_object, Bucket="own", Key=k), wanted, 50)) == {204})
+    began = now()
+    demand("P44, P106 there is room again in ten minutes", within(660, lambda: put(0) == 200), now() - began)
+
+
+@trial("--time-scale", "60", "--min-instances", "16", "--pretend-encryption", "AES256", "--gateway-flag=--drain-delay=3s")
+def settings(c):
+    wanted, tiny, big = c.fill(20), c.rng.randbytes(100), c.rng.randbytes(30 * MIB)
+    c.s3.put_object(Bucket="own", Key="tiny", Body=tiny, ServerSideEncryption="AES256"), c.s3.put_object(Bucket="own", Key="big", Body=big)
+    claims = [c.s3.head_object(Bucket="own", Key=k).get("ServerSideEncryption") for k in ("tiny", "big")], status(c.s3.put_object, Bucket="own", Key="k", ServerSideEncryption="aws:kms")
+    demand("P86 only a confirmed encryption is claimed", claims == (["AES256", None], 400), claims)
+    demand("P117 an encrypted tiny object is not in the log", not any(tiny in c.backing.get_object(Bucket="mayfly", Key=o["Key"])["Body"].read() for o in listed(c.backing, "mayfly", Prefix="log/")))
+    c.s3.put_object(Bucket="lnk", Key="k", Body=tiny, Metadata={"a": "b"}, ContentType="x/y")
+    c.backing.put_object(Bucket="lnk", Key="direct", Body=tiny, Metadata={"a": "b"}, ContentType="x/y")
+    kept = [[c.backing.head_object(Bucket="lnk", Key=k)[field] for field in ("Metadata", "ContentType", "ETag")] for k in ("k", "direct")]
+    demand("P115 a linked write keeps what a direct one does", kept[0] == kept[1], kept)
+    demand("P57, P115 a link's name cannot be created or deleted", status(c.client(c.urls[0], c.alt).create_bucket, Bucket="lnk") == 409 and status(c.s3.delete_bucket, Bucket="lnk") >= 400)
+
+    def another(*flags, **env):
+        """What a further gateway says as it exits, or None if it stays."""
+        i = c.info
+        argv = ["--name", "another", "--etcd", ",".join(i["etcd"]), "--users-file", c.dir + "/users.json", "--max-instances", "32", "--backing-endpoint", i["backing"]["endpoint"], "--backing-bucket", "mayfly"]
+        env |= dict(AWS_ACCESS_KEY_ID=i["backing"]["access_key"], AWS_SECRET_ACCESS_KEY=i["backing"]["secret_key"], MAYFLY_CLUSTER_SECRET=json.load(open(c.dir + "/secrets.json"))["cluster"])
+        listens = [f"--{port}-listen=127.0.0.1:{socket.create_server(('127.0.0.1', 0)).getsockname()[1]}" for port in ("s3", "admin", "peer", "link")]
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return subprocess.run([MAYFLY, "gateway", *argv, *listens, *flags], env=env, capture_output=True, text=True, timeout=20).stderr.splitlines()[-1]
+
+    def file(content):
+        with open(os.open(c.dir + "/given.json", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as f:
+            json.dump(content, f)
+        return c.dir + "/given.json"
+    demand("P82 no open admin port", "needs a login" in str(said := another("--admin-listen=0.0.0.0:0")), said)
+    demand("P82 no plain link off loopback", "plain" in str(said := another("--peer-listen=0.0.0.0:0", "--peer-advertise=192.0.2.1:1")), said)
+    demand("P97 an unknown key is an error", "memroy" in str(said := another("--config", file({"memroy-limit": "1GB"}))), said)
+    demand("P97 the environment wins over the file", "/env" in str(said := another("--config", file({"linked-buckets": "/file"}), MAYFLY_LINKED_BUCKETS="/env")), said)
+    demand("P97 and a flag over that", "/flag" in str(said := another("--linked-buckets=/flag", MAYFLY_LINKED_BUCKETS="/env")), said)
+    for name in "mayfly", "own":
+        link = dict(c.info["backing"], bucket=name, users=["main"])
+        demand(f"P57 the bucket {name} cannot be linked", re.search(f"link.*\\b{name}\\b|\\b{name}\\b.*link", str(said := another("--linked-buckets", file([link])))[8:]) and not c.differing(wanted), said)
+
+    download, digest = c.s3.get_object(Bucket="own", Key="big")["Body"], hashlib.md5()
+    os.kill(next(p["pid"] for p in c.lab("/processes") if p["name"] == "gateway-0"), signal.SIGTERM)
+    time.sleep(1)
+    demand("P110 a draining gateway is unready, and serves", c.http("GET", c.info["dashboard"] + "/readyz")[0] == 503 and read(c.s3, "own", "tiny") == md5(tiny))
+    [(digest.update(chunk), time.sleep(.7)) for chunk in download.iter_chunks(MIB)]
+    demand("P110 and finishes a download of 21 s", digest.hexdigest() == md5(big))
+    demand("P112 the floor outlives 20 idle platform minutes", (alive := c.lab("/stats")["instances"]["alive"]) >= 16, alive)
+    wanted |= dict(big=md5(big), tiny=md5(tiny))
+    for flags in ["--max-instances", "20", "--gateway-flag=--stripe=3+1"], ["--max-instances", "0", "--min-instances", "0"], ["--max-instances", "40", "--catalog-flag=--old-catalog-stopped"]:
+        c.up.terminate(), c.up.wait()
+        if "40" in flags:
+            secrets = json.load(open(c.dir + "/secrets.json"))
+            json.dump(secrets | dict(cluster=secrets["cluster"][::-1]), open(c.dir + "/secrets.json", "w"))
+        c.argv += flags
+        c.start()
+        wanted |= c.fill(5, flags[1])
+        demand(f"P105, P109 nothing is lost with {flags}" + " and a new secret" * ("40" in flags), not any(got := [c.differing(wanted, s3) for s3 in c.ways]), got)
+
+
+def main():
+    (out, seed, name), flags = sys.argv[1:4], sys.argv[5:]
+    run, own_flags = TRIALS[name]
+    c = Cluster(out, int(seed), [f for f in own_flags if f != "--md5-etags" or "--versitygw" not in flags] + flags)
+    try:
+        c.start()
+        c.s3.create_bucket(Bucket="own")
+        run(c)
+        demand("P34 no node crashed", not [f for f in glob.glob(c.dir + "/logs/*.log") if re.search("^(panic|fatal error):", open(f, errors="replace").read(), re.M)])
+    finally:
+        c.up.terminate()
+        c.up.wait()
+        for disk in "backing", "versitygw", "copies", "catalog-0", "catalog-1", "catalog-2":
+            shutil.rmtree(f"{c.dir}/{disk}", ignore_errors=True)
+    sys.exit(bool(broken))
+
+
+if __name__ == "__main__":
+    main()
