@@ -166,3 +166,58 @@ No object was over 40 MiB. Between 50 and 635 linked changes were held up in eac
 | 5461d80, prefixes that take turns | Four crowds of 300 listings, of which most hang up and the rest never read, once beside a paused majority. | No turn leaked, and a small listing was served beside them. |
 | 0e380df, a linked PUT's ETag | PUTs of 1 to 100 MiB over plain files of versitygw with `--default-etag`, by HTTP and HTTPS. | All succeeded. Through a proxy that takes the body whole and loses the early answer some got 503, as a write of unknown fate must. |
 | 0e380df, unconfirmed parts | Only by the recorder, which lists parts right behind their upload while the leader fails. | Nothing. A copy of the bucket was not tried. |
+
+## At 322a426, and while the last fixes were landing
+
+A fourth tester, who wrote none of the store, made these runs on six cores. Up to four other clusters shared those, except in run 47, so **no other stall here is known to be the store's alone**.
+Seeds were drawn afresh, and no run is left out. The judge was not changed. **No run lost data or gave a wrong answer.**
+
+| run | commit | arguments | seed | calls | faults | load | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 36 | 322a426 | `240 --wide --skip storm --hold 4` | 219591370 | 21,783 | 40 | 60 | note 12 (1) |
+| 37 | 322a426 | `140 --wide --versitygw --skip storm\|lost-entry --hold 3 -- --https --gateway-cache 0` | 494839216 | 11,592 | 31 | 67 | **w (48)** |
+| 38 | 322a426 | `130 --wide --only storm -- --tls --profile rough` | 90103554 | 9,028 | 87 | 112 | none |
+| 39 | 11bfd11, read back by 322a426 | `50 --only gateway-kill\|member\|instances --upgrade-from …` | 610253888 | 3,495 | 13 | 109 | none |
+| 40 | 322a426 | `130 --wide --hold 35 --only gateway-pause\|gateway-one-way\|leader-down -- --https` | 528267947 | 18,546 | 11 | 92 | none |
+| 41 | 322a426 | `110 --objects 100000 --hold 4 --only member\|majority\|gateway-kill\|gateway-cut\|lost-entry` | 666706742 | 4,509 | 22 | 66 | **failed** as proving too little: its rebuilds left 30 linked PUTs. The slowest recovery took 12 s |
+| 42 | fc42d98 | `190 --skip majority\|lost-entry\|wild --hold 4` | 823254614 | 13,985 | 32 | 76 | none |
+| 43 | fc42d98 | `160 --wide --versitygw --skip storm\|lost-entry\|majority\|wild --hold 3 -- --tls --https` | 1001455934 | 11,908 | 24 | 77 | x (3); note 7 (1) |
+| 44 | ced245f | `40 --gentle --only gateway-kill\|member\|instances --upgrade-from …` | 495503892 | | | | void: that build has no `--md5-etags`, and did not start |
+| 45 | 4e18a51 | `200 --wide --skip storm\|majority\|lost-entry\|wild --hold 3 -- --gateway-cache 8MiB` | 912109824 | 11,570 | 31 | 82 | x (1) |
+| 46 | 48751ac | `170 --wide --versitygw --skip storm\|lost-entry --hold 3 -- --https` | 784456274 | 9,708 | 26 | 111 | x (4); note 7 (1) |
+| 47 | 038caa7 | `150 --wide --hold 3 --only member\|leader-(down\|cut\|one-way\|skew)\|agent-pause\|drain\|gateway-(kill\|pause\|cut) -- --https` | 929309919 | 16,055 | 26 | 77 | none |
+
+| | promise | what was seen | |
+| --- | --- | --- | --- |
+| w | P101 | After a rebuild, all linked changes were refused for 80 s, because the gateways had restarted meanwhile. A script of its own gave 77 s twice, and 44 s without the restart. | new, and [fixed](bug-linked-lock-outlasts-restarts.md) in 6a26084 |
+| x | P21, P25, P35 | Writes took 3.0 to 4.7 s, and succeeded or got a right 412. Five were PUTs of 14 or 42 MB, and three changed contested linked keys. Those of run 43 ended 1.9 s after the fault. | not explained; probably the full cores, since run 47 had none |
+| y | P119 | A write that got 503 was in no gateway's log. | new, and [fixed](bug-refusal-is-not-logged.md) in 58ec108 |
+| z | P66 | Beside 1,000 stalled readers of 5,000 parts, an agent had 259 MB resident, where 256 are allowed. | [had been fixed](bug-many-parts-exhaust-memory.md); seen once, and not explained |
+
+12. A linked DELETE got SlowDown behind a copy that was under way when a gateway lost the bucket. That copy ended with 404, so it is the case of note 11.
+
+### The trials
+
+Each command is [`trials.py OUT SEED TRIAL`](../test/recorder/README.md#the-other-promises). A trial was run again only after a fix of the store or of the script, or with other flags or code.
+
+| trial | commit | seed | result |
+| --- | --- | --- | --- |
+| `lifecycle` | 322a426 | 859494657 | held |
+| `access` | 322a426 | 270028693, 646551668 | void, since the script's call to STS was refused; then held |
+| `history` | 322a426, 48751ac | 915748483, 348369941 | held, once with the entry put back, and once with `--accept-loss` |
+| `operate` | 322a426, 4e18a51 | 277790366, 714937027 | **y**; then held |
+| `garbage` | 322a426, 4e18a51 | 977212528, 589121744 | held, the second on versitygw with `--https --gateway-cache 0` |
+| `absence` | 322a426 | 863802512 | held |
+| `large` | 322a426, 322a426, fc42d98 | 414752881, 818440684, 177804055 | void, since the script's file lacked a method; then held twice, the last on versitygw with `--https --tls` |
+| `restarts` | 322a426 | 283890824 | held |
+| `limits` | 322a426, 4e18a51 | 644660488, 179949788 | failed, wrongly: it wanted a refusal of 3 kB of metadata in a linked bucket, whose server takes that. With a stranger's upload in its place, held |
+| `crowd` | 322a426 | 11812772 | held; the slowest call took 0.4 s |
+| `full` | 322a426 | 844217462 | held; there was room again after 557 s |
+| `lapse` | 6a26084 | 148731385 | held, with 46 s |
+| `settings` | fc42d98 | 859383533, 689924855 | failed, wrongly, in six lines: it gave gateways port 0, and was too exact about a message and the case of a metadata name; then held |
+
+The reproductions of the known bugs ran at 322a426. Of the 81 for lost data and wrong answers 80 hold, five of them at 6a26084 once a missing program was installed. Of the rest, 69 ran before the time was up, and 67 hold.
+One failure is z, and the other two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit). Three repeats of z at 038caa7 are void: they were stopped after 150 s, with no result.
+
+**Beyond the recorder's promises, these runs looked at** P20, P36, P38, P39, P42, P44, P47, P48, P54, P56, P57, P59, P61 to P66, P68 to P79, P82, P84, P86, P88 to P91, P93, P94, P96, P97, P99, P103, P109, P112, P114, P115, P117, P119 and P120, most only in part.
+No object was over 2 GiB and 13 kB. **They did not look at** P31, P40, P43, P45, P67, P80, P81, P83, P95, P98, P100, P107, P108, P111, P113, P116 or P118, except where a known bug's reproduction does.

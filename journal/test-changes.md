@@ -869,7 +869,7 @@ It now has a client whose clock is as fast as the first gateway's, which is the 
 ## The recorder's judge was reviewed, and demands more
 
 A tester who had written none of it read every allowance. The two that only their author had seen are sound in kind: SlowDown after a write of unknown fate or a rebuild, and a 503 in the body of a long copy.
-These were too wide, or missing. Each change only takes an excuse away or adds a demand. Nobody else has checked them yet.
+These were too wide, or missing. Each change only takes an excuse away or adds a demand.
 
 - Any 404, 409 or 412 passed, so an UploadPart that got NoSuchUpload, or a listing that got NoSuchBucket, was no breach. Each now needs a request that can get it.
 - A batch's errors for single keys, a failure of the AWS CLI, and metadata that is missing were not looked at.
@@ -880,7 +880,15 @@ These were too wide, or missing. Each change only takes an excuse away or adds a
 - A copy in parts onto its own key could be refused with no other change near.
 
 **One change followed a failure.** In seed 82543629, the first with `--wide` and a drain, a gateway served again only 31 s after the undoing. It had been finishing a slow download for the 30 s that P110 gives it,
-and the recorder had counted a fault as undone whose process still ran. With `--wide` it now waits for that end, as the lab's own `drain` does. The 20 s are the same, and a drain of over 35 s is a new breach. Nobody else has checked this yet.
+and the recorder had counted a fault as undone whose process still ran. With `--wide` it now waits for that end, as the lab's own `drain` does. The 20 s are the same, and a drain of over 35 s is a new breach.
+
+**A second reader, who wrote none of it, found both right** (223038d, 7778172 and d95df83).
+
+- Line by line, the judge is as strict or stricter on any record that the earlier recorder could make. Its one new excuse, for two or three gateways at once, is for a new episode, for which the lab's table has no row.
+  All ten kinds of `--plant` were caught in [run 40](promise-checks.md#at-322a426-and-while-the-last-fixes-were-landing). In runs 39 and 42 both judges reported nothing, and excused the same number of changes.
+- The drain's change corrects the test. A process that still runs cannot have been restarted, and its 30 s are promised. Seeds, workload and limits are the same, and the wait has a bound that is judged.
+- Some gaps are older than these changes, and remain. An agent's 503 is given 10 s where P23 says about 4, and a linked write 10 s where P55 says 8. A draining gateway may fail any request. A download may break if any grave fault was near, which is true of most that last 40 s.
+  A repeated Complete may get NoSuchUpload even if its key was not replaced. Eight of the new records were searched for these cases, and none showed a breach; one such Complete was not followed up.
 
 ## `TestUploadSeeds` took a part that was never sent for one of unknown fate
 
