@@ -972,3 +972,7 @@ Every test that a bug's entry names exists. For some twenty of the worst bugs th
 
 `TestSalvageOfRandomHistoriesOfOlderFormats` now also demands that no copy is made that never was, as its twin did already. One seed failed that until [salvage was mended](bug-salvage-guesses-in-an-older-log.md).
 And the object server of `internal/metadata/identity`'s tests lists sizes, as any real one does. No demand changed there.
+
+## An old kernel's backoff is an expected failure
+
+`TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` was skipped before Linux 6.15. It now runs there, and is [expected to fail](bug-old-kernel-stalls-a-reader.md). On later kernels it demands what it did. **Nobody but its author has checked this.**

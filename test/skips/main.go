@@ -21,6 +21,7 @@ var excuses = []string{
 
 	// It needs a flag, or another target of the Makefile runs it.
 	"pass -catalog-objects=",
+	"pass -few-cores=",
 	"pass -keys=",
 	"no -earlier programs were given",
 	"runs without the race detector only",

@@ -1,6 +1,7 @@
 package network_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/network"
 )
 
@@ -47,11 +49,6 @@ func withDescriptor(t *testing.T, conn *net.TCPConn, use func(fd int)) {
 func TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond(t *testing.T) {
 	t.Parallel()
 	sender, receiver := socketPair(t)
-	withDescriptor(t, sender, func(fd int) {
-		if _, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err != nil {
-			t.Skip("this kernel cannot bound its backoff")
-		}
-	})
 	defer network.ResendSoon(sender)()
 	warmUp(t, sender, receiver)
 	check(t, receiver.SetReadBuffer(128<<10)) // it takes back its promise, as a kernel under pressure does
@@ -61,8 +58,12 @@ func TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond(t *testing.T) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		check(t, err)
 		if pause := time.Duration(info.Rto) * time.Microsecond; pause > time.Second {
-			t.Errorf("it has backed off to %v", pause)
+			err = fmt.Errorf("it has backed off to %v", pause)
 		}
+		if _, unknown := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); unknown != nil {
+			knownissue.Allow(t, "bug-old-kernel-stalls-a-reader.md", err)
+		}
+		check(t, err)
 	})
 }
 
