@@ -8,10 +8,13 @@ again, and could be prolonged for 7 days. After a move they were the bytes of a 
 **Cause.** Only the version said that the grant was gone. To refuse every guest whose version is gone would have broken their downloads at each overwrite.
 
 **Fix.** The catalog keeps the entry at which the ACL of a key and content last changed, by PutObjectAcl or by a copy onto it (`catalog/acls.go`). A ticket carries the entry at which its grant was last seen, and each
-renewal moves that on. While the key has that content, its ACL decides. Afterwards the ticket is good only if that ACL had not changed since. The table has a fixed size, and what it may have forgotten counts as a change.
+renewal moves that on. If there was a change since, the key must still have that content, and its ACL decides. The table has a fixed size, and what it may have forgotten counts as a change.
 A ticket also says whether it rests on a grant to a group, and then needs public ACLs to be allowed.
 
-**Test.** `TestAGuestsTicketStaysEndedOnceItsVersionIsGone` and `TestATicketOfThePublicStaysEndedOncePublicACLsAreOff` in `internal/s3api`, which fail without the fix.
+At first the key's ACL decided even without a change. A tester moved an object away, moved it back as a private one, and deleted it: the ticket worked, ended, and worked again. It now goes on throughout, as after
+any deletion of an object that still had its grant. To end a guest's downloads, change the ACL before the object is moved.
+
+**Test.** `TestAGuestsTicketStaysEndedOnceItsVersionIsGone` and `TestATicketOfThePublicStaysEndedOncePublicACLsAreOff` in `internal/s3api`, which fail without the fix, and `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent`, which fails with its first form.
 `TestOnlyACommandOfFormatFourNotesAChangedACL` and `TestAForgottenChangeOfAnACLIsNotTakenForNone` in `internal/metadata/catalog`.
 
 **Cost.** Format 4 has one more byte in a Copy and in a change of an ACL, and one more table of up to 7 MB. The catalog does not read ACLs, so it notes any change. A guest's download through an agent therefore

@@ -162,7 +162,8 @@ func (c *call) grantFor(reading *store.Reading) *ticket.Grant {
 
 // checkGrant fails if a ticket rests on an ACL or a link that has dropped its user, and otherwise brings t.Grant
 // up to date. The download of a version that has been replaced or deleted goes on, unless its ACL had changed
-// since the grant was last seen: nothing says any more what it was changed to.
+// since the grant was last seen: nothing says any more what it was changed to. Content that is copied back to a
+// key that had lost it is a new object, whose ACL does not end the ticket.
 func (c *call) checkGrant(t ticket.Ticket) error {
 	if t.Linked != "" {
 		return c.checkLink(t.Origin, t.Linked)
@@ -174,8 +175,8 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 	if err != nil {
 		return err
 	}
-	allowed := now.Changed <= t.Grant.Entry
-	if now.Current != nil {
+	allowed := now.Changed <= t.Grant.Entry && t.Grant.Entry <= now.Entry // a restored log may be shorter
+	if !allowed && now.Current != nil {
 		list := acl.Decode(*now.Current, "") // a guest is not the owner
 		allowed = list.Allows(t.Origin.User, acl.Read, true)
 		t.Grant.ByGroup = !list.Allows(t.Origin.User, acl.Read, false)

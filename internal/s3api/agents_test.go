@@ -255,3 +255,15 @@ func TestATicketOfThePublicStaysEndedOncePublicACLsAreOff(t *testing.T) {
 	ada.as("bob").do("POST "+protocol.RenewPath, text).is("200")
 	s.gateway(servesAgents).as("bob").do("POST "+protocol.RenewPath, text).is("403 AccessDenied")
 }
+
+func TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent(t *testing.T) {
+	_, ada := withBucket(t, servesAgents)
+	bob, text := ada.as("bob"), guestsTicket(ada, "X-Amz-Grant-Read: id=bob")
+	ada.do("PUT /bkt/away", "", "X-Amz-Copy-Source: /bkt/k").is("200")
+	ada.do("DELETE /bkt/k", "").is("204")
+	bob.do("POST "+protocol.RenewPath, text).is("200")
+	ada.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /bkt/away").is("200")
+	bob.do("POST "+protocol.RenewPath, text).is("200")
+	ada.do("DELETE /bkt/k", "").is("204")
+	bob.do("POST "+protocol.RenewPath, text).is("200")
+}
