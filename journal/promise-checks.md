@@ -217,7 +217,7 @@ Each command is [`trials.py OUT SEED TRIAL`](../test/recorder/README.md#the-othe
 | `settings` | fc42d98 | 859383533, 689924855 | failed, wrongly, in six lines: it gave gateways port 0, and was too exact about a message and the case of a metadata name; then held |
 
 The reproductions of the known bugs ran at 322a426. Of the 81 for lost data and wrong answers 80 hold, five of them at 6a26084 once a missing program was installed. Of the rest, 69 ran before the time was up, and 67 hold.
-One failure is z, and the other two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit). Three repeats of z at 038caa7 are void: they were stopped after 150 s, with no result.
+One failure is z, and the other two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit). Three repeats of z at 038caa7 are void: they were stopped after 150 s, with no result. A fourth, on quiet cores, held with 250 MB.
 
 **Beyond the recorder's promises, these runs looked at** P20, P36, P38, P39, P42, P44, P47, P48, P54, P56, P57, P59, P61 to P66, P68 to P79, P82, P84, P86, P88 to P91, P93, P94, P96, P97, P99, P103, P109, P112, P114, P115, P117, P119 and P120, most only in part.
 No object was over 2 GiB and 13 kB. **They did not look at** P31, P40, P43, P45, P67, P80, P81, P83, P95, P98, P100, P107, P108, P111, P113, P116 or P118, except where a known bug's reproduction does.
