@@ -13,5 +13,5 @@ That id is a detail of versitygw 1.8.0, which the test pins. The Completes that 
 
 **Test.** `TestLinkedBucketsOnAThirdPartyServer` in `test` ("a dead gateway's Complete undoes no later delete"), which fails without the fix.
 
-**Cost.** On [a server that may keep files](bug-linked-slow-file-clock.md), a read of the catalog for each change of a key, and two entries of the log for each Complete, which a full catalog refuses. Not measured.
+**Cost.** On [a server that may keep files](bug-linked-slow-file-clock.md), a read of the catalog for each change of a key, and two entries of the log for each Complete, which a full catalog refuses. With the `aws` profile on a busy machine, in two turns of 15, the median PUT of 1 kB went from 150 and 148 ms to 165 and 161, and a Complete from 238 and 225 to 365 and 388.
 The upload of a failed Complete is lost if another change of its key overtakes the join. The note is a record of a kind that format 3 has already.
