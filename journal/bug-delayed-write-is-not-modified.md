@@ -6,14 +6,21 @@
 
 **Cause.** The date is part of the command, and so is taken before the commit.
 
-**Fix.** A gateway whose write has taken a second or more since its date says so in the log (`NoteDelay`). A time after the version's own second, up to then, gets the whole object. `Last-Modified` does not change, and quoting it still gets 304.
-The answer waits half a second at most for that note.
+**Fix.** Whoever applies the write reads the clock, and puts that time into the version's record, in the batch that lets readers see the version (`catalog/delays.go`).
+A time after the version's own second, up to then, counts as modified, for `If-Modified-Since` and `If-Unmodified-Since` alike. `Last-Modified` does not change, and quoting it still gets 304.
 
-A tester then paused the bucket for 9 s. The write got 503 and took effect later, with no note, and a repeated Complete acknowledged it. And `If-Unmodified-Since` ignored the note, so a resumed download mixed two versions.
-Now whichever appender applies such a write notes it too (`commitlog/delays.go`), by the earlier of its own clock and the bucket's, and both conditions heed the note.
+- The clock is the later of the member's and the bucket's.
+- A checkpoint keeps the time. A rebuild takes it from the first mark that covers the entry, and takes its own if there is none.
+- The log does not hold the time, so no command's outcome may rest on it. A copy's gateway looks at the source first, and restates the condition by dates alone.
+- If the batch itself takes a second, the applier writes the later time before it answers. Until then the write is not covered: that is part of [the open bug](bug-not-modified-since-a-time-of-the-clients-own.md).
 
-A write that is quicker than a second, or that neither of the two lives to note, belongs to [the open bug](bug-not-modified-since-a-time-of-the-clients-own.md).
+**What did not do.** First the gateway, and then the appender too, followed a late write with a note in the log. But a note comes after the version, and can be as slow or be lost.
+Testers got the 304 while the bucket was slow, after a rebuild had applied the write, and with the bucket's clock behind. The notes are gone.
 
-**Test.** `TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween` and `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile` in `internal/store`, which fail without the fix.
+**Test.** `TestALateWriteIsModifiedSinceADownloadAsSoonAsItIsAnswered`, `TestARebuildKnowsWhichWritesWereLate`, `TestACopyTakesNoLateWriteForTheVersionThatWasDownloaded`,
+`TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween` and `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile` in `internal/store`, and
+`TestAVersionIsModifiedSinceEveryTimeBeforeItTookEffect` in `internal/metadata/catalog`, which fail without the fix.
 
-**Cost.** Format 4. Two more commands for each such write, and up to half a second. Not measured. `If-Unmodified-Since` with a time up to that write's answer gets 412, even from a client that has its bytes.
+**Cost.** Format 4, for such a record. Two catalogs of one log may differ in that one field, and `fsck` does not compare it. A rebuild makes one more listing for each batch of up to 256 entries, and a copy by date one more lookup. Not measured.
+A time of the client's own that is before the noted one gets 200 or 412, even if the client has the version's bytes. The noted time is too late by as much as the later clock is fast.
+For the entries that a rebuild replays it is too late by as long as their marks took, and in a bucket that was copied it is the time of the copy.

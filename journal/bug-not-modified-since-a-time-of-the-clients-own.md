@@ -6,7 +6,7 @@
 
 **Cause.** That request is byte for byte the one of a client that holds the new version and quotes its `Last-Modified`.
 
-**Fix.** Neither [a wrong clock](bug-one-wrong-clock.md) nor [a slow commit](bug-delayed-write-is-not-modified.md) widens this any more. For the rest there is none that is not worse.
+**Fix.** Neither [a wrong clock](bug-one-wrong-clock.md) nor [a slow bucket, an election or a rebuild](bug-delayed-write-is-not-modified.md) widens this any more. For the second itself there is none that is not worse.
 The two clients send the same bytes, and the store holds the same for both. So either both get 200, and no key that was ever replaced gets 304 for its own `Last-Modified`, or the new version has another second than 12:00:05.
 That second is then either waited for, which limits a client to one overwrite a second, or it lies in the future.
 
@@ -26,8 +26,12 @@ So it only moves the wrong answer to another client, for whom a date in the futu
 the date is in the log before the write takes effect, the time in between has no bound, and so the old version may be downloaded in whichever second was chosen.
 `If-Unmodified-Since` has the same gap, so a download that is resumed with the client's own time can mix two versions.
 
+**One stall still widens it.** The applier reads its clock, and then sends its batch to the catalog. If it stalls between the two while the catalog goes on answering, the time in the batch is too early.
+It corrects that with a second batch, before the write is answered. A reader between the two batches gets the stale 304, and so does every reader if the applier dies there. No cluster has shown this, since the applier is the catalog's leader, and reads stall with it.
+To close it, every write would have to be stored as "late until further notice" and then be corrected, which doubles the catalog's writes. That has not been built.
+
 **What a user can do.** Quote `Last-Modified`, as `curl -R -z` does, or use `If-None-Match` and `If-Match`.
 
-**Test.** `TestAWriteInTheSecondOfADownloadIsModifiedSince` in `internal/object`, which is expected to fail.
+**Test.** `TestAWriteInTheSecondOfADownloadIsModifiedSince` in `internal/object` and `TestAVersionIsModifiedSinceATimeWithinASlowBatchWhoseApplierDies` in `internal/metadata/catalog`, which are expected to fail.
 
 **Cost.** None.

@@ -976,3 +976,7 @@ And the object server of `internal/metadata/identity`'s tests lists sizes, as an
 ## An old kernel's backoff is an expected failure
 
 `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` was skipped before Linux 6.15. It now runs there, and is [expected to fail](bug-old-kernel-stalls-a-reader.md). On later kernels it demands what it did. **Nobody but its author has checked this.**
+
+## A test demanded a format for a command that is gone
+
+`TestADelayHasFormatFour` checked the format of a `NoteDelay` entry and of a delayed version's record. That command was never released and [has been removed](bug-delayed-write-is-not-modified.md), so only the check of the record stays. **Nobody but its author has checked this yet.**

@@ -71,23 +71,23 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	vetted := backing.WithVetting(backing.WithRetry(throttling), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
+	clock := backing.ClockOf(opened)
 	var m *etcdnode.Member
-	host := commitlog.NewHost(commitlog.HostConfig{
-		Bucket: vetted, Throttled: throttling.Lately, Now: backing.ClockOf(opened).Earlier, Logger: logger,
-		Others: commitlog.RemoteOthers{Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() }},
-	})
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Throttled: throttling.Lately, Logger: logger, Others: commitlog.RemoteOthers{
+		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
+	}})
 	m, err = etcdnode.New(etcdnode.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), Reserve: etcdnode.ReserveFor(int64(c.Quota)),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
-		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
+		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, clock, logger), Sweep: keylock.Sweep,
 		Examine: func(ctx context.Context) error { return vetted.Examine(ctx, logger) },
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)
 			if err != nil {
 				return err
 			}
-			return adviseOnLoss(commitlog.Recover(ctx, catalogIn(etcd, store), backing.WithRetry(bucket), epoch))
+			return adviseOnLoss(commitlog.Recover(ctx, catalogToApplyTo(etcd, store, clock), backing.WithRetry(bucket), epoch))
 		},
 	})
 	if err != nil {
@@ -106,7 +106,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 // appender connects the commit log's part of this process to the member.
-func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, logger *slog.Logger) *etcdnode.Appender {
+func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, clock *backing.Clock, logger *slog.Logger) *etcdnode.Appender {
 	server := rpc.NewServer(c.Network.ClusterSecret)
 	host.Register(server)
 	return &etcdnode.Appender{
@@ -120,11 +120,17 @@ func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, 
 			return err
 		},
 		Lead: func(ctx context.Context, etcd *clientv3.Client, store identity.Store) {
-			host.Lead(ctx, catalogIn(etcd, store))
+			host.Lead(ctx, catalogToApplyTo(etcd, store, clock))
 		},
 		Commit: host.Serve,
 		Peers:  server,
 	}
+}
+
+func catalogToApplyTo(etcd *clientv3.Client, store identity.Store, clock *backing.Clock) *catalog.Catalog {
+	c := catalogIn(etcd, store)
+	c.SetClock(clock)
+	return c
 }
 
 func catalogIn(etcd *clientv3.Client, store identity.Store) *catalog.Catalog {

@@ -58,3 +58,35 @@ func (v *Version) modifiedSince(since time.Time) bool {
 func (v *Version) delayedAt(date time.Time) bool {
 	return v.Modified.Unix() < date.Unix() && date.Unix() <= v.DelayedUntil.Unix()
 }
+
+// Restated returns c in terms that do not rest on DelayedUntil, which the log cannot use. It is
+// for a key that has just been found to hold v, or nil, and holds v or a later version when c is judged.
+func (c Condition) Restated(v *Version, now time.Time) Condition {
+	// A refusal needs no care: it is right even for a later version, since it was true of v.
+	if takenEffectSince(c.ModifiedSince, v, now) {
+		c.ModifiedSince = beforeAnyVersion
+	}
+
+	switch since := c.UnmodifiedSince; {
+	case len(c.Match) > 0, since.IsZero():
+	case takenEffectSince(since, v, now):
+		c.UnmodifiedSince = beforeAnyVersion
+	case since.After(now), v.Modified.Unix() >= since.Unix():
+		// The dates alone decide.
+	case v.SharesSecond():
+		c.Stamp = v.Stamp // no date names v alone
+	default:
+		c.UnmodifiedSince = v.Modified // a later version may be dated before since, but not before this
+	}
+	return c
+}
+
+var beforeAnyVersion = time.Unix(1, 0)
+
+// takenEffectSince reports whether v, and whatever follows it, is newer than a time although its date may not say so.
+func takenEffectSince(since time.Time, v *Version, now time.Time) bool {
+	if v == nil {
+		return !since.IsZero() && !since.After(now)
+	}
+	return v.delayedAt(since)
+}

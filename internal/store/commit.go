@@ -94,11 +94,8 @@ func (s *Store) commit(ctx context.Context, op catalog.Op) error {
 }
 
 // commitVersion commits an op that makes v, and gives v the date that the catalog settled on.
-func (s *Store) commitVersion(ctx context.Context, b object.BucketRef, op catalog.Op, v *object.Version) error {
+func (s *Store) commitVersion(ctx context.Context, op catalog.Op, v *object.Version) error {
 	result, err := s.commitOne(ctx, op)
 	v.Modified = cmp.Or(result.Modified, v.Modified)
-	if err == nil {
-		s.noteDelay(ctx, b, v.Key, v.Modified)
-	}
 	return err
 }

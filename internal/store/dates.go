@@ -3,32 +3,22 @@ package store
 import (
 	"context"
 	"errors"
-	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
-// noteWait is how long an answer waits for its note, which goes on without it. It is a round number that was not measured.
-const noteWait = 500 * time.Millisecond
-
-// noteDelay is called when a version has taken effect. If that was long after its date, a client
-// may have downloaded the version before in between, and may quote that time in a condition.
-// The appender notes it too, but may die first, and does not make the answer wait.
-func (s *Store) noteDelay(ctx context.Context, b object.BucketRef, key string, date time.Time) {
+// restateIfByDate returns what a copy asks of its source, in terms that the log can judge.
+func (s *Store) restateIfByDate(ctx context.Context, from object.Copy) (object.Condition, error) {
+	if from.FromIf.ModifiedSince.IsZero() && from.FromIf.UnmodifiedSince.IsZero() {
+		return from.FromIf, nil
+	}
 	now := s.now()
-	if now.Sub(date) < catalog.LongDelay {
-		return
+	found, err := s.catalog.Lookup(ctx, from.From, from.FromKey)
+	if _, refused := errors.AsType[object.Refusal](err); err != nil && !refused {
+		return object.Condition{}, err
 	}
-	noted := make(chan struct{})
-	go func() {
-		defer close(noted)
-		_, _ = s.log.Commit(context.WithoutCancel(ctx), catalog.NoteDelay{Bucket: b, Key: key, Modified: date, Until: now}) // the write stands anyway
-	}()
-	select {
-	case <-noted:
-	case <-time.After(noteWait):
-	}
+	return from.FromIf.Restated(found.Version, now), nil
 }
 
 // RedateIfRefused is given the outcome of a condition. If that refused the key's version only for sharing

@@ -78,6 +78,7 @@ func TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween(
 		synctest.Test(t, func(t *testing.T) {
 			s := newScene(t)
 			time.Sleep(time.Minute)
+			s.NotesDelays.Store(true)
 			downloaded := time.Now().Add(2 * time.Second)
 			s.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
 				time.Sleep(time.Until(downloaded) + 1)

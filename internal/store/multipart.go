@@ -120,13 +120,13 @@ func requireSource(c object.Condition, parts []object.Part) (object.Condition, e
 }
 
 func (s *Store) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition) error {
-	err := s.commitVersion(ctx, b, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, v)
+	err := s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, v)
 	if errors.Is(err, object.ErrTooLarge) {
 		// The SHA-512s of nearly MaxParts parts overflow a record. Better lose them than the upload.
 		for i := range v.Parts {
 			v.Parts[i].Checksum = object.Checksum{}
 		}
-		err = s.commitVersion(ctx, b, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, v)
+		err = s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, v)
 	}
 	return err
 }

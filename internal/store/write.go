@@ -59,7 +59,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 		Key: key, Size: part.Size, Modified: part.Modified, Digest: part.Digest, Attributes: a,
 		Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
 	}
-	err = s.commitVersion(ctx, b, catalog.Put{Bucket: b, Version: v, If: c, Began: found.Entry}, &v)
+	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: found.Entry}, &v)
 	s.abandonUnlessJudged(part, err)
 	return v, err
 }
@@ -127,13 +127,17 @@ func (s *Store) abandon(part object.Part) {
 // Copy makes key share another key's bytes, in one step. Of the new version it
 // returns the key, size, time and digest.
 func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
+	restated, err := s.restateIfByDate(ctx, from)
+	if err != nil {
+		return object.Version{}, err
+	}
 	op := catalog.Copy{Bucket: b, Key: key, If: c, Source: from, Time: s.now()}
+	op.Source.FromIf = restated
 	result, err := s.commitOne(ctx, op)
 	s.RedateIfRefused(ctx, err, from.From, from.FromKey, from.FromIf)
 	if err != nil {
 		return object.Version{}, err
 	}
-	s.noteDelay(ctx, b, key, result.Modified)
 	return object.Version{Key: key, Size: result.Copied.Size, Modified: result.Modified, Digest: result.Copied.Digest}, nil
 }
 

@@ -41,6 +41,7 @@ func (c *Catalog) Apply(ctx context.Context, from Head, entries []Entry) (Applie
 		done:  Applied{Head: from, Results: map[CommandID]Result{}}, pending: map[CommandID]Result{},
 	}
 	a.head = from
+	a.clock = c.clock
 	err := a.entries(entries)
 	return a.done, err
 }
@@ -64,13 +65,17 @@ func (a *applier) entries(entries []Entry) error {
 			return err
 		}
 	}
-	return a.flush()
+	if err := a.flush(); err != nil || len(a.writes) == 0 {
+		return err
+	}
+	return a.flush() // what noteSlowBatch has left
 }
 
 func (a *applier) entry(e Entry) error {
 	if e.Number != a.head.Number+1 {
 		return fmt.Errorf("log entry %d cannot follow %d", e.Number, a.head.Number)
 	}
+	a.marked = e.Marked
 	if e.Previous == a.head.Hash {
 		for _, command := range e.Commands {
 			if len(a.writes)+len(a.clears) > flushWrites || a.size > mayPrecede(command.Op) {
@@ -163,6 +168,7 @@ func (a *applier) flush() error {
 	a.clears = nil
 	a.released = nil
 	a.size = 0
+	a.noteSlowBatch()
 	return nil
 }
 

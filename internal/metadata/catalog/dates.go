@@ -57,6 +57,7 @@ func (s *state) date(bucket, key string, old, next *object.Version) {
 		next.Modified = after(old.Modified, next.Modified)
 	}
 	s.dated = next.Modified
+	s.noteDelay(versionKey(bucket, key), next)
 }
 
 func (s *state) lastDeleted(slot string) time.Time {
@@ -83,7 +84,11 @@ func (s *state) dateReplaced(o Put) {
 
 // holds judges a command's condition. Before format 3 a version passed for any other of its second.
 func (s *state) holds(c object.Condition, v *object.Version) error {
-	if s.third || v == nil {
+	if v == nil {
+		return c.Check(nil)
+	}
+	v = new(undelayed(*v))
+	if s.third {
 		return c.Check(v)
 	}
 	if v.DatedAt(c.UnmodifiedSince) {
@@ -122,53 +127,5 @@ func (o Redate) apply(s *state) error {
 	}
 	v.Key = o.Key
 	v.Modified = object.NextSecond(v.Modified)
-	return s.store(VersionRecord(o.Bucket.Name, *v))
-}
-
-// NoteDelay says that a version's write was still under way at a time well after its date.
-// It does nothing unless the key's version has that date, or has been moved on from it by Redate.
-type NoteDelay struct {
-	Bucket          object.BucketRef
-	Key             string
-	Modified, Until time.Time
-}
-
-// LongDelay is the least time from a version's date to its taking effect that is worth a note. HTTP's dates are no finer.
-const LongDelay = time.Second
-
-// Delays returns the notes that are due, if the entries have been applied just now.
-func (a Applied) Delays(entries []Entry, now time.Time) (notes []NoteDelay) {
-	for _, e := range entries {
-		for _, command := range e.Commands {
-			date := a.Results[command.ID].Modified
-			if !date.IsZero() && now.Sub(date) >= LongDelay {
-				bucket, key := target(command.Op)
-				notes = append(notes, NoteDelay{Bucket: bucket, Key: key, Modified: date, Until: now})
-			}
-		}
-	}
-	return notes
-}
-
-func (o NoteDelay) code(c *coder) Op {
-	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
-	c.time(&o.Modified)
-	c.time(&o.Until)
-	return o
-}
-
-func (o NoteDelay) touches() []string { return objectKeys(o.Bucket, o.Key) }
-
-func (o NoteDelay) apply(s *state) error {
-	v, err := s.existing(o.Bucket, o.Key)
-	if err != nil {
-		return err
-	}
-	if v.Modified.Sub(o.Modified).Abs() > time.Millisecond || o.Until.Before(v.DelayedUntil) {
-		return object.ErrPreconditionFailed
-	}
-	v.Key = o.Key
-	v.DelayedUntil = o.Until
-	return s.store(VersionRecord(o.Bucket.Name, *v))
+	return s.storeVersion(o.Bucket.Name, *v)
 }

@@ -43,7 +43,6 @@ func opKinds() []Op {
 		AnnouncePart{}, ConfirmPart{},
 		Redate{}, ExpireUpload{}, LinkName{}, UnlinkName{},
 		50: ChangeLinked{}, SetLinkedSource{},
-		75: NoteDelay{},
 	}
 }
 
@@ -116,6 +115,9 @@ type Hash [16]byte
 // Entry is one numbered batch of the log. It counts only if Previous is the hash
 // of the last entry that counted; otherwise it is void, and only uses up its number.
 type Entry struct {
+	// Marked is not stored. If set, an earlier catalog had applied the entry by then, on the bucket's clock.
+	Marked time.Time
+
 	Number   uint64
 	Previous Hash
 	Commands []Command

@@ -23,10 +23,9 @@ func TestForecastsHaveFormatFour(t *testing.T) {
 
 func TestADelayHasFormatFour(t *testing.T) {
 	until := time.UnixMilli(1_800_000_000_000).UTC()
-	e := Entry{Commands: []Command{{Op: NoteDelay{object.BucketRef{Name: "b", Incarnation: 7}, "k", until, until}}}}
 	record := encode(object.Version{DelayedUntil: until}, codeVersion)
-	if e.Seal()[0] != 4 || record[0] != 4 {
-		t.Errorf("the entry has format %d, and the record %d", e.Seal()[0], record[0])
+	if record[0] != 4 {
+		t.Errorf("the record has format %d", record[0])
 	}
 	if _, err := decode(record, skimVersion); err != nil {
 		t.Error(err)

@@ -174,7 +174,7 @@ func (o SetObject) apply(s *state) error {
 	change(&v.Tags, o.Settings.Tags)
 	v.Key = o.Key
 	v.Stamp = s.head.Stamp
-	if err := s.store(VersionRecord(o.Bucket.Name, *v)); err != nil {
+	if err := s.storeVersion(o.Bucket.Name, *v); err != nil {
 		return err
 	}
 	s.noteACL(o.Bucket.Name, o.Key, old, v.ACL)

@@ -327,8 +327,6 @@ func (r *Salvager) settle(op Op, entry uint64, certain bool) {
 		r.tried[bucketKey(bucket.Name)] = entry
 	case LinkName:
 		r.tried[linkKey(o.Name)] = entry
-	case NoteDelay:
-		r.tried[versionKey(o.Bucket.Name, o.Key)] = entry
 	case Redate:
 		r.tried[versionKey(o.Bucket.Name, o.Key)] = entry
 	case Put, Copy, SetObject, Delete, Complete:

@@ -49,6 +49,7 @@ type state struct {
 	copied   *Copied       // by the current op
 	dated    time.Time     // the version that the current op made
 	released []stripe.Blob // by the pending writes
+	delays
 }
 
 func newState(ctx context.Context, kv KV) *state {

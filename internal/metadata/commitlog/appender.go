@@ -46,8 +46,7 @@ type appender struct {
 	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
 	queue
 
-	throttled  func() bool      // may be nil
-	now        func() time.Time // may be nil
+	throttled  func() bool // may be nil
 	lastLaunch time.Time
 
 	releasedMu sync.Mutex
@@ -285,7 +284,6 @@ func (a *appender) land(ctx context.Context, from catalog.Head, flights []*fligh
 func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
 	applied, err := a.catalog.Apply(ctx, from, entries)
 	a.marker.note(applied.Head.Position)
-	a.noteDelays(ctx, entries, applied)
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
 	room := catalog.MaxReleased - len(a.released)

@@ -54,8 +54,6 @@ type HostConfig struct {
 	Depth int
 	// Throttled, if set, reports whether the bucket is at its rate limit for writes.
 	Throttled func() bool
-	// Now, if set, is the clock by which writes are found to have taken effect late. It should err on the early side.
-	Now func() time.Time
 }
 
 // Host is the part of the commit log that runs in a catalog member.
@@ -89,7 +87,6 @@ func (h *Host) Lead(ctx context.Context, c *catalog.Catalog) {
 	}
 	t := &term{appender: newAppender(c, h.cfg.Bucket, h.cfg.Depth, h.cfg.Logger), over: ctx}
 	t.appender.throttled = h.cfg.Throttled
-	t.appender.now = h.cfg.Now
 	h.begin(t)
 	defer h.end(t)
 	t.appender.run(ctx)

@@ -162,6 +162,20 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 	return applied, nil
 }
 
+// addTimesOfMarks tells each of some consecutive entries when the first mark that covers it was written.
+// One page is enough, since it holds more marks than a batch has entries.
+func addTimesOfMarks(ctx context.Context, bucket backing.Bucket, entries []catalog.Entry) error {
+	page, err := bucket.List(ctx, appliedPrefix, numbered(appliedPrefix, entries[0].Number-1))
+	for _, note := range page.Entries {
+		number, ok := numberIn(note.Key, appliedPrefix)
+		for ok && len(entries) > 0 && entries[0].Number <= number {
+			entries[0].Marked = note.Modified
+			entries = entries[1:]
+		}
+	}
+	return err
+}
+
 // listNumbers returns, in order, the numbers of the keys under prefix, starting at from > 0.
 func listNumbers(ctx context.Context, bucket backing.Bucket, prefix string, from uint64) (numbers []uint64, err error) {
 	err = backing.Walk(ctx, bucket, prefix, numbered(prefix, from-1), func(e backing.Entry) error {

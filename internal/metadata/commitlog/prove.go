@@ -1,7 +1,6 @@
 package commitlog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -89,7 +88,7 @@ func (p *Proof) compare(ctx context.Context, live, trial *catalog.Snapshot) erro
 	defer stop()
 	err := live.Records(ctx, func(want catalog.Pair) error {
 		got, _ := next()
-		if got.Key != want.Key || !bytes.Equal(got.Value, want.Value) {
+		if !catalog.SameRecord(got, want) {
 			return fmt.Errorf("%w, at or before the record %q", errDiffers, want.Key)
 		}
 		p.Records++

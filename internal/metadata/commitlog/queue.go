@@ -46,7 +46,12 @@ type queue struct {
 // submit queues commands and waits for all their results. It fills in only those and their entries.
 func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog.Outcome, error) {
 	linger := lingerOf(commands)
-	requests := requestsFor(ctx, commands, linger)
+	requests := make([]request, len(commands))
+	entries := make([]uint64, len(commands))
+	due := time.Now().Add(linger)
+	for i, c := range commands {
+		requests[i] = request{Command: c, size: c.Size(), due: due, caller: ctx, result: make(chan catalog.Result, 1), entry: &entries[i]}
+	}
 	if len(requests) > 0 {
 		added := q.add(requests)
 		if !added {
@@ -60,25 +65,14 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 		defer alarm.Stop()
 	}
 	results := make([]catalog.Result, len(requests))
-	entries := make([]uint64, len(requests))
 	for i, r := range requests {
 		select {
 		case results[i] = <-r.result:
-			entries[i] = *r.entry
 		case <-ctx.Done():
 			return catalog.Outcome{}, ctx.Err()
 		}
 	}
 	return catalog.Outcome{Results: results, Entries: entries}, nil
-}
-
-func requestsFor(caller context.Context, commands []catalog.Command, linger time.Duration) []request {
-	requests := make([]request, len(commands))
-	due := time.Now().Add(linger)
-	for i, c := range commands {
-		requests[i] = request{Command: c, size: c.Size(), due: due, caller: caller, result: make(chan catalog.Result, 1), entry: new(uint64)}
-	}
-	return requests
 }
 
 // lingerOf returns how long commands may wait for others.

@@ -155,7 +155,7 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		if loss != nil {
 			return loss
 		}
-		applied, err := r.catalog.Apply(ctx, head, entries)
+		applied, err := r.apply(ctx, head, entries)
 		if err != nil {
 			return err
 		}
@@ -164,6 +164,15 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 			return r.open(ctx, head)
 		}
 	}
+}
+
+func (r recovery) apply(ctx context.Context, head catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
+	if r.catalog.NotesDelays() && len(entries) > 0 {
+		if err := addTimesOfMarks(ctx, r.bucket, entries); err != nil {
+			return catalog.Applied{}, err
+		}
+	}
+	return r.catalog.Apply(ctx, head, entries)
 }
 
 func (r recovery) open(ctx context.Context, head catalog.Head) error {

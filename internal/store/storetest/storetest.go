@@ -33,8 +33,19 @@ type Rig struct {
 	Backing   *backingtest.Fake
 	Catalog   *catalog.Catalog
 	CommitLog *commitlog.Log
-	// NotesDelays gives the appender a clock. Without one, a version that a test has dated by hand adds no entry.
+	// NotesDelays starts the catalog's clock. Until then no version counts as late, even one that a test has dated by hand.
 	NotesDelays atomic.Bool
+}
+
+type clock struct{ runs *atomic.Bool }
+
+func (c clock) Earlier() time.Time { return c.Later() }
+
+func (c clock) Later() time.Time {
+	if c.runs.Load() {
+		return time.Now()
+	}
+	return time.Time{}
 }
 
 // New returns an empty store that runs until the test ends.
@@ -42,30 +53,20 @@ func New(t testing.TB) *Rig {
 	t.Helper()
 	r := &Rig{KV: memkv.New(), Backing: backingtest.New()}
 	r.Catalog = catalog.New(r.KV)
+	r.Catalog.SetClock(clock{&r.NotesDelays})
 	if err := commitlog.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
-	r.CommitLog = startLog(t, r.Catalog, r.Backing, r.now)
+	r.CommitLog = StartLog(t, r.Catalog, r.Backing)
 	r.Store = store.New(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing}})
 	return r
 }
 
-func (r *Rig) now() time.Time {
-	if r.NotesDelays.Load() {
-		return time.Now()
-	}
-	return time.Time{}
-}
-
 // StartLog runs a gateway's log, and the appender of a catalog of one member, until the test ends.
 func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlog.Log {
-	return startLog(t, c, bucket, nil)
-}
-
-func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, now func() time.Time) *commitlog.Log {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
 	throttling := backing.WithThrottling(bucket)
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: throttling, Throttled: throttling.Lately, Now: now, Others: alone})
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: throttling, Throttled: throttling.Lately, Others: alone})
 	host.Admit(c.Store())
 	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: host})
 	var running sync.WaitGroup

@@ -1,0 +1,140 @@
+package store_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/object"
+)
+
+// slowLog makes every request for an entry of the log take a time.
+func slowLog(s *scene, takes time.Duration) {
+	s.Backing.SetHook(func(call backingtest.Call) backingtest.Fault {
+		if strings.HasPrefix(call.Key, "log/") {
+			time.Sleep(takes)
+		}
+		return backingtest.None
+	})
+}
+
+func demandModified(t *testing.T, v object.Version, wanted map[time.Time]bool) {
+	t.Helper()
+	for since, want := range wanted {
+		modified := (object.Condition{ModifiedSince: since}).Check(&v) == nil
+		unmodified := (object.Condition{UnmodifiedSince: since}).Check(&v) == nil
+		if modified != want || unmodified == want {
+			t.Errorf("dated %v, and since %v modified: %v, unmodified: %v", v.Modified, since, modified, unmodified)
+		}
+	}
+}
+
+func TestALateWriteIsModifiedSinceADownloadAsSoonAsItIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.NotesDelays.Store(true)
+		time.Sleep(time.Minute)
+		downloaded := time.Now().Add(2 * time.Second)
+		slowLog(s, 2600*time.Millisecond)
+		must(t, putting("k", 3)(t.Context(), s))
+		v, err := s.Head(t.Context(), s.full, "k")
+		must(t, err)
+		demandModified(t, v, map[time.Time]bool{downloaded: true, v.Modified: false})
+		s.Backing.SetHook(nil)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestARebuildKnowsWhichWritesWereLate(t *testing.T) {
+	for _, marked := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			s.NotesDelays.Store(true)
+			time.Sleep(time.Minute)
+			downloaded := time.Now().Add(2 * time.Second)
+			s.Backing.SetHook(func(call backingtest.Call) backingtest.Fault {
+				time.Sleep(time.Until(downloaded) + 1)
+				if !marked && call.Op == "put" && strings.HasPrefix(call.Key, "-applied/") {
+					return backingtest.Throttle
+				}
+				return backingtest.None
+			})
+			must(t, putting("k", 3)(t.Context(), s))
+			time.Sleep(time.Minute)
+			rebuilt := catalog.New(memkv.New())
+			rebuilt.SetClock((*backing.Clock)(nil))
+			must(t, commitlog.Recover(t.Context(), rebuilt, s.Backing, 2))
+			late, err := rebuilt.Lookup(t.Context(), s.full, "k")
+			must(t, err)
+			demandModified(t, *late.Version, map[time.Time]bool{downloaded: true, late.Version.Modified: false, downloaded.Add(time.Second): !marked})
+			prompt, err := rebuilt.Lookup(t.Context(), s.full, "source")
+			must(t, err)
+			demandModified(t, *prompt.Version, map[time.Time]bool{downloaded: false})
+		})
+	}
+}
+
+func TestALateWriteDoesNotFailTheProofOfARebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.NotesDelays.Store(true)
+		slowLog(s, 2*time.Second)
+		must(t, putting("k", 3)(t.Context(), s))
+		s.Backing.SetHook(nil)
+		time.Sleep(time.Minute)
+		if proof, err := commitlog.Prove(t.Context(), s.Catalog, s.Backing); err != nil || !proof.Rebuilds {
+			t.Errorf("the proof is %+v: %v", proof, err)
+		}
+	})
+}
+
+// The copy is sent either after the late write, or while that is held up and so just ahead of it in the log.
+func TestACopyTakesNoLateWriteForTheVersionThatWasDownloaded(t *testing.T) {
+	for _, sent := range []time.Duration{3 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			s.NotesDelays.Store(true)
+			time.Sleep(time.Minute)
+			downloaded, resumed := time.Now().Add(2*time.Second), time.Now().Add(4*time.Second)
+			s.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
+				time.Sleep(time.Until(resumed))
+				return backingtest.None
+			})
+			written := make(chan error)
+			go func() { written <- putting("k", 3)(t.Context(), s) }()
+			time.Sleep(sent)
+			copyUnmodifiedSince := byDate(t, s)["copy"]
+			if err := copyUnmodifiedSince(downloaded); err != object.ErrPreconditionFailed {
+				t.Errorf("a copy that was sent after %v got %v", sent, err)
+			}
+			must(t, <-written)
+			from := object.Copy{From: s.full, FromKey: "k", FromIf: object.Condition{ModifiedSince: downloaded}}
+			_, err := s.Copy(t.Context(), s.full, "target", object.Condition{}, from)
+			must(t, err)
+			time.Sleep(time.Minute)
+			must(t, copyUnmodifiedSince(resumed.Add(2*time.Second)))
+		})
+	}
+}
+
+func TestACopyJudgesAVersionThatSharesItsSecondByALaterTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.NotesDelays.Store(true)
+		for range 3 {
+			must(t, putting("k", 3)(t.Context(), s))
+		}
+		time.Sleep(time.Minute)
+		must(t, byDate(t, s)["copy"](time.Now()))
+		from := object.Copy{From: s.full, FromKey: "k", FromIf: object.Condition{ModifiedSince: time.Now()}}
+		if _, err := s.Copy(t.Context(), s.full, "target", object.Condition{}, from); err != object.ErrPreconditionFailed {
+			t.Errorf("a copy of what has been modified since got %v", err)
+		}
+	})
+}
