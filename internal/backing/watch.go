@@ -11,6 +11,9 @@ import (
 const (
 	// reachKey is the object that a probe writes.
 	reachKey = "probe/reach"
+	// mockSegmentKey is in a segment's folder, and is no segment's key. Its body is larger than any packet.
+	mockSegmentKey  = "00/-probe"
+	mockSegmentSize = 16 << 10
 	// Probes read in the log's folder, since a gateway that cannot read there can acknowledge no write.
 	logFolder = "log/"
 	absentKey = logFolder + "-absent"
@@ -23,6 +26,7 @@ type Watched struct {
 	answers, rejections             atomic.Uint64
 	writesBegun, writesAnswered     atomic.Uint64
 	logReadsBegun, logReadsAnswered atomic.Uint64
+	segmentsBegun, segmentsAnswered atomic.Uint64
 }
 
 // Evidence counts reads and writes. Only the difference between two has a meaning.
@@ -34,6 +38,8 @@ type Evidence struct {
 	WritesBegun, WritesAnswered uint64
 	// So are the reads of the log.
 	LogReadsBegun, LogReadsAnswered uint64
+	// And so are the writes of segments.
+	SegmentsBegun, SegmentsAnswered uint64
 }
 
 // WithWatching counts the outcomes of reads and writes. Put it inside WithRetry, so that
@@ -58,6 +64,7 @@ func (w *Watched) Evidence() Evidence {
 		Answers: w.answers.Load(), Rejections: w.rejections.Load(),
 		WritesBegun: w.writesBegun.Load(), WritesAnswered: w.writesAnswered.Load(),
 		LogReadsBegun: w.logReadsBegun.Load(), LogReadsAnswered: w.logReadsAnswered.Load(),
+		SegmentsBegun: w.segmentsBegun.Load(), SegmentsAnswered: w.segmentsAnswered.Load(),
 	}
 }
 
@@ -86,7 +93,14 @@ func (w *Watched) write(request func() error) error {
 
 // Put implements Bucket.
 func (w *Watched) Put(ctx context.Context, key string, body ...[]byte) error {
-	return w.write(func() error { return w.Bucket.Put(ctx, key, body...) })
+	if isSegment(key) {
+		w.segmentsBegun.Add(1)
+	}
+	err := w.write(func() error { return w.Bucket.Put(ctx, key, body...) })
+	if isSegment(key) && isAnswer(err) {
+		w.segmentsAnswered.Add(1)
+	}
+	return err
 }
 
 // Create implements Bucket.
@@ -139,6 +153,16 @@ func ProbeBoth(ctx context.Context, b Bucket) error {
 		return err
 	}
 	return nil
+}
+
+// ProbeSegment returns nil if the bucket takes something like a segment. A policy, or a
+// path that drops large packets, may stop those and let the other probes through.
+func ProbeSegment(ctx context.Context, b Bucket) error {
+	err := b.Put(ctx, mockSegmentKey, make([]byte, mockSegmentSize))
+	if err == nil {
+		_ = b.Delete(ctx, mockSegmentKey) // whoever finds it ignores it
+	}
+	return err
 }
 
 // readAnEntry is needed because S3 tells a role that may list, and not read, which keys are absent.

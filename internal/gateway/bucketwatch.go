@@ -31,13 +31,17 @@ const (
 	// reachTimeout leaves room for a probe's requests to be retried and hedged.
 	reachTimeout = 1500 * time.Millisecond
 
-	// vanishAfter is how many checks in a row find no write answered, or no read of the log, before other answers stop counting as proof.
+	// vanishAfter is how many checks in a row find no write answered, no read of the log, or no write of a segment, before other answers stop counting as proof.
 	vanishAfter = 3
 	// noticeTime is long enough for every gateway to notice an outage, and to say so in the roster.
 	noticeTime = 7 * time.Second
 
-	askProbe rpc.Method[struct{}, struct{}] = "ProbeBucket"
+	askProbe rpc.Method[probeRequest, struct{}] = "ProbeBucket"
 )
+
+type probeRequest struct {
+	Segment bool // the asking gateway can store no segment, so the other must try that too
+}
 
 // bucketWatch watches one gateway's way to the bucket.
 type bucketWatch struct {
@@ -51,8 +55,10 @@ type bucketWatch struct {
 
 	seen backing.Evidence // at the start of the last check
 	// Other answers do not show that these get through.
-	writes, logReads silence
-	loss             atomic.Pointer[bucketLoss]
+	writes, logReads, segments silence
+	loss                       atomic.Pointer[bucketLoss]
+	// onlySegments means that the current check has found nothing else wrong. It is for othersCan.
+	onlySegments bool
 }
 
 // silence counts the checks since a request of some kind began, while none has been answered.
@@ -75,7 +81,12 @@ type bucketLoss struct {
 
 func (r *bucketWatch) check(ctx context.Context) {
 	var loss *bucketLoss
-	if err := r.probe(ctx); err != nil {
+	err := r.probe(ctx)
+	r.onlySegments = err == nil
+	if r.onlySegments {
+		err = r.probeSegments(ctx)
+	}
+	if err != nil {
 		loss = &bucketLoss{cause: err, alone: r.othersCan(ctx), since: time.Now()}
 		if before := r.loss.Load(); before != nil {
 			loss.since = before.since
@@ -100,6 +111,7 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	r.seen = now
 	r.writes.note(now.WritesBegun > earlier.WritesBegun, now.WritesAnswered > earlier.WritesAnswered)
 	r.logReads.note(now.LogReadsBegun > earlier.LogReadsBegun, now.LogReadsAnswered > earlier.LogReadsAnswered)
+	r.segments.note(now.SegmentsBegun > earlier.SegmentsBegun, now.SegmentsAnswered > earlier.SegmentsAnswered)
 	err := r.strayServer(ctx)
 	if err != nil {
 		return err
@@ -127,6 +139,20 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	return err
 }
 
+// probeSegments is for a gateway whose other requests get through.
+func (r *bucketWatch) probeSegments(ctx context.Context) error {
+	if r.segments < vanishAfter {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	err := backing.ProbeSegment(ctx, r.bucket)
+	if r.evidence().SegmentsAnswered > r.seen.SegmentsAnswered {
+		return nil
+	}
+	return err
+}
+
 // watchBucket checks until ctx ends. Before the bucket has been vetted, the gateway is unready anyway.
 func (g *gateway) watchBucket(ctx context.Context) error {
 	for sleep.For(ctx, reachPeriod) {
@@ -138,8 +164,12 @@ func (g *gateway) watchBucket(ctx context.Context) error {
 	return nil
 }
 
-func (g *gateway) probeForPeer(ctx context.Context, _ *struct{}) (*struct{}, error) {
-	return &struct{}{}, errors.Join(g.strayServer(ctx), backing.ProbeBoth(ctx, g.bucket))
+func (g *gateway) probeForPeer(ctx context.Context, asked *probeRequest) (*struct{}, error) {
+	err := errors.Join(g.strayServer(ctx), backing.ProbeBoth(ctx, g.bucket))
+	if err == nil && asked.Segment {
+		err = backing.ProbeSegment(ctx, g.bucket)
+	}
+	return &struct{}{}, err
 }
 
 func (g *gateway) strayServer(ctx context.Context) error {
@@ -158,6 +188,7 @@ func (g *gateway) othersReachBucket(ctx context.Context) bool {
 	defer cancel()
 	members := g.roster.Members()
 	outcomes := make(chan error, len(members))
+	request := &probeRequest{Segment: g.bucketWatch.onlySegments}
 	asked := 0
 	for _, member := range members {
 		if member.Name == g.config.Name || member.Draining {
@@ -165,7 +196,7 @@ func (g *gateway) othersReachBucket(ctx context.Context) bool {
 		}
 		asked++
 		go func() {
-			_, err := askProbe.Call(ctx, g.peerClient, member.Peer, &struct{}{})
+			_, err := askProbe.Call(ctx, g.peerClient, member.Peer, request)
 			outcomes <- err
 		}()
 	}

@@ -194,3 +194,39 @@ func (b *busyMeanwhile) Get(ctx context.Context, key string) ([]byte, error) {
 	_ = b.watched.Put(ctx, "a client's")
 	return b.Bucket.Get(ctx, key)
 }
+
+// choosy fails some writes, and takes the rest.
+type choosy struct {
+	backing.Bucket
+	fails func(key string, size int) error
+}
+
+func (b *choosy) Put(ctx context.Context, key string, body ...[]byte) error {
+	return cmp.Or(b.fails(key, len(body[0])), b.Bucket.Put(ctx, key, body...))
+}
+
+func TestTheBucketIsLostIfOnlySegmentsCannotBeStored(t *testing.T) {
+	for name, fails := range map[string]func(string, int) error{
+		"by their folders": func(key string, _ int) error { return map[bool]error{true: backing.ErrRejected}[key[2] == '/'] },
+		"by their size":    func(_ string, size int) error { return map[bool]error{true: backing.ErrStalled}[size > 9000] },
+	} {
+		bucket := &choosy{backingtest.New(), fails}
+		watched := backing.WithWatching(bucket)
+		r := newReach(nil, true)
+		r.bucket = watched
+		r.evidence = watched.Evidence
+		_ = watched.Put(t.Context(), "ab/segment", make([]byte, 50_000))
+		for check := 1; check <= 6; check++ {
+			_ = watched.Put(t.Context(), "log/1", []byte("entry"))
+			r.check(t.Context())
+			if lost := r.loss.Load() != nil; lost != (check >= vanishAfter) {
+				t.Errorf("%s: after %d checks, lost is %v", name, check, lost)
+			}
+		}
+		bucket.fails = func(string, int) error { return nil }
+		r.check(t.Context())
+		if loss := r.loss.Load(); loss != nil {
+			t.Errorf("%s: segments are taken again, and still %+v", name, loss)
+		}
+	}
+}
