@@ -76,7 +76,7 @@ after about 0.75 s (`lagLimit` plus a probe).
 - A joiner takes its id from whichever entry in a peer's member list has its URL. A lagging peer would hand it the
   dead identity, with an empty disk. Every identity now has a URL of its own, through a tag in the user field.
 - A message to an address's previous identity is answered with 403, and the *sender* takes that as its own removal
-  and stops. We rewrite the code. This and the one above come from reading the source, and [have tests since](weak-tests.md).
+  and stops. We rewrite the code. This and the one above come from reading the source, and [have tests since](strict-checks.md#other-tests).
 - The source address is set through `DialContext`, which hides the dialler that has raft's read timeouts. After a
   cut, a stream would wait out TCP's back-off. Peer sockets get `TCP_USER_TIMEOUT` instead.
 

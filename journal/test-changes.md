@@ -742,7 +742,7 @@ which is promised, and which both judges would have failed. As the reviewer aske
 ## A planted bug that the checker seldom meets
 
 "A linked read that goes on in a new version of the same size" was missed in the checker's latest run, so `make planted` may fail there. It is still demanded, with the same flags and rule. Meeting it reliably would take a change of the checker's linked workload, which was not made.
-`TestAVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` in `internal/s3api` catches that bug.
+`TestAVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` in `internal/s3api` catches that bug. The checker has since gained a client that aims at it, and [caught it 63 times](strict-checks.md#the-runs) in one run.
 
 ## The crowd at the admin port
 
@@ -980,3 +980,11 @@ And the object server of `internal/metadata/identity`'s tests lists sizes, as an
 ## A test demanded a format for a command that is gone
 
 `TestADelayHasFormatFour` checked the format of a `NoteDelay` entry and of a delayed version's record. That command was never released and [has been removed](bug-delayed-write-is-not-modified.md), so only the check of the record stays. **Nobody but its author has checked this yet.**
+## The suite's short runs of the checker
+
+[The runs](strict-checks.md#the-runs) are new, but three things changed after a failure or a false pass. **Nobody but their author has checked these yet.**
+
+- A draft had a long pause, an agent and `--idle` in one run, and failed for garbage that the killed agent's leases kept. Those last 15 real minutes or more, within the promised 90, and `--time-scale` does not shorten them.
+  The pause and the agent stay as they were, and `--idle` has a run of its own with the same demands. So nothing checks that an idle store empties after an agent was killed.
+- `--slips` broke off if an entry that it meant to lose had just been truncated. It now goes on without that one, which a checkpoint covers.
+- The planted early acknowledgement is now in `store/tier.go`, and a run that broke off before its audit is no longer a catch. Its flags and its rule are the same.
