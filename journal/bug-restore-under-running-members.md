@@ -1,6 +1,6 @@
 # A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version
 
-**State:** fixed. No fix is possible for a delete that is on its way during the restore. **Found by:** a tester.
+**State:** open, for a restore that goes object by object while clients write. The rest is fixed. **Found by:** a tester.
 
 **How it showed.** The object server came back on a snapshot of its disk, while the members ran on. `status` found no problem. After a restart a replaced key gave 503 for good, and none of the snapshot's segments was left.
 
@@ -10,13 +10,20 @@
 and says that the bucket has gone back (`commitlog/putback.go`). If none are, every acknowledged write is still there, and the log is repaired as before.
 
 A tester found two holes. The collector deleted the restored version's bytes before that look, and a bucket that had lost only the parts of open uploads passed, so that a Complete was acknowledged without its bytes.
-Now the look covers confirmed parts. And [while the log has a gap](bug-acknowledged-beyond-a-gap.md), no gateway collects anything or acknowledges a write.
+Now the look covers confirmed parts. And [while the log has a gap at its end](bug-acknowledged-beyond-a-gap.md), no gateway collects anything or acknowledges a write.
 A restore between the upkeep's survey and its look for a mark got a later mark written, which stopped the rebuild and now and then failed the first test below. It now looks for the mark first.
 
 Other gateways may go on serving reads of the later state, which is the one that clients were told of, until the members restart. A write that they refuse meanwhile lies beyond the gap, so that rebuild waits for the operator.
-A delete that the collector had already sent when the bucket was put back cannot be called back: the server takes it for one of the restored bucket. So stop the members first, as the guide says.
+A delete that the collector had already sent when the bucket was put back cannot be called back: the server takes it for one of the restored bucket.
+
+**What is left.** A tool such as `aws s3 sync --delete` spares the entries that are written while it runs, so its gap opens behind the last that a gateway has found. A tester showed that. The collector now searches the whole log in each round, and so keeps the restored bytes.
+But writes are still acknowledged: by the leading gateway for about 10 s, and by the others until they restart. They lie beyond the gap, so the rebuild waits, and salvage keeps them. A Complete among them may name parts that the restore has deleted.
+Every gateway could be told of the gap, which was not tried. That would leave the 10 s, unless each write looked at the whole log.
+
+**What a user can do.** Stop the members before a restore.
 
 **Test.** `TestTheUpkeepLeavesABucketAloneThatWasPutBackUnderIt` and `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` in `internal/metadata/commitlog` and `TestTheSweepTakesNothingFromABucketThatWasPutBack` in `internal/metadata/gc`, which fail without the fix.
-So do `TestABucketThatWasPutBackIsKnownByTheBytesOfAPartToo` and `TestNoReleaseIsCollectedFromABucketThatWasPutBack`, beside them.
+So do `TestABucketThatWasPutBackIsKnownByTheBytesOfAPartToo` and `TestNoReleaseIsCollectedFromABucketThatWasPutBack`, beside them, and `TestAGapBehindTheLastEntryFoundStopsTheCollector`.
+`TestAGapBehindTheLastEntryFoundStopsWrites` in `internal/metadata/commitlog` is expected to fail.
 
-**Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. Each round of collection looks for the latest entries. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.
+**Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. Each round of collection lists the log. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.

@@ -32,7 +32,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"mayfly/internal/backing"
@@ -108,7 +107,6 @@ func New(cfg Config) *Log {
 	}
 	return &Log{
 		cfg:         cfg,
-		trail:       trail{catchingUp: semaphore.NewWeighted(1)},
 		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
 		background:  make(chan catalog.Op, maxBackground),
 	}

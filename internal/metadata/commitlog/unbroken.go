@@ -12,22 +12,24 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"mayfly/internal/backing"
 )
 
-// entriesPerListing fit one page, and parallelListings is a round number that was not measured.
+// entriesPerListing fit one page, and the others are round numbers that were not measured.
 const (
 	entriesPerListing = 999
 	parallelListings  = 32
+	longestSearch     = time.Minute
 )
 
 // trail is how far a gateway has followed the log in the bucket.
 type trail struct {
-	catchingUp *semaphore.Weighted // lets one search at a time go far, which the others then need not
+	searches singleflight.Group
 
 	mu    sync.Mutex
 	found uint64 // the last entry before which none was missing
@@ -47,29 +49,43 @@ func (t *trail) reach(last uint64) {
 	t.found = max(t.found, last)
 }
 
-// CheckUnbroken fails if the bucket lacks an entry that the catalog has applied, and that this gateway had not passed.
+// CheckUnbroken fails if the bucket lacks any entry that the catalog has applied since the checkpoint.
+// It does not go by the trail: a bucket that is put back object by object can lose entries behind that.
 func (l *Log) CheckUnbroken(ctx context.Context) error {
 	head, err := l.cfg.Catalog.Head(ctx)
 	if err != nil {
 		return err
 	}
-	return l.checkUnbrokenTo(ctx, head.Number)
+	return l.follow(ctx, 1, head.Number, l.lastUnlisted)
 }
 
 func (l *Log) checkUnbrokenTo(ctx context.Context, last uint64) error {
 	first, far := l.trail.start(last)
-	if far {
-		if err := l.trail.catchingUp.Acquire(ctx, 1); err != nil {
+	for far {
+		if err := l.catchUp(ctx, first, last); err != nil {
 			return err
 		}
 		first, far = l.trail.start(last)
-		if far {
-			defer l.trail.catchingUp.Release(1)
-			return l.follow(ctx, first, last, l.lastUnlisted)
+		if first == last {
+			return nil
 		}
-		l.trail.catchingUp.Release(1)
 	}
 	return l.follow(ctx, first, last, l.lastUnread)
+}
+
+// catchUp starts a long search, or joins the one under way. That outlasts its caller, or with slow listings none would ever end.
+func (l *Log) catchUp(ctx context.Context, first, last uint64) error {
+	search := l.trail.searches.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestSearch)
+		defer cancel()
+		return nil, l.follow(ctx, first, last, l.lastUnlisted)
+	})
+	select {
+	case done := <-search:
+		return done.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (l *Log) follow(ctx context.Context, first, last uint64, lastMissing func(ctx context.Context, first, last uint64) (uint64, error)) error {

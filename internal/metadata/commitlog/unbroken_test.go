@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -77,15 +80,59 @@ func TestAGatewayThatHasFoundNoEntryYetFindsAGapOfAnyAge(t *testing.T) {
 	w := newWitnessing(t)
 	w.commitElsewhere(entries)
 	for _, lost := range []int{1, 102, 103, 1101, 1102, entries} {
-		putBack := w.bucket.Snapshot()
+		key := fmt.Sprintf("log/%020d", lost)
+		entry, err := w.bucket.Get(t.Context(), key)
+		must(t, err)
 		w.lose("log", lost)
 		w.lose("log-copies", lost)
-		if w.CheckUnbroken(t.Context()) == nil {
+		if w.CheckUnbroken(t.Context()) == nil || w.commitForAClient() == nil {
 			t.Fatalf("entry %d is not missed", lost)
 		}
-		putBack()
+		must(t, w.bucket.Put(t.Context(), key, entry))
 	}
 	must(t, w.CheckUnbroken(t.Context()))
+}
+
+func TestSlowListingsFailOnlyAGatewaysFirstWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWitnessing(t)
+		w.commitElsewhere(50)
+		must(t, w.Repair(t.Context()))
+		w.bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "list" {
+				time.Sleep(3 * time.Second)
+			}
+			return backingtest.None
+		})
+		_ = w.commitForAClient() // three listings outlast it
+		must(t, w.commitForAClient())
+		time.Sleep(time.Minute) // for the hedges under way
+	})
+}
+
+// So it is when a bucket is put back object by object, and later entries are written meanwhile.
+func TestAGapBehindTheLastEntryFoundStopsTheCollector(t *testing.T) {
+	if gapBehind(t).CheckUnbroken(t.Context()) == nil {
+		t.Error("the collector would go on")
+	}
+}
+
+func gapBehind(t *testing.T) witnessing {
+	w := newWitnessing(t)
+	for range 3 {
+		must(t, w.commitForAClient())
+	}
+	w.lose("log", 2)
+	w.lose("log-copies", 2)
+	return w
+}
+
+func TestAGapBehindTheLastEntryFoundStopsWrites(t *testing.T) {
+	var failure error
+	if gapBehind(t).commitForAClient() == nil {
+		failure = errors.New("a write is acknowledged beyond the gap")
+	}
+	knownissue.Expect(t, "bug-restore-under-running-members.md", failure)
 }
 
 func TestOneLostObjectOfEachEntryIsNoGap(t *testing.T) {
