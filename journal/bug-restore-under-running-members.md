@@ -17,13 +17,13 @@ Other gateways may go on serving reads of the later state, which is the one that
 A delete that the collector had already sent when the bucket was put back cannot be called back: the server takes it for one of the restored bucket.
 
 **What is left.** A tool such as `aws s3 sync --delete` spares the entries that are written while it runs, so its gap opens behind the last that a gateway has found. A tester showed that. The collector now searches the whole log in each round, and so keeps the restored bytes.
-But writes are still acknowledged: by the leading gateway for about 10 s, and by the others until they restart. They lie beyond the gap, so the rebuild waits, and salvage keeps them. A Complete among them may name parts that the restore has deleted.
-Every gateway could be told of the gap, which was not tried. That would leave the 10 s, unless each write looked at the whole log.
+So does each gateway that writes, every 10 s. Until then writes are still acknowledged. They lie beyond the gap, so the rebuild waits, and salvage keeps them. A Complete among them may name parts that the restore has deleted.
+Even a search of the whole log for each write would not end that, since such a tool may delete the parts before the entries.
 
 **What a user can do.** Stop the members before a restore.
 
 **Test.** `TestTheUpkeepLeavesABucketAloneThatWasPutBackUnderIt` and `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` in `internal/metadata/commitlog` and `TestTheSweepTakesNothingFromABucketThatWasPutBack` in `internal/metadata/gc`, which fail without the fix.
-So do `TestABucketThatWasPutBackIsKnownByTheBytesOfAPartToo` and `TestNoReleaseIsCollectedFromABucketThatWasPutBack`, beside them, and `TestAGapBehindTheLastEntryFoundStopsTheCollector`.
-`TestAGapBehindTheLastEntryFoundStopsWrites` in `internal/metadata/commitlog` is expected to fail.
+So do `TestABucketThatWasPutBackIsKnownByTheBytesOfAPartToo` and `TestNoReleaseIsCollectedFromABucketThatWasPutBack`, beside them, and `TestAGapBehindTheLastEntryFoundStopsTheCollector` and `TestAGatewayThatDoesNotLeadSoonFindsAGapBehindIt`.
+`TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` in `internal/metadata/commitlog` is expected to fail.
 
-**Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. Each round of collection lists the log. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.
+**Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. Each round of collection lists the log, and so does each gateway that writes, every 10 s. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.

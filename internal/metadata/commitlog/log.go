@@ -119,6 +119,7 @@ func (l *Log) Leads() bool { return l.cfg.Leads() }
 func (l *Log) Run(ctx context.Context) error {
 	var upkeep sync.WaitGroup
 	upkeep.Go(func() { l.keepCheckpoints(ctx) })
+	upkeep.Go(func() { l.retrace(ctx) })
 	upkeep.Go(func() { l.serveBackground(ctx) })
 	upkeep.Go(func() { l.spareMarker.run(ctx) })
 	upkeep.Wait()

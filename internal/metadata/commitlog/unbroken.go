@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
 )
 
 // entriesPerListing fit one page, and the others are round numbers that were not measured.
@@ -25,6 +27,7 @@ const (
 	entriesPerListing = 999
 	parallelListings  = 32
 	longestSearch     = time.Minute
+	retraceRest       = 5 // times as long as a search took
 )
 
 // trail is how far a gateway has followed the log in the bucket.
@@ -43,10 +46,35 @@ func (t *trail) start(last uint64) (first uint64, far bool) {
 	return first, last >= first+entriesPerSearch
 }
 
-func (t *trail) reach(last uint64) {
+// reach ignores a search that began beyond a gap which another has found meanwhile.
+func (t *trail) reach(first, last uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.found = max(t.found, last)
+	if first <= max(1, t.found) {
+		t.found = max(t.found, last)
+	}
+}
+
+func (t *trail) fallBack(missing uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.found = min(t.found, missing)
+}
+
+// retrace searches the whole log now and then, so that a gap behind the trail stops this gateway's writes too.
+func (l *Log) retrace(ctx context.Context) {
+	searched := uint64(1)
+	for pause := checkEvery; sleep.For(ctx, pause); {
+		last, _ := l.trail.start(math.MaxUint64)
+		if last == searched {
+			continue
+		}
+		began := time.Now()
+		if l.follow(ctx, 1, last, l.lastUnlisted) == nil {
+			searched = last
+		}
+		pause = max(checkEvery, retraceRest*time.Since(began))
+	}
 }
 
 // CheckUnbroken fails if the bucket lacks any entry that the catalog has applied since the checkpoint.
@@ -98,9 +126,10 @@ func (l *Log) follow(ctx context.Context, first, last uint64, lastMissing func(c
 	case err != nil:
 		return err
 	case !whole:
+		l.trail.fallBack(missing)
 		return fmt.Errorf("%s is missing with its copy: it is lost, the bucket was put back, or a node is led to a copy of it", numbered(logPrefix, missing))
 	}
-	l.trail.reach(last)
+	l.trail.reach(first, last)
 	return nil
 }
 

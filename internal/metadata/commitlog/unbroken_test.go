@@ -32,7 +32,8 @@ func newWitnessing(t *testing.T) witnessing {
 	var leading sync.WaitGroup
 	leading.Go(func() { host.Lead(t.Context(), c) })
 	t.Cleanup(leading.Wait)
-	return witnessing{commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Witness: bucket, Members: host}), t, bucket, c}
+	cfg := commitlog.Config{Catalog: c, Bucket: bucket, Witness: bucket, Members: host, Leads: func() bool { return false }}
+	return witnessing{commitlog.New(cfg), t, bucket, c}
 }
 
 func (w witnessing) commitForAClient() error {
@@ -127,7 +128,22 @@ func gapBehind(t *testing.T) witnessing {
 	return w
 }
 
-func TestAGapBehindTheLastEntryFoundStopsWrites(t *testing.T) {
+func TestAGatewayThatDoesNotLeadSoonFindsAGapBehindIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := gapBehind(t)
+		var running sync.WaitGroup
+		running.Go(func() { w.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		time.Sleep(15 * time.Second)
+		if err := w.commitForAClient(); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+		must(t, w.Repair(t.Context()))
+		must(t, w.commitForAClient())
+	})
+}
+
+func TestAGapBehindTheLastEntryFoundStopsWritesAtOnce(t *testing.T) {
 	var failure error
 	if gapBehind(t).commitForAClient() == nil {
 		failure = errors.New("a write is acknowledged beyond the gap")
