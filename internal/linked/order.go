@@ -215,7 +215,9 @@ func (c *change) mustStop() bool {
 func (c *change) run(ctx context.Context) (*http.Response, error) {
 	c.kept = keep(c.set.config.Spool, cmp.Or(c.set.config.MaxKept, maxKept), c.body, c.request.replaces())
 	defer c.kept.close()
-	c.misses, _ = c.earlierMisses.Peek(c.request.Key)
+	if !c.wantsAbsence() { // its condition never gives way, so old misses could only have it refused
+		c.misses, _ = c.earlierMisses.Peek(c.request.Key)
+	}
 	for range maxSends {
 		answer, err := c.try(ctx)
 		if err == nil && c.request.replaces() {

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/linked"
 )
 
 // overAMarker has the bucket judge conditions on "k" as versitygw does once a version with those bytes has been deleted.
@@ -85,4 +87,23 @@ func TestTheCompleteOfAnAbortedUploadFailsThoughItsKeyHasTheSameParts(t *testing
 		failure = errors.New("it was acknowledged, and its metadata was not stored")
 	}
 	knownissue.Expect(t, "bug-linked-complete-that-made-nothing.md", failure)
+}
+
+func TestRacesThatLargePutsHaveLostDoNotCostALaterOneItsAbsentKey(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t, func(c *linked.Config) { c.MaxKept = 1 << 20 })
+	var losses atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		loses := r.Method == http.MethodPut && losses.Add(1) <= 2
+		if loses {
+			_, _ = io.Copy(io.Discard, r.Body)
+			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		}
+		return loses
+	})
+	c.do("HEAD /refs/k", "").is("404")
+	for _, want := range []string{"503 SlowDown", "503 SlowDown", "200"} {
+		c.do("PUT /refs/k", strings.Repeat("x", 2<<20), "If-None-Match: *").is(want)
+	}
 }
