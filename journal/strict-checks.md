@@ -59,4 +59,13 @@ Four more runs passed once each, and were left out of the suite for their time. 
     --only=^storm-at-the-rate-limit$ --up=--shared-prefix-limit --idle
     --only='^instances-(pause|corrupt)$' --duration=40s --working-set=768 --up=--gateway-cache=256MiB
 
+**One run with all kinds of client failed**, at 2a5b37d with seed 101568324. It had 182,875 operations and 185 faults, and no wrong answer.
+
+    mayfly check --duration 5m --clients 32 --rate 200 --up=--agents=3 --retries --late --parts --linked --expiring-keys --chores --up=--tls --up=--https
+
+- 14 writes got an agent's 503 after 4.05 to 4.71 s, where 4 are allowed. Each had begun 0.3 to 1.8 s before its gateway's fault, and the rule counts that time too. A lighter run of `long-gateway-cut` passed, at 3.60 s.
+- Two linked PUTs got SlowDown. The access log shows that a gateway which had just been cut off finished a PUT of that key, so it presumably could not release the lock.
+  The checker excuses that after a direct write, but does not know which gateway served an agent's successful one. The excuse was not widened.
+- Just under half of the reads were of striped objects, since `--chores` lists so much.
+
 **A looser demand was not taken.** It would have let a read show that a fault of the bucket bit, where a write must now. In a tour, the bucket's kill and its pause each held 16 writes, so there is no need.
