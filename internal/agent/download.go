@@ -76,8 +76,7 @@ type download struct {
 // begin takes over the first gateway's answer, and returns once bytes are on their way.
 func (d *download) begin(found *answer, key route.Key) (err error) {
 	d.began = time.Now()
-	d.ticket.Store(new(found.Header.Get(protocol.TicketHeader)))
-	found.Header.Del(protocol.TicketHeader) // or it would be kept beside its successor
+	d.ticket.Store(new(takeTicket(found.Header)))
 	d.planned = found.Header.Get(protocol.PlanHeader) != ""
 	if d.planned {
 		found.close()
@@ -97,6 +96,15 @@ func (d *download) begin(found *answer, key route.Key) (err error) {
 	}
 	time.AfterFunc(firstRenewal, d.keepRenewing)
 	return d.first.open()
+}
+
+// takeTicket removes the ticket from an answer's header, or it would be kept beside its successor.
+// Deleting it is not enough, since net/http keeps the values of all headers in one array.
+func takeTicket(header http.Header) string {
+	ticket := header.Get(protocol.TicketHeader)
+	clear(header.Values(protocol.TicketHeader))
+	header.Del(protocol.TicketHeader)
+	return ticket
 }
 
 func (d *download) newBlock(key route.Key, from, to int64) *block {
