@@ -1,6 +1,9 @@
 package object
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // HTTP spells a date in whole seconds, so two versions of a key can have the same
 // Last-Modified. A version that may share its second with an earlier one is dated at
@@ -74,7 +77,7 @@ func (c Condition) Restated(v *Version, now time.Time) Condition {
 	case since.After(now), v.Modified.Unix() >= since.Unix():
 		// The dates alone decide.
 	case v.SharesSecond():
-		c.Stamp = v.Stamp // no date names v alone
+		c.Stamp = cmp.Or(c.Stamp, v.Stamp) // no date names v alone
 	default:
 		c.UnmodifiedSince = v.Modified // a later version may be dated before since, but not before this
 	}

@@ -8,6 +8,28 @@ import (
 	"mayfly/internal/object"
 )
 
+// commitCopy dates and commits a copy. A restated condition may name its source by the stamp, which
+// a change of tags moves too. So a refusal of that stands only if the next look finds the same.
+func (s *Store) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result, error) {
+	from := op.Source
+	refusedStamp := uint64(0)
+	for range maxOvertaken {
+		restated, err := s.restateIfByDate(ctx, from)
+		if err != nil {
+			return catalog.Result{}, err
+		}
+		op.Source.FromIf = restated
+		op.Time = s.now()
+		result, err := s.commitOne(ctx, op)
+		stands := restated.Stamp == from.FromIf.Stamp || restated.Stamp == refusedStamp
+		if stands || !errors.Is(err, object.ErrPreconditionFailed) {
+			return result, err
+		}
+		refusedStamp = restated.Stamp
+	}
+	return catalog.Result{}, object.ErrOvertaken
+}
+
 // restateIfByDate returns what a copy asks of its source, in terms that the log can judge.
 func (s *Store) restateIfByDate(ctx context.Context, from object.Copy) (object.Condition, error) {
 	if from.FromIf.ModifiedSince.IsZero() && from.FromIf.UnmodifiedSince.IsZero() {

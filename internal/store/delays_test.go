@@ -138,3 +138,24 @@ func TestACopyJudgesAVersionThatSharesItsSecondByALaterTime(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyByDateIsNotRefusedBecauseItsSourceIsTaggedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		for range 3 {
+			must(t, putting("k", 3)(t.Context(), s))
+		}
+		time.Sleep(time.Minute)
+		slowLog(s, 100*time.Millisecond)
+		tagged := make(chan error)
+		go func() {
+			tagged <- s.SetObject(t.Context(), s.full, "k", object.Condition{}, object.Settings{ACL: new("public-read")})
+		}()
+		time.Sleep(50 * time.Millisecond)
+		if err := byDate(t, s)["copy"](time.Now()); err != nil {
+			t.Errorf("the copy got %v", err)
+		}
+		must(t, <-tagged)
+		time.Sleep(time.Minute)
+	})
+}

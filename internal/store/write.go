@@ -127,13 +127,7 @@ func (s *Store) abandon(part object.Part) {
 // Copy makes key share another key's bytes, in one step. Of the new version it
 // returns the key, size, time and digest.
 func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
-	restated, err := s.restateIfByDate(ctx, from)
-	if err != nil {
-		return object.Version{}, err
-	}
-	op := catalog.Copy{Bucket: b, Key: key, If: c, Source: from, Time: s.now()}
-	op.Source.FromIf = restated
-	result, err := s.commitOne(ctx, op)
+	result, err := s.commitCopy(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from})
 	s.RedateIfRefused(ctx, err, from.From, from.FromKey, from.FromIf)
 	if err != nil {
 		return object.Version{}, err
