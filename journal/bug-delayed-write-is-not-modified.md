@@ -21,6 +21,6 @@ Testers got the 304 while the bucket was slow, after a rebuild had applied the w
 `TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween` and `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile` in `internal/store`, and
 `TestAVersionIsModifiedSinceEveryTimeBeforeItTookEffect` in `internal/metadata/catalog`, which fail without the fix. `TestACopyByDateIsNotRefusedBecauseItsSourceIsTaggedMeanwhile` fails without the second look.
 
-**Cost.** Format 4, for such a record. Two catalogs of one log may differ in that one field, and `fsck` does not compare it. A rebuild makes one more listing for each batch of up to 256 entries, and a copy by date one more lookup. Not measured.
+**Cost.** Format 4, for such a record. Two catalogs of one log may differ in that one field, and `fsck` does not compare it. A rebuild makes one more listing for each batch of up to 256 entries, and a copy by date one more lookup. Not measured. Such a copy gets 503 if its source shares its second and is tagged during each of 16 tries.
 A time of the client's own that is before the noted one gets 200 or 412, even if the client has the version's bytes. The noted time is too late by as much as the later clock is fast.
 For the entries that a rebuild replays it is too late by as long as their marks took, and in a bucket that was copied it is the time of the copy.
