@@ -80,6 +80,16 @@ func (c *Clock) NoteClient(date time.Time) {
 	}
 }
 
+// NoteEcho is NoteClient for a client that sets its clock by our answers. A small lead of such a client is only
+// what we have told it while that lead was too small to be outvoted. If it counted, it would second each next step of a drift.
+func (c *Clock) NoteEcho(date time.Time) {
+	earlier := c.Earlier()
+	if lead := date.Sub(earlier); lead > 0 && lead < 2*leastOutvoted {
+		date = earlier
+	}
+	c.NoteClient(date)
+}
+
 // Earlier returns the earlier of the two, and the zero time until the bucket has answered.
 // It judges whether something is old enough.
 func (c *Clock) Earlier() time.Time {

@@ -39,3 +39,14 @@ func TestTheGoSDKKeepsASlowGatewayAndLeaderFromOutvotingTheBucket(t *testing.T) 
 		t.Errorf("a write is dated %v before the bucket's time", behind-ahead)
 	}
 }
+
+// The client has followed the answers' Date while the bucket's lead was too small to be outvoted.
+func TestTheGoSDKDoesNotSecondABucketWhoseClockDriftsAhead(t *testing.T) {
+	clock := backingtest.ClockAhead(t, 5*time.Second)
+	c := newSite(t).gateway(func(c *s3api.Config) { c.Clock = clock })
+	c.sendAlone(c.signedAt(time.Now().Add(4*time.Second), "GET /", "", "User-Agent: aws-sdk-go-v2/1.39")).is("200")
+	clock.NoteLeader(time.Now())
+	if ahead := time.Until(clock.Date()); ahead > time.Second {
+		t.Errorf("a write is dated %v ahead", ahead)
+	}
+}

@@ -93,11 +93,14 @@ func dateSlack(userAgent string) time.Duration {
 		// It signs with one date for a minute. It never repeats a write, and samtools does not report the
 		// loss, so this also allows for any clock whose signatures are accepted.
 		return 15 * time.Minute
-	case strings.Contains(userAgent, "aws-sdk-go-v2"):
-		return time.Second // it sets its clock by each answer's Date, which is cut to whole seconds
+	case followsOurDate(userAgent):
+		return time.Second // a Date is cut to whole seconds
 	}
 	return 0
 }
+
+// followsOurDate reports whether a client sets its clock by each answer's Date.
+func followsOurDate(userAgent string) bool { return strings.Contains(userAgent, "aws-sdk-go-v2") }
 
 // signedAt returns the date that the client gave its request, in Unix seconds. It is not positive
 // if there is none, or if the request is presigned, and so may have been signed long before it was meant.
@@ -117,7 +120,12 @@ func (c *call) signedAt() int64 {
 // noteClock makes the client a witness of the time. One that signs by the Date of our answers counts too:
 // it remembers the right time when this gateway and the leader both fall behind.
 func (c *call) noteClock() {
-	if signed := c.signedAt(); signed > 0 {
+	signed := c.signedAt()
+	switch {
+	case signed <= 0:
+	case followsOurDate(c.r.UserAgent()):
+		c.config.Clock.NoteEcho(time.Unix(signed, 0))
+	default:
 		c.config.Clock.NoteClient(time.Unix(signed, 0))
 	}
 }
