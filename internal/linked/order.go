@@ -275,6 +275,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		return nil, errOvertaken
 	case pinned && x.cutOff(): // a broken connection is no reason to give up a condition
 		return nil, errOvertaken
+	case pinned && failsCondition(err) && c.wantsAbsence() && c.exists(ctx): // it is the client's own that has failed
 	case pinned && failsCondition(err):
 		c.misses.count++
 		return nil, errOvertaken

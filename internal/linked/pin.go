@@ -151,6 +151,12 @@ func (c *change) look(ctx context.Context) (marks, error) {
 	return found, nil
 }
 
+// exists is false if that is not known.
+func (c *change) exists(ctx context.Context) bool {
+	now, err := c.look(ctx)
+	return err == nil && now != marks{}
+}
+
 // judgePresence refuses a change whose If-Match would be met by a deleted version.
 func (c *change) judgePresence(ctx context.Context) (err error) {
 	wantsPresence := c.request.makesVersion() && c.request.Header.Get("If-Match") != ""

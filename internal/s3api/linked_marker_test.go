@@ -107,3 +107,14 @@ func TestRacesThatLargePutsHaveLostDoNotCostALaterOneItsAbsentKey(t *testing.T) 
 		c.do("PUT /refs/k", strings.Repeat("x", 2<<20), "If-None-Match: *").is(want)
 	}
 }
+
+func TestALargePutThatWantsItsKeyAbsentAndLosesARaceGets412(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t, keeping64MiB)
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		return false
+	})
+	c.do("HEAD /refs/k", "").is("404")
+	putAndLose(c, "If-None-Match: *").is("412 PreconditionFailed")
+}

@@ -81,7 +81,7 @@ func TestAProxyWhoseClockIsBehindStopsNoWrite(t *testing.T) {
 }
 
 // putAndLose sends 65 MiB, which a rival's PUT overtakes.
-func putAndLose(c *linkRig) answer {
+func putAndLose(c *linkRig, headers ...string) answer {
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 		loses := r.Method == http.MethodPut && r.Header.Get("If-None-Match") != ""
 		if loses {
@@ -91,7 +91,7 @@ func putAndLose(c *linkRig) answer {
 		}
 		return loses
 	})
-	return c.do("PUT /refs/k", strings.Repeat("x", 65<<20))
+	return c.do("PUT /refs/k", strings.Repeat("x", 65<<20), headers...)
 }
 
 func TestALargeLinkedPutThatLosesARaceSucceeds(t *testing.T) {
