@@ -128,38 +128,23 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 
 | entry | what happens |
 | --- | --- |
-| [burst-fills-a-small-catalog](bug-burst-fills-a-small-catalog.md) | A burst of large settings can fill a catalog with a very small `--quota` |
 | [complete-overtakes-a-confirmation](bug-complete-overtakes-a-confirmation.md) | Completing an upload right behind its last part can take four trips to the bucket, and not one |
-| [download-outlasts-its-ticket](bug-download-outlasts-its-ticket.md) | A very slow download through an agent breaks if its gateway fails |
-| [evict-misses-unknown-instances](bug-evict-misses-unknown-instances.md) | `evict` reports success while instances that the owner does not know of still hold the bytes |
-| [fast-clock-of-the-bucket](bug-fast-clock-of-the-bucket.md) | If the object server's clock is fast, Last-Modified is in the future |
-| [faulty-node-holds-linked-keys](bug-faulty-node-holds-linked-keys.md) | A paused agent, or a gateway without the bucket, holds up others' changes of the linked keys that it was changing |
-| [first-release-runs-on-beside-its-successor](bug-first-release-runs-on-beside-its-successor.md) | A catalog of the first release that is left running serves old data beside its successor |
-| [first-write-to-a-slow-bucket](bug-first-write-to-a-slow-bucket.md) | With a bucket that takes over 2 s a request, a write on a new connection can get 503 |
-| [full-pool-serves-less-from-memory](bug-full-pool-serves-less-from-memory.md) | A full pool serves 94 % of a simulated day's bytes from memory, where the goal is 95 % |
-| [gateway-led-to-a-copy](bug-gateway-led-to-a-copy.md) | If a proxy sends one running gateway to a copy of the bucket, it acknowledges writes for up to 10 s |
-| [hostile-instance-deceives-readers](bug-hostile-instance-deceives-readers.md) | A hostile instance can give a reader wrong bytes |
-| [hot-tail-stays-in-the-bucket](bug-hot-tail-stays-in-the-bucket.md) | In a full fleet, the tail of a hot object stays in the bucket |
-| [large-download-has-no-ticket](bug-large-download-has-no-ticket.md) | Through a crowded agent, a download of an object of many parts ends with its gateway |
-| [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key breaks off if its gateways restart while its agent is paused |
-| [linked-delete-outwaits-an-outage](bug-linked-delete-outwaits-an-outage.md) | A linked DELETE waited out a cut of the bucket, where it should have been refused within 10 s |
-| [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 64 MiB to one linked key, the losers get SlowDown |
-| [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name is freed while every gateway that links it is down |
+| [full-cores-fail-requests](bug-full-cores-fail-requests.md) | On overloaded cores, requests can fail with no node at fault |
+| [full-cores-stall-requests](bug-full-cores-stall-requests.md) | On full cores, requests stall for longer than the promised 3 s |
+| [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
+| [linked-complete-that-made-nothing](bug-linked-complete-that-made-nothing.md) | On versitygw, a linked Complete was acknowledged although it had made no object |
+| [linked-etag-of-another-version](bug-linked-etag-of-another-version.md) | On versitygw, a read of a busy linked key could have one version's bytes and another's ETag |
+| [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
-| [linked-slow-file-clock](bug-linked-slow-file-clock.md) | If a linked server's files are dated by a clock that is behind its own, memory can keep a replaced version |
-| [linked-unmodified-since](bug-linked-unmodified-since.md) | `If-Unmodified-Since` lets a later linked version of the same second pass |
-| [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that is held for longer than its lock can still undo a later change |
-| [listing-waits-behind-its-own-prefix](bug-listing-waits-behind-its-own-prefix.md) | A listing waits behind a crowd that lists the same prefix |
-| [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | Many reads of segments on which the bucket stalls hold up other cold reads |
+| [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
+| [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
 | [not-modified-since-a-time-of-the-clients-own](bug-not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
+| [old-kernel-stalls-a-reader](bug-old-kernel-stalls-a-reader.md) | Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s |
 | [reads-beyond-a-very-slow-bucket](bug-reads-beyond-a-very-slow-bucket.md) | Reads get SlowDown if the bucket cannot send each of them one row within 28 s |
 | [restart-ends-a-pin](bug-restart-ends-a-pin.md) | A restart of the gateways ended every pin |
-| [salvage-copies-a-replaced-version](bug-salvage-copies-a-replaced-version.md) | Salvage can carry out a copy with bytes that its key never had |
-| [salvage-gives-a-bucket-to-a-stranger](bug-salvage-gives-a-bucket-to-a-stranger.md) | Salvage gave a bucket to a user whose CreateBucket had been refused |
-| [salvage-leaves-out-a-right-copy](bug-salvage-leaves-out-a-right-copy.md) | Salvage leaves out some copies and conditional requests that were right |
-| [sweep-trusts-the-catalog-for-parts](bug-sweep-trusts-the-catalog-for-parts.md) | If the catalog lost the records of a few parts, the sweep would delete their bytes |
-| [token-goes-to-a-stranger](bug-token-goes-to-a-stranger.md) | An agent sent its web identity's token to whatever listened at a plain address |
-| [unfinished-second-sync](bug-unfinished-second-sync.md) | If the gateways were killed, nodes that start on a copy of the bucket during its second sync serve the state of the first |
+| [restore-under-running-members](bug-restore-under-running-members.md) | A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version |
+| [salvage-guesses-in-an-older-log](bug-salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can carry out a request that had been refused |
+| [slow-clock-behind-a-proxy](bug-slow-clock-behind-a-proxy.md) | A client whose clock is behind can be refused a key that another machine has just written |
 | [write-amid-stalled-uploads-without-a-disk](bug-write-amid-stalled-uploads-without-a-disk.md) | Without a scratch disk, a write that arrives amid a crowd of stalled uploads waits for those behind it |
 
 ## Bugs that were fixed
@@ -167,19 +152,24 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | entry | what happened |
 | --- | --- |
 | [abort-outlives-its-rule](bug-abort-outlives-its-rule.md) | The abort of an old upload outlived its lifecycle rule |
+| [acknowledged-beyond-a-gap](bug-acknowledged-beyond-a-gap.md) | A write was acknowledged beyond a gap in the log, and no rebuild applied it |
+| [agent-keeps-each-ticket-twice](bug-agent-keeps-each-ticket-twice.md) | An agent kept each ticket twice, and passed its memory limit |
 | [agent-swallows-a-key](bug-agent-swallows-a-key.md) | An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing |
 | [batch-delete-without-a-scratch-disk](bug-batch-delete-without-a-scratch-disk.md) | Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails |
 | [bucket-changes-under-running-nodes](bug-bucket-changes-under-running-nodes.md) | Running nodes followed the bucket's address to an empty bucket, or to another store |
 | [bucket-put-back](bug-bucket-put-back.md) | When the bucket was put back to an earlier state, gateways that had seen later entries served the earlier ones |
 | [bucket-settings-fill-the-catalog](bug-bucket-settings-fill-the-catalog.md) | Any user could fill the catalog for good with lifecycle rules |
+| [burst-fills-a-small-catalog](bug-burst-fills-a-small-catalog.md) | A burst of large settings could fill a catalog with a very small `--quota` |
 | [busy-gateways-break-a-download](bug-busy-gateways-break-a-download.md) | A download through an agent broke off if the gateways were busy for 5 s |
 | [bytes-collected-under-a-paused-gateway](bug-bytes-collected-under-a-paused-gateway.md) | A deleted key's bytes were collected under the download of a paused gateway |
 | [bytes-collected-under-an-agent](bug-bytes-collected-under-an-agent.md) | A deleted key's bytes were collected under an agent's download |
 | [checker-drowns-in-failed-expiring-puts](bug-checker-drowns-in-failed-expiring-puts.md) | The checker calls a right history not linearizable, because its search runs out of time |
+| [closed-log-ends-a-node](bug-closed-log-ends-a-node.md) | A node died when the reader of its log did |
 | [cold-reads-fail-hot-ones](bug-cold-reads-fail-hot-ones.md) | While the bucket is down or slow, reads of cold objects fail the reads of what is in memory |
 | [commands-crowd-out-probes](bug-commands-crowd-out-probes.md) | 256 operator's commands at once shut the admin port to its probes |
 | [complete-beside-a-repeated-part](bug-complete-beside-a-repeated-part.md) | A right Complete got InvalidPart while a part was being sent again |
 | [condition-by-date-takes-a-later-version](bug-condition-by-date-takes-a-later-version.md) | A condition by date matched a later version |
+| [confirmations-crowd-out-reads](bug-confirmations-crowd-out-reads.md) | At the bucket's rate limits, the leader's look for segments made cold reads fail |
 | [contrary-advice](bug-contrary-advice.md) | `status` advised both to start a member and not to restart nodes |
 | [contrived-policy](bug-contrived-policy.md) | A contrived policy stalled other users' deletes for 9 s |
 | [copy-in-parts-revives-a-delete](bug-copy-in-parts-revives-a-delete.md) | A copy onto itself in parts revived a key that was deleted meanwhile |
@@ -189,74 +179,124 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [damaged-epoch-record](bug-damaged-epoch-record.md) | One damaged epoch record kept every catalog from opening |
 | [date-of-a-signature-refuses-honest-writes](bug-date-of-a-signature-refuses-honest-writes.md) | The date of a signature refused writes that nobody had given up |
 | [dead-link-fails-a-sound-one](bug-dead-link-fails-a-sound-one.md) | One linked bucket that was cut off failed the cold reads of all others |
+| [delayed-write-is-not-modified](bug-delayed-write-is-not-modified.md) | A write that took effect long after its date was "not modified" since a download in between |
 | [deletes-without-a-line](bug-deletes-without-a-line.md) | A user could delete objects and leave no line in the access log |
+| [download-outlasts-its-ticket](bug-download-outlasts-its-ticket.md) | A very slow download through an agent broke if its gateway failed |
 | [drain-drops-kept-connections](bug-drain-drops-kept-connections.md) | A drain failed requests on kept connections |
+| [drifting-bucket-is-seconded-by-an-echo](bug-drifting-bucket-is-seconded-by-an-echo.md) | A bucket whose clock drifted ahead was seconded by a client that only echoed it |
+| [empty-and-expires-everything](bug-empty-and-expires-everything.md) | A lifecycle rule with an empty `And` was accepted, and would expire every object |
 | [empty-condition-in-a-batch](bug-empty-condition-in-a-batch.md) | DeleteObjects took an empty condition for none |
 | [empty-page-of-a-listing](bug-empty-page-of-a-listing.md) | An empty page of the bucket's listing looped for ever, or was taken for an empty folder |
+| [empty-second-server-is-not-reported](bug-empty-second-server-is-not-reported.md) | When the second of two servers came back on an empty disk, nothing said why writes failed |
+| [evict-misses-unknown-instances](bug-evict-misses-unknown-instances.md) | `evict` reported success while instances that the owner did not know of still held the bytes |
+| [evict-never-ends](bug-evict-never-ends.md) | After a gateway's restart, `evict` of all that a shard held never succeeded |
 | [evicted-bytes-come-back](bug-evicted-bytes-come-back.md) | Evicted objects were served from memory again after a restart |
 | [failed-commits-stop-the-sweep](bug-failed-commits-stop-the-sweep.md) | Writes that failed in an outage of the catalog stopped the sweep |
+| [failed-copy-is-taken-for-a-success](bug-failed-copy-is-taken-for-a-success.md) | A client took a copy that failed after 10 s for a success, and deleted its source |
 | [failing-collector-goes-unreported](bug-failing-collector-goes-unreported.md) | Without the right to delete, nothing was collected and nothing was reported |
+| [fast-bucket-after-a-restart](bug-fast-bucket-after-a-restart.md) | A gateway that had just started dated writes by a fast bucket |
+| [fast-clock-of-the-bucket](bug-fast-clock-of-the-bucket.md) | If the object server's clock was fast, Last-Modified was in the future |
+| [faulty-node-holds-linked-keys](bug-faulty-node-holds-linked-keys.md) | A paused agent, or a gateway without the bucket, held up others' changes of the linked keys that it was changing |
 | [files-drop-a-limit](bug-files-drop-a-limit.md) | The users and links files dropped a limit that was null or given twice |
 | [first-download-has-no-ticket](bug-first-download-has-no-ticket.md) | A new agent's first download broke off when its gateway died |
+| [first-release-runs-on-beside-its-successor](bug-first-release-runs-on-beside-its-successor.md) | A catalog of the first release that was left running served old data beside its successor, and acknowledged writes that were lost |
+| [first-release-takes-the-id](bug-first-release-takes-the-id.md) | Members of the first release that were started on an upgraded store took its id |
+| [first-write-to-a-slow-bucket](bug-first-write-to-a-slow-bucket.md) | With a bucket that took over 2 s a request, a write on a new connection could get 503 |
 | [flag-is-not-a-number](bug-flag-is-not-a-number.md) | `--network-gbit NaN` was accepted, and broke the status |
+| [flipped-bit-in-an-epoch-record](bug-flipped-bit-in-an-epoch-record.md) | A flipped bit in an epoch record gave the store another id, or kept it from opening |
 | [foreign-object-stops-rebuilds](bug-foreign-object-stops-rebuilds.md) | One foreign object beside the checkpoints stopped every rebuild |
 | [forged-copy-source](bug-forged-copy-source.md) | The access log could name another source than the one that was copied |
 | [fsck-hides-the-lost-writes](bug-fsck-hides-the-lost-writes.md) | After salvage nothing named the lost writes' bytes, and `fsck --repair --skip-rebuild` did nothing in silence |
 | [fsck-passes-spoilt-segments](bug-fsck-passes-spoilt-segments.md) | fsck passed an object whose segment was cut short, or had changed bytes |
+| [full-pool-serves-less-from-memory](bug-full-pool-serves-less-from-memory.md) | A full pool served 94 % of a simulated day's bytes from memory, where the goal is 95 % |
+| [gateway-led-to-a-copy](bug-gateway-led-to-a-copy.md) | If a proxy sent one running node to a copy of the bucket, writes were acknowledged there for up to 10 s |
+| [gateway-may-not-read-the-log](bug-gateway-may-not-read-the-log.md) | A gateway that was refused only its reads of the log stayed ready, and acknowledged nothing |
+| [gateway-that-stores-no-segment-stays](bug-gateway-that-stores-no-segment-stays.md) | A gateway that could store no segment stayed ready, if its small probe got through |
 | [gateway-whose-writes-vanish](bug-gateway-whose-writes-vanish.md) | A gateway whose writes to the bucket vanished stayed ready |
 | [gateways-disagree-in-silence](bug-gateways-disagree-in-silence.md) | Gateways with different `--max-instances` were no problem to `status` |
 | [guard-gives-up-on-a-slow-bucket](bug-guard-gives-up-on-a-slow-bucket.md) | With a bucket that took over 2 s a request, no gateway became ready |
+| [guest-keeps-a-ticket](bug-guest-keeps-a-ticket.md) | A guest who was taken out of an object's ACL could still read it with a ticket |
+| [guest-ticket-revived](bug-guest-ticket-revived.md) | A guest's ticket that had ended with its grant worked again once the key was deleted or replaced |
 | [hostile-instance-changes-the-bucket](bug-hostile-instance-changes-the-bucket.md) | A hostile instance changed an object in the bucket, through a copy |
+| [hostile-instance-deceives-readers](bug-hostile-instance-deceives-readers.md) | A hostile instance could give a reader wrong bytes |
+| [hot-tail-stays-in-the-bucket](bug-hot-tail-stays-in-the-bucket.md) | In a full fleet, the tail of a hot object stayed in the bucket |
 | [hung-read-of-the-users-file](bug-hung-read-of-the-users-file.md) | After one hung read of the users file, nothing was revoked or reported |
+| [hung-scratch-disk-hangs-requests](bug-hung-scratch-disk-hangs-requests.md) | A scratch disk that hung made some writes hang for as long |
 | [inventory-swells-the-directory](bug-inventory-swells-the-directory.md) | One instance's inventory swelled the directory without bound |
+| [large-download-has-no-ticket](bug-large-download-has-no-ticket.md) | Through a crowded agent, a download of an object of many parts ended with its gateway |
 | [last-entry-lost-without-a-mark](bug-last-entry-lost-without-a-mark.md) | If the log's last entry was lost before it had a mark, an acknowledged delete reappeared |
 | [late-copy-and-late-delete-bucket](bug-late-copy-and-late-delete-bucket.md) | A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since |
+| [late-copy-error-is-not-retried](bug-late-copy-error-is-not-retried.md) | boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again |
 | [late-write-of-a-direct-client](bug-late-write-of-a-direct-client.md) | A write that a direct client gave up undid a later one |
 | [leader-refused-only-the-log](bug-leader-refused-only-the-log.md) | A leader that was refused only `log/` stopped all writes, and kept leading |
+| [leader-without-the-segments](bug-leader-without-the-segments.md) | A leader that reached the log but not the segments went on leading, and writes got 503 |
 | [lifecycle-filter-ignored](bug-lifecycle-filter-ignored.md) | A lifecycle rule with a misplaced filter expired the whole bucket |
 | [linked-304-for-success](bug-linked-304-for-success.md) | A copy that a linked bucket answered with 304 got 200 |
+| [linked-404-during-a-rollout](bug-linked-404-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it answered 404 for objects that exist |
+| [linked-attributes-tell-an-open-date](bug-linked-attributes-tell-an-open-date.md) | GetObjectAttributes told a linked date that a later version could get |
 | [linked-batch-leaves-deletes](bug-linked-batch-leaves-deletes.md) | DeleteObjects was answered while some of its deletes were still on their way to a linked bucket |
+| [linked-batch-tries-twice](bug-linked-batch-tries-twice.md) | A linked DeleteObjects got 503 as a whole when a second of its keys was stuck |
 | [linked-chunked-label](bug-linked-chunked-label.md) | An object was stored in a linked bucket with `Content-Encoding: aws-chunked` |
 | [linked-complete-fails-late](bug-linked-complete-fails-late.md) | A linked Complete that failed after the bucket's 200 was logged as a success |
 | [linked-condition-never-holds](bug-linked-condition-never-holds.md) | On versitygw, some linked keys could never be written again |
+| [linked-conditions-over-a-marker](bug-linked-conditions-over-a-marker.md) | On versitygw, a deleted version met a client's conditions, and a copy onto itself revived it |
 | [linked-copy-drops-checksum](bug-linked-copy-drops-checksum.md) | A copy to or from a linked bucket lost its source's checksum |
+| [linked-copy-gets-403-or-405](bug-linked-copy-gets-403-or-405.md) | A copy from a linked bucket got 403 after a passing denial, or 405 if its source had just been deleted |
 | [linked-copy-mixes-tags](bug-linked-copy-mixes-tags.md) | A copy of a linked object had the bytes of one version and the tags of another |
 | [linked-copy-onto-itself](bug-linked-copy-onto-itself.md) | A copy onto itself in a linked bucket brought back old bytes or old tags |
+| [linked-copy-precedes-the-tags](bug-linked-copy-precedes-the-tags.md) | On versitygw, a copy of a key that was being written got its bytes and no tags |
+| [linked-delete-outwaits-an-outage](bug-linked-delete-outwaits-an-outage.md) | A linked DELETE waited out a cut of the bucket, where it should have been refused within 10 s |
 | [linked-early-refusal](bug-linked-early-refusal.md) | A linked PUT that the bucket refused early got 503 in place of the refusal |
 | [linked-empty-page](bug-linked-empty-page.md) | `mayfly warm` never ended after an empty page of a linked bucket's listing |
 | [linked-expired-credentials](bug-linked-expired-credentials.md) | A HEAD or a copy got 400 or 403 when a link's credentials had expired |
 | [linked-file-without-etag](bug-linked-file-without-etag.md) | A file that versitygw gives no ETag could not be read through a link |
 | [linked-folder-stays](bug-linked-folder-stays.md) | An acknowledged delete of an empty folder in a linked bucket was never sent |
+| [linked-gateway-shut-out](bug-linked-gateway-shut-out.md) | A gateway that its linked bucket refused answered 403, also through agents |
 | [linked-headers-only](bug-linked-headers-only.md) | A linked read hung if the bucket sent headers and no body |
+| [linked-join-outlasts-its-lock](bug-linked-join-outlasts-its-lock.md) | On versitygw, a slow Complete whose gateway had died revived a key that was deleted since |
+| [linked-last-byte-outlives-a-pause](bug-linked-last-byte-outlives-a-pause.md) | A gateway that was paused for longer than its lock could still complete a linked PUT |
+| [linked-late-abort](bug-linked-late-abort.md) | A linked Abort or Complete that had failed took away a later, acknowledged part |
 | [linked-late-write](bug-linked-late-write.md) | In a linked bucket, a write that failed undid a later, acknowledged one |
 | [linked-lock-fails-a-batch](bug-linked-lock-fails-a-batch.md) | One locked key failed a whole DeleteObjects in a linked bucket |
+| [linked-lock-outlasts-restarts](bug-linked-lock-outlasts-restarts.md) | Restarting the gateways began a linked lock's 45 s anew |
+| [linked-lock-outlives-its-change](bug-linked-lock-outlives-its-change.md) | After one member's pause, a linked key was refused for 45 s, though no write of it had failed |
 | [linked-lost-by-one-gateway](bug-linked-lost-by-one-gateway.md) | A gateway that alone had lost a linked bucket kept getting agents' writes |
 | [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
+| [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name was freed while every gateway that linked it was down |
 | [linked-not-modified](bug-linked-not-modified.md) | If-Modified-Since gave 304 for a linked object that had been replaced within the second |
 | [linked-passed-on-read](bug-linked-passed-on-read.md) | A linked read that was passed on did not outlive its gateway, or its connection to the bucket |
 | [linked-plain-file-unprotected](bug-linked-plain-file-unprotected.md) | Over a linked file without an ETag, a copy onto itself or a late PUT undid an acknowledged write |
 | [linked-proxy-with-a-slow-clock](bug-linked-proxy-with-a-slow-clock.md) | A proxy whose clock was 30 s behind stopped all writes to a linked bucket |
+| [linked-put-over-a-marker](bug-linked-put-over-a-marker.md) | On versitygw, a PUT over a delete marker was sent with no condition |
 | [linked-refusal-taken-for-a-race](bug-linked-refusal-taken-for-a-race.md) | A linked change that the bucket rightly refused got 503 for ever |
 | [linked-resets-drop-the-condition](bug-linked-resets-drop-the-condition.md) | Two broken connections cost a linked PUT its condition |
 | [linked-s3cmd-mv](bug-linked-s3cmd-mv.md) | `s3cmd mv` into a linked bucket reported a failure |
 | [linked-silent-batch](bug-linked-silent-batch.md) | A batch of deletes in a slow linked bucket was silent for over 30 s |
+| [linked-slow-file-clock](bug-linked-slow-file-clock.md) | If a linked server's files were dated by a clock that was behind its own, memory could keep a replaced version |
 | [linked-slow-upload](bug-linked-slow-upload.md) | A linked upload failed if its client was slow, or the server joined its parts in silence |
 | [linked-truncated-object](bug-linked-truncated-object.md) | A write that Mayfly refused left a truncated object in a linked bucket |
+| [linked-unmodified-since](bug-linked-unmodified-since.md) | `If-Unmodified-Since` let a later linked version of the same second pass |
 | [linked-unread-answers](bug-linked-unread-answers.md) | Clients that did not read their answers took every place for linked requests |
 | [linked-unreadable-condition](bug-linked-unreadable-condition.md) | A condition that could not be read deleted or replaced a linked object |
 | [linked-upload-id-is-a-path](bug-linked-upload-id-is-a-path.md) | An upload's id reached files outside a linked bucket |
 | [linked-versions-of-one-second](bug-linked-versions-of-one-second.md) | A linked read mixed two versions of one second, or stayed stale |
+| [linked-young-read-differs](bug-linked-young-read-differs.md) | A read of a linked object under two seconds old got other answers than a later one |
 | [listing-renames-a-key](bug-listing-renames-a-key.md) | A listing renamed a key with a control character, and its next page skipped others |
+| [listing-waits-behind-its-own-prefix](bug-listing-waits-behind-its-own-prefix.md) | A listing waited behind a crowd that listed the same prefix |
 | [listings-exhaust-memory](bug-listings-exhaust-memory.md) | Many listings at once take a gateway or a member past any memory limit |
 | [listings-wait-behind-a-crowd](bug-listings-wait-behind-a-crowd.md) | A crowd that listed one prefix held up every other listing of its bucket |
 | [locked-key-crashes-gateways](bug-locked-key-crashes-gateways.md) | A PUT of a linked key that was locked crashed its gateway |
 | [many-parts-exhaust-memory](bug-many-parts-exhaust-memory.md) | Slow readers of an object of many parts take a gateway or an agent past its memory limit |
 | [member-listens-on-every-interface](bug-member-listens-on-every-interface.md) | A member with `--client-listen :2379` never voted again after a restart |
 | [member-reads-a-group-at-once](bug-member-reads-a-group-at-once.md) | A member read the records of a whole group of entries at once, without a bound |
+| [member-whose-disk-hangs](bug-member-whose-disk-hangs.md) | A member whose disk had frozen said that it was led, and kept the others from founding an epoch |
 | [mixed-versions](bug-mixed-versions.md) | Nodes of different versions worked together, and the older ones ignored what they did not know |
+| [move-strands-agents](bug-move-strands-agents.md) | After the guide's move of a store, agents answered 503 for good |
 | [new-connection-leads-to-a-copy](bug-new-connection-leads-to-a-copy.md) | A running gateway whose bucket's name came to lead to a copy acknowledged writes for up to 10 s |
 | [new-store-on-an-unfinished-copy](bug-new-store-on-an-unfinished-copy.md) | Members founded a new, empty store on a copy of a bucket that was not finished |
+| [object-stalls-in-mid-answer](bug-object-stalls-in-mid-answer.md) | While the bucket stalled in mid-answer on one object, cold reads of all others waited for 26 s |
+| [old-gateway-leads](bug-old-gateway-leads.md) | An old gateway that was left running through an upgrade could stop all collection |
 | [older-agent-passes-on-421](bug-older-agent-passes-on-421.md) | After an upgrade, old agents gave their clients 421, or ignored the upgraded gateways |
 | [one-key-takes-every-connection](bug-one-key-takes-every-connection.md) | One key's stalled requests shut a gateway |
 | [one-wrong-address-ends-a-starting-gateway](bug-one-wrong-address-ends-a-starting-gateway.md) | A starting gateway exited if one of its catalog addresses was wrong |
@@ -271,17 +311,27 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [read-ahead-is-kept-in-a-stall](bug-read-ahead-is-kept-in-a-stall.md) | An agent kept its read-ahead for as long as a gateway stalled the download |
 | [readers-get-writes-refused](bug-readers-get-writes-refused.md) | While readers fill the cores, writes get SlowDown from an idle bucket |
 | [reads-fail-at-the-rate-limit](bug-reads-fail-at-the-rate-limit.md) | After instances are lost, reads fail if the bucket is at its rate limit or slow |
+| [recovery-passes-its-budget](bug-recovery-passes-its-budget.md) | At the start of a storm, recovery could send the bucket more reads than its budget |
+| [refusal-is-not-logged](bug-refusal-is-not-logged.md) | A request that got 503 was in no log with its cause |
 | [refused-deletes-pin-memory](bug-refused-deletes-pin-memory.md) | A key that may only read pinned 3 GB with refused deletes |
 | [refused-empty-put-hangs-the-next](bug-refused-empty-put-hangs-the-next.md) | After an empty PUT was refused, boto3's next PUT hung |
+| [refused-only-what-exists](bug-refused-only-what-exists.md) | A node that was refused only the objects that exist did not stand aside |
 | [refused-part-is-found-in-the-copy](bug-refused-part-is-found-in-the-copy.md) | A part that had gone to a copy of the bucket was refused, but then listed and completed |
 | [refused-polls-are-logged-as-reads](bug-refused-polls-are-logged-as-reads.md) | A revoked agent's polls were logged as GetObject |
+| [rejected-gateway-is-taken-for-dead](bug-rejected-gateway-is-taken-for-dead.md) | A gateway that a firewall cut off with rejections was taken for dead, and bytes were collected under its reads |
+| [repair-destroys-a-backup](bug-repair-destroys-a-backup.md) | `fsck --repair`, given the live catalog and a backup of the bucket, destroyed the backup |
 | [repeated-complete-with-other-parts](bug-repeated-complete-with-other-parts.md) | A Complete that named other parts than the object was made of got 200 |
 | [replaced-catalog-acknowledges-a-write](bug-replaced-catalog-acknowledges-a-write.md) | A catalog that had been replaced acknowledged a write that was lost |
 | [replaced-member-leaves-a-dead-voter](bug-replaced-member-leaves-a-dead-voter.md) | A member that was replaced at a new address left a dead voter, so that one more death stopped the store |
+| [restarted-leader-testifies](bug-restarted-leader-testifies.md) | A killed leader that restarted at once with another bucket made writes fail |
 | [restore-leaves-memory-cold](bug-restore-leaves-memory-cold.md) | After a restore from a backup, nothing got into memory |
 | [rights-outlast-their-removal](bug-rights-outlast-their-removal.md) | A removed guest, and an expired or narrowed key, could still change things |
 | [salvage-carries-out-what-never-happened](bug-salvage-carries-out-what-never-happened.md) | Salvage carried out a copy that had got 412, and gave another bytes that it never had |
+| [salvage-copies-a-replaced-version](bug-salvage-copies-a-replaced-version.md) | Salvage could carry out a copy with bytes that its key never had |
+| [salvage-gives-a-bucket-to-a-stranger](bug-salvage-gives-a-bucket-to-a-stranger.md) | Salvage gave a bucket to a user whose CreateBucket had been refused |
 | [salvage-ignores-an-older-checkpoint](bug-salvage-ignores-an-older-checkpoint.md) | Salvage gave up keys that an older checkpoint and the log still held |
+| [salvage-leaves-out-a-right-copy](bug-salvage-leaves-out-a-right-copy.md) | Salvage left out copies and conditional requests that were right |
+| [salvage-names-a-thousand](bug-salvage-names-a-thousand.md) | Salvage named at most 1,000 of the lost writes' blobs, and the sweep deleted the others unannounced |
 | [salvage-of-a-lost-move](bug-salvage-of-a-lost-move.md) | Salvage of a lost move let the sweep delete the object's bytes |
 | [salvage-revives-a-lifecycle-rule](bug-salvage-revives-a-lifecycle-rule.md) | Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived |
 | [silent-connection-holds-up-a-rebuild](bug-silent-connection-holds-up-a-rebuild.md) | One silent connection to a member's client port held up a rebuild for two minutes |
@@ -303,18 +353,28 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [strangers-at-sts](bug-strangers-at-sts.md) | Strangers took a gateway past its memory limit through STS |
 | [strangers-at-the-admin-port](bug-strangers-at-the-admin-port.md) | Strangers filled memory through the admin port, and blinded `/metrics` |
 | [strangers-at-the-peer-port](bug-strangers-at-the-peer-port.md) | Strangers filled memory through the ports for nodes |
+| [strangers-block-the-link-port](bug-strangers-block-the-link-port.md) | Silent strangers kept instances from reaching a gateway |
 | [strangers-fill-the-log](bug-strangers-fill-the-log.md) | Failed TLS handshakes filled a gateway's disk |
 | [strangers-who-never-read](bug-strangers-who-never-read.md) | Strangers who never read their errors shut a gateway |
+| [stuck-log-stops-a-node](bug-stuck-log-stops-a-node.md) | A node whose log was not being read stopped working, and such a member stopped all writes |
 | [sweep-trusts-a-catalog-with-a-few-losses](bug-sweep-trusts-a-catalog-with-a-few-losses.md) | If the catalog had lost a few objects, the sweep deleted their bytes |
+| [sweep-trusts-the-catalog-for-parts](bug-sweep-trusts-the-catalog-for-parts.md) | If the catalog lost the records of a few parts, the sweep deleted their bytes |
 | [systemd-gives-nodes-up](bug-systemd-gives-nodes-up.md) | A short refusal by the bucket made systemd give a node up for good |
 | [ticket-is-born-expired](bug-ticket-is-born-expired.md) | Between gateways whose clocks were 20 minutes apart, no download could be resumed |
+| [ticket-outlasts-a-link](bug-ticket-outlasts-a-link.md) | A ticket still read a linked object after its user had been taken out of the link |
 | [ticket-outlasts-its-rights](bug-ticket-outlasts-its-rights.md) | A ticket, and an issued key, outlasted the rights that they came from |
+| [ticket-revived-in-an-outage](bug-ticket-revived-in-an-outage.md) | A gateway that started while the bucket was away accepted and prolonged an expired ticket |
 | [tiny-objects-swell-the-cache](bug-tiny-objects-swell-the-cache.md) | Tiny objects take a gateway past its memory limit |
+| [token-goes-to-a-stranger](bug-token-goes-to-a-stranger.md) | An agent sent its web identity's token to whatever listened at a plain address |
 | [twin-beside-members-without-the-bucket](bug-twin-beside-members-without-the-bucket.md) | A second catalog opened beside members that had lost the bucket, and the first went on serving deleted keys |
 | [two-gateways-with-one-name](bug-two-gateways-with-one-name.md) | Two gateways with one name both served, and bytes were collected under one's downloads |
+| [two-slow-clocks-outvote-the-bucket](bug-two-slow-clocks-outvote-the-bucket.md) | A gateway and a leader whose clocks were both slow had the Go SDK's writes refused |
 | [unencrypted-part-is-listed](bug-unencrypted-part-is-listed.md) | A part that was refused for its encryption was listed, but could not be completed |
 | [unfinished-copy-is-served](bug-unfinished-copy-is-served.md) | Nodes that started on a copy of the bucket before it had ended served an earlier state |
 | [unfinished-salvage](bug-unfinished-salvage.md) | A salvage that failed stopped later rebuilds, and one that was paused undid later writes |
+| [unfinished-second-sync](bug-unfinished-second-sync.md) | If the gateways were killed, nodes that started on a copy of the bucket during its second sync served the state of the first |
+| [unreadable-label](bug-unreadable-label.md) | A label that its server could not read kept every restarted gateway unready |
+| [unreadable-object-stops-rebuilds](bug-unreadable-object-stops-rebuilds.md) | One object that the server listed but could not read stopped every rebuild, although its copy was sound |
 | [up-resets-the-users-file](bug-up-resets-the-users-file.md) | A restart of `mayfly up` revived removed keys, and dropped added ones |
 | [upgrade-strands-the-store](bug-upgrade-strands-the-store.md) | On a server that ignores checksums, the upgrade left a store that no version served |
 | [upkeep-without-the-bucket](bug-upkeep-without-the-bucket.md) | A gateway without the bucket kept the upkeep |
@@ -324,3 +384,4 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [write-only-key-reads-etags](bug-write-only-key-reads-etags.md) | A key that may only write learnt whether it had guessed an object's bytes |
 | [write-that-gives-way-is-told-a-wrong-date](bug-write-that-gives-way-is-told-a-wrong-date.md) | A write that gave way was told a date for which the other version was "not modified" |
 | [writes-without-checksums](bug-writes-without-checksums.md) | A body that was cut short or changed on its way to the bucket was stored, and acknowledged |
+| [wrong-list-on-every-node](bug-wrong-list-on-every-node.md) | With another number of servers on every node, the store acknowledged writes that could not be read afterwards |

@@ -1,6 +1,6 @@
 # Evicted objects were served from memory again after a restart
 
-**State:** fixed, but for [instances that the owner does not know of](bug-evict-misses-unknown-instances.md). **Found by:** review of ced245f.
+**State:** fixed, as is [a gap in this fix](bug-evict-misses-unknown-instances.md). **Found by:** review of ced245f.
 
 **How it showed.** The guide prescribes `mayfly evict` and a restart of the gateways once a KMS key is disabled. After both, and with the bucket
 giving no bytes, the objects were still served.
