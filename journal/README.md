@@ -118,10 +118,12 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [fourth-review](fourth-review.md) | What was wrong with blocks and turns? |
 | [fifth-review](fifth-review.md) | What was wrong with expiring keys, the access log, encryption and linked buckets? |
 | [sixth-review](sixth-review.md) | What was wrong with the fixes for correctness? |
+| [seventh-review](seventh-review.md) | What was wrong with format 4, the confirmation of writes, and the fixes that followed? |
 | [constants](constants.md) | Which constants were measured, and what bounds the others? |
 | [one-of-each](one-of-each.md) | Which copies of one idea were joined, and where does a library not do the job? |
 | [layout](layout.md) | Where did each package and each word of the earlier entries go? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
+| [strict-checks](strict-checks.md) | Which weak checks were made strict, and which are still weak? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |
 
 ## Bugs that are open

@@ -988,3 +988,8 @@ And the object server of `internal/metadata/identity`'s tests lists sizes, as an
   The pause and the agent stay as they were, and `--idle` has a run of its own with the same demands. So nothing checks that an idle store empties after an agent was killed.
 - `--slips` broke off if an entry that it meant to lose had just been truncated. It now goes on without that one, which a checkpoint covers.
 - The planted early acknowledgement is now in `store/tier.go`, and a run that broke off before its audit is no longer a catch. Its flags and its rule are the same.
+
+## The agent's count of connections ran beside the other tests
+
+`TestBodiesOfEverySizeArriveWhole` failed once in the suite, with six connections where it allows five. It had taken 5.8 s beside the package's other tests. On starved cores it failed in most runs,
+and then nearly always with more blocks asked for than planned: the agent hedges a slow block and renews a slow download's ticket, as it should. The test now runs before the others, and alone. Its reads and its limits are the same.

@@ -20,12 +20,17 @@ const (
 
 func eachTransport(t *testing.T, test func(t *testing.T, tls bool)) {
 	t.Parallel()
+	eachTransportAlone(t, test)
+}
+
+func eachTransportAlone(t *testing.T, test func(t *testing.T, tls bool)) {
 	t.Run("plain", func(t *testing.T) { test(t, false) })
 	t.Run("tls", func(t *testing.T) { test(t, true) })
 }
 
+// This counts requests and connections. Beside the other tests its reads would be slow, and rightly be hedged.
 func TestBodiesOfEverySizeArriveWhole(t *testing.T) {
-	eachTransport(t, func(t *testing.T, tls bool) {
+	eachTransportAlone(t, func(t *testing.T, tls bool) {
 		const frame = 256 << 10
 		s := newSite(t, options{gateways: 1, tls: tls})
 		data := s.putLong("/bkt/k", 16<<20+3*frame+1)
