@@ -68,4 +68,6 @@ Four more runs passed once each, and were left out of the suite for their time. 
   The checker excuses that after a direct write, but does not know which gateway served an agent's successful one. The excuse was not widened.
 - Just under half of the reads were of striped objects, since `--chores` lists so much.
 
+The first two were the checker's mistakes, and [its rules were replaced](test-changes.md#two-rules-for-writes-through-agents). Judged again, the same history breaks only the third demand.
+
 **A looser demand was not taken.** It would have let a read show that a fault of the bucket bit, where a write must now. In a tour, the bucket's kill and its pause each held 16 writes, so there is no need.

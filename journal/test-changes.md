@@ -993,3 +993,19 @@ And the object server of `internal/metadata/identity`'s tests lists sizes, as an
 
 `TestBodiesOfEverySizeArriveWhole` failed once in the suite, with six connections where it allows five. It had taken 5.8 s beside the package's other tests. On starved cores it failed in most runs,
 and then nearly always with more blocks asked for than planned: the agent hedges a slow block and renews a slow download's ticket, as it should. The test now runs before the others, and alone. Its reads and its limits are the same.
+## Two rules for writes through agents
+
+Both failed [one run with all kinds of client](strict-checks.md#the-runs). **Nobody but their author has checked these yet.**
+
+**`RuleAgentGivesUp` counted the time before the fault.** The guide gives an agent about 4 s when a gateway is paused or cut off. The rule counted them from the write's call, also
+if the gateway was sound then. No store can meet that: a sound write may take longer than 4 s, and the fault may come at its end. In the run, every 503 in question came within 3.75 s of the moment at which its fault was asked for.
+
+The 4 s now count from that moment, for a write that is older. For any other write the rule is as it was. An older one may have waited 3 s more in all, which is the stall that a successful write is allowed.
+So the rule accepts histories that it refused, but only of that kind. `TestAnAgentsTimeToRefuseAnOlderWriteCountsFromTheFault` has the edges.
+
+**A linked key's lock was excused only after a direct write.** Gateway 2 was cut off while it had a PUT from an agent. The bucket's answer had reached it, so it acknowledged the PUT, but it could not
+release the lock. Two PUTs of that key got SlowDown on gateway 1. Both were sent while the first was still unanswered. To every other node that write's fate is unknown: they would see the same had the cut
+come before the bucket's answer, and then [they must refuse](bug-linked-late-write.md). The contract allows that SlowDown after a write of unknown fate. We read that as unknown to those who refuse, as the checker already did for a direct write.
+
+The checker now takes from the access logs which gateway had an agent's acknowledged write, and judges it as it does a direct one. A write that another gateway had, that is in no log, or that ended before the fault excuses nothing
+(`TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt`).

@@ -6,19 +6,41 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+
+	"mayfly/lab/check/history"
 )
 
-// readAccessLogs returns the status of each request in the gateways' logs, by its id.
-func readAccessLogs(dir string) (map[string]int, error) {
+// accessLine is what the checker uses of a line in an access log.
+type accessLine struct {
+	RequestID string `json:"request_id"`
+	Gateway   string
+	Status    int
+}
+
+// noteAccessLines gives a history the status of each request, and the gateway behind each write that an agent acknowledged.
+func noteAccessLines(h *history.History, lines map[string]accessLine) {
+	h.Logged = map[string]int{}
+	for id, line := range lines {
+		h.Logged[id] = line.Status
+	}
+	for i := range h.Ops {
+		if op := &h.Ops[i]; op.Agent && !op.Kind.Reads() && op.Outcome == history.Done {
+			op.Via = lines[op.RequestID].Gateway
+		}
+	}
+}
+
+// readAccessLogs returns the line of each request in the gateways' logs, by its id.
+func readAccessLogs(dir string) (map[string]accessLine, error) {
 	paths, err := filepath.Glob(filepath.Join(dir, "access-gateway-*"))
-	logged := map[string]int{}
+	logged := map[string]accessLine{}
 	for _, path := range paths {
 		err = errors.Join(err, readAccessLog(path, logged))
 	}
 	return logged, err
 }
 
-func readAccessLog(path string, logged map[string]int) error {
+func readAccessLog(path string, logged map[string]accessLine) error {
 	const longestLine = 4 << 20
 	file, err := os.Open(path)
 	if err != nil {
@@ -28,12 +50,9 @@ func readAccessLog(path string, logged map[string]int) error {
 	lines := bufio.NewScanner(file)
 	lines.Buffer(nil, longestLine)
 	for lines.Scan() {
-		var line struct {
-			RequestID string `json:"request_id"`
-			Status    int
-		}
+		var line accessLine
 		if json.Unmarshal(lines.Bytes(), &line) == nil { // a kill can cut a line short
-			logged[line.RequestID] = line.Status
+			logged[line.RequestID] = line
 		}
 	}
 	return lines.Err()

@@ -94,7 +94,7 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	if err != nil {
 		return err
 	}
-	recorder.Update(func(h *history.History) { h.Logged = logged })
+	recorder.Update(func(h *history.History) { noteAccessLines(h, logged) })
 	restarted, err := c.start(ctx, home)
 	if err != nil {
 		return fmt.Errorf("restarting from the bucket alone: %w", err)

@@ -120,7 +120,7 @@ type Op struct {
 	Gateway int `json:"gateway"`
 	// Agent means that the request went to an agent, and Gateway is that agent's number.
 	Agent bool `json:"agent,omitempty"`
-	// Via is the gateway that an agent named with its 503.
+	// Via is the gateway that an agent named with its 503, or whose access log has the write that an agent acknowledged.
 	Via string `json:"via,omitempty"`
 	// Bypass means that it went straight to the linked bucket's own server, and not to Mayfly.
 	Bypass bool   `json:"bypass,omitempty"`

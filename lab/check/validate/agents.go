@@ -42,6 +42,15 @@ func (w *activeFaults) excusesWrite(op *history.Op) bool {
 	return op.Agent && sentOnce && op.Status == http.StatusServiceUnavailable && w.writeAtRisk[op.Via].touch(op)
 }
 
+// refusedLate reports whether such a write waited too long for its 503. The limit counts from the fault, if the
+// write is older: an agent cannot give up on a gateway that is still sound. The wait before that may add one stall.
+func (w *activeFaults) refusedLate(op *history.Op) bool {
+	fault, _ := w.struck[op.Via].first(op.Call, op.Return)
+	sinceFault := min(op.Stall, op.Return-fault.from)
+	limit := w.limitOfExcuse(op)
+	return sinceFault > limit || op.Stall > stallLimit+limit
+}
+
 // limitOfExcuse is how long such a write may wait for its 503.
 func (w *activeFaults) limitOfExcuse(op *history.Op) time.Duration {
 	if w.withoutBucket[op.Via].touch(op) {

@@ -41,6 +41,42 @@ func TestAGatewaysFaultExcusesLittleAndOnlyUntilItServes(t *testing.T) {
 	}
 }
 
+// The fault begins at 100 s.
+func TestAnAgentsTimeToRefuseAnOlderWriteCountsFromTheFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		op   history.Op
+		want Rule
+	}{
+		"in time":                   {put(98, 103.9, 503), ""},
+		"too late":                  {put(99.9, 104.1, 503), RuleAgentGivesUp},
+		"after a long stall before": {put(95, 102.1, 503), RuleAgentGivesUp},
+		"as the fault is undone":    {put(113, 117.1, 503), RuleAgentGivesUp},
+	} {
+		wantRule(t, name, run(fault(labapi.RoleGateway, labapi.Pause, "gateway-0"), viaAgent("gateway-0", c.op)), c.want)
+	}
+}
+
+func TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		write history.Op
+		want  Rule
+	}{
+		"the victim had it":       {viaAgent("gateway-0", put(99, 101, 200)), ""},
+		"another gateway had it":  {viaAgent("gateway-1", put(99, 101, 200)), RuleWritesSucceed},
+		"nobody knows who had it": {viaAgent("", put(99, 101, 200)), RuleWritesSucceed},
+		"it ended before the cut": {viaAgent("gateway-0", put(98, 99, 200)), RuleWritesSucceed},
+	} {
+		refused := put(102, 104, 503)
+		refused.Gateway = 1
+		refused.Code = "SlowDown"
+		refused.Key = history.LinkedPrefix + "k"
+		c.write.Key = refused.Key
+		audit := get(1000, 1001, 200)
+		audit.Key = refused.Key
+		wantRule(t, name, run(fault(labapi.RoleGateway, labapi.Cut, "gateway-0"), c.write, refused, audit), c.want)
+	}
+}
+
 func TestAMemberIsLostOnlyUntilItServes(t *testing.T) {
 	second := fault(labapi.RoleCatalog, labapi.Cut, "catalog-1")
 	second[0].Asked, second[0].Began, second[0].Undoing, second[0].Undone = at(120), at(120), at(125), at(125)

@@ -89,7 +89,8 @@ func (w *activeFaults) lockedKeys(ops []history.Op) map[string]spans {
 			continue
 		}
 		unknown := op.Outcome == history.Failed && (op.Code != "SlowDown" || w.throttled.touch(op))
-		if unknown || w.struck[op.Endpoint()].touch(op) && op.Code != "SlowDown" {
+		struck := w.struck[op.Endpoint()].touch(op) || op.Outcome == history.Done && w.struck[op.Via].touch(op)
+		if unknown || struck && op.Code != "SlowDown" {
 			locked[op.Key] = locked[op.Key].with(op.Call, op.Return+lockLimit)
 		}
 	}

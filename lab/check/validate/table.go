@@ -112,7 +112,7 @@ func (t table) checkWait(op *history.Op, row Row) {
 		t.breach(RuleNoHang, op, string(row))
 	}
 	excused := row == BehindAgent && t.faults.excusesWrite(op)
-	if excused && op.Stall > t.faults.limitOfExcuse(op) {
+	if excused && t.faults.refusedLate(op) {
 		t.breach(RuleAgentGivesUp, op, fmt.Sprintf("after %.2f s", op.Stall.Seconds()))
 	}
 	oneNode := row == OneNode || row == BehindAgent && !excused
