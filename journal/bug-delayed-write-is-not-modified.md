@@ -9,7 +9,7 @@
 **Fix.** Whoever applies the write reads the clock, and puts that time into the version's record, in the batch that lets readers see the version (`catalog/delays.go`).
 A time after the version's own second, up to then, counts as modified, for `If-Modified-Since` and `If-Unmodified-Since` alike. `Last-Modified` does not change, and quoting it still gets 304.
 
-- The clock is the later of the member's and the bucket's.
+- The clock is the later of the member's and the bucket's, unless [the version's date outvotes it](bug-old-objects-count-as-late.md).
 - A checkpoint keeps the time. A rebuild takes it from the first mark that covers the entry, and takes its own if there is none.
 - The log does not hold the time, so no command's outcome may rest on it. A copy's gateway looks at the source first, and restates the condition by dates alone. For a source that shares its second it uses the stamp, and looks again if that has moved: a tester's change of tags had caused a false 412.
 - If the batch itself takes a second, the applier writes the later time before it answers. Until then the write is not covered: that is part of [the open bug](bug-not-modified-since-a-time-of-the-clients-own.md).
@@ -21,6 +21,6 @@ Testers got the 304 while the bucket was slow, after a rebuild had applied the w
 `TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween` and `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile` in `internal/store`, and
 `TestAVersionIsModifiedSinceEveryTimeBeforeItTookEffect` in `internal/metadata/catalog`, which fail without the fix. `TestACopyByDateIsNotRefusedBecauseItsSourceIsTaggedMeanwhile` fails without the second look.
 
-**Cost.** Format 4, for such a record. Two catalogs of one log may differ in that one field, and `fsck` does not compare it. A rebuild makes one more listing for each batch of up to 256 entries, and a copy by date one more lookup. Not measured. Such a copy gets 503 if its source shares its second and is tagged during each of 16 tries.
-A time of the client's own that is before the noted one gets 200 or 412, even if the client has the version's bytes. The noted time is too late by as much as the later clock is fast.
-For the entries that a rebuild replays it is too late by as long as their marks took, and in a bucket that was copied it is the time of the copy.
+**Cost.** Format 4, for such a record. Two catalogs of one log may differ in that one field, and `fsck` does not compare it. A rebuild lists the marks, and a copy by date makes one more lookup. Not measured. Such a copy gets 503 if its source shares its second and is tagged during each of 16 tries.
+A time of the client's own that is before the noted one gets 200 or 412, even if the client has the version's bytes.
+For the entries that a rebuild replays it is too late by as long as their marks took, and in a bucket that was copied it is the time of the copy: [that is open](bug-time-of-effect-is-unknown.md).

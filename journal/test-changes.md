@@ -1009,3 +1009,6 @@ come before the bucket's answer, and then [they must refuse](bug-linked-late-wri
 
 The checker now takes from the access logs which gateway had an agent's acknowledged write, and judges it as it does a direct one. A write that another gateway had, that is in no log, or that ended before the fault excuses nothing
 (`TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt`).
+## A test withheld only half of a mark
+
+`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses both. It demands what it did. **Nobody but its author has checked this yet.**

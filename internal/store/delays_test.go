@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -8,6 +10,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -60,7 +63,7 @@ func TestARebuildKnowsWhichWritesWereLate(t *testing.T) {
 			downloaded := time.Now().Add(2 * time.Second)
 			s.Backing.SetHook(func(call backingtest.Call) backingtest.Fault {
 				time.Sleep(time.Until(downloaded) + 1)
-				if !marked && call.Op == "put" && strings.HasPrefix(call.Key, "-applied/") {
+				if !marked && call.Op == "put" && isMark(call.Key) {
 					return backingtest.Throttle
 				}
 				return backingtest.None
@@ -78,6 +81,55 @@ func TestARebuildKnowsWhichWritesWereLate(t *testing.T) {
 			demandModified(t, *prompt.Version, map[time.Time]bool{downloaded: false})
 		})
 	}
+}
+
+func isMark(key string) bool {
+	return strings.HasPrefix(key, "marks/") || strings.HasPrefix(key, "-applied/")
+}
+
+// modifiedAfterRebuild writes a key, and loses the bucket's keys that match. It reports whether
+// a later rebuild takes the version for modified since a time at which nothing happened.
+func modifiedAfterRebuild(t *testing.T, write func(*scene), lost func(key string) bool) (modified bool) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		write(s)
+		quiet := time.Now().Add(time.Minute)
+		time.Sleep(time.Hour)
+		for _, key := range s.Backing.Keys() {
+			if lost(key) {
+				must(t, s.Backing.Delete(t.Context(), key))
+			}
+		}
+		rebuilt := catalog.New(memkv.New())
+		rebuilt.SetClock((*backing.Clock)(nil))
+		must(t, commitlog.Recover(t.Context(), rebuilt, s.Backing, 2))
+		found, err := rebuilt.Lookup(t.Context(), s.full, "k")
+		must(t, err)
+		modified = (object.Condition{ModifiedSince: quiet}).Check(found.Version) == nil
+	})
+	return modified
+}
+
+func TestAnUpgradeMakesNoVersionLate(t *testing.T) {
+	fenced := func(s *scene) { must(t, putting("k", 3)(context.Background(), s)) }
+	if modifiedAfterRebuild(t, fenced, func(key string) bool { return strings.HasPrefix(key, "-applied/") }) {
+		t.Error("a version whose mark has no note is as late as the upgrade")
+	}
+	unfenced := func(s *scene) {
+		_, err := s.CommitLog.Commit(context.Background(), catalog.Put{Bucket: s.full, Version: object.Version{Key: "k", Modified: time.Now()}})
+		must(t, err)
+	}
+	if modifiedAfterRebuild(t, unfenced, isMark) {
+		t.Error("a version of the first release is as late as the upgrade")
+	}
+}
+
+func TestAVersionWhoseMarkIsLostIsNotModifiedSinceALaterTime(t *testing.T) {
+	var failure error
+	if modifiedAfterRebuild(t, func(s *scene) { must(t, putting("k", 3)(context.Background(), s)) }, isMark) {
+		failure = errors.New("it is as late as the rebuild")
+	}
+	knownissue.Expect(t, "bug-time-of-effect-is-unknown.md", failure)
 }
 
 func TestALateWriteDoesNotFailTheProofOfARebuild(t *testing.T) {

@@ -23,6 +23,12 @@ import (
 // longDelay is the least time from a version's date to its taking effect that is worth a note. HTTP's dates are no finer.
 const longDelay = time.Second
 
+// These are round numbers that were not measured.
+const (
+	leastOutvoted = 3 * time.Second // as for the date of a write (backing.Clock)
+	coarseness    = time.Second     // of the bucket's times
+)
+
 // Clock tells the later and the earlier of this machine's time and the bucket's.
 type Clock interface {
 	Later() time.Time
@@ -39,14 +45,16 @@ func (c *Catalog) NotesDelays() bool { return c.clock != nil }
 type delays struct {
 	clock  Clock     // may be nil
 	marked time.Time // of the current entry
+	prompt bool      // likewise
 
 	fresh      []string  // the keys of the pending batch's versions that no reader has seen yet
 	freshSince time.Time // when the first of them was made
 }
 
-// noteDelay is given each new version. A time that is too late is the safe one: it costs a reader a download.
+// noteDelay is given each new version. A time that is too early hides a change for good, and one
+// that is too late refuses conditions that hold. In doubt it takes the later.
 func (d *delays) noteDelay(key string, v *object.Version) {
-	if d.clock == nil {
+	if d.clock == nil || d.prompt {
 		return
 	}
 	effective := d.clock.Later()
@@ -58,9 +66,31 @@ func (d *delays) noteDelay(key string, v *object.Version) {
 	} else if age := d.clock.Earlier().Sub(d.marked); age > 0 { // the bucket's clock may be the slow one
 		effective = effective.Add(-age)
 	}
+	effective = d.byTheClockOf(v.Modified, effective, d.marked)
 	if effective.Sub(v.Modified) >= longDelay {
 		v.DelayedUntil = effective
 	}
+}
+
+// byTheClockOf lets a version's date outvote a fast clock. latest is when it took effect if the later clock is right.
+//
+// If the earlier one is right, that was one lead sooner. A mark's time may be two leads sooner, since latest
+// takes the bucket's clock for the slow one. Such a time is believed if it follows the date, by under half a lead.
+func (d *delays) byTheClockOf(date, latest, marked time.Time) time.Time {
+	lead := d.clock.Later().Sub(d.clock.Earlier())
+	if lead < leastOutvoted {
+		return latest
+	}
+	candidates := []time.Time{latest.Add(-lead)}
+	if !marked.IsZero() {
+		candidates = []time.Time{marked, marked.Add(-lead)}
+	}
+	for _, t := range candidates {
+		if delay := t.Sub(date); delay > -coarseness && delay < lead/2 {
+			return t
+		}
+	}
+	return latest
 }
 
 // noteSlowBatch is called when a batch has been written. If that itself took long, its versions are written again.
@@ -76,7 +106,7 @@ func (s *state) noteSlowBatch() {
 	}
 	for _, key := range fresh {
 		if v := load(s, key, codeVersion); v != nil {
-			v.DelayedUntil = now
+			v.DelayedUntil = s.byTheClockOf(v.Modified, now, time.Time{})
 			s.put(key, encode(*v, codeVersion))
 		}
 	}

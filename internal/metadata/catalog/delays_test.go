@@ -82,6 +82,39 @@ func TestAVersionIsModifiedSinceEveryTimeBeforeItTookEffect(t *testing.T) {
 	}
 }
 
+func TestOneFastClockMakesNoVersionLate(t *testing.T) {
+	const lead = 5 * time.Minute
+	for _, delay := range []time.Duration{0, 9 * time.Second} {
+		effective := datedAt.Add(delay)
+		for name, c := range map[string]struct {
+			heldUp
+			marked time.Time
+		}{
+			"an entry":                        {heldUp: heldUp{now: effective.Add(lead), behind: lead}},
+			"a batch":                         {heldUp: heldUp{now: datedAt.Add(lead), behind: lead, takes: delay}},
+			"a rebuild by a fast member":      {heldUp{now: effective.Add(time.Hour), behind: lead}, effective},
+			"a rebuild from a fast bucket":    {heldUp{now: effective.Add(time.Hour), behind: lead}, effective.Add(lead)},
+			"a quick rebuild from such a one": {heldUp{now: effective.Add(lead + time.Minute), behind: lead}, effective.Add(lead)},
+		} {
+			for _, since := range []time.Duration{3 * time.Second, 10 * time.Second} {
+				h := c.heldUp
+				if modified := h.isModified(t, c.marked, since); modified != (since < delay) {
+					t.Errorf("after %s with a delay of %v, modified since %v after its date: %v", name, delay, since, modified)
+				}
+			}
+		}
+	}
+}
+
+func TestAVersionThatIsAsLateAsAClockIsSlowIsModifiedSinceATimeInBetween(t *testing.T) {
+	h := heldUp{now: datedAt.Add(9 * time.Second), behind: 9 * time.Second}
+	var failure error
+	if !h.isModified(t, time.Time{}, 3*time.Second) {
+		failure = errors.New("it counts as not modified")
+	}
+	knownissue.Expect(t, "bug-time-of-effect-is-unknown.md", failure)
+}
+
 func TestAVersionIsModifiedSinceATimeWithinASlowBatchWhoseApplierDies(t *testing.T) {
 	h := heldUp{now: datedAt, takes: 9 * time.Second, diesAfterIt: true}
 	var failure error

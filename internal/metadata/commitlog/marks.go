@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -162,18 +163,36 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 	return applied, nil
 }
 
-// addTimesOfMarks tells each of some consecutive entries when the first mark that covers it was written.
-// One page is enough, since it holds more marks than a batch has entries.
-func addTimesOfMarks(ctx context.Context, bucket backing.Bucket, entries []catalog.Entry) error {
-	page, err := bucket.List(ctx, appliedPrefix, numbered(appliedPrefix, entries[0].Number-1))
-	for _, note := range page.Entries {
-		number, ok := numberIn(note.Key, appliedPrefix)
-		for ok && len(entries) > 0 && entries[0].Number <= number {
-			entries[0].Marked = note.Modified
-			entries = entries[1:]
+// datedMark is the number of a mark, and when it was written.
+type datedMark struct {
+	number  uint64
+	written time.Time
+}
+
+// listMarks returns all marks, the oldest first. The notes under appliedPrefix would not do: before format 4 most marks had none.
+func listMarks(ctx context.Context, bucket backing.Bucket) (marks []datedMark, err error) {
+	err = backing.Walk(ctx, bucket, markPrefix, "", func(e backing.Entry) error {
+		if m, ok := parseMark(e.Key); ok {
+			marks = append(marks, datedMark{m.number, e.Modified})
 		}
+		return nil
+	})
+	slices.Reverse(marks)
+	return marks, err
+}
+
+// addTimesOfMarks tells each entry when the first mark that covers it was written.
+//
+// The first release wrote no marks, so whichever covers its entries is as late as the upgrade. It wrote no fences
+// either, and this version makes no version without one.
+func addTimesOfMarks(marks []datedMark, entries []catalog.Entry) {
+	for i, e := range entries {
+		first := sort.Search(len(marks), func(m int) bool { return marks[m].number >= e.Number })
+		if first < len(marks) {
+			entries[i].Marked = marks[first].written
+		}
+		entries[i].Prompt = !slices.ContainsFunc(e.Commands, func(c catalog.Command) bool { return c.Fence != nil })
 	}
-	return err
 }
 
 // listNumbers returns, in order, the numbers of the keys under prefix, starting at from > 0.

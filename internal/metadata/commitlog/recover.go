@@ -129,6 +129,10 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	if err != nil {
 		return err
 	}
+	marks, err := r.datedMarks(ctx)
+	if err != nil {
+		return err
+	}
 	for batch := firstReplayBatch; ; batch = min(4*batch, maxReplayBatch) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
 		run, err := fetch(ctx, r.bucket, head.Number+1, count, known.number)
@@ -155,7 +159,8 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		if loss != nil {
 			return loss
 		}
-		applied, err := r.apply(ctx, head, entries)
+		addTimesOfMarks(marks, entries)
+		applied, err := r.catalog.Apply(ctx, head, entries)
 		if err != nil {
 			return err
 		}
@@ -166,13 +171,12 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	}
 }
 
-func (r recovery) apply(ctx context.Context, head catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
-	if r.catalog.NotesDelays() && len(entries) > 0 {
-		if err := addTimesOfMarks(ctx, r.bucket, entries); err != nil {
-			return catalog.Applied{}, err
-		}
+// datedMarks returns none if the catalog has no use for them.
+func (r recovery) datedMarks(ctx context.Context) ([]datedMark, error) {
+	if !r.catalog.NotesDelays() {
+		return nil, nil
 	}
-	return r.catalog.Apply(ctx, head, entries)
+	return listMarks(ctx, r.bucket)
 }
 
 func (r recovery) open(ctx context.Context, head catalog.Head) error {
