@@ -27,6 +27,7 @@ const (
 	entriesPerListing = 999
 	parallelListings  = 32
 	longestSearch     = time.Minute
+	longestStep       = 3 * commitLimit
 	retraceRest       = 5 // times as long as a search took
 )
 
@@ -98,7 +99,24 @@ func (l *Log) checkUnbrokenTo(ctx context.Context, last uint64) error {
 			return nil
 		}
 	}
-	return l.follow(ctx, first, last, l.lastUnread)
+	return l.stepAhead(ctx, first, last)
+}
+
+// stepAhead is a short search. It outlasts its caller too: past a checkpoint it takes three
+// requests in a row, and at a slow bucket each next write would give up at the same place.
+func (l *Log) stepAhead(ctx context.Context, first, last uint64) error {
+	done := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestStep)
+		defer cancel()
+		done <- l.follow(ctx, first, last, l.lastUnread)
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // catchUp starts a long search, or joins the one under way. That outlasts its caller, or with slow listings none would ever end.

@@ -111,6 +111,25 @@ func TestSlowListingsFailOnlyAGatewaysFirstWrite(t *testing.T) {
 	})
 }
 
+func TestACheckpointAtASlowBucketFailsOneWriteAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWitnessing(t)
+		must(t, w.commitForAClient())
+		must(t, w.Repair(t.Context()))
+		w.lose("log", 1)
+		w.lose("log-copies", 1)
+		w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+			time.Sleep(2200 * time.Millisecond)
+			return backingtest.None
+		})
+		_ = w.commitForAClient() // two reads and a listing outlast it
+		if err := w.commitForAClient(); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute) // for the hedges under way
+	})
+}
+
 // So it is when a bucket is put back object by object, and later entries are written meanwhile.
 func TestAGapBehindTheLastEntryFoundStopsTheCollector(t *testing.T) {
 	if gapBehind(t).CheckUnbroken(t.Context()) == nil {
