@@ -1,6 +1,6 @@
 # With another number of servers on every node, the store acknowledged writes that could not be read afterwards
 
-**State:** fixed. A very small store from before format 3 can still be upgraded with too short a list, which fails reads and loses nothing. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 **How it showed.** All nodes were restarted with one server left out of `--backing-endpoint`, or one added. The store was ready, and half of the old objects gave 503. With the right list again, so did most of those written meanwhile.
 
@@ -10,7 +10,7 @@
 A store of an earlier release gets it when it is upgraded. A tester gave the wrong list at that very start, so founders first look for a label that a lone server would not have, and for segments that their list
 deals to another server. At first they looked only on the first, and a tester swapped the second and the third. A store before format 3 has no labels, so a lone server there is also refused if it has just the share that a longer list deals to its first.
 
-That takes up to 16 segments to tell. So a store of under about 50 objects can still be upgraded with its first server alone. Reads of what the others hold then get 503 until they are copied into the first. Nothing is lost, and no answer is wrong.
+That takes up to 16 segments to tell. So a store of under about 50 objects can still be upgraded with its first server alone: [that is open](bug-small-store-is-upgraded-with-one-server.md).
 `fsck --read` passed a segment that lay on the wrong server, since the listings of all are merged. It now counts one as missing (`TestAuditFindsASegmentOnTheWrongServer`).
 
 **Test.** `TestNodesThatAreAllGivenAnotherNumberOfServersExit` in `test` and `TestAnOlderStoreShowsOverHowManyServersItIsSpread` and `TestAStoreWithoutLabelsShowsItsListOfServers` in `internal/metadata/identity`, which fail without the fix.

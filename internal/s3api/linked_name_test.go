@@ -1,8 +1,10 @@
 package s3api_test
 
 import (
+	"fmt"
 	"testing"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 )
 
@@ -17,4 +19,19 @@ func TestAGatewayThatLacksALinkDoesNotCallItsObjectsAbsent(t *testing.T) {
 	}
 	c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /refs/k").is("503 ServiceUnavailable")
 	c.do("PUT /refs", "").is("409 BucketAlreadyExists")
+}
+
+// The rig's gateway has the link, and has not heard that its name was freed.
+func TestAGatewayServesNoLinkWhoseNameABucketHasTaken(t *testing.T) {
+	t.Parallel()
+	rig := newLinkRig(t)
+	rig.direct.do("PUT /refs/k", "linked").is("200")
+	other := rig.site.gateway()
+	other.do("PUT /refs", "").is("200")
+	other.do("PUT /refs/k", "own").is("200")
+	var failure error
+	if got := rig.do("GET /refs/k", ""); got.status == 200 && got.body != "own" {
+		failure = fmt.Errorf("it serves %q", got.body)
+	}
+	knownissue.Expect(t, "bug-linked-name-is-reused-beside-an-absent-gateway.md", failure)
 }
