@@ -13,6 +13,7 @@ Direct writers take no lock, and are judged as the server judges them.
 **What was undone.** At first that condition was sent as `If-Match` of the deleted ETag, and succeeded. A tester showed that it then overwrote a direct write in 17 of 900 races. A second look would have left those
 that store the deleted bytes again, so no condition can stand in for the client's. The test that demanded one winner there, which was never released, now demands that no such request is sent.
 The tester then found that the races which earlier PUTs of over 256 MiB had lost counted towards that 503, for good. Only a request's own count now (`TestRacesThatLargePutsHaveLostDoNotCostALaterOneItsAbsentKey`), and the loser of such a race gets its 412 again (`TestALargePutThatWantsItsKeyAbsentAndLosesARaceGets412`).
+Review found that such a race still counted against the next plain PUT, which then gave up its protecting condition a try too soon (`TestARaceThatAPutWantingAbsenceHasLostDoesNotCostAPlainOneItsCondition`).
 
 **Test.** `TestADeletedLinkedVersionMeetsNoIfMatch` and `TestAPutThatWantsADeletedLinkedKeyAbsentIsNotToldThatItExists` in `internal/s3api`, which fail without the fix.
 

@@ -215,7 +215,8 @@ func (c *change) mustStop() bool {
 func (c *change) run(ctx context.Context) (*http.Response, error) {
 	c.kept = keep(c.set.config.Spool, cmp.Or(c.set.config.MaxKept, maxKept), c.body, c.request.replaces())
 	defer c.kept.close()
-	if !c.wantsAbsence() { // its condition never gives way, so old misses could only have it refused
+	sharesMisses := !c.wantsAbsence() // that condition never gives way, and its misses must cost no other change its own
+	if sharesMisses {
 		c.misses, _ = c.earlierMisses.Peek(c.request.Key)
 	}
 	for range maxSends {
@@ -227,7 +228,9 @@ func (c *change) run(ctx context.Context) (*http.Response, error) {
 			return answer, err
 		}
 		if err := c.kept.rewind(); err != nil {
-			c.earlierMisses.Add(strings.Clone(c.request.Key), c.misses)
+			if sharesMisses {
+				c.earlierMisses.Add(strings.Clone(c.request.Key), c.misses)
+			}
 			return nil, err
 		}
 		if !c.kept.whole() { // the rest has yet to come, so it is too early for the lock

@@ -118,3 +118,27 @@ func TestALargePutThatWantsItsKeyAbsentAndLosesARaceGets412(t *testing.T) {
 	c.do("HEAD /refs/k", "").is("404")
 	putAndLose(c, "If-None-Match: *").is("412 PreconditionFailed")
 }
+
+func TestARaceThatAPutWantingAbsenceHasLostDoesNotCostAPlainOneItsCondition(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t, func(c *linked.Config) { c.MaxKept = 1 << 20 })
+	var sent atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		if r.Method != http.MethodPut {
+			return false
+		}
+		if r.Header.Get("If-None-Match") == "" {
+			t.Error("a PUT was sent without its condition after one lost race")
+		}
+		loses := sent.Add(1) <= 2
+		if loses {
+			_, _ = io.Copy(io.Discard, r.Body)
+			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		}
+		return loses
+	})
+	c.do("HEAD /refs/k", "").is("404")
+	c.do("PUT /refs/k", strings.Repeat("x", 2<<20), "If-None-Match: *").is("503 SlowDown")
+	c.do("PUT /refs/k", "x").is("200")
+}
