@@ -111,7 +111,8 @@ func TestSlowListingsFailOnlyAGatewaysFirstWrite(t *testing.T) {
 	})
 }
 
-func TestACheckpointAtASlowBucketFailsOneWriteAtMost(t *testing.T) {
+// writesAfterACheckpoint returns the outcomes of two writes in a row at a slow bucket.
+func writesAfterACheckpoint(t *testing.T) (first, second error) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWitnessing(t)
 		must(t, w.commitForAClient())
@@ -122,12 +123,24 @@ func TestACheckpointAtASlowBucketFailsOneWriteAtMost(t *testing.T) {
 			time.Sleep(2200 * time.Millisecond)
 			return backingtest.None
 		})
-		_ = w.commitForAClient() // two reads and a listing outlast it
-		if err := w.commitForAClient(); err != nil {
-			t.Error(err)
-		}
+		first = w.commitForAClient()
+		second = w.commitForAClient()
 		time.Sleep(time.Minute) // for the hedges under way
 	})
+	return first, second
+}
+
+func TestACheckpointAtASlowBucketFailsOneWriteAtMost(t *testing.T) {
+	_, second := writesAfterACheckpoint(t)
+	must(t, second)
+}
+
+func TestACheckpointAtASlowBucketFailsNoWrite(t *testing.T) {
+	first, _ := writesAfterACheckpoint(t)
+	if !errors.Is(first, object.ErrUnavailable) {
+		must(t, first)
+	}
+	knownissue.Expect(t, "bug-checkpoint-at-a-slow-bucket.md", first)
 }
 
 // So it is when a bucket is put back object by object, and later entries are written meanwhile.
