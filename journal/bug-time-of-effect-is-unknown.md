@@ -2,7 +2,7 @@
 
 **State:** open. **Found by:** review of [the fix for old objects that counted as late](bug-old-objects-count-as-late.md).
 
-**How it showed.** In two tests; no cluster has shown either.
+**How it showed.** In two tests. A tester also saw the first in a cluster, by killing all nodes just after a PUT.
 
 - **Too late.** A rebuild replays an entry that has no mark, as when all nodes died within a quarter of a second of it. Its versions count as modified since any time up to the rebuild.
   In a bucket that was copied, the same holds for all entries since the last checkpoint, up to the time of the copy. `If-Unmodified-Since` then gets 412, and a copy with `x-amz-copy-source-if-modified-since` is made.

@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/membership"
 )
 
@@ -229,4 +232,34 @@ func TestTheBucketIsLostIfOnlySegmentsCannotBeStored(t *testing.T) {
 			t.Errorf("%s: segments are taken again, and still %+v", name, loss)
 		}
 	}
+}
+
+// slowSegments stores a segment in 4 s, and all else at once.
+type slowSegments struct{ backing.Bucket }
+
+func (b slowSegments) Put(ctx context.Context, key string, body ...[]byte) error {
+	if key[2] == '/' && !sleep.For(ctx, 4*time.Second) {
+		return ctx.Err()
+	}
+	return b.Bucket.Put(ctx, key, body...)
+}
+
+func TestAnIdleGatewayKeepsABucketThatStoresSegmentsSlowly(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		watched := backing.WithWatching(slowSegments{backingtest.New()})
+		r := newReach(nil, true)
+		r.bucket = watched
+		r.evidence = watched.Evidence
+		asked, cancel := context.WithTimeout(t.Context(), reachTimeout)
+		defer cancel()
+		_ = backing.ProbeSegment(asked, watched) // for a peer
+		for range 2 * vanishAfter {
+			r.check(t.Context())
+		}
+		if loss := r.loss.Load(); loss != nil {
+			failure = loss.cause
+		}
+	})
+	knownissue.Expect(t, "bug-slow-segments-turn-idle-gateways-away.md", failure)
 }
