@@ -37,6 +37,7 @@ func readAcrossARace(t *testing.T, size int, returns bool, headers ...string) er
 	})
 	got := c.do("GET /refs/k", "", append(headers, "Range: bytes=5-6")...)
 	if headers != nil && got.status == http.StatusServiceUnavailable {
+		got.is("503 SlowDown")
 		return nil
 	}
 	if got.is("206"); got.header.Get("ETag") != etagOf(strings.Repeat(got.body[:1], size)) {

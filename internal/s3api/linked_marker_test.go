@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -54,7 +55,12 @@ func TestAPutThatWantsADeletedLinkedKeyAbsentIsNotToldThatItExists(t *testing.T)
 	t.Parallel()
 	c := newLinkRig(t)
 	accepted := c.overAMarker("lock")
-	c.do("PUT /refs/k", "lock", "If-None-Match: *").is("503 ServiceUnavailable")
+	var rivals sync.WaitGroup
+	for range 8 {
+		rivals.Go(func() { c.do("PUT /refs/k", "lock", "If-None-Match: *").is("503 ServiceUnavailable") })
+	}
+	rivals.Wait()
+	c.do("HEAD /refs/k", "").is("404")
 	c.direct.do("PUT /refs/k", "lock").is("200")
 	c.do("PUT /refs/k", "lock", "If-None-Match: *").is("412 PreconditionFailed")
 	if accepted.Load() != 0 {

@@ -21,8 +21,13 @@ func ClockAhead(t testing.TB, ahead time.Duration) *backing.Clock {
 		Endpoint: server.URL, Region: "us-east-1", Bucket: "bucket", Stall: time.Hour,
 		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
 	})
-	if _, err := bucket.Get(t.Context(), "key"); err != nil {
-		t.Fatal(err)
+	for {
+		asked := time.Now()
+		if _, err := bucket.Get(t.Context(), "key"); err != nil {
+			t.Fatal(err)
+		}
+		if time.Since(asked) < time.Second/2 { // an answer that was held up tells too early a time
+			return backing.ClockOf(bucket)
+		}
 	}
-	return backing.ClockOf(bucket)
 }
