@@ -716,7 +716,7 @@ and the wait for the last of them is inside it. The cap is on the store's own bu
 
 ## The allowances for a linked key's lock were too wide
 
-A reviewer found that both excused more than is promised. These changes only take excuses away. Not yet checked by somebody else.
+A reviewer found that both excused more than is promised. These changes only take excuses away.
 
 - The checker's `metLock` excused SlowDown on every linked key for 80 s after any loss of the catalog's majority. Now it is 60 s, and not if members were only killed, paused or cut off.
   `TestAllLinkedKeysMayBeRefusedOnlyForAMinuteAfterARebuild` holds that.
@@ -725,7 +725,7 @@ A reviewer found that both excused more than is promised. These changes only tak
 
 ## PutObjectAcl on a linked bucket
 
-`linked_test.go` demanded 403 for it, which [made s3cmd fail](bug-linked-s3cmd-mv.md). It now demands 501, and is otherwise the same. Not yet checked by somebody else.
+`linked_test.go` demanded 403 for it, which [made s3cmd fail](bug-linked-s3cmd-mv.md). It now demands 501, and is otherwise the same.
 
 ## Two refusals that the checker took for failures
 
@@ -967,7 +967,8 @@ Every test that a bug's entry names exists. For some twenty of the worst bugs th
 ## A test demanded that `If-None-Match: *` succeeds over a delete marker
 
 `TestExactlyOneOfThoseWhoWantADeletedLinkedKeyAbsentGetsIt` came with [a fix that was partly undone](bug-linked-conditions-over-a-marker.md), because the only request that can succeed there may overwrite a direct write.
-`TestAPutThatWantsADeletedLinkedKeyAbsentIsNotToldThatItExists` takes its place. It demands no winner, but also no false 412, and that no such request is sent. **Nobody but its author has checked this yet.**
+`TestAPutThatWantsADeletedLinkedKeyAbsentIsNotToldThatItExists` takes its place. It demands no winner, but also no false 412, and that no such request is sent.
+
 ## Salvage of older logs is held to one more demand
 
 `TestSalvageOfRandomHistoriesOfOlderFormats` now also demands that no copy is made that never was, as its twin did already. One seed failed that until [salvage was mended](bug-salvage-guesses-in-an-older-log.md).
@@ -975,16 +976,17 @@ And the object server of `internal/metadata/identity`'s tests lists sizes, as an
 
 ## An old kernel's backoff is an expected failure
 
-`TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` was skipped before Linux 6.15. It now runs there, and is [expected to fail](bug-old-kernel-stalls-a-reader.md). On later kernels it demands what it did. **Nobody but its author has checked this.**
+`TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` was skipped before Linux 6.15. It now runs there, and is [expected to fail](bug-old-kernel-stalls-a-reader.md). On later kernels it demands what it did.
 
 ## A test demanded a format for a command that is gone
 
-`TestADelayHasFormatFour` checked the format of a `NoteDelay` entry and of a delayed version's record. That command was never released and [has been removed](bug-delayed-write-is-not-modified.md), so only the check of the record stays. **Nobody but its author has checked this yet.**
+`TestADelayHasFormatFour` checked the format of a `NoteDelay` entry and of a delayed version's record. That command was never released and [has been removed](bug-delayed-write-is-not-modified.md), so only the check of the record stays.
+
 ## The suite's short runs of the checker
 
-[The runs](strict-checks.md#the-runs) are new, but three things changed after a failure or a false pass. **Nobody but their author has checked these yet.**
+[The runs](strict-checks.md#the-runs) are new, but three things changed after a failure or a false pass.
 
-- A draft had a long pause, an agent and `--idle` in one run, and failed for garbage that the killed agent's leases kept. Those last 15 real minutes or more, within the promised 90, and `--time-scale` does not shorten them.
+- A draft had a long pause, an agent and `--idle` in one run, and failed for garbage that the killed agent's leases kept. Those last 15 real minutes or more, and `--time-scale` does not shorten them.
   The pause and the agent stay as they were, and `--idle` has a run of its own with the same demands. So nothing checks that an idle store empties after an agent was killed.
 - `--slips` broke off if an entry that it meant to lose had just been truncated. It now goes on without that one, which a checkpoint covers.
 - The planted early acknowledgement is now in `store/tier.go`, and a run that broke off before its audit is no longer a catch. Its flags and its rule are the same.
@@ -993,9 +995,10 @@ And the object server of `internal/metadata/identity`'s tests lists sizes, as an
 
 `TestBodiesOfEverySizeArriveWhole` failed once in the suite, with six connections where it allows five. It had taken 5.8 s beside the package's other tests. On starved cores it failed in most runs,
 and then nearly always with more blocks asked for than planned: the agent hedges a slow block and renews a slow download's ticket, as it should. The test now runs before the others, and alone. Its reads and its limits are the same.
+
 ## Two rules for writes through agents
 
-Both failed [one run with all kinds of client](strict-checks.md#the-runs). **Nobody but their author has checked these yet.**
+Both failed [one run with all kinds of client](strict-checks.md#the-runs).
 
 **`RuleAgentGivesUp` counted the time before the fault.** The guide gives an agent about 4 s when a gateway is paused or cut off. The rule counted them from the write's call, also
 if the gateway was sound then. No store can meet that: a sound write may take longer than 4 s, and the fault may come at its end. In the run, every 503 in question came within 3.75 s of the moment at which its fault was asked for.
@@ -1012,3 +1015,34 @@ The checker now takes from the access logs which gateway had an agent's acknowle
 ## A test withheld only half of a mark
 
 `TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses both. It demands what it did. **Nobody but its author has checked this yet.**
+
+## A review after 4e18a51
+
+The reviewer wrote none of these changes, and read every difference in tests, testdata, planted bugs and `lab/check` from 4e18a51 to 85af182, and the older ones that nobody had checked.
+No seed or limit was changed. Two tests are gone by name, and each has a successor. Every test that a bug's entry names exists.
+
+| change | verdict |
+| --- | --- |
+| `If-None-Match: *` over a delete marker | The old test was wrong: only a request that may overwrite a direct write could pass it. But the new one had one client where there were eight. **The eight rivals are restored**, and none may be acknowledged or stored. |
+| the draft with `--idle` and a killed agent | The draft was wrong. It waited 40 s for leases that must last as long as their tickets, from 15 minutes to 6 hours; the promised 90 minutes are for instances. No run of the suite can be as strict. `TestALeaseRunsOutOnlyWhileItsAgentIsHeard` holds that a dead agent's leases end, and `TestALeaseOutlastsARestartWhileItsAgentIsPaused` that the bytes then go. **No run has shown both together.** |
+| a slip that meets a truncation; the planted early acknowledgement | Right, and stricter, as the last review found. Only an object that is already gone is passed over. |
+| `TestBodiesOfEverySizeArriveWhole` runs alone | Accepted. It injects no fault, its counts are the same, and a hedge after 2 s is right. It still relies on no block taking so long. |
+| `TestADelayHasFormatFour` | Right. No release had the command, and the record's check is the same. |
+| an old kernel's backoff | As strict. A kernel with the option is held to the same 1 s, and only that check is excused without it. |
+| salvage of older logs; sizes in a rig's listings | Stricter, and no change of demand. |
+| the allowances for a linked key's lock (1afb64d) | Stricter, in both judges. |
+| PutObjectAcl on a linked bucket | Right. It follows the fix, and the request is still refused. |
+
+These were not listed:
+
+| change | verdict |
+| --- | --- |
+| `TestAGapBehindTheLastEntryFoundStopsWrites` has `AtOnce` added to its name | The same expected failure. |
+| `TestAGatewayThatHasFoundNoEntryYetFindsAGapOfAnyAge` puts back one entry, not the bucket | Stricter: a write must now be refused too. |
+| the store's rig notes late writes only if a test sets `NotesDelays` | As strict for the test that now sets it. The other tests on that rig run without such notes, and none demanded one. |
+| `readAcrossARace` lets a read with `If-Match` get 503 | Only the new case may, and the fix's entry has that cost. It must now be SlowDown. |
+| the lab's object server names itself AmazonS3 | As strict. It keeps the way by which the checker's linked reads went before other names were doubted. So no run of the checker takes the wary way; the tests on versitygw do. |
+| a linked test waits with `sleep.For`; a constant's new name | The same times and counts. |
+
+**Failures by chance.** The tests that are new since a13b260 were read for them. Those of `s3api` and `gateway`, and those of gaps in the log, were repeated while their process was stopped again and again for over a second. None failed.
+One could have: `backingtest.ClockAhead` took its time from a single answer, and a delay of a second there would have hidden the drift of 5 s that a new test needs. It now asks again after a slow answer.
