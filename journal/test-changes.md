@@ -1046,3 +1046,6 @@ These were not listed:
 
 **Failures by chance.** The tests that are new since a13b260 were read for them. Those of `s3api` and `gateway`, and those of gaps in the log, were repeated while their process was stopped again and again for over a second. None failed.
 One could have: `backingtest.ClockAhead` took its time from a single answer, and a delay of a second there would have hidden the drift of 5 s that a new test needs. It now asks again after a slow answer.
+## The limit after an upload has run out of time
+
+`TestUploadsThatRanOutOfTimeKeepTheLimitNarrow` demanded a limit of 20 MiB. That was [too wide](bug-swamped-bucket-never-catches-up.md), and it now demands 4 MiB. It also demands that the limit widens again. **Nobody but its author has checked this yet.**

@@ -183,3 +183,24 @@ func TestCreateIsNeverHedged(t *testing.T) {
 		}
 	})
 }
+
+func TestASwampedBucketGetsNoHedgesForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		timed := newTimedBucket(func(*rand.Rand) time.Duration { return time.Hour })
+		hedged := backing.WithHedging(timed)
+		copiesOfAnUpload := func() int64 {
+			ctx, cancel := context.WithTimeout(t.Context(), 27*time.Second)
+			defer cancel()
+			_ = hedged.Put(ctx, "key", make([]byte, 1<<20)) // it runs out of time
+			return timed.requests.Swap(0)
+		}
+		copiesOfAnUpload()
+		if copies := copiesOfAnUpload(); copies != 1 {
+			t.Errorf("after an upload ran out of time, the next was sent %d times", copies)
+		}
+		time.Sleep(time.Minute)
+		if copiesOfAnUpload() == 1 {
+			t.Error("a minute later there are still no hedges")
+		}
+	})
+}

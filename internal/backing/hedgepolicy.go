@@ -21,6 +21,10 @@ const (
 	// When many requests are overdue together, that is not chance either: the bucket has just
 	// turned slow, or all of them hang. One hedge in every probeGap is enough to tell which.
 	probeGap = 4 * time.Second
+	// An upload that is given up after swampedAfter leaves no usual time, yet hedges would keep that bucket from
+	// catching up. So swampedDebt of them are forgone. See journal/bug-swamped-bucket-never-catches-up.md.
+	swampedAfter = 13 * time.Second
+	swampedDebt  = 5
 )
 
 // allowance bounds the hedges of one kind of request.
@@ -92,6 +96,9 @@ func (p *hedgePolicy) end(now time.Time, size int64, took time.Duration, err err
 		p.historyOf(size).Note(took)
 	case errors.Is(err, ErrThrottled):
 		p.budget = 0
+		p.earnedAt = now
+	case size >= largeUpload && took > swampedAfter:
+		p.budget = -swampedDebt
 		p.earnedAt = now
 	}
 }

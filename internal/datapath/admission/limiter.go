@@ -33,6 +33,9 @@ type uploadLimiter struct {
 	delivered int64         // their sum
 	round     time.Duration // somewhat more than uploads take of late, up to the horizon
 	slowUntil time.Time
+	// swampedUntil is set by an upload that ran out of time. The bucket still works on such bytes, and
+	// may never catch up if it is sent slowHeadroom more each time. See journal/bug-swamped-bucket-never-catches-up.md.
+	swampedUntil time.Time
 }
 
 // upload is one that began at that time, or that ended then.
@@ -62,6 +65,8 @@ func (w *uploadLimiter) end(now time.Time, u upload, taken bool) {
 	}
 	if taken {
 		w.deliver(now, u.size, took)
+	} else if took > maxStall/2 {
+		w.swampedUntil = now.Add(maxStall)
 	}
 }
 
@@ -70,6 +75,7 @@ func (w *uploadLimiter) end(now time.Time, u upload, taken bool) {
 func (w *uploadLimiter) noteQuick(now time.Time, quick upload) {
 	w.slowUntil = now
 	if now.Sub(quick.at) < horizon/4 {
+		w.swampedUntil = now
 		w.started = slices.DeleteFunc(w.started, func(u upload) bool { return now.Sub(u.at) > horizon && u.size <= 2*quick.size })
 	}
 }
@@ -109,6 +115,9 @@ func (w *uploadLimiter) size(now time.Time) int64 {
 	headroom := int64(calmHeadroom)
 	if w.slow(now) {
 		headroom = slowHeadroom
+	}
+	if now.Before(w.swampedUntil) {
+		headroom = leastHeadroom
 	}
 	return w.delivered + max(leastHeadroom, headroom*headroomsInAll/int64(max(headroomsInAll, w.gateways)))
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/base/knownissue"
 )
 
 // As in the tier, a write is given up when its client has waited for maxStall, and the bucket takes its bytes all the same.
@@ -43,7 +45,51 @@ func TestUploadsThatRanOutOfTimeKeepTheLimitNarrow(t *testing.T) {
 	w.start(u.at, u.size)
 	failed := u.at.Add(maxStall)
 	w.end(failed, u, false)
-	if got := w.size(failed.Add(horizon)); got != slowHeadroom {
+	if got := w.size(failed.Add(horizon)); got != leastHeadroom {
 		t.Errorf("the limit is %d bytes", got)
 	}
+	if got := w.size(failed.Add(maxStall)); got != calmHeadroom {
+		t.Errorf("in time, the limit is %d bytes", got)
+	}
+	w.start(failed, u.size)
+	quick := failed.Add(horizon / 10)
+	w.end(quick, upload{failed, u.size}, true)
+	if got := w.size(quick); got < calmHeadroom {
+		t.Errorf("after a quick upload, the limit is %d bytes", got)
+	}
+}
+
+// shareOfAVerySlowBucket gives each gateway 12 writers of 8 MiB, and returns the share of the
+// bandwidth that became objects, for so long after they have written for lead.
+func shareOfAVerySlowBucket(t *testing.T, gateways int, rate float64, lead, length time.Duration) (share float64) {
+	synctest.Test(t, func(*testing.T) {
+		w := &world{givesUp: true, rate: rate, finished: map[string]float64{}}
+		for range gateways {
+			w.gates = append(w.gates, NewGate(defaultMemory))
+		}
+		w.start("client", load{12 * gateways, 1, 8 << 20, 400 * mb})
+		time.Sleep(lead)
+		share = w.throttle(rate, length)["client"]
+		w.stopped.Store(true)
+		w.writers.Wait()
+		time.Sleep(2 * jobMemory)
+	})
+	t.Logf("%d gateways at %v MB/s: %.2f", gateways, rate/mb, share)
+	return share
+}
+
+func TestASwampedBucketCatchesUp(t *testing.T) {
+	for gateways, rate := range map[int]float64{1: 1 * mb, 3: 3 * mb} {
+		if shareOfAVerySlowBucket(t, gateways, rate, 3*time.Minute, 3*time.Minute) < 0.7 {
+			t.Error("too little of the bandwidth became objects")
+		}
+	}
+}
+
+func TestTheFirstWritesToAVerySlowBucketBecomeObjects(t *testing.T) {
+	var failure error
+	if share := shareOfAVerySlowBucket(t, 1, 3*mb, 0, time.Minute); share < 0.7 {
+		failure = fmt.Errorf("%.2f of the bandwidth became objects", share)
+	}
+	knownissue.Expect(t, "bug-very-slow-bucket-loses-the-first-writes.md", failure)
 }
