@@ -16,4 +16,4 @@ The tester's case lost keys in 5 of 7 runs, and now in none of 7.
 **Cost.** A commit waits for the slowest of at least two reads, where it had one, and a gateway that writes reads nearly every entry. Its first write lists the log.
 With the profile `aws` on a busy machine, in two runs each, a tiny PUT's median went from 140 to 150 ms, and among 16 writers from 155 to 165 ms.
 The load on `log/` grows with the number of gateways. In one run with eight, and 48 writers of 3 kB, there were four times the GETs, and 13 % fewer writes. With the bucket at a tenth of its rate limit there were a third fewer, at a fiftieth two thirds fewer, and at a two-hundredth four fifths.
-If an entry that a gateway has yet to pass is lost together with its copy, its writes get 503 until the repair, which takes about 10 s on a small store.
+If a gateway finds that an entry is lost together with its copy, its writes [get 503](test-changes.md#the-checker-demanded-writes-beyond-a-gap-in-the-log) until the repair, which takes about 10 s on a small store.

@@ -1012,9 +1012,10 @@ come before the bucket's answer, and then [they must refuse](bug-linked-late-wri
 
 The checker now takes from the access logs which gateway had an agent's acknowledged write, and judges it as it does a direct one. A write that another gateway had, that is in no log, or that ended before the fault excuses nothing
 (`TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt`).
+
 ## A test withheld only half of a mark
 
-`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses both. It demands what it did. **Nobody but its author has checked this yet.**
+`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses both. It demands what it did.
 
 ## A review after 4e18a51
 
@@ -1046,6 +1047,27 @@ These were not listed:
 
 **Failures by chance.** The tests that are new since a13b260 were read for them. Those of `s3api` and `gateway`, and those of gaps in the log, were repeated while their process was stopped again and again for over a second. None failed.
 One could have: `backingtest.ClockAhead` took its time from a single answer, and a delay of a second there would have hidden the drift of 5 s that a new test needs. It now asks again after a slow answer.
+
 ## The limit after an upload has run out of time
 
-`TestUploadsThatRanOutOfTimeKeepTheLimitNarrow` demanded a limit of 20 MiB. That was [too wide](bug-swamped-bucket-never-catches-up.md), and it now demands 4 MiB. It also demands that the limit widens again. **Nobody but its author has checked this yet.**
+`TestUploadsThatRanOutOfTimeKeepTheLimitNarrow` demanded a limit of 20 MiB. That was [too wide](bug-swamped-bucket-never-catches-up.md), and it now demands 4 MiB. It also demands that the limit widens again.
+
+## The same reviewer, up to ad11bc3
+
+| change | verdict |
+| --- | --- |
+| `RuleAgentGivesUp` counts from the fault | Accepted, though it allows an older write up to 3 s more. The guide's 4 s are for a gateway that is paused or cut off, and an agent cannot give up on one that is still sound. Any other write is judged as before. |
+| a linked key's lock after an agent's acknowledged write | Accepted. It is a wider excuse, but the one that a direct write had, and needs the victim's own access log. It rests on reading "unknown fate" as unknown to the other gateways. |
+| `TestARebuildKnowsWhichWritesWereLate` withholds the whole mark | As strict: the case was meant to have no mark, and the demands are the same. |
+| `TestUploadsThatRanOutOfTimeKeepTheLimitNarrow` | Stricter: a narrower limit, and two more demands. |
+
+## The checker demanded writes beyond a gap in the log
+
+`TestThePromisesHoldThroughAnOperatorsSlips` failed in the review above. After `lost-entry-repaired` had deleted an entry and its copy, 65 writes got 503 in the 10 s before the repair. No answer was wrong.
+Since [a write is no longer acknowledged beyond a gap](bug-acknowledged-beyond-a-gap.md), that happens whenever a gateway finds the gap before the leader has repaired it, which is a matter of chance.
+
+The checker let that loss excuse nothing while there was a catalog. That was wrong: no rebuild would reach such a write, so it is not durable, and the contract's row for a lost object of the log allows writes "right or 503".
+The store could instead hold the write and repair at once. That was not tried, since a gap may also be a restore under way, which a checkpoint would spoil.
+
+So **the checker has one more excuse**: 503 `ServiceUnavailable` for a write to an own bucket, from the loss of an entry with its copy until the end of that episode's fault, and for 20 s at most. Reads, other errors, stalls, and the loss of one object
+are judged as before (`TestOnlyAnEntryThatIsLostWithItsCopyExcusesARefusedWrite`). The seed, the load and the episode are the same. **Nobody but its author has checked this yet.**

@@ -77,6 +77,28 @@ func TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt(t *testing
 	}
 }
 
+func TestOnlyAnEntryThatIsLostWithItsCopyExcusesARefusedWrite(t *testing.T) {
+	gap := fault(labapi.RoleBacking, history.Lose, "log/7", "log-copies/7")
+	lasting := fault(labapi.RoleBacking, history.Lose, "log/7", "log-copies/7")
+	lasting[0].Undone = at(500)
+	for name, c := range map[string]struct {
+		faults []history.Fault
+		op     history.Op
+		want   Rule
+	}{
+		"a write":          {gap, put(101, 102, 503), ""},
+		"another error":    {gap, put(101, 102, 500), RuleWritesSucceed},
+		"a read":           {gap, get(101, 102, 503), RuleReadsSucceed},
+		"after the repair": {gap, put(116, 117, 503), RuleWritesSucceed},
+		"a slow repair":    {lasting, put(121, 122, 503), RuleWritesSucceed},
+		"the copy is left": {fault(labapi.RoleBacking, history.Lose, "log/7"), put(101, 102, 503), RuleWritesSucceed},
+		"a checkpoint":     {fault(labapi.RoleBacking, history.Lose, "checkpoints/7"), put(101, 102, 503), RuleWritesSucceed},
+	} {
+		c.op.Code = "ServiceUnavailable"
+		wantRule(t, name, run(c.faults, c.op), c.want)
+	}
+}
+
 func TestAMemberIsLostOnlyUntilItServes(t *testing.T) {
 	second := fault(labapi.RoleCatalog, labapi.Cut, "catalog-1")
 	second[0].Asked, second[0].Began, second[0].Undoing, second[0].Undone = at(120), at(120), at(125), at(125)

@@ -1,7 +1,9 @@
 package validate
 
 import (
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"mayfly/lab/check/history"
@@ -31,6 +33,7 @@ type activeFaults struct {
 	slowClients spans
 	conflicts   spans // the bucket answers some conditional writes with 409
 	skewed      spans // a gateway's clock is so wrong that it refuses every signature
+	gap         spans // an entry of the log is lost with its copy, and not yet repaired or put back
 	// With the time to recover: the catalog may lack a majority, or the bucket may fail, or the linked one.
 	catalogOutage, bucketOutage, linkedOutage spans
 	// rebuild is when a majority was lost together with some member's data, without the time to recover.
@@ -144,7 +147,10 @@ func keepsData(f history.Fault) bool {
 func (w *activeFaults) addBacking(f history.Fault) {
 	switch f.Action {
 	case history.Lose:
-		return // it excuses nothing while there is a catalog
+		if slices.ContainsFunc(f.Victims, func(key string) bool { return strings.HasPrefix(key, "log-copies/") }) {
+			w.gap = w.gap.with(f.Asked, min(f.Undone, f.Asked+recoveryLimit))
+		}
+		return // it excuses nothing else while there is a catalog
 	case labapi.Throttle:
 		w.throttled = w.throttled.with(f.Asked, f.Undone)
 		return
@@ -160,6 +166,12 @@ func (w *activeFaults) addBacking(f history.Fault) {
 	if !f.LinkedOnly {
 		w.bucketOutage = w.bucketOutage.with(f.Asked, f.Undone+recoveryLimit)
 	}
+}
+
+// metGap reports whether a write was refused while no rebuild would have reached its entry.
+func (w *activeFaults) metGap(op *history.Op) bool {
+	refused := op.Status == http.StatusServiceUnavailable && op.Code == "ServiceUnavailable"
+	return refused && !op.Kind.Reads() && !op.Linked() && w.gap.touch(op)
 }
 
 // noBucketFor is when the bucket that has the request's key was certainly away.

@@ -75,7 +75,7 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 		if op.Status != http.StatusServiceUnavailable && op.Outcome != history.Broken {
 			t.breach(RuleRefusal, op, string(row))
 		}
-	case t.faults.excusesWrite(op):
+	case t.faults.excusesWrite(op), t.faults.metGap(op):
 	case row == SlowBucket && !op.Kind.Reads():
 		if op.Code != "SlowDown" {
 			t.breach(RuleSlowDown, op, "")
