@@ -8,9 +8,10 @@ With the bucket's clock 300 s ahead, the same held for every new object and the 
 **Cause.** A rebuild took the times of marks from their notes under `-applied/`, which earlier releases seldom wrote. And a member believed the later of its two clocks, even one that the gateway had outvoted.
 
 **Fix.** A rebuild takes the times from `marks/`. The first release wrote none, so its entries, which have no fences, count as prompt.
+The tester then found that each new leader wrote the last mark again, which made the last writes as late as that election. It now only creates one.
 If a member's clocks are 3 s or more apart, and by the earlier one a version took effect soon after its date, the date outvotes the later one.
 
-**Test.** `TestAnUpgradeMakesNoVersionLate` in `internal/store` and `TestOneFastClockMakesNoVersionLate` in `internal/metadata/catalog`, which fail without the fix.
+**Test.** `TestAnUpgradeMakesNoVersionLate` and `TestANewLeaderMakesNoVersionLate` in `internal/store` and `TestOneFastClockMakesNoVersionLate` in `internal/metadata/catalog`, which fail without the fix.
 
 **Cost.** A rebuild lists all marks since the checkpoint once, in place of one listing for each batch. Not measured.
 A write that is about as late as a clock is slow now looks like a prompt one beside a fast clock: [that is open](bug-time-of-effect-is-unknown.md). It takes two faults of like size, where the old bug took one and hit every object.

@@ -1016,6 +1016,7 @@ The checker now takes from the access logs which gateway had an agent's acknowle
 ## A test withheld only half of a mark
 
 `TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses both. It demands what it did.
+`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses every write of either. It demands what it did. **Nobody but its author has checked this yet.**
 
 ## A review after 4e18a51
 

@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 )
 
 // slowLog makes every request for an entry of the log take a time.
@@ -63,7 +63,7 @@ func TestARebuildKnowsWhichWritesWereLate(t *testing.T) {
 			downloaded := time.Now().Add(2 * time.Second)
 			s.Backing.SetHook(func(call backingtest.Call) backingtest.Fault {
 				time.Sleep(time.Until(downloaded) + 1)
-				if !marked && call.Op == "put" && isMark(call.Key) {
+				if !marked && call.Op != "list" && isMark(call.Key) {
 					return backingtest.Throttle
 				}
 				return backingtest.None
@@ -89,11 +89,11 @@ func isMark(key string) bool {
 
 // modifiedAfterRebuild writes a key, and loses the bucket's keys that match. It reports whether
 // a later rebuild takes the version for modified since a time at which nothing happened.
-func modifiedAfterRebuild(t *testing.T, write func(*scene), lost func(key string) bool) (modified bool) {
+func modifiedAfterRebuild(t *testing.T, write func(*testing.T, *scene), lost func(key string) bool) (modified bool) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		write(s)
 		quiet := time.Now().Add(time.Minute)
+		write(t, s)
 		time.Sleep(time.Hour)
 		for _, key := range s.Backing.Keys() {
 			if lost(key) {
@@ -111,12 +111,12 @@ func modifiedAfterRebuild(t *testing.T, write func(*scene), lost func(key string
 }
 
 func TestAnUpgradeMakesNoVersionLate(t *testing.T) {
-	fenced := func(s *scene) { must(t, putting("k", 3)(context.Background(), s)) }
+	fenced := func(t *testing.T, s *scene) { must(t, putting("k", 3)(t.Context(), s)) }
 	if modifiedAfterRebuild(t, fenced, func(key string) bool { return strings.HasPrefix(key, "-applied/") }) {
 		t.Error("a version whose mark has no note is as late as the upgrade")
 	}
-	unfenced := func(s *scene) {
-		_, err := s.CommitLog.Commit(context.Background(), catalog.Put{Bucket: s.full, Version: object.Version{Key: "k", Modified: time.Now()}})
+	unfenced := func(t *testing.T, s *scene) {
+		_, err := s.CommitLog.Commit(t.Context(), catalog.Put{Bucket: s.full, Version: object.Version{Key: "k", Modified: time.Now()}})
 		must(t, err)
 	}
 	if modifiedAfterRebuild(t, unfenced, isMark) {
@@ -124,9 +124,21 @@ func TestAnUpgradeMakesNoVersionLate(t *testing.T) {
 	}
 }
 
+func TestANewLeaderMakesNoVersionLate(t *testing.T) {
+	write := func(t *testing.T, s *scene) {
+		must(t, putting("k", 3)(t.Context(), s))
+		time.Sleep(10 * time.Minute)
+		storetest.StartLog(t, s.Catalog, s.Backing)
+		time.Sleep(time.Minute)
+	}
+	if modifiedAfterRebuild(t, write, func(string) bool { return false }) {
+		t.Error("the last version is as late as the election")
+	}
+}
+
 func TestAVersionWhoseMarkIsLostIsNotModifiedSinceALaterTime(t *testing.T) {
 	var failure error
-	if modifiedAfterRebuild(t, func(s *scene) { must(t, putting("k", 3)(context.Background(), s)) }, isMark) {
+	if modifiedAfterRebuild(t, func(t *testing.T, s *scene) { must(t, putting("k", 3)(t.Context(), s)) }, isMark) {
 		failure = errors.New("it is as late as the rebuild")
 	}
 	knownissue.Expect(t, "bug-time-of-effect-is-unknown.md", failure)

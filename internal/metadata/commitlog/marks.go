@@ -63,11 +63,22 @@ func (m mark) key() string {
 
 // write stores the mark, and the note of it that a sync brings first (see whole.go).
 func (m mark) write(ctx context.Context, bucket backing.Bucket) error {
+	return m.writeBy(ctx, bucket, bucket.Put)
+}
+
+// writeOnce leaves a mark that exists its time, by which a rebuild dates the entries. It is not repeated after an error.
+func (m mark) writeOnce(ctx context.Context, bucket backing.Bucket) error {
+	return m.writeBy(ctx, bucket, bucket.Create)
+}
+
+func (m mark) writeBy(ctx context.Context, bucket backing.Bucket, store func(context.Context, string, ...[]byte) error) error {
 	var requests errgroup.Group
-	for _, key := range []string{m.key(), numbered(appliedPrefix, m.number)} {
-		requests.Go(func() error { return bucket.Put(ctx, key) })
+	requests.Go(func() error { return bucket.Put(ctx, numbered(appliedPrefix, m.number)) })
+	err := store(ctx, m.key())
+	if errors.Is(err, backing.ErrExists) {
+		err = nil
 	}
-	return requests.Wait()
+	return errors.Join(err, requests.Wait())
 }
 
 // newestMark returns the zero mark if the bucket has none.
@@ -271,7 +282,7 @@ func (m *marker) run(ctx context.Context) {
 }
 
 func (m *marker) write(ctx context.Context) {
-	if err := m.newest().write(ctx, m.bucket); err != nil {
+	if err := m.newest().writeOnce(ctx, m.bucket); err != nil {
 		signal(m.news)
 	}
 }
