@@ -16,6 +16,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 )
 
@@ -203,4 +204,23 @@ func TestASwampedBucketGetsNoHedgesForAWhile(t *testing.T) {
 			t.Error("a minute later there are still no hedges")
 		}
 	})
+}
+
+func TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(30 * time.Second)
+		hedged := backing.WithHedging(newTimedBucket(func(*rand.Rand) time.Duration {
+			if time.Now().Before(back) {
+				return time.Hour
+			}
+			return 50 * time.Millisecond
+		}))
+		for _, deadline := range []time.Time{back.Add(-3 * time.Second), back.Add(20 * time.Second)} {
+			ctx, cancel := context.WithDeadline(t.Context(), deadline)
+			failure = hedged.Put(ctx, "key", make([]byte, 1<<20))
+			cancel()
+		}
+	})
+	knownissue.Expect(t, "bug-hung-upload-delays-the-recovery.md", failure)
 }
