@@ -1015,8 +1015,7 @@ The checker now takes from the access logs which gateway had an agent's acknowle
 
 ## A test withheld only half of a mark
 
-`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses both. It demands what it did.
-`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses every write of either. It demands what it did. **Nobody but its author has checked this yet.**
+`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses every write of either. It demands what it did.
 
 ## A review after 4e18a51
 
@@ -1053,13 +1052,13 @@ One could have: `backingtest.ClockAhead` took its time from a single answer, and
 
 `TestUploadsThatRanOutOfTimeKeepTheLimitNarrow` demanded a limit of 20 MiB. That was [too wide](bug-swamped-bucket-never-catches-up.md), and it now demands 4 MiB. It also demands that the limit widens again.
 
-## The same reviewer, up to ad11bc3
+## The same reviewer, up to d972da5
 
 | change | verdict |
 | --- | --- |
 | `RuleAgentGivesUp` counts from the fault | Accepted, though it allows an older write up to 3 s more. The guide's 4 s are for a gateway that is paused or cut off, and an agent cannot give up on one that is still sound. Any other write is judged as before. |
 | a linked key's lock after an agent's acknowledged write | Accepted. It is a wider excuse, but the one that a direct write had, and needs the victim's own access log. It rests on reading "unknown fate" as unknown to the other gateways. |
-| `TestARebuildKnowsWhichWritesWereLate` withholds the whole mark | As strict: the case was meant to have no mark, and the demands are the same. |
+| `TestARebuildKnowsWhichWritesWereLate` withholds the whole mark, however it is written | As strict: the case was meant to have no mark, and the demands are the same. |
 | `TestUploadsThatRanOutOfTimeKeepTheLimitNarrow` | Stricter: a narrower limit, and two more demands. |
 
 ## The checker demanded writes beyond a gap in the log
