@@ -1070,4 +1070,6 @@ The checker let that loss excuse nothing while there was a catalog. That was wro
 The store could instead hold the write and repair at once. That was not tried, since a gap may also be a restore under way, which a checkpoint would spoil.
 
 So **the checker has one more excuse**: 503 `ServiceUnavailable` for a write to an own bucket, from the loss of an entry with its copy until the end of that episode's fault, and for 20 s at most. Reads, other errors, stalls, and the loss of one object
-are judged as before (`TestOnlyAnEntryThatIsLostWithItsCopyExcusesARefusedWrite`). The seed, the load and the episode are the same. **Nobody but its author has checked this yet.**
+are judged as before (`TestOnlyAnEntryThatIsLostWithItsCopyExcusesARefusedWrite`). The seed, the load and the episode are the same.
+
+A second reader met the same failure in a run of the suite at 040e791 (50 writes, for 8 s), and accepts the change. It is a wider excuse, but the old demand could be met only by acknowledging a write that is not durable.
