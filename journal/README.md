@@ -130,13 +130,16 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 
 | entry | what happens |
 | --- | --- |
+| [checkpoint-at-a-slow-bucket](bug-checkpoint-at-a-slow-bucket.md) | At a slow bucket, a write fails once a checkpoint has truncated the last entry found |
 | [complete-overtakes-a-confirmation](bug-complete-overtakes-a-confirmation.md) | Completing an upload right behind its last part can take four trips to the bucket, and not one |
 | [full-cores-fail-requests](bug-full-cores-fail-requests.md) | On overloaded cores, requests can fail with no node at fault |
 | [full-cores-stall-requests](bug-full-cores-stall-requests.md) | On full cores, requests stall for longer than the promised 3 s |
+| [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After uploads have hung for 30 s, large writes fail for 25 s more |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
 | [linked-complete-that-made-nothing](bug-linked-complete-that-made-nothing.md) | On versitygw, a linked Complete was acknowledged although it had made no object |
 | [linked-etag-of-another-version](bug-linked-etag-of-another-version.md) | On versitygw, a read of a busy linked key could have one version's bytes and another's ETag |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
+| [linked-name-is-reused-beside-an-absent-gateway](bug-linked-name-is-reused-beside-an-absent-gateway.md) | A gateway that was paused serves a link whose name has been freed and reused |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
 | [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
@@ -147,6 +150,10 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [restore-under-running-members](bug-restore-under-running-members.md) | A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version |
 | [salvage-guesses-in-an-older-log](bug-salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can carry out a request that had been refused |
 | [slow-clock-behind-a-proxy](bug-slow-clock-behind-a-proxy.md) | A client whose clock is behind can be refused a key that another machine has just written |
+| [slow-segments-turn-idle-gateways-away](bug-slow-segments-turn-idle-gateways-away.md) | When segments are slow for everybody, the idle gateways stand aside |
+| [small-store-is-upgraded-with-one-server](bug-small-store-is-upgraded-with-one-server.md) | A very small store from before format 3 can be upgraded with its first server alone |
+| [time-of-effect-is-unknown](bug-time-of-effect-is-unknown.md) | Where nothing shows when a write took effect, a condition with the client's own time can be misjudged |
+| [very-slow-bucket-loses-the-first-writes](bug-very-slow-bucket-loses-the-first-writes.md) | A very slow bucket's bandwidth goes to writes that are then given up |
 | [write-amid-stalled-uploads-without-a-disk](bug-write-amid-stalled-uploads-without-a-disk.md) | Without a scratch disk, a write that arrives amid a crowd of stalled uploads waits for those behind it |
 
 ## Bugs that were fixed
@@ -299,6 +306,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [new-store-on-an-unfinished-copy](bug-new-store-on-an-unfinished-copy.md) | Members founded a new, empty store on a copy of a bucket that was not finished |
 | [object-stalls-in-mid-answer](bug-object-stalls-in-mid-answer.md) | While the bucket stalled in mid-answer on one object, cold reads of all others waited for 26 s |
 | [old-gateway-leads](bug-old-gateway-leads.md) | An old gateway that was left running through an upgrade could stop all collection |
+| [old-objects-count-as-late](bug-old-objects-count-as-late.md) | After an upgrade, or beside one fast clock, untouched objects counted as modified |
 | [older-agent-passes-on-421](bug-older-agent-passes-on-421.md) | After an upgrade, old agents gave their clients 421, or ignored the upgraded gateways |
 | [one-key-takes-every-connection](bug-one-key-takes-every-connection.md) | One key's stalled requests shut a gateway |
 | [one-wrong-address-ends-a-starting-gateway](bug-one-wrong-address-ends-a-starting-gateway.md) | A starting gateway exited if one of its catalog addresses was wrong |
@@ -359,6 +367,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [strangers-fill-the-log](bug-strangers-fill-the-log.md) | Failed TLS handshakes filled a gateway's disk |
 | [strangers-who-never-read](bug-strangers-who-never-read.md) | Strangers who never read their errors shut a gateway |
 | [stuck-log-stops-a-node](bug-stuck-log-stops-a-node.md) | A node whose log was not being read stopped working, and such a member stopped all writes |
+| [swamped-bucket-never-catches-up](bug-swamped-bucket-never-catches-up.md) | A bucket that had fallen behind never caught up, and no write was acknowledged |
 | [sweep-trusts-a-catalog-with-a-few-losses](bug-sweep-trusts-a-catalog-with-a-few-losses.md) | If the catalog had lost a few objects, the sweep deleted their bytes |
 | [sweep-trusts-the-catalog-for-parts](bug-sweep-trusts-the-catalog-for-parts.md) | If the catalog lost the records of a few parts, the sweep deleted their bytes |
 | [systemd-gives-nodes-up](bug-systemd-gives-nodes-up.md) | A short refusal by the bucket made systemd give a node up for good |
