@@ -136,6 +136,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [full-cores-stall-requests](bug-full-cores-stall-requests.md) | On full cores, requests stall for longer than the promised 3 s |
 | [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After uploads have hung for 30 s, large writes fail for 25 s more |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
+| [linked-change-hangs-in-sum](bug-linked-change-hangs-in-sum.md) | A linked write that waits for its key and then meets a hung request gets no answer for over 30 s |
 | [linked-complete-that-made-nothing](bug-linked-complete-that-made-nothing.md) | On versitygw, a linked Complete was acknowledged although it had made no object |
 | [linked-etag-of-another-version](bug-linked-etag-of-another-version.md) | On versitygw, a read of a busy linked key could have one version's bytes and another's ETag |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |

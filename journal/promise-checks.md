@@ -221,3 +221,24 @@ One failure is z, and the other two [no longer fit](test-changes.md#two-reproduc
 
 **Beyond the recorder's promises, these runs looked at** P20, P36, P38, P39, P42, P44, P47, P48, P54, P56, P57, P59, P61 to P66, P68 to P79, P82, P84, P86, P88 to P91, P93, P94, P96, P97, P99, P103, P109, P112, P114, P115, P117, P119 and P120, most only in part.
 No object was over 2 GiB and 13 kB. **They did not look at** P31, P40, P43, P45, P67, P80, P81, P83, P95, P98, P100, P107, P108, P111, P113, P116 or P118, except where a known bug's reproduction does.
+
+## The checker with all kinds of client
+
+These ran at 903f015, on a machine whose load average reached 146. Each command begins `mayfly check --clients 32 --rate 200 --up=--agents=3 --retries --parts --linked --expiring-keys`. **None found a wrong answer or lost data.**
+
+| seed | further flags | operations | faults | result |
+| --- | --- | --- | --- | --- |
+| 923561903 | `--duration 12m --late --up=--tls --up=--https` | 478,313 | 371 | **failed**, in one episode; see below |
+| 10048 | [its own](fourth-round-check.md#a-backlog-beside-a-linked-bucket) | 127,431 | 7 | passed, with 91 % of a slow bucket |
+| 41018 | the same | 131,390 | 7 | **failed**: one linked read through an agent [stalled](bug-full-cores-stall-requests.md) for 3.00 s beside a paused gateway, at a load of 90. 93 % of a slow bucket |
+
+All 32 violations of the first were of linked changes, in or just after `long-backing-hangs`:
+
+- One PUT [had no answer for 30 s](bug-linked-change-hangs-in-sum.md), which broke two rules.
+- Two copies ended after 15 s with SlowDown in the body of a 200, as S3's long copies may. The checker wants a 503 in an outage.
+- 28 changes got SlowDown in the 25 s after the fault. The one key that was looked at had a change of unknown fate before, which allows that. The checker does not count such a change if it ended with SlowDown.
+
+The last two look like the checker's mistakes. Its rules were left as they are, and the run was not repeated.
+
+At 9f9ae05, 165 of the 170 reproductions of the known bugs held. Two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit). In three a node or the object server did not start,
+probably because five cases ran at once and each picks its ports before it uses them. Those three held when run again at 903f015.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
@@ -110,4 +112,40 @@ func pipeTo(serve func(net.Conn)) func(context.Context, string, string) (net.Con
 		go serve(theirs)
 		return pipe{ours}, nil
 	}
+}
+
+// slowLine reaches the front after most of the time that keylock allows.
+type slowLine struct{ idleHold }
+
+func (slowLine) Await(ctx context.Context, _ ...string) error {
+	sleep.For(ctx, 14*time.Second)
+	return ctx.Err()
+}
+
+func TestAChangeThatWaitsInLineAndThenHangsIsAnsweredIn30Seconds(t *testing.T) {
+	var late error
+	synctest.Test(t, func(t *testing.T) {
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			r, err := http.ReadRequest(bufio.NewReader(conn))
+			if err != nil {
+				return
+			}
+			_, _ = io.Copy(io.Discard, r.Body)
+			if r.Method == http.MethodPut {
+				<-t.Context().Done()
+			}
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+		}), nil)
+		b.set.config.Join = func(context.Context, []string, string, func() bool) (Hold, error) { return slowLine{}, nil }
+		began := time.Now()
+		_, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"}, bodyOf(strings.NewReader("body"), 4), patientClient())
+		if !errors.Is(err, object.ErrBusy) {
+			t.Fatalf("got %v", err)
+		}
+		if took := time.Since(began); took >= 30*time.Second {
+			late = fmt.Errorf("it was refused after %v", took)
+		}
+	})
+	knownissue.Expect(t, "bug-linked-change-hangs-in-sum.md", late)
 }
