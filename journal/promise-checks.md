@@ -242,3 +242,18 @@ The last two look like the checker's mistakes. Its rules were left as they are, 
 
 At 9f9ae05, 165 of the 170 reproductions of the known bugs held. Two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit). In three a node or the object server did not start,
 probably because five cases ran at once and each picks its ports before it uses them. Those three held when run again at 903f015.
+
+## At af516af, the last product code
+
+A fifth tester, who wrote none of the store, made these runs one at a time, on eight cores. e893e4b has the same product code. Seeds were drawn afresh, no run was repeated or left out, and the judge was not changed.
+**The judge found no broken promise.**
+
+| run | commit | arguments | seed | calls | faults | slowest recovery | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 48 | e893e4b | `170 --wide --hold 4 --only bucket\|leader\|lost-entry\|majority` | 673075602 | 10,920 | 31 | 8.8 s | none |
+| 49 | af516af | `190 --wide --hold 3` | 960962917 | 19,018 | 52 | 9.7 s | none |
+| 50 | af516af | `140 --wide --versitygw --hold 3 -- --https` | 216827852 | 18,944 | 35 | 4.6 s | none |
+| 51 | 11bfd11, read back by af516af | `60 --hold 3 --only gateway-kill\|member\|instances --upgrade-from …` | 689935147 | 5,233 | 18 | 10.0 s | none |
+
+Of 46 slow downloads of a deleted key, 15 broke off, each as the judge allows beside a fault. They were not examined one by one. The faults were short, no run had the episode `relay`, and the trials were not repeated.
+So these runs say nothing of the promises that the recorder leaves out, nor of the open bugs, one of which [showed again](seventh-review.md#the-last-fixes) by hand (P16).

@@ -51,6 +51,19 @@ If every node restarts in the few seconds after the members return from a copy, 
 The AWS CLI, s3cmd and rclone passed 24 workflows twice, on versitygw and the lab's server, directly and through an agent. About 250 downloads through agents under faults of gateways were right.
 Two of 1,087 entries of listings on versitygw had an ETag and a size that did not match, beside direct writers. That is not explained, and may be the server's own race.
 
+## The last fixes
+
+Another tester attacked these at ad11bc3 and e893e4b. Each case is one run, unless a count is given.
+
+| fix | attack | result |
+| --- | --- | --- |
+| b5eb07a, a date outvotes a clock | All members' clocks were wrong, and the bucket paused for 3.5 s during a PUT. | **A stale 304** with clocks 4 s slow, 3 of 3. With clocks 5 s fast, the version counted as modified 3 s after its PUT, 2 of 2. Both have the cause of [an open bug](bug-time-of-effect-is-unknown.md), and ended with a rebuild by right clocks. Right with 0, -10, -120 and +120 s. |
+| a91ac85, a mark is only created | Five faults of 40 % of the bucket's requests, and versitygw; then elections and two rebuilds. Six kills or stops of all members just after a PUT. | Held: the last entry had its mark, and the rebuilds gave no mark a new time. |
+| ad11bc3, a swamped bucket | Cuts, pauses, hangs, and 1 MB/s, followed by 20 MB/s or full speed; a steady 4 MB/s. Each also ran on the commit before. | No lasting harm. In the first 10 s at 20 MB/s, 29 large PUTs got 503 against 14, and 17 succeeded against 18. |
+| 0f76984, a linked PUT that wants its key absent | 25 races of five PUTs of up to 70 MiB, with and without plain ones. | Held. No body was too large to be kept, so the changed lines were hardly tried. |
+| 8002a2a, a guest's ticket | Eleven ways to leave, change or replace an object and its ACL, before and after a rebuild. | Held. |
+| 372dc22, a short search | Read, and run under the same slow buckets. | Nothing. No checkpoint was forced. |
+
 ## Leads that nobody followed
 
 - The check for a bucket that was put back looks only at a blob's first segment.
