@@ -8,6 +8,7 @@
   An earlier release wrote its last mark again when it restarted, which dates that mark's versions likewise.
   In a bucket that was copied, the same holds for all entries since the last checkpoint, up to the time of the copy. `If-Unmodified-Since` then gets 412, and a copy with `x-amz-copy-source-if-modified-since` is made.
 - **Too early.** The leader's clock or the bucket's is at least 3 s slow, and a write is held up for between that long, less a second, and half as long again. A client that downloaded the version before meanwhile, and quotes that time, can get 304 for good.
+- Likewise, with the members' clocks 5 s fast and a write held up for 3.5 s, a tester saw its version count as modified 3 s after its PUT.
 
 **Cause.** The log cannot hold [the time at which a write took effect](bug-delayed-write-is-not-modified.md). An entry without a mark may have been applied at once or never, and a copy of a mark has a new time.
 A late write beside a slow clock shows the member the same three times as a prompt write beside a fast one.

@@ -758,6 +758,7 @@ Such a key's value now always counts. The tester who ran it wrote the change, an
 ## Two reproductions from the list of bugs that no longer fit
 
 - The one for [`fsck` after a salvage](bug-fsck-hides-the-lost-writes.md) deletes one object of an entry, and expects that salvage is needed. The entry's copy now makes that loss harmless. With the copy deleted too, it holds.
+  So do three older cases of salvage, which fail in the same way.
 - The one for a rolling upgrade from 662a557 mixes two formats, which now refuse each other. `TestAnUpgradeUnderLoadLosesNothing` follows the upgrade that is documented. It needs the earlier programs, so `make test` skips it.
 
 ## Forged bytes are now forged in the instances
@@ -1073,3 +1074,11 @@ So **the checker has one more excuse**: 503 `ServiceUnavailable` for a write to 
 are judged as before (`TestOnlyAnEntryThatIsLostWithItsCopyExcusesARefusedWrite`). The seed, the load and the episode are the same.
 
 A second reader met the same failure in a run of the suite at 040e791 (50 writes, for 8 s), and accepts the change. It is a wider excuse, but the old demand could be met only by acknowledging a write that is not durable.
+
+## The checker's own client signed three days ahead
+
+`TestChoresAndYoungObjectsOutliveAClockThatIsDaysFast` failed once in the suite. A PUT that began half a millisecond after the gateways' clocks had been put right got 403 `RequestTimeTooSkewed`.
+The Go SDK sets its signing clock by the last answer, and that was a refusal dated three days ahead. So by all signs the request was misdated, and its refusal right; the record did not hold the date.
+
+It now says whether a request was signed over 15 minutes off. Only such a request may get 403 after the undoing, and only until its gateway has served again (`TestAfterAWrongClockOnlyAMisdatedRequestMayGet403`).
+The seed, the load and the times are the same. **Nobody but its author has checked this yet.**

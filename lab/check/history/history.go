@@ -136,6 +136,8 @@ type Op struct {
 	// Range is the header of a ranged GET, and Offset its first byte.
 	Range  string `json:"range,omitempty"`
 	Offset int64  `json:"offset,omitempty"`
+	// Misdated means that it was signed over 15 minutes off. The SDK sets its clock by a gateway's last answer.
+	Misdated bool `json:"misdated,omitempty"`
 	// Late means that a proxy held the call's first attempt, to deliver it after the next call.
 	Late bool `json:"late,omitempty"`
 	// Listed has every key that may exist under a List's prefix.

@@ -61,6 +61,7 @@ func (c *client) do(ctx context.Context, op history.Op, send func(context.Contex
 	w.locked(func() {
 		op.Stall = w.longest
 		op.Status = w.status
+		op.Misdated = w.misdated
 		op.RequestID = w.requestID
 		if op.Agent {
 			op.Via = c.target.gatewayAt(w.host)

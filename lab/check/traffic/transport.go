@@ -97,6 +97,7 @@ type watch struct {
 	connected bool
 	sent      bool
 	status    int
+	misdated  bool
 	// host and requestID are as the answer names them.
 	host, requestID string
 }
@@ -152,6 +153,9 @@ func (t watchedTransport) Do(request *http.Request) (*http.Response, error) {
 	w := request.Context().Value(watchKey{}).(*watch)
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = watchedBody{request.Body, w}
+	}
+	if signed, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date")); err == nil {
+		w.locked(func() { w.misdated = time.Since(signed).Abs() > 15*time.Minute })
 	}
 	response, err := t.RoundTrip(request)
 	if err != nil {

@@ -137,3 +137,21 @@ func TestOnlyItsVictimShowsThatAFaultBit(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterAWrongClockOnlyAMisdatedRequestMayGet403(t *testing.T) {
+	skew := fault(labapi.RoleGateway, labapi.Skew, "gateway-0")
+	skew[0].ByS = 3 * 24 * 3600
+	for name, c := range map[string]struct {
+		op       history.Op
+		misdated bool
+		want     Rule
+	}{
+		"misdated":       {put(116, 117, 403), true, ""},
+		"rightly dated":  {put(116, 117, 403), false, RuleExcuse},
+		"another error":  {put(116, 117, 500), true, RuleExcuse},
+		"once it serves": {put(200, 201, 403), true, RuleWritesSucceed},
+	} {
+		c.op.Misdated = c.misdated
+		wantRule(t, name, run(skew, c.op), c.want)
+	}
+}
