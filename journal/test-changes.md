@@ -1080,5 +1080,8 @@ A second reader met the same failure in a run of the suite at 040e791 (50 writes
 `TestChoresAndYoungObjectsOutliveAClockThatIsDaysFast` failed once in the suite. A PUT that began half a millisecond after the gateways' clocks had been put right got 403 `RequestTimeTooSkewed`.
 The Go SDK sets its signing clock by the last answer, and that was a refusal dated three days ahead. So by all signs the request was misdated, and its refusal right; the record did not hold the date.
 
-It now says whether a request was signed over 15 minutes off. Only such a request may get 403 after the undoing, and only until its gateway has served again (`TestAfterAWrongClockOnlyAMisdatedRequestMayGet403`).
-The seed, the load and the times are the same. **Nobody but its author has checked this yet.**
+It now says whether a request was signed over 15 minutes off. Only such a request may get that error after a wrong clock has been put right, and only until every gateway has served again (`TestAfterAWrongClockOnlyAMisdatedRequestMayGet403`).
+The seed, the load and the times are the same.
+
+A second reader agreed that the old rule was wrong, and accepted the change on two conditions, which it now meets: the first draft had excused any 403, and after any fault.
+Clients with expiring keys keep clocks of their own, so a run that has those beside `skew-by-days` could still fail so.

@@ -139,19 +139,24 @@ func TestOnlyItsVictimShowsThatAFaultBit(t *testing.T) {
 }
 
 func TestAfterAWrongClockOnlyAMisdatedRequestMayGet403(t *testing.T) {
+	const tooSkewed = "RequestTimeTooSkewed"
 	skew := fault(labapi.RoleGateway, labapi.Skew, "gateway-0")
 	skew[0].ByS = 3 * 24 * 3600
 	for name, c := range map[string]struct {
+		faults   []history.Fault
 		op       history.Op
+		code     string
 		misdated bool
 		want     Rule
 	}{
-		"misdated":       {put(116, 117, 403), true, ""},
-		"rightly dated":  {put(116, 117, 403), false, RuleExcuse},
-		"another error":  {put(116, 117, 500), true, RuleExcuse},
-		"once it serves": {put(200, 201, 403), true, RuleWritesSucceed},
+		"misdated":       {skew, put(116, 117, 403), tooSkewed, true, ""},
+		"rightly dated":  {skew, put(116, 117, 403), tooSkewed, false, RuleExcuse},
+		"another error":  {skew, put(116, 117, 403), "AccessDenied", true, RuleExcuse},
+		"another fault":  {fault(labapi.RoleGateway, labapi.Kill, "gateway-0"), put(101, 102, 403), tooSkewed, true, RuleExcuse},
+		"once it serves": {skew, put(200, 201, 403), tooSkewed, true, RuleWritesSucceed},
 	} {
+		c.op.Code = c.code
 		c.op.Misdated = c.misdated
-		wantRule(t, name, run(skew, c.op), c.want)
+		wantRule(t, name, run(c.faults, c.op), c.want)
 	}
 }

@@ -33,6 +33,7 @@ type activeFaults struct {
 	slowClients spans
 	conflicts   spans // the bucket answers some conditional writes with 409
 	skewed      spans // a gateway's clock is so wrong that it refuses every signature
+	misleading  spans // and until all serve again, a client may still sign by that clock
 	gap         spans // an entry of the log is lost with its copy, and not yet repaired or put back
 	// With the time to recover: the catalog may lack a majority, or the bucket may fail, or the linked one.
 	catalogOutage, bucketOutage, linkedOutage spans
@@ -111,6 +112,7 @@ func (w *activeFaults) addVictims(f history.Fault, served history.Time) {
 		w.struck[name] = w.struck[name].with(f.Asked, f.Undone)
 		if f.Action == labapi.Skew {
 			w.skewed = w.skewed.with(f.Asked, f.Undone)
+			w.misleading = w.misleading.with(f.Asked, served)
 		}
 		if f.Action == labapi.Pause {
 			w.paused[name] = w.paused[name].with(f.Asked, f.Undone)
@@ -166,6 +168,12 @@ func (w *activeFaults) addBacking(f history.Fault) {
 	if !f.LinkedOnly {
 		w.bucketOutage = w.bucketOutage.with(f.Asked, f.Undone+recoveryLimit)
 	}
+}
+
+// misled reports whether a request was refused for a date that its SDK had taken from a gateway's wrong clock.
+func (w *activeFaults) misled(op *history.Op) bool {
+	forItsDate := op.Code == "RequestTimeTooSkewed" || op.Kind == history.Head // whose answer has no code
+	return op.Misdated && op.Status == http.StatusForbidden && forItsDate && w.misleading.touch(op)
 }
 
 // metGap reports whether a write was refused while no rebuild would have reached its entry.

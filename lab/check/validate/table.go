@@ -67,8 +67,7 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 	case t.replacedUnder(op), t.metLock(op), t.metConflict(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op]:
 	case op.Status == http.StatusForbidden && t.faults.skewed.touch(op):
 	case row == Victim:
-		misdated := op.Misdated && op.Status == http.StatusForbidden
-		if !unavailable(op) && !misdated {
+		if !unavailable(op) && !t.faults.misled(op) {
 			t.breach(RuleExcuse, op, "")
 		}
 	case row == NoMajority, row == NoBucket, row == NoGateway:
