@@ -242,6 +242,7 @@ The last two look like the checker's mistakes. Its rules were left as they are, 
 
 At 9f9ae05, 165 of the 170 reproductions of the known bugs held. Two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit). In three a node or the object server did not start,
 probably because five cases ran at once and each picks its ports before it uses them. Those three held when run again at 903f015.
+Of the 32 older cases of defects, 29 held there, and three of salvage [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit). At ab06065 `make planted` ran to its end, and caught every bug.
 
 ## At af516af, the last product code
 

@@ -1078,7 +1078,7 @@ A second reader met the same failure in a run of the suite at 040e791 (50 writes
 ## The checker's own client signed three days ahead
 
 `TestChoresAndYoungObjectsOutliveAClockThatIsDaysFast` failed once in the suite. A PUT that began half a millisecond after the gateways' clocks had been put right got 403 `RequestTimeTooSkewed`.
-The Go SDK sets its signing clock by the last answer, and that was a refusal dated three days ahead. So by all signs the request was misdated, and its refusal right; the record did not hold the date.
+The Go SDK sets its signing clock by the last answer, and that was a refusal dated three days ahead. So by all signs the request was misdated, and its refusal right; the record did not hold the date. A later run, which did, had five such refusals just after the undoing.
 
 It now says whether a request was signed over 15 minutes off. Only such a request may get that error after a wrong clock has been put right, and only until every gateway has served again (`TestAfterAWrongClockOnlyAMisdatedRequestMayGet403`).
 The seed, the load and the times are the same.
