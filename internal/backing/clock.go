@@ -46,10 +46,13 @@ func (c *Clock) Date() time.Time {
 	if c == nil {
 		return time.Now()
 	}
-	earlier, later := c.Earlier(), c.Later()
-	lead := later.Sub(earlier)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	earlier, later := time.Now().Round(0), c.bucketTimeLocked()
+	if later.Before(earlier) {
+		earlier, later = later, earlier
+	}
+	lead := later.Sub(earlier)
 	leaderAgrees := c.leaderDate.Add(time.Since(c.leaderHeard)).Sub(earlier).Abs() < lead/2
 	seconded := time.Since(c.clientHeard) <= secondedFor && c.clientDate.Add(time.Since(c.clientHeard)).Sub(earlier) > lead/2
 	if lead >= leastOutvoted && lead <= mostOutvoted && leaderAgrees && !seconded {
@@ -124,6 +127,10 @@ func (c *Clock) Common(moment time.Time) time.Time {
 func (c *Clock) bucketTime() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.bucketTimeLocked()
+}
+
+func (c *Clock) bucketTimeLocked() time.Time {
 	if c.heard.IsZero() {
 		return time.Time{}
 	}

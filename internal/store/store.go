@@ -78,7 +78,7 @@ func New(cfg Config) *Store {
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.
-// It takes the later of two clocks: a date that was too early would expire early, and hide a change from If-Modified-Since.
+// backing.Clock.Date says which clock it goes by.
 func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Date().UnixMilli()).UTC() }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
