@@ -14,4 +14,4 @@ If a member's clocks are 3 s or more apart, and by the earlier one a version too
 **Test.** `TestAnUpgradeMakesNoVersionLate` and `TestANewLeaderMakesNoVersionLate` in `internal/store` and `TestOneFastClockMakesNoVersionLate` in `internal/metadata/catalog`, which fail without the fix.
 
 **Cost.** A rebuild lists all marks since the checkpoint once, in place of one listing for each batch. Not measured.
-A write that is about as late as a clock is slow now looks like a prompt one beside a fast clock: [that is open](bug-time-of-effect-is-unknown.md). It takes two faults of like size, where the old bug took one and hit every object.
+A write that is about as late as a clock is slow now looks like a prompt one beside a fast clock: [the gateways now tell the two apart](bug-late-write-beside-a-slow-clock.md). It took two faults of like size, where the old bug took one and hit every object.

@@ -79,7 +79,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	m, err = etcdnode.New(etcdnode.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), Reserve: etcdnode.ReserveFor(int64(c.Quota)),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
-		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
+		Network: nw, Bucket: bucket, Servers: way.Bucket, Clock: clock, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, clock, logger), Sweep: keylock.Sweep,
 		Examine: func(ctx context.Context) error { return vetted.Examine(ctx, logger) },
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {

@@ -33,6 +33,8 @@ const (
 type Clock interface {
 	Later() time.Time
 	Earlier() time.Time
+	// Agreed returns the one by which all gateways date their writes, or else the zero time.
+	Agreed() time.Time
 }
 
 // SetClock makes Apply note which versions take effect late. It must be called before that.
@@ -72,14 +74,18 @@ func (d *delays) noteDelay(key string, v *object.Version) {
 	}
 }
 
-// byTheClockOf lets a version's date outvote a fast clock. latest is when it took effect if the later clock is right.
+// byTheClockOf settles between two clocks that clearly differ. latest is when a version took effect if the later one is right.
 //
-// If the earlier one is right, that was one lead sooner. A mark's time may be two leads sooner, since latest
-// takes the bucket's clock for the slow one. Such a time is believed if it follows the date, by under half a lead.
+// The gateways decide, but they cannot say which clock was right when a mark was written. Without them the version's date
+// may outvote a fast clock. If the earlier one is right, it took effect one lead sooner. A mark's time may be two leads sooner,
+// since latest takes the bucket's clock for the slow one. Such a time is believed if it follows the date, by under half a lead.
 func (d *delays) byTheClockOf(date, latest, marked time.Time) time.Time {
 	lead := d.clock.Later().Sub(d.clock.Earlier())
 	if lead < leastOutvoted {
 		return latest
+	}
+	if now := d.clock.Agreed(); !now.IsZero() && marked.IsZero() {
+		return now
 	}
 	candidates := []time.Time{latest.Add(-lead)}
 	if !marked.IsZero() {

@@ -18,11 +18,19 @@ type heldUp struct {
 	now           time.Time
 	takes, behind time.Duration
 	diesAfterIt   bool
+	gateways      func(*heldUp) time.Time // the clock that they agree with, if any
 	written       bool
 }
 
 func (h *heldUp) Later() time.Time   { return h.now }
 func (h *heldUp) Earlier() time.Time { return h.now.Add(-h.behind) }
+
+func (h *heldUp) Agreed() time.Time {
+	if h.gateways == nil {
+		return time.Time{}
+	}
+	return h.gateways(h)
+}
 
 func (h *heldUp) Write(ctx context.Context, b catalog.Batch) error {
 	if h.written && h.diesAfterIt {
@@ -100,6 +108,26 @@ func TestOneFastClockMakesNoVersionLate(t *testing.T) {
 				h := c.heldUp
 				if modified := h.isModified(t, c.marked, since); modified != (since < delay) {
 					t.Errorf("after %s with a delay of %v, modified since %v after its date: %v", name, delay, since, modified)
+				}
+			}
+		}
+	}
+}
+
+func TestTheGatewaysSayWhichClockShowsHowLateAVersionIs(t *testing.T) {
+	const delay = 9 * time.Second
+	effective := datedAt.Add(delay)
+	for _, lead := range []time.Duration{7 * time.Second, delay, 15 * time.Second} {
+		for name, c := range map[string]heldUp{
+			"an entry and a slow clock": {now: effective, behind: lead, gateways: (*heldUp).Later},
+			"an entry and a fast clock": {now: effective.Add(lead), behind: lead, gateways: (*heldUp).Earlier},
+			"a batch and a slow clock":  {now: datedAt, takes: delay, behind: lead, gateways: (*heldUp).Later},
+			"a batch and a fast clock":  {now: datedAt.Add(lead), takes: delay, behind: lead, gateways: (*heldUp).Earlier},
+		} {
+			for since, want := range map[time.Duration]bool{0: false, 3 * time.Second: true, delay: true, delay + time.Second: false} {
+				h := c
+				if modified := h.isModified(t, time.Time{}, since); modified != want {
+					t.Errorf("after %s that is %v off, modified since %v after its date: %v", name, lead, since, modified)
 				}
 			}
 		}

@@ -27,6 +27,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
@@ -130,9 +131,9 @@ type server struct {
 // startServer returns early if ctx ends: etcd cannot be interrupted while it
 // asks a silent peer for the membership. Only a joiner asks, and a learner that
 // comes up late is stopped before anyone could promote it.
-func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, reserve int64) (*server, error) {
+func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, reserve int64, clock *backing.Clock) (*server, error) {
 	if cfg.NewCluster {
-		return newServer(cfg, epoch, reserve)
+		return newServer(cfg, epoch, reserve, clock)
 	}
 	type result struct {
 		server *server
@@ -140,7 +141,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, res
 	}
 	started := make(chan result)
 	go func() {
-		s, err := newServer(cfg, epoch, reserve)
+		s, err := newServer(cfg, epoch, reserve, clock)
 		select {
 		case started <- result{s, err}:
 		case <-ctx.Done():
@@ -157,7 +158,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, res
 	}
 }
 
-func newServer(cfg config.ServerConfig, epoch uint64, reserve int64) (*server, error) {
+func newServer(cfg config.ServerConfig, epoch uint64, reserve int64, clock *backing.Clock) (*server, error) {
 	etcd, err := etcdserver.NewServer(cfg)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(cfg.DataDir))
@@ -167,10 +168,13 @@ func newServer(cfg config.ServerConfig, epoch uint64, reserve int64) (*server, e
 		return nil, errors.Join(err, os.RemoveAll(cfg.DataDir))
 	}
 	etcd.Start()
+	options := []grpc.ServerOption{
+		grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit), etcdclient.HearDates(clock.NoteGateway),
+	}
 	s := &server{
 		etcd:    etcd,
 		peers:   etcdhttp.NewPeerHandler(cfg.Logger, etcd),
-		rpc:     v3rpc.Server(etcd, nil, hiding(reserve), grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit)),
+		rpc:     v3rpc.Server(etcd, nil, hiding(reserve), options...),
 		clients: newHandoff(),
 	}
 	return s, nil

@@ -41,6 +41,8 @@ type clock struct{ runs *atomic.Bool }
 
 func (c clock) Earlier() time.Time { return c.Later() }
 
+func (clock) Agreed() time.Time { return time.Time{} }
+
 func (c clock) Later() time.Time {
 	if c.runs.Load() {
 		return time.Now()
