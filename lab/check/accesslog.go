@@ -17,14 +17,14 @@ type accessLine struct {
 	Status    int
 }
 
-// noteAccessLines gives a history the status of each request, and the gateway behind each write that an agent acknowledged.
+// noteAccessLines gives a history the status of each request, and the gateway behind each write that got a definite answer through an agent.
 func noteAccessLines(h *history.History, lines map[string]accessLine) {
 	h.Logged = map[string]int{}
 	for id, line := range lines {
 		h.Logged[id] = line.Status
 	}
 	for i := range h.Ops {
-		if op := &h.Ops[i]; op.Agent && !op.Kind.Reads() && op.Outcome == history.Done {
+		if op := &h.Ops[i]; op.Agent && !op.Kind.Reads() && op.Outcome.Succeeded() {
 			op.Via = lines[op.RequestID].Gateway
 		}
 	}

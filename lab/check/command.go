@@ -76,7 +76,7 @@ type Command struct {
 	GatewayMemory float64  `default:"2" placeholder:"GB" help:"Memory within which a gateway must stay."`
 	// Idle gains the check that an idle store costs nothing and keeps no garbage. It is off because it waits for the platform's slow clocks. Turn
 	// it on after a change to the pool or the collector. No gain was measured. See journal/final-check.md.
-	Idle bool `help:"At the end, also wait for the idle cluster to release every instance and collect all garbage. With agents it needs --time-scale 1, since their tickets keep garbage for real minutes."`
+	Idle bool `help:"At the end, also wait for the idle cluster to release every instance and collect all garbage. With agents that can take 50 real minutes, since the tickets of killed ones keep their bytes."`
 
 	Endpoints     []string `group:"A cluster that runs elsewhere" placeholder:"URL" help:"Its gateways. Faults come from outside, so only safety is judged until --faults names them."`
 	Agents        []string `group:"A cluster that runs elsewhere" placeholder:"URL" help:"Its agents."`

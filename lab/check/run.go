@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/network"
 	"mayfly/lab/check/faults"
 	"mayfly/lab/check/history"
 	"mayfly/lab/check/traffic"
@@ -75,7 +78,11 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	stopSampling := sample(ctx, cluster.API, recorder)
 	defer stopSampling()
 
-	injector := &faults.Injector{Cluster: cluster.Cluster, Load: load, Recorder: recorder, Seed: c.Seed, Progress: os.Stdout}
+	memberTLS, err := memberTLSOf(cluster)
+	if err != nil {
+		return err
+	}
+	injector := &faults.Injector{Cluster: cluster.Cluster, MemberTLS: memberTLS, Load: load, Recorder: recorder, Seed: c.Seed, Progress: os.Stdout}
 	if err := c.play(ctx, injector, load); err != nil {
 		return err
 	}
@@ -104,11 +111,13 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	if target, err = targetOf(restarted); err != nil {
 		return err
 	}
+	leasesEnd := time.Now().Add(longestLease(recorder.History().Ops))
 	load.Audit(ctx, target, auditLimit)
-	if c.Idle {
-		err = c.awaitZero(ctx, restarted)
+	if !c.Idle {
+		_, err = fsck(ctx, restarted)
+		return err
 	}
-	return errors.Join(err, fsck(ctx, restarted, c.Idle))
+	return errors.Join(c.awaitZero(ctx, restarted), c.awaitCollection(ctx, restarted, leasesEnd))
 }
 
 func (c *Command) play(ctx context.Context, injector *faults.Injector, load *traffic.Traffic) error {
@@ -216,34 +225,84 @@ func (c *Command) awaitZero(ctx context.Context, cluster *harness.Cluster) error
 	}
 }
 
-// fsck fails if a segment is missing or, once the collector has had its time, if any garbage is left.
-func fsck(ctx context.Context, cluster *harness.Cluster, collected bool) error {
+// longestLease is how long the agents that the finale has killed may keep bytes from the collector: until their
+// tickets end, as docs/guide/agent.md gives that. These are real minutes at any time scale. Without agents it is 0.
+func longestLease(ops []history.Op) (longest time.Duration) {
+	const leastLife, lifePerMB = 15 * time.Minute, 10 * time.Second
+	const rounding = 5 * time.Minute // of a lease that outlives its gateway
+	for i := range ops {
+		if op := &ops[i]; op.Agent && op.Kind == history.Get {
+			longest = max(longest, leastLife+rounding+time.Duration(op.Version.Content.Size()/1e6)*lifePerMB)
+		}
+	}
+	return longest
+}
+
+// awaitCollection fails if garbage is left in an idle cluster. What a lease has kept gets the collector's 90 platform minutes from its end.
+func (c *Command) awaitCollection(ctx context.Context, cluster *harness.Cluster, leasesEnd time.Time) error {
+	const lookEvery = time.Minute
+	deadline := time.Now()
+	if len(cluster.Agents) > 0 {
+		deadline = leasesEnd.Add(time.Duration(float64(90*time.Minute) / c.TimeScale))
+	}
+	for {
+		last := !time.Now().Before(deadline)
+		clean, err := fsck(ctx, cluster)
+		if clean || err != nil {
+			return err
+		}
+		if last {
+			return errors.New("garbage is left in the bucket of an idle cluster")
+		}
+		fmt.Printf("the leases of killed agents may keep garbage for %v more\n", time.Until(deadline).Round(time.Second))
+		sleep.For(ctx, min(lookEvery, time.Until(deadline)))
+	}
+}
+
+// fsck fails if a segment is missing, and reports whether the bucket is free of garbage.
+func fsck(ctx context.Context, cluster *harness.Cluster) (clean bool, err error) {
 	bin := os.Getenv(harness.BinVariable)
 	if bin == "" {
 		self, err := os.Executable()
 		if err != nil {
-			return err
+			return false, err
 		}
 		bin = filepath.Dir(self)
 	}
-	var secrets struct{ Cluster string }
-	data, err := os.ReadFile(filepath.Join(cluster.Dir, "secrets.json"))
-	if err := errors.Join(err, json.Unmarshal(data, &secrets)); err != nil {
-		return err
+	links, err := linksOf(cluster)
+	if err != nil {
+		return false, err
 	}
 	command := exec.CommandContext(ctx, filepath.Join(bin, "mayfly"), "fsck", "--etcd", strings.Join(cluster.Etcd, ","),
 		"--backing-endpoint", cluster.Backing.Endpoint, "--backing-bucket", cluster.Backing.Bucket,
-		fmt.Sprint("--internal-tls=", strings.HasPrefix(cluster.Etcd[0], "https:")))
-	command.Env = append(os.Environ(), "MAYFLY_CLUSTER_SECRET="+secrets.Cluster,
+		fmt.Sprint("--internal-tls=", links.InternalTLS))
+	command.Env = append(os.Environ(), "MAYFLY_CLUSTER_SECRET="+links.ClusterSecret,
 		"AWS_ACCESS_KEY_ID="+cluster.Backing.AccessKey, "AWS_SECRET_ACCESS_KEY="+cluster.Backing.SecretKey)
 	output, err := command.CombinedOutput()
 	fmt.Printf("%s", output)
 	if err != nil {
-		return fmt.Errorf("fsck: %w", err)
+		return false, fmt.Errorf("fsck: %w", err)
 	}
-	clean := regexp.MustCompile(`Awaiting collection +0 .*\nPerhaps in flight +0 .*\nLeaked +0 `)
-	if collected && !clean.Match(output) {
-		return errors.New("garbage is left in the bucket of an idle cluster")
+	return regexp.MustCompile(`Awaiting collection +0 .*\nPerhaps in flight +0 .*\nLeaked +0 `).Match(output), nil
+}
+
+// linksOf returns what it takes to reach a cluster's members.
+func linksOf(cluster *harness.Cluster) (network.Config, error) {
+	var secrets struct{ Cluster string }
+	data, err := os.ReadFile(filepath.Join(cluster.Dir, "secrets.json"))
+	err = errors.Join(err, json.Unmarshal(data, &secrets))
+	return network.Config{InternalTLS: strings.HasPrefix(cluster.Etcd[0], "https:"), ClusterSecret: secrets.Cluster}, err
+}
+
+// memberTLSOf is nil for plain links.
+func memberTLSOf(cluster *harness.Cluster) (*tls.Config, error) {
+	links, err := linksOf(cluster)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	identity, err := network.New(links)
+	if err != nil {
+		return nil, err
+	}
+	return identity.ClientTLS(), nil
 }

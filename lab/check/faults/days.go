@@ -7,7 +7,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"mayfly/lab/check/history"
 )
@@ -54,14 +53,14 @@ func (in *Injector) Days(ctx context.Context, days int, day time.Duration) error
 func (in *Injector) tombstones(ctx context.Context) (map[string]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: in.Cluster.Etcd, Logger: zap.NewNop()})
+	etcd, err := in.dialMembers(in.Cluster.Etcd...)
 	if err != nil {
 		return nil, err
 	}
 	defer etcd.Close()
 	found, err := etcd.Get(ctx, tombstonePrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	if err != nil {
-		return nil, fmt.Errorf("reading the catalog's tombstones, which needs plain links: %w", err)
+		return nil, fmt.Errorf("reading the catalog's tombstones: %w", err)
 	}
 	keys := map[string]bool{}
 	for _, pair := range found.Kvs {

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -34,10 +35,12 @@ type Load interface {
 
 // Injector runs plans against one cluster.
 type Injector struct {
-	Cluster  labapi.Cluster
-	Load     Load
-	Recorder *history.Recorder
-	Seed     uint64
+	Cluster labapi.Cluster
+	// MemberTLS is nil for plain links.
+	MemberTLS *tls.Config
+	Load      Load
+	Recorder  *history.Recorder
+	Seed      uint64
 	// Progress gets a line for each episode.
 	Progress io.Writer
 }
@@ -84,9 +87,13 @@ func (in *Injector) closeFaults(undoing history.Time) {
 	})
 }
 
+func (in *Injector) dialMembers(urls ...string) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{Endpoints: urls, TLS: in.MemberTLS, Logger: zap.NewNop()})
+}
+
 // leader asks the members which of them leads, and says 0 if none will tell.
 func (in *Injector) leader(ctx context.Context) int {
-	if etcd, err := clientv3.New(clientv3.Config{Endpoints: in.Cluster.Etcd, Logger: zap.NewNop()}); err == nil {
+	if etcd, err := in.dialMembers(in.Cluster.Etcd...); err == nil {
 		defer etcd.Close()
 		for i, url := range in.Cluster.Etcd {
 			ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
@@ -102,13 +109,13 @@ func (in *Injector) leader(ctx context.Context) int {
 }
 
 // watchRejoin records when every member has answered a linearizable read, which only one that votes can. It gives
-// up at the end of the time to recover. It needs plain links, and without its record a member gets that whole time.
+// up at the end of the time to recover. Without its record a member gets that whole time.
 func (in *Injector) watchRejoin(ctx context.Context) {
 	phase := history.Phase{Kind: history.Rejoin, From: in.Recorder.Now()}
 	ctx, cancel := context.WithTimeout(ctx, settling)
 	defer cancel()
 	for _, url := range in.Cluster.Etcd {
-		for !answersARead(ctx, url) {
+		for !in.answersARead(ctx, url) {
 			sleep(ctx, 200*time.Millisecond)
 			if ctx.Err() != nil {
 				return
@@ -118,10 +125,10 @@ func (in *Injector) watchRejoin(ctx context.Context) {
 	in.Recorder.EndPhase(phase)
 }
 
-func answersARead(ctx context.Context, url string) bool {
+func (in *Injector) answersARead(ctx context.Context, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{url}, Logger: zap.NewNop()})
+	etcd, err := in.dialMembers(url)
 	if err != nil {
 		return false
 	}

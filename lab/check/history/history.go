@@ -99,6 +99,9 @@ const LinkedPrefix = "linked/"
 // AtOnce is in the name of every key whose parts are sent at the same time.
 const AtOnce = "at-once/"
 
+// UploadMark joins a key and an upload's id into the name of a watched upload.
+const UploadMark = "?uploadId="
+
 // StreamKey is the long object that one client reads without a break.
 const StreamKey = "stream"
 
@@ -120,7 +123,7 @@ type Op struct {
 	Gateway int `json:"gateway"`
 	// Agent means that the request went to an agent, and Gateway is that agent's number.
 	Agent bool `json:"agent,omitempty"`
-	// Via is the gateway that an agent named with its 503, or whose access log has the write that an agent acknowledged.
+	// Via is the gateway that an agent named with its 503, or whose access log has the write that an agent answered otherwise.
 	Via string `json:"via,omitempty"`
 	// Bypass means that it went straight to the linked bucket's own server, and not to Mayfly.
 	Bypass bool   `json:"bypass,omitempty"`

@@ -83,9 +83,6 @@ func classify(op *history.Op, err error, connected bool) history.Outcome {
 	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
 		op.Code = refusal.ErrorCode()
 	}
-	if op.Kind == history.CopyPart && op.Status == http.StatusOK && (op.Code == "SlowDown" || op.Code == "ServiceUnavailable") {
-		op.Status = http.StatusServiceUnavailable // a long copy is answered 200, as on S3, and refused in the body
-	}
 	conditional := op.IfMatch != 0 || op.IfAbsent
 	switch {
 	case err == nil:

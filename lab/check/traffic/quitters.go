@@ -192,7 +192,7 @@ func (q *quitter) quitAbort(ctx context.Context, key string) history.Op {
 	if upload.Outcome != history.Done {
 		return upload
 	}
-	_, id, _ := strings.Cut(upload.Upload, uploadMark)
+	_, id, _ := strings.Cut(upload.Upload, history.UploadMark)
 	q.giveUp(ctx, func(ctx context.Context, op history.Op) history.Op { return q.abort(ctx, op, &id) }, upload)
 	send, op := q.firstPart(upload)
 	op.MayBeClosed = true

@@ -281,7 +281,7 @@ func (t *Traffic) Audit(ctx context.Context, target Target, limit time.Duration)
 					if s, ok := settingOf(key); ok {
 						return t.newClient(i).readSetting(ctx, s)
 					}
-					if strings.Contains(key, uploadMark) {
+					if strings.Contains(key, history.UploadMark) {
 						return t.newClient(i).listParts(ctx, key)
 					}
 					return t.newClient(i).get(ctx, history.Op{Key: key}, span{}, nil)

@@ -119,7 +119,7 @@ func (c *client) sendWatchedPart(ctx context.Context, u handover, index int) his
 }
 
 func (c *client) putWatchedPart(ctx context.Context, op history.Op, part types.Part, body io.Reader) history.Op {
-	_, id, _ := strings.Cut(op.Upload, uploadMark)
+	_, id, _ := strings.Cut(op.Upload, history.UploadMark)
 	op.Kind = history.Part
 	op.Bytes = *part.Size
 	return c.do(ctx, op, func(ctx context.Context, op *history.Op) error {
@@ -167,7 +167,7 @@ func (c *client) finish(ctx context.Context, u *handover) history.Op {
 	for _, p := range u.parts {
 		chosen = append(chosen, types.CompletedPart{PartNumber: p.PartNumber, ETag: p.ETag})
 	}
-	_, id, _ := strings.Cut(u.complete.Upload, uploadMark)
+	_, id, _ := strings.Cut(u.complete.Upload, history.UploadMark)
 	return c.complete(ctx, u.complete, &id, chosen)
 }
 

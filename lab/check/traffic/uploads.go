@@ -17,9 +17,6 @@ import (
 	"mayfly/lab/check/history"
 )
 
-// uploadMark joins a key and an upload's id into the name of a watched upload.
-const uploadMark = "?uploadId="
-
 // watchedUploads are those that one client writes while others list them.
 type watchedUploads struct {
 	mu    sync.Mutex
@@ -72,7 +69,7 @@ func (c *client) copyInParts(ctx context.Context, uploads *watchedUploads) histo
 		return last
 	}
 	uploads.add(last.Upload)
-	_, id, _ := strings.Cut(last.Upload, uploadMark)
+	_, id, _ := strings.Cut(last.Upload, history.UploadMark)
 	op := history.Op{Kind: history.Complete, Key: target.name, Version: version, Upload: last.Upload}
 	parts, last := c.copyParts(ctx, history.Op{Key: op.Key, Upload: op.Upload, Source: from.Key, IfMatch: version.Content}, id)
 	if c.random.IntN(8) == 0 {
@@ -93,7 +90,7 @@ func (c *client) beginWatched(ctx context.Context, key string, version history.V
 	return c.do(ctx, history.Op{Kind: history.Begin, Key: key, Parts: versionOf(nil)}, func(ctx context.Context, op *history.Op) error {
 		answer, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.bucket, Key: &op.Key, Metadata: describe(version)})
 		if err == nil {
-			op.Upload = op.Key + uploadMark + aws.ToString(answer.UploadId)
+			op.Upload = op.Key + history.UploadMark + aws.ToString(answer.UploadId)
 		}
 		return err
 	})
@@ -152,7 +149,7 @@ func (c *client) watchUploads(ctx context.Context, uploads *watchedUploads) hist
 
 // listParts is recorded as a GET of the upload.
 func (c *client) listParts(ctx context.Context, name string) history.Op {
-	key, id, _ := strings.Cut(name, uploadMark)
+	key, id, _ := strings.Cut(name, history.UploadMark)
 	return c.do(ctx, history.Op{Kind: history.Get, Key: name}, func(ctx context.Context, op *history.Op) error {
 		page, err := c.s3.ListParts(ctx, &s3.ListPartsInput{Bucket: &c.bucket, Key: &key, UploadId: &id})
 		if err == nil {
@@ -163,7 +160,7 @@ func (c *client) listParts(ctx context.Context, name string) history.Op {
 }
 
 func (c *client) listUploads(ctx context.Context, name string) history.Op {
-	key, id, _ := strings.Cut(name, uploadMark)
+	key, id, _ := strings.Cut(name, history.UploadMark)
 	return c.do(ctx, history.Op{Kind: history.ListUploads, Key: name}, func(ctx context.Context, op *history.Op) error {
 		page, err := c.s3.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: &c.bucket, Prefix: &key})
 		if err == nil {

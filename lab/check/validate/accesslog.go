@@ -2,6 +2,7 @@ package validate
 
 import (
 	"fmt"
+	"net/http"
 	"time"
 
 	"mayfly/lab/check/history"
@@ -20,15 +21,20 @@ func (v *Verdict) checkAccessLog(h *history.History) {
 	lost := linesLost(h.Faults)
 	for i := range h.Ops {
 		op := &h.Ops[i]
-		if op.Bypass || op.RequestID == "" || !op.Outcome.Succeeded() {
+		refusedInBody := keptAlive(op) && refused(op)
+		if op.Bypass || op.RequestID == "" || !op.Outcome.Succeeded() && !refusedInBody {
 			continue
+		}
+		answered := op.Status
+		if refusedInBody {
+			answered = http.StatusServiceUnavailable
 		}
 		status, found := h.Logged[op.RequestID]
 		// Nothing says which gateway an agent's answer came from.
 		excused := lost[op.Endpoint()].touch(op) || op.Agent && lost[""].touch(op)
 		switch {
-		case found && status != op.Status:
-			v.breach(RuleLogged, op, fmt.Sprintf("answered %d, and logged as %d", op.Status, status))
+		case found && status != answered:
+			v.breach(RuleLogged, op, fmt.Sprintf("answered %d, and logged as %d", answered, status))
 		case found:
 			v.Logged++
 		case !excused:

@@ -1,7 +1,6 @@
 package validate
 
 import (
-	"net/http"
 	"time"
 
 	"mayfly/lab/check/history"
@@ -39,7 +38,7 @@ func (w *activeFaults) addForAgents(f history.Fault, served history.Time) {
 // excusesWrite reports whether an agent answered 503 to a write, and named a faulty gateway as the one that had it.
 func (w *activeFaults) excusesWrite(op *history.Op) bool {
 	sentOnce := !op.Kind.Reads() || op.Kind == history.AssumeRole
-	return op.Agent && sentOnce && op.Status == http.StatusServiceUnavailable && w.writeAtRisk[op.Via].touch(op)
+	return op.Agent && sentOnce && refused(op) && w.writeAtRisk[op.Via].touch(op)
 }
 
 // refusedLate reports whether such a write waited too long for its 503. The limit counts from the fault, if the

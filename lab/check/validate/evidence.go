@@ -16,7 +16,8 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 			v.add(RuleEvidence, 0, fmt.Sprintf(format, args...))
 		}
 	}
-	succeeded, reads := v.Total.Succeeded(), v.Total.Reads-v.Total.FailedReads-auditsOfQuitters(h)
+	extra := extraListings(h)
+	succeeded, reads := v.Total.Succeeded()-extra, v.Total.Reads-v.Total.FailedReads-auditsOfQuitters(h)-extra
 	need(succeeded >= demands.MinOps, "%d operations succeeded, of the %d needed", succeeded, demands.MinOps)
 	need(2*v.StripedReads >= reads, "only %d of %d answered reads were of striped objects", v.StripedReads, reads)
 	if demands.Chores {
@@ -97,6 +98,19 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 	need(metLimit, "the bucket never reached its rate limit")
 	need(!demands.NeedsMemory || stats.Instances.BytesOut >= v.BytesChecked/10, "under a tenth of the bytes read came from instances")
 	need(!demands.NeedsGC || stats.Backing.DeleteRequests > 0, "no garbage was collected")
+}
+
+// extraListings counts the answered listings of uploads, of parts and of later pages. Their clients are not paced, so
+// how many there are says how fast the machine is. The run must have teeth without them.
+func extraListings(h *history.History) (count int) {
+	for i := range h.Ops {
+		op := &h.Ops[i]
+		listsParts := op.Kind == history.Get && strings.Contains(op.Key, history.UploadMark) && !strings.Contains(op.Key, history.Quitting)
+		if op.Outcome.Succeeded() && (listsParts || op.Kind == history.ListUploads || op.After != "") {
+			count++
+		}
+	}
+	return count
 }
 
 // auditsOfQuitters counts the last readings of their keys. Those are many and small, and say nothing of the read path.

@@ -57,11 +57,14 @@ func TestAnAgentsTimeToRefuseAnOlderWriteCountsFromTheFault(t *testing.T) {
 }
 
 func TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt(t *testing.T) {
+	conditional := put(99, 101, 412)
+	conditional.IfAbsent = true
 	for name, c := range map[string]struct {
 		write history.Op
 		want  Rule
 	}{
 		"the victim had it":       {viaAgent("gateway-0", put(99, 101, 200)), ""},
+		"the victim refused it":   {viaAgent("gateway-0", ending(conditional, history.Refused)), ""},
 		"another gateway had it":  {viaAgent("gateway-1", put(99, 101, 200)), RuleWritesSucceed},
 		"nobody knows who had it": {viaAgent("", put(99, 101, 200)), RuleWritesSucceed},
 		"it ended before the cut": {viaAgent("gateway-0", put(98, 99, 200)), RuleWritesSucceed},
@@ -71,9 +74,9 @@ func TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt(t *testing
 		refused.Code = "SlowDown"
 		refused.Key = history.LinkedPrefix + "k"
 		c.write.Key = refused.Key
-		audit := get(1000, 1001, 200)
-		audit.Key = refused.Key
-		wantRule(t, name, run(fault(labapi.RoleGateway, labapi.Cut, "gateway-0"), c.write, refused, audit), c.want)
+		earlier, audit := put(0, 1, 200), get(1000, 1001, 200)
+		earlier.Key, audit.Key = refused.Key, refused.Key
+		wantRule(t, name, run(fault(labapi.RoleGateway, labapi.Cut, "gateway-0"), earlier, c.write, refused, audit), c.want)
 	}
 }
 
@@ -158,5 +161,26 @@ func TestAfterAWrongClockOnlyAMisdatedRequestMayGet403(t *testing.T) {
 		c.op.Code = c.code
 		c.op.Misdated = c.misdated
 		wantRule(t, name, run(c.faults, c.op), c.want)
+	}
+}
+
+func TestAClientWithAnExpiringKeyMayBeMisledForOneMoreRequest(t *testing.T) {
+	skew := fault(labapi.RoleGateway, labapi.Skew, "gateway-0")
+	skew[0].ByS = 3 * 24 * 3600
+	key := &history.Grant{Expires: at(3600)}
+	for name, c := range map[string]struct {
+		grant  *history.Grant
+		before float64
+		want   Rule
+	}{
+		"its last answer had the wrong date": {key, 114, ""},
+		"its last answer had the right one":  {key, 116, RuleWritesSucceed},
+		"it has the lasting key":             {nil, 114, RuleWritesSucceed},
+	} {
+		misdated := put(118, 119, 403)
+		misdated.Code, misdated.Misdated, misdated.Grant = "RequestTimeTooSkewed", true, c.grant
+		h := run(skew, get(c.before, c.before+0.5, 200), misdated)
+		h.Phases = append(h.Phases, history.Phase{Kind: history.Recovery, From: at(115), To: at(117)})
+		wantRule(t, name, h, c.want)
 	}
 }

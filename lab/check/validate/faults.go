@@ -21,6 +21,12 @@ const (
 	hangLimit     = 30 * time.Second
 )
 
+// These are from the guides.
+const (
+	keepAliveTime = 10 * time.Second // after which a long copy is answered 200
+	changeTime    = 20 * time.Second // for which a linked bucket that answers others may leave a change unanswered
+)
+
 // activeFaults says which rows of the table apply at each moment. What excuses the
 // store is drawn as wide as the fault may have been; what accuses it, as narrow.
 type activeFaults struct {
@@ -34,7 +40,11 @@ type activeFaults struct {
 	conflicts   spans // the bucket answers some conditional writes with 409
 	skewed      spans // a gateway's clock is so wrong that it refuses every signature
 	misleading  spans // and until all serve again, a client may still sign by that clock
-	gap         spans // an entry of the log is lost with its copy, and not yet repaired or put back
+	// mostAhead is by how much such a clock was fast. nextAfterSkew has each client's next request after one that met it.
+	mostAhead     time.Duration
+	nextAfterSkew map[*history.Op]bool
+	bucketFault   spans // of any kind that may leave a request unanswered, without the time to recover
+	gap           spans // an entry of the log is lost with its copy, and not yet repaired or put back
 	// With the time to recover: the catalog may lack a majority, or the bucket may fail, or the linked one.
 	catalogOutage, bucketOutage, linkedOutage spans
 	// rebuild is when a majority was lost together with some member's data, without the time to recover.
@@ -79,7 +89,21 @@ func newActiveFaults(h *history.History) *activeFaults {
 			w.disturbed = w.disturbed.with(f.Asked, f.Undone)
 		}
 	}
+	w.nextAfterSkew = nextAfter(w.skewed, h.Ops)
 	return w
+}
+
+// nextAfter returns the requests whose client's previous one touched a span.
+func nextAfter(s spans, ops []history.Op) map[*history.Op]bool {
+	next, touched := map[*history.Op]bool{}, map[int]bool{}
+	for i := range ops {
+		op := &ops[i]
+		if touched[op.Client] {
+			next[op] = true
+		}
+		touched[op.Client] = s.touch(op)
+	}
+	return next
 }
 
 // excusesNothing holds that no answer may depend on a hang-up, or on a clock for as long as signatures are accepted.
@@ -113,6 +137,7 @@ func (w *activeFaults) addVictims(f history.Fault, served history.Time) {
 		if f.Action == labapi.Skew {
 			w.skewed = w.skewed.with(f.Asked, f.Undone)
 			w.misleading = w.misleading.with(f.Asked, served)
+			w.mostAhead = max(w.mostAhead, time.Duration(f.ByS)*time.Second)
 		}
 		if f.Action == labapi.Pause {
 			w.paused[name] = w.paused[name].with(f.Asked, f.Undone)
@@ -155,6 +180,7 @@ func (w *activeFaults) addBacking(f history.Fault) {
 		return // it excuses nothing else while there is a catalog
 	case labapi.Throttle:
 		w.throttled = w.throttled.with(f.Asked, f.Undone)
+		w.bucketFault = w.bucketFault.with(f.Asked, f.Undone)
 		return
 	case labapi.Conflicts:
 		w.conflicts = w.conflicts.with(f.Asked, f.Undone)
@@ -164,6 +190,7 @@ func (w *activeFaults) addBacking(f history.Fault) {
 			w.noBucket = w.noBucket.with(f.Began, f.Undoing)
 		}
 	}
+	w.bucketFault = w.bucketFault.with(f.Asked, f.Undone)
 	w.linkedOutage = w.linkedOutage.with(f.Asked, f.Undone+recoveryLimit)
 	if !f.LinkedOnly {
 		w.bucketOutage = w.bucketOutage.with(f.Asked, f.Undone+recoveryLimit)
@@ -171,15 +198,16 @@ func (w *activeFaults) addBacking(f history.Fault) {
 }
 
 // misled reports whether a request was refused for a date that its SDK had taken from a gateway's wrong clock.
+// The requests that show that a gateway serves put that SDK right, but a client with an expiring key has one of its own.
 func (w *activeFaults) misled(op *history.Op) bool {
 	forItsDate := op.Code == "RequestTimeTooSkewed" || op.Kind == history.Head // whose answer has no code
-	return op.Misdated && op.Status == http.StatusForbidden && forItsDate && w.misleading.touch(op)
+	mayBeMisled := w.misleading.touch(op) || op.Grant != nil && w.nextAfterSkew[op]
+	return op.Misdated && op.Status == http.StatusForbidden && forItsDate && mayBeMisled
 }
 
 // metGap reports whether a write was refused while no rebuild would have reached its entry.
 func (w *activeFaults) metGap(op *history.Op) bool {
-	refused := op.Status == http.StatusServiceUnavailable && op.Code == "ServiceUnavailable"
-	return refused && !op.Kind.Reads() && !op.Linked() && w.gap.touch(op)
+	return refused(op) && op.Code == "ServiceUnavailable" && !op.Kind.Reads() && !op.Linked() && w.gap.touch(op)
 }
 
 // noBucketFor is when the bucket that has the request's key was certainly away.

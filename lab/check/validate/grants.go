@@ -48,10 +48,21 @@ func (v *Verdict) checkGrants(h *history.History) {
 			v.wantDenied(op, &v.ExpiringKeys.OutOfScope, "out of scope")
 		case op.Outcome != history.Denied:
 			v.ExpiringKeys.Accepted++
-		case op.Return < g.Expires-clockSlack && g.Revoked == 0:
+		case op.Return < g.Expires-clockSlack && g.Revoked == 0 && !faults.deniedByAWrongClock(op):
 			v.breach(RuleKeysAccepted, op, op.Code)
 		}
 	}
+}
+
+// deniedByAWrongClock reports whether a valid key had expired by the clock of the gateway that judged it.
+// The 403 of a HEAD has no code, and may also be for the date of its signature.
+func (w *activeFaults) deniedByAWrongClock(op *history.Op) bool {
+	skewed := w.skewed.touch(op) && (op.Agent || w.struck[op.Endpoint()].touch(op))
+	if op.Kind == history.Head && op.Status == http.StatusForbidden {
+		return skewed || w.misled(op)
+	}
+	saysExpired := op.Code == "ExpiredToken" || op.Kind == history.Head
+	return skewed && saysExpired && op.Return+w.mostAhead >= op.Grant.Expires
 }
 
 func (v *Verdict) wantDenied(op *history.Op, count *int, why string) {
@@ -68,7 +79,7 @@ func endedWithItsKey(op *history.Op) bool {
 	if op.Grant == nil || op.Grant.Revoked == 0 || op.Call > op.Grant.Revoked+revocationLimit {
 		return false
 	}
-	return op.Outcome == history.Broken || !op.Kind.Reads() && op.Status == http.StatusServiceUnavailable
+	return op.Outcome == history.Broken || !op.Kind.Reads() && refused(op)
 }
 
 // outlivedItsKey reports whether a write got 503 because its key expired while it was under way.

@@ -81,6 +81,9 @@ func (t table) replacedUnder(op *history.Op) bool {
 
 // lockedKeys returns when each linked key may be held for a change whose fate its gateway did not learn,
 // or could not tell. A change that was itself refused for that prolongs nothing.
+//
+// Both can end with SlowDown, and only the time tells them apart. A change that was sent is given changeTime,
+// and one that waits for its key is refused sooner.
 func (w *activeFaults) lockedKeys(ops []history.Op) map[string]spans {
 	locked := map[string]spans{}
 	for i := range ops {
@@ -88,9 +91,12 @@ func (w *activeFaults) lockedKeys(ops []history.Op) map[string]spans {
 		if !op.Linked() || op.Bypass || op.Kind.Reads() {
 			continue
 		}
-		unknown := op.Outcome == history.Failed && (op.Code != "SlowDown" || w.throttled.touch(op))
-		struck := w.struck[op.Endpoint()].touch(op) || op.Outcome == history.Done && w.struck[op.Via].touch(op)
-		if unknown || struck && op.Code != "SlowDown" {
+		struck := w.struck[op.Endpoint()].touch(op) || w.struck[op.Via].touch(op)
+		unknown := op.Outcome == history.Failed || struck
+		if op.Code == "SlowDown" {
+			unknown = op.Return-op.Call >= changeTime && (w.bucketFault.touch(op) || struck)
+		}
+		if unknown {
 			locked[op.Key] = locked[op.Key].with(op.Call, op.Return+lockLimit)
 		}
 	}
@@ -100,7 +106,7 @@ func (w *activeFaults) lockedKeys(ops []history.Op) map[string]spans {
 // metLock reports whether a linked change got the SlowDown that such a change allows, or a rebuild of the catalog.
 func (t table) metLock(op *history.Op) bool {
 	_, rebuilt := t.faults.rebuild.first(op.Call-lockLimit, op.Return)
-	return op.Linked() && !op.Kind.Reads() && op.Code == "SlowDown" && (rebuilt || t.locked[op.Key].touch(op))
+	return op.Linked() && !op.Kind.Reads() && slowedDown(op) && (rebuilt || t.locked[op.Key].touch(op))
 }
 
 // metConflict reports whether a linked write with a condition of its client's got the 409 that its bucket may give to such a write.

@@ -153,3 +153,67 @@ func TestFaultsFromOutsideAreJudgedByTheTable(t *testing.T) {
 		wantRule(t, name, h, c.want)
 	}
 }
+
+// The bucket hangs from 100 s to 115 s, and its time to recover ends at 135 s.
+func TestASlowDownLocksALinkedKeyOnlyIfTheBucketMayHaveLeftItsChangeUnanswered(t *testing.T) {
+	var (
+		hangs     = fault(labapi.RoleBacking, labapi.Hangs, "backing")
+		throttled = fault(labapi.RoleBacking, labapi.Throttle, "backing")
+		paused    = fault(labapi.RoleGateway, labapi.Pause, "gateway-0")
+		instances = fault(labapi.RoleInstance, labapi.Pause, "an instance")
+	)
+	for name, c := range map[string]struct {
+		faults  []history.Fault
+		first   history.Op
+		key     string
+		at      float64
+		excused bool
+	}{
+		"unanswered":                    {hangs, put(101, 123, 503), "k", 182, true},
+		"unanswered by a slow bucket":   {throttled, put(101, 123, 503), "k", 182, true},
+		"unanswered across a pause":     {paused, put(101, 123, 503), "k", 182, true},
+		"over a minute later":           {hangs, put(101, 123, 503), "k", 184, false},
+		"another key":                   {hangs, put(101, 123, 503), "other", 150, false},
+		"refused behind another":        {hangs, put(101, 103, 503), "k", 150, false},
+		"refused after waiting in line": {hangs, put(101, 117, 503), "k", 150, false},
+		"refused by a slow bucket":      {throttled, put(101, 103, 503), "k", 150, false},
+		"sent after the fault":          {hangs, put(116, 138, 503), "k", 150, false},
+		"beside a sound bucket":         {instances, put(101, 123, 503), "k", 150, false},
+	} {
+		later := put(c.at, c.at+2, 503)
+		c.first.Key, later.Key = history.LinkedPrefix+"k", history.LinkedPrefix+c.key
+		c.first.Code, later.Code = "SlowDown", "SlowDown"
+		blamed := slices.ContainsFunc(Judge(run(c.faults, c.first, later), Demands{}).Violations, func(v Violation) bool {
+			return v.Rule == RuleWritesSucceed && v.At == later.Return
+		})
+		if blamed == c.excused {
+			t.Errorf("%s: blamed is %v", name, blamed)
+		}
+	}
+}
+
+func TestAValidKeyMayBeDeniedOnlyByAClockThatIsWrong(t *testing.T) {
+	const expired, threeDays = "ExpiredToken", 3 * 24 * 3600
+	for name, c := range map[string]struct {
+		victim string
+		by     int64
+		op     history.Op
+		code   string
+		want   Rule
+	}{
+		"expired by that clock":      {"gateway-0", threeDays, get(101, 102, 400), expired, ""},
+		"so, for a HEAD":             {"gateway-0", threeDays, request(history.Head, 101, 102, 400), "BadRequest", ""},
+		"a HEAD's date":              {"gateway-0", -threeDays, request(history.Head, 101, 102, 403), "Forbidden", ""},
+		"not expired even by that":   {"gateway-0", 1800, get(101, 102, 400), expired, RuleKeysAccepted},
+		"the clock is slow":          {"gateway-0", -threeDays, get(101, 102, 400), expired, RuleKeysAccepted},
+		"another error":              {"gateway-0", threeDays, get(101, 102, 403), "AccessDenied", RuleKeysAccepted},
+		"another gateway's clock":    {"gateway-1", threeDays, get(101, 102, 400), expired, RuleKeysAccepted},
+		"once the clock is right":    {"gateway-0", threeDays, get(116, 117, 400), expired, RuleKeysAccepted},
+		"a HEAD, once that is right": {"gateway-0", threeDays, request(history.Head, 116, 117, 403), "Forbidden", RuleKeysAccepted},
+	} {
+		skew := fault(labapi.RoleGateway, labapi.Skew, c.victim)
+		skew[0].ByS = c.by
+		c.op.Code, c.op.Grant = c.code, &history.Grant{Expires: at(3600)}
+		wantRule(t, name, run(skew, ending(c.op, history.Denied)), c.want)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"mayfly/lab/check/history"
+	"mayfly/lab/cluster/labapi"
 )
 
 func TestAWriteMayFailOnlyIfItsKeyExpiresMeanwhile(t *testing.T) {
@@ -28,5 +29,46 @@ func TestACopyInPartsMayFailOnlyOntoItselfAndBesideAChange(t *testing.T) {
 	part.Source = "other"
 	if excused(put(3, 4, 200)) {
 		t.Error("a copy of another key was excused")
+	}
+}
+
+func TestOnlyALongCopyMayBeRefusedInTheBodyOfA200(t *testing.T) {
+	var (
+		hangs     = fault(labapi.RoleBacking, labapi.Hangs, "backing")
+		away      = fault(labapi.RoleBacking, labapi.Pause, "backing")
+		throttled = fault(labapi.RoleBacking, labapi.Throttle, "backing")
+	)
+	const own, linked = "k", history.LinkedPrefix + "k"
+	for name, c := range map[string]struct {
+		faults    []history.Fault
+		kind      history.Kind
+		key, code string
+		took      float64
+		logged    int
+		want      Rule
+	}{
+		"a copy":                    {hangs, history.Copy, linked, "SlowDown", 15, 503, ""},
+		"a part":                    {hangs, history.CopyPart, own, "ServiceUnavailable", 15, 503, ""},
+		"a linked Complete":         {hangs, history.Complete, linked, "ServiceUnavailable", 15, 503, ""},
+		"a copy that breaks off":    {hangs, history.Copy, linked, "", 15, 503, ""},
+		"beside a slow bucket":      {throttled, history.Copy, own, "SlowDown", 15, 503, ""},
+		"a short copy":              {hangs, history.Copy, linked, "SlowDown", 9, 503, RuleRefusal},
+		"a short part":              {hangs, history.CopyPart, own, "SlowDown", 9, 503, RuleRefusal},
+		"short, and broken off":     {hangs, history.Copy, linked, "", 9, 503, RuleRefusal},
+		"short, beside a slow one":  {throttled, history.Copy, own, "SlowDown", 9, 503, RuleSlowDown},
+		"an own Complete":           {hangs, history.Complete, own, "SlowDown", 15, 503, RuleRefusal},
+		"a PUT":                     {hangs, history.Put, linked, "SlowDown", 15, 503, RuleRefusal},
+		"another error":             {hangs, history.Copy, linked, "InternalError", 15, 500, RuleRefusal},
+		"logged as a success":       {hangs, history.Copy, linked, "SlowDown", 15, 200, RuleLogged},
+		"late for a bucket's death": {away, history.Copy, linked, "ServiceUnavailable", 11, 503, RuleQuickRefusal},
+		"with no fault":             {nil, history.Copy, own, "ServiceUnavailable", 15, 503, RuleWritesSucceed},
+	} {
+		op := ending(request(c.kind, 101, 101+c.took, 200), history.Failed)
+		op.Key, op.Code, op.RequestID = c.key, c.code, "id"
+		audit := ending(get(1000, 1001, 404), history.Absent)
+		audit.Key, audit.Version = linked, history.Version{}
+		h := run(c.faults, op, audit)
+		h.Logged = map[string]int{"id": c.logged}
+		wantRule(t, name, h, c.want)
 	}
 }

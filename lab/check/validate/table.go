@@ -65,19 +65,20 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 	case op.Kind == history.AssumeRole && !op.Agent && row != Victim:
 		t.breach(RuleReadsSucceed, op, "issuing needs neither the catalog nor the bucket")
 	case t.replacedUnder(op), t.metLock(op), t.metConflict(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op]:
-	case op.Status == http.StatusForbidden && t.faults.skewed.touch(op):
+	case op.Status == http.StatusForbidden && t.faults.skewed.touch(op), t.faults.misled(op):
 	case row == Victim:
-		if !unavailable(op) && !t.faults.misled(op) {
+		if !unavailable(op) {
 			t.breach(RuleExcuse, op, "")
 		}
 	case row == NoMajority, row == NoBucket, row == NoGateway:
-		// Once a body has begun, breaking off is the only way to refuse.
-		if op.Status != http.StatusServiceUnavailable && op.Outcome != history.Broken {
+		// Once a body has begun, breaking off may be the only way to refuse.
+		brokeOff := op.Outcome == history.Broken || keptAlive(op) && op.Code == ""
+		if !refused(op) && !brokeOff {
 			t.breach(RuleRefusal, op, string(row))
 		}
 	case t.faults.excusesWrite(op), t.faults.metGap(op):
 	case row == SlowBucket && !op.Kind.Reads():
-		if op.Code != "SlowDown" {
+		if !slowedDown(op) {
 			t.breach(RuleSlowDown, op, "")
 		}
 	case op.Kind.Reads():
@@ -90,8 +91,22 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 // unavailable reports whether a request got 503, or lost its connection before the end of any answer.
 func unavailable(op *history.Op) bool {
 	cutShort := op.Status == 0 || op.Status < http.StatusMultipleChoices && op.Code == ""
-	return cutShort || op.Status == http.StatusServiceUnavailable
+	return cutShort || refused(op)
 }
+
+// keptAlive reports whether a call may have been answered 200 before its outcome was known, as S3 does.
+// That is for copies and a linked Complete, and only once they have taken keepAliveTime.
+func keptAlive(op *history.Op) bool {
+	mayBeLong := op.Kind == history.Copy || op.Kind == history.CopyPart || op.Kind == history.Complete && op.Linked()
+	return mayBeLong && op.Status == http.StatusOK && op.Return-op.Call >= keepAliveTime
+}
+
+// refused reports whether a request got 503, or one of its two errors in the body of an answer that was kept alive.
+func refused(op *history.Op) bool {
+	return op.Status == http.StatusServiceUnavailable || keptAlive(op) && (op.Code == "SlowDown" || op.Code == "ServiceUnavailable")
+}
+
+func slowedDown(op *history.Op) bool { return refused(op) && op.Code == "SlowDown" }
 
 // inMemory reports whether a hot object had been read, with nothing going
 // wrong since, for long enough before the bucket failed to be in memory.

@@ -159,6 +159,27 @@ func TestRulesOfTheWholeRun(t *testing.T) {
 	}
 }
 
+func TestListingsOfUploadsAndPagesNeitherBluntARunNorPadIt(t *testing.T) {
+	const upload = "k" + history.UploadMark + "1"
+	for name, listing := range map[string]history.Op{
+		"uploads":     {Kind: history.ListUploads, Key: upload, Outcome: history.Done},
+		"parts":       {Kind: history.Get, Key: upload, Outcome: history.Absent},
+		"later pages": {Kind: history.List, After: "j", Outcome: history.Done},
+	} {
+		h := run(nil, slices.Repeat([]history.Op{listing}, 10)...)
+		if got := broken(h, Demands{MinOps: 4}); got != nil {
+			t.Errorf("%s: got %q", name, got)
+		}
+		if got := broken(h, Demands{MinOps: 5}); !slices.Equal(got, []Rule{RuleEvidence}) {
+			t.Errorf("%s, with too few other operations: got %q", name, got)
+		}
+		h.Ops[11].Kind, h.Ops[12].Kind = history.Head, history.Head
+		if got := broken(h, Demands{}); !slices.Equal(got, []Rule{RuleEvidence}) {
+			t.Errorf("%s, with too few striped reads: got %q", name, got)
+		}
+	}
+}
+
 func TestASoakMustHaveSlowReadsAnOutageAndABacklog(t *testing.T) {
 	if got := broken(run(nil), Demands{Soak: true}); !slices.Equal(got, []Rule{RuleEvidence, RuleEvidence, RuleEvidence}) {
 		t.Errorf("got %q", got)
