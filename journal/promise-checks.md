@@ -258,3 +258,16 @@ A fifth tester, who wrote none of the store, made these runs one at a time, on e
 
 Of 46 slow downloads of a deleted key, 15 broke off, each as the judge allows beside a fault. They were not examined one by one. The faults were short, no run had the episode `relay`, and the trials were not repeated.
 So these runs say nothing of the promises that the recorder leaves out, nor of the open bugs, one of which [showed again](seventh-review.md#the-last-fixes) by hand (P16).
+
+## The checker's own mistakes
+
+These runs had five cores of a busy machine, which builds, unit tests and the light runs shared. None is left out. *All kinds* is
+`--clients 32 --rate 200 --up=--agents=3 --retries --late --parts --linked --expiring-keys --up=--tls --up=--https`.
+
+| product | seed | flags | operations | faults | load | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20a6b0f | 923561903 | all kinds, `--only ^long-backing-hangs --duration 3m` | 59,413 | 7 | 85 | **failed**, with 27 violations. By [the new rules](test-changes.md#the-checkers-rules-for-locks-long-copies-wrong-clocks-listings-and-leases) four are left: two PUTs that [hung for 30 s](bug-linked-change-hangs-in-sum.md) |
+| 20a6b0f | 1 | `--only '^skew-by-days$' --expiring-keys --chores --linked --clients 16 --rate 60 --up=--agents=1`, two gateways | 9,800 | 3 | 73 | **failed**: two HEADs got 403 for their date, which passed for a refusal of their key. By the new rules it passes |
+
+In the first, the gateways' logs gave the reason for each linked SlowDown. The 55 that the bucket had left unanswered took 21.6 to 29.3 s, and the 1,266 that waited for their key took 1.6 to 16.7 s.
+All 20 that the old rules blamed came within 60 s of one of the 55, on its key. The other three were two copies and a Complete that had been kept alive for over 10 s, and the access log had each as a 503.

@@ -1085,3 +1085,27 @@ The seed, the load and the times are the same.
 
 A second reader agreed that the old rule was wrong, and accepted the change on two conditions, which it now meets: the first draft had excused any 403, and after any fault.
 Clients with expiring keys keep clocks of their own, so a run that has those beside `skew-by-days` could still fail so.
+
+## The checker's rules for locks, long copies, wrong clocks, listings and leases
+
+**Awaiting a second reader.** No seed, load or episode was changed, and no time of the table. [The runs](promise-checks.md#the-checkers-own-mistakes) are recorded.
+
+| rule | why it was wrong | what it is now | test |
+| --- | --- | --- | --- |
+| A linked change that ended with SlowDown locked its key only beside a slow bucket | The contract lets a key be refused for 60 s after a write of unknown fate. A change that the bucket leaves unanswered for 20 s ends with SlowDown, as the guide says, and is such a write | A SlowDown locks its key if it took 20 s, and met a fault of the bucket or of its gateway. **Wider** for those. **Narrower** beside a slow bucket, where any SlowDown used to prolong the excuse | `TestASlowDownLocksALinkedKeyOnlyIfTheBucketMayHaveLeftItsChangeUnanswered` |
+| A faulty gateway could keep a key's lock after a 412 or 404 only if its client was direct | It has the same lock to release through an agent. Found by reading; no run failed so | The same for both, if the victim's access log has the request. **Wider** | `TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt` |
+| Only an UploadPartCopy could give its 503 in the body of a 200, and it could at any time | The guide and S3 say the same of a copy. A linked Complete is kept alive too. The checker's own reading lets a body that has begun break off where a 503 is allowed | All three may, and may break off, but only after 10 s, and only where a 503 is allowed. **Wider** by those. **Narrower** in that a sooner one is a violation, also beside a slow bucket or a lock, and that the access log must say 503. The 10 s of an outage are as before | `TestOnlyALongCopyMayBeRefusedInTheBodyOfA200` |
+| No valid key could be denied in `skew-by-days` | A key expires by its gateway's clock (P16). And a HEAD's 403 has no code, so a refusal of its date passed for one of its key | Only while that gateway's clock is wrong: a HEAD's 403, or an expiry that is true by that clock. **Wider** by those | `TestAValidKeyMayBeDeniedOnlyByAClockThatIsWrong` |
+| A misdated request was excused only on a victim, until all served | Agents pass the same refusal on, and no probe puts right the SDK of a client with an expiring key. Found by reading | Also through an agent, and for such a client's one next request. It must still have been misdated. **Wider** by those | `TestAClientWithAnExpiringKeyMayBeMisledForOneMoreRequest` |
+| Half of all reads had to be striped, listings of uploads, parts and later pages included | Those clients are not paced, so the share measured the machine. More listings take nothing from what the other reads prove | The run without those listings must meet both this demand and `--min-ops`. **Wider** for the share, **narrower** for the count, and the same for a run that has none | `TestListingsOfUploadsAndPagesNeitherBluntARunNorPadIt` |
+| `--idle` wanted all garbage gone within 90 platform minutes, also with agents | The guide keeps a silent agent's leases until its tickets end, in real minutes | With agents it waits for that end too, and then wants the same empty bucket. Without them it is as before | `TestGarbageMayOutlastOnlyTheTicketsOfAgents` |
+
+With `--up=--tls` the checker could not ask the members anything. So it took member 0 for the leader, and gave every member the whole 20 s to rejoin. It now uses the cluster's certificates, which is stricter in both.
+
+## The agent's count of connections no longer depends on time
+
+**Awaiting a second reader.** `TestBodiesOfEverySizeArriveWhole` counted connections and blocks on the real clock. A download that takes 0.5 s renews its lease, a probe comes every 0.5 s, and a block that waits 1.4 s is asked for again.
+Each rightly costs a connection or a request. Stopped for 1.5 s after every 0.3 s, the old test failed on both transports.
+
+It now runs with a clock that stands still, and beside the other tests again. Its reads and its count of blocks are the same, and it allows three connections where it allowed five. Its object is no longer written through the agent,
+since a write needs the clock; `putLong` does that in the other tests. It passed 100 times in a row, and under those stops. It fails if a block's connection is not kept, and if a fast client loses its blocks.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -20,41 +21,42 @@ const (
 
 func eachTransport(t *testing.T, test func(t *testing.T, tls bool)) {
 	t.Parallel()
-	eachTransportAlone(t, test)
-}
-
-func eachTransportAlone(t *testing.T, test func(t *testing.T, tls bool)) {
 	t.Run("plain", func(t *testing.T) { test(t, false) })
 	t.Run("tls", func(t *testing.T) { test(t, true) })
 }
 
-// This counts requests and connections. Beside the other tests its reads would be slow, and rightly be hedged.
+// This counts requests and connections, and a slow read rightly takes more of both. So the clock stands still here.
 func TestBodiesOfEverySizeArriveWhole(t *testing.T) {
-	eachTransportAlone(t, func(t *testing.T, tls bool) {
-		const frame = 256 << 10
-		s := newSite(t, options{gateways: 1, tls: tls})
-		data := s.putLong("/bkt/k", 16<<20+3*frame+1)
-		for _, size := range []int64{1, protocol.SmallBody, protocol.SmallBody + 1, frame, 16<<20 - 1, 16 << 20} {
-			s.expect(s.open("GET /bkt/k", fmt.Sprint("Range: bytes=7-", 7+size-1)), 206, data.cut(7, 7+size))
-		}
-		s.expect(s.open("GET /bkt/k", "Range: bytes=100-"), 206, data.cut(100, data.to))
-		whole := s.open("GET /bkt/k")
-		s.expect(whole, 200, data)
-		for name := range whole.Header {
-			if strings.HasPrefix(name, protocol.HeaderPrefix) {
-				t.Errorf("the client was given %s", name)
-			}
-		}
-		const blocks, plannedReads = 2, 3
-		// One more for each probe that met a request.
-		if n := s.gateways[0].connections(); n > blocks+3 {
-			t.Errorf("%d connections were made: they were not reused", n)
-		}
-		s.eventually("every block has been reported", func() bool { return s.count("ResumeRead OK") >= plannedReads*blocks })
-		if n := s.count("ResumeRead OK"); n > plannedReads*blocks {
-			t.Errorf("%d blocks were asked for, and nothing failed", n)
-		}
+	eachTransport(t, func(t *testing.T, tls bool) {
+		t.Parallel()
+		synctest.Test(t, func(t *testing.T) { readBodiesOfEverySize(t, tls) })
 	})
+}
+
+func readBodiesOfEverySize(t *testing.T, tls bool) {
+	const frame = 256 << 10
+	data := newPattern(16<<20 + 3*frame + 1)
+	s := startFrozenSite(t, options{gateways: 1, tls: tls}, data)
+	for _, size := range []int64{1, protocol.SmallBody, protocol.SmallBody + 1, frame, 16<<20 - 1, 16 << 20} {
+		s.expect(s.open("GET /bkt/k", fmt.Sprint("Range: bytes=7-", 7+size-1)), 206, data.cut(7, 7+size))
+	}
+	s.expect(s.open("GET /bkt/k", "Range: bytes=100-"), 206, data.cut(100, data.to))
+	whole := s.open("GET /bkt/k")
+	s.expect(whole, 200, data)
+	for name := range whole.Header {
+		if strings.HasPrefix(name, protocol.HeaderPrefix) {
+			t.Errorf("the client was given %s", name)
+		}
+	}
+	const blocks, plannedReads = 2, 3
+	// One more asked the seed.
+	if n := s.gateways[0].connections(); n > blocks+1 {
+		t.Errorf("%d connections were made: they were not reused", n)
+	}
+	s.eventually("every block has been reported", func() bool { return s.count("ResumeRead OK") >= plannedReads*blocks })
+	if n := s.count("ResumeRead OK"); n > plannedReads*blocks {
+		t.Errorf("%d blocks were asked for, and nothing failed", n)
+	}
 }
 
 func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {

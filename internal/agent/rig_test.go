@@ -19,11 +19,13 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"golang.org/x/sys/unix"
 
 	"mayfly/internal/agent"
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
@@ -74,6 +76,35 @@ func newSite(t *testing.T, o options) *site {
 }
 
 func startSite(t *testing.T, o options) *site {
+	s := startEmptySite(t, o)
+	s.do("PUT /bkt", nil).is(200)
+	return s
+}
+
+// startFrozenSite is for a synctest bubble, whose clock does not move while anything in it waits on a socket.
+// So no timer fires, however slow the machine. A write through the agent would wait for one, so data is put
+// into /bkt/k from inside.
+func startFrozenSite(t *testing.T, o options, data *pattern) *site {
+	s := startEmptySite(t, o)
+	t.Cleanup(func() { // a server that stops needs the clock again
+		s.http.CloseIdleConnections()
+		for _, g := range s.gateways {
+			g.kill()
+		}
+	})
+	inside := s.gateways[0].store
+	must(t, inside.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "bkt"}, Owner: "ada"}))
+	bucket, err := inside.Bucket(t.Context(), "bkt")
+	must(t, err)
+	body := storetest.Body(nil)
+	body.Reader = data.cut(data.from, data.to)
+	body.Size = data.to - data.from
+	_, err = inside.Put(t.Context(), bucket.BucketRef, "k", object.Attributes{}, object.Condition{}, body)
+	must(t, err)
+	return s
+}
+
+func startEmptySite(t *testing.T, o options) *site {
 	s := &site{t: t, http: &http.Client{Transport: &http.Transport{DisableCompression: true, ExpectContinueTimeout: time.Minute}}}
 	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), TrustLocal: o.trust}
 	seed := &url.URL{Scheme: "http"}
@@ -97,7 +128,6 @@ func startSite(t *testing.T, o options) *site {
 	s.url = "http://" + s.serve(a.Serve)
 	t.Cleanup(s.http.CloseIdleConnections)
 	s.awaitReady(o.gateways)
-	s.do("PUT /bkt", nil).is(200)
 	return s
 }
 
@@ -266,11 +296,22 @@ func (s *site) awaitReady(gateways int) {
 
 func (s *site) eventually(what string, holds func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	for deadline := realTime() + 20*time.Second; !holds(); sleepInRealTime(10 * time.Millisecond) {
+		if realTime() > deadline {
 			s.t.Fatalf("still waiting until %s\n%s", what, s.log.String())
 		}
 	}
+}
+
+// realTime and sleepInRealTime ask the kernel, so that they also work where a test has stopped the clock.
+func realTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // that clock always exists
+	return time.Duration(now.Nano())
+}
+
+func sleepInRealTime(length time.Duration) {
+	_, _ = unix.Poll(nil, int(length.Milliseconds())) // a signal only makes it shorter
 }
 
 // request builds "METHOD /target" for the agent, with headers as "Name: value". It is
