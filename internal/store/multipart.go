@@ -72,6 +72,9 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (_ object.Version, err error) {
 
 	id := u.ID
+	if err := s.checkParts(ctx, b, key, id, parts); err != nil {
+		return object.Version{}, err
+	}
 	content, _ := object.UploadContent(id)
 	v := object.Version{
 		Key: key, Modified: s.now(), Attributes: u.Attributes, Parts: parts,

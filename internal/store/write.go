@@ -127,6 +127,9 @@ func (s *Store) abandon(part object.Part) {
 // Copy makes key share another key's bytes, in one step. Of the new version it
 // returns the key, size, time and digest.
 func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
+	if err := s.checkSource(ctx, from); err != nil {
+		return object.Version{}, err
+	}
 	result, err := s.commitCopy(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from})
 	s.RedateIfRefused(ctx, err, from.From, from.FromKey, from.FromIf)
 	if err != nil {

@@ -76,8 +76,8 @@ func (l *Log) firstLostEntry(ctx context.Context, last uint64) (m manifest, lost
 
 // bytesAreGone is false for a version that has been replaced, since its bytes may have been collected.
 func (l *Log) bytesAreGone(ctx context.Context, b object.BucketRef, v object.Version) (bool, error) {
-	stored, err := storedIn(l.cfg.Bucket)(ctx, v.Blobs)
-	if err != nil || stored {
+	gone, err := lacking(ctx, l.cfg.Bucket, v.Blobs)
+	if err != nil || len(gone) == 0 {
 		return false, err
 	}
 	found, err := l.cfg.Catalog.Lookup(ctx, b, v.Key)
@@ -90,18 +90,9 @@ func (l *Log) partIsGone(ctx context.Context, before *catalog.Snapshot, b object
 	if err != nil {
 		return false, err
 	}
-	var gone []object.Part
-	for _, p := range parts {
-		stored, err := storedIn(l.cfg.Bucket)(ctx, catalog.BlobsOf(p))
-		if err != nil {
-			return false, err
-		}
-		if !stored && !p.Unconfirmed {
-			gone = append(gone, p)
-		}
-	}
-	if len(gone) == 0 {
-		return false, nil
+	gone, err := lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(slices.DeleteFunc(parts, func(p object.Part) bool { return p.Unconfirmed })...))
+	if err != nil || len(gone) == 0 {
+		return false, err
 	}
 	_, now, err := l.cfg.Catalog.Upload(ctx, b, u.Key, u.ID)
 	if _, closed := errors.AsType[object.Refusal](err); closed {
@@ -110,8 +101,6 @@ func (l *Log) partIsGone(ctx context.Context, before *catalog.Snapshot, b object
 	if err == nil {
 		parts, err = now.Parts(ctx, u, 0, object.MaxParts)
 	}
-	stillNamed := func(p object.Part) bool {
-		return slices.ContainsFunc(gone, func(g object.Part) bool { return g.Blob == p.Blob })
-	}
+	stillNamed := func(p object.Part) bool { return slices.Contains(gone, p.Blob) }
 	return err == nil && slices.ContainsFunc(parts, stillNamed), err
 }

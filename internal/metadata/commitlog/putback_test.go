@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 // replaceable is the KV of whichever members a gateway reaches.
@@ -143,3 +144,38 @@ func TestABucketThatWasPutBackIsKnownByTheBytesOfAPartToo(t *testing.T) {
 }
 
 var alone = commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
+
+// The snapshot was taken in the middle of an upload.
+func TestABucketThatWasPutBackIsKnownByAnySegmentOfABlob(t *testing.T) {
+	for _, inPart := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, ctx := storetest.New(t), t.Context()
+			grow(t, r, 5)
+			b, err := r.Bucket(ctx, "b")
+			must(t, err)
+			id, err := r.CreateUpload(ctx, b.BucketRef, object.Upload{Key: "later"})
+			must(t, err)
+			content, _ := object.UploadContent(id)
+			blob := storetest.Tier{}.NewBlob(content, 30<<20)
+			keys := blob.SegmentKeys()
+			for _, key := range keys[:len(keys)-1] {
+				must(t, r.Backing.Put(ctx, key, []byte("x")))
+			}
+			putBack := r.Backing.Snapshot()
+			must(t, r.Backing.Put(ctx, keys[len(keys)-1], []byte("x")))
+			head, err := r.Catalog.Head(ctx)
+			must(t, err)
+			var op catalog.Op = catalog.Put{Bucket: b.BucketRef, Began: head.Number, Version: object.Version{Key: "later", Size: blob.Size, Content: content, Blobs: []stripe.Blob{blob}}}
+			if inPart {
+				op = catalog.PutPart{Bucket: b.BucketRef, Key: "later", ID: id, Began: head.Number, Part: object.Part{Number: 1, Size: blob.Size, Blob: blob}}
+			}
+			_, err = r.CommitLog.Commit(ctx, op)
+			must(t, err)
+			putBack()
+
+			if err := r.CommitLog.CheckNotPutBack(ctx); !errors.Is(err, object.ErrUnavailable) {
+				t.Errorf("in a part: %v; the check gives %v", inPart, err)
+			}
+		})
+	}
+}

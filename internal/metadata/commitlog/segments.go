@@ -1,0 +1,65 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// Lacking returns those blobs of one content that the bucket does not hold whole. A client's commit that
+// names the bytes of an earlier one asks first: a bucket that is put back may lose them before its log shows a gap.
+// Without a witness it looks for nothing.
+func (l *Log) Lacking(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
+	if l.cfg.Witness == nil {
+		return nil, nil
+	}
+	gone, err := lacking(ctx, l.cfg.Bucket, blobs)
+	if errors.Is(err, backing.ErrThrottled) {
+		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrBusy, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrUnavailable, err)
+	}
+	return gone, nil
+}
+
+// lacking lists each folder that the blobs have segments in. One content has 256 at most, however large it is.
+func lacking(ctx context.Context, bucket backing.Bucket, blobs []stripe.Blob) ([]stripe.Blob, error) {
+	folders := map[string]bool{}
+	unseen := map[uint64]int{} // segments, by attempt
+	for _, b := range blobs {
+		keys := b.SegmentKeys()
+		unseen[b.Attempt] = len(keys)
+		for _, key := range keys {
+			folders[path.Dir(path.Dir(key))+"/"] = true
+		}
+	}
+	var mu sync.Mutex
+	listings, ctx := errgroup.WithContext(ctx)
+	listings.SetLimit(parallelListings)
+	for folder := range folders {
+		listings.Go(func() error {
+			return backing.Walk(ctx, bucket, folder, "", func(e backing.Entry) error {
+				if id, isSegment := stripe.ParseSegmentKey(e.Key); isSegment {
+					mu.Lock()
+					defer mu.Unlock()
+					unseen[id.Attempt]--
+				}
+				return nil
+			})
+		})
+	}
+	if err := listings.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(blobs), func(b stripe.Blob) bool { return unseen[b.Attempt] <= 0 }), nil
+}
