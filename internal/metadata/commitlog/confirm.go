@@ -9,6 +9,7 @@ package commitlog
 // See journal/bug-gateway-led-to-a-copy.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -91,20 +92,27 @@ func (l *Log) commandsIn(ctx context.Context, numbers []uint64) ([]catalog.Comma
 	var reads errgroup.Group
 	for i, number := range numbers {
 		reads.Go(func() error {
-			for _, key := range entryKeys(number) {
-				s, err := l.readShared(ctx, key, number)
-				if s.entry != nil {
-					found[i] = s.entry.Commands
-				}
-				if s.entry != nil || err != nil {
-					return err
-				}
+			e, err := l.entryOrCopy(ctx, number)
+			if e != nil {
+				found[i] = e.Commands
 			}
-			return nil
+			return err
 		})
 	}
 	err := reads.Wait()
 	return slices.Concat(found...), err
+}
+
+// entryOrCopy returns nil if neither object is sound. It fails only if, besides, one of them could not be read.
+func (l *Log) entryOrCopy(ctx context.Context, number uint64) (_ *catalog.Entry, failure error) {
+	for _, key := range entryKeys(number) {
+		s, err := l.readShared(ctx, key, number)
+		if s.entry != nil {
+			return s.entry, nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return nil, failure
 }
 
 // readShared reads an object once for all the commits that are answered together.

@@ -66,3 +66,17 @@ func TestARebuildWaitsForAnUnreadableObjectThatItCannotDoWithout(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteIsAcknowledgedIfOnlyTheCopyOfItsEntryCanBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWitnessing(t)
+		must(t, w.commitForAClient())
+		failToRead(w.bucket, entryKey(2))
+		must(t, w.commitForAClient())
+		failToRead(w.bucket, entryKey(3), copyKey(3))
+		if w.commitForAClient() == nil {
+			t.Error("a write is acknowledged whose entry cannot be read at all")
+		}
+		time.Sleep(time.Minute) // for the searches under way
+	})
+}

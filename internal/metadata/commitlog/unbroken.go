@@ -158,16 +158,12 @@ func (l *Log) lastUnread(ctx context.Context, first, last uint64) (uint64, error
 	var missing [entriesPerSearch]uint64
 	var reads errgroup.Group
 	for number := first; number <= last; number++ {
-		reads.Go(func() (failure error) {
-			for _, key := range entryKeys(number) {
-				s, err := l.readShared(ctx, key, number)
-				if s.entry != nil {
-					return nil
-				}
-				failure = cmp.Or(failure, err)
+		reads.Go(func() error {
+			e, err := l.entryOrCopy(ctx, number)
+			if e == nil {
+				missing[number-first] = number
 			}
-			missing[number-first] = number
-			return failure
+			return err
 		})
 	}
 	err := reads.Wait()
