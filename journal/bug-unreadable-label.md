@@ -6,8 +6,8 @@
 
 **Cause.** A gateway read the label, although only its presence matters.
 
-**Fix.** If that fails, it lists the label, and does so from then on.
+**Fix.** If that fails, it lists the label. If the read then fails once more, it lists from then on. At first one spell of errors was enough for that, which cost only listings.
 
-**Test.** `TestALabelThatCannotBeReadKeepsNoGatewayFromStarting` in `internal/metadata/identity`, which fails without the fix. The tester's case holds.
+**Test.** `TestALabelThatCannotBeReadKeepsNoGatewayFromStarting` in `internal/metadata/identity`, which fails without the fix. The tester's case holds. `TestAPassingFaultDoesNotTurnEveryLookAtALabelIntoAListing`, beside it, fails without the second read.
 
-**Cost.** Such a gateway starts about 5 s later, and its looks at further servers are listings.
+**Cost.** Such a gateway starts up to about 10 s later, and its looks at further servers are listings.

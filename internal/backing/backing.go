@@ -80,6 +80,15 @@ func FateUnknown(err error) bool {
 	return err != nil && !errors.Is(err, ErrExists) && !errors.Is(err, ErrThrottled) && !errors.Is(err, ErrRejected)
 }
 
+// Find looks for one key in a listing, and so without reading its object.
+func Find(ctx context.Context, b Bucket, key string) (_ Entry, listed bool, _ error) {
+	page, err := b.List(ctx, key, "")
+	if len(page.Entries) == 0 || page.Entries[0].Key != key {
+		return Entry{}, false, err
+	}
+	return page.Entries[0], true, err
+}
+
 // Walk visits, in order, every key under prefix that is greater than after.
 func Walk(ctx context.Context, b Bucket, prefix, after string, visit func(Entry) error) error {
 	for {

@@ -23,7 +23,7 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m, lost, err := l.firstLostEntry(ctx, snapshot.Head.Number)
+	m, lost, err := l.lostEntry(ctx, snapshot.Head.Number)
 	if err != nil || lost == 0 {
 		return err
 	}
@@ -51,8 +51,8 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 	})
 }
 
-// firstLostEntry returns the newest checkpoint, and the first number from there to last that has neither an entry nor a copy, or 0.
-func (l *Log) firstLostEntry(ctx context.Context, last uint64) (m manifest, lost uint64, _ error) {
+// lostEntry returns the newest checkpoint, and a number from there to last that has neither an entry nor a copy, or 0.
+func (l *Log) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint64, _ error) {
 	m, err := newestCheckpoint(ctx, l.cfg.Bucket)
 	if errors.Is(err, ErrIncomplete) {
 		return m, 0, nil // no earlier state of the bucket was like that
@@ -60,18 +60,14 @@ func (l *Log) firstLostEntry(ctx context.Context, last uint64) (m manifest, lost
 	if err != nil {
 		return m, 0, err
 	}
-	next := m.Position.Number + 1
-	numbers, err := listEntries(ctx, l.cfg.Bucket, next)
-	for i := 0; i < len(numbers) && numbers[i] == next; i++ {
-		next++
-	}
-	if err != nil || next > last {
+	lost, err = l.lastUnlisted(ctx, m.Position.Number+1, last)
+	if err != nil || lost == 0 {
 		return m, 0, err
 	}
-	if truncated, err := covered(ctx, l.cfg.Bucket, next); truncated || err != nil {
+	if truncated, err := covered(ctx, l.cfg.Bucket, lost); truncated || err != nil {
 		return m, 0, err
 	}
-	return m, next, nil
+	return m, lost, nil
 }
 
 // bytesAreGone is false for a version that has been replaced, since its bytes may have been collected.

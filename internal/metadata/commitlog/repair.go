@@ -83,8 +83,8 @@ func (m manifest) finish(ctx context.Context, bucket backing.Bucket) error {
 
 // exists looks for an object that is not empty, without fetching it.
 func exists(ctx context.Context, bucket backing.Bucket, key string) (bool, error) {
-	page, err := bucket.List(ctx, key, "")
-	return len(page.Entries) > 0 && page.Entries[0].Key == key && page.Entries[0].Size > 0, err
+	e, listed, err := backing.Find(ctx, bucket, key)
+	return listed && e.Size > 0, err
 }
 
 func (l *Log) repairLoss(ctx context.Context, faults []string) error {

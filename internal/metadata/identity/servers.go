@@ -61,8 +61,7 @@ func contradiction(ctx context.Context, bucket backing.Bucket, id string, count 
 		return misplacedSegment(ctx, bucket)
 	}
 	label := labelKey(id, 0) // which a lone server never gets
-	page, err = bucket.List(ctx, label, "")
-	if err != nil || len(page.Entries) > 0 && page.Entries[0].Key == label {
+	if _, listed, err := backing.Find(ctx, bucket, label); err != nil || listed {
 		return "the first holds " + label, err
 	}
 	return shareOfMore(ctx, bucket)

@@ -118,21 +118,28 @@ func (w *Way) findLabel(ctx context.Context, place int, server backing.Bucket) e
 // seeLabel turns to listing, for good, if a server has a label but cannot read it. Its bytes mean nothing.
 func (w *Way) seeLabel(ctx context.Context, place int, server backing.Bucket) error {
 	key := w.labelKey(place)
-	if !w.listsLabels.Load() {
-		_, err := server.Get(ctx, key)
-		if err == nil || errors.Is(err, backing.ErrNotFound) || !backing.MayBeDamage(ctx, err) {
-			return err
-		}
+	if w.listsLabels.Load() {
+		return findListed(ctx, server, key)
 	}
-	page, err := server.List(ctx, key, "")
-	if err != nil {
+	_, err := server.Get(ctx, key)
+	if err == nil || errors.Is(err, backing.ErrNotFound) || !backing.MayBeDamage(ctx, err) {
 		return err
 	}
-	if len(page.Entries) == 0 || page.Entries[0].Key != key {
+	if err := findListed(ctx, server, key); err != nil {
+		return err
+	}
+	if _, err := server.Get(ctx, key); err != nil { // or else it was a passing fault of the server
+		w.listsLabels.Store(true)
+	}
+	return nil
+}
+
+func findListed(ctx context.Context, server backing.Bucket, key string) error {
+	_, listed, err := backing.Find(ctx, server, key)
+	if err == nil && !listed {
 		return backing.ErrNotFound
 	}
-	w.listsLabels.Store(true)
-	return nil
+	return err
 }
 
 // Label extends the guard to every server of several. A gateway calls it once it has proved

@@ -182,3 +182,28 @@ func TestALabelThatCannotBeReadKeepsNoGatewayFromStarting(t *testing.T) {
 		})
 	}
 }
+
+func TestAPassingFaultDoesNotTurnEveryLookAtALabelIntoAListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		second := backingtest.New()
+		n := startNode(t, addressOf(startServer(t, newStore(t))), addressOf(startServer(t, second)))
+		must(t, n.Label(t.Context()))
+		server := backing.Servers(n.Bucket)[1]
+		second.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "get" {
+				return backingtest.Fail
+			}
+			second.SetHook(nil) // the fault ends just as the node turns to a listing
+			return backingtest.None
+		})
+		must(t, backing.LookAgain(t.Context(), server))
+
+		second.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "list" {
+				t.Errorf("%s is listed", c.Key)
+			}
+			return backingtest.None
+		})
+		must(t, backing.LookAgain(t.Context(), server))
+	})
+}
