@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"context"
 
 	"mayfly/internal/backing"
@@ -12,7 +13,7 @@ import (
 // reads, and its sweep deletes what was written since. Two more rules stop it:
 //
 //  1. The first rebuild of such a store ends the log with a barrier: an entry that does nothing, and
-//     that no earlier release can read. So their catalogs never get beyond it.
+//     that no earlier release can read. So their catalogs never get beyond it. If that rebuild is stuck, salvage does so.
 //  2. Truncation leaves the barrier's own key taken, and those of the entries just before.
 
 // needsBarrier reports whether an earlier epoch may have served without a rebuild of format 3 or later.
@@ -20,7 +21,11 @@ func (r recovery) needsBarrier(ctx context.Context) (bool, error) {
 	if r.trial || r.epoch == 1 {
 		return false, nil
 	}
-	page, err := r.bucket.List(ctx, startPrefix, "")
+	return neverRebuilt(ctx, r.bucket)
+}
+
+func neverRebuilt(ctx context.Context, bucket backing.Bucket) (bool, error) {
+	page, err := bucket.List(ctx, startPrefix, "")
 	return len(page.Entries) == 0, err
 }
 
@@ -38,12 +43,14 @@ func endWithBarrier(ctx context.Context, bucket backing.Bucket, from catalog.Pos
 	if barred {
 		return nil
 	}
+	return cmp.Or(createBarrier(ctx, bucket, next, from.Number), errTaken)
+}
+
+// createBarrier is given an entry without commands, and the number of one that has been applied.
+func createBarrier(ctx context.Context, bucket backing.Bucket, e catalog.Entry, seen uint64) error {
 	// The forecast gives it format 4. No other command of upkeep has one.
-	next.Commands = []catalog.Command{{ID: catalog.CommandID{Seen: from.Number}, Op: catalog.Collected{}, Forecast: &catalog.Forecast{}}}
-	if err := create(ctx, bucket, numbered(logPrefix, next.Number), next.Seal(), maxHedgeDelay); err != nil {
-		return err
-	}
-	return errTaken
+	e.Commands = []catalog.Command{{ID: catalog.CommandID{Seen: seen}, Op: catalog.Collected{}, Forecast: &catalog.Forecast{}}}
+	return create(ctx, bucket, numbered(logPrefix, e.Number), e.Seal(), maxHedgeDelay)
 }
 
 func isBarrier(e catalog.Entry) bool {

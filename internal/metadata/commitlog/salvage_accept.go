@@ -106,10 +106,11 @@ func (s *Salvaged) claim(ctx context.Context) (uint64, error) {
 	if err := callOffSalvage(ctx, s.bucket, s.claims); err != nil {
 		return 0, err
 	}
-	e := catalog.Entry{Number: s.number + 1, Previous: catalog.Hash([]byte(claimed))}
-	for s.taken[e.Number] {
-		e.Number++
+	number, err := s.bar(ctx, s.freeAfter(s.number))
+	if err != nil {
+		return 0, err
 	}
+	e := catalog.Entry{Number: number, Previous: catalog.Hash([]byte(claimed))}
 	if err := create(ctx, s.bucket, numbered(logPrefix, e.Number), e.Seal(), maxHedgeDelay); err != nil {
 		return 0, err
 	}
@@ -118,6 +119,23 @@ func (s *Salvaged) claim(ctx context.Context) (uint64, error) {
 		return 0, errTaken
 	}
 	return e.Number, err
+}
+
+// bar gives a free number to a barrier, if no rebuild has written one (barrier.go). It returns the number that is free then.
+func (s *Salvaged) bar(ctx context.Context, free uint64) (uint64, error) {
+	unbarred, err := neverRebuilt(ctx, s.bucket)
+	if err != nil || !unbarred {
+		return free, err
+	}
+	return s.freeAfter(free), createBarrier(ctx, s.bucket, catalog.Entry{Number: free, Previous: s.salvager.Head().Hash}, 0)
+}
+
+func (s *Salvaged) freeAfter(number uint64) uint64 {
+	number++
+	for s.taken[number] {
+		number++
+	}
+	return number
 }
 
 func orOvertaken(err error) error {
