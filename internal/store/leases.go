@@ -23,8 +23,8 @@ const (
 	longestGap = time.Second
 	// maxLessees agents have a time of their own. The leases of any more run out in real time.
 	maxLessees = 4096
-	// savedLifeStep keeps the saved leases from changing with every second.
-	savedLifeStep = 5 * time.Minute
+	// savedLifeStep keeps the saved leases from changing with every second. Each heir may add that much to a lease.
+	savedLifeStep = 10 * time.Second
 )
 
 // Lease keeps an excerpt's bytes from being collected for a while, if they are still there.

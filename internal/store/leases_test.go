@@ -62,3 +62,22 @@ func TestAnInheritedLeaseRunsOutLikeAnyOther(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartsDoNotProlongAnInheritedLeaseWithoutEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Config{})
+		s.Lease("gone", Excerpt{Blobs: []stripe.Blob{{}}}, time.Hour)
+		for minutes := 0; s.SavedLeases() != nil; minutes++ {
+			if minutes > 80 {
+				t.Fatal("a lease of an hour is still there")
+			}
+			heir := New(Config{})
+			heir.InheritLeases(s.SavedLeases())
+			s = heir
+			time.Sleep(time.Minute)
+			if minutes < 59 && s.SavedLeases() == nil {
+				t.Fatalf("it has ended after %d minutes", minutes)
+			}
+		}
+	})
+}
