@@ -111,6 +111,7 @@ type Member struct {
 
 	bucketTrouble atomic.Pointer[string] // as in Status
 	silent        sync.Map               // whether each other member, by name, failed its last poll
+	inOtherWords  sync.Map               // the last process of each other member that noteOtherWords has named
 	proofs        proofs
 	probingDisk   atomic.Pointer[time.Time] // since when, if it is
 }

@@ -130,3 +130,18 @@ func TestASilentConnectionDoesNotKeepAMemberFromStopping(t *testing.T) {
 		t.Errorf("stopping took %v", took)
 	}
 }
+
+func TestMembersThatSpellANewStoresBucketDifferentlySayWhyTheyWait(t *testing.T) {
+	t.Parallel()
+	bucket := backingtest.New()
+	ports := map[string]net.Listener{"a": loopbackPort(t), "b": loopbackPort(t)}
+	members := map[string]string{"a": ports["a"].Addr().String(), "b": ports["b"].Addr().String(), "c": "127.0.0.1:1"}
+	told := hints{"in other words", make(chan struct{}, 1)}
+	for name, port := range ports {
+		cfg := memberConfig(t, name, members, bucket)
+		cfg.Store.Endpoint = "http://" + name
+		cfg.Logger = slog.New(slog.NewTextHandler(told, nil))
+		serveHere(t, cfg, port)
+	}
+	eventually(t, "one says why", func() bool { return len(told.found) > 0 })
+}

@@ -60,6 +60,7 @@ func (m *Member) fellows(ctx context.Context) []Status {
 func (m *Member) ofSameStore(ctx context.Context, others []Status) []Status {
 	fellows, rightful := sortOut(m.Status(), others, len(m.cfg.Members))
 	if rightful == nil {
+		m.noteOtherWords(others)
 		return fellows
 	}
 	// The store may have been founded since we last looked, so only a fresh reading counts.
@@ -76,6 +77,20 @@ func (m *Member) ofSameStore(ctx context.Context, others []Status) []Status {
 	}
 	m.fail(err)
 	return nil
+}
+
+// noteOtherWords says, once for each other process, why no new store is founded with it.
+func (m *Member) noteOtherWords(others []Status) {
+	own := m.Status().Store
+	for _, s := range others {
+		if own.ID != "" || s.Store.ID != "" || own.SameAddress(s.Store) {
+			continue
+		}
+		if noted, _ := m.inOtherWords.Swap(s.Name, s.Boot); noted != s.Boot {
+			m.cfg.Logger.Warn("another member names the bucket in other words, and the founders of a new store must all name it alike",
+				"other", s.Name, "theirs", s.Store.String(), "ours", own.String())
+		}
+	}
 }
 
 // holdsTheirStore keeps a member that has restarted from opening a new store in an empty
