@@ -20,7 +20,7 @@ The verdicts on changed tests are in [test-changes.md](test-changes.md), and the
 | the token on loopback, the link port, tails | Six setups; 10,700 silent sockets; an overfull pool. | Held. |
 | a log that nobody reads | A stuck reader, and a closed pipe. | The second **broke**. |
 
-If every node restarts in the few seconds after the members return from a copy, the rebuild refuses, and needs `salvage`. Writes get 503 meanwhile, so none that was acknowledged is lost.
+If every node restarts in the few seconds after the members return from a copy, [the rebuild refuses](bug-restart-after-the-return-from-a-copy.md), and needs those entries or `salvage`. Writes get 503 meanwhile, so none that was acknowledged is lost.
 
 ## The operator's tools
 
@@ -64,11 +64,10 @@ Another tester attacked these at ad11bc3 and e893e4b. Each case is one run, unle
 | 8002a2a, a guest's ticket | Eleven ways to leave, change or replace an object and its ACL, before and after a rebuild. | Held. |
 | 372dc22, a short search | Read, and run under the same slow buckets. | Nothing. No checkpoint was forced. |
 
-## Leads that nobody followed
+## Leads that were followed later
 
-- The check for a bucket that was put back looks only at a blob's first segment.
-- A salvage before an old store's first rebuild writes no barrier.
-- `fsck` did not report an unreadable epoch record, once.
-- Repeated restarts may prolong an inherited lease without end.
-- A member's probe of its disk has no fsync, so it may miss a device that hangs.
-- Members that were given the bucket's endpoint in different spellings formed no store, and logged no reason.
+Four were bugs, and are fixed: [the check for a bucket that was put back](bug-restore-under-running-members.md) saw only first segments, [salvage wrote no barrier](bug-salvage-writes-no-barrier.md),
+[restarts prolonged a lease](bug-restarts-prolong-a-lease.md), and [founders waited in silence](bug-founders-in-other-words-wait-in-silence.md). Two are none, by reading:
+
+- **`fsck` does not report an epoch record that is unreadable.** It reads the records by the same function as founders do, and so passes one over just when they would. The next rebuild writes a new one, and `--repair` could mend nothing.
+- **A member's probe of its disk has no fsync.** Neither has its etcd. The probe is to hang when etcd does, and with an fsync it would silence a member that works.

@@ -169,6 +169,9 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		}
 		for _, command := range e.Commands {
 			applied = max(applied, command.ID.Seen)
+			if command.Fence != nil { // which is fresher
+				applied = max(applied, command.Fence.Wanted)
+			}
 		}
 	}
 	return applied, nil

@@ -3,6 +3,7 @@ package commitlog_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -183,6 +184,25 @@ func TestAGapBehindTheLastEntryFoundStopsWritesAtOnce(t *testing.T) {
 	knownissue.Expect(t, "bug-restore-under-running-members.md", failure)
 }
 
+// All nodes die before a mark is written. The id of a command may be a second old, but its fence is not.
+func TestARebuildDoesNotPassOverAWriteThatWasAcknowledgedBeyondAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWitnessing(t)
+		w.bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if strings.HasPrefix(c.Key, "marks/1") || strings.HasPrefix(c.Key, "-applied/0") {
+				return backingtest.Fail
+			}
+			return backingtest.None
+		})
+		for range 3 {
+			must(t, w.commitForAClient())
+		}
+		w.lose("log", 2)
+		w.lose("log-copies", 2)
+		expectRefusal(t, w.bucket, entryKey(2))
+	})
+}
+
 func TestOneLostObjectOfEachEntryIsNoGap(t *testing.T) {
 	for _, others := range []int{4, 100} {
 		w := newWitnessing(t)
@@ -192,4 +212,26 @@ func TestOneLostObjectOfEachEntryIsNoGap(t *testing.T) {
 		}
 		must(t, w.commitForAClient())
 	}
+}
+
+// The leader applies entry 2, which only a copy of the bucket gets, and returns. All nodes restart before the repair.
+func TestARebuildJustAfterTheReturnFromACopyNeedsNoOperator(t *testing.T) {
+	w := newWitnessing(t)
+	must(t, w.commitForAClient())
+	w.commitElsewhere(1)
+	inTheCopy, err := w.bucket.Get(t.Context(), entryKey(2))
+	must(t, err)
+	w.lose("log", 2)
+	w.lose("log-copies", 2)
+	if w.commitForAClient() == nil {
+		t.Fatal("a write is acknowledged beyond the gap")
+	}
+
+	failure := commitlog.Recover(t.Context(), catalog.New(memkv.New()), w.bucket, 1)
+	if !errors.Is(failure, commitlog.ErrIncomplete) {
+		must(t, failure)
+	}
+	must(t, w.bucket.Put(t.Context(), entryKey(2), inTheCopy))
+	same(t, w.catalog, rebuilt(t, w.bucket))
+	knownissue.Expect(t, "bug-restart-after-the-return-from-a-copy.md", failure)
 }
