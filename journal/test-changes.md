@@ -1109,3 +1109,7 @@ Each rightly costs a connection or a request. Stopped for 1.5 s after every 0.3 
 
 It now runs with a clock that stands still, and beside the other tests again. Its reads and its count of blocks are the same, and it allows three connections where it allowed five. Its object is no longer written through the agent,
 since a write needs the clock; `putLong` does that in the other tests. It passed 100 times in a row, and under those stops. It fails if a block's connection is not kept, and if a fast client loses its blocks.
+## Format 5
+
+`TestTheHeadKeepsProgramsOfDifferentFormatsApart` and `TestAnUpgradeUnderLoadLosesNothing` name format 5 where they named 4. The first now also demands that a head of format 4 is refused.
+`TestAfterAnUpgradeNoNumberIsFreeForAnOlderAppender` shares its check with a new test, and demands what it did.

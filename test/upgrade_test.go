@@ -30,6 +30,9 @@ func TestAStoreOfFormatTwoOpens(t *testing.T) { expectToOpen(t, "testdata/bucket
 // This one was made in the same way.
 func TestAStoreOfFormatThreeOpens(t *testing.T) { expectToOpen(t, "testdata/bucket-11bfd11.zip") }
 
+// In this one each key was written once.
+func TestAStoreOfFormatFourOpens(t *testing.T) { expectToOpen(t, "testdata/bucket-20a6b0f.zip") }
+
 func expectToOpen(t *testing.T, fixture string) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -268,7 +271,7 @@ func (u *upgrade) expectRefusal(old string) {
 	}
 	labtest.Eventually(t, patience, func() error {
 		said, err := os.ReadFile(log.Name())
-		if err == nil && !bytes.Contains(said, []byte("has format 4")) {
+		if err == nil && !bytes.Contains(said, []byte("has format 5")) {
 			err = fmt.Errorf("the old members do not name the format:\n%.2000s", said)
 		}
 		return err

@@ -21,8 +21,10 @@ const (
 	fencedEntryFormat = 2
 	// thirdFormat is the first byte of whatever holds something that format 2 lacked.
 	thirdFormat = 3
-	// fourthFormat is the first byte of the head, and of whatever holds something that format 3 lacked.
+	// fourthFormat is the first byte of whatever holds something that format 3 lacked.
 	fourthFormat = 4
+	// fifthFormat is the first byte of the head.
+	fifthFormat = 5
 )
 
 var errMalformed = errors.New("malformed record")
