@@ -1,6 +1,6 @@
 # A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version
 
-**State:** open, for a restore that goes object by object while clients write. The rest is fixed. **Found by:** a tester.
+**State:** open only in that a restore which goes object by object stops writes about 10 s late. The rest is fixed, and no fix is left that would save a byte. **Found by:** a tester.
 
 **How it showed.** The object server came back on a snapshot of its disk, while the members ran on. `status` found no problem. After a restart a replaced key gave 503 for good, and none of the snapshot's segments was left.
 
@@ -16,14 +16,26 @@ A restore between the upkeep's survey and its look for a mark got a later mark w
 Other gateways may go on serving reads of the later state, which is the one that clients were told of, until the members restart. A write that they refuse meanwhile lies beyond the gap, so that rebuild waits for the operator.
 A delete that the collector had already sent when the bucket was put back cannot be called back: the server takes it for one of the restored bucket.
 
-**What is left.** A tool such as `aws s3 sync --delete` spares the entries that are written while it runs, so its gap opens behind the last that a gateway has found. A tester showed that. The collector now searches the whole log in each round, and so keeps the restored bytes.
-So does each gateway that writes, every 10 s. Until then writes are still acknowledged. They lie beyond the gap, so the rebuild waits, and salvage keeps them. A Complete among them may name parts that the restore has deleted.
-Even a search of the whole log for each write would not end that, since such a tool may delete the parts before the entries.
+**A restore object by object.** A tool such as `aws s3 sync --delete` spares the entries that are written while it runs, so its gap opens behind the last that a gateway has found. A tester showed that. The collector now searches the whole log in each round, and so keeps the restored bytes.
+So does each gateway that writes, every 10 s. Until then writes are still acknowledged. They lie beyond the gap, so the rebuild waits, and salvage keeps them.
+
+A Complete among them was acknowledged although the tool had deleted its part, and its key then gave 503. No search of the log can end that, since such a tool deletes the segments before the entries.
+So a Complete, and a copy too, now lists the segments that it names, and gets 503 if one is gone (`store/earlier.go`). In the tester's case the Complete gets 503, and the key ends with its restored version.
+Review found two more holes. The look for bytes saw only each blob's first segment, and so missed a snapshot from the middle of an upload. And if all nodes died before the next mark, a rebuild could take
+the gap for the log's end, since a command's id may be a second old. It now goes by the command's fence too.
+
+**What is left.** For those 10 s a write is acknowledged whose entry and bytes are in the bucket, behind a gap. No rebuild passes over it, and salvage treats it as any write after a lost entry.
+
+A search of the whole log for each write was built and taken out. It ends the expected failure, but with slow listings every write fails again (`TestSlowListingsFailOnlyAGatewaysFirstWrite`), and a store of ten million objects would need up to 280 listings for each.
+Nor does it save anything. The tool may delete just after any search, and the bucket is then the same as if it had deleted just before. So it is with a Complete's parts. What the operator deletes after the answer, no store can keep.
 
 **What a user can do.** Stop the members before a restore.
 
 **Test.** `TestTheUpkeepLeavesABucketAloneThatWasPutBackUnderIt` and `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` in `internal/metadata/commitlog` and `TestTheSweepTakesNothingFromABucketThatWasPutBack` in `internal/metadata/gc`, which fail without the fix.
 So do `TestABucketThatWasPutBackIsKnownByTheBytesOfAPartToo` and `TestNoReleaseIsCollectedFromABucketThatWasPutBack`, beside them, and `TestAGapBehindTheLastEntryFoundStopsTheCollector` and `TestAGatewayThatDoesNotLeadSoonFindsAGapBehindIt`.
+So do `TestABucketThatWasPutBackIsKnownByAnySegmentOfABlob` and `TestARebuildDoesNotPassOverAWriteThatWasAcknowledgedBeyondAGap` there, and `TestNoCompleteIsAcknowledgedWhosePartTheBucketHasLost` and `TestNoCopyIsAcknowledgedWhoseSourceTheBucketHasLost` in `internal/store`.
 `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` in `internal/metadata/commitlog` is expected to fail.
 
 **Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. Each round of collection lists the log, and so does each gateway that writes, every 10 s. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.
+A Complete, or a copy of an object that is not tiny, takes one more trip to the bucket, and a copy one more lookup. That is one listing for each stripe, 32 at a time, and at most 256 unless they have several pages.
+A Complete leaves out the parts of its last 100 ms or so, whose segments the leader has just found. Both now need every server that holds those bytes.
