@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,6 +119,29 @@ func TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack(t *testing.T) {
 
 		if now := under(r, "checkpoints/"); !slices.Equal(now, earlier) {
 			t.Errorf("the checkpoints were %v, and are %v", earlier, now)
+		}
+	})
+}
+
+func TestACheckpointIsGivenUpIfTheBucketIsPutBackWhileItIsWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ctx := storetest.New(t), t.Context()
+		grow(t, r, 5)
+		b, err := r.Bucket(ctx, "b")
+		must(t, err)
+		putBack, earlier := sync.OnceFunc(r.Backing.Snapshot()), r.Backing.Keys()
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "put" && strings.HasPrefix(c.Key, "checkpoint-parts/") {
+				putBack()
+			}
+			return backingtest.None
+		})
+		_, err = r.Put(ctx, b.BucketRef, "later", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 2*object.MaxInline)))
+		must(t, err)
+		grow(t, r, 20_000) // so many make one due
+
+		if now := r.Backing.Keys(); !slices.Equal(now, earlier) {
+			t.Errorf("the bucket was put back to %v, and holds %v", earlier, now)
 		}
 	})
 }

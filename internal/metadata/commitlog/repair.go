@@ -110,7 +110,7 @@ func (l *Log) Repair(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.checkpoint(ctx, snapshot)
+	return l.checkpoint(ctx, snapshot, func(context.Context) error { return nil })
 }
 
 // survey returns the newest checkpoint, and says what is missing of it and of the entries

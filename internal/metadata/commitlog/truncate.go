@@ -70,16 +70,25 @@ func (l *Log) checkpointIfDue(ctx context.Context) (catalog.Position, error) {
 	if err := l.CheckNotPutBack(ctx); err != nil {
 		return newest.Position, err
 	}
-	if err := l.checkpoint(ctx, snapshot); err != nil {
+	if err := l.checkpoint(ctx, snapshot, l.CheckNotPutBack); err != nil {
 		return newest.Position, err
 	}
 	return snapshot.Head.Position, nil
 }
 
-func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot) error {
+// checkpoint gives up if lastLook fails. That comes after the parts, which can take minutes.
+func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, lastLook func(context.Context) error) error {
 	at := snapshot.Head.Position
 	start := time.Now()
-	if err := WriteCheckpoint(ctx, l.cfg.Bucket, at, snapshot.Records); err != nil {
+	m, err := prepareCheckpoint(ctx, l.cfg.Bucket, partPrefix, at, snapshot.Records)
+	if err != nil {
+		return err
+	}
+	if err := lastLook(ctx); err != nil {
+		// In a bucket that was put back, the parts would make a rebuild refuse.
+		return errors.Join(err, deleteRange(ctx, l.cfg.Bucket, m.Folder+"/", "", m.Folder+"/~", nil))
+	}
+	if err := m.write(ctx, l.cfg.Bucket); err != nil {
 		return err
 	}
 	l.atRisk.Store(false)
