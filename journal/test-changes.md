@@ -1098,6 +1098,7 @@ Clients with expiring keys keep clocks of their own, so a run that has those bes
 | No valid key could be denied in `skew-by-days` | A key expires by its gateway's clock (P16). And a HEAD's 403 has no code, so a refusal of its date passed for one of its key | Only while that gateway's clock is wrong: a HEAD's 403, or an expiry that is true by that clock. **Wider** by those | `TestAValidKeyMayBeDeniedOnlyByAClockThatIsWrong` |
 | A misdated request was excused only on a victim, until all served | Agents pass the same refusal on, and no probe puts right the SDK of a client with an expiring key. Found by reading | Also through an agent, and for such a client's one next request. It must still have been misdated. **Wider** by those | `TestAClientWithAnExpiringKeyMayBeMisledForOneMoreRequest` |
 | Half of all reads had to be striped, listings of uploads, parts and later pages included | Those clients are not paced, so the share measured the machine. More listings take nothing from what the other reads prove | The run without those listings must meet both this demand and `--min-ops`. **Wider** for the share, **narrower** for the count, and the same for a run that has none | `TestListingsOfUploadsAndPagesNeitherBluntARunNorPadIt` |
+| The 10 s for a refusal included the 4 s for which the proxy of `--late` holds a first attempt | The store has had no request then. In seed 290130105 it refused such a DELETE 6.1 s after it was sent | They count from the attempt that the store was sent. The same for every other client | `TestTheTimeToRefuseAWriteLeavesOutWhatItsOwnProxyHeld` |
 | `--idle` wanted all garbage gone within 90 platform minutes, also with agents | The guide keeps a silent agent's leases until its tickets end, in real minutes | With agents it waits for that end too, and then wants the same empty bucket. Without them it is as before | `TestGarbageMayOutlastOnlyTheTicketsOfAgents` |
 
 With `--up=--tls` the checker could not ask the members anything. So it took member 0 for the leader, and gave every member the whole 20 s to rejoin. It now uses the cluster's certificates, which is stricter in both.

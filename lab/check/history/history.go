@@ -142,7 +142,9 @@ type Op struct {
 	// Misdated means that it was signed over 15 minutes off. The SDK sets its clock by a gateway's last answer.
 	Misdated bool `json:"misdated,omitempty"`
 	// Late means that a proxy held the call's first attempt, to deliver it after the next call.
-	Late bool `json:"late,omitempty"`
+	// Held is how long the client waited for that attempt before it sent the next.
+	Late bool          `json:"late,omitempty"`
+	Held time.Duration `json:"held,omitempty"`
 	// Listed has every key that may exist under a List's prefix.
 	Listed map[string]Content `json:"listed,omitempty"`
 	// After is the last key of the page before, if a List continues one.
@@ -196,6 +198,9 @@ type Op struct {
 
 // Linked reports whether the request was for the linked bucket.
 func (op Op) Linked() bool { return strings.HasPrefix(op.Key, LinkedPrefix) }
+
+// Sent is the earliest time at which the store can have had the request that it answered.
+func (op Op) Sent() Time { return op.Call + op.Held }
 
 // Endpoint names the process to which the request was sent.
 func (op Op) Endpoint() string {

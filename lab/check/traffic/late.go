@@ -53,6 +53,7 @@ func (r *retrier) lateTurn(ctx context.Context, numbered bool) history.Op {
 	r.s3 = p.inFrontOf(r.s3, numbered)
 	op := r.nextWrite()
 	op.Late = true
+	op.Held = p.timeout
 	op = r.send(ctx, op)
 	r.moveTo(r.gateway)
 	if op.Outcome != history.Done {

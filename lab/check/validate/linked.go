@@ -94,7 +94,7 @@ func (w *activeFaults) lockedKeys(ops []history.Op) map[string]spans {
 		struck := w.struck[op.Endpoint()].touch(op) || w.struck[op.Via].touch(op)
 		unknown := op.Outcome == history.Failed || struck
 		if op.Code == "SlowDown" {
-			unknown = op.Return-op.Call >= changeTime && (w.bucketFault.touch(op) || struck)
+			unknown = op.Return-op.Sent() >= changeTime && (w.bucketFault.touch(op) || struck)
 		}
 		if unknown {
 			locked[op.Key] = locked[op.Key].with(op.Call, op.Return+lockLimit)

@@ -72,3 +72,13 @@ func TestOnlyALongCopyMayBeRefusedInTheBodyOfA200(t *testing.T) {
 		wantRule(t, name, h, c.want)
 	}
 }
+
+func TestTheTimeToRefuseAWriteLeavesOutWhatItsOwnProxyHeld(t *testing.T) {
+	for answered, want := range map[float64]Rule{114.9: "", 115.1: RuleQuickRefusal} {
+		op := put(101, answered, 503)
+		op.Late, op.Held = true, at(4)
+		away := fault(labapi.RoleBacking, labapi.Pause, "backing")
+		away[0].Undoing, away[0].Undone = at(120), at(120)
+		wantRule(t, at(answered).String(), run(away, op), want)
+	}
+}

@@ -155,7 +155,7 @@ func (t table) checkRefusal(op *history.Op, row Row) {
 		t.breach(RuleNoBucket, op, "")
 	}
 	outage, found := t.faults.noBucketFor(op).first(op.Call, op.Return)
-	if waited := min(op.Return, outage.to) - max(op.Call, outage.from); found && row == NoBucket && waited > refusalLimit {
+	if waited := min(op.Return, outage.to) - max(op.Sent(), outage.from); found && row == NoBucket && waited > refusalLimit {
 		t.breach(RuleQuickRefusal, op, "")
 	}
 }
