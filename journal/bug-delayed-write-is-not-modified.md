@@ -23,4 +23,4 @@ Testers got the 304 while the bucket was slow, after a rebuild had applied the w
 
 **Cost.** Format 4, for such a record. Two catalogs of one log may differ in that one field, and `fsck` does not compare it. A rebuild lists the marks, and a copy by date makes one more lookup. Not measured. Such a copy gets 503 if its source shares its second and is tagged during each of 16 tries.
 A time of the client's own that is before the noted one gets 200 or 412, even if the client has the version's bytes.
-For the entries that a rebuild replays it is too late by as long as their marks took, and in a bucket that was copied it is the time of the copy: [that is open](bug-time-of-effect-is-unknown.md).
+[Marks now hold that time](bug-copied-bucket-makes-versions-late.md). For an entry without such a mark it can be too late: [that is open](bug-time-of-effect-is-unknown.md).

@@ -83,6 +83,40 @@ func TestARebuildKnowsWhichWritesWereLate(t *testing.T) {
 	}
 }
 
+func TestACopyOfTheBucketKnowsWhichWritesWereLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.NotesDelays.Store(true)
+		time.Sleep(time.Minute)
+		must(t, putting("prompt", 3)(t.Context(), s))
+		time.Sleep(time.Minute)
+		downloaded := time.Now().Add(2 * time.Second)
+		slowLog(s, 2600*time.Millisecond)
+		must(t, putting("late", 3)(t.Context(), s))
+		s.Backing.SetHook(nil)
+		time.Sleep(time.Minute)
+		quiet := time.Now()
+		time.Sleep(time.Minute)
+		storetest.StartLog(t, s.Catalog, s.Backing) // a new leader marks the last entry again
+		time.Sleep(time.Hour)
+
+		copied := backingtest.New()
+		for _, key := range s.Backing.Keys() {
+			data, err := s.Backing.Get(t.Context(), key)
+			must(t, err)
+			must(t, copied.Put(t.Context(), key, data))
+		}
+		rebuilt := catalog.New(memkv.New())
+		rebuilt.SetClock((*backing.Clock)(nil))
+		must(t, commitlog.Recover(t.Context(), rebuilt, copied, 2))
+		for _, key := range []string{"prompt", "late"} {
+			found, err := rebuilt.Lookup(t.Context(), s.full, key)
+			must(t, err)
+			demandModified(t, *found.Version, map[time.Time]bool{found.Version.Modified: false, downloaded: key == "late", quiet: false})
+		}
+	})
+}
+
 func isMark(key string) bool {
 	return strings.HasPrefix(key, "marks/") || strings.HasPrefix(key, "-applied/")
 }

@@ -76,6 +76,7 @@ func (a *applier) entry(e Entry) error {
 		return fmt.Errorf("log entry %d cannot follow %d", e.Number, a.head.Number)
 	}
 	a.marked = e.Marked
+	a.applied = e.Applied
 	a.prompt = e.Prompt
 	if e.Previous == a.head.Hash {
 		for _, command := range e.Commands {

@@ -13,7 +13,7 @@ import (
 //
 // No entry can say when it took effect, since it is sealed by then. So whoever applies it looks at the clock, and
 // puts that time into the version's record as DelayedUntil, in the very batch that lets readers see the version.
-// A checkpoint keeps it. A rebuild takes the time of the entry's mark in the bucket, or its own if there is none.
+// A checkpoint keeps it. A rebuild takes the time that the entry's mark holds, or else that of the mark in the bucket, or else its own.
 //
 // Two catalogs of one log may therefore differ in DelayedUntil, so no command's outcome may depend on it.
 // A command's sender allows for it instead (object.Condition.Restated).
@@ -43,11 +43,23 @@ func (c *Catalog) SetClock(clock Clock) { c.clock = clock }
 // NotesDelays reports whether SetClock has been called.
 func (c *Catalog) NotesDelays() bool { return c.clock != nil }
 
+// CertainTime returns the time by the clock that dates versions, or the zero time if that is in doubt.
+func (c *Catalog) CertainTime() time.Time {
+	if c.clock == nil {
+		return time.Time{}
+	}
+	if later := c.clock.Later(); later.Sub(c.clock.Earlier()) < leastOutvoted {
+		return later
+	}
+	return c.clock.Agreed()
+}
+
 // delays is the part of a state that this file keeps.
 type delays struct {
-	clock  Clock     // may be nil
-	marked time.Time // of the current entry
-	prompt bool      // likewise
+	clock   Clock     // may be nil
+	marked  time.Time // of the current entry
+	applied time.Time // likewise
+	prompt  bool      // likewise
 
 	fresh      []string  // the keys of the pending batch's versions that no reader has seen yet
 	freshSince time.Time // when the first of them was made
@@ -59,6 +71,17 @@ func (d *delays) noteDelay(key string, v *object.Version) {
 	if d.clock == nil || d.prompt {
 		return
 	}
+	effective := d.applied
+	if effective.IsZero() {
+		effective = d.timeOfEffect(key, v.Modified)
+	}
+	if effective.Sub(v.Modified) >= longDelay {
+		v.DelayedUntil = effective
+	}
+}
+
+// timeOfEffect goes by this member's clocks, and by the time of the entry's mark if there is one.
+func (d *delays) timeOfEffect(key string, date time.Time) time.Time {
 	effective := d.clock.Later()
 	if d.marked.IsZero() {
 		if len(d.fresh) == 0 {
@@ -68,10 +91,7 @@ func (d *delays) noteDelay(key string, v *object.Version) {
 	} else if age := d.clock.Earlier().Sub(d.marked); age > 0 { // the bucket's clock may be the slow one
 		effective = effective.Add(-age)
 	}
-	effective = d.byTheClockOf(v.Modified, effective, d.marked)
-	if effective.Sub(v.Modified) >= longDelay {
-		v.DelayedUntil = effective
-	}
+	return d.byTheClockOf(date, effective, d.marked)
 }
 
 // byTheClockOf settles between two clocks that clearly differ. latest is when a version took effect if the later one is right.

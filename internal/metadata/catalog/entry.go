@@ -117,6 +117,8 @@ type Hash [16]byte
 type Entry struct {
 	// Marked is not stored. If set, an earlier catalog had applied the entry by then, on the bucket's clock.
 	Marked time.Time
+	// Applied is not stored. It is like Marked, but on the clock that dates versions.
+	Applied time.Time
 	// Prompt is not stored. If set, the entry's versions count as having taken effect at their dates.
 	Prompt bool
 

@@ -167,7 +167,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 	}
 	p.head = snapshot.Head
 	a.opening.Store(new(p.head.Opening))
-	a.marker.note(p.head.Position) // an earlier appender may have died before it wrote its mark
+	a.marker.note(markAt(p.head.Position)) // an earlier appender may have died before it wrote its mark
 	if surprised {
 		p.depth = 1 // until it wins a number: entries sent after a lost one are void
 		p.head, err = a.catchUp(ctx, p.head)
@@ -283,7 +283,11 @@ func (a *appender) land(ctx context.Context, from catalog.Head, flights []*fligh
 
 func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
 	applied, err := a.catalog.Apply(ctx, from, entries)
-	a.marker.note(applied.Head.Position)
+	due := markAt(applied.Head.Position)
+	if now := a.catalog.CertainTime(); !now.IsZero() {
+		due.applied = now.UnixMilli()
+	}
+	a.marker.note(due)
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
 	room := catalog.MaxReleased - len(a.released)

@@ -47,7 +47,7 @@ func (l *Log) deliver(ctx context.Context, offer Offer) (catalog.Outcome, error)
 			err = l.cfg.Catalog.Follows(before, catalog.Sighting{Opening: outcome.Opening, Number: outcome.Number})
 		}
 		if err == nil {
-			l.spareMarker.note(catalog.Position{Number: outcome.Number, Hash: outcome.Hash})
+			l.spareMarker.note(mark{number: outcome.Number, hash: outcome.Hash})
 			l.cfg.OnRelease(outcome.Released)
 			return outcome, nil
 		}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -54,11 +55,20 @@ const (
 type mark struct {
 	number uint64
 	hash   catalog.Hash
+	// applied, unless it is 0, is a time by which that had happened, in Unix milliseconds. Only the
+	// appender that did it knows. Unlike the object's own time, it survives a copy of the bucket.
+	applied int64
 }
+
+func markAt(p catalog.Position) mark { return mark{number: p.Number, hash: p.Hash} }
 
 // key holds all that the mark says. It counts down, so that a listing opens with the newest.
 func (m mark) key() string {
-	return fmt.Sprintf("%s-%x", numbered(markPrefix, math.MaxUint64-m.number), m.hash)
+	key := fmt.Sprintf("%s-%x", numbered(markPrefix, math.MaxUint64-m.number), m.hash)
+	if m.applied != 0 {
+		key += fmt.Sprintf("-%d", m.applied)
+	}
+	return key
 }
 
 // write stores the mark, and the note of it that a sync brings first (see whole.go).
@@ -99,7 +109,9 @@ func newestMark(ctx context.Context, bucket backing.Bucket) (mark, error) {
 
 func parseMark(key string) (m mark, ok bool) {
 	countdown, rest, ok := cutNumber(key, markPrefix)
-	hash, _ := hex.DecodeString(strings.TrimPrefix(rest, "-"))
+	digits, applied, _ := strings.Cut(strings.TrimPrefix(rest, "-"), "-")
+	hash, _ := hex.DecodeString(digits)
+	m.applied, _ = strconv.ParseInt(applied, 10, 64)
 	m.number = math.MaxUint64 - countdown
 	copy(m.hash[:], hash)
 	return m, ok && m.key() == key
@@ -177,17 +189,18 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 	return applied, nil
 }
 
-// datedMark is the number of a mark, and when it was written.
+// datedMark is a mark, and when it was written.
 type datedMark struct {
-	number  uint64
+	mark
 	written time.Time
 }
 
-// listMarks returns all marks, the oldest first. The notes under appliedPrefix would not do: before format 4 most marks had none.
+// listMarks returns all marks, the oldest first. Of two with one number, that which holds a time is first.
+// The notes under appliedPrefix would not do: before format 4 most marks had none.
 func listMarks(ctx context.Context, bucket backing.Bucket) (marks []datedMark, err error) {
 	err = backing.Walk(ctx, bucket, markPrefix, "", func(e backing.Entry) error {
 		if m, ok := parseMark(e.Key); ok {
-			marks = append(marks, datedMark{m.number, e.Modified})
+			marks = append(marks, datedMark{m, e.Modified})
 		}
 		return nil
 	})
@@ -195,14 +208,18 @@ func listMarks(ctx context.Context, bucket backing.Bucket) (marks []datedMark, e
 	return marks, err
 }
 
-// addTimesOfMarks tells each entry when the first mark that covers it was written.
+// addTimesOfMarks tells each entry the time that the first mark to cover it holds, or else when that was written.
 //
 // The first release wrote no marks, so whichever covers its entries is as late as the upgrade. It wrote no fences
 // either, and this version makes no version without one.
 func addTimesOfMarks(marks []datedMark, entries []catalog.Entry) {
 	for i, e := range entries {
 		first := sort.Search(len(marks), func(m int) bool { return marks[m].number >= e.Number })
-		if first < len(marks) {
+		switch {
+		case first == len(marks):
+		case marks[first].applied != 0:
+			entries[i].Applied = time.UnixMilli(marks[first].applied)
+		default:
 			entries[i].Marked = marks[first].written
 		}
 		entries[i].Prompt = !slices.ContainsFunc(e.Commands, func(c catalog.Command) bool { return c.Fence != nil })
@@ -255,11 +272,11 @@ func (m *marker) newest() mark {
 	return m.latest
 }
 
-func (m *marker) note(applied catalog.Position) {
+func (m *marker) note(due mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if applied.Number > m.latest.number {
-		m.latest = mark{applied.Number, applied.Hash}
+	if due.number > m.latest.number {
+		m.latest = due
 		signal(m.news)
 	}
 }

@@ -49,7 +49,7 @@ func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
 		return err
 	}
 	if known.number < at.Number { // the mark is lost, or its appender died before writing it
-		if err := (mark{at.Number, at.Hash}).write(ctx, l.cfg.Bucket); err != nil {
+		if err := markAt(at).write(ctx, l.cfg.Bucket); err != nil {
 			return err
 		}
 	}

@@ -203,7 +203,7 @@ func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mar
 	case s.number <= known.number && known.number <= last.Number:
 		anchor = known
 	case s.number == head.Number && (head.Number == 0 || head.Hash != catalog.Hash{}):
-		anchor = mark{head.Number, head.Hash} // there is no gap, and no manifest was guessed
+		anchor = mark{number: head.Number, hash: head.Hash} // there is no gap, and no manifest was guessed
 	default:
 		anchor = endOfLongestChain(run)
 		guessed = true
@@ -226,7 +226,7 @@ func endOfLongestChain(run []catalog.Entry) (end mark) {
 	for _, e := range run {
 		lengths[e.Hash] = lengths[e.Previous] + 1
 		if lengths[e.Hash] >= lengths[end.hash] && !isClaim(e) {
-			end = mark{e.Number, e.Hash}
+			end = mark{number: e.Number, hash: e.Hash}
 		}
 	}
 	return end

@@ -100,7 +100,7 @@ func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, lastLo
 // gateways have written since the last truncation under old numbers.
 func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) error {
 	// One mark stays, so that a rebuild knows of the history even if the whole checkpoint is lost.
-	kept := mark{at.Number, at.Hash}
+	kept := markAt(at)
 	if err := kept.write(ctx, bucket); err != nil {
 		return err
 	}
