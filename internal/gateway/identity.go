@@ -135,11 +135,23 @@ func (g *gateway) keepProving(ctx context.Context) error {
 		if !g.bucket.Passed() {
 			continue
 		}
-		if err := g.prove(ctx, slowWitness); errors.Is(err, identity.ErrUnseen) {
+		if err := g.prove(ctx, slowWitness); g.mustExit(ctx, err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// mustExit judges a proof. The gateway stays unless the catalog has all that it has seen: if the
+// bucket has gone back, only this process knows, and its successor would serve the earlier state.
+func (g *gateway) mustExit(ctx context.Context, verdict error) bool {
+	if !errors.Is(verdict, identity.ErrUnseen) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, slowWitness)
+	defer cancel()
+	_, err := g.catalog.Snapshot(ctx)
+	return err == nil
 }
 
 func (g *gateway) noteStranger(err error) { g.stranger.Store(&err) }

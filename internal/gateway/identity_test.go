@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/metadata/identity"
 )
@@ -48,6 +50,22 @@ func TestAStartingGatewayOutlivesAWrongAddressThatAnswersFirst(t *testing.T) {
 		found, err := g.awaitCatalogOf(t.Context(), inBucket)
 		if first.Is(inBucket) || !errors.Is(err, c.want) || err == nil && !found.Is(inBucket) {
 			t.Errorf("with %v, first %v answered, and then %v: %v", c.addresses, first, found, err)
+		}
+	}
+}
+
+func TestAFailedProofEndsNoGatewayThatHasSeenALaterState(t *testing.T) {
+	for rebuiltTo, exits := range map[uint64]bool{9: true, 5: false} {
+		g := &gateway{catalog: catalog.New(memkv.New())}
+		seen := catalog.Head{Epoch: 1, Ready: true, Position: catalog.Position{Number: 9}}
+		rebuilt := catalog.Head{Epoch: 2, Ready: true, Position: catalog.Position{Number: rebuiltTo}, Opening: catalog.Opening{Number: rebuiltTo, Nonce: 1}}
+		opened := g.catalog.Move(t.Context(), catalog.Head{}, seen)
+		_, read := g.catalog.Snapshot(t.Context())
+		if err := errors.Join(opened, read, g.catalog.Move(t.Context(), seen, rebuilt)); err != nil {
+			t.Fatal(err)
+		}
+		if g.mustExit(t.Context(), identity.ErrUnseen) != exits {
+			t.Errorf("after a rebuild up to entry %d of 9, it exits: %v", rebuiltTo, !exits)
 		}
 	}
 }

@@ -61,6 +61,14 @@ var ErrUnseen = fmt.Errorf("%w: the catalog does not see what this node writes, 
 // Prove returns nil if the witness has the very servers that bucket has, and ErrUnseen if not.
 // Any other error decides nothing.
 func Prove(ctx context.Context, bucket backing.Bucket, witness Witness) error {
+	err := proveOnce(ctx, bucket, witness)
+	if errors.Is(err, ErrUnseen) { // a restore may have taken the tokens while the question waited for a leader
+		return proveOnce(ctx, bucket, witness)
+	}
+	return err
+}
+
+func proveOnce(ctx context.Context, bucket backing.Bucket, witness Witness) error {
 	servers := backing.Servers(bucket)
 	left := tokens{Name: rand.Text(), Servers: len(servers)}
 	defer onEach(servers, func(place int, server backing.Bucket) error { // at worst a few bytes stay behind

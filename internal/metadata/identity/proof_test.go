@@ -3,6 +3,7 @@ package identity_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 
 	"mayfly/internal/backing"
@@ -31,4 +32,15 @@ func TestOnlyTheCatalogsVeryServersPassTheProof(t *testing.T) {
 			t.Errorf("%s: %v, and %d objects are left", name, err, left)
 		}
 	}
+}
+
+// The question waits while the members are stopped, and meanwhile the bucket is put back.
+func TestARestoreThatTakesTheTokenDoesNotFailTheProof(t *testing.T) {
+	bucket := backingtest.New()
+	putBack := sync.OnceFunc(bucket.Snapshot())
+	err := identity.Prove(t.Context(), bucket, func(ctx context.Context, question []byte) ([]byte, error) {
+		putBack()
+		return identity.Testify(ctx, bucket, question)
+	})
+	must(t, err)
 }
