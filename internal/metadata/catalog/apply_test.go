@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -226,4 +227,25 @@ func TestUploadsThatEndInOneBatchAreReadSideBySide(t *testing.T) {
 			t.Errorf("%d objects and %d blobs released, in %v: %v", applied.Head.Objects, len(applied.Released), took, err)
 		}
 	})
+}
+
+func TestABucketsRulesAddNoWorkToItsCommands(t *testing.T) {
+	allocations := func(rules int) float64 {
+		log := newChain()
+		lifecycle := slices.Repeat([]object.Rule{{ID: "an id", Prefix: "a prefix/", ExpireAfterDays: 1}}, rules)
+		log.add(log.command(catalog.SetBucket{Bucket: bucket, Settings: object.Settings{Lifecycle: &lifecycle}}))
+		for i := range 200 {
+			key := fmt.Sprint(i)
+			log.add(log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: key}}), log.command(catalog.Delete{Bucket: bucket, Key: key}))
+		}
+		return testing.AllocsPerRun(1, func() {
+			c, head := readyCatalog(t, memkv.New())
+			if _, err := c.Apply(t.Context(), head, log.entries); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	if none, many := allocations(0), allocations(1000); many > 2*none {
+		t.Errorf("%.0f allocations with 1,000 rules, and %.0f with none", many, none)
+	}
 }

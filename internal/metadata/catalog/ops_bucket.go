@@ -48,8 +48,8 @@ func (o SetBucket) code(c *coder) Op {
 func (o SetBucket) touches() []string { return []string{bucketKey(o.Bucket.Name)} }
 
 func (o SetBucket) apply(s *state) error {
-	b, err := s.bucket(o.Bucket)
-	if err != nil {
+	b := load(s, bucketKey(o.Bucket.Name), codeBucket)
+	if err := checkBucket(b, o.Bucket); err != nil {
 		return err
 	}
 	change(&b.ACL, o.Settings.ACL)

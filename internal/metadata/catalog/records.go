@@ -43,6 +43,13 @@ func codeBucket(c *coder, b *object.Bucket) {
 	codeRules(c, &b.Lifecycle)
 }
 
+// skimBucket reads no further than the stamp. Every command reads its bucket, whose rules can be half a megabyte.
+func skimBucket(c *coder, b *object.Bucket) {
+	codeRef(c, &b.BucketRef)
+	number(c, &b.Stamp)
+	c.buf = nil
+}
+
 func codeRules(c *coder, rules *[]object.Rule) {
 	list(c, rules, func(c *coder, r *object.Rule) {
 		c.text(&r.ID)
