@@ -1,11 +1,13 @@
 package store_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 )
 
 func TestAFullCatalogLetsABucketsSettingsOnlyShrink(t *testing.T) {
@@ -22,5 +24,42 @@ func TestAFullCatalogLetsABucketsSettingsOnlyShrink(t *testing.T) {
 		f.KV.SetQuota(1 << 20) // there is room, but the last measurement stands for a second
 		_, err := f.CommitLog.Commit(f.t.Context(), catalog.SetBucket{Bucket: f.b, Settings: none})
 		f.want(err, nil)
+	})
+}
+
+func TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain(t *testing.T) {
+	run(t, func(f fixture) {
+		f.KV.SetQuota(500_000)
+		for batch := range 10 {
+			deletions := make([]object.Deletion, 1000)
+			for i := range deletions {
+				deletions[i].Key = fmt.Sprint(batch, "/", i)
+			}
+			_, err := f.DeleteMany(f.t.Context(), f.b, deletions)
+			f.want(err, nil)
+		}
+		time.Sleep(time.Second)
+		_, err := f.put("k", object.Condition{}, storetest.Body(nil))
+		f.want(err, object.ErrCatalogFull)
+
+		time.Sleep(5 * time.Minute)
+		f.write("k", nil)
+	})
+}
+
+func TestTheLogOfACatalogThatStaysFullComesToRest(t *testing.T) {
+	run(t, func(f fixture) {
+		f.KV.SetQuota(1)
+		_, err := f.DeleteMany(f.t.Context(), f.b, make([]object.Deletion, 2000))
+		f.want(err, nil)
+		position := func() uint64 {
+			time.Sleep(5 * time.Minute)
+			head, err := f.Catalog.Head(f.t.Context())
+			f.want(err, nil)
+			return head.Number
+		}
+		if before, after := position(), position(); after != before {
+			t.Errorf("it has gone on from entry %d to %d", before, after)
+		}
 	})
 }

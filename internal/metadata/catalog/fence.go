@@ -53,6 +53,9 @@ import (
 // See journal/abandoned-writes.md.
 const fenceSpan = 1024
 
+// RecordLife is after how many entries a command's receipt and its fence's records are all gone.
+const RecordLife = max(CommandLife, 3*fenceSpan) + receiptSweep
+
 // Fence places a client's write among the others. Began and Wanted are numbers of entries.
 type Fence struct {
 	// Began is at least the last entry that had been applied when the request arrived.

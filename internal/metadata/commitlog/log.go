@@ -93,6 +93,7 @@ type Log struct {
 
 	// background holds the ops of CommitInBackground.
 	background chan catalog.Op
+	positions  chan catalog.Position // for makeRoom
 }
 
 // New returns a Log. Commits need no call of Run, but their spare marks do.
@@ -109,6 +110,7 @@ func New(cfg Config) *Log {
 		cfg:         cfg,
 		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
 		background:  make(chan catalog.Op, maxBackground),
+		positions:   make(chan catalog.Position),
 	}
 }
 
@@ -120,6 +122,7 @@ func (l *Log) Run(ctx context.Context) error {
 	var upkeep sync.WaitGroup
 	upkeep.Go(func() { l.keepCheckpoints(ctx) })
 	upkeep.Go(func() { l.retrace(ctx) })
+	upkeep.Go(func() { l.makeRoom(ctx) })
 	upkeep.Go(func() { l.serveBackground(ctx) })
 	upkeep.Go(func() { l.spareMarker.run(ctx) })
 	upkeep.Wait()

@@ -32,9 +32,14 @@ func (l *Log) keepCheckpoints(ctx context.Context) {
 			continue
 		}
 		snapshot, err := l.cfg.Catalog.Snapshot(ctx)
-		switch {
-		case err != nil:
+		if err != nil {
 			continue
+		}
+		select {
+		case l.positions <- snapshot.Head.Position:
+		default:
+		}
+		switch {
 		case l.due(last, snapshot.Head.Position):
 			last, err = l.checkpointIfDue(ctx)
 		case time.Now().After(nextCheck):
