@@ -6,7 +6,7 @@
 
 **Cause.** Each command decoded its bucket's whole record two or three times, in the one appender and in every replay.
 
-**Fix.** A command reads only the incarnation and the stamp, unless it changes the record (`skimBucket`). A gateway still decodes the rules for each lookup, which holds up nobody else's commit.
+**Fix.** A command skips the settings, unless it changes them (`skimBucket`). Lookups had [a twin](bug-many-rules-exhaust-memory.md).
 
 **Test.** `TestABucketsRulesAddNoWorkToItsCommands` in `internal/metadata/catalog`, which fails without the fix.
 

@@ -77,7 +77,9 @@ func (c *call) freshBucket(name string) (object.Bucket, error) {
 		return object.Bucket{}, object.ErrNoSuchBucket
 	}
 	b, err := c.store.Bucket(c.ctx, name)
-	if err == nil {
+	if len(b.Lifecycle) > maxCachedRules {
+		c.buckets.Remove(name)
+	} else if err == nil {
 		c.buckets.Add(b.Name, b)
 	} else if errors.Is(err, object.ErrNoSuchBucket) {
 		c.buckets.Remove(name)

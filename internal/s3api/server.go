@@ -60,6 +60,7 @@ const (
 	// fixedMemory is about what a gateway needs beside a crowd of 1,000 uploads that have no blocks for hashing.
 	fixedMemory      = 224 << 20
 	maxCachedBuckets = 10_000
+	maxCachedRules   = 20 // of one bucket
 )
 
 // Config says what to serve, and to whom.

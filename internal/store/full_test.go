@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,6 +61,31 @@ func TestTheLogOfACatalogThatStaysFullComesToRest(t *testing.T) {
 		}
 		if before, after := position(), position(); after != before {
 			t.Errorf("it has gone on from entry %d to %d", before, after)
+		}
+	})
+}
+
+func TestRequestsDoNotEachHoldABucketsRules(t *testing.T) {
+	run(t, func(f fixture) {
+		ctx := f.t.Context()
+		f.write("k", nil)
+		rulesSeen := func() []object.Rule {
+			reading, err := f.Get(ctx, f.b, "k")
+			f.want(err, nil)
+			defer reading.Close()
+			return reading.Bucket.Lifecycle
+		}
+		for _, days := range []int{1, 2} {
+			rules := slices.Repeat([]object.Rule{{ID: "an id", ExpireAfterDays: days}}, 1000)
+			f.want(f.SetBucket(ctx, f.b, object.Settings{Lifecycle: &rules}), nil)
+			if first, second := rulesSeen(), rulesSeen(); &first[0] != &second[0] || first[0].ExpireAfterDays != days {
+				t.Errorf("two readers do not share the rule for %d days", days)
+			}
+		}
+		buckets, err := f.Buckets(ctx)
+		f.want(err, nil)
+		if buckets[0].Owner != "me" || len(buckets[0].Lifecycle) > 0 {
+			t.Errorf("a listing has the owner %q, and %d rules", buckets[0].Owner, len(buckets[0].Lifecycle))
 		}
 	})
 }

@@ -66,14 +66,21 @@ type Store struct {
 	guesses *guesses
 	layouts layouts
 
-	abandoned chan catalog.Attempt
+	abandoned      chan catalog.Attempt
+	bucketListings chan struct{} // holds one token for each that is under way
 }
+
+// These are round numbers that were not measured.
+const (
+	maxBucketListings = 4
+	longestBucketWait = 8 * time.Second
+)
 
 // New returns a Store.
 func New(cfg Config) *Store {
 	return &Store{
 		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, clock: cfg.Clock, inUse: newInUse(), guesses: newGuesses(),
-		abandoned: make(chan catalog.Attempt, maxAbandoned),
+		abandoned: make(chan catalog.Attempt, maxAbandoned), bucketListings: make(chan struct{}, maxBucketListings),
 	}
 }
 
@@ -107,18 +114,21 @@ func (s *Store) Bucket(ctx context.Context, name string) (object.Bucket, error) 
 	return s.catalog.Bucket(ctx, name)
 }
 
-// Buckets returns everyone's buckets, by name.
+// Buckets returns everyone's buckets, by name, without their settings. Those still come from the catalog, so callers take turns.
 func (s *Store) Buckets(ctx context.Context) ([]object.Bucket, error) {
 	snapshot, err := s.catalog.Snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var buckets []object.Bucket
-	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
-		buckets = append(buckets, b)
-		return nil
-	})
-	return buckets, err
+	select {
+	case s.bucketListings <- struct{}{}:
+		defer func() { <-s.bucketListings }()
+		return snapshot.ListBuckets(ctx)
+	case <-time.After(longestBucketWait):
+		return nil, object.ErrBusy
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // SetBucket changes a bucket's settings.

@@ -17,10 +17,13 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"mayfly/internal/object"
 )
@@ -76,6 +79,8 @@ type Catalog struct {
 	store  atomic.Uint64
 	opened atomic.Uint64 // see NoteOpened
 
+	largeBuckets *lru.Cache[[sha256.Size]byte, object.Bucket] // see parseBucket
+
 	mu       sync.Mutex
 	full     bool
 	measured time.Time
@@ -86,7 +91,10 @@ type Catalog struct {
 }
 
 // New returns the catalog that kv holds.
-func New(kv KV) *Catalog { return &Catalog{kv: kv} }
+func New(kv KV) *Catalog {
+	largeBuckets, _ := lru.New[[sha256.Size]byte, object.Bucket](sharedBuckets) // fails only for a size of 0
+	return &Catalog{kv: kv, largeBuckets: largeBuckets}
+}
 
 // UnknownStore is for Expect, while the caller has yet to learn its store. No catalog has this tag.
 const UnknownStore = 1

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"strings"
@@ -16,6 +17,12 @@ import (
 const (
 	scanPage = 2000
 	bulkPage = 40_000
+)
+
+// The last sharedBuckets records of leastSharedBucket bytes or more are kept decoded. These are round numbers that were not measured.
+const (
+	sharedBuckets     = 32
+	leastSharedBucket = 4 << 10
 )
 
 // Snapshot is the catalog at one moment. It can be read for as long as the KV
@@ -90,18 +97,31 @@ func (c *Catalog) readIn(ctx context.Context, ref object.BucketRef, keys ...stri
 	if err != nil {
 		return nil, nil, err
 	}
-	s.bucket, err = parseBucket(values[len(keys)])
+	s.bucket, err = c.parseBucket(values[len(keys)])
 	if err == nil {
 		err = checkBucket(&s.bucket, ref)
 	}
 	return s, values, err
 }
 
-func parseBucket(record []byte) (object.Bucket, error) {
+// parseBucket lets its callers share a large record, whose rules and tags nobody may change.
+// A thousand rules take a megabyte, and a reader keeps its bucket for as long as its client likes.
+func (c *Catalog) parseBucket(record []byte) (object.Bucket, error) {
 	if record == nil {
 		return object.Bucket{}, object.ErrNoSuchBucket
 	}
-	return decode(record, codeBucket)
+	if len(record) < leastSharedBucket {
+		return decode(record, codeBucket)
+	}
+	sum := sha256.Sum256(record)
+	if b, known := c.largeBuckets.Get(sum); known {
+		return b, nil
+	}
+	b, err := decode(record, codeBucket)
+	if err == nil {
+		c.largeBuckets.Add(sum, b)
+	}
+	return b, err
 }
 
 func parseVersion(key string, record []byte) (*object.Version, error) {
@@ -119,7 +139,7 @@ func (c *Catalog) Bucket(ctx context.Context, name string) (object.Bucket, error
 	if err != nil {
 		return object.Bucket{}, err
 	}
-	return parseBucket(values[0])
+	return c.parseBucket(values[0])
 }
 
 // TrySearch makes the search with which DeleteBucket is judged, within a lookup's time. That fails for
@@ -185,6 +205,11 @@ func (s *Snapshot) Buckets(ctx context.Context, visit func(object.Bucket) error)
 		err = visit(buckets[i])
 	}
 	return err
+}
+
+// ListBuckets returns every bucket, by name, without its settings.
+func (s *Snapshot) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
+	return collect(ctx, s, under(bucketKeys), math.MaxInt, skimBucket)
 }
 
 // Uploads visits a bucket's open uploads.

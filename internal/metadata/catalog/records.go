@@ -34,19 +34,22 @@ func codeRef(c *coder, r *object.BucketRef) {
 }
 
 func codeBucket(c *coder, b *object.Bucket) {
-	codeRef(c, &b.BucketRef)
-	number(c, &b.Stamp)
-	c.text(&b.Owner)
-	c.time(&b.Created)
+	codeUpToSettings(c, b)
 	c.text(&b.ACL)
 	c.table(&b.Tags)
 	codeRules(c, &b.Lifecycle)
 }
 
-// skimBucket reads no further than the stamp. Every command reads its bucket, whose rules can be half a megabyte.
-func skimBucket(c *coder, b *object.Bucket) {
+func codeUpToSettings(c *coder, b *object.Bucket) {
 	codeRef(c, &b.BucketRef)
 	number(c, &b.Stamp)
+	c.text(&b.Owner)
+	c.time(&b.Created)
+}
+
+// skimBucket leaves out the settings. Every command reads its bucket, whose rules can be half a megabyte.
+func skimBucket(c *coder, b *object.Bucket) {
+	codeUpToSettings(c, b)
 	c.buf = nil
 }
 

@@ -266,7 +266,7 @@ func parse[T any](s *state, p Pair, code func(*coder, *T)) *T {
 	return &v
 }
 
-// bucket returns only the name, the incarnation and the stamp.
+// bucket leaves out the settings.
 func (s *state) bucket(ref object.BucketRef) (*object.Bucket, error) {
 	b := load(s, bucketKey(ref.Name), skimBucket)
 	return b, checkBucket(b, ref)
