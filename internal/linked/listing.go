@@ -12,12 +12,11 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
-	"fmt"
 	"html"
 	"io"
 	"net/http"
 	"net/url"
-	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -109,8 +108,11 @@ func (b *Bucket) seal(ctx context.Context, e *openEntry) error {
 }
 
 func (e *openEntry) set(element, value string) {
-	old := regexp.MustCompile(fmt.Sprintf(`<%s>[^<]*`, element))
-	e.Text = old.ReplaceAllLiteral(e.Text, fmt.Appendf(nil, "<%s>%s", element, html.EscapeString(value)))
+	tag := []byte("<" + element + ">")
+	before, rest, found := bytes.Cut(e.Text, tag)
+	if end := bytes.IndexByte(rest, '<'); found && end >= 0 {
+		e.Text = slices.Concat(before, tag, []byte(html.EscapeString(value)), rest[end:])
+	}
 }
 
 // splice makes a page the body of its answer, with those entries as they are now.
