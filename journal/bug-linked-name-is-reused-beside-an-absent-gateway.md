@@ -1,20 +1,17 @@
-# A gateway that was paused serves a link whose name has been freed and reused
+# A gateway that was paused served a link whose name had been freed and reused
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 **How it showed.** One gateway with a link was paused. Another was restarted with the link and then without it, which [frees the name](bug-linked-name-is-freed-too-soon.md). A client created a bucket of that name, and wrote a key.
-The first gateway resumed, and for about a second served the linked object of that key, until it noticed and exited. By the code, one that is cut off from the catalog does so for as long as the cut lasts.
+The first gateway resumed, and for about a second served the linked object of that key, until it noticed and exited. One that was cut off from the catalog did so for as long as the cut lasted.
 
-**Cause.** A gateway that starts with a link takes absent gateways for replaced, and removes their notes. Each gateway looks once a second that its names are reserved, but a linked read does not ask the catalog.
+**Cause.** A gateway that starts with a link takes absent gateways for replaced, and removes their notes. Each gateway looks once a second that its names are reserved, but a linked request did not ask the catalog.
 
-**What was tried.** Three fixes were weighed, and none was built.
+**Fix.** Each request for a linked bucket, and each copy from one, first asks the catalog that no bucket has the name. If one has, or the catalog does not answer, it gets 503.
+Nothing less closes it. A gateway that is cut off cannot tell its cut from a rebuild, and a lease on the name would let a clock decide an answer. Never removing another gateway's note would
+keep a name reserved for good, and would still fail if a paused gateway's `--name` went to its successor.
 
-- Asking the catalog at each read, or holding a lease on the name, closes it. But linked reads then stop during a rebuild, which they are promised to outlast.
-- Asking only after a pause leaves the gateway that is cut off, which cannot tell its cut from a rebuild.
-- Never removing another gateway's note keeps a name reserved for good once a gateway has been replaced. And it still fails if a paused gateway's `--name` is given to its successor.
+**Test.** `TestAGatewayServesNoLinkWhoseNameABucketHasTaken` in `internal/s3api`, which fails without the fix.
 
-**What a user can do.** Before creating a bucket with a name that was linked, stop every gateway that had the link.
-
-**Test.** `TestAGatewayServesNoLinkWhoseNameABucketHasTaken` in `internal/s3api`, which is expected to fail.
-
-**Cost.** None.
+**Cost.** One read of the catalog for each linked request. Linked reads, also under an immutable prefix, now get 503 without a catalog majority and while a rebuild runs, and wait for an election, as all other reads do.
+The 45 s for which changes are held back after a rebuild still hold up no read.

@@ -1114,3 +1114,6 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 
 `TestTheHeadKeepsProgramsOfDifferentFormatsApart` and `TestAnUpgradeUnderLoadLosesNothing` name format 5 where they named 4. The first now also demands that a head of format 4 is refused.
 `TestAfterAnUpgradeNoNumberIsFreeForAnOlderAppender` shares its check with a new test, and demands what it did.
+## A link whose name a bucket has taken
+
+`TestAGatewayServesNoLinkWhoseNameABucketHasTaken` was expected to fail. It is a plain test now, and stricter: it demands 503, also for listings, changes and copies, where it took any answer but the linked object.

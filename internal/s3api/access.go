@@ -71,7 +71,7 @@ func (c *call) isBlindGuest() bool {
 
 func (c *call) freshBucket(name string) (object.Bucket, error) {
 	if link := c.config.Linked.Find(name); link != nil {
-		return bucketOf(link), nil
+		return bucketOf(link), c.checkLinkedName(name)
 	}
 	if !validBucketName(name) {
 		return object.Bucket{}, object.ErrNoSuchBucket

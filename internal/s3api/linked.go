@@ -8,6 +8,9 @@ package s3api
 // operations, parameters and headers are passed on, and nothing that configures the bucket or grants access.
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -70,6 +73,9 @@ func (c *call) serveLinked(r route) error {
 	if c.query.Has("versionId") {
 		return errLinkedVersions()
 	}
+	if err := c.checkLinkedName(c.bucketName); err != nil {
+		return err
+	}
 	if r.name == "UploadPart" || c.query.Has("partNumber") { // without one, a server might act on the object instead
 		if _, err := c.partNumber(); err != nil {
 			return err
@@ -95,6 +101,18 @@ func (c *call) serveLinked(r route) error {
 		return apiError(http.StatusForbidden, "AccessDenied", "A linked bucket is configured where it is, and not through Mayfly.")
 	}
 	return errNotImplemented(c.served.Operation + " on a linked bucket")
+}
+
+var errLinkIsGone = fmt.Errorf("%w: this gateway links a name that a bucket has taken", object.ErrUnavailable)
+
+// checkLinkedName is for a gateway that was taken for replaced while it was paused or cut off. Its link's name may
+// have been freed and reused since. See journal/bug-linked-name-is-reused-beside-an-absent-gateway.md.
+func (c *call) checkLinkedName(name string) error {
+	_, err := c.store.Bucket(c.ctx, name)
+	if errors.Is(err, object.ErrNoSuchBucket) {
+		return nil
+	}
+	return cmp.Or(err, errLinkIsGone)
 }
 
 func errLinkedVersions() error { return errNotImplemented("versions in a linked bucket") }

@@ -1,10 +1,8 @@
 package s3api_test
 
 import (
-	"fmt"
 	"testing"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 )
 
@@ -29,9 +27,9 @@ func TestAGatewayServesNoLinkWhoseNameABucketHasTaken(t *testing.T) {
 	other := rig.site.gateway()
 	other.do("PUT /refs", "").is("200")
 	other.do("PUT /refs/k", "own").is("200")
-	var failure error
-	if got := rig.do("GET /refs/k", ""); got.status == 200 && got.body != "own" {
-		failure = fmt.Errorf("it serves %q", got.body)
+	for _, line := range []string{"GET /refs/k", "GET /refs/absent", "GET /refs", "PUT /refs/k", "DELETE /refs/k", "PUT /refs"} {
+		rig.do(line, "").is("503 ServiceUnavailable")
 	}
-	knownissue.Expect(t, "bug-linked-name-is-reused-beside-an-absent-gateway.md", failure)
+	rig.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /refs/k").is("503 ServiceUnavailable")
+	rig.direct.do("GET /refs/k", "").holds("linked")
 }
