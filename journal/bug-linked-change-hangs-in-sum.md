@@ -1,15 +1,14 @@
-# A linked write that waits for its key and then meets a hung request gets no answer for over 30 s
+# A linked write that waited for its key and then met a hung request got no answer for over 30 s
 
-**State:** open. No answer is wrong. **Found by:** the checker, in [seed 923561903](promise-checks.md#the-checker-with-all-kinds-of-client).
+**State:** fixed. No answer was wrong. **Found by:** the checker, in [seed 923561903](promise-checks.md#the-checker-with-all-kinds-of-client).
 
 **How it showed.** Half of the bucket's requests hung for a while. One PUT through an agent had no answer after 30 s, among 169,000 linked requests.
 
-**Cause.** Inferred from the code, and shown in a test: a change may wait 15 s in its key's line, and then up to 25 s for a bucket that still answers other requests. Each step has a limit, and their sum has none.
+**Cause.** Inferred from the code, and shown in a test: a change may wait 15 s in its key's line, and then up to 25 s for a bucket that still answers other requests. Each step had a limit, and their sum had none. A batch of deletes was no different.
 
-**What was tried.** Nothing yet. The time left could be handed from step to step. A change that is sent with too little of it is given up in flight, and locks its key, so it should be refused unsent.
+**Fix.** A change or a batch has 27 s in all, not counting the time in which its body comes (`linked/limit.go`). Then it gets SlowDown. With under 5 s left it is refused unsent, since one that is given up in flight locks its key.
+A Complete has no such limit, because its client is sent spaces.
 
-**What a user can do.** Leave the SDK's retries on, with a read timeout of a minute.
+**Test.** `TestAChangeThatWaitsInLineAndThenHangsIsAnsweredIn30Seconds` and `TestAChangeWithLittleTimeLeftIsRefusedUnsent` in `internal/linked`, which fail without the fix.
 
-**Test.** `TestAChangeThatWaitsInLineAndThenHangsIsAnsweredIn30Seconds` in `internal/linked`, which is expected to fail.
-
-**Cost.** None.
+**Cost.** A change that has waited long is given less than 20 s by a slow bucket, and if it is given up there, its key is locked for 45 s. A large PUT that has lost a race must be sent again within the same 27 s.

@@ -1117,3 +1117,7 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 ## A link whose name a bucket has taken
 
 `TestAGatewayServesNoLinkWhoseNameABucketHasTaken` was expected to fail. It is a plain test now, and stricter: it demands 503, also for listings, changes and copies, where it took any answer but the linked object.
+
+## A linked change that waits and then hangs
+
+`TestAChangeThatWaitsInLineAndThenHangsIsAnsweredIn30Seconds` was expected to fail. It is a plain test now, with the same wait and the same limit. It also plays a batch of deletes, and a slow HEAD before the change.

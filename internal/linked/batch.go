@@ -18,11 +18,13 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	outcomes := make([]error, len(deletions))
 	changes := make([]*change, len(deletions)) // nil if it is refused here
 	var names []string
+	began := time.Now()
+	shared := new(limit)
 	for i, d := range deletions {
 		r := Request{Method: http.MethodDelete, Key: d.Key, Header: DeleteHeader(d.If)}
 		outcomes[i] = b.admitChange(ctx, r)
 		if outcomes[i] == nil {
-			changes[i] = &change{Bucket: b, request: r, client: client, enter: noChecks}
+			changes[i] = &change{Bucket: b, request: r, client: client, enter: noChecks, limit: shared}
 			names = append(names, b.Names(r)...)
 		} else if statusOf(outcomes[i]) == 0 {
 			return nil, outcomes[i]
@@ -34,6 +36,7 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	sending, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	go b.endInOutage(sending, stop)
+	shared.start(sending, time.Since(began), stop)
 	var stuck []string
 	hold, err := b.takeTurn(sending, names, deletes, client, func(ctx context.Context, h Hold) (err error) {
 		stuck, err = awaitUnstuck(ctx, h, names, deadline)

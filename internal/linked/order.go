@@ -57,6 +57,9 @@ type change struct {
 	// enter checks the body, takes the lock and asks the client, the first time that it is called.
 	enter func() (trailer string, err error)
 	hold  atomic.Pointer[Hold]
+	// spent is how long it took until the body was first asked for.
+	spent time.Duration
+	limit *limit
 	// unconditional is set once the bucket has said that it does not know conditions.
 	unconditional bool
 	inDoubt       bool // a request may yet take effect
@@ -73,6 +76,7 @@ type change struct {
 // the client's, and does not touch the body after it has returned. After object.ErrUnavailable or
 // object.ErrBusy the change may or may not have happened. A key under an immutable prefix is never changed.
 func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client) (*http.Response, error) {
+	client.Since = cmp.Or(client.Since, time.Now())
 	if err := b.admitChange(ctx, r); err != nil {
 		return nil, err
 	}
@@ -82,7 +86,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	detach := context.AfterFunc(ctx, func() { stop(nil) })
 	defer detach()
 
-	c := &change{Bucket: b, request: r, body: body, client: client}
+	c := &change{Bucket: b, request: r, body: body, client: client, limit: new(limit)}
 	c.enter = sync.OnceValues(func() (string, error) {
 		defer detach()
 		trailer, err := body.Vouch()
@@ -90,7 +94,13 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 			return "", err
 		}
 		go b.endInOutage(sending, stop)
-		return trailer, c.lock(sending)
+		if !r.completes() { // its client is sent spaces meanwhile
+			c.limit.start(sending, c.spent, stop)
+		}
+		if err := c.lock(sending); err != nil {
+			return "", err
+		}
+		return trailer, c.limit.check()
 	})
 	defer c.unlock()
 	answer, err := c.run(sending)
@@ -255,6 +265,10 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	if pinned && r.Method == http.MethodDelete && r.Header.Get("If-None-Match") != "" {
 		return c.deleteAbsent()
 	}
+	if err := c.limit.check(); err != nil {
+		return nil, err
+	}
+	c.spent = cmp.Or(c.spent, time.Since(c.client.Since))
 	r.expires = c.tooOld < 2 && (c.kept.whole() || !c.clock.expiredLately()) // a proxy may date the answers wrongly
 	body := c.body
 	body.Reader = c.kept

@@ -10,11 +10,11 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
@@ -122,30 +122,70 @@ func (slowLine) Await(ctx context.Context, _ ...string) error {
 	return ctx.Err()
 }
 
+// hangingBucket takes a while over each HEAD of a key, and answers no change of the key "k". changes counts those.
+func hangingBucket(t *testing.T, headTakes time.Duration) (b *Bucket, changes *atomic.Int64) {
+	changes = new(atomic.Int64)
+	b = linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+		defer conn.Close()
+		r, err := http.ReadRequest(bufio.NewReader(conn))
+		if err != nil {
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		if r.URL.Path == "/refs/k" && r.Method == http.MethodHead {
+			sleep.For(t.Context(), headTakes)
+		} else if r.URL.Path == "/refs/k" {
+			changes.Add(1)
+			<-t.Context().Done()
+		}
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+	}), nil)
+	b.set.config.Join = func(context.Context, []string, string, func() bool) (Hold, error) { return slowLine{}, nil }
+	return b, changes
+}
+
 func TestAChangeThatWaitsInLineAndThenHangsIsAnsweredIn30Seconds(t *testing.T) {
-	var late error
-	synctest.Test(t, func(t *testing.T) {
-		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
-			defer conn.Close()
-			r, err := http.ReadRequest(bufio.NewReader(conn))
-			if err != nil {
-				return
-			}
-			_, _ = io.Copy(io.Discard, r.Body)
-			if r.Method == http.MethodPut {
-				<-t.Context().Done()
-			}
-			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
-		}), nil)
-		b.set.config.Join = func(context.Context, []string, string, func() bool) (Hold, error) { return slowLine{}, nil }
-		began := time.Now()
-		_, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"}, bodyOf(strings.NewReader("body"), 4), patientClient())
-		if !errors.Is(err, object.ErrBusy) {
-			t.Fatalf("got %v", err)
+	for name, change := range putAndBatch {
+		for _, headTakes := range []time.Duration{0, 2900 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " after ", headTakes), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					b, _ := hangingBucket(t, headTakes)
+					began := time.Now()
+					err := change(t.Context(), b, patientClient())
+					if took := time.Since(began); !errors.Is(err, object.ErrBusy) || took >= 30*time.Second {
+						t.Errorf("got %v after %v", err, took)
+					}
+				})
+			})
 		}
-		if took := time.Since(began); took >= 30*time.Second {
-			late = fmt.Errorf("it was refused after %v", took)
-		}
-	})
-	knownissue.Expect(t, "bug-linked-change-hangs-in-sum.md", late)
+	}
+}
+
+func TestAChangeWithLittleTimeLeftIsRefusedUnsent(t *testing.T) {
+	for name, change := range putAndBatch {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, changes := hangingBucket(t, 0)
+				client := patientClient()
+				client.Check = func() error {
+					time.Sleep(10 * time.Second)
+					return nil
+				}
+				if err := change(t.Context(), b, client); !errors.Is(err, object.ErrBusy) || changes.Load() != 0 {
+					t.Errorf("got %v, and %d changes were sent", err, changes.Load())
+				}
+			})
+		})
+	}
+}
+
+var putAndBatch = map[string]func(context.Context, *Bucket, Client) error{
+	"put": func(ctx context.Context, b *Bucket, client Client) error {
+		_, err := b.Change(ctx, Request{Method: http.MethodPut, Key: "k"}, bodyOf(strings.NewReader("body"), 4), client)
+		return err
+	},
+	"batch": func(ctx context.Context, b *Bucket, client Client) error {
+		outcomes, err := b.DeleteMany(ctx, []object.Deletion{{Key: "k"}}, client, time.Now().Add(15*time.Second))
+		return errors.Join(append(outcomes, err)...)
+	},
 }

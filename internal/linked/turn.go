@@ -53,6 +53,8 @@ type Client struct {
 	// Abandoned is asked just before each write to the bucket's socket, and ends the request
 	// by returning true. It must not block, and may be called even after the request has ended.
 	Abandoned func() bool
+	// Since is when it began to wait, if that was before the call.
+	Since time.Time
 }
 
 // takeTurn returns once a change may be sent. await is how it waits in line.

@@ -129,11 +129,12 @@ func atStart(upload string) string { return upload + "/start" }
 
 // beginLinkedUpload makes that note, in case the upload turns out to copy its key.
 func (c *call) beginLinkedUpload(request linked.Request, body linked.Body) error {
+	client := c.linkedClient()
 	etag, err := c.link.ETag(c.ctx, request)
 	if err != nil {
 		return err
 	}
-	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())
+	answer, err := c.link.Change(c.ctx, request, body, client)
 	if err != nil {
 		return err
 	}

@@ -82,6 +82,7 @@ func (c *call) linkedClient() linked.Client {
 		Admit:     func(names []string) error { return c.store.AdmitLinked(c.ctx, names) },
 		Check:     func() error { return unlessWanted(c.checkRights()) },
 		Abandoned: func() bool { return network.HungUp(socket) },
+		Since:     time.Now(),
 	}
 }
 

@@ -1,0 +1,39 @@
+package linked
+
+// This file sees to it that a change is answered within 30 s, though each of its steps may take nearly as long.
+//
+// The time runs while the client has nothing to do: before its body is asked for, and once all of that has
+// come. A change that is given up in flight locks its key, so one with little time left is not sent.
+// See journal/bug-linked-change-hangs-in-sum.md.
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// changeTime leaves room to release the lock, and to answer.
+	changeTime = 27 * time.Second
+	// leastTime lets a slow bucket pass changeStall. It was not measured.
+	leastTime = 5 * time.Second
+)
+
+// limit is the deadline of a change or of a batch. There is none until start.
+type limit struct{ at atomic.Pointer[time.Time] }
+
+// start has end called at the deadline, unless ctx ends first. spent is what earlier steps have used.
+func (l *limit) start(ctx context.Context, spent time.Duration, end context.CancelCauseFunc) {
+	left := changeTime - spent
+	l.at.Store(new(time.Now().Add(left)))
+	timer := time.AfterFunc(left, func() { end(errSlow) })
+	context.AfterFunc(ctx, func() { timer.Stop() })
+}
+
+// check fails if it is too late to send anything.
+func (l *limit) check() error {
+	if at := l.at.Load(); at != nil && time.Until(*at) < leastTime {
+		return errSlow
+	}
+	return nil
+}
