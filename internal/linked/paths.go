@@ -6,10 +6,14 @@ package linked
 // joins either to a path. We cannot tell which kind a link leads to, so a rule has to hold for both.
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"path"
 	"strings"
 	"unicode"
+
+	"mayfly/internal/object"
 )
 
 // serverFolder is where versitygw keeps the parts of all uploads, inside the bucket.
@@ -17,6 +21,26 @@ const serverFolder = ".sgwtmp"
 
 // asPath is what a key means to a server that keeps its objects as files, also on Windows.
 func asPath(key string) string { return path.Clean("./" + strings.ReplaceAll(key, `\`, "/")) }
+
+// CheckDistinct refuses a copy between two spellings of one file, since a move would then delete that. Servers differ in
+// which spellings those are, so it looks whether both show one version. See journal/bug-linked-move-to-another-spelling.md.
+func (b *Bucket) CheckDistinct(ctx context.Context, from, to string) error {
+	if !b.keepsFiles.Load() || from == to || !strings.EqualFold(asPath(from), asPath(to)) {
+		return nil
+	}
+	source, err := b.Lookup(ctx, from)
+	if err != nil {
+		return err
+	}
+	target, err := b.Lookup(ctx, to)
+	if err != nil && !errors.Is(err, object.ErrNoSuchKey) {
+		return err
+	}
+	if err == nil && target.origin.marks == source.origin.marks {
+		return Refusal{http.StatusBadRequest, "InvalidRequest", "The linked bucket takes both keys for the same object."}
+	}
+	return b.Confirm(ctx, source) // or they may differ only because the file has been written meanwhile
+}
 
 // leavesBucket reports whether a key, taken as a path, names something other than one of the bucket's objects.
 func leavesBucket(key string) bool {

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -222,4 +225,28 @@ func TestACopyWhoseLinkedSourceIsReplacedStartsAgain(t *testing.T) {
 		c.do("PUT "+to, "", "X-Amz-Copy-Source: /refs/k").is("200")
 		owner.do("GET "+to, "").holds("new")
 	}
+}
+
+// The bucket takes a key for a path, as versitygw does. A move that was acknowledged would delete the only file.
+func TestALinkedObjectIsNotCopiedToAnotherSpellingOfItsOwnFile(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/out/x", "only").is("200")
+	upload := c.do("POST /refs/out//x?uploads", "").all("UploadId")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		if r.Method != http.MethodHead || !strings.EqualFold(path.Clean(r.URL.Path), "/refs/out/x") {
+			return false
+		}
+		maps.Copy(w.Header(), c.direct.do("HEAD /refs/out/x", "").header)
+		w.Header().Set("Server", "VERSITYGW")
+		w.Header().Set("Date", time.Now().Add(5*time.Second).UTC().Format(http.TimeFormat))
+		return true
+	})
+	c.do("HEAD /refs/absent", "").is("404")
+	for _, target := range []string{"out//x", "out/./x", "out/t/../x", "out/X", "out//x?partNumber=1&uploadId=" + upload} {
+		c.do("PUT /refs/"+target, "", "X-Amz-Copy-Source: /refs/out/x", "X-Amz-Metadata-Directive: REPLACE").is("400 InvalidRequest")
+	}
+	c.do("PUT /refs/out%5Cx", "", "X-Amz-Copy-Source: /refs/out/x").is("200") // this server has two files for those
+	c.direct.do("GET /refs/out%5Cx", "").holds("only")
 }

@@ -34,6 +34,11 @@ func (c *call) copyToLinked(r route) error {
 		return err
 	}
 	defer reading.Close()
+	if reading.Bucket.Name == c.bucketName {
+		if err := c.link.CheckDistinct(c.ctx, reading.Version.Key, c.key); err != nil {
+			return err
+		}
+	}
 	promise := payload.Promise{Size: wanted.length}
 	root := "CopyObjectResult"
 	if r.name == "UploadPart" {
