@@ -22,13 +22,26 @@ fails the condition, which direct readers would see in place of an absent key. O
 | A PUT to a spare key, and a copy | The copy ignores `If-Match` and `If-None-Match`: it replaced an object under either. A client's own conditions would no longer hold against direct writers. And when the server was paused for 5 s in a copy of 300 MiB, that replaced a later PUT of other bytes, though its signature had ended and its source had been deleted. |
 | A POST of a form, whose policy is judged after the last byte | It takes no conditions either, and the server holds the whole body in memory. |
 
+Then the PUT itself was tried in every form that the server takes, each with 20,000 bytes of which the last 100 came 3 s after its signature had ended:
+
+| way | what happened |
+| --- | --- |
+| A signed hash of the body, a signature on each chunk, or `Expect: 100-continue` | Stored. The chunks' signatures are checked against the first one's date, and not against a clock. |
+| `Transfer-Encoding: chunked` | 411, at any size. |
+| The last bytes are withheld until the lock is confirmed | The gateway [does so already](bug-linked-last-byte-outlives-a-pause.md). It is those bytes that the proxy holds. |
+| The next change removes the key's folder | Stored. The server makes the folder again. |
+| The next change leaves a folder at the key, which a HEAD calls absent | 412. But the folder is listed, a direct PUT of the key gets 409, and it would have to stay for ever. |
+
 Undoing a late arrival would not help: direct readers see it first, and the bytes that it replaced are gone. What could be closed was: [a PUT over a delete marker](bug-linked-put-over-a-marker.md), and [one that had lost two connections](bug-linked-resets-drop-the-condition.md), were sent with no condition at all.
 
-**A Complete** that the server has begun [is aborted by the key's next change](bug-linked-join-outlasts-its-lock.md). It can still land late in three cases. A proxy holds it as above, and its list of parts is over 8,192 bytes.
-Or the server runs with `--sidecar`, and has reached the last part, after which it no longer misses the upload: that was tried, and revived the key. Or, by reading, the removal of an earlier Complete's note is held up until it takes the new one away.
+**A Complete** that the server has begun [is aborted by the key's next change](bug-linked-join-outlasts-its-lock.md). One whose list of parts was over 8,192 bytes could be held as a PUT can: with 110 parts, that revived a deleted key.
+That is mended. From 30 parts on, the next change also aborts an upload whose join has not begun.
 
-**What a user can do.** Reach versitygw directly, or through a proxy that drops a request which it has not passed on within 20 s. Or upload in under 50 parts. Keep its metadata in extended attributes, as is its default. S3 needs none of this.
+A Complete can still land late in three cases. Its client has padded a list of fewer parts to that length. Or the server runs with `--sidecar`, and has reached the last part, after which it no longer misses the upload: that was tried, and revived the key.
+Or, by reading, the removal of an earlier Complete's note is held up until it takes the new one away.
 
-**Test.** `TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain` in `internal/s3api`, which is expected to fail.
+**What a user can do.** Reach versitygw directly, or through a proxy that drops a request which it has not passed on within 20 s. Or upload in parts. Keep its metadata in extended attributes, as is its default. S3 needs none of this.
 
-**Cost.** None.
+**Test.** `TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain` in `internal/s3api`, which is expected to fail. `TestALongCompleteThatOutlastsItsLockCannotReviveAKey` there fails without what was mended.
+
+**Cost.** If a Complete of 30 parts or more has an unknown fate, and its key is changed before it is repeated, the repeat gets NoSuchUpload.

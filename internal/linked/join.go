@@ -23,14 +23,21 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
 	"mayfly/internal/object"
 )
 
-// forgetTime outlasts an election.
-const forgetTime = 5 * time.Second
+const (
+	// forgetTime outlasts an election.
+	forgetTime = 5 * time.Second
+	// longList is how many parts may make a Complete longer than 8,192 bytes, with the longest checksums. versitygw
+	// checks a signature's date when it has so many. See journal/bug-linked-write-held-for-minutes.md.
+	longList = 30
+)
 
 var errJoining = fmt.Errorf("%w: an earlier Complete of this key has not made its object yet", object.ErrBusy)
 
@@ -85,19 +92,41 @@ func (c *change) endJoin(ctx context.Context) error {
 		return nil
 	}
 	id, key, _ := strings.Cut(noted, "/")
-	running, err := c.hasParts(ctx, key, id)
-	if err != nil {
-		return err
-	}
-	if running {
-		answer, err := c.ask(ctx, Request{Method: http.MethodDelete, Key: key, Query: url.Values{"uploadId": {id}}})
-		if err == nil {
-			answer.Body.Close()
-		} else if statusOf(err) != http.StatusNotFound {
-			return fmt.Errorf("%w, and could not be aborted: %v", errJoining, err)
+	for _, id := range c.idsToAbort(id) {
+		if err := c.abort(ctx, key, id); err != nil {
+			return err
 		}
 	}
 	return c.set.config.SetNote(ctx, c.joinNote(), "")
+}
+
+var joiningIDs = regexp.MustCompile(`^(.+)\.[0-9a-f]+-([0-9]+)\.inprogress$`)
+
+// idsToAbort adds the upload's own id to its joining id, if a proxy may still hold the end of its list of parts. That comes
+// first, since a join may begin meanwhile, and last, since one that fails gives the id back.
+func (c *change) idsToAbort(joining string) []string {
+	if found := joiningIDs.FindStringSubmatch(joining); found != nil {
+		upload := found[1]
+		parts, _ := strconv.Atoi(found[2])
+		if parts >= longList && upload != c.request.Query.Get("uploadId") {
+			return []string{upload, joining, upload}
+		}
+	}
+	return []string{joining}
+}
+
+func (c *change) abort(ctx context.Context, key, id string) error {
+	found, err := c.hasParts(ctx, key, id)
+	if !found {
+		return err
+	}
+	answer, err := c.ask(ctx, Request{Method: http.MethodDelete, Key: key, Query: url.Values{"uploadId": {id}}})
+	if err == nil {
+		answer.Body.Close()
+	} else if statusOf(err) != http.StatusNotFound {
+		return fmt.Errorf("%w, and could not be aborted: %v", errJoining, err)
+	}
+	return nil
 }
 
 // noteJoin comes after endJoin, and before a Complete is sent.

@@ -359,3 +359,26 @@ func TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain(t *testing.T) 
 	}
 	knownissue.Expect(t, "bug-linked-write-held-for-minutes.md", revived)
 }
+
+// versitygw looks at a Complete's signature before a long list of parts has come, and then waits for the rest for ever.
+func TestALongCompleteThatOutlastsItsLockCannotReviveAKey(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		return false
+	})
+	for parts, remains := range map[int]string{1: "200", 100: "404 NoSuchUpload"} {
+		upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+		list := "<CompleteMultipartUpload>"
+		for i := range parts {
+			list += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", i+1, etagOf("part"))
+		}
+		c.do("PUT "+upload+"&partNumber=1", "part").is("200")
+		c.holdBack("POST")
+		c.do("POST "+upload, list+"</CompleteMultipartUpload>").is("503 ServiceUnavailable")
+		c.locks.lapse()
+		c.do("DELETE /refs/k", "").is("204")
+		c.direct.do("GET "+upload, "").is(remains) // a short list's signature has ended, so its client may still repeat it
+	}
+}
