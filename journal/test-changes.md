@@ -1121,3 +1121,7 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 ## A linked change that waits and then hangs
 
 `TestAChangeThatWaitsInLineAndThenHangsIsAnsweredIn30Seconds` was expected to fail. It is a plain test now, with the same wait and the same limit. It also plays a batch of deletes, and a slow HEAD before the change.
+
+## A range of a large linked key that gets its old bytes back
+
+`TestARangeOfALargeLinkedKeyThatGetsItsOldBytesBackAtOnceHasItsOwnETag` was allowed to fail. It is a plain test now, with the same race and the same demand.

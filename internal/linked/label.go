@@ -3,9 +3,9 @@ package linked
 // This file checks that an answer about a key which is being written describes one version.
 //
 // versitygw reads a key's ETag before it opens the file. If the key is replaced in between, the new bytes come under the
-// old ETag, and a download in ranges would join them to the old ones. A small object is therefore taken whole and held to
-// its MD5. Any other answer counts if a HEAD that follows it agrees. That misses a key which is put back
-// at once, so it is not enough for a GET that asks for that very ETag. See journal/bug-linked-etag-of-another-version.md.
+// old ETag, and a download in ranges would join them to the old ones. No second request can rule that out, since the key
+// may have got its old bytes back by then. Only two things do. Either the answer was asked for when its date's second
+// was over (dates.go), or the whole object has been held to its ETag. See journal/bug-linked-etag-of-another-version.md.
 
 import (
 	"bytes"
@@ -13,103 +13,165 @@ import (
 	"crypto/md5"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"net/url"
+	"regexp"
 	"strings"
+	"time"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
 
+// None of these was measured.
 const (
-	// maxHashed fits in what a request that is passed on may hold.
-	maxHashed = 256 << 10
-	// hashTries is when ETags that match no bytes are taken for the server's way. Neither number was measured.
-	hashTries  = 3
-	labelTries = 10
+	// smallObject fits in what a request that is passed on may hold. It is hashed before that is known to be needed.
+	smallObject = 256 << 10
+	// maxHashed is the most that goes to the scratch disk for the sake of one read.
+	maxHashed = 64 << 20
+	// An object is asked for up to labelTries times, within labelTime.
+	labelTries = 6
+	labelTime  = 500 * time.Millisecond
 )
+
+// maxParts is S3's limit.
+const maxParts = 10_000
 
 var errRestless = fmt.Errorf("%w: the key is written too often to tell which version was read", object.ErrBusy)
 
-// proof is how well an answer's ETag is known to be that of its version.
-type proof int
-
-const (
-	unproven proof = iota
-	seconded       // by a HEAD
-	proven
+// The ETags that versitygw makes: an MD5, one of parts, or with --data-integrity-etag, a checksum.
+var (
+	md5ETag      = regexp.MustCompile(`^"[0-9a-f]{32}(-[0-9]+)?"$`)
+	checksumETag = regexp.MustCompile(`^"[A-Z][A-Z0-9]+-[^"]+"$`)
 )
 
-// judge returns nil if the answer to r may be served, though the key has since been written, and has the later ETag.
-func (p proof) judge(r Request, etag, later string) error {
-	names := func(condition, etag string) bool { return strings.Contains(condition, strings.Trim(etag, `"`)) }
-	joins := r.Method == http.MethodGet && names(r.IfMatch+r.IfRange, etag)
-	switch {
-	case p == proven, p == seconded && !joins:
-		return nil
-	case names(r.IfMatch, etag) && !names(r.IfMatch, later):
-		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object has been replaced."}
-	}
-	return errRestless
+// doubtsLabel is false for an answer that versitygw would not give. Other servers' ETags need not be hashes.
+func (b *Bucket) doubtsLabel(h http.Header) bool {
+	etag := h.Get("ETag")
+	return b.keepsFiles.Load() && h.Get("X-Amz-Server-Side-Encryption") == "" && (md5ETag.MatchString(etag) || checksumETag.MatchString(etag))
 }
 
-// checkLabel returns the answer to r, or a later one, and what is known of its ETag.
-// That may be a whole object where r asks for a range. It closes every answer that it does not return.
-func (b *Bucket) checkLabel(ctx context.Context, r Request, answer *http.Response) (_ *http.Response, _ proof, err error) {
-	if !b.keepsFiles.Load() || answer.Header.Get("ETag") == "" || r.Query.Has("attributes") {
-		return answer, proven, nil
+// checkLabel returns the answer to r, or a later one, and whether its ETag is proven. It takes no object of more than limit bytes.
+// It may return a whole object where r asks for a range. It closes every answer that it does not return.
+func (b *Bucket) checkLabel(ctx context.Context, r Request, answer *http.Response, limit int64) (_ *http.Response, proven bool, err error) {
+	if !b.doubtsLabel(answer.Header) || r.Query.Has("attributes") {
+		return answer, true, nil
 	}
-	for try := 1; ; try++ {
+	whole := r
+	whole.Method = http.MethodGet
+	whole.Header = http.Header{}
+	maps.Copy(whole.Header, r.Header)
+	whole.Header.Del("Range")
+	askForProof(whole.Header, answer.Header.Get("ETag"))
+	for try, began := 1, time.Now(); ; try++ {
 		size := sizeOf(answer)
-		small := size >= 0 && size <= maxHashed && len(answer.Header.Get("ETag")) == len(`""`)+2*md5.Size
-		hashes := small && try <= hashTries && r.Method == http.MethodGet && !r.Query.Has("partNumber")
-		sound, found := false, proven
-		switch {
-		case !hashes:
-			found = seconded
-			sound, err = b.headAgrees(ctx, r, answer)
-		case answer.ContentLength == size:
-			sound = matchesMD5(answer)
-		default:
-			r.Header = r.Header.Clone()
-			r.Header.Del("Range")
+		isPart := r.Query.Has("partNumber") && answer.ContentLength != size
+		if size < 0 || size > limit || isPart || try > labelTries || try > 2 && time.Since(began) > labelTime {
+			return answer, false, nil
 		}
-		if sound {
-			return answer, found, nil
-		}
-		if err == nil && try == labelTries {
-			return answer, unproven, nil
+		if answer.Request.Method == http.MethodGet && answer.ContentLength == size && b.matchesETag(ctx, r.Key, answer) {
+			if r.Method == http.MethodHead {
+				answer.Body.Close()
+				answer.Body = http.NoBody
+				answer.Request.Method = http.MethodHead
+			}
+			return answer, true, nil
 		}
 		answer.Body.Close()
-		if err == nil {
-			answer, err = b.Ask(ctx, r)
-		}
+		answer, err = b.Ask(ctx, whole)
 		if err != nil {
-			return nil, unproven, err
+			return nil, false, err
 		}
 	}
 }
 
-// matchesMD5 leaves the body in memory.
-func matchesMD5(answer *http.Response) bool {
-	data := make([]byte, answer.ContentLength)
-	_, err := io.ReadFull(answer.Body, data)
-	answer.Body.Close()
-	answer.Body = io.NopCloser(bytes.NewReader(data))
-	return err == nil && answer.Header.Get("ETag") == fmt.Sprintf(`"%x"`, md5.Sum(data))
+// askForProof adds to a GET what matchesETag needs for such an ETag.
+func askForProof(h http.Header, etag string) {
+	if checksumETag.MatchString(etag) {
+		h.Set("X-Amz-Checksum-Mode", "ENABLED")
+	}
 }
 
-func (b *Bucket) headAgrees(ctx context.Context, r Request, answer *http.Response) (bool, error) {
-	if r.Method != http.MethodHead {
-		r = Request{Method: http.MethodHead, Key: r.Key}
+// matchesETag takes the answer with a whole object. If it returns true, the body can still be read.
+func (b *Bucket) matchesETag(ctx context.Context, key string, answer *http.Response) bool {
+	etag := strings.Trim(answer.Header.Get("ETag"), `"`)
+	if sum := checksumOf(answer.Header); etag == sum.Algorithm+"-"+sum.Value { // the server takes that from the open file
+		return true
 	}
-	now, err := b.ask(ctx, r)
-	if statusOf(err) != 0 {
-		return false, nil
+	var kept io.ReadWriter = bytes.NewBuffer(make([]byte, 0, min(answer.ContentLength, smallObject)))
+	body := io.NopCloser(kept)
+	if answer.ContentLength > smallObject {
+		onDisk := b.set.config.Spool.NewBuffer()
+		kept = onDisk
+		body = pageBody{onDisk, onDisk}
 	}
+	got, err := b.etagOf(ctx, key, io.TeeReader(answer.Body, kept), answer.ContentLength, etag)
+	answer.Body.Close()
+	answer.Body = body
+	return err == nil && got == etag
+}
+
+// etagOf computes an ETag of the same form as another. It takes all parts but the last to be as long as the key's first is now.
+func (b *Bucket) etagOf(ctx context.Context, key string, body io.Reader, size int64, like string) (string, error) {
+	_, parts, inParts := strings.Cut(like, "-")
+	partSize := size
+	if inParts && parts != "1" {
+		first, err := b.ask(ctx, Request{Method: http.MethodHead, Key: key, Query: url.Values{"partNumber": {"1"}}})
+		if err != nil {
+			return "", err
+		}
+		first.Body.Close()
+		partSize = max(first.ContentLength, size/maxParts+1)
+	}
+	var sums []byte
+	for left := size; left > 0 || sums == nil; left -= partSize {
+		sum := md5.New()
+		if _, err := io.CopyN(sum, body, min(left, partSize)); err != nil {
+			return "", err
+		}
+		sums = sum.Sum(sums)
+	}
+	if !inParts {
+		return fmt.Sprintf("%x", sums), nil
+	}
+	return fmt.Sprintf("%x-%d", md5.Sum(sums), len(sums)/md5.Size), nil
+}
+
+// hashable is the size of the largest object that can be kept while it is hashed.
+func (b *Bucket) hashable() int64 {
+	if b.set.config.Spool.HasRoom() {
+		return maxHashed
+	}
+	return smallObject
+}
+
+// readLabelled is readRange for a version that may be young. It waits for its second to end unless it can hash the object instead.
+func (b *Bucket) readLabelled(ctx context.Context, found *Object, first, length int64) (io.ReadCloser, error) {
+	o := found.origin
+	doubts := b.doubtsLabel(found.Header) && b.Unsealed(o.Key, found.Header)
+	if doubts && (o.Size <= smallObject || length == o.Size && o.Size <= b.hashable()) {
+		answer, err := b.readRange(ctx, o, nil, 0, o.Size)
+		if err != nil {
+			return nil, err
+		}
+		if b.matchesETag(ctx, o.Key, answer) {
+			_, _ = io.CopyN(io.Discard, answer.Body, first) // it is in memory
+			return struct {
+				io.Reader
+				io.Closer
+			}{io.LimitReader(answer.Body, length), answer.Body}, nil
+		}
+		answer.Body.Close()
+	}
+	if doubts {
+		sleep.For(ctx, b.restOfSecond(found.Header))
+	}
+	answer, err := b.readRange(ctx, o, nil, first, length)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	defer now.Body.Close()
-	return marksOf(now.Header, sizeOf(now)) == marksOf(answer.Header, sizeOf(answer)), nil
+	return answer.Body, nil
 }
 
 // sizeOf is that of the whole object which an answer is about, or -1.

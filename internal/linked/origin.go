@@ -187,6 +187,7 @@ func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, firs
 	header := http.Header{"Range": {"bytes=" + bytes}}
 	if o.ETag != "" {
 		header.Set("If-Match", o.ETag)
+		askForProof(header, o.ETag)
 	}
 	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Query: query, Header: header})
 	if statusOf(err) != 0 {

@@ -58,8 +58,6 @@ type Request struct {
 	Key    string // empty for the bucket itself
 	Query  url.Values
 	Header http.Header
-	// IfMatch and IfRange are a client's conditions on a read, which are not sent. See label.go.
-	IfMatch, IfRange string
 
 	expires bool // its signature is good for signatureLife only
 }

@@ -1,14 +1,14 @@
 package s3api_test
 
 import (
+	"crypto/md5"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"mayfly/internal/base/knownissue"
 )
 
 // readAcrossARace reads a range of a busy key. The bucket's first GET has the new bytes under the old ETag, as
@@ -56,7 +56,54 @@ func TestARangeOfABusyLinkedKeyHasItsOwnETag(t *testing.T) {
 
 func TestARangeOfALargeLinkedKeyThatGetsItsOldBytesBackAtOnceHasItsOwnETag(t *testing.T) {
 	t.Parallel()
-	knownissue.Allow(t, "bug-linked-etag-of-another-version.md", readAcrossARace(t, 300_000, true))
+	must(t, readAcrossARace(t, 300_000, true))
+}
+
+// busyKey has the bucket date "k" anew each second, always with the same bytes. The first GET has others under their ETag.
+func (rig *linkRig) busyKey(text, etag string, partSize int) {
+	var raced atomic.Bool
+	rig.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		body, now := text, time.Now()
+		if r.Method == http.MethodGet && !raced.Swap(true) {
+			body = strings.Repeat("B", len(text))
+		}
+		if r.URL.Query().Has("partNumber") {
+			body = body[:partSize]
+		}
+		w.Header().Set("Server", "VERSITYGW")
+		w.Header().Set("ETag", etag)
+		w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+		http.ServeContent(w, r, "", now, strings.NewReader(body))
+		return true
+	})
+}
+
+func TestALinkedKeyThatIsAlwaysBusyIsReadOnlyIfItsETagCanBeChecked(t *testing.T) {
+	t.Parallel()
+	text := strings.Repeat("A", 300_000)
+	head, tail := md5.Sum([]byte(text[:200_000])), md5.Sum([]byte(text[200_000:]))
+	for etag, want := range map[string]string{
+		etagOf(text): "206", fmt.Sprintf(`"%x-2"`, md5.Sum(append(head[:], tail[:]...))): "206", fmt.Sprintf(`"%x-2"`, head): "503 SlowDown",
+	} {
+		t.Run(etag, func(t *testing.T) {
+			t.Parallel()
+			c := newLinkRig(t)
+			c.busyKey(text, etag, 200_000)
+			if got := c.do("GET /refs/k", "", "Range: bytes=5-6", "If-Match: "+etag).is(want); got.status == http.StatusPartialContent {
+				got.holds("AA")
+				c.do("HEAD /refs/k", "", "Range: bytes=5-6").is("206").has("Content-Length: 2", "ETag: "+etag)
+			}
+		})
+	}
+}
+
+func TestACopyOfABusyLinkedKeyHasTheBytesOfTheETagThatItAskedFor(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	text := strings.Repeat("A", 300_000)
+	c.busyKey(text, etagOf(text), 0)
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-If-Match: "+etagOf(text), "X-Amz-Tagging-Directive: REPLACE").is("200")
+	c.do("GET /bkt/copy", "").holds(text)
 }
 
 func TestACopyOfAVersionThatIsReplacedBeforeItShowsItsTagsBeginsAnew(t *testing.T) {

@@ -133,8 +133,6 @@ func (c *call) askForObject(r route) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.IfMatch = joined(c.r.Header, "If-Match")
-	request.IfRange = c.header("If-Range")
 	for _, name := range []string{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"} {
 		request.Header.Del(name)
 	}
