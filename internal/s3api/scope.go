@@ -85,6 +85,8 @@ func (c *call) inScope(r route) bool {
 		return !slices.ContainsFunc(c.scope, func(p *policy.Policy) bool { return !p.Concerns(c.bucketName) })
 	case action == "", r.name == "CreateBucket" && c.sharesByHeader(), c.mayBeRewritten(c.bucketName, c.query.Get("prefix")):
 		return false
+	case c.link != nil && c.query.Has("tagging") && strings.HasSuffix(c.key, "/"): // versitygw drops that slash
+		return c.mayUse(c.bucketName, c.key, false, action) && c.mayUse(c.bucketName, strings.TrimSuffix(c.key, "/"), false, action)
 	case r.target == onObject:
 		return c.mayUse(c.bucketName, c.key, c.query.Has("versionId"), c.objectActions(r, action)...)
 	}
