@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -45,7 +46,12 @@ func (b *Bucket) CheckDistinct(ctx context.Context, from, to string) error {
 // leavesBucket reports whether a key, taken as a path, names something other than one of the bucket's objects.
 func leavesBucket(key string) bool {
 	first, _, _ := strings.Cut(asPath(key), "/")
-	return key != "" && (first == "." || first == ".." || first == serverFolder)
+	return key != "" && (first == "." || first == ".." || first == serverFolder) || climbsUnclearly(key)
+}
+
+// climbsUnclearly reports whether a key has a ".." that leads elsewhere on a server to which a backslash is no slash.
+func climbsUnclearly(key string) bool {
+	return strings.Contains(key, `\`) && slices.Contains(strings.Split(strings.ReplaceAll(key, `\`, "/"), "/"), "..")
 }
 
 // frozen reports whether a key may name an object under an immutable prefix.

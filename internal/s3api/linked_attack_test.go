@@ -250,3 +250,29 @@ func TestALinkedObjectIsNotCopiedToAnotherSpellingOfItsOwnFile(t *testing.T) {
 	c.do("PUT /refs/out%5Cx", "", "X-Amz-Copy-Source: /refs/out/x").is("200") // this server has two files for those
 	c.direct.do("GET /refs/out%5Cx", "").holds("only")
 }
+
+// On Linux, `a\b` is one folder, and so a single ".." leaves it.
+func TestABackslashHidesNoWayOutOfALinkedFolder(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	for _, key := range []string{"a%5Cb/../../other/k", "a%5Cb/../fixed/k", "a%5Cb/../.sgwtmp/k", "a%5Cb/..", "./fixed/a%5C..%5C..%5Ck"} {
+		c.do("PUT /refs/"+key, "x").is("403 AccessDenied")
+		c.do("GET /refs/"+key, "").is("403 AccessDenied")
+		c.do("GET /refs?prefix="+key+"/", "").is("403 AccessDenied")
+	}
+	c.do("PUT /refs/a%5Cb..c", "x").is("200")
+}
+
+// versitygw drops the slash at the end of a key whose tags are asked for.
+func TestASlashAtTheEndOfALinkedKeyPassesNoPolicyOnTags(t *testing.T) {
+	t.Parallel()
+	rig := newLinkRig(t)
+	ada := newSite(t).gateway(issuesKeys, func(c *s3api.Config) { c.Linked = rig.links })
+	c := ada.assume(allowing(`"s3:*"`, `"arn:aws:s3:::refs/run/*"`))
+	c.do("PUT /refs/run/", "").is("200")
+	for _, method := range []string{"GET", "PUT", "DELETE"} {
+		c.do(method+" /refs/run/?tagging", "").is("403 AccessDenied")
+	}
+	c.do("PUT /refs/run/a/", "").is("200")
+	c.do("GET /refs/run/a/?tagging", "").is("200")
+}
