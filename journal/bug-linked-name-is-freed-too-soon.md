@@ -15,4 +15,4 @@ Review found that a name which 11bfd11 had reserved, and so had no notes, was st
 **Test.** `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` and `TestANameWithoutNotesIsNotFreedByAGatewayThatNeverLinkedIt` in `internal/gateway`, which fail without the fix.
 
 **Cost.** If the last gateways with a link never return, its name stays reserved. To free it, start a gateway with the link, and then again without
-it. So it is for a link that is dropped in the very upgrade from 11bfd11. Requests for a reserved name get 503 meanwhile. Each gateway reads two records a second for each link, where it read one. The notes need no new kind of op.
+it. So it is for [a link that is dropped in the very upgrade from 11bfd11](bug-linked-name-outlasts-an-upgrade.md). Requests for a reserved name get 503 meanwhile. Each gateway reads two records a second for each link, where it read one. The notes need no new kind of op.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
@@ -62,4 +63,19 @@ func TestANameWithoutNotesIsNotFreedByAGatewayThatNeverLinkedIt(t *testing.T) {
 	if reserved, err := r.Catalog.IsLinked(t.Context(), "refs"); !reserved {
 		t.Errorf("the name is free (%v)", err)
 	}
+}
+
+// The log is the same as in the test above. Here no gateway that had the link is left.
+func TestALinkThatIsDroppedInTheUpgradeFromFormat3FreesItsName(t *testing.T) {
+	r := storetest.New(t)
+	_, err := r.CommitLog.Commit(t.Context(), catalog.LinkName{Name: "refs"})
+	g := &gateway{catalog: r.Catalog, commits: r.CommitLog, config: Config{Name: "had-the-link"}}
+	if err = errors.Join(err, startAloneAndStop(t, g, false)); err != nil {
+		t.Fatal(err)
+	}
+	err = r.Store.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "refs"}})
+	if err != nil && !errors.Is(err, object.ErrBucketExists) {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, "bug-linked-name-outlasts-an-upgrade.md", err)
 }
