@@ -1125,3 +1125,7 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 ## A range of a large linked key that gets its old bytes back
 
 `TestARangeOfALargeLinkedKeyThatGetsItsOldBytesBackAtOnceHasItsOwnETag` was allowed to fail. It is a plain test now, with the same race and the same demand.
+
+## The Complete of an aborted linked upload
+
+`TestTheCompleteOfAnAbortedUploadFailsThoughItsKeyHasTheSameParts` was expected to fail. It is a plain test now, and demands NoSuchUpload where it took any 404.

@@ -63,6 +63,16 @@ func (s serverSite) idleCompletes(t *testing.T, name string) {
 		must(t, s.try(t, s.S3[0], "POST /"+path+"?uploadId="+id, document, http.StatusOK, "</CompleteMultipartUploadResult>"))
 		s.mustHold(t, path, "new")
 	}
+
+	id, document = s.uploadPart(t, path, "new")
+	must(t, s.try(t, s.S3[0], "DELETE /"+path+"?uploadId="+id, "", http.StatusNoContent, ""))
+	if err := s.try(t, s.S3[1], "POST /"+path+"?uploadId="+id, document, http.StatusNotFound, "NoSuchUpload"); err != nil {
+		t.Error("after an Abort, with the key's own parts:", err)
+	}
+	id, document = s.uploadPart(t, path, "new")
+	for _, way := range s.S3 {
+		must(t, s.try(t, way, "POST /"+path+"?uploadId="+id, document, http.StatusOK, "</CompleteMultipartUploadResult>"))
+	}
 }
 
 // stallJoin holds the lock that the server takes between joining a key's parts and showing the object.

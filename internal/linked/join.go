@@ -145,6 +145,9 @@ func (c *change) forgetJoin(ctx context.Context, outcome error) {
 	if !c.notedJoin || c.inDoubt || c.repeatsJoin && outcome != nil {
 		return
 	}
+	if c.foundParts && outcome != nil {
+		c.voidReceipt(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, forgetTime)
 	defer cancel()
 	_ = c.set.config.SetNote(ctx, c.joinNote(), "")
@@ -160,8 +163,8 @@ func (b *Bucket) hasParts(ctx context.Context, key, id string) (bool, error) {
 	return len(upload.Part) > 0, err
 }
 
-// confirmJoined fails if the bucket has acknowledged a Complete whose object it does not have. An object
-// with another ETag proves that only if it was there before, since anybody may have written it since.
+// confirmJoined fails if the bucket has acknowledged a Complete whose object it does not have. Another
+// object proves that only if it was there before, since anybody may have written it since.
 func (c *change) confirmJoined(ctx context.Context, answer *http.Response) error {
 	document, _ := io.ReadAll(answer.Body) // it is in memory
 	answer.Body = io.NopCloser(bytes.NewReader(document))
@@ -174,7 +177,10 @@ func (c *change) confirmJoined(ctx context.Context, answer *http.Response) error
 		return err
 	}
 	now, err := c.look(ctx)
-	if err != nil || now != c.before || now.Size == hidden || strings.Trim(now.ETag, `"`) == c.joinedETag() {
+	if err != nil || now != c.before || now.Size == hidden {
+		return err
+	}
+	if made, err := c.madeByUpload(ctx, now); made || err != nil {
 		return err
 	}
 	err = c.checkGone(ctx, c.request.Query.Get("uploadId")) // a join that fails gives the id back

@@ -70,6 +70,7 @@ type change struct {
 	// These are for a server that keeps files. See pin.go and join.go.
 	before                 marks // of what the key held when its turn came
 	notedJoin, repeatsJoin bool
+	foundParts             bool // see receipt.go
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -107,6 +108,9 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	if c.hold.Load() != nil {
 		c.forgetJoin(sending, err)
 	}
+	if err == nil && r.aborts() && b.keepsFiles.Load() {
+		c.voidReceipt(sending)
+	}
 	return answer, err
 }
 
@@ -121,6 +125,7 @@ func (b *Bucket) admitChange(ctx context.Context, r Request) error {
 }
 
 func (r Request) completes() bool { return r.Method == http.MethodPost && r.Query.Has("uploadId") }
+func (r Request) aborts() bool    { return r.Method == http.MethodDelete && r.Query.Has("uploadId") }
 
 // replaces reports whether a change makes or deletes a version.
 func (r Request) replaces() bool { return len(r.Query) == 0 || r.completes() }
@@ -131,7 +136,7 @@ func (b *Bucket) Names(r Request) []string {
 	switch {
 	case r.completes():
 		return []string{key, b.ending(r, http.MethodPost)}
-	case r.Method == http.MethodDelete && r.Query.Has("uploadId"):
+	case r.aborts():
 		return []string{b.ending(r, http.MethodDelete)}
 	case r.replaces(), r.Query.Has("tagging"):
 		return []string{key}
@@ -191,6 +196,9 @@ func (c *change) prepareKey(ctx context.Context) error {
 	}
 	if err == nil && c.request.completes() {
 		err = c.noteJoin(ctx)
+	}
+	if err == nil && c.request.completes() {
+		err = c.leaveReceipt(ctx)
 	}
 	if err == nil {
 		err = c.client.Check()

@@ -1,7 +1,6 @@
 package s3api_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,7 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/linked"
 )
 
@@ -87,12 +85,46 @@ func TestTheCompleteOfAnAbortedUploadFailsThoughItsKeyHasTheSameParts(t *testing
 		}
 		return r.Method == http.MethodPost
 	})
-	var failure error
-	if got := c.do("POST "+aborted, onePart(etagOf("same"))); got.status != http.StatusNotFound {
-		got.is("200")
-		failure = errors.New("it was acknowledged, and its metadata was not stored")
+	c.do("POST "+aborted, onePart(etagOf("same"))).is("404 NoSuchUpload")
+}
+
+func TestOnlyTheCompleteThatMadeALinkedObjectCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	asVersitygw := func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		lacksIt := r.Method == http.MethodPost && r.URL.Query().Has("uploadId") && c.direct.do("GET "+r.RequestURI, "").status == http.StatusNotFound
+		if lacksIt {
+			io.WriteString(w, "<CompleteMultipartUploadResult><ETag>any</ETag></CompleteMultipartUploadResult>")
+		}
+		return lacksIt
 	}
-	knownissue.Expect(t, "bug-linked-complete-that-made-nothing.md", failure)
+	c.onRequest(asVersitygw)
+	list := onePart(etagOf("same"))
+	upload := func() string {
+		upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+		c.do("PUT "+upload+"&partNumber=1", "same").is("200")
+		return upload
+	}
+	lose := func(upload string) {
+		c.holdBack("POST")
+		c.do("POST "+upload, list).is("503 ServiceUnavailable")
+		c.onRequest(asVersitygw)
+		c.locks.lapse()
+	}
+	c.do("POST "+upload(), list).is("200")
+	refused, lost, made, lostLast := upload(), upload(), upload(), upload()
+	c.do("POST "+refused, list, "If-None-Match: *").is("412 PreconditionFailed")
+	c.direct.do("DELETE "+refused, "").is("204")
+	lose(lost)
+	c.do("DELETE "+lost, "").is("204")
+	c.do("POST "+made, list).is("200")
+	lose(lostLast)
+	c.direct.do("DELETE "+lostLast, "").is("204")
+	for _, aborted := range []string{lostLast, lost, refused} {
+		c.do("POST "+aborted, list).is("404 NoSuchUpload")
+	}
+	c.do("POST "+made, list).is("200")
 }
 
 func TestRacesThatLargePutsHaveLostDoNotCostALaterOneItsAbsentKey(t *testing.T) {
