@@ -47,9 +47,15 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	}
 	b.leaveOut(stuck, changes, outcomes)
 	defer func() { hold.Release(b.namesInDoubt(changes...)) }()
+	declared, err := b.declared(sending)
+	if err != nil {
+		return nil, err
+	}
 	err = inParallel(ctx, len(changes), func(others context.Context, i int) error {
 		switch {
 		case changes[i] == nil:
+		case declared.link().frozen(deletions[i].Key):
+			outcomes[i] = errFrozen
 		case others.Err() != nil, i >= ParallelKeys && time.Now().After(deadline):
 			outcomes[i] = object.ErrBusy
 		default:

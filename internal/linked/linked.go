@@ -150,6 +150,8 @@ type Bucket struct {
 	// earlierMisses are those of changes whose bodies could not be sent again, by key. The client's next try goes on from there.
 	earlierMisses *lru.Cache[string, misses]
 
+	declaration atomic.Pointer[declaration] // see prefixes.go
+
 	// See young.go.
 	keepsFiles atomic.Bool
 	knownSince *lru.Cache[string, time.Time] // by date and key
@@ -206,6 +208,7 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
 	}
+	b.declaration.Store(new(declaration))
 	b.heard.Store(new(time.Time))
 	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
 	if l.AccessKey != "" {

@@ -43,14 +43,24 @@ type Object struct {
 	MaybeYoung bool
 
 	origin origin
+	under  *declaration // if it is remembered
 }
 
 // Lookup returns what a key held at some moment during the call. Under an immutable prefix it
 // may return what the key held earlier, but never that it was absent.
 func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
-	known, ok := b.remembered.Get(key)
-	if ok {
-		return known, nil
+	var lastsUnder *declaration
+	if b.covers(key) {
+		now, err := b.declared(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if known, ok := b.remembered.Get(key); ok && known.under.ID == now.ID {
+			return known, nil
+		}
+		if b.lastsUnder(now, key) {
+			lastsUnder = now
+		}
 	}
 	answer, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
 	if statusOf(err) == http.StatusNotFound {
@@ -64,7 +74,8 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		return nil, b.unavailable(errors.New("it gives no size"))
 	}
 	found := b.describe(key, answer.Header, answer.ContentLength)
-	if b.lasting(key) && !found.Young {
+	if lastsUnder != nil && !found.Young {
+		found.under = lastsUnder
 		b.remembered.Add(found.Version.Key, found)
 	}
 	return found, nil

@@ -116,7 +116,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 
 func (b *Bucket) admitChange(ctx context.Context, r Request) error {
 	if b.frozen(r.Key) {
-		return Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
+		return errFrozen
 	}
 	if slices.ContainsFunc(r.Header.Values("If-Match"), func(etag string) bool { return strings.Trim(etag, `", `) == "" }) { // a server may take it for none
 		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "No object has an empty ETag."}
@@ -178,7 +178,7 @@ func (c *change) lock(ctx context.Context) error {
 		after = []string{c.ending(c.request, http.MethodPost), c.ending(c.request, http.MethodDelete)}
 	}
 	client := c.client
-	if c.keepsFiles.Load() && names[0] == c.keyName(c.request) {
+	if names[0] == c.keyName(c.request) {
 		client.Check = func() error { return c.prepareKey(ctx) }
 	}
 	hold, err := c.takeTurn(ctx, names, c.effect(), client, func(ctx context.Context, h Hold) error { return h.Await(ctx, after...) })
@@ -188,8 +188,14 @@ func (c *change) lock(ctx context.Context) error {
 	return err
 }
 
-// prepareKey is Client.Check with what a server that keeps files needs before it.
+// prepareKey is Client.Check with what a change of a key needs before it, most of all on a server that keeps files.
 func (c *change) prepareKey(ctx context.Context) error {
+	if err := c.checkDeclared(ctx, c.request.Key); err != nil {
+		return err
+	}
+	if !c.keepsFiles.Load() {
+		return c.client.Check()
+	}
 	err := c.endJoin(ctx)
 	if err == nil {
 		err = c.judgePresence(ctx)

@@ -59,8 +59,8 @@ func (l Link) frozen(key string) bool {
 	return l.immutable(key) || l.immutable(asPath(key)) || strings.HasSuffix(key, "/") && l.immutable(asPath(key)+"/")
 }
 
-// lasting reports whether a key is sure to name an object under an immutable prefix.
-func (l Link) lasting(key string) bool { return l.immutable(key) && l.immutable(asPath(key)) }
+// covers reports whether a key is sure to name an object under an immutable prefix.
+func (l Link) covers(key string) bool { return l.immutable(key) && l.immutable(asPath(key)) }
 
 // plainID reports whether an upload's id, taken as a path, is one name in one folder, even if it is
 // decoded once more. An empty one is not: a server might then act on the object instead.

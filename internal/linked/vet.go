@@ -103,6 +103,9 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 	select {
 	case <-b.vetted:
 	default:
+		if err := b.declare(ctx); err != nil {
+			return fmt.Errorf("declaring its immutable prefixes: %w", err)
+		}
 		close(b.vetted)
 	}
 	return nil

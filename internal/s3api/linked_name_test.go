@@ -3,7 +3,9 @@ package s3api_test
 import (
 	"testing"
 
+	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/s3api"
 )
 
 func TestAGatewayThatLacksALinkDoesNotCallItsObjectsAbsent(t *testing.T) {
@@ -32,4 +34,43 @@ func TestAGatewayServesNoLinkWhoseNameABucketHasTaken(t *testing.T) {
 	}
 	rig.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /refs/k").is("503 ServiceUnavailable")
 	rig.direct.do("GET /refs/k", "").holds("linked")
+}
+
+// startWithPrefixes starts another gateway for the rig's link, whose file has other immutable prefixes.
+func (rig *linkRig) startWithPrefixes(t *testing.T, config linked.Config, prefixes ...string) client {
+	config.Links = []linked.Link{config.Links[0]}
+	config.Links[0].ImmutablePrefixes = prefixes
+	links, err := linked.New(t.Context(), config)
+	must(t, err)
+	must(t, links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"))
+	return rig.site.gateway(func(c *s3api.Config) { c.Linked = links })
+}
+
+func TestAGatewayForgetsAnImmutablePrefixThatAnotherHasDropped(t *testing.T) {
+	t.Parallel()
+	var config linked.Config
+	old := newLinkRig(t, func(c *linked.Config) { config = *c })
+	old.direct.do("PUT /refs/fixed/k", "first").is("200")
+	old.do("HEAD /refs/fixed/k", "").has("ETag: " + etagOf("first"))
+	old.startWithPrefixes(t, config).do("PUT /refs/fixed/k", "second").is("200")
+	old.do("HEAD /refs/fixed/k", "").has("ETag: " + etagOf("second"))
+}
+
+func TestAGatewayChangesNothingUnderAnImmutablePrefixThatAnotherHasAdded(t *testing.T) {
+	t.Parallel()
+	var config linked.Config
+	old := newLinkRig(t, func(c *linked.Config) { config = *c })
+	old.do("PUT /refs/added/k", "first").is("200")
+	deliver := old.holdBack("PUT")
+	old.do("PUT /refs/added/k", "on its way").is("503 ServiceUnavailable")
+	restarted := old.startWithPrefixes(t, config, "added/")
+	restarted.do("HEAD /refs/added/k", "").has("ETag: " + etagOf("first"))
+	deliver()
+	restarted.do("HEAD /refs/added/k", "").has("ETag: " + etagOf("on its way"))
+
+	old.locks.lapse()
+	old.do("PUT /refs/added/k", "later").is("403 AccessDenied")
+	old.do("DELETE /refs/added/k", "").is("403 AccessDenied")
+	old.do("POST /refs?delete", "<Delete><Object><Key>added/k</Key></Object><Object><Key>other</Key></Object></Delete>").says("Key: other added/k", "Code: AccessDenied")
+	old.direct.do("GET /refs/added/k", "").holds("on its way")
 }

@@ -1,0 +1,92 @@
+package linked
+
+// This file keeps gateways whose files name different immutable prefixes, as in a rollout, from serving stale objects.
+//
+// A gateway that starts declares its prefixes in the catalog, in place of any others. A key is changed only if neither
+// its gateway's file nor that declaration freezes it. An object is remembered only if both do, and only while the same
+// declaration stands. See journal/bug-linked-prefixes-differ-in-a-rollout.md.
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// handoverTime outlasts the lock of a change that was admitted before a declaration.
+const handoverTime = time.Minute
+
+var errFrozen = Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
+
+// declaration is stored as JSON. Its zero value, for none, freezes nothing.
+type declaration struct {
+	ID       string   `json:"id"`
+	Prefixes []string `json:"prefixes"`
+	// Replaces means that other prefixes were in force before.
+	Replaces bool `json:"replaces"`
+
+	seen time.Time // first, by this gateway
+}
+
+func (d *declaration) link() Link { return Link{ImmutablePrefixes: d.Prefixes} }
+
+func (b *Bucket) declarationNote() string { return "immutable\x00" + b.Bucket }
+
+// declared returns the declaration that stands now.
+func (b *Bucket) declared(ctx context.Context) (*declaration, error) {
+	text, err := b.set.config.Note(ctx, b.declarationNote())
+	if err != nil {
+		return nil, err
+	}
+	now := &declaration{seen: time.Now()}
+	_ = json.Unmarshal([]byte(text), now) // it fails only if there is none
+	if last := b.declaration.Load(); last.ID == now.ID {
+		return last, nil
+	}
+	b.declaration.Store(now)
+	return now, nil
+}
+
+// declare comes before a link is opened.
+func (b *Bucket) declare(ctx context.Context) error {
+	own := slices.Sorted(slices.Values(b.ImmutablePrefixes))
+	for mine := (declaration{ID: rand.Text(), Prefixes: own}); ; {
+		old, err := b.declared(ctx)
+		if err != nil || old.ID != "" && slices.Equal(old.Prefixes, own) {
+			return err
+		}
+		var text []byte // the old one must be removed first
+		if old.ID == "" {
+			text, _ = json.Marshal(mine) // strings always encode
+		} else {
+			mine.Replaces = true
+		}
+		err = b.set.config.SetNote(ctx, b.declarationNote(), string(text))
+		lostRace := errors.Is(err, object.ErrPreconditionFailed)
+		if !lostRace && (err != nil || text != nil) {
+			return err
+		}
+	}
+}
+
+// lastsUnder reports whether a key is sure to name an object that no gateway changes while a declaration stands.
+func (b *Bucket) lastsUnder(d *declaration, key string) bool {
+	return b.covers(key) && d.link().covers(key) && (!d.Replaces || time.Since(d.seen) > handoverTime)
+}
+
+// lasting goes by the declaration that was read last. Lookup reads it for each key that this gateway's file covers.
+func (b *Bucket) lasting(key string) bool { return b.lastsUnder(b.declaration.Load(), key) }
+
+// checkDeclared is for a change that has its lock.
+func (b *Bucket) checkDeclared(ctx context.Context, key string) error {
+	d, err := b.declared(ctx)
+	if err == nil && d.link().frozen(key) {
+		return errFrozen
+	}
+	return err
+}
