@@ -1,8 +1,8 @@
-# On versitygw, a key with a backslash led out of a linked bucket
+# On versitygw, a key with a backslash changed an immutable object
 
 **State:** fixed. **Found by:** a tester.
 
-**How it showed.** A user of a link read, replaced and deleted an object of a bucket that was not linked, as `a\b/../../other/secret`. Such keys also reached an immutable prefix, the parts of uploads, and the bucket's tags.
+**How it showed.** A user of a link replaced and deleted an object under an immutable prefix, as `a\b/../GRCh38/ref.fa`, and read the parts of an open upload. A key that led out of the bucket was passed on too, and only the server refused it.
 
 **Cause.** The gateway judged a key as a server on Windows would, to which `a\b` is two folders. On Linux it is one, so the same `..` climbs further.
 
