@@ -23,10 +23,8 @@ const (
 // node need not probe, and so that a probe which is merely slow is not taken for an outage.
 type Watched struct {
 	Bucket
-	answers, rejections             atomic.Uint64
-	writesBegun, writesAnswered     atomic.Uint64
-	logReadsBegun, logReadsAnswered atomic.Uint64
-	segmentsBegun, segmentsAnswered atomic.Uint64
+	answers, rejections        atomic.Uint64
+	writes, logReads, segments counter
 }
 
 // Evidence counts reads and writes. Only the difference between two has a meaning.
@@ -34,12 +32,21 @@ type Evidence struct {
 	// Answers show that the bucket serves this node, though perhaps by asking it to slow down.
 	Answers    uint64
 	Rejections uint64
-	// Reads do not show that writes get through, so those are also counted apart.
-	WritesBegun, WritesAnswered uint64
-	// So are the reads of the log.
-	LogReadsBegun, LogReadsAnswered uint64
-	// And so are the writes of segments.
-	SegmentsBegun, SegmentsAnswered uint64
+	// Other answers do not show that these get through, so they are also counted apart.
+	Writes, LogReads, Segments Tally
+}
+
+// Tally counts the requests of one kind.
+type Tally struct{ Begun, Answered uint64 }
+
+type counter struct{ begun, answered atomic.Uint64 }
+
+func (c *counter) tally() Tally { return Tally{Begun: c.begun.Load(), Answered: c.answered.Load()} }
+
+func (c *counter) end(err error) {
+	if isAnswer(err) {
+		c.answered.Add(1)
+	}
 }
 
 // WithWatching counts the outcomes of reads and writes. Put it inside WithRetry, so that
@@ -62,9 +69,7 @@ func (a alsoWatched) Get(ctx context.Context, key string) ([]byte, error) {
 func (w *Watched) Evidence() Evidence {
 	return Evidence{
 		Answers: w.answers.Load(), Rejections: w.rejections.Load(),
-		WritesBegun: w.writesBegun.Load(), WritesAnswered: w.writesAnswered.Load(),
-		LogReadsBegun: w.logReadsBegun.Load(), LogReadsAnswered: w.logReadsAnswered.Load(),
-		SegmentsBegun: w.segmentsBegun.Load(), SegmentsAnswered: w.segmentsAnswered.Load(),
+		Writes: w.writes.tally(), LogReads: w.logReads.tally(), Segments: w.segments.tally(),
 	}
 }
 
@@ -83,22 +88,20 @@ func isAnswer(err error) bool {
 }
 
 func (w *Watched) write(request func() error) error {
-	w.writesBegun.Add(1)
+	w.writes.begun.Add(1)
 	err := request()
-	if isAnswer(err) {
-		w.writesAnswered.Add(1)
-	}
+	w.writes.end(err)
 	return w.count(err)
 }
 
 // Put implements Bucket.
 func (w *Watched) Put(ctx context.Context, key string, body ...[]byte) error {
 	if isSegment(key) {
-		w.segmentsBegun.Add(1)
+		w.segments.begun.Add(1)
 	}
 	err := w.write(func() error { return w.Bucket.Put(ctx, key, body...) })
-	if isSegment(key) && isAnswer(err) {
-		w.segmentsAnswered.Add(1)
+	if isSegment(key) {
+		w.segments.end(err)
 	}
 	return err
 }
@@ -116,11 +119,11 @@ func (w *Watched) Get(ctx context.Context, key string) ([]byte, error) {
 func (w *Watched) get(ctx context.Context, from Bucket, key string) ([]byte, error) {
 	ofTheLog := strings.HasPrefix(key, logFolder)
 	if ofTheLog {
-		w.logReadsBegun.Add(1)
+		w.logReads.begun.Add(1)
 	}
 	data, err := from.Get(ctx, key)
-	if ofTheLog && isAnswer(err) {
-		w.logReadsAnswered.Add(1)
+	if ofTheLog {
+		w.logReads.end(err)
 	}
 	return data, w.count(err)
 }

@@ -64,10 +64,10 @@ type bucketWatch struct {
 // silence counts the checks since a request of some kind began, while none has been answered.
 type silence int
 
-func (s *silence) note(begun, answered bool) {
-	if answered {
+func (s *silence) note(earlier, now backing.Tally) {
+	if now.Answered > earlier.Answered {
 		*s = 0
-	} else if *s > 0 || begun {
+	} else if *s > 0 || now.Begun > earlier.Begun {
 		*s++
 	}
 }
@@ -109,9 +109,9 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	earlier := r.seen
 	now := r.evidence()
 	r.seen = now
-	r.writes.note(now.WritesBegun > earlier.WritesBegun, now.WritesAnswered > earlier.WritesAnswered)
-	r.logReads.note(now.LogReadsBegun > earlier.LogReadsBegun, now.LogReadsAnswered > earlier.LogReadsAnswered)
-	r.segments.note(now.SegmentsBegun > earlier.SegmentsBegun, now.SegmentsAnswered > earlier.SegmentsAnswered)
+	r.writes.note(earlier.Writes, now.Writes)
+	r.logReads.note(earlier.LogReads, now.LogReads)
+	r.segments.note(earlier.Segments, now.Segments)
 	err := r.strayServer(ctx)
 	if err != nil {
 		return err
@@ -128,9 +128,9 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	after := r.evidence()
 	served := after.Answers > now.Answers
 	if r.writes >= vanishAfter {
-		served = after.WritesAnswered > now.WritesAnswered
+		served = after.Writes.Answered > now.Writes.Answered
 	} else if r.logReads >= vanishAfter {
-		served = after.LogReadsAnswered > now.LogReadsAnswered
+		served = after.LogReads.Answered > now.LogReads.Answered
 	}
 	merelySlow := served && !errors.Is(err, backing.ErrRejected)
 	if merelySlow {
@@ -147,7 +147,7 @@ func (r *bucketWatch) probeSegments(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	err := backing.ProbeSegment(ctx, r.bucket)
-	if r.evidence().SegmentsAnswered > r.seen.SegmentsAnswered {
+	if r.evidence().Segments.Answered > r.seen.Segments.Answered {
 		return nil
 	}
 	return err
