@@ -7,7 +7,7 @@
 **Cause.** The probe writes 7 bytes under `probe/`, and its success counted for all writes.
 
 **Fix.** Writes of segments are counted apart. If none has been answered for three checks since one began, the gateway writes 16 KiB into a segment's folder, and has lost the bucket while that fails.
-The gateways that it asks try the same, so that all stay ready if all are refused. A gateway that can store some segments, such as the small ones behind a proxy that limits bodies, counts as having the bucket.
+The gateways that it asks try the same, so that all stay ready if all are refused. That a gateway stays ready if it [can store only small segments](bug-gateway-that-stores-only-small-segments-stays.md) is a bug of its own.
 
 **Test.** `TestTheBucketIsLostIfOnlySegmentsCannotBeStored` in `internal/gateway`, which fails without the fix. In the tester's two cases the agent now fails no write that begins after 12 s, where it had failed 65 of 131, and 2 of 7.
 

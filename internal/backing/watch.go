@@ -96,7 +96,7 @@ func (w *Watched) write(request func() error) error {
 
 // Put implements Bucket.
 func (w *Watched) Put(ctx context.Context, key string, body ...[]byte) error {
-	if isSegment(key) {
+	if isSegment(key) && key != mockSegmentKey { // a probe that fails must not be the reason for the next
 		w.segments.begun.Add(1)
 	}
 	err := w.write(func() error { return w.Bucket.Put(ctx, key, body...) })

@@ -59,6 +59,8 @@ type bucketWatch struct {
 	loss                       atomic.Pointer[bucketLoss]
 	// onlySegments means that the current check has found nothing else wrong. It is for othersCan.
 	onlySegments bool
+	// failedForPeer is when this gateway could not store the segment that another asked for. It is nil after a success.
+	failedForPeer atomic.Pointer[time.Time]
 }
 
 // silence counts the checks since a request of some kind began, while none has been answered.
@@ -153,13 +155,33 @@ func (r *bucketWatch) probeSegments(ctx context.Context) error {
 	return err
 }
 
+// probeSegmentForPeer takes its full time even if the peer stops waiting, or a failure would mean nothing.
+func (r *bucketWatch) probeSegmentForPeer(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reachTimeout)
+	defer cancel()
+	err := backing.ProbeSegment(ctx, r.bucket)
+	if err != nil {
+		r.failedForPeer.Store(new(time.Now()))
+	} else {
+		r.failedForPeer.Store(nil)
+	}
+	return err
+}
+
+// inDoubt reports whether the others must not count on this gateway to have the bucket. A probe that failed for
+// a peer is enough for that, but is no reason to be unready: segments may only be slow, and slow for all.
+func (r *bucketWatch) inDoubt() bool {
+	failed := r.failedForPeer.Load()
+	return r.loss.Load() != nil || failed != nil && time.Since(*failed) < noticeTime
+}
+
 // watchBucket checks until ctx ends. Before the bucket has been vetted, the gateway is unready anyway.
 func (g *gateway) watchBucket(ctx context.Context) error {
 	for sleep.For(ctx, reachPeriod) {
 		if g.bucket.Passed() {
 			g.bucketWatch.check(ctx)
 		}
-		g.roster.SetNoBucket(!g.bucket.Passed() || g.bucketWatch.loss.Load() != nil)
+		g.roster.SetNoBucket(!g.bucket.Passed() || g.bucketWatch.inDoubt())
 	}
 	return nil
 }
@@ -167,7 +189,7 @@ func (g *gateway) watchBucket(ctx context.Context) error {
 func (g *gateway) probeForPeer(ctx context.Context, asked *probeRequest) (*struct{}, error) {
 	err := errors.Join(g.strayServer(ctx), backing.ProbeBoth(ctx, g.bucket))
 	if err == nil && asked.Segment {
-		err = backing.ProbeSegment(ctx, g.bucket)
+		err = g.bucketWatch.probeSegmentForPeer(ctx)
 	}
 	return &struct{}{}, err
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -261,5 +262,49 @@ func TestAnIdleGatewayKeepsABucketThatStoresSegmentsSlowly(t *testing.T) {
 			failure = loss.cause
 		}
 	})
-	knownissue.Expect(t, "bug-slow-segments-turn-idle-gateways-away.md", failure)
+	must(t, failure)
+}
+
+// Otherwise the gateway that asks would take itself for the only one without the bucket.
+func TestAGatewayTellsOfASegmentThatItCouldNotStoreForAPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReach(nil, true)
+		r.bucket = slowSegments{backingtest.New()}
+		_ = r.probeSegmentForPeer(t.Context())
+		time.Sleep(noticeTime - time.Second)
+		if !r.inDoubt() {
+			t.Error("the failure is forgotten before the peer asks again")
+		}
+		time.Sleep(time.Second)
+		if r.inDoubt() {
+			t.Error("the failure is remembered though nobody asks")
+		}
+
+		_ = r.probeSegmentForPeer(t.Context())
+		r.bucket = backingtest.New()
+		gone, cancel := context.WithCancel(t.Context())
+		cancel()
+		if err := r.probeSegmentForPeer(gone); err != nil || r.inDoubt() {
+			t.Errorf("segments are stored again, and the peer has stopped waiting: %v", err)
+		}
+	})
+}
+
+// The probe is smaller than what such a proxy lets through.
+func TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored(t *testing.T) {
+	watched := backing.WithWatching(&choosy{backingtest.New(), func(_ string, size int) error {
+		return map[bool]error{true: backing.ErrRejected}[size > 1<<20]
+	}})
+	r := newReach(nil, true)
+	r.bucket = watched
+	r.evidence = watched.Evidence
+	for range 10 {
+		_ = watched.Put(t.Context(), "ab/segment", make([]byte, 4<<20))
+		r.check(t.Context())
+	}
+	var failure error
+	if r.loss.Load() == nil {
+		failure = errors.New("the gateway stays ready")
+	}
+	knownissue.Expect(t, "bug-gateway-that-stores-only-small-segments-stays.md", failure)
 }
