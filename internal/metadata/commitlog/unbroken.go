@@ -9,6 +9,7 @@ package commitlog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -28,8 +29,11 @@ const (
 	parallelListings  = 32
 	longestSearch     = time.Minute
 	longestStep       = 3 * commitLimit
+	lateStep          = time.Second
 	retraceRest       = 5 // times as long as a search took
 )
+
+var errCovered = errors.New("a checkpoint covers the entry")
 
 // trail is how far a gateway has followed the log in the bucket.
 type trail struct {
@@ -154,18 +158,32 @@ func (l *Log) follow(ctx context.Context, first, last uint64, lastMissing func(c
 func (l *Log) witness() backing.Bucket { return cmp.Or(l.cfg.Witness, l.cfg.Bucket) }
 
 // lastUnread returns the highest number from first to last that has neither a sound entry nor a sound copy, or 0.
+// It may pass over those that a checkpoint covers.
 func (l *Log) lastUnread(ctx context.Context, first, last uint64) (uint64, error) {
 	var missing [entriesPerSearch]uint64
 	var reads errgroup.Group
+	var giveUp []context.CancelCauseFunc
 	for number := first; number <= last; number++ {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		giveUp = append(giveUp, cancel)
 		reads.Go(func() error {
 			e, err := l.entryOrCopy(ctx, number)
-			if e == nil {
-				missing[number-first] = number
+			if e != nil || context.Cause(ctx) == errCovered {
+				return nil
 			}
+			missing[number-first] = number
 			return err
 		})
 	}
+	// At a slow bucket a write cannot wait for an entry, then for its copy, and only then for the checkpoint.
+	late := time.AfterFunc(lateStep, func() {
+		newest, err := newestKey(ctx, l.witness())
+		for number := first; err == nil && number <= last && newest >= numbered(manifestPrefix, number); number++ {
+			giveUp[number-first](errCovered)
+		}
+	})
+	defer late.Stop()
 	err := reads.Wait()
 	return slices.Max(missing[:]), err
 }

@@ -138,10 +138,32 @@ func TestACheckpointAtASlowBucketFailsOneWriteAtMost(t *testing.T) {
 
 func TestACheckpointAtASlowBucketFailsNoWrite(t *testing.T) {
 	first, _ := writesAfterACheckpoint(t)
-	if !errors.Is(first, object.ErrUnavailable) {
-		must(t, first)
-	}
-	knownissue.Expect(t, "bug-checkpoint-at-a-slow-bucket.md", first)
+	must(t, first)
+}
+
+func TestACheckpointAtASlowBucketHidesNoGapBeyondIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWitnessing(t)
+		must(t, w.commitForAClient())
+		must(t, w.Repair(t.Context()))
+		w.commitElsewhere(1)
+		head, err := w.catalog.Head(t.Context())
+		must(t, err)
+		for _, number := range []int{1, int(head.Number)} {
+			w.lose("log", number)
+			w.lose("log-copies", number)
+		}
+		w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+			time.Sleep(1500 * time.Millisecond)
+			return backingtest.None
+		})
+		for range 2 {
+			if err := w.commitForAClient(); !errors.Is(err, object.ErrUnavailable) {
+				t.Errorf("got %v", err)
+			}
+		}
+		time.Sleep(time.Minute) // for the hedges under way
+	})
 }
 
 // So it is when a bucket is put back object by object, and later entries are written meanwhile.
