@@ -14,4 +14,4 @@ With both, the bucket had caught up after 152 s, and from then on nearly all of 
 **Test.** `TestASwampedBucketCatchesUp` in `internal/datapath/admission`, whose share is 0.00 without the fix and about 1 with it, and `TestASwampedBucketGetsNoHedgesForAWhile` in `internal/backing`, which fails without it too.
 
 **Cost.** If the bucket recovers and its uploads still take over 0.5 s, a gateway writes little at a time for up to 27 s. No PUT is hedged for 30 s after such a failure, or for 120 PUTs. Not measured.
-If an upload hangs in that time, [large writes return up to 27 s late](bug-hung-upload-delays-the-recovery.md).
+If only large uploads hang in that time, [large writes return up to 27 s late](bug-hung-upload-delays-the-recovery.md).

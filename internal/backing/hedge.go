@@ -34,8 +34,12 @@ type hedging struct {
 
 func (h hedging) Put(ctx context.Context, key string, body ...[]byte) error {
 	put := func(ctx context.Context) (struct{}, error) { return struct{}{}, h.Bucket.Put(ctx, key, body...) }
-	first, hedged := hedge(ctx, h.puts, totalSize(body), put, func(struct{}) {})
+	size := totalSize(body)
+	first, hedged := hedge(ctx, h.puts, size, put, func(struct{}) {})
 	first.cancel()
+	if isSegment(key) && size < largeUpload {
+		h.puts.endSmallSegment(time.Now(), first.took, first.err)
+	}
 	if hedged && first.err != nil && !FateUnknown(first.err) {
 		return fmt.Errorf("%v, but a second copy of the request may have landed", first.err)
 	}

@@ -206,6 +206,75 @@ func TestASwampedBucketGetsNoHedgesForAWhile(t *testing.T) {
 	})
 }
 
+// probeLikeAGateway writes a small segment again and again until ctx ends.
+func probeLikeAGateway(ctx context.Context, b backing.Bucket) {
+	for sleep.For(ctx, 2500*ms) {
+		probing, cancel := context.WithTimeout(ctx, 1500*ms)
+		_ = b.Put(probing, "00/small", make([]byte, 16<<10))
+		cancel()
+	}
+}
+
+func TestAHungUploadIsSentAgainOnceSmallSegmentsHaveStoppedHanging(t *testing.T) {
+	for outage := 24 * time.Second; outage < 90*time.Second; outage += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			back := time.Now().Add(outage)
+			hedged := backing.WithHedging(newTimedBucket(func(*rand.Rand) time.Duration {
+				if time.Now().Before(back) {
+					return time.Hour
+				}
+				return 50 * ms
+			}))
+			go probeLikeAGateway(t.Context(), hedged)
+			for stored := false; !stored; {
+				ctx, cancel := context.WithTimeout(t.Context(), 27*time.Second)
+				stored = hedged.Put(ctx, "00/large", make([]byte, 1<<20)) == nil
+				cancel()
+			}
+			if late := time.Since(back); late > 20*time.Second {
+				t.Errorf("after an outage of %v, the first upload ended %v later", outage, late)
+			}
+		})
+	}
+}
+
+// sharedLink lets small uploads pass large ones that never end, or keeps them waiting too.
+type sharedLink struct {
+	backing.Bucket
+	smallTakes time.Duration
+	large      atomic.Int64
+}
+
+func (b *sharedLink) Put(ctx context.Context, key string, body ...[]byte) error {
+	takes := b.smallTakes
+	if len(body[0]) >= 1<<20 {
+		b.large.Add(1)
+		takes = time.Hour
+	}
+	sleep.For(ctx, takes)
+	return ctx.Err()
+}
+
+func TestSmallSegmentsAloneGetASwampedBucketNoHedges(t *testing.T) {
+	for _, smallTakes := range []time.Duration{50 * ms, 1200 * ms, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &sharedLink{smallTakes: smallTakes}
+			hedged := backing.WithHedging(link)
+			go probeLikeAGateway(t.Context(), hedged)
+			for range 2 {
+				link.large.Store(0)
+				ctx, cancel := context.WithTimeout(t.Context(), 27*time.Second)
+				_ = hedged.Put(ctx, "00/large", make([]byte, 1<<20)) // it runs out of time
+				cancel()
+			}
+			if copies := link.large.Load(); copies != 1 {
+				t.Errorf("beside small segments that take %v, an upload was sent %d times", smallTakes, copies)
+			}
+		})
+	}
+}
+
+// No small segment shows here that the bucket is back, as when only large ones hang.
 func TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {

@@ -25,6 +25,9 @@ const (
 	// catching up. So swampedDebt of them are forgone. See journal/bug-swamped-bucket-never-catches-up.md.
 	swampedAfter = 13 * time.Second
 	swampedDebt  = 5
+	// A small segment hangs if it fails after smallHangsAfter, and is quick if it is stored within smallIsQuick.
+	smallHangsAfter = time.Second
+	smallIsQuick    = 500 * time.Millisecond
 )
 
 // allowance bounds the hedges of one kind of request.
@@ -56,6 +59,9 @@ type hedgePolicy struct {
 	earnedAt time.Time
 	spentAt  time.Time
 	overdue  int // requests that have passed their delay, and are still undecided
+	// smallHung means that a small segment has hung, and none has been quick since. backAt is when that last ended.
+	smallHung bool
+	backAt    time.Time
 	// bySize has one history for each power of two of a body's size.
 	bySize map[int]*Latencies
 }
@@ -97,9 +103,24 @@ func (p *hedgePolicy) end(now time.Time, size int64, took time.Duration, err err
 	case errors.Is(err, ErrThrottled):
 		p.budget = 0
 		p.earnedAt = now
-	case size >= largeUpload && took > swampedAfter:
+	case size >= largeUpload && took > swampedAfter && now.Sub(p.backAt) > took:
 		p.budget = -swampedDebt
 		p.earnedAt = now
+	}
+}
+
+// endSmallSegment tells an outage that is over from a swamped bucket. Large uploads cannot, since they are
+// silent in both. But if small ones have hung and now are quick, the large ones from before will hang for good.
+func (p *hedgePolicy) endSmallSegment(now time.Time, took time.Duration, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case err != nil && took > smallHangsAfter:
+		p.smallHung = true
+	case err == nil && took < smallIsQuick && p.smallHung:
+		p.smallHung = false
+		p.backAt = now
+		p.budget = max(p.budget, 1)
 	}
 }
 
