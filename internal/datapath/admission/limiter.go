@@ -3,6 +3,8 @@ package admission
 import (
 	"slices"
 	"time"
+
+	"mayfly/internal/backing"
 )
 
 // See journal/admission-control.md for horizon, calmHeadroom and slowHeadroom. The rest are round numbers that were not
@@ -65,7 +67,7 @@ func (w *uploadLimiter) end(now time.Time, u upload, taken bool) {
 	}
 	if taken {
 		w.deliver(now, u.size, took)
-	} else if took > maxStall/2 {
+	} else if took > backing.SwampedAfter {
 		w.swampedUntil = now.Add(maxStall)
 	}
 }

@@ -117,13 +117,11 @@ func (l *Log) entryOrCopy(ctx context.Context, number uint64) (_ *catalog.Entry,
 
 // readShared reads an object once for all the commits that are answered together.
 func (l *Log) readShared(ctx context.Context, key string, number uint64) (stored, error) {
-	reading := l.readings.DoChan(key, func() (any, error) {
-		return readStored(context.WithoutCancel(ctx), l.witness(), key, number)
+	read, err := outlast(ctx, &l.readings, key, requestLimit, func(ctx context.Context) (any, error) {
+		return readStored(ctx, l.witness(), key, number)
 	})
-	select {
-	case read := <-reading:
-		return read.Val.(stored), read.Err
-	case <-ctx.Done():
-		return stored{}, ctx.Err()
+	if err != nil {
+		return stored{}, err
 	}
+	return read.(stored), nil
 }

@@ -109,32 +109,32 @@ func (l *Log) checkUnbrokenTo(ctx context.Context, last uint64) error {
 // stepAhead is a short search. It outlasts its caller too: past a checkpoint it takes three
 // requests in a row, and at a slow bucket each next write would give up at the same place.
 func (l *Log) stepAhead(ctx context.Context, first, last uint64) error {
-	done := make(chan error, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestStep)
-		defer cancel()
-		done <- l.follow(ctx, first, last, l.lastUnread)
-	}()
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	_, err := outlast(ctx, new(singleflight.Group), "", longestStep, func(ctx context.Context) (any, error) {
+		return nil, l.follow(ctx, first, last, l.lastUnread)
+	})
+	return err
 }
 
 // catchUp starts a long search, or joins the one under way. That outlasts its caller, or with slow listings none would ever end.
 func (l *Log) catchUp(ctx context.Context, first, last uint64) error {
-	search := l.trail.searches.DoChan("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestSearch)
-		defer cancel()
+	_, err := outlast(ctx, &l.trail.searches, "", longestSearch, func(ctx context.Context) (any, error) {
 		return nil, l.follow(ctx, first, last, l.lastUnlisted)
 	})
+	return err
+}
+
+// outlast starts some work, or joins that of the same name, and waits until ctx ends. The work then goes on, up to its limit.
+func outlast(ctx context.Context, shared *singleflight.Group, name string, limit time.Duration, work func(context.Context) (any, error)) (any, error) {
+	result := shared.DoChan(name, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
+		defer cancel()
+		return work(ctx)
+	})
 	select {
-	case done := <-search:
-		return done.Err
+	case done := <-result:
+		return done.Val, done.Err
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 
