@@ -6,7 +6,7 @@
 
 - **Too late.** A rebuild replays an entry that has no mark, as when all nodes died within a quarter of a second of it. Its versions count as modified since any time up to the rebuild.
   If its first mark holds no time, as an earlier release's does not, they count so up to when that mark was last written or copied. `If-Unmodified-Since` then gets 412, and a copy with `x-amz-copy-source-if-modified-since` is made. No read is stale.
-- **Too early.** The leader's clock or the bucket's is at least 3 s slow, a write is held up for about as long, and the gateways disagree on the time as well, or the leader has heard none yet. A client that downloaded the version before meanwhile, and quotes that time, can get 304 for good.
+- **Too early.** The leader's clock or the bucket's is at least 3 s slow, a write is held up for about as long before this leader logs it, and the gateways disagree on the time as well, or the leader has heard none yet. A client that downloaded the version before meanwhile, and quotes that time, can get 304 for good.
   If the clock is fast instead, the error is the first kind.
 
 **Cause.** The log cannot hold [the time at which a write took effect](bug-delayed-write-is-not-modified.md), since the entry is sealed before that.
@@ -15,8 +15,8 @@
 
 - An entry lands at 12:00:05, and all nodes die at 12:00:09 without a mark. In one history it was applied at once, and the mark was held up. In the other the bucket's reply was held up, and the version before was served until the end.
   The buckets are equal, and a client that quotes 12:00:07 holds the new version in one and the old in the other. The two could only be told apart by refusing reads of the key until the bucket has taken the mark, but reads must go on without the bucket. So the store takes the answer that is never stale.
-- With one gateway on each side, the clocks stand two against two. A prompt write through the early gateway, while the late clocks are fast, gives every node the same readings as a write that a paused gateway of the late side has dated as many seconds ago, while the early clocks are slow.
-  The store guesses the first, which needs one fault fewer.
+- With one gateway on each side, the clocks stand two against two, and every reading is the same whichever pair is right. A client quotes a time between the two. If the later pair is right, that was before the write took effect, and otherwise after it.
+  The store believes the pair by which the write was prompt.
 
 **What was tried.** Always believing the later clock closes the second case, but made every object late beside one fast clock. Taking an unmarked entry for prompt would close the first, but gave the stale 304 after a rebuild.
 

@@ -117,6 +117,33 @@ func TestACopyOfTheBucketKnowsWhichWritesWereLate(t *testing.T) {
 	})
 }
 
+// split is the clock of a member that has heard no gateway. One of its two times is right.
+type split struct{ later, earlier time.Duration }
+
+func (s split) Later() time.Time   { return time.Now().Add(s.later) }
+func (s split) Earlier() time.Time { return time.Now().Add(s.earlier) }
+func (split) Agreed() time.Time    { return time.Time{} }
+
+func TestTheTimeForWhichAnEntryWasHeldShowsWhichClockIsWrong(t *testing.T) {
+	for _, clock := range []split{{earlier: -4 * time.Second}, {later: 5 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			time.Sleep(time.Minute)
+			s.Catalog.SetClock(clock)
+			resumed := time.Now().Add(4500 * time.Millisecond)
+			s.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
+				time.Sleep(time.Until(resumed))
+				return backingtest.None
+			})
+			must(t, putting("k", 3)(t.Context(), s))
+			v, err := s.Head(t.Context(), s.full, "k")
+			must(t, err)
+			demandModified(t, v, map[time.Time]bool{resumed.Add(-time.Second): true, resumed.Add(2 * time.Second): false})
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func isMark(key string) bool {
 	return strings.HasPrefix(key, "marks/") || strings.HasPrefix(key, "-applied/")
 }

@@ -77,6 +77,7 @@ func (a *applier) entry(e Entry) error {
 	}
 	a.marked = e.Marked
 	a.applied = e.Applied
+	a.sealed = e.Sealed
 	a.prompt = e.Prompt
 	if e.Previous == a.head.Hash {
 		for _, command := range e.Commands {

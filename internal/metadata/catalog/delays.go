@@ -59,6 +59,7 @@ type delays struct {
 	clock   Clock     // may be nil
 	marked  time.Time // of the current entry
 	applied time.Time // likewise
+	sealed  time.Time // likewise
 	prompt  bool      // likewise
 
 	fresh      []string  // the keys of the pending batch's versions that no reader has seen yet
@@ -99,6 +100,7 @@ func (d *delays) timeOfEffect(key string, date time.Time) time.Time {
 // The gateways decide, but they cannot say which clock was right when a mark was written. Without them the version's date
 // may outvote a fast clock. If the earlier one is right, it took effect one lead sooner. A mark's time may be two leads sooner,
 // since latest takes the bucket's clock for the slow one. Such a time is believed if it follows the date, by under half a lead.
+// The time for which this member has held the entry needs no wall clock, and is left out of that.
 func (d *delays) byTheClockOf(date, latest, marked time.Time) time.Time {
 	lead := d.clock.Later().Sub(d.clock.Earlier())
 	if lead < leastOutvoted {
@@ -106,6 +108,9 @@ func (d *delays) byTheClockOf(date, latest, marked time.Time) time.Time {
 	}
 	if now := d.clock.Agreed(); !now.IsZero() && marked.IsZero() {
 		return now
+	}
+	if !d.sealed.IsZero() {
+		date = date.Add(time.Since(d.sealed))
 	}
 	candidates := []time.Time{latest.Add(-lead)}
 	if !marked.IsZero() {

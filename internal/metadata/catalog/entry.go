@@ -119,6 +119,8 @@ type Entry struct {
 	Marked time.Time
 	// Applied is not stored. It is like Marked, but on the clock that dates versions.
 	Applied time.Time
+	// Sealed is not stored. If set, this process held all the commands by then, on its monotonic clock.
+	Sealed time.Time
 	// Prompt is not stored. If set, the entry's versions count as having taken effect at their dates.
 	Prompt bool
 

@@ -239,6 +239,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 		f.entry.Commands = append(f.entry.Commands, r.Command)
 	}
 	data := f.entry.Seal()
+	f.entry.Sealed = time.Now()
 	p.flights = append(p.flights, f)
 	go func() {
 		defer close(f.landed)
