@@ -83,7 +83,10 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	if etag != NoETag {
 		conditions = append(conditions, [2]string{"If-Match", etag})
 	}
-	if c.request.Method != http.MethodDelete && match == "" {
+	if etag == NoETag && c.keepsFiles.Load() { // it would fail even "*", which judgePresence sees to
+		h.Del("If-Match")
+	}
+	if c.request.Method != http.MethodDelete && h.Get("If-Match") == "" {
 		conditions = append(conditions, ifAbsent())
 	}
 	return c.misses.choose(h, etag, conditions...), nil
@@ -157,17 +160,26 @@ func (c *change) exists(ctx context.Context) bool {
 	return err == nil && now != marks{}
 }
 
-// judgePresence refuses a change whose If-Match would be met by a deleted version.
+// judgePresence refuses a change whose If-Match would be met by a deleted version, or its If-None-Match by a plain file.
 func (c *change) judgePresence(ctx context.Context) (err error) {
 	wantsPresence := c.request.makesVersion() && c.request.Header.Get("If-Match") != ""
-	if !wantsPresence && !c.request.completes() {
+	if !wantsPresence && !c.wantsAbsence() && !c.request.completes() {
 		return nil
 	}
 	c.before, err = c.look(ctx)
-	if err == nil && wantsPresence && c.before == (marks{}) {
+	absent := c.before == marks{}
+	if err == nil && wantsPresence && absent {
 		return Refusal{http.StatusNotFound, "NoSuchKey", "The specified key does not exist."}
 	}
-	return err
+	if err != nil || absent || c.before.Size == hidden || !c.wantsAbsence() {
+		return err
+	}
+	if c.request.completes() { // without its upload it can make nothing, but may be the repeat of one that has
+		if found, err := c.hasParts(ctx, c.request.Key, c.request.Query.Get("uploadId")); !found {
+			return err
+		}
+	}
+	return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The key exists."}
 }
 
 // differs judges the conditions of a delete that DeleteHeader has spelt, but for the ETag.

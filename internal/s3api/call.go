@@ -122,7 +122,7 @@ func (c *call) run() error {
 		c.ctx = c.withOrigin()
 	}
 	err := c.serveInScope(route)
-	// Only a copy fails in this way, when its linked source is replaced under it. It has then changed nothing.
+	// Only a copy or a GetObjectAttributes fails in this way, when its linked object is replaced under it. It has then changed nothing.
 	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.config.StallLimit/3; try++ {
 		err = c.serveInScope(route)
 	}

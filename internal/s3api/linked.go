@@ -84,7 +84,9 @@ func (c *call) serveLinked(r route) error {
 	switch c.served.Operation {
 	case "GetObject", "HeadObject":
 		return c.readLinked(r)
-	case "HeadBucket", "ListObjects", "ListMultipartUploads", "ListParts", "GetObjectAttributes", "GetObjectTagging":
+	case "GetObjectAttributes":
+		return c.passAttributes(r)
+	case "HeadBucket", "ListObjects", "ListMultipartUploads", "ListParts", "GetObjectTagging":
 		return c.passRead(r)
 	case "PutObject", "UploadPart":
 		return c.passUpload(r)
@@ -191,11 +193,8 @@ func (c *call) passRead(r route) error {
 		c.served.Operation = "ListObjectsV2"
 	}
 	ask := c.link.Ask
-	switch r.name {
-	case "ListObjects":
+	if r.name == "ListObjects" {
 		ask = c.link.AskListing
-	case "GetObjectAttributes":
-		ask = c.link.AskDated
 	}
 	answer, err := ask(c.ctx, request)
 	if err != nil {

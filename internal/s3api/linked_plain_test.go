@@ -141,3 +141,41 @@ func TestACopyOfAFileWithoutAnETagOntoItselfUndoesNoWrite(t *testing.T) {
 	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE")
 	c.direct.do("GET /refs/k", "").holds("later")
 }
+
+func TestConditionsOnExistenceSeeAFileThatTheServerTakesForAbsent(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /bkt/new", "new").is("200")
+	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+	c.do("PUT "+upload+"&partNumber=1", "new").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		return c.showPlainFile(w, r, "")
+	})
+	c.do("HEAD /refs/k", "").is("200")
+	c.do("PUT /refs/k", "new", "If-None-Match: *").is("412 PreconditionFailed")
+	c.do("PUT /refs/k", "", "If-None-Match: *", "X-Amz-Copy-Source: /bkt/new").is("412 PreconditionFailed")
+	c.do("POST "+upload, onePart(etagOf("new")), "If-None-Match: *").is("412 PreconditionFailed")
+	c.do("GET /refs/k", "").holds("plain")
+	c.do("DELETE /refs/k", "", "If-Match: *").is("204") // the rig goes on showing the file
+	c.do("PUT /refs/k", "new", "If-Match: *").is("200")
+}
+
+func TestTheConditionsOfALinkedGetObjectAttributesAreJudgedThoughTheServerIgnoresThem(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "text").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Query().Has("attributes") {
+			w.Header().Set("Last-Modified", c.direct.do("HEAD /refs/k", "").header.Get("Last-Modified"))
+			w.Header().Set("Date", time.Now().Add(5*time.Second).UTC().Format(http.TimeFormat))
+			io.WriteString(w, "<GetObjectAttributesResponse><ObjectSize>4</ObjectSize></GetObjectAttributesResponse>")
+		}
+		return r.URL.Query().Has("attributes")
+	})
+	for condition, want := range map[string]string{
+		"If-Match: " + etagOf("text"): "200", "If-Match: " + etagOf("other"): "412 PreconditionFailed", "If-None-Match: " + etagOf("text"): "304",
+	} {
+		c.do("GET /refs/k?attributes", "", "X-Amz-Object-Attributes: ObjectSize", condition).is(want)
+	}
+}

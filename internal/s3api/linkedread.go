@@ -26,9 +26,7 @@ func (c *call) readLinked(r route) error {
 	if !parseTime(c.header("If-Range")).IsZero() { // the bucket does not say whether that second saw two versions
 		c.r.Header.Del("Range")
 	}
-	if since := parseTime(c.header("If-Modified-Since")); !since.IsZero() {
-		c.r.Header.Set("If-Modified-Since", httpTime(beforeLinkedSecond(since)))
-	}
+	c.backdateModifiedSince()
 	if c.query.Has("partNumber") { // only the bucket knows where the parts begin
 		return c.passObject(r)
 	}
@@ -44,6 +42,12 @@ func (c *call) readLinked(r route) error {
 		}
 	}
 	return c.passObject(r)
+}
+
+func (c *call) backdateModifiedSince() {
+	if since := parseTime(c.header("If-Modified-Since")); !since.IsZero() {
+		c.r.Header.Set("If-Modified-Since", httpTime(beforeLinkedSecond(since)))
+	}
 }
 
 // beforeLinkedSecond is what "modified since" must be taken to mean in a linked bucket, where any
@@ -133,9 +137,7 @@ func (c *call) askForObject(r route) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range []string{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"} {
-		request.Header.Del(name)
-	}
+	dropConditions(request.Header)
 	answer, err := c.link.AskDated(c.ctx, request)
 	refusal, _ := errors.AsType[linked.Refusal](err)
 	held := c.header("If-Range")
@@ -148,6 +150,43 @@ func (c *call) askForObject(r route) (*http.Response, error) {
 	}
 	request.Header.Del("Range")
 	return c.link.AskDated(c.ctx, request)
+}
+
+// dropConditions reports whether a read had any.
+func dropConditions(h http.Header) bool {
+	before := len(h)
+	for _, name := range []string{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"} {
+		h.Del(name)
+	}
+	return len(h) < before
+}
+
+// passAttributes judges conditions by a HEAD, since the answer may lack the ETag. A date that has been told names one version.
+func (c *call) passAttributes(r route) error {
+	request, err := c.beginPassing(r)
+	if err != nil {
+		return err
+	}
+	c.backdateModifiedSince()
+	conditional := dropConditions(request.Header)
+	answer, err := c.link.AskDated(c.ctx, request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if conditional {
+		found, err := c.link.Lookup(c.ctx, c.key)
+		if err != nil {
+			return err
+		}
+		if told := parseTime(answer.Header.Get("Last-Modified")); !told.IsZero() && !told.Equal(found.Version.Modified) {
+			return object.ErrChanged
+		}
+		if done, err := c.judgeRead(found.Version); done || err != nil {
+			return err
+		}
+	}
+	return c.relay(answer)
 }
 
 // resolveLinked is resolve for a linked bucket, which may be the source of a copy.
