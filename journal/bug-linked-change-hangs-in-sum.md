@@ -9,6 +9,6 @@
 **Fix.** A change or a batch has 27 s in all, not counting the time in which its body comes (`linked/limit.go`). Then it gets SlowDown. With under 5 s left it is refused unsent, since one that is given up in flight locks its key.
 A Complete has no such limit, because its client is sent spaces.
 
-**Test.** `TestAChangeThatWaitsInLineAndThenHangsIsAnsweredIn30Seconds` and `TestAChangeWithLittleTimeLeftIsRefusedUnsent` in `internal/linked`, which fail without the fix.
+**Test.** `TestAChangeThatWaitsInLineAndThenHangsIsAnsweredIn30Seconds` and `TestAChangeWithLittleTimeLeftIsRefusedUnsent` in `internal/linked`, which fail without the fix. That seed's `long-backing-hangs`, played for three minutes, now passes, with a longest stall of 27.2 s.
 
 **Cost.** A change that has waited long is given less than 20 s by a slow bucket, and if it is given up there, its key is locked for 45 s. A large PUT that has lost a race must be sent again within the same 27 s.

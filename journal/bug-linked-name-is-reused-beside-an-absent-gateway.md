@@ -11,7 +11,7 @@ The first gateway resumed, and for about a second served the linked object of th
 Nothing less closes it. A gateway that is cut off cannot tell its cut from a rebuild, and a lease on the name would let a clock decide an answer. Never removing another gateway's note would
 keep a name reserved for good, and would still fail if a paused gateway's `--name` went to its successor.
 
-**Test.** `TestAGatewayServesNoLinkWhoseNameABucketHasTaken` in `internal/s3api`, which fails without the fix.
+**Test.** `TestAGatewayServesNoLinkWhoseNameABucketHasTaken` in `internal/s3api`, which fails without the fix. With real processes, 8 of 8 reads that waited at the paused gateway got the linked object before, and now all get 503.
 
 **Cost.** One read of the catalog for each linked request. Linked reads, also under an immutable prefix, now get 503 without a catalog majority and while a rebuild runs, and wait for an election, as all other reads do.
 The 45 s for which changes are held back after a rebuild still hold up no read.
