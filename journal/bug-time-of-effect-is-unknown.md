@@ -20,7 +20,7 @@
 
 **What was tried.** Always believing the later clock closes the second case, but made every object late beside one fast clock. Taking an unmarked entry for prompt would close the first, but gave the stale 304 after a rebuild.
 
-Answering a write only once its mark is stored was built too. It leaves every write that a reader saw before its mark. And a bucket that refuses marks then fails writes that are durable: `TestARebuildKnowsWhichWritesWereLate` failed so, as did
+Answering a write only once its mark is stored was built too. It does nothing for a write that a reader saw before its mark. And a bucket that refuses marks then fails writes that are durable: `TestARebuildKnowsWhichWritesWereLate` failed so, as did
 `TestAPartAndItsCompletionEachWaitForTheBucketOnce`. On a busy machine an overwrite's median rose from 0.18 s to 0.42 s. It was taken out.
 
 **What a user can do.** Quote `Last-Modified`, which is exact, or use ETags.
