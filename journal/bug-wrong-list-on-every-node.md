@@ -10,7 +10,7 @@
 A store of an earlier release gets it when it is upgraded. A tester gave the wrong list at that very start, so founders first look for a label that a lone server would not have, and for segments that their list
 deals to another server. At first they looked only on the first, and a tester swapped the second and the third. A store before format 3 has no labels, so a lone server there is also refused if it has just the share that a longer list deals to its first.
 
-That takes up to 16 segments to tell. So a store of under about 50 objects can still be upgraded with its first server alone: [that is open](bug-small-store-is-upgraded-with-one-server.md).
+That takes up to 16 segments to tell. So for a store of under about 50 objects, founders [look for the segments that its catalog names](bug-small-store-is-upgraded-with-one-server.md).
 `fsck --read` passed a segment that lay on the wrong server, since the listings of all are merged. It now counts one as missing (`TestAuditFindsASegmentOnTheWrongServer`).
 
 **Test.** `TestNodesThatAreAllGivenAnotherNumberOfServersExit` in `test` and `TestAnOlderStoreShowsOverHowManyServersItIsSpread` and `TestAStoreWithoutLabelsShowsItsListOfServers` in `internal/metadata/identity`, which fail without the fix.

@@ -81,7 +81,12 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Clock: clock, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, clock, logger), Sweep: keylock.Sweep,
-		Examine: func(ctx context.Context) error { return vetted.Examine(ctx, logger) },
+		Examine: func(ctx context.Context) error {
+			if err := vetted.Examine(ctx, logger); err != nil || len(c.Bucket.BackingEndpoint) == 0 { // AWS is one server
+				return err
+			}
+			return awaitLoneServerCheck(ctx, backing.WithRetry(way.Bucket), logger)
+		},
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)
 			if err != nil {

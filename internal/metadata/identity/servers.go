@@ -39,6 +39,10 @@ func CheckServers(ctx context.Context, bucket backing.Bucket, id string) error {
 	if err != nil || evidence == "" {
 		return err
 	}
+	return wrongCount(count, evidence)
+}
+
+func wrongCount(count int, evidence string) error {
 	return fmt.Errorf("%w: --backing-endpoint names %d servers, but %s: if the list is right, make %s%[2]d the only object under %s",
 		ErrMismatch, count, evidence, countPrefix, serversPrefix)
 }
@@ -93,13 +97,41 @@ const (
 func shareOfMore(ctx context.Context, server backing.Bucket) (string, error) {
 	keys, err := sampleSegments(ctx, server)
 	for count := 2; count <= mostServersGuessed; count++ {
-		longer := backing.Spread(slices.Repeat([]backing.Bucket{server}, count)...)
-		allOnFirst := !slices.ContainsFunc(keys, func(key string) bool { return backing.PlaceOf(longer, key) != 0 })
-		if allOnFirst && math.Pow(float64(count), float64(len(keys))) >= leastOdds {
+		if allOnFirstOf(count, keys) && math.Pow(float64(count), float64(len(keys))) >= leastOdds {
 			return fmt.Sprintf("this one has only the segments that belong on the first of %d", count), err
 		}
 	}
 	return "", err
+}
+
+func allOnFirstOf(count int, keys []string) bool {
+	longer := backing.Spread(make([]backing.Bucket, count)...)
+	return !slices.ContainsFunc(keys, func(key string) bool { return backing.PlaceOf(longer, key) != 0 })
+}
+
+// CheckLoneServer is for a store that has passed CheckServers with too few segments to tell. If a lone server may be
+// the first of several, it asks how many of the segments that the store's history names are missing there.
+func CheckLoneServer(ctx context.Context, bucket backing.Bucket, missing func() (int64, error)) error {
+	if len(backing.Servers(bucket)) > 1 {
+		return nil
+	}
+	recorded, err := bucket.List(ctx, countPrefix, "")
+	if err != nil || len(recorded.Entries) > 0 {
+		return err
+	}
+	keys, err := sampleSegments(ctx, bucket)
+	mayBeFirst := false
+	for count := 2; count <= mostServersGuessed; count++ {
+		mayBeFirst = mayBeFirst || allOnFirstOf(count, keys)
+	}
+	if err != nil || !mayBeFirst {
+		return err
+	}
+	lacks, err := missing()
+	if err != nil || lacks == 0 {
+		return err
+	}
+	return wrongCount(1, fmt.Sprintf("this one lacks %d of the store's segments", lacks))
 }
 
 // sampleSegments returns one segment's key for each of the folders that a few listings show. A folder is dealt as a whole.

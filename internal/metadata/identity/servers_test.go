@@ -8,7 +8,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/stripe"
 )
@@ -60,19 +59,4 @@ func TestAStoreWithoutLabelsShowsItsListOfServers(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestASmallStoreWithoutLabelsShowsThatItHasASecondServer(t *testing.T) {
-	servers := []backing.Bucket{backingtest.New(), backingtest.New()}
-	for n := range 20 {
-		key := stripe.NewBlob(stripe.ContentID{byte(n)}, 5000, stripe.Shape{Data: 10, Rows: 64}).SegmentKeys()[0]
-		must(t, backing.Spread(servers...).Put(t.Context(), key))
-	}
-	failure := errors.New("its first server passes for the only one")
-	if err := identity.CheckServers(t.Context(), servers[0], "ID"); errors.Is(err, identity.ErrMismatch) {
-		failure = nil
-	} else {
-		must(t, err)
-	}
-	knownissue.Expect(t, "bug-small-store-is-upgraded-with-one-server.md", failure)
 }
