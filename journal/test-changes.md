@@ -1129,3 +1129,11 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 ## The Complete of an aborted linked upload
 
 `TestTheCompleteOfAnAbortedUploadFailsThoughItsKeyHasTheSameParts` was expected to fail. It is a plain test now, and demands NoSuchUpload where it took any 404.
+
+## Salvage asks who created a bucket, and a small store's log is read
+
+| test | change |
+| --- | --- |
+| the salvage tests that use `history` | Their operator already named an heir for ownerless buckets. It now also vouches for the creations that really succeeded, as `--created-by` does. What they demand of the result is unchanged. Without that word, an older log's later buckets are ownerless, which is [the fix's cost](bug-salvage-guesses-in-an-older-log.md). |
+| `TestSalvageOfAnOlderLogGivesNoBucketToAStranger` | It is no longer expected to fail. |
+| `TestASmallStoreWithoutLabelsShowsThatItHasASecondServer` | It had segments and no log, which is just what a lone server may hold, so nothing could pass it. It has moved to `cmd/mayfly`, and has the same 20 objects on two servers, with their log. It demands the same refusal, and also that a server which is really alone passes. |

@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/bytesize"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
 )
@@ -20,8 +21,9 @@ type salvageCommand struct {
 	// AcceptLoss gains a store that serves again after its log has lost history. It is off because it gives up acknowledged writes for good, and
 	// without it salvage only reports. Turn it on after reading that report, if the lost objects cannot be put back. Nothing was measured. See
 	// journal/lost-history.md.
-	AcceptLoss  bool   `help:"Go on without what is lost. This cannot be undone."`
-	BucketOwner string `help:"The account that gets the buckets whose owner is lost." placeholder:"ACCOUNT"`
+	AcceptLoss  bool              `help:"Go on without what is lost. This cannot be undone."`
+	BucketOwner string            `help:"The account that gets the buckets whose owner is lost." placeholder:"ACCOUNT"`
+	CreatedBy   map[string]string `mapsep:"," help:"Buckets that you know these accounts to have created, if a log from before format 4 cannot show it." placeholder:"BUCKET=ACCOUNT,..."`
 	outputFlags
 }
 
@@ -40,7 +42,8 @@ have depended on what is lost, or a lifecycle rule, which must be set again. "Ke
 bytes may have been some key's, and get a new name. "Discarded" and "Unnamed" bytes are
 in the bucket, but no key will have them, so the next sweep deletes them. The lost writes'
 are among the unnamed. An "Ownerless" bucket keeps its objects, but has lost its owner
-and its settings, and needs --bucket-owner.
+and its settings, and needs --bucket-owner. If a "Doubt" names the account that really
+created it, in a log from before format 4, say so with --created-by instead.
 
 Afterwards run "mayfly fsck". It lists the keys whose bytes are gone.
 
@@ -69,7 +72,11 @@ func (c *salvageCommand) salvage(ctx context.Context, s durableStore, out io.Wri
 			return err
 		}
 	}
-	salvaged, err := commitlog.Salvage(ctx, s.bucket)
+	var vouched []catalog.Creation
+	for bucket, owner := range c.CreatedBy {
+		vouched = append(vouched, catalog.Creation{Bucket: bucket, Owner: owner})
+	}
+	salvaged, err := commitlog.Salvage(ctx, s.bucket, vouched...)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ type Salvager struct {
 	catalog *Catalog
 	head    Head
 	stored  Stored
+	vouched []Creation
 
 	// lost is the last entry whose effects may be missing, or 0 while nothing is lost.
 	lost uint64
@@ -61,6 +62,9 @@ type Salvager struct {
 // Stored reports whether the bucket still holds all of some blobs.
 type Stored func(context.Context, []stripe.Blob) (bool, error)
 
+// Creation is the operator's word that an account created a bucket. A log before format 4 cannot show that after a loss.
+type Creation struct{ Bucket, Owner string }
+
 // Doubt is a command that may have had another outcome the first time.
 type Doubt struct {
 	Entry   uint64 `json:"log_entry"`
@@ -86,9 +90,9 @@ type Findings struct {
 
 // NewSalvager starts from a catalog that holds the records of a checkpoint, whole or not.
 // Its head may lack everything but the number.
-func NewSalvager(ctx context.Context, c *Catalog, whole bool, stored Stored) (*Salvager, error) {
+func NewSalvager(ctx context.Context, c *Catalog, whole bool, stored Stored, vouched []Creation) (*Salvager, error) {
 	r := &Salvager{
-		catalog: c, stored: stored, lacksRecords: !whole, doubts: []Doubt{}, standIns: map[object.BucketRef]bool{}, restamped: map[object.BucketRef]bool{},
+		catalog: c, stored: stored, vouched: vouched, lacksRecords: !whole, doubts: []Doubt{}, standIns: map[object.BucketRef]bool{}, restamped: map[object.BucketRef]bool{},
 		seenAlive: map[object.BucketRef]uint64{}, deleted: map[string]uint64{},
 		tried: map[string]uint64{}, written: map[string]uint64{}, abandoned: map[string]bool{},
 		settled: map[string]bool{}, closed: map[stripe.ContentID]bool{}, displaced: map[stripe.Blob]bool{},

@@ -53,9 +53,13 @@ func (r *Salvager) knowsSource(s *state, o Copy, c Command) bool {
 
 // checkOwner takes a bucket from its owner, unless the forecast of a CreateBucket bears out how that was judged.
 // A creation that raced with a lost entry may have been refused, and one that is refused now may have followed a lost deletion.
+// In a log without forecasts, only the operator can bear a creation out.
 func (r *Salvager) checkOwner(s *state, c Command, f *Forecast, refusal error) (disowned bool) {
 	o, creates := c.Op.(CreateBucket)
-	if !creates || c.Forecast == nil || !r.lostCommands {
+	if !creates || !r.lostCommands {
+		return false
+	}
+	if c.Forecast == nil && slices.Contains(r.vouched, Creation{o.Bucket.Name, o.Bucket.Owner}) {
 		return false
 	}
 	b := load(s, bucketKey(o.Bucket.Name), codeBucket)

@@ -49,7 +49,7 @@ type Discard struct {
 
 // Salvage reads all that is left of the checkpoints and the log, and changes nothing.
 // What a lost entry did is undone: a write is gone, and a deleted key is back.
-func Salvage(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
+func Salvage(ctx context.Context, bucket backing.Bucket, vouched ...catalog.Creation) (*Salvaged, error) {
 	m, err := newestCheckpoint(ctx, bucket)
 	lost := []string{}
 	if errors.Is(err, ErrIncomplete) {
@@ -57,7 +57,7 @@ func Salvage(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s, err := salvageFrom(ctx, bucket, m, lost)
+	s, err := salvageFrom(ctx, bucket, m, lost, vouched)
 	if err != nil || len(s.Lost) == 0 {
 		return s, err
 	}
@@ -70,12 +70,12 @@ func Salvage(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
 		return s, err
 	}
 	note := fmt.Sprintf("the checkpoint's manifest: the %d parts under %s are taken to be all", guessed.Parts, guessed.Folder)
-	return salvageFrom(ctx, bucket, guessed, []string{note})
+	return salvageFrom(ctx, bucket, guessed, []string{note}, vouched)
 }
 
-func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []string) (*Salvaged, error) {
+func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []string, vouched []catalog.Creation) (*Salvaged, error) {
 	s := &Salvaged{Lost: lost, bucket: bucket, catalog: catalog.New(memkv.NewWithoutHistory()), number: m.Position.Number}
-	if err := s.load(ctx, m); err != nil {
+	if err := s.load(ctx, m, vouched); err != nil {
 		return nil, err
 	}
 	ofCheckpoint := len(s.Lost)
@@ -120,7 +120,7 @@ func (s *Salvaged) GiveBucketsTo(ctx context.Context, account string) error {
 	return nil
 }
 
-func (s *Salvaged) load(ctx context.Context, m manifest) (err error) {
+func (s *Salvaged) load(ctx context.Context, m manifest, vouched []catalog.Creation) (err error) {
 	head := catalog.Head{Epoch: 1, Ready: true, Position: m.Position}
 	if err := s.catalog.Move(ctx, catalog.Head{}, head); err != nil {
 		return err
@@ -140,7 +140,7 @@ func (s *Salvaged) load(ctx context.Context, m manifest) (err error) {
 			return err
 		}
 	}
-	s.salvager, err = catalog.NewSalvager(ctx, s.catalog, whole, storedIn(s.bucket))
+	s.salvager, err = catalog.NewSalvager(ctx, s.catalog, whole, storedIn(s.bucket), vouched)
 	return err
 }
 

@@ -215,9 +215,28 @@ func TestSalvageOfAnOlderLogGivesNoBucketToAStranger(t *testing.T) {
 	s.commit("", creation("stranger"))
 	s.use()
 	s.mark()
+	if o := s.lose(lost...); o.got["a/"] == "stranger" {
+		o.fail("the bucket belongs to the stranger")
+	}
+}
+
+// The copy's gateway reads the source, a lost entry replaces that, and then the copy is sent. Had the
+// lost entry held anything else, the same entries would survive, and the copy would have been acknowledged.
+func TestSalvageOfAnOlderLogMakesNoCopyThatWasRefused(t *testing.T) {
+	s := newScript(t)
+	s.commit("source", s.putBytes("source"))
+	found, err := s.catalog.Lookup(t.Context(), s.bucket, "source")
+	must(t, err)
+	lost := s.commit("source", s.putBytes("source"))
+	refused := s.copyOf("source", "copy")
+	refused.Source.FromIf.Stamp = found.Version.Stamp
+	s.commit("copy", refused)
+	s.mark()
+	o := s.lose(lost)
+	o.expectEveryChangeIsTold()
 	var failure error
-	if s.lose(lost...).got["a/"] == "stranger" {
-		failure = errors.New("the bucket belongs to the stranger")
+	if o.got["a/copy"] != o.want["a/copy"] {
+		failure = errors.New("the copy is made")
 	}
 	knownissue.Expect(t, "bug-salvage-guesses-in-an-older-log.md", failure)
 }

@@ -273,6 +273,16 @@ func (h *history) mark() {
 	h.objects[fmt.Sprintf("marks/%020d-%x", math.MaxUint64-h.head.Number, h.head.Hash)] = nil
 }
 
+// creations is what an operator knows: who has really created which bucket.
+func (h *history) creations() (all []catalog.Creation) {
+	for _, s := range slices.Concat(h.entries...) {
+		if op, creates := s.Op.(catalog.CreateBucket); creates && s.applied {
+			all = append(all, catalog.Creation{Bucket: op.Bucket.Name, Owner: op.Bucket.Owner})
+		}
+	}
+	return all
+}
+
 // salvage loses entries, accepts the loss, and returns the report and the catalog that is rebuilt.
 func (h *history) salvage(lost ...uint64) (commitlog.Salvaged, *catalog.Catalog) {
 	ctx, bucket := h.t.Context(), backingtest.New()
@@ -282,7 +292,7 @@ func (h *history) salvage(lost ...uint64) (commitlog.Salvaged, *catalog.Catalog)
 	for _, number := range lost {
 		must(h.t, bucket.Delete(ctx, entryKey(number)))
 	}
-	salvaged, err := commitlog.Salvage(ctx, bucket)
+	salvaged, err := commitlog.Salvage(ctx, bucket, h.creations()...)
 	must(h.t, err)
 	report := *salvaged
 	must(h.t, salvaged.GiveBucketsTo(ctx, "heir"))
