@@ -12,7 +12,14 @@ A tester found a twin that needs no pause: both gateways die between two renewal
 No read waits for that write, since reads from memory must succeed without the bucket. So a lease is still lost if every gateway that has it dies before it could be written, which is within about a second of the GET
 unless the bucket is away, and the agent is paused too.
 
-For that no fix is in sight that keeps the promises. Either the read waits for the bucket, or after every gateway's death all garbage stays for as long as a ticket may last, which is six hours.
+For that no fix is left that keeps the promises. The lease was only in memory that is gone, and the agent is silent. So the collector sees just what it would if no download had begun, and it must either always wait or sometimes be wrong. None of these was built:
+
+| way | why not |
+| --- | --- |
+| The read waits until its lease is saved. | Reads from memory would fail without the bucket. |
+| It waits for a record in the catalog. | That goes when the members restart too, and each download would cost a write there. |
+| After any gateway's death, all that existed stays for as long as a ticket may last. | Deleted bytes would stay for six hours after every crash, where seconds are promised. |
+| The same, only if that gateway had recorded an agent that is now silent. | An agent that has ended looks the same. And that record too is unsaved for a second, or for a whole outage of the bucket, so the bug would remain. |
 
 **What a user can do.** Nothing is needed. The key was deleted or replaced, so a new download gets what it holds now.
 
