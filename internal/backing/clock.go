@@ -4,13 +4,15 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"mayfly/internal/object"
 )
 
 // These are round numbers that were not measured.
 const (
-	// A clock is outvoted only if it is between these two ahead. Less may be the coarseness of a Date. More
-	// gets signatures refused, and would let two slow clocks, as on one machine, make a fresh object look old.
-	leastOutvoted, mostOutvoted = 3 * time.Second, 15 * time.Minute
+	// A clock is outvoted only if it is between object.LeastOutvoted and mostOutvoted ahead. More gets
+	// signatures refused, and would let two slow clocks, as on one machine, make a fresh object look old.
+	mostOutvoted = 15 * time.Minute
 	// secondedFor is how long one client's word protects the later clock.
 	secondedFor = 15 * time.Minute
 )
@@ -57,7 +59,7 @@ func (c *Clock) Date() time.Time {
 	lead := later.Sub(earlier)
 	leaderAgrees := c.leaderDate.Add(time.Since(c.leaderHeard)).Sub(earlier).Abs() < lead/2
 	seconded := time.Since(c.clientHeard) <= secondedFor && c.clientDate.Add(time.Since(c.clientHeard)).Sub(earlier) > lead/2
-	if lead >= leastOutvoted && lead <= mostOutvoted && leaderAgrees && !seconded {
+	if lead >= object.LeastOutvoted && lead <= mostOutvoted && leaderAgrees && !seconded {
 		return earlier
 	}
 	return later
@@ -89,7 +91,7 @@ func (c *Clock) NoteClient(date time.Time) {
 // what we have told it while that lead was too small to be outvoted. If it counted, it would second each next step of a drift.
 func (c *Clock) NoteEcho(date time.Time) {
 	earlier := c.Earlier()
-	if lead := date.Sub(earlier); lead > 0 && lead < 2*leastOutvoted {
+	if lead := date.Sub(earlier); lead > 0 && lead < 2*object.LeastOutvoted {
 		date = earlier
 	}
 	c.NoteClient(date)

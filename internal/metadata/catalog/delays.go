@@ -23,11 +23,8 @@ import (
 // longDelay is the least time from a version's date to its taking effect that is worth a note. HTTP's dates are no finer.
 const longDelay = time.Second
 
-// These are round numbers that were not measured.
-const (
-	leastOutvoted = 3 * time.Second // as for the date of a write (backing.Clock)
-	coarseness    = time.Second     // of the bucket's times
-)
+// coarseness is that of the bucket's times.
+const coarseness = time.Second
 
 // Clock tells the later and the earlier of this machine's time and the bucket's.
 type Clock interface {
@@ -48,7 +45,7 @@ func (c *Catalog) CertainTime() time.Time {
 	if c.clock == nil {
 		return time.Time{}
 	}
-	if later := c.clock.Later(); later.Sub(c.clock.Earlier()) < leastOutvoted {
+	if later := c.clock.Later(); later.Sub(c.clock.Earlier()) < object.LeastOutvoted {
 		return later
 	}
 	return c.clock.Agreed()
@@ -103,7 +100,7 @@ func (d *delays) timeOfEffect(key string, date time.Time) time.Time {
 // The time for which this member has held the entry needs no wall clock, and is left out of that.
 func (d *delays) byTheClockOf(date, latest, marked time.Time) time.Time {
 	lead := d.clock.Later().Sub(d.clock.Earlier())
-	if lead < leastOutvoted {
+	if lead < object.LeastOutvoted {
 		return latest
 	}
 	if now := d.clock.Agreed(); !now.IsZero() && marked.IsZero() {
