@@ -3,11 +3,13 @@
 **State:** fixed. **Found by:** a tester.
 
 **How it showed.** With `--quota 16MiB`, 200 batches of 1,000 keys left an empty store that answered every PUT with 507, also after a rebuild.
+At the default quota, 500 batches made each later rebuild of an empty store take 24 s, where it had taken 7.
 
 **Cause.** Each deleted key leaves a receipt and a fence's record, of about 220 bytes together. They go two or three thousand entries later, and a full catalog refuses the writes that would make those entries.
 
-**Fix.** If the catalog is full, and a thousand commands have shared entries since it last did so, the leading gateway commits 3,136 commands that do nothing, one by one (`commitlog/room.go`).
+**Fix.** When the log is idle after 10,000 commands, the leading gateway counts the receipts. If there are 50,000, or 10,000 in a full catalog, it moves the log on by 3,136 entries, with commands that do nothing (`commitlog/room.go`).
+The first fix sent those one by one, and only if the catalog was full. The tester's case then still had no room after 11 minutes.
 
-**Test.** `TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain` in `internal/store`, which fails without the fix, and `TestTheLogOfACatalogThatStaysFullComesToRest`.
+**Test.** `TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain` and `TestAnIdleCatalogDoesNotKeepTheRecordsOfManyDeletes` in `internal/store`, which fail without the fix, and `TestTheLogOfACatalogThatStaysFullComesToRest`.
 
-**Cost.** That many entries each time, and usually a checkpoint. They take a minute or two at a bucket that is near, and six at 100 ms a commit. The room comes with the next compaction.
+**Cost.** That many entries each time, and usually a checkpoint. They take about a minute and a half at 100 ms a commit, and until then a rebuild still loads those records. The room comes with the next compaction after that.

@@ -28,17 +28,36 @@ func TestAFullCatalogLetsABucketsSettingsOnlyShrink(t *testing.T) {
 	})
 }
 
+func (f fixture) deleteBatches(batches int) {
+	for batch := range batches {
+		deletions := make([]object.Deletion, 1000)
+		for i := range deletions {
+			deletions[i].Key = fmt.Sprint(batch, "/", i)
+		}
+		_, err := f.DeleteMany(f.t.Context(), f.b, deletions)
+		f.want(err, nil)
+	}
+}
+
+// Each checkpoint would hold them, and each rebuild load them.
+func TestAnIdleCatalogDoesNotKeepTheRecordsOfManyDeletes(t *testing.T) {
+	run(t, func(f fixture) {
+		f.deleteBatches(60)
+		time.Sleep(5 * time.Minute)
+		snapshot, err := f.Catalog.Snapshot(f.t.Context())
+		f.want(err, nil)
+		records := 0
+		f.want(snapshot.Records(f.t.Context(), func(catalog.Pair) error { records++; return nil }), nil)
+		if records > 10_000 {
+			t.Errorf("an empty store has %d records", records)
+		}
+	})
+}
+
 func TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain(t *testing.T) {
 	run(t, func(f fixture) {
-		f.KV.SetQuota(500_000)
-		for batch := range 10 {
-			deletions := make([]object.Deletion, 1000)
-			for i := range deletions {
-				deletions[i].Key = fmt.Sprint(batch, "/", i)
-			}
-			_, err := f.DeleteMany(f.t.Context(), f.b, deletions)
-			f.want(err, nil)
-		}
+		f.KV.SetQuota(1_000_000)
+		f.deleteBatches(20)
 		time.Sleep(time.Second)
 		_, err := f.put("k", object.Condition{}, storetest.Body(nil))
 		f.want(err, object.ErrCatalogFull)
@@ -51,8 +70,7 @@ func TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain(t *testing.T) {
 func TestTheLogOfACatalogThatStaysFullComesToRest(t *testing.T) {
 	run(t, func(f fixture) {
 		f.KV.SetQuota(1)
-		_, err := f.DeleteMany(f.t.Context(), f.b, make([]object.Deletion, 2000))
-		f.want(err, nil)
+		f.deleteBatches(20)
 		position := func() uint64 {
 			time.Sleep(5 * time.Minute)
 			head, err := f.Catalog.Head(f.t.Context())

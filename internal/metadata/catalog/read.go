@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -311,6 +312,22 @@ func (s *Snapshot) LostRecords(ctx context.Context) (int64, error) {
 		}
 	}
 	return lost, nil
+}
+
+// HasReceipts reports whether the catalog holds at least so many.
+func (s *Snapshot) HasReceipts(ctx context.Context, count int) (bool, error) {
+	enough := errors.New("enough")
+	err := s.each(ctx, under(receiptKeys), func(Pair) error {
+		count--
+		if count <= 0 {
+			return enough
+		}
+		return nil
+	})
+	if errors.Is(err, enough) {
+		return true, nil
+	}
+	return false, err
 }
 
 // UnconfirmedBlobs visits those of Blobs that the bucket may rightly lack.

@@ -1,36 +1,49 @@
 package commitlog
 
-// Each command leaves a receipt and a fence's record, which go only some thousand entries later. After batches of
-// deletes these alone can fill a small catalog. That then refuses the writes that would make entries, and so would
-// stay full. So the leading gateway moves the log on with commands that do nothing.
-// See journal/bug-batch-deletes-fill-a-small-catalog.md.
+// Each command leaves a receipt and a fence's record, which go only some thousand entries later. After batches
+// of deletes there may be millions, which slow each rebuild for as long as the log is idle. They can also fill a
+// small catalog, which then refuses the writes that would make entries. So the leading gateway moves
+// the log on with commands that do nothing. See journal/bug-batch-deletes-fill-a-small-catalog.md.
 
 import (
 	"context"
+	"time"
 
-	"mayfly/internal/base/sleep"
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/metadata/catalog"
 )
 
 // These are round numbers that were not measured.
 const (
-	// leastCrowd is how many commands must have shared entries for that to be worth it.
-	leastCrowd = 1000
-	// idleGap leaves a client's command, whose life is counted in entries, more than its time.
-	idleGap = 2 * gap
+	// manyReceipts are worth that. In a full catalog someReceipts are, which is more than outlive itself can leave.
+	manyReceipts = 50_000
+	someReceipts = 10_000
+	// The log is idle if it makes fewer than busyEntries from one poll to the next.
+	busyEntries = 10
+	// outlive has idleCommits under way. idleGap leaves a client's command, whose life is counted in entries, more than its time.
+	idleCommits = 4
+	idleGap     = 2 * gap
 )
 
-// crowd counts the commands beyond one for each entry. Those of makeRoom add nothing to it.
-func crowd(p catalog.Position) uint64 { return p.Stamp - min(p.Stamp, p.Number) }
-
-// makeRoom is told the log's position now and then, while this gateway leads.
+// makeRoom is told the log's position at each poll, while this gateway leads.
 func (l *Log) makeRoom(ctx context.Context) {
-	var outlived uint64 // the crowd that has left no records
+	var last catalog.Position
+	fewer := map[int]uint64{} // by limit, the stamp at which the receipts were last found below it, or outlived
 	for {
 		select {
 		case at := <-l.positions:
-			if crowd(at) >= outlived+leastCrowd && l.outlive(ctx) {
-				outlived = crowd(at)
+			idle := at.Number < last.Number+busyEntries
+			last = at
+			if !idle || at.Stamp < someReceipts {
+				continue
+			}
+			limit := manyReceipts
+			if l.cfg.Catalog.Full(ctx) {
+				limit = someReceipts
+			}
+			if at.Stamp >= fewer[limit]+someReceipts && l.dropReceipts(ctx, limit) == nil {
+				fewer[limit] = at.Stamp
 			}
 		case <-ctx.Done():
 			return
@@ -38,15 +51,31 @@ func (l *Log) makeRoom(ctx context.Context) {
 	}
 }
 
-// outlive reports whether the log has gone on for as long as any command's records last. It stops once there is room.
-func (l *Log) outlive(ctx context.Context) bool {
-	for entries := 0; entries < catalog.RecordLife; {
-		if !l.Leads() || !l.cfg.Catalog.Full(ctx) || !sleep.For(ctx, idleGap) {
-			return false
-		}
-		if _, err := l.Commit(ctx, catalog.Collected{}); err == nil {
-			entries++
-		}
+// dropReceipts does nothing if they are below the limit.
+func (l *Log) dropReceipts(ctx context.Context, limit int) error {
+	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
 	}
-	return true
+	if many, err := snapshot.HasReceipts(ctx, limit); err != nil || !many {
+		return err
+	}
+	return l.outlive(ctx, snapshot.Head.Number+catalog.RecordLife)
+}
+
+// outlive returns once the log has reached an entry, or another gateway leads.
+func (l *Log) outlive(ctx context.Context, until uint64) error {
+	turns := time.NewTicker(idleGap)
+	defer turns.Stop()
+	commits, ctx := errgroup.WithContext(ctx)
+	for range idleCommits {
+		commits.Go(func() (err error) {
+			for err == nil && l.Leads() && l.cfg.Catalog.Furthest().Number < until {
+				<-turns.C
+				_, err = l.Commit(ctx, catalog.Collected{})
+			}
+			return err
+		})
+	}
+	return commits.Wait()
 }
