@@ -39,3 +39,5 @@ So do `TestABucketThatWasPutBackIsKnownByAnySegmentOfABlob` and `TestARebuildDoe
 **Cost.** The log is listed once more before each checkpoint, and each sweep that has found orphans. Each round of collection lists the log, and so does each gateway that writes, every 10 s. If an entry, its copy and a recent segment are really lost together, the repair waits for `mayfly fsck --repair`.
 A Complete, or a copy of an object that is not tiny, takes one more trip to the bucket, and a copy one more lookup. That is one listing for each stripe, 32 at a time, and at most 256 unless they have several pages.
 A Complete leaves out the parts of its last 100 ms or so, whose segments the leader has just found. Both now need every server that holds those bytes.
+With the profile `aws` on a busy machine, a Complete of two parts went from 140 to 240 ms and its copy from 150 to 220 (medians of nine), and one of 100 parts from 150 to 380 ms (one run).
+At first the listings were not hedged, and a Complete got 503 while a fifth of all requests hung (`TestAListingThatHangsFailsNoCopy`).

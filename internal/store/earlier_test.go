@@ -1,8 +1,10 @@
 package store_test
 
 import (
+	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,5 +91,22 @@ func TestBytesThatAreCollectedMeanwhileFailNoCompleteAndNoCopy(t *testing.T) {
 		_, err := other.Copy(f.t.Context(), f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
 		f.want(err, nil)
 		f.holds("k", large(3))
+	})
+}
+
+func TestAListingThatHangsFailsNoCopy(t *testing.T) {
+	run(t, func(f fixture) {
+		source, other := f.write("source", large(1)).Blobs[0], f.witnessing()
+		var hung atomic.Bool
+		f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "list" && strings.Contains(c.Key, source.Content.String()) && !hung.Swap(true) {
+				return backingtest.Hang
+			}
+			return backingtest.None
+		})
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+		defer cancel()
+		_, err := other.Copy(ctx, f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
+		f.want(err, nil)
 	})
 }

@@ -22,7 +22,7 @@ func (l *Log) Lacking(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, 
 	if l.cfg.Witness == nil {
 		return nil, nil
 	}
-	gone, err := lacking(ctx, l.cfg.Bucket, blobs)
+	gone, err := lacking(ctx, insistent{l.cfg.Witness}, blobs)
 	if errors.Is(err, backing.ErrThrottled) {
 		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrBusy, err)
 	}
