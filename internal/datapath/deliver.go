@@ -27,6 +27,7 @@ package datapath
 // See journal/slow-clients.md.
 
 import (
+	"errors"
 	"io"
 	"math"
 	"net"
@@ -77,10 +78,14 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 	defer func() { s.tier.served.Add(int64(n)) }()
 	if s.spooled != nil {
 		n, err = s.spooled.Read(p)
-		if s.spooled.Len() == 0 {
-			s.dropSpooled()
+		if err == nil {
+			if s.spooled.Len() == 0 {
+				s.dropSpooled()
+			}
+			return n, nil
 		}
-		return n, err
+		s.takeBack(s.spooled.Len())
+		s.dropSpooled()
 	}
 	cells, err := s.next(len(p))
 	if err != nil {
@@ -101,7 +106,22 @@ func (s *Stream) writeSpooled(w io.Writer) (int64, error) {
 		return 0, nil
 	}
 	defer spooled.Close()
-	return spooled.WriteTo(w)
+	n, err := spooled.WriteTo(w)
+	if !errors.Is(err, spool.ErrFailed) {
+		return n, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.takeBack(spooled.Len())
+	return n, nil
+}
+
+// takeBack has the last bytes that count as given fetched again, because the scratch disk has lost
+// them. A stream has no read-ahead while some of its bytes are on that disk.
+func (s *Stream) takeBack(lost int64) {
+	s.given -= lost
+	s.fetched = s.given
+	s.rampStart = s.given
 }
 
 // writePiece writes the head of the read-ahead.

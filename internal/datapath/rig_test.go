@@ -2,6 +2,7 @@ package datapath_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -103,6 +104,7 @@ type options struct {
 	parity, slots int
 	memory, cache int64
 	disk          int64
+	diskDir       string
 	linkRate      float64
 	linked        datapath.Linked
 }
@@ -162,7 +164,7 @@ func (r *rig) addGateway() gateway {
 	o := r.options
 	g := gateway{hub: hub, Tier: datapath.New(datapath.Config{
 		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape, Key: o.key,
-		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: r.TempDir(), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
+		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: cmp.Or(o.diskDir, r.TempDir()), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	go peers.Server.Serve(r.Context(), listener)
 	r.Cleanup(peers.Client.Close)

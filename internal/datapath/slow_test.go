@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -103,6 +106,57 @@ func TestAStreamThatIsNotReadIsSpooledOnlyWhenMemoryIsShort(t *testing.T) {
 		if err != nil || !bytes.Equal(got, r.data[i*size:][:size]) {
 			t.Errorf("reader %d got %d bytes, or wrong ones: %v", i, len(got), err)
 		}
+	}
+}
+
+// halveScratchFiles cuts short the files that are open in dir. They have no names.
+func halveScratchFiles(t *testing.T, dir string) {
+	descriptors, _ := filepath.Glob("/proc/self/fd/*")
+	if len(descriptors) == 0 {
+		t.Skip("this needs Linux")
+	}
+	for _, path := range descriptors {
+		target, _ := os.Readlink(path)
+		info, err := os.Stat(path)
+		if err == nil && strings.HasPrefix(target, dir+"/") {
+			if err := os.Truncate(path, info.Size()/2); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestBytesThatTheScratchDiskLosesAreFetchedAgain(t *testing.T) {
+	for name, take := range map[string]func(*datapath.Stream, *bytes.Buffer) (int64, error){
+		"Read":    func(s *datapath.Stream, to *bytes.Buffer) (int64, error) { return to.ReadFrom(s) },
+		"WriteTo": func(s *datapath.Stream, to *bytes.Buffer) (int64, error) { return s.WriteTo(to) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const readers, size, skipped = 10, 2_600_000, 1000 // half the memory for reading is nine of them
+			o := usual()
+			o.memory, o.diskDir = 128<<20, t.TempDir()
+			r := newRig(t, o, slices.Repeat([]int64{size / 2}, 2*readers)...)
+			var streams []*datapath.Stream
+			for i := range readers {
+				s, err := r.Open(t.Context(), r.blobs, int64(i*size+skipped), size-skipped, datapath.Intent{})
+				r.must(err)
+				defer s.Close()
+				streams = append(streams, s)
+			}
+			r.eventually("one is spooled", func() bool { return r.Stats().Spool.UsedBytes > 1<<20 })
+			halveScratchFiles(t, o.diskDir)
+			for i, s := range streams {
+				var got bytes.Buffer
+				_, err := take(s, &got)
+				if err != nil || !bytes.Equal(got.Bytes(), r.data[i*size:][skipped:size]) {
+					t.Errorf("reader %d got %d bytes, or wrong ones: %v", i, got.Len(), err)
+				}
+			}
+			if r.Stats().Spool.Failures == 0 {
+				t.Error("no reader met the damage")
+			}
+		})
 	}
 }
 
