@@ -20,3 +20,5 @@ It may not send the write again, since the first copy may have been applied.
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It [runs only when asked](bug-full-cores-stall-requests.md).
+
+**Cost.** None beyond that of [the stalls](bug-full-cores-stall-requests.md), since nothing was changed for it alone.

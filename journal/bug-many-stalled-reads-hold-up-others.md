@@ -15,3 +15,5 @@ That looks like an outage, and other cold reads may then get 503.
 **Test.** `TestNoNumberOfObjectsThatStallKeepsTheWindowFromOthers` in `internal/backing`, which is expected to fail.
 
 **What a user can do.** Leave the SDK's retries on. Stop the downloads that hang until the bucket has been mended.
+
+**Cost.** While reads stall, a gateway may have up to 512 more GETs under way than its window allows, each with a connection, and up to 256 turns at once. Not measured.

@@ -14,3 +14,5 @@ and would not remove it. That was not tried, since a piece has all its data colu
 **Test.** `TestNoReadFailsHoweverSlowTheBucketIs` in `internal/datapath`, which is expected to fail.
 
 **What a user can do.** Leave the SDK's retries on, which repeat a SlowDown. Raise the bucket's limits, or start fewer tasks at once after a loss of instances.
+
+**Cost.** None of its own. Nothing was changed for it beyond [the rations](bug-cold-reads-fail-hot-ones.md).

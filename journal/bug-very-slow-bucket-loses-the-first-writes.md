@@ -20,3 +20,5 @@ A fix needs uploads that can be held back once they have begun, so that the olde
 **Test.** `TestTheFirstWritesToAVerySlowBucketBecomeObjects` in `internal/datapath/admission`, which is expected to fail.
 
 **What a user can do.** Leave the SDK's retries on, which repeat a SlowDown. On such a link, write fewer or smaller objects at once: together, no more than it carries in 20 s.
+
+**Cost.** None of its own. The one change that was kept has [its cost](bug-swamped-bucket-never-catches-up.md) in its own entry.

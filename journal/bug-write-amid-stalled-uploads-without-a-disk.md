@@ -13,3 +13,5 @@ trial than half a second would refuse honest senders that pause, and was not tri
 **Test.** `TestSendersThatStopKeepNobodyWaitingWhoCameAmongThemWithoutADisk` in `internal/datapath/admission`, which is expected to fail.
 
 **What a user can do.** Keep `--scratch-dir` usable, and heed `MayflyScratchDiskFailing`.
+
+**Cost.** None of its own. Nothing was changed for it beyond [the fix of its other cases](bug-stalled-uploads-hold-up-writes.md).
