@@ -7,7 +7,7 @@
 **Cause.** The upkeep looked only before it wrote the parts, which can take minutes.
 
 **Fix.** It looks again between the parts and the manifest. If that fails it deletes the parts, which would make a rebuild of the restored bucket refuse.
-A restore between that look and the manifest is not seen, nor is one during a repair. The bucket has no request that could make the two one step, so [the guide](../docs/guide/catalog.md#when-the-bucket-is-put-back-to-an-earlier-state) still applies: stop the members first.
+A restore between that look and the manifest is not seen, nor is one during a repair. The bucket has no request that could make the two one step, which belongs to [the open bug](bug-restore-under-running-members.md): stop the members first.
 
 **Test.** `TestACheckpointIsGivenUpIfTheBucketIsPutBackWhileItIsWritten` in `internal/metadata/commitlog`, which fails without the fix. The older test is unchanged.
 
