@@ -6,9 +6,10 @@
 
 **Cause.** Each lookup decoded the rules anew, and its reader kept them. So did the front end's cache of buckets. ListBuckets decoded everybody's.
 
-**Fix.** Lookups share the last 32 large records (`catalog/read.go`), and the front end caches no bucket with more than 20 rules. ListBuckets decodes no settings, and a gateway does four at a time.
-The tester's cases now peak at 476 and 315 MB, and every request succeeds. Readers that take turns among more than 32 such buckets still get a copy each.
+**Fix.** Lookups share the last four large records (`catalog/read.go`), and the front end caches no bucket with more than 20 rules. ListBuckets decodes no settings, and a gateway does four at a time.
+The tester's cases now peak at 476 and 315 MB, and every request succeeds.
+The tester then let readers take turns among 40 such buckets, and each had a copy again. So a read now keeps only the one rule that expires its object, and any other request reads many rules only when it needs them.
 
-**Test.** `TestRequestsDoNotEachHoldABucketsRules` in `internal/store`, which fails without the fix.
+**Test.** `TestRequestsDoNotEachHoldABucketsRules` in `internal/store` and `TestStalledRequestsHoldNoneOfTheirBucketsManyRules` in `internal/s3api`, which fail without the fix.
 
-**Cost.** One more lookup for each request to a bucket with over 20 rules. A ListBuckets that has waited 8 s for its turn gets 503.
+**Cost.** One more lookup for each request to a bucket with over 20 rules, and two for a PUT. A ListBuckets that has waited 8 s for its turn gets 503.

@@ -79,6 +79,8 @@ func (c *call) freshBucket(name string) (object.Bucket, error) {
 	b, err := c.store.Bucket(c.ctx, name)
 	if len(b.Lifecycle) > maxCachedRules {
 		c.buckets.Remove(name)
+		c.rulesLeftOut = c.rulesLeftOut || name == c.bucketName
+		b.Lifecycle = nil
 	} else if err == nil {
 		c.buckets.Add(b.Name, b)
 	} else if errors.Is(err, object.ErrNoSuchBucket) {
@@ -134,6 +136,9 @@ func (c *call) resolve(b object.Bucket, key string, p acl.Permission) (*store.Re
 	if err == nil && !c.may(reading.Bucket, reading.Version.ACL, p) {
 		reading.Close()
 		return nil, errAccessDenied()
+	}
+	if err == nil {
+		reading.Bucket.Lifecycle = soonestRule(reading.Bucket.Lifecycle, reading.Version)
 	}
 	return reading, err
 }

@@ -60,6 +60,8 @@ type call struct {
 
 	// guestNeeds is set if only the bucket's ACL admitted the caller, and is what that must go on granting.
 	guestNeeds acl.Permission
+	// rulesLeftOut says that bucket lacks its lifecycle rules, which are too many to hold while a client is slow.
+	rulesLeftOut bool
 
 	// interim is held to send anything ahead of the outcome, which two goroutines may do.
 	interim    sync.Mutex

@@ -227,7 +227,7 @@ func (c *call) beginObject(v object.Version, part span) {
 	c.set("ETag", quoted(v.ETag))
 	c.set("Last-Modified", httpTime(v.Modified))
 	c.set("Accept-Ranges", "bytes")
-	c.setExpiration(v)
+	c.setExpiration(c.bucket.Lifecycle, v)
 	c.setEncryption(v.Attributes)
 	if len(v.Tags) > 0 {
 		c.set("x-amz-tagging-count", strconv.Itoa(len(v.Tags)))

@@ -60,12 +60,28 @@ type lifecycleTests struct {
 	Others []element `xml:",any"`
 }
 
+// allRules returns the bucket's lifecycle rules, also if they were left out.
+func (c *call) allRules() ([]object.Rule, error) {
+	if !c.rulesLeftOut {
+		return c.bucket.Lifecycle, nil
+	}
+	now, err := c.store.Bucket(c.ctx, c.bucketName)
+	if err == nil && now.BucketRef != c.bucket.BucketRef {
+		return nil, object.ErrNoSuchBucket
+	}
+	return now.Lifecycle, err
+}
+
 func (c *call) getLifecycle() error {
-	if len(c.bucket.Lifecycle) == 0 {
+	all, err := c.allRules()
+	if err != nil {
+		return err
+	}
+	if len(all) == 0 {
 		return apiError(http.StatusNotFound, "NoSuchLifecycleConfiguration", "The lifecycle configuration does not exist")
 	}
 	var rules strings.Builder
-	for _, rule := range c.bucket.Lifecycle {
+	for _, rule := range all {
 		rules.WriteString(rule.Source)
 	}
 	return c.replyXML("LifecycleConfiguration", struct {
@@ -236,18 +252,28 @@ func (w lifecycleRule) applyActions(r *object.Rule) (err error) {
 	return err
 }
 
-// setExpiration tells when the bucket's rules will expire v, in S3's terms: at
-// the first midnight after its days are up.
-func (c *call) setExpiration(v object.Version) {
-	var first time.Time
-	for _, rule := range c.bucket.Lifecycle {
-		at := rule.ExpireOn
-		if rule.ExpireAfterDays > 0 {
-			at = v.Modified.UTC().AddDate(0, 0, rule.ExpireAfterDays+1).Truncate(day)
+// expiry returns when a rule would expire v, in S3's terms: at the first midnight after its days are up.
+func expiry(rule object.Rule, v object.Version) time.Time {
+	if rule.ExpireAfterDays > 0 {
+		return v.Modified.UTC().AddDate(0, 0, rule.ExpireAfterDays+1).Truncate(day)
+	}
+	return rule.ExpireOn
+}
+
+// soonestRule returns, in a list of its own, the rule that will expire v, if any does.
+func soonestRule(rules []object.Rule, v object.Version) (soonest []object.Rule) {
+	for _, rule := range rules {
+		at := expiry(rule, v)
+		if !at.IsZero() && rule.Selects(v) && (soonest == nil || at.Before(expiry(soonest[0], v))) {
+			soonest = append(soonest[:0], rule)
 		}
-		if !at.IsZero() && rule.Selects(v) && (first.IsZero() || at.Before(first)) {
-			first = at
-			c.set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, httpTime(at), rule.ID))
-		}
+	}
+	return soonest
+}
+
+// setExpiration tells when the rules will expire v.
+func (c *call) setExpiration(rules []object.Rule, v object.Version) {
+	for _, rule := range soonestRule(rules, v) {
+		c.set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, httpTime(expiry(rule, v)), rule.ID))
 	}
 }

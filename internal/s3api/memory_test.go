@@ -73,6 +73,62 @@ func TestStalledUploadsHoldLittleOfASmallGatewaysMemory(t *testing.T) {
 	}
 }
 
+// The buckets are more than the catalog keeps decoded.
+func TestStalledRequestsHoldNoneOfTheirBucketsManyRules(t *testing.T) {
+	const buckets = 40
+	s, c := withBucket(t)
+	rules := "<LifecycleConfiguration>"
+	for i := range 1000 {
+		rules += fmt.Sprintf("<Rule><ID>%0100d</ID><Status>Enabled</Status><Prefix/><Expiration><Days>%d</Days></Expiration></Rule>", i, 1000-i)
+	}
+	body, soonest := strings.Repeat("x", 5000), fmt.Sprintf(`rule-id="%0100d"`, 999)
+	for i := range buckets {
+		c.do(fmt.Sprint("PUT /bkt", i), "").is("200")
+		c.do(fmt.Sprint("PUT /bkt", i, "?lifecycle"), rules+"</LifecycleConfiguration>").is("200")
+		for _, answer := range []answer{c.do(fmt.Sprint("PUT /bkt", i, "/k"), body), c.do(fmt.Sprint("GET /bkt", i, "/k"), "")} {
+			if got := answer.header.Get("x-amz-expiration"); !strings.HasSuffix(got, soonest) {
+				t.Fatalf("the expiration is %q", got)
+			}
+		}
+	}
+	c.do("GET /bkt0?lifecycle", "").is("200")
+
+	var stalled, requests sync.WaitGroup
+	ended := make(chan struct{})
+	s.tier.Tier = stallingTier{s.tier.Tier, &stalled, ended}
+	before := liveHeap()
+	for i := range 2 * buckets {
+		stalled.Add(2)
+		requests.Go(func() { c.do(fmt.Sprint("PUT /bkt", i%buckets, "/other"), body).is("200") })
+		requests.Go(func() { c.do(fmt.Sprint("GET /bkt", i%buckets, "/k"), "").is("200") })
+		stalled.Wait()
+	}
+	if each := (liveHeap() - before) / (4 * buckets); each > 100<<10 {
+		t.Errorf("each holds %d KiB", each>>10)
+	}
+	close(ended)
+	requests.Wait()
+}
+
+// stallingTier holds every write and read until the end.
+type stallingTier struct {
+	store.Tier
+	stalled *sync.WaitGroup
+	ended   chan struct{}
+}
+
+func (s stallingTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+	s.stalled.Done()
+	<-s.ended
+	return s.Tier.Write(ctx, blob, client, body)
+}
+
+func (s stallingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {
+	s.stalled.Done()
+	<-s.ended
+	return s.Tier.Open(ctx, blobs, offset, length, intent)
+}
+
 // discardingTier says when it has had so many bytes of a write, and keeps none.
 type discardingTier struct {
 	store.Tier

@@ -51,7 +51,8 @@ func (c *call) putObject() error {
 	c.set("x-amz-object-size", strconv.FormatInt(v.Size, 10))
 	c.setChecksum(v.Checksum)
 	c.setEncryption(attributes)
-	c.setExpiration(object.Version{Key: c.key, Size: promise.Size, Modified: v.Modified, Attributes: attributes})
+	rules, _ := c.allRules() // the write has succeeded, and is answered without them if need be
+	c.setExpiration(rules, object.Version{Key: c.key, Size: promise.Size, Modified: v.Modified, Attributes: attributes})
 	return c.reply(http.StatusOK)
 }
 

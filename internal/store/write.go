@@ -46,6 +46,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	if err != nil {
 		return object.Version{}, err
 	}
+	began := found.Entry // the rest may be large, and is not held while the body arrives
 
 	content := stripe.NewContentID()
 	defer s.inUse.hold(content)()
@@ -59,7 +60,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 		Key: key, Size: part.Size, Modified: part.Modified, Digest: part.Digest, Attributes: a,
 		Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
 	}
-	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: found.Entry}, &v)
+	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: began}, &v)
 	s.abandonUnlessJudged(part, err)
 	return v, err
 }

@@ -22,7 +22,7 @@ const (
 
 // The last sharedBuckets records of leastSharedBucket bytes or more are kept decoded. These are round numbers that were not measured.
 const (
-	sharedBuckets     = 32
+	sharedBuckets     = 4
 	leastSharedBucket = 4 << 10
 )
 
@@ -106,7 +106,7 @@ func (c *Catalog) readIn(ctx context.Context, ref object.BucketRef, keys ...stri
 }
 
 // parseBucket lets its callers share a large record, whose rules and tags nobody may change.
-// A thousand rules take a megabyte, and a reader keeps its bucket for as long as its client likes.
+// A thousand rules take a megabyte, and many requests may arrive at once.
 func (c *Catalog) parseBucket(record []byte) (object.Bucket, error) {
 	if record == nil {
 		return object.Bucket{}, object.ErrNoSuchBucket
