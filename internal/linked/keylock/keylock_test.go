@@ -3,6 +3,7 @@ package keylock
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/object"
@@ -95,6 +97,30 @@ func TestARefusalNamesTheLinesThatAreStuck(t *testing.T) {
 	if stuck, _ := errors.AsType[*stuckError](err); !slices.Equal(stuck.Stuck(), []string{"a", "c"}) {
 		t.Errorf("got %v, for %v", err, stuck.Stuck())
 	}
+}
+
+// electing holds its first transaction up, as an election does.
+type electing struct {
+	clientv3.KV
+	once sync.Once
+}
+
+func (e *electing) Txn(ctx context.Context) clientv3.Txn {
+	e.once.Do(func() { time.Sleep(1700 * time.Millisecond) })
+	return e.KV.Txn(ctx)
+}
+
+func TestAChangeBehindADeadOneIsRefusedWithin3SecondsDespiteAnElection(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	mustTake(t, etcd, "", "k").Release([]string{"k"})
+	began := time.Now()
+	mustBeRefused(t, &electing{KV: etcd}, "", "k")
+	var late error
+	if took := time.Since(began); took > 3*time.Second {
+		late = fmt.Errorf("it took %v", took)
+	}
+	knownissue.Expect(t, "bug-linked-wait-adds-to-an-election.md", late)
 }
 
 func TestANameInDoubtAdmitsOnlyTheSameEffectUntilItLapses(t *testing.T) {
