@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"mayfly/internal/object"
 )
@@ -38,9 +39,32 @@ func (b *Bucket) CheckDistinct(ctx context.Context, from, to string) error {
 		return err
 	}
 	if err == nil && target.origin.marks == source.origin.marks {
-		return Refusal{http.StatusBadRequest, "InvalidRequest", "The linked bucket takes both keys for the same object."}
+		return b.checkBothListed(ctx, from, to) // they may be twins of one second
 	}
 	return b.Confirm(ctx, source) // or they may differ only because the file has been written meanwhile
+}
+
+// checkBothListed gives the listing only what two keys share as a prefix, since a server repeats the spelling of that.
+func (b *Bucket) checkBothListed(ctx context.Context, one, other string) error {
+	shared := one
+	for !strings.HasPrefix(other, shared) {
+		shared = withoutLastRune(shared)
+	}
+	for _, key := range []string{one, other} {
+		listed, _, err := b.listKeys(ctx, object.Query{Prefix: shared, After: withoutLastRune(key), Limit: object.MaxPage})
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(listed, key) {
+			return Refusal{http.StatusBadRequest, "InvalidRequest", "The linked bucket takes both keys for the same object."}
+		}
+	}
+	return nil
+}
+
+func withoutLastRune(text string) string {
+	_, size := utf8.DecodeLastRuneInString(text)
+	return text[:len(text)-size]
 }
 
 // leavesBucket reports whether a key, taken as a path, names something other than one of the bucket's objects.

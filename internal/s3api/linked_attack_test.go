@@ -249,6 +249,9 @@ func TestALinkedObjectIsNotCopiedToAnotherSpellingOfItsOwnFile(t *testing.T) {
 	}
 	c.do("PUT /refs/out%5Cx", "", "X-Amz-Copy-Source: /refs/out/x").is("200") // this server has two files for those
 	c.direct.do("GET /refs/out%5Cx", "").holds("only")
+
+	c.direct.do("PUT /refs/out/X", "only").is("200") // and now for these, though both show the same
+	c.do("PUT /refs/out/X", "", "X-Amz-Copy-Source: /refs/out/x").is("200")
 }
 
 // On Linux, `a\b` is one folder, and so a single ".." leaves it.
