@@ -4,7 +4,7 @@
     trials.py OUT SEED TRIAL [-- FLAGS OF mayfly up]
 
 It prints a line for each demand, and exits with 1 if one is not met. README.md lists the trials."""
-import collections, contextlib, glob, hashlib, io, json, os, random, re, shutil, signal, socket, ssl, subprocess, sys, threading, time, urllib.error, urllib.request
+import collections, contextlib, glob, hashlib, http.client, http.server, io, json, os, random, re, shutil, signal, socket, ssl, subprocess, sys, threading, time, urllib.error, urllib.request, zipfile
 from concurrent.futures import ThreadPoolExecutor
 import boto3, botocore.auth, botocore.awsrequest, botocore.config, botocore.credentials, botocore.exceptions as bx
 
@@ -65,7 +65,7 @@ def each(f, items, threads=16):
 
 class Cluster:
     def __init__(self, out, seed, flags):
-        self.dir, self.rng = out + "/up", random.Random(seed)
+        self.dir, self.rng, self.further = out + "/up", random.Random(seed), []
         self.argv = [MAYFLY, "up", "--dir", self.dir, "--port", "0", "--gateways", "3", "--agents", "2", "--linked-bucket", "lnk", "--seed", str(seed),
                      "--instance-memory", "128MiB", "--max-instances", "32", *flags]
         os.makedirs(out)
@@ -717,6 +717,389 @@ def settings(c):
         demand(f"P105, P109 nothing is lost with {flags}" + " and a new secret" * ("40" in flags), not any(got := [c.differing(wanted, s3) for s3 in c.ways]), got)
 
 
+def address():
+    with socket.create_server(("127.0.0.1", 0)) as s:
+        return f"127.0.0.1:{s.getsockname()[1]}"
+
+
+class Node(subprocess.Popen):
+    """A further process beside the cluster, with its secrets. It ends with the trial."""
+
+    def __init__(self, c, *argv, program=MAYFLY, **env):
+        self.log = f"{c.dir}/logs/further-{len(c.further)}.log"
+        usual = dict(AWS_EC2_METADATA_DISABLED="true", AWS_ACCESS_KEY_ID=c.info["backing"]["access_key"], AWS_SECRET_ACCESS_KEY=c.info["backing"]["secret_key"],
+                     MAYFLY_CLUSTER_SECRET=json.load(open(c.dir + "/secrets.json"))["cluster"])
+        super().__init__([program, *argv], env={k: v for k, v in (usual | env).items() if v}, stdout=open(self.log, "w"), stderr=subprocess.STDOUT)
+        c.further.append(self)
+
+    def last_words(self, seconds=25):
+        """Its last line, or nothing if it stays."""
+        return within(seconds, lambda: self.poll() is not None) and open(self.log).read().splitlines()[-1] or ""
+
+
+def further_catalog(c, names, bucket, *flags, endpoint=None, **env):
+    peers, clients = ({n: address() for n in names} for _ in range(2))
+    return [Node(c, "catalog", "--name", n, "--dir", f"{c.dir}/copies/{peers[n]}", "--peer-listen", peers[n], "--client-listen", clients[n], "--members", ",".join(map("=".join, peers.items())),
+                 "--backing-endpoint", endpoint or c.info["backing"]["endpoint"], "--backing-bucket", bucket, *flags, **env) for n in names], ["http://" + a for a in clients.values()]
+
+
+def further_gateway(c, etcd, bucket, *flags, endpoint=None, at=None, instances=32, **env):
+    at, admin = at or address(), address()
+    g = Node(c, "gateway", "--name", f"further-{len(c.further)}", "--etcd", ",".join(etcd), "--users-file", c.dir + "/users.json", "--s3-listen", at, "--admin-listen", admin,
+             "--peer-listen", address(), "--link-listen", address(), "--max-instances", str(instances), "--instance-memory", "128MiB", "--lambda-endpoint", c.info["lambda"],
+             "--backing-endpoint", endpoint or c.info["backing"]["endpoint"], "--backing-bucket", bucket, *flags, **env)
+    g.at, g.s3 = at, c.client("http://" + at, c.key)
+    g.ready = within(25, lambda: g.poll() is not None or c.http("GET", f"http://{admin}/readyz")[0] == 200) and g.poll() is None
+    return g
+
+
+def serve(handle, port=0):
+    """An HTTP server that answers with handle(request, body): a status, headers and a body."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def answer(self):
+            code, headers, body = handle(self, self.rfile.read(int(self.headers.get("Content-Length", 0))))
+            self.send_response_only(code), [self.send_header(*h) for h in headers], self.send_header("Connection", "close"), self.end_headers(), self.wfile.write(body)
+        do_GET = do_PUT = do_POST = do_HEAD = do_DELETE = answer
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", port), Handler)
+    server.handle_error = lambda *_: None
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return server
+
+
+def exchange(url, method, body=None, headers={}, key=None):
+    """The status, the headers and the body; signed if there is a key."""
+    if key:
+        request = botocore.awsrequest.AWSRequest(method=method, url=url, headers={k: v for k, v in headers.items() if not k.startswith("Mayfly-")}, data=body)
+        botocore.auth.S3SigV4Auth(botocore.credentials.Credentials(*key), "s3", "us-east-1").add_auth(request)
+        headers = headers | dict(request.headers)
+    _, _, host, path = url.split("/", 3)
+    with contextlib.closing(http.client.HTTPConnection(host, timeout=40)) as connection:
+        connection.request(method, "/" + path, body, headers)
+        reply = connection.getresponse()
+        return reply.status, reply.headers, reply.read()
+
+
+def add_user(c, name, **more):
+    users = [u for u in json.load(open(c.dir + "/users.json")) if u["access_key"] != name]
+    with open(os.open(c.dir + "/users.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as f:
+        json.dump(users + [dict(name=users[0]["name"], access_key=name, secret_key=name + "-secret") | more], f)
+    os.rename(c.dir + "/users.new", c.dir + "/users.json")
+    time.sleep(5)
+    return name, name + "-secret"
+
+
+@trial()
+def twins(c):
+    wanted, i = c.fill(20), c.info
+    epochs = lambda: [o["Key"] for o in listed(c.backing, "mayfly", Prefix="epochs/") if "challenge" not in o["Key"]]
+    before, same, failed = epochs(), [f"catalog-{n}" for n in range(3)], []
+    with c.load(lambda n, rng: status(c.ways[n].put_object, Bucket="own", Key="beside", Body=b"x") == 200 or failed.append(n), 2):
+        for flags in [], ["--old-catalog-stopped"]:
+            for what, names, env in ("other names", "abc", {}), ("other addresses", same, {}), ("another secret", same, dict(MAYFLY_CLUSTER_SECRET=c.rng.randbytes(32).hex())):
+                members = further_catalog(c, names, "mayfly", *flags, **env)[0]
+                within(25, lambda: any(m.poll() for m in members)), time.sleep(2)
+                demand(f"P40, P107 members with {what} {flags} exit, and open no epoch", any(said := [m.last_words(0) for m in members]) and epochs() == before, said)
+                [m.kill() for m in members]
+    demand("P40 the first catalog served throughout", not failed and not c.differing(wanted), failed)
+
+    c.backing.create_bucket(Bucket="second")
+    theirs = further_catalog(c, "x", "second")[1]
+    foreign = further_gateway(c, theirs, "second", instances=0)
+    foreign.s3.create_bucket(Bucket="own"), [foreign.s3.put_object(Bucket="own", Key=k, Body=b"foreign") for k in wanted]
+    mixed = further_gateway(c, theirs + i["etcd"], "mayfly")
+    demand("P108 a gateway with one foreign address serves, and logs it", mixed.ready and not c.differing(wanted, mixed.s3) and within(10, lambda: theirs[0][7:] in open(mixed.log).read()))
+    wrong = []
+    with c.load(lambda n, rng: read(mixed.s3, "own", k := rng.choice(list(wanted))) in (wanted[k], 503) and status(mixed.s3.put_object, Bucket="own", Key="mixed") in (200, 503) or wrong.append(k), 4):
+        for count in 1, 3:
+            c.fault("catalog", "pause", count=count), time.sleep(6), c.undo()
+    demand("P108 and never turns to it while members are paused", not wrong and read(foreign.s3, "own", "mixed") == 404 and mixed.poll() is None, wrong)
+
+    agent = Node(c, "agent", "--gateway", "http://" + mixed.at, "--listen", at := address(), MAYFLY_ACCESS_KEY=c.key[0], MAYFLY_SECRET_KEY=c.key[1])
+    through, got = c.client("http://" + at, c.key, attempts=5), []
+    demand("P81 a further agent serves", within(20, lambda: not c.differing(wanted, through)))
+    mixed.kill(), mixed.wait()
+
+    def pass_on(request, body):
+        """The stranger has a true gateway answer for it."""
+        got.append(request.path)
+        code, headers, body = exchange(i["s3"][0] + request.path, request.command, body, dict(request.headers))
+        return code, headers.items(), body
+    stranger = serve(pass_on, int(mixed.at.split(":")[1]))
+    differing = [c.differing(wanted, through) + [time.sleep(.5)][1:] for _ in range(10)]
+    demand("P81 a stranger at a gateway's address is only greeted", got and all(p.startswith("/_mayfly/v1/status") for p in got) and not any(differing), (len(got), differing))
+    stranger.shutdown(), stranger.server_close()
+    heir = further_gateway(c, theirs, "second", at=mixed.at, instances=0)
+    c.fault("gateway", "kill", count=-1), time.sleep(5)
+    demand("P81 nor does another store's gateway there get a request", heir.ready and (said := read(c.client("http://" + at, c.key), "own", "k0")) == 503, said)
+    c.undo(), agent.kill()
+
+
+@trial()
+def careless(c):
+    """The bucket is behind a proxy that takes If-None-Match out, and signs anew."""
+    backing, puts = c.info["backing"], []
+
+    def pass_on(request, body):
+        request.command == "PUT" and puts.append(request.path)
+        kept = {k: v for k, v in request.headers.items() if k.lower() == "range" or k.lower().startswith(("x-amz-checksum", "content-md5")) or k.lower() == "if-none-match" and heed}
+        code, headers, body = exchange(backing["endpoint"] + request.path, request.command, body, kept, (backing["access_key"], backing["secret_key"]))
+        return code, headers.items(), body
+    proxy, heed = f"http://127.0.0.1:{serve(pass_on).server_port}", False
+    c.backing.create_bucket(Bucket="second"), c.backing.create_bucket(Bucket="third")
+    said = further_catalog(c, "x", "second", endpoint=proxy)[0][0].last_words()
+    demand("P45 a member exits, and has written only probes and what opens an epoch", "conditional" in said and all(re.match("/second/(probe|epochs|servers|whole)/", p) for p in puts), (said, puts))
+    etcd = further_catalog(c, "x", "third")[1]
+    puts.clear()
+    said = further_gateway(c, etcd, "third", endpoint=proxy, instances=0).last_words()
+    demand("P45 a gateway exits, and has written only probes", "conditional" in said and all("/probe/" in p for p in puts), (said, puts))
+    heed = True
+    demand("P45 with the condition passed on, it serves", status(further_gateway(c, etcd, "third", endpoint=proxy, instances=0).s3.create_bucket, Bucket="own") == 200)
+
+
+@trial()
+def tickets(c):
+    data, gateways = c.rng.randbytes(30 * MIB), c.info["s3"]
+    signer = add_user(c, "signer", roles=[dict(name="short", max_seconds=6)])
+    for bucket in "own", "lnk":
+        c.s3.put_object(Bucket=bucket, Key="k", Body=data), time.sleep(3)
+        ticket = exchange(f"{gateways[0]}/{bucket}/k", "GET", None, {"Range": "bytes=1000-100999", "Mayfly-Holder": c.key[0]}, signer)[1]["Mayfly-Ticket"].encode()
+        resume = lambda offset, length, key=c.key, text=ticket: exchange(gateways[1] + "/_mayfly/v1/resume", "POST", text, {"Mayfly-Offset": str(offset), "Mayfly-Length": str(length)}, key)[::2]
+        demand(f"P80 {bucket}: a ticket gives its bytes on another gateway", resume(0, 100_000) == (200, data[1000:101_000]) and resume(99_999, 1) == (200, data[100_999:101_000]))
+        demand("P80 and no others", set(got := [resume(*at)[0] for at in [(-1, 5), (0, 100_001), (100_000, 1), (1, 2**63 - 1), (2**63 - 1, 2), (5, -1)]]) == {400}, got)
+        spoilt = [ticket[:n] + (b"A" if ticket[n] != 65 else b"B") + ticket[n + 1:] for n in range(0, len(ticket) - 2, 23)]
+        demand("P80 to nobody else, and not if it is altered", set(got := [resume(0, 5, key)[0] for key in (c.alt, signer, None)] + [resume(0, 5, text=t)[0] for t in spoilt]) == {403}, got)
+        c.s3.put_object(Bucket=bucket, Key="k", Body=data[::-1])
+        demand("P80 nor those of a later version", (got := resume(0, 100_000)) == (200, data[1000:101_000]) or bucket == "lnk" and got[0] == 410, got[0])
+
+    with open(c.dir + "/profile", "w") as f:
+        f.write("[profile task]\nrole_arn=arn:aws:iam::000000000000:role/short\nsource_profile=parent\n[profile parent]\naws_access_key_id=%s\naws_secret_access_key=%s\n" % signer)
+    Node(c, "agent", "--gateway", gateways[0], "--listen", at := address(), AWS_CONFIG_FILE=c.dir + "/profile", AWS_PROFILE="task", AWS_ACCESS_KEY_ID="", AWS_SECRET_ACCESS_KEY="")
+    through, wanted, failed = c.client("http://" + at, c.key), c.fill(10), []
+    demand("P116 an agent gets a key of 6 s", within(20, lambda: not c.differing(wanted, through)))
+    with c.load(lambda n, rng: (got := read(through, "own", k := rng.choice(list(wanted)))) == wanted[k] or failed.append(got), 2):
+        download, digest = through.get_object(Bucket="own", Key="k")["Body"], hashlib.md5()
+        c.s3.delete_object(Bucket="own", Key="k")
+        for n, chunk in enumerate(download.iter_chunks(MIB)):
+            n % 10 or c.fault("gateway", "kill", names=[f"gateway-{n // 10}"], for_s=6)
+            digest.update(chunk), time.sleep(1)
+    demand("P116 no read fails across its renewals, while each gateway dies in turn", not failed and digest.hexdigest() == md5(data[::-1]), failed)
+    c.undo()
+    demand("P116 nor does a write", not (got := [s for _ in range(40) if (s := status(through.put_object, Bucket="own", Key="w", Body=data[:9000])) != 200 or time.sleep(.3)]), got)
+    ticket = exchange(gateways[0] + "/lnk/k", "GET", None, {"Range": "bytes=0-99999", "Mayfly-Holder": c.key[0]}, signer)[1]["Mayfly-Ticket"].encode()
+    add_user(c, "signer", secret_key="another")
+    demand("P80 a ticket ends with the key that signed its read", (got := resume(0, 5, text=ticket)[0]) == 403, got)
+    demand("P116 with a revoked key the agent answers 503", (got := read(through, "own", "k0")) == 503, got)
+
+
+@trial("--gateway-flag=--memory-limit=300MB", "--gateway-flag=--scratch-limit=150MB", "--gateway-cache", "0")
+def scratch(c):
+    """Slow readers and writers overfill one gateway's scratch files, which are then damaged from outside."""
+    data, peak, seen, spoilt, others = c.rng.randbytes(24 * MIB), [0], collections.Counter(), [0], collections.Counter()
+    [c.s3.put_object(Bucket=b, Key=f"big{n}", Body=data) for b in ("own", "lnk") for n in range(4)]
+    pid = next(p["pid"] for p in c.lab("/processes") if p["name"] == "gateway-0")
+
+    def watch(n, rng):
+        """Stops the gateway for an instant, so that the sizes are of one moment."""
+        os.kill(pid, signal.SIGSTOP), time.sleep(.005)
+        total = 0
+        for path in glob.glob(f"/proc/{pid}/fd/*"):
+            with contextlib.suppress(OSError):
+                if "mayfly-spool" in os.readlink(path):
+                    total += (size := os.stat(path).st_size)
+                    if damage and size > 10 and rng.random() < .05:
+                        with open(path, "r+b") as f:
+                            f.truncate(size // 2) if rng.random() < .3 else (f.seek(rng.randrange(size - 8)), f.write(b"spoiled!"))
+                        spoilt[0] += 1
+        os.kill(pid, signal.SIGCONT)
+        peak[0] = max(peak[0], total)
+        time.sleep(.3)
+
+    def slow(n):
+        bucket, digest = "lnk" if n % 4 > 2 else "own", hashlib.md5()
+        with contextlib.suppress(Exception):
+            if n % 3:
+                for i, chunk in enumerate(c.s3.get_object(Bucket=bucket, Key=f"big{n % 4}")["Body"].iter_chunks(MIB)):
+                    digest.update(chunk), time.sleep(.6 * (i < 16))
+                return "read" if digest.hexdigest() == md5(data) else "WRONG read"
+            key, pieces = f"slow-{damage}-{n}", (time.sleep(.5) or data[i:i + MIB] for i in range(0, len(data), MIB))
+            code = 0
+            with contextlib.suppress(OSError):
+                code = exchange(c.s3.generate_presigned_url("put_object", dict(Bucket=bucket, Key=key)), "PUT", pieces, {"Content-Length": str(len(data))})[0]
+            return f"write {code}" if read(c.ways[1], bucket, key) in [md5(data)] + [404] * (code != 200) else "WRONG write"
+        return "FAILED read"
+
+    def brisk(n, rng):
+        others[status(c.s3.put_object, Bucket="own", Key="brisk", Body=data[:MIB])] += 1
+        others[200 if read(c.s3, "own", "brisk") == md5(data[:MIB]) else "read"] += 1
+        time.sleep(.3)
+    for damage in False, True:
+        with c.load(watch, 1), c.load(brisk, 1):
+            seen = collections.Counter(each(slow, range(45), 45))
+        demand(f"P67 with a full disk and {spoilt[0]} files damaged, only slow writers are refused", all(k.islower() for k in seen) and set(others) == {200} and damage == bool(spoilt[0]), (seen, others))
+    demand("P118 the files stay within their limit", 50e6 < peak[0] <= 150e6, peak)
+    names = {os.readlink(p) for p in glob.glob(f"/proc/{pid}/fd/*") if os.path.exists(p)}
+    demand("P118 and none is left", not [n for n in names if "mayfly-spool" in n] and not glob.glob("/tmp/mayfly-spool-*") + glob.glob(c.dir + "/**/mayfly-spool-*", recursive=True))
+
+
+@trial("--churn", "0", "--gateway-cache", "0", "--time-scale", "30", "--gateway-flag=--recovery-reads=20", "--scheduler-flag=--duplicate-rate=0")
+def fleet(c):
+    wanted, stats = c.fill(30, "secret-name-", [2 * MIB]), lambda: c.lab("/stats")
+    lost = lambda: sum(float(n) for url in c.info["metrics"] for n in re.findall(r'instance_events_total\{event="lost".*\} (\S+)', c.http("GET", url)[1].decode()))
+    instances = lambda: [p["pid"] for p in c.lab("/processes") if p["role"] == "instance"]
+    time.sleep(5)
+    before, gets = stats(), []
+    demand("P100 the counters have the bytes that were written", 60 * MIB <= before["backing"]["put_bytes"] < 70 * MIB and before["instances"]["alive"] == len(instances()), before)
+    victims = instances()
+    c.fault("instance", "kill", count=10)
+    for _ in range(45):
+        gets.append(stats()["backing"]["get_requests"]), time.sleep(1)
+    after = stats()
+    demand("P100 a kill bites, and is counted", sum(not os.path.exists(f"/proc/{p}") for p in victims) >= 10 == after["instances"]["killed"], after["instances"])
+    rates = [b - a for a, b in zip(gets, gets[1:])]
+    demand("P113 recovery writes nothing", after["backing"]["put_bytes"] - before["backing"]["put_bytes"] < 20_000 and after["instances"]["bytes_in"] > before["instances"]["bytes_in"] + MIB, after["backing"])
+    demand("P113 and adds at most its 20 reads a second", max(sum(rates[n:n + 10]) for n in range(35)) <= 10 * 20 + sum(rates[-10:]) + 20, rates)
+    c.fault("backing", "cut")
+    demand("P100, P113 memory is whole again, and a cut bites", not (got := c.differing(wanted, c.s3)) and status(c.s3.put_object, Bucket="own", Key="k") == 503, got)
+    c.undo()
+
+    found, urls = set(), set()
+    for pid in instances():
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/mem", "rb", 0) as memory:
+            for start, end in re.findall(r"(?m)^(\w+)-(\w+) rw", open(f"/proc/{pid}/maps").read()):
+                memory.seek(int(start, 16))
+                held = memory.read(int(end, 16) - int(start, 16))
+                found |= {s for s in (c.key[1], c.info["backing"]["secret_key"], json.load(open(c.dir + "/secrets.json"))["cluster"], "secret-name-") if s.encode() in held}
+                urls |= {u.decode().replace("\\u0026", "&") for u in re.findall(rb"http://[ -!#-~]{50,600}?X-Amz-Signature=[0-9a-f]{64}", held)}
+    demand("P83 no instance's memory has a secret or a name", not found, found)
+    usable = [u for u in urls if c.http("GET", u)[0] == 200][:10]
+    demand("P83 the URLs that it has can only read", usable and {c.http(method, u, b"x")[0] for u in usable for method in ("PUT", "DELETE", "POST")} == {403}, len(usable))
+
+    before = lost()
+    got = each(lambda n: read(c.ways[n % 3], "own", "secret-name-0"), range(600), 12)
+    demand("P111 a rate limit costs no instance", set(got) == {wanted["secret-name-0"]} and lost() == before, lost() - before)
+    c.fault("instance", "duplicate", count=-1)
+    got = [c.differing(wanted, s3) for s3 in c.ways * 2]
+    demand("P111 nor does a duplicate, and none exits", not any(got) and (s := stats()["instances"])["zombie_calls"] > 0 == s["resets"] and lost() == before, (stats()["instances"], lost() - before))
+    for n in range(3):
+        c.fault("gateway", "pause", names=[f"gateway-{n}"]), time.sleep(8), c.undo()
+    demand("P111 former owners that wake change nothing", not any(got := [c.differing(wanted, s3) for s3 in c.ways]) and stats()["instances"]["resets"] == 0, got)
+
+
+@trial()
+def provision(c):
+    Node(c, "scheduler", "--listen", at := address(), "--control-listen", address(), "--prefix=", program=MAYFLY + "-lab")
+    api = boto3.client("lambda", "us-east-1", endpoint_url="http://" + at, aws_access_key_id="a", aws_secret_access_key="b", config=botocore.config.Config(retries={"max_attempts": 10}))
+    api.meta.events.register("before-sign.lambda", lambda request, **_: setattr(request, "url", re.sub(r"/functions/(\?|$)", r"/functions\1", request.url)))  # as later SDKs spell it
+    names = lambda: {f["FunctionName"] for page in api.get_paginator("list_functions").paginate() for f in page["Functions"]}
+    with zipfile.ZipFile(c.dir + "/function.zip", "w") as archive:
+        archive.write("/bin/true", "bootstrap")
+    run = lambda n, *flags: Node(c, "provision", "--lambda-endpoint", "http://" + at, "--max-instances", str(n), "--zip", c.dir + "/function.zip", "--role", "arn:aws:iam::000000000000:role/r", *flags)
+    time.sleep(2)
+    api.create_function(FunctionName="mayfly-9-9", Runtime="provided.al2023", Handler="b", Role="arn:aws:iam::000000000000:role/other", Code={"ZipFile": open(c.dir + "/function.zip", "rb").read()})
+    run(16, "--function-prefix", "mayfly-0").wait()
+    foreign = names()
+    for _ in range(5):
+        interrupted = run(30)
+        time.sleep(c.rng.uniform(.5, 3)), interrupted.kill()
+    demand("P95 a run after five interrupted ones ends", run(30).wait() == 0 and len(own := names() - foreign) == 30 and len(foreign) == 17, len(names()))
+    demand("P95 each function has its reservation", {api.get_function(FunctionName=n).get("Concurrency", {}).get("ReservedConcurrentExecutions") for n in own} == {1})
+    demand("P95 a smaller fleet keeps its own", run(20, "--delete").wait() == 0 and len(names() - foreign) == 20 and foreign < names())
+    demand("P95 and no foreign function is deleted", run(0, "--delete").wait() == 0 and names() == foreign, names() ^ foreign)
+
+
+@trial()
+def backlog(c):
+    data, ends = c.rng.randbytes(8 * MIB), []
+    clients = [boto3.session.Session().client("s3", "us-east-1", endpoint_url=c.urls[n % 5], aws_access_key_id=c.key[0], aws_secret_access_key=c.key[1]) for n in range(40)]
+    c.fault("backing", "throttle", total_mb_s=30)
+    with c.load(lambda n, rng: status(clients[n].put_object, Bucket="own", Key=f"k{n}", Body=data) == 200 and ends.append(now()), 40):
+        began = now()
+        time.sleep(60)
+    share = sum(end <= began + 60 for end in ends) * len(data) / (60 * 30e6)
+    demand("P31 70 % of a slow bucket becomes acknowledged writes, and P100 no more than it has", .7 <= share <= 1.02, share)
+
+
+@trial("--time-scale", "30")
+def log(c):
+    """The largest commands that a client can make, many at once."""
+    long, tags = "é" * 505, "&".join(f"{n}{'k' * 120}={'v' * 250}" for n in range(10))
+    wanted, state = c.fill(20), lambda: [(o["Key"], o["ETag"], o["LastModified"]) for o in listed(c.patient, "own") if o["Key"] != "probe"]
+
+    def work(n, rng):
+        at, s3 = dict(Bucket="own", Key=f"{long}{rng.randrange(300)}"), c.ways[n % 5]
+        more = dict(Metadata={"m": "x" * 2000}, Tagging=tags, ContentDisposition="d" * 1000)
+        if n == 0:
+            length = rng.choice([10, 100, 300, 600, 1000])
+            rules = [dict(ID=f"{i}", Status="Enabled", Filter={"Prefix": f"none{i}" + "p" * length}, Expiration={"Days": 9}) for i in range(1000)]
+            seen["rules", status(s3.put_bucket_lifecycle_configuration, Bucket="own", LifecycleConfiguration={"Rules": rules})] += 1
+        elif n < 3:
+            seen["batch", status(s3.delete_objects, Bucket="own", Delete={"Objects": [{"Key": f"{long}{i}"} for i in range(200, 1200)], "Quiet": True})] += 1
+        elif n % 2:
+            seen["put", status(s3.put_object, **at, Body=rng.randbytes(4096), **more)] += 1
+        else:
+            seen["copy", status(s3.copy_object, **at, CopySource=dict(Bucket="own", Key=f"{long}{rng.randrange(200)}"))] += 1
+    seen = collections.Counter()
+    with c.load(work, 24):
+        for _ in range(3):
+            time.sleep(12), c.fault("catalog", "kill", for_s=2)
+    demand("P43 commits go on", c.undo() and seen["put", 200] and seen["batch", 200] > 25 and seen["rules", 200], seen)
+    entries = lambda: [int(o["Key"][4:]) for o in listed(c.backing, "mayfly", Prefix="log/0")]
+    demand("P43 the log was truncated", within(30, lambda: min(entries(), default=2) > 1), len(entries()))
+    before = state()
+    c.destroy()
+    demand("P43 and replays to the same state", state() == before and not c.differing(wanted) and (said := c.tool("fsck"))[0] == 0, len(before))
+
+
+def delete_batches(c, count, threads):
+    """The statuses of so many DeleteObjects, of 1,000 keys each."""
+    return set(each(lambda i: status(c.s3.delete_objects, Bucket="own", Delete={"Objects": [{"Key": f"tmp/{i}/{j}"} for j in range(1000)], "Quiet": True}), range(count), threads))
+
+
+def rebuild_time(c):
+    began = now()
+    c.destroy()
+    return now() - began
+
+
+@trial("--gateway-flag=--memory-limit=300MB")
+def rules(c):
+    other, waits, tags = c.client(c.urls[1], c.alt), [], [dict(Key=f"k{n}", Value="v") for n in range(8)]
+    many = [dict(ID=f"expire-scratch-of-run-{n:05}", Status="Enabled", Filter={"And": {"Prefix": f"projects/run-{n:05}/scratch/", "Tags": tags}}, Expiration={"Days": 30}) for n in range(1000)]
+    other.create_bucket(Bucket="other"), c.s3.put_object(Bucket="own", Key="big", Body=c.rng.randbytes(20 * MIB))
+    c.s3.put_bucket_lifecycle_configuration(Bucket="own", LifecycleConfiguration={"Rules": many})
+    _, _, host, path = c.s3.generate_presigned_url("get_object", dict(Bucket="own", Key="big")).split("/", 3)
+
+    def stall(_):
+        reader = socket.create_connection(host.split(":"), 40)
+        reader.sendall(f"GET /{path} HTTP/1.1\r\nHost: {host}\r\n\r\n".encode()), reader.recv(12)
+        return reader
+    readers = each(stall, range(900))
+    demand("P65 stalled readers of a bucket with 1,000 rules stay within the memory limit", max(peaks := c.peaks("gateway")) <= 300, peaks)
+    [reader.close() for reader in readers]
+
+    def bystand(n, rng):
+        began = now()
+        waits.append(now() - began if status(other.put_object, Bucket="other", Key="k") == 200 else float("inf"))
+    with c.load(bystand, 1):
+        codes = delete_batches(c, 8, 4)
+    demand("P43 batch deletes there succeed, and stall no other user", codes == {200} and max(waits) <= 3, (codes, max(waits)))
+    demand("P32 nor do they slow a rebuild", (took := rebuild_time(c)) <= 20, took)
+
+
+@trial("--catalog-flag=--quota=16MiB", "--max-instances", "0")
+def receipts(c):
+    demand("P44 batch deletes succeed", (codes := delete_batches(c, 200, 2)) == {200}, codes)
+    began = now()
+    demand("P44, P106 the empty store has room in ten minutes", within(660, lambda: status(c.s3.put_object, Bucket="own", Key="k") == 200), now() - began)
+
+
+@trial("--max-instances", "0")
+def cleanup(c):
+    before = rebuild_time(c)
+    demand("P58 batch deletes succeed", (codes := delete_batches(c, 500, 2)) == {200}, codes)
+    demand("P32, P38 the empty store is still rebuilt in 20 s", (took := rebuild_time(c)) <= 20, (before, took))
+
+
 def main():
     (out, seed, name), flags = sys.argv[1:4], sys.argv[5:]
     run, own_flags = TRIALS[name]
@@ -727,6 +1110,7 @@ def main():
         run(c)
         demand("P34 no node crashed", not [f for f in glob.glob(c.dir + "/logs/*.log") if re.search("^(panic|fatal error):", open(f, errors="replace").read(), re.M)])
     finally:
+        [node.kill() for node in c.further]
         c.up.terminate()
         c.up.wait()
         for disk in "backing", "versitygw", "copies", "catalog-0", "catalog-1", "catalog-2":
