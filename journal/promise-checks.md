@@ -271,3 +271,55 @@ These runs had five cores of a busy machine, which builds, unit tests and the li
 
 In the first, the gateways' logs gave the reason for each linked SlowDown. The 55 that the bucket had left unanswered took 21.6 to 29.3 s, and the 1,266 that waited for their key took 1.6 to 16.7 s.
 All 20 that the old rules blamed came within 60 s of one of the 55, on its key. The other three were two copies and a Complete that had been kept alive for over 10 s, and the access log had each as a 503.
+
+## At 20a6b0f, and while format 5 was landing
+
+A sixth tester, who wrote none of the store, made these runs on five cores. Up to four other clusters and a build shared those until run 55, so **no stall there is known to be the store's alone**.
+Seeds were drawn afresh, no run is left out, and the judge was not changed. **No run lost data, and no answer from an own bucket was wrong.**
+
+| run | commit | arguments | seed | calls | faults | load | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 52 | 20a6b0f | `200 --wide --hold 3` | 103257635 | 20,329 | 52 | 84 | none |
+| 53 | 20a6b0f | `150 --wide --versitygw --skip lost-entry --hold 3 -- --https --gateway-cache 0` | 721330018 | 16,015 | 26 | 108 | x (2); note 13 (1) |
+| 54 | 20a6b0f | `150 --only relay\|skew\|bucket-slow\|bucket-flaky\|gateway-pause\|lost-entry` | 983141534 | 5,715 | 28 | 119 | none |
+| 55 | 20a6b0f, read back by beeea80 | `60 --hold 3 --only gateway-kill\|member\|instances --upgrade-from …` | 563449209 | 5,041 | 17 | 81 | none |
+| 56 | f57680c | `190 --wide --hold 3` | 219020900 | 10,471 | 34 | 71 | none |
+| 57 | f57680c | `150 --wide --versitygw --skip lost-entry --hold 3 -- --https` | 537788644 | 14,546 | 50 | 114 | note 13 (1) |
+
+The two cases of x were changes of contested linked keys, which took 3.4 and 3.7 s. They are not explained. Of 60 slow downloads of a deleted key, 19 broke off as the judge allows beside a fault, and were not examined.
+
+13. A listing showed a temporary file of versitygw's, as in note 2. In run 53 it came through a gateway, and in run 57 from that server directly.
+
+### The promises that no run had looked at
+
+Each named trial is [`trials.py OUT SEED TRIAL`](../test/recorder/README.md#the-other-promises), at 20a6b0f unless a commit is given.
+
+| promise | trial and seed | verdict |
+| --- | --- | --- |
+| P31 | `backlog` 877802457 | held: 96 % of 30 MB/s, with 40 writers of 8 MiB to an own bucket |
+| P40, P81, P107, P108 | `twins` 102069475, 862010497 | held. The first run **failed** in one line, wrongly: it looked for a line of the log a second before that was written. It now waits for it |
+| P43 | `log` 338833965, 261711816, 589774320; at 56c6af2, 851203611 | **broken**, and held after [the fix](bug-many-rules-stall-the-log.md). The first run **failed** wrongly: its requests were beyond S3's limits, and it compared its own probe. The next two **failed** because so few commits got through. No entry was stuck for good, and each of those replayed alike |
+| P45 | `careless` 986325053, 288864914 | held. The first run **failed**: it allowed a member nothing but probes, and then met that member's epoch record. A member does write such records before it exits, but nothing of the log, and the demand now says so. Nobody else has checked that change yet |
+| P67 | `scratch` 206648303, 10911207; at 0f55c2b, 477339188 | **broken** twice: a damaged disk [broke off slow downloads](bug-damaged-scratch-disk-breaks-downloads.md), though no byte was wrong. Held after the fix |
+| P118 | the same | held |
+| P80, P116 | `tickets` 637955119 | held, for own and linked objects. Nobody waited for a ticket's time to end |
+| P83, P111, P113 | `fleet` 817339929 | held. The instances' memory was searched, and their URLs were tried; no hostile program ran in one. The budget of reads was judged over 10 s, beside the upkeep's. No peak was played |
+| P95 | `provision` 298384548, 729496048 | void, since the stand-in does not know an older boto3's path for ListFunctions; then held |
+| P98 | `make stack`, and `make dist image` in two folders | held: 14 tests passed, and all nine files were equal. Both builds shared Go's cache. The image was not run, for want of an engine |
+| P100 | `mayfly check --duration 100s --clients 24 --rate 150 --retries --up=--agents=2`, 316912377 | held: it passed, with 55,569 operations and 188 faults. With too high a `--min-ops` it failed as it should (876192538). Three planted bugs were tried, and caught. `fleet` and `backlog` found some of the lab's counters and faults true |
+
+### Attacks on the core
+
+| aim | on the real programs | result |
+| --- | --- | --- |
+| What every command reads | A bucket has 1,000 lifecycle rules, and gets eight batches of deletes. Two runs (984132739, 44219081), each beside a bucket without rules. The first ended early, on a document that was too large. | **[Other users' writes got 503](bug-many-rules-stall-the-log.md), and a rebuild took 25 and 27 s** (P32, P43). The trial `rules` held at 56c6af2 (525378136). |
+| What every read keeps | Up to 2,500 stalled readers of such a bucket, in three runs, and two without rules. Another user's ListBuckets beside 60 such buckets, and beside 60 with one rule. | **[3,400 MB where 2 GB are allowed](bug-many-rules-exhaust-memory.md), and 622 where 300 are** (P65). All 128 listings got 503. |
+| The fix for that, 56c6af2 | The readers take turns over 40 such buckets. | **Broke twice**, with 1,300 MB, and held with 30 buckets. At 553f7f5 it held with 284 MB of 300. |
+| What deletes leave behind | 200 batches at a quota of 16 MiB (431308537). | **[The empty store stayed full](bug-batch-deletes-fill-a-small-catalog.md)** (P44, P106). The trial `receipts` **failed** at 56c6af2 too (783060383). Its run at 0f55c2b (13803395) had not ended when this was written. |
+| The same, at the default quota | The trial `cleanup` (1029761170; at f57680c, 186850363; at 0f55c2b, 511118811). | **The empty store's rebuild took 23.8 and 21.8 s**, where it had taken 7 (P32, P38). The last run held with 18.8 s. The fix needs an idle minute or two, so a rebuild right behind more batches would probably still be late. |
+| Checkpoints beside faults | 58 and 61 overlapping faults, mostly of members, with 9 and 16 checkpoints. Twelve keys had one writer each, and every read was judged. The second run's bucket was a versioned one on versitygw. | Held. |
+| Descriptors | Each kind of node loses its file descriptors for 10 s, while another dies. | Held. One member exited for its own lack of them. |
+| A full bucket | Its disk fills up to six times under load: once the lab's server, and at f57680c versitygw. | Held. A third run is void, since its disk seems never to have filled. |
+| Geometry | 196 objects and 1,744 reads at the edges of cells, stripes and parts, while instances failed. | Held. |
+
+**These runs also looked at** what the recorder judges, and saw no breach beyond those above. The older trials and the reproductions of the known bugs were not repeated, so this check says nothing new of the promises that only they cover, nor of the open bugs.
