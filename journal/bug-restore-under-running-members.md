@@ -41,3 +41,5 @@ A Complete, or a copy of an object that is not tiny, takes one more trip to the 
 A Complete leaves out the parts of its last 100 ms or so, whose segments the leader has just found. Both now need every server that holds those bytes.
 With the profile `aws` on a busy machine, a Complete of two parts went from 140 to 240 ms and its copy from 150 to 220 (medians of nine), and one of 100 parts from 150 to 380 ms (one run).
 At first the listings were not hedged, and a Complete got 503 while a fifth of all requests hung (`TestAListingThatHangsFailsNoCopy`).
+Nor were they bounded, and a tester's 256 copies of one large object failed every write, and took the gateway to 3.6 GB. Now requests for the same bytes share a look, and a gateway has 128 listings under way
+at most (`TestACrowdOfCopiesSendsTheBucketFewListings`). So it copies or completes only about four large objects at a time, and a request that has waited 4 s for that gets 503 SlowDown.

@@ -32,6 +32,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"mayfly/internal/backing"
@@ -87,6 +88,9 @@ type Log struct {
 	trail       trail
 	readings    singleflight.Group // of confirm, by the entry's key
 
+	looks           singleflight.Group // of Lacking, by the blobs
+	segmentListings *semaphore.Weighted
+
 	atRisk   atomic.Bool
 	repairs  atomic.Int64
 	rotation rotation
@@ -107,10 +111,11 @@ func New(cfg Config) *Log {
 		cfg.Leads = func() bool { return true }
 	}
 	return &Log{
-		cfg:         cfg,
-		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
-		background:  make(chan catalog.Op, maxBackground),
-		positions:   make(chan catalog.Position),
+		cfg:             cfg,
+		spareMarker:     newSpareMarker(cfg.Bucket, cfg.Catalog),
+		background:      make(chan catalog.Op, maxBackground),
+		segmentListings: semaphore.NewWeighted(maxSegmentListings),
+		positions:       make(chan catalog.Position),
 	}
 }
 

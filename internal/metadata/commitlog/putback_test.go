@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -199,6 +200,42 @@ func TestABucketThatWasPutBackIsKnownByAnySegmentOfABlob(t *testing.T) {
 
 			if err := r.CommitLog.CheckNotPutBack(ctx); !errors.Is(err, object.ErrUnavailable) {
 				t.Errorf("in a part: %v; the check gives %v", inPart, err)
+			}
+		})
+	}
+}
+
+func TestACrowdOfCopiesSendsTheBucketFewListings(t *testing.T) {
+	const crowd, allowed = 100, 128
+	for _, contents := range []int{1, crowd} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWitnessing(t)
+			time.Sleep(time.Second)
+			var underWay, all atomic.Int64
+			var tooMany atomic.Bool
+			w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+				all.Add(1)
+				defer underWay.Add(-1)
+				if underWay.Add(1) > allowed {
+					tooMany.Store(true)
+				}
+				time.Sleep(100 * time.Millisecond)
+				return backingtest.None
+			})
+			var copies sync.WaitGroup
+			for i := range crowd {
+				blob := storetest.Tier{}.NewBlob(stripe.ContentID{byte(i % contents)}, 1<<30)
+				blob.Attempt = 1
+				copies.Go(func() {
+					gone, err := w.Lacking(t.Context(), []stripe.Blob{blob})
+					if len(gone) != 1 && (contents == 1 || !errors.Is(err, object.ErrBusy)) {
+						t.Errorf("of %d contents: %v, %v", contents, gone, err)
+					}
+				})
+			}
+			copies.Wait()
+			if tooMany.Load() || contents == 1 && all.Load() > 256 {
+				t.Errorf("%d contents take %d listings; over %d at once: %v", contents, all.Load(), allowed, tooMany.Load())
 			}
 		})
 	}

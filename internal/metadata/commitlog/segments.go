@@ -2,11 +2,13 @@ package commitlog
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,13 +17,45 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// These are round numbers that were not measured.
+const (
+	// maxSegmentListings is for the whole gateway, without their hedges.
+	maxSegmentListings = 4 * parallelListings
+	// longestListingWait and requestLimit together keep a refusal within 10 s.
+	longestListingWait = 4 * time.Second
+)
+
 // Lacking returns those blobs of one content that the bucket does not hold whole. A client's commit that
 // names the bytes of an earlier one asks first: a bucket that is put back may lose them before its log shows a gap.
-// Without a witness it looks for nothing.
+// Callers with the same blobs share one look, and its result. Without a witness it looks for nothing.
 func (l *Log) Lacking(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
-	if l.cfg.Witness == nil {
+	if l.cfg.Witness == nil || len(blobs) == 0 {
 		return nil, nil
 	}
+	name := slices.Clone(blobs[0].Content[:])
+	for _, b := range blobs {
+		name = binary.BigEndian.AppendUint64(name, b.Attempt)
+	}
+	look := l.looks.DoChan(string(name), func() (any, error) { return l.lookInTurn(context.WithoutCancel(ctx), blobs) })
+	select {
+	case done := <-look:
+		return done.Val.([]stripe.Blob), done.Err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, ctx.Err())
+	}
+}
+
+func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
+	var listings int64
+	for _, b := range blobs {
+		listings = min(listings+int64(b.Stripes()), parallelListings)
+	}
+	waiting, cancel := context.WithTimeout(ctx, longestListingWait)
+	defer cancel()
+	if l.segmentListings.Acquire(waiting, listings) != nil {
+		return nil, fmt.Errorf("%w: too many requests are looking for their segments", object.ErrBusy)
+	}
+	defer l.segmentListings.Release(listings)
 	gone, err := lacking(ctx, insistent{l.cfg.Witness}, blobs)
 	if errors.Is(err, backing.ErrThrottled) {
 		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrBusy, err)
