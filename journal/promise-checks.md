@@ -274,7 +274,7 @@ All 20 that the old rules blamed came within 60 s of one of the 55, on its key. 
 
 ## At 20a6b0f, and while format 5 was landing
 
-A sixth tester, who wrote none of the store, made these runs on five cores. Up to four other clusters and a build shared those until run 55, so **no stall there is known to be the store's alone**.
+A sixth tester, who wrote none of the store, made these runs on five cores. Up to four other clusters and a build shared those up to and including run 55, so **no stall there is known to be the store's alone**.
 Seeds were drawn afresh, no run is left out, and the judge was not changed. **No run lost data, and no answer from an own bucket was wrong.**
 
 | run | commit | arguments | seed | calls | faults | load | broken |
@@ -315,7 +315,7 @@ Each named trial is [`trials.py OUT SEED TRIAL`](../test/recorder/README.md#the-
 | What every command reads | A bucket has 1,000 lifecycle rules, and gets eight batches of deletes. Two runs (984132739, 44219081), each beside a bucket without rules. The first ended early, on a document that was too large. | **[Other users' writes got 503](bug-many-rules-stall-the-log.md), and a rebuild took 25 and 27 s** (P32, P43). The trial `rules` held at 56c6af2 (525378136). |
 | What every read keeps | Up to 2,500 stalled readers of such a bucket, in three runs, and two without rules. Another user's ListBuckets beside 60 such buckets, and beside 60 with one rule. | **[3,400 MB where 2 GB are allowed](bug-many-rules-exhaust-memory.md), and 622 where 300 are** (P65). All 128 listings got 503. |
 | The fix for that, 56c6af2 | The readers take turns over 40 such buckets. | **Broke twice**, with 1,300 MB, and held with 30 buckets. At 553f7f5 it held with 284 MB of 300. |
-| What deletes leave behind | 200 batches at a quota of 16 MiB (431308537). | **[The empty store stayed full](bug-batch-deletes-fill-a-small-catalog.md)** (P44, P106). The trial `receipts` **failed** at 56c6af2 too (783060383). Its run at 0f55c2b (13803395) had not ended when this was written. |
+| What deletes leave behind | 200 batches at a quota of 16 MiB (431308537). | **[The empty store stayed full](bug-batch-deletes-fill-a-small-catalog.md)** (P44, P106). The trial `receipts` **failed** at 56c6af2 too (783060383). At 0f55c2b it held, with room after 564 s (13803395). |
 | The same, at the default quota | The trial `cleanup` (1029761170; at f57680c, 186850363; at 0f55c2b, 511118811). | **The empty store's rebuild took 23.8 and 21.8 s**, where it had taken 7 (P32, P38). The last run held with 18.8 s. The fix needs an idle minute or two, so a rebuild right behind more batches would probably still be late. |
 | Checkpoints beside faults | 58 and 61 overlapping faults, mostly of members, with 9 and 16 checkpoints. Twelve keys had one writer each, and every read was judged. The second run's bucket was a versioned one on versitygw. | Held. |
 | Descriptors | Each kind of node loses its file descriptors for 10 s, while another dies. | Held. One member exited for its own lack of them. |
