@@ -12,6 +12,7 @@ If the key holds what it held before, it gets NoSuchUpload, unless it repeats a 
 
 Nothing that the server shows tells such a repeat from an aborted upload of the same parts. So a Complete whose upload exists leaves a receipt in the catalog, with what the key held then (`linked/receipt.go`). A refusal or an Abort removes it.
 A repeat succeeds only with its receipt, and only if the key has been written since and has its parts. There are 16,384 places for receipts, so they cannot fill the catalog, and the loss of one gives an error and never a false success.
+The upload is asked only for its last part. A tester showed that on a slow disk, the question about all of 600 parts took too long, and failed every Complete (`TestALinkedCompleteAsksOnlyAboutItsLastPart`).
 
 **Test.** `TestLinkedBucketsOnAThirdPartyServer` in `test` ("a Complete that made nothing is no success"), and `TestTheCompleteOfAnAbortedUploadFailsThoughItsKeyHasTheSameParts` and
 `TestOnlyTheCompleteThatMadeALinkedObjectCanBeRepeated` in `internal/s3api`, which fail without the fix.

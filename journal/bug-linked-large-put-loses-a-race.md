@@ -7,8 +7,7 @@
 **Cause.** The gateway's own condition fails, and it kept only 64 MiB of a body to send again.
 
 **Fix.** It keeps 256 MiB, which is more than the 200 MiB that rclone sends in one PUT by default. To keep every body would have the client wait in silence, and its rivals in line, while gigabytes are sent again.
-It would also let a few PUTs of 5 GiB fill the scratch disk, and could not succeed
-once sending again takes longer than [a change may](bug-linked-change-hangs-in-sum.md). To lock the key from the first byte would have its rivals refused instead, and would not keep direct writers out.
+It would also let a few PUTs of 5 GiB fill the scratch disk. To lock the key from the first byte would have its rivals refused instead, and would not keep direct writers out.
 To acknowledge the loser unwritten, as own buckets do, would be wrong if the winner had a condition, and the bucket does not say whether it had.
 
 **What a user can do.** Let the SDK repeat the call, as it does by default, or upload in parts.

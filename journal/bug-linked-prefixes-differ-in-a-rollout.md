@@ -9,6 +9,7 @@ the old version, also after the rollout. The same happened the other way round, 
 
 **Fix.** A gateway declares its prefixes in the catalog before it opens a link, in place of any others (`linked/prefixes.go`). Under its lock, a change is refused if the declaration freezes its key. An object is remembered only if
 both the declaration and the gateway's own file cover it, and only while that very declaration stands. If it has replaced another, a gateway first waits a minute, for changes that were on their way.
+A full catalog takes a declaration all the same. A tester showed that the link otherwise stayed closed (`TestALinkOpensThoughTheCatalogIsFull`).
 
 **Test.** `TestAGatewayForgetsAnImmutablePrefixThatAnotherHasDropped` and `TestAGatewayChangesNothingUnderAnImmutablePrefixThatAnotherHasAdded` in `internal/s3api`, which fail without the fix.
 

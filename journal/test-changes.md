@@ -1137,3 +1137,7 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 | the salvage tests that use `history` | Their operator already named an heir for ownerless buckets. It now also vouches for the creations that really succeeded, as `--created-by` does. What they demand of the result is unchanged. Without that word, an older log's later buckets are ownerless, which is [the fix's cost](bug-salvage-guesses-in-an-older-log.md). |
 | `TestSalvageOfAnOlderLogGivesNoBucketToAStranger` | It is no longer expected to fail. |
 | `TestASmallStoreWithoutLabelsShowsThatItHasASecondServer` | It had segments and no log, which is just what a lone server may hold, so nothing could pass it. It has moved to `cmd/mayfly`, and has the same 20 objects on two servers, with their log. It demands the same refusal, and also that a server which is really alone passes. |
+
+## A long linked Complete that outlasts its lock
+
+`TestALongCompleteThatOutlastsItsLockCannotReviveAKey` listed 100 parts and had uploaded one, so its Complete could never have made an object. It now uploads all of them. Its demands are the same.

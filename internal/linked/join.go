@@ -41,19 +41,33 @@ const (
 
 var errJoining = fmt.Errorf("%w: an earlier Complete of this key has not made its object yet", object.ErrBusy)
 
+type listedPart struct {
+	PartNumber int
+	ETag       string
+}
+
+func (c *change) listedParts() []listedPart {
+	var document struct{ Part []listedPart }
+	_ = xml.Unmarshal(c.body.Document, &document) // the server joins nothing that it cannot read
+	return document.Part
+}
+
+// hasOwnParts reports whether a Complete's upload still has its last part.
+func (c *change) hasOwnParts(ctx context.Context) (bool, error) {
+	var last int
+	for _, part := range c.listedParts() {
+		last = part.PartNumber
+	}
+	return c.hasParts(ctx, c.request.Key, c.request.Query.Get("uploadId"), last)
+}
+
 // joinedETag is that of the object which a Complete makes. If the parts' ETags are no MD5s, as with
 // versitygw's --data-integrity-etag, it is only what the server takes in its place for joiningID.
 func (c *change) joinedETag() string {
-	var document struct {
-		Part []struct {
-			PartNumber int
-			ETag       string
-		}
-	}
-	_ = xml.Unmarshal(c.body.Document, &document) // the server joins nothing that it cannot read
+	parts := c.listedParts()
 	sum, substitute := md5.New(), sha256.New()
 	chosen := sum
-	for _, part := range document.Part {
+	for _, part := range parts {
 		etag := strings.Trim(part.ETag, `"`)
 		raw, err := hex.DecodeString(etag)
 		if err != nil {
@@ -62,7 +76,7 @@ func (c *change) joinedETag() string {
 		sum.Write(raw)
 		fmt.Fprintf(substitute, "%d:%s;", part.PartNumber, etag)
 	}
-	return fmt.Sprintf("%x-%d", chosen.Sum(nil), len(document.Part))
+	return fmt.Sprintf("%x-%d", chosen.Sum(nil), len(parts))
 }
 
 // joiningID is the id that a Complete's upload has while its parts are being joined.
@@ -92,8 +106,9 @@ func (c *change) endJoin(ctx context.Context) error {
 		return nil
 	}
 	id, key, _ := strings.Cut(noted, "/")
-	for _, id := range c.idsToAbort(id) {
-		if err := c.abort(ctx, key, id); err != nil {
+	ids, parts := c.idsToAbort(id)
+	for _, id := range ids {
+		if err := c.abort(ctx, key, id, parts); err != nil {
 			return err
 		}
 	}
@@ -104,19 +119,19 @@ var joiningIDs = regexp.MustCompile(`^(.+)\.[0-9a-f]+-([0-9]+)\.inprogress$`)
 
 // idsToAbort adds the upload's own id to its joining id, if a proxy may still hold the end of its list of parts. That comes
 // first, since a join may begin meanwhile, and last, since one that fails gives the id back.
-func (c *change) idsToAbort(joining string) []string {
+func (c *change) idsToAbort(joining string) (ids []string, parts int) {
 	if found := joiningIDs.FindStringSubmatch(joining); found != nil {
 		upload := found[1]
-		parts, _ := strconv.Atoi(found[2])
+		parts, _ = strconv.Atoi(found[2])
 		if parts >= longList && upload != c.request.Query.Get("uploadId") {
-			return []string{upload, joining, upload}
+			return []string{upload, joining, upload}, parts
 		}
 	}
-	return []string{joining}
+	return []string{joining}, parts
 }
 
-func (c *change) abort(ctx context.Context, key, id string) error {
-	found, err := c.hasParts(ctx, key, id)
+func (c *change) abort(ctx context.Context, key, id string, parts int) error {
+	found, err := c.hasParts(ctx, key, id, parts)
 	if !found {
 		return err
 	}
@@ -154,9 +169,11 @@ func (c *change) forgetJoin(ctx context.Context, outcome error) {
 }
 
 // hasParts does not go by the status alone, since a server may list an upload that it lacks as an empty one.
-func (b *Bucket) hasParts(ctx context.Context, key, id string) (bool, error) {
+// It asks only from one number on, because versitygw looks at the file of each such part.
+func (b *Bucket) hasParts(ctx context.Context, key, id string, from int) (bool, error) {
 	var upload struct{ Part []struct{} }
-	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: url.Values{"uploadId": {id}, "max-parts": {"1"}}}, &upload)
+	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(max(0, from-1))}}
+	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: query}, &upload)
 	if statusOf(err) != 0 {
 		return false, nil
 	}
@@ -189,7 +206,7 @@ func (c *change) confirmJoined(ctx context.Context, answer *http.Response) error
 
 // checkGone returns errJoining if the parts are still there under that id.
 func (c *change) checkGone(ctx context.Context, id string) error {
-	found, err := c.hasParts(ctx, c.request.Key, id)
+	found, err := c.hasParts(ctx, c.request.Key, id, len(c.listedParts()))
 	if found {
 		return errJoining
 	}

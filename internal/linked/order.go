@@ -285,7 +285,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	c.spent = cmp.Or(c.spent, time.Since(c.client.Since))
 	r.expires = c.tooOld < 2 && (c.kept.whole() || !c.clock.expiredLately()) // a proxy may date the answers wrongly
 	body := c.body
-	body.Reader = c.kept
+	body.Reader = &excusing{Reader: c.kept, limit: c.limit}
 	body.Vouch = c.enter
 	patience := slowStall
 	if r.completes() {

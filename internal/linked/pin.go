@@ -175,7 +175,7 @@ func (c *change) judgePresence(ctx context.Context) (err error) {
 		return err
 	}
 	if c.request.completes() { // without its upload it can make nothing, but may be the repeat of one that has
-		if found, err := c.hasParts(ctx, c.request.Key, c.request.Query.Get("uploadId")); !found {
+		if found, err := c.hasOwnParts(ctx); !found {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
@@ -35,7 +36,7 @@ type declaration struct {
 
 func (d *declaration) link() Link { return Link{ImmutablePrefixes: d.Prefixes} }
 
-func (b *Bucket) declarationNote() string { return "immutable\x00" + b.Bucket }
+func (b *Bucket) declarationNote() string { return catalog.PrefixesNote + b.Bucket }
 
 // declared returns the declaration that stands now.
 func (b *Bucket) declared(ctx context.Context) (*declaration, error) {

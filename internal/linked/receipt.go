@@ -42,7 +42,7 @@ func (c *change) hasSameParts(held marks) bool { return strings.Trim(held.ETag, 
 
 // leaveReceipt comes after judgePresence has looked at the key.
 func (c *change) leaveReceipt(ctx context.Context) (err error) {
-	c.foundParts, err = c.hasParts(ctx, c.request.Key, c.request.Query.Get("uploadId"))
+	c.foundParts, err = c.hasOwnParts(ctx)
 	if !c.foundParts {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/datapath/spool"
 	"mayfly/internal/object"
 )
 
@@ -188,4 +189,34 @@ var putAndBatch = map[string]func(context.Context, *Bucket, Client) error{
 		outcomes, err := b.DeleteMany(ctx, []object.Deletion{{Key: "k"}}, client, time.Now().Add(15*time.Second))
 		return errors.Join(append(outcomes, err)...)
 	},
+}
+
+// The first try is refused at once, as over a delete marker, and the second takes a minute.
+func TestABodyThatIsSentAgainSlowlyIsNotCutShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var puts atomic.Int64
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			r, err := http.ReadRequest(bufio.NewReader(conn))
+			if err != nil {
+				return
+			}
+			status := "200 OK"
+			if r.Method == http.MethodPut && puts.Add(1) == 1 {
+				_, _ = io.Copy(io.Discard, r.Body)
+				status = "412 Precondition Failed"
+			}
+			for r.Method == http.MethodPut && err == nil {
+				time.Sleep(time.Second)
+				_, err = io.CopyN(io.Discard, r.Body, step)
+			}
+			_, _ = io.WriteString(conn, "HTTP/1.1 "+status+"\r\nETag: x\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+		}), nil)
+		b.set.config.Spool = &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30}
+		body := bodyOf(strings.NewReader(strings.Repeat("x", 60*step)), 60*step)
+		if _, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"}, body, patientClient()); err != nil || puts.Load() != 2 {
+			t.Errorf("got %v after %d tries", err, puts.Load())
+		}
+		time.Sleep(time.Minute) // for the watchdog to notice that all is over
+	})
 }

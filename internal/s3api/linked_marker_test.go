@@ -180,3 +180,19 @@ func TestARaceThatAPutWantingAbsenceHasLostDoesNotCostAPlainOneItsCondition(t *t
 	c.do("PUT /refs/k", strings.Repeat("x", 2<<20), "If-None-Match: *").is("503 SlowDown")
 	c.do("PUT /refs/k", "x").is("200")
 }
+
+// versitygw looks at the file of every part beyond the marker, however few are asked for.
+func TestALinkedCompleteAsksOnlyAboutItsLastPart(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+	c.do("PUT "+upload+"&partNumber=600", "part").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		if query := r.URL.Query(); r.Method == http.MethodGet && strings.HasSuffix(upload, "="+query.Get("uploadId")) && query.Get("part-number-marker") != "599" {
+			t.Errorf("it asked for %s", r.URL)
+		}
+		return false
+	})
+	c.do("POST "+upload, "<CompleteMultipartUpload><Part><PartNumber>600</PartNumber><ETag>"+etagOf("part")+"</ETag></Part></CompleteMultipartUpload>").is("200")
+}

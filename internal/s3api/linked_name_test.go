@@ -1,6 +1,8 @@
 package s3api_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"mayfly/internal/linked"
@@ -73,4 +75,17 @@ func TestAGatewayChangesNothingUnderAnImmutablePrefixThatAnotherHasAdded(t *test
 	old.do("DELETE /refs/added/k", "").is("403 AccessDenied")
 	old.do("POST /refs?delete", "<Delete><Object><Key>added/k</Key></Object><Object><Key>other</Key></Object></Delete>").says("Key: other added/k", "Code: AccessDenied")
 	old.direct.do("GET /refs/added/k", "").holds("on its way")
+}
+
+func TestALinkOpensThoughTheCatalogIsFull(t *testing.T) {
+	t.Parallel()
+	newLinkRig(t, func(c *linked.Config) {
+		set := c.SetNote
+		c.SetNote = func(ctx context.Context, name, text string) error {
+			if catalog.Grows(catalog.SetLinkedSource{Upload: name, ETag: text}) {
+				return errors.New("the catalog is full")
+			}
+			return set(ctx, name, text)
+		}
+	}).do("GET /refs", "").is("200")
 }

@@ -374,7 +374,9 @@ func TestALongCompleteThatOutlastsItsLockCannotReviveAKey(t *testing.T) {
 		for i := range parts {
 			list += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", i+1, etagOf("part"))
 		}
-		c.do("PUT "+upload+"&partNumber=1", "part").is("200")
+		for i := range parts {
+			c.do(fmt.Sprint("PUT ", upload, "&partNumber=", i+1), "part").is("200")
+		}
 		c.holdBack("POST")
 		c.do("POST "+upload, list+"</CompleteMultipartUpload>").is("503 ServiceUnavailable")
 		c.locks.lapse()

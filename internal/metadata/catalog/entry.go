@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"mayfly/internal/object"
@@ -234,7 +235,7 @@ func Grows(op Op) bool {
 	case SetBucket:
 		return addsAnything(op.Settings)
 	case SetLinkedSource:
-		return op.ETag != ""
+		return op.ETag != "" && !strings.HasPrefix(op.Upload, PrefixesNote) // a link has one, and stays closed without it
 	case CreateBucket, Put, Copy, SetObject, CreateUpload, PutPart, AnnouncePart:
 		return true
 	}

@@ -61,6 +61,9 @@ func (ChangeLinked) apply(*state) error { return nil }
 // Package linked keeps its notes of Completes in the same way, under names that no upload has.
 type SetLinkedSource struct{ Upload, ETag string }
 
+// PrefixesNote begins the name under which package linked keeps a link's immutable prefixes.
+const PrefixesNote = "immutable\x00"
+
 func (o SetLinkedSource) code(c *coder) Op {
 	c.text(&o.Upload)
 	c.text(&o.ETag)
