@@ -68,6 +68,23 @@ func TestAnEvictionIsCompleteOnlyWhenNoInstanceHoldsTheStripe(t *testing.T) {
 	}
 }
 
+func TestARestoreThatAnEvictionOvertakesPlacesNothing(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 32, InstanceMemory: 64 << 20}, 3)
+	s := w.known[0]
+	if !w.evict(s) {
+		t.Fatal("the eviction is not complete")
+	}
+	w.restore(pool.Action{Kind: pool.Restore, Chunk: stripe.Chunk{Stripe: s}})
+	w.advance(time.Minute)
+	if n := w.holding(s); n > 0 {
+		t.Errorf("%d instances hold it again", n)
+	}
+	w.read(s)
+	if w.holding(s) == 0 {
+		t.Error("a reader does not bring it back")
+	}
+}
+
 func TestAnInventoryCannotSwellTheDirectory(t *testing.T) {
 	inventory := make([]stripe.Chunk, 300_000)
 	for i := range inventory {

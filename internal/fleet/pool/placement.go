@@ -30,6 +30,9 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patie
 	if p.deposed || p.cfg.Slots < int(s.Data) {
 		return nil, false
 	}
+	if why == fleet.Restored && p.stripes[s.ID] == nil { // it was evicted while it was being read
+		return nil, false
+	}
 	e := p.admit(s, why)
 	columns := e.lacking(p.cfg.columns(s))
 	if e.queue == forgotten || len(columns) == 0 {
