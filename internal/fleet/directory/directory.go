@@ -39,7 +39,7 @@ var (
 	ErrPinQuota = errors.New("the quota for pinned data is used up")
 
 	errBadStripe  = errors.New("malformed stripe")
-	errStillHeld  = errors.New("some instances have not confirmed that they dropped it: try again")
+	errStillHeld  = errors.New("some instances have not confirmed that they dropped it, or its pin is still on record: try again")
 	errInheriting = errors.New("the shard's new owner does not know yet what its instances hold")
 )
 
@@ -239,7 +239,7 @@ func (s *shard) evict(ctx context.Context, st stripe.Stripe) (struct{}, error) {
 	s.with(func(p *pool.Pool, now time.Duration) { p.Evict(now, st.ID) })
 	for deadline := time.Now().Add(evictionWait); ; {
 		var gone bool
-		s.with(func(p *pool.Pool, now time.Duration) { gone = p.Evicted(now, st) })
+		s.with(func(p *pool.Pool, now time.Duration) { gone = p.Evicted(now, st) && !s.pinMayBeOnRecord(st.ID) })
 		if gone {
 			return struct{}{}, nil
 		}

@@ -4,6 +4,7 @@ package directory
 
 import (
 	"encoding/binary"
+	"maps"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -36,6 +37,9 @@ func (s *shard) recordPins() {
 			if version != saved {
 				pins = p.Pins(now, mostSavedPins)
 			}
+			if s.recordedPins != nil { // a save that fails may still land
+				maps.Copy(s.recordedPins, stripesOf(pins))
+			}
 		})
 		record := encodePins(pins, time.Now())
 		pause = saveGap + time.Duration(len(record))*time.Second/pinBytesPerSecond
@@ -44,8 +48,24 @@ func (s *shard) recordPins() {
 		}
 		if err := s.k.ledger.savePins(s.ctx, s.index, s.claim, record); err == nil {
 			saved = version
+			s.mu.Lock()
+			s.recordedPins = stripesOf(pins)
+			s.mu.Unlock()
 		}
 	}
+}
+
+func stripesOf(pins []pool.Pin) map[stripe.ID]bool {
+	ids := make(map[stripe.ID]bool, len(pins))
+	for _, pin := range pins {
+		ids[pin.Stripe.ID] = true
+	}
+	return ids
+}
+
+// pinMayBeOnRecord reports whether the next owner might pin the stripe again. The caller holds s.mu.
+func (s *shard) pinMayBeOnRecord(id stripe.ID) bool {
+	return s.recordedPins == nil || s.recordedPins[id]
 }
 
 func encodePins(pins []pool.Pin, now time.Time) []byte {

@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/stripe"
 )
 
 // pinnedCluster has two gateways, whose pins of the blob are on record.
@@ -19,17 +20,19 @@ func pinnedCluster(t *testing.T) (c *cluster, a, b *gateway) {
 	for i := range c.blob.Stripes() {
 		c.must(a.Pin(t.Context(), c.blob.Stripe(i), time.Hour))
 	}
-	c.eventually("the pins are on record", func() bool {
-		reply, err := c.etcd.Get(t.Context(), "shards/pins/", clientv3.WithPrefix())
-		c.must(err)
-		const pinSize = 43
-		size := 0
-		for _, kv := range reply.Kvs {
-			size += len(kv.Value)
-		}
-		return size == pinSize*c.blob.Stripes()
-	})
+	c.eventually("the pins are on record", func() bool { return c.pinsOnRecord() == c.blob.Stripes() })
 	return c, a, b
+}
+
+func (c *cluster) pinsOnRecord() int {
+	reply, err := c.etcd.Get(c.Context(), "shards/pins/", clientv3.WithPrefix())
+	c.must(err)
+	const pinSize = 43
+	size := 0
+	for _, kv := range reply.Kvs {
+		size += len(kv.Value)
+	}
+	return size / pinSize
 }
 
 // checkPinsAfterCrash kills a, and looks at what b then holds.
@@ -52,6 +55,28 @@ func (c *cluster) checkPinsAfterCrash(a, b *gateway) (err error) {
 func TestAPinOutlastsItsShardsOwner(t *testing.T) {
 	c, a, b := pinnedCluster(t)
 	c.must(c.checkPinsAfterCrash(a, b))
+}
+
+// With many pins, the record is saved only every second or so.
+func TestEvictReturnsOnceThePinIsOffTheRecord(t *testing.T) {
+	c := newCluster(t)
+	a := c.start("a")
+	c.settle(a)
+	c.write(a)
+	pinned := make([]stripe.Stripe, 2000)
+	for i := range pinned {
+		pinned[i] = c.blob.Stripe(0)
+		pinned[i].ID.Index = uint32(1000 + i)
+		pinned[i].Size = 100
+		c.must(a.Pin(t.Context(), pinned[i], time.Hour))
+	}
+	c.eventually("the pins are on record", func() bool { return c.pinsOnRecord() == len(pinned) })
+	for i, s := range pinned[:4] {
+		c.must(a.Evict(t.Context(), s))
+		if n := c.pinsOnRecord(); n != len(pinned)-i-1 {
+			t.Fatalf("after %d evictions, %d of %d pins are on record", i+1, n, len(pinned))
+		}
+	}
 }
 
 func TestAPinOutlastsTheLossOfTheCatalogWithItsOwner(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/fleet/offers"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/stripe"
 )
 
 // See journal/recovery-source.md for recoveringFor. tickEvery and saveGap are round numbers that were not measured.
@@ -39,6 +40,8 @@ type shard struct {
 	offers     offers.Board
 	recovering time.Time // when it last was
 	flagged    time.Time // since when the catalog has said so; zero if it does not
+	// recordedPins has the stripes that the catalog's record may name. It is nil until this owner has saved one.
+	recordedPins map[stripe.ID]bool
 }
 
 func newShard(k *Keeper, index int, claim, previous ownership.Claim, handoff pool.Handoff) *shard {
