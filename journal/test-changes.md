@@ -1141,3 +1141,4 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 ## A long linked Complete that outlasts its lock
 
 `TestALongCompleteThatOutlastsItsLockCannotReviveAKey` listed 100 parts and had uploaded one, so its Complete could never have made an object. It now uploads all of them. Its demands are the same.
+`TestAnOlderStoreShowsOverHowManyServersItIsSpread` now also reads the refusal's advice, whose last words a tester found garbled.

@@ -28,6 +28,9 @@ type Sighting struct {
 	Number  uint64
 }
 
+// Lacks reports whether the catalog with this opening was rebuilt without an entry that has been seen.
+func (o Opening) Lacks(seen Sighting) bool { return o != seen.Opening && o.Number < seen.Number }
+
 // Furthest returns the furthest that this process has seen the log applied. Take it before a request, for Follows.
 func (c *Catalog) Furthest() Sighting {
 	c.mu.Lock()
@@ -40,8 +43,7 @@ func (c *Catalog) Furthest() Sighting {
 func (c *Catalog) Follows(before, found Sighting) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	lacksEntries := found.Opening != before.Opening && found.Opening.Number < before.Number
-	if lacksEntries && c.wentBack == nil {
+	if found.Opening.Lacks(before) && c.wentBack == nil {
 		c.wentBack = wentBack(fmt.Sprintf("the catalog was rebuilt up to entry %d, but this process has seen entry %d", found.Opening.Number, before.Number))
 	}
 	if found.Number > c.furthest.Number {

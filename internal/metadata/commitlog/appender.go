@@ -69,6 +69,9 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestCommit)
 	defer cancel()
+	if err := a.checkFollows(ctx, offer); err != nil {
+		return catalog.Outcome{}, err
+	}
 	outcome, err := a.submit(ctx, offer.Commands)
 	if errors.Is(err, object.ErrBusy) {
 		return catalog.Outcome{Busy: true}, nil
@@ -87,6 +90,21 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	}
 	a.released = nil
 	return outcome, nil
+}
+
+var errEarlierState = errors.New("the bucket has gone back to an earlier state than the sender has seen")
+
+// checkFollows keeps out the commands of a later state, whose bytes may have gone with that. Only a fresh reading refuses them.
+func (a *appender) checkFollows(ctx context.Context, offer Offer) error {
+	known := a.opening.Load()
+	if len(offer.Commands) == 0 || known != nil && !known.Lacks(offer.Seen) {
+		return nil
+	}
+	snapshot, err := a.catalog.Snapshot(ctx)
+	if err == nil && snapshot.Head.Opening.Lacks(offer.Seen) {
+		return errEarlierState
+	}
+	return err
 }
 
 // run appends until ctx ends.

@@ -24,7 +24,9 @@ const maxResendPause = 200 * time.Millisecond
 // Offer is some commands on their way to an appender.
 type Offer struct {
 	// Store is the tag of the sender's store. An appender of another store refuses them.
-	Store    uint64
+	Store uint64
+	// Seen is how far the sender had seen the log applied. An appender whose catalog lacks that refuses them too.
+	Seen     catalog.Sighting
 	Commands []catalog.Command
 }
 

@@ -157,11 +157,12 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []catalog.Command) ([]catalog.Result, error) {
 	delivering, cancel := l.withCommitLimit(ctx)
 	defer cancel()
+	seen := l.cfg.Catalog.Furthest() // first, since it may move on in a catalog that has gone back
 	commands, err := l.commandsOf(ctx, fence, drafts)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Commands: commands})
+	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Commands: commands})
 	if err != nil || fence == nil || l.cfg.Witness == nil {
 		return outcome.Results, err
 	}

@@ -240,3 +240,26 @@ func TestACrowdOfCopiesSendsTheBucketFewListings(t *testing.T) {
 		})
 	}
 }
+
+func TestACommitThatIsUnderWayDoesNotEnterTheLogOfAnEarlierState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 5)
+		earlier := without(t, r)
+		grow(t, r, 5)
+		c := rebuilt(t, earlier)
+		before, err := c.Head(t.Context())
+		must(t, err)
+		host := commitlog.NewHost(commitlog.HostConfig{Bucket: earlier, Others: alone})
+		host.Admit(0)
+		go host.Lead(t.Context(), c)
+
+		// The gateway has last read the later catalog, and its commit reaches the restored one.
+		_, refusal := commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: earlier, Members: host}).Commit(t.Context(), catalog.Collected{})
+		after, err := c.Head(t.Context())
+		must(t, err)
+		if refusal == nil || after != before {
+			t.Errorf("the commit gives %v, and the log has gone from entry %d to %d", refusal, before.Number, after.Number)
+		}
+	})
+}

@@ -11,17 +11,23 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
-// This file puts the calls between processes on real connections. An Offer travels as its store's
-// tag and an entry without a number. The reply is an encoded catalog.Outcome.
+// This file puts the calls between processes on real connections. An Offer travels as a header
+// and an entry without a number. The reply is an encoded catalog.Outcome.
 
 const appendCall rpc.Method[[]byte, []byte] = "AppendCommands"
 
 type appendFunc func(context.Context, Offer) (catalog.Outcome, error)
 
+type offerHeader struct {
+	Store uint64
+	Seen  catalog.Sighting
+}
+
 // callAppend encodes an offer for send, and decodes its reply.
 func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog.Outcome, error) {
 	entry := catalog.Entry{Commands: offer.Commands}
-	reply, err := send(append(binary.BigEndian.AppendUint64(nil, offer.Store), entry.Seal()...))
+	header, _ := binary.Append(nil, binary.BigEndian, offerHeader{offer.Store, offer.Seen}) // numbers always encode
+	reply, err := send(append(header, entry.Seal()...))
 	if err != nil {
 		return catalog.Outcome{}, err
 	}
@@ -34,12 +40,16 @@ func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog
 
 // serveAppend is the other end of callAppend.
 func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byte, error) {
-	const tagSize = 8
-	entry, err := catalog.DecodeEntry(request[min(tagSize, len(request)):])
+	var header offerHeader
+	size, err := binary.Decode(request, binary.BigEndian, &header)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := perform(ctx, Offer{Store: binary.BigEndian.Uint64(request), Commands: entry.Commands})
+	entry, err := catalog.DecodeEntry(request[size:])
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := perform(ctx, Offer{Store: header.Store, Seen: header.Seen, Commands: entry.Commands})
 	return outcome.Encode(), err
 }
 

@@ -43,7 +43,7 @@ func CheckServers(ctx context.Context, bucket backing.Bucket, id string) error {
 }
 
 func wrongCount(count int, evidence string) error {
-	return fmt.Errorf("%w: --backing-endpoint names %d servers, but %s: if the list is right, make %s%[2]d the only object under %s",
+	return fmt.Errorf("%w: --backing-endpoint names %d servers, but %s: if the list is right, make %s%[2]d the only object under %[5]s",
 		ErrMismatch, count, evidence, countPrefix, serversPrefix)
 }
 

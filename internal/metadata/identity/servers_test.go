@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"mayfly/internal/backing"
@@ -27,6 +28,9 @@ func TestAnOlderStoreShowsOverHowManyServersItIsSpread(t *testing.T) {
 			err := identity.CheckServers(ctx, backing.Spread(servers[:given]...), "ID")
 			if errors.Is(err, identity.ErrMismatch) != (given != right) {
 				t.Errorf("a store on %d servers is given %d: %v", right, given, err)
+			}
+			if err != nil && !strings.HasSuffix(err.Error(), "the only object under servers/") {
+				t.Errorf("the advice is garbled: %v", err)
 			}
 		}
 		must(t, identity.NoteServers(ctx, servers[0], 1)) // the operator has joined them
