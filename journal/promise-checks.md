@@ -268,9 +268,19 @@ These runs had five cores of a busy machine, which builds, unit tests and the li
 | --- | --- | --- | --- | --- | --- | --- |
 | 20a6b0f | 923561903 | all kinds, `--only ^long-backing-hangs --duration 3m` | 59,413 | 7 | 85 | **failed**, with 27 violations. By [the new rules](test-changes.md#the-checkers-rules-for-locks-long-copies-wrong-clocks-listings-and-leases) four are left: two PUTs that [hung for 30 s](bug-linked-change-hangs-in-sum.md) |
 | 20a6b0f | 1 | `--only '^skew-by-days$' --expiring-keys --chores --linked --clients 16 --rate 60 --up=--agents=1`, two gateways | 9,800 | 3 | 73 | **failed**: two HEADs got 403 for their date, which passed for a refusal of their key. By the new rules it passes |
+| 20a6b0f | 290130105 | all kinds, `--duration 20m` | 430,679 | 601 | 152 | **failed**, with 788 violations and no wrong answer; see below |
+| 20a6b0f | 1 | `--idle --only '^long-gateway-pause$' --duration 20s --time-scale 120 --clients 8 --rate 30 --up=--agents=1 --up=--tls`, two gateways | 2,766 | 3 | 85 | passed, by the new rule. The killed agent's leases kept 338 MB for about half an hour, as long as its largest ticket lasts, and then the bucket was clean |
+| beeea80 | 41031 | `--clients 32 --rate 150 --up=--agents=2 --up=--tls --retries --parts --linked --expiring-keys --only '^(one-way-\|power-\|clients-)' --duration 9m` | 255,703 | 486 | 114 | **failed**: [three linked changes stalled](bug-linked-wait-and-election-add-up.md) for 3.02 to 3.41 s. No write was undone. These are the lab's versions of that seed's faults, on one machine |
 
 In the first, the gateways' logs gave the reason for each linked SlowDown. The 55 that the bucket had left unanswered took 21.6 to 29.3 s, and the 1,266 that waited for their key took 1.6 to 16.7 s.
 All 20 that the old rules blamed came within 60 s of one of the 55, on its key. The other three were two copies and a Complete that had been kept alive for over 10 s, and the access log had each as a 503.
+
+In seed 290130105, 29 violations were those two mistakes again. One was a third: a refusal took 10.1 s, of which the checker's own proxy had held the write for 4.
+The other 758 are true: 750 stalls of over 3 s beside one node's fault, and eight 503s of agents that came late, or with no gateway at fault. They are put down to [full cores](bug-full-cores-stall-requests.md).
+These clients alone keep five cores over 90 % busy. All but ten fell in five minutes in which tests and builds ran on the same cores, some under the race detector, and those ten beside the reproductions.
+In each such stretch the median PUT took 1.2 to 5 s where it had taken 0.8, and the slowest requests straight to the bucket were mostly slower too.
+
+At f0b1167, the 45 reproductions that had disproved a sentence of the documents at ced245f all held, and so did that of [the checker's search](bug-checker-drowns-in-failed-expiring-puts.md).
 
 ## At 20a6b0f, and while format 5 was landing
 

@@ -69,5 +69,6 @@ Four more runs passed once each, and were left out of the suite for their time. 
 - Just under half of the reads were of striped objects, since `--chores` lists so much.
 
 The first two were the checker's mistakes, and [its rules were replaced](test-changes.md#two-rules-for-writes-through-agents). Judged again, the same history breaks only the third demand.
+That one now [leaves out those listings](test-changes.md#the-checkers-rules-for-locks-long-copies-wrong-clocks-listings-and-leases). The history was not kept, so it has not been judged by that.
 
 **A looser demand was not taken.** It would have let a read show that a fault of the bucket bit, where a write must now. In a tour, the bucket's kill and its pause each held 16 writes, so there is no need.

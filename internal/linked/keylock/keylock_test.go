@@ -191,6 +191,8 @@ func TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne(t *testing.T) 
 type stillCatalog struct {
 	clientv3.KV
 	answer *clientv3.TxnResponse
+	// It answers nothing before elected.
+	elected time.Time
 }
 
 func (c *stillCatalog) Txn(ctx context.Context) clientv3.Txn { return &stillTxn{catalog: c, ctx: ctx} }
@@ -211,29 +213,55 @@ func (x *stillTxn) Commit() (_ *clientv3.TxnResponse, err error) {
 	if x.catalog.answer == nil {
 		x.catalog.answer, err = x.catalog.KV.Txn(x.ctx).Then(x.ops...).Commit()
 	}
+	time.Sleep(time.Until(x.catalog.elected))
 	return x.catalog.answer, err
 }
 
-// A gateway without its bucket may renew for 1 s more, and the two make the 3 s for which one node's fault may stall others.
-func TestAChangeBehindASilentOneIsRefusedInTwoSeconds(t *testing.T) {
-	t.Parallel()
+// behindASilentOne returns a change that can wait on the fake clock.
+func behindASilentOne(t *testing.T) (*Hold, *stillCatalog) {
 	etcd := etcdtest.Start(t)
 	mustTake(t, etcd, "", "k").Release([]string{"k"})
 	joined, err := Join(t.Context(), etcd, []string{"k"}, "", func() bool { return false })
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer joined.Release(nil)
-	rival := &Hold{etcd: &stillCatalog{KV: etcd}, id: joined.id, names: joined.names}
+	t.Cleanup(func() { joined.Release(nil) })
+	catalog := &stillCatalog{KV: etcd}
+	rival := &Hold{etcd: catalog, id: joined.id, names: joined.names}
 	if _, err := rival.ahead(t.Context(), nil); err != nil {
 		t.Fatal(err)
 	}
+	return rival, catalog
+}
+
+// A gateway without its bucket may renew for 1 s more, and the two make the 3 s for which one node's fault may stall others.
+func TestAChangeBehindASilentOneIsRefusedInTwoSeconds(t *testing.T) {
+	t.Parallel()
+	rival, _ := behindASilentOne(t)
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		if err := rival.Await(t.Context()); !errors.Is(err, errStuck) || time.Since(began) > 2*time.Second {
 			t.Errorf("got %v after %v", err, time.Since(began))
 		}
 	})
+}
+
+// The third second is for the change's other steps, which an election holds up too.
+func TestAChangeOfALockedKeyIsRefusedInTwoSecondsAcrossAnElection(t *testing.T) {
+	t.Parallel()
+	rival, catalog := behindASilentOne(t)
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		catalog.elected = began.Add(1200 * time.Millisecond)
+		if err := rival.Await(t.Context()); !errors.Is(err, errStuck) {
+			t.Fatalf("got %v", err)
+		}
+		if took := time.Since(began); took > 2*time.Second {
+			failure = fmt.Errorf("it was refused after %v", took)
+		}
+	})
+	knownissue.Expect(t, "bug-linked-wait-and-election-add-up.md", failure)
 }
 
 // pausedMember takes the first transaction, and answers nothing.
