@@ -4,6 +4,7 @@
 
 **How it showed.** Three times in 255,703 operations, on cores that were 90 to 96 % busy. A DELETE of a key that an earlier loss of power had left locked took 3.02 s, and later 3.05 s, each time across an election.
 Its other tries took 1.7 to 2.2 s. And a PUT waited 3.41 s behind a DELETE on a gateway that had just been cut off for 5 s.
+In seed 243299635, twelve changes of locked keys took 3.2 to 7.8 s in the 15 s after a majority had returned, and four of them got 503. Why is not known.
 
 **Cause.** A change waits 1.5 s for a sign of life from the key's holder. An election does not count towards that, since nobody can renew meanwhile, so the two add up.
 In the third case the holder's DELETE ended only 2.6 s after the cut had. Presumably it renewed its place again meanwhile, and so passed for a slow, sound write.
@@ -12,6 +13,6 @@ In the third case the holder's DELETE ended only 2.6 s after the cut had. Presum
 
 **What a user can do.** Nothing is needed.
 
-**Test.** `TestAChangeOfALockedKeyIsRefusedInTwoSecondsAcrossAnElection` in `internal/linked/keylock`, which is expected to fail. The third case has no test.
+**Test.** `TestAChangeOfALockedKeyIsRefusedInTwoSecondsAcrossAnElection` in `internal/linked/keylock`, which is expected to fail. The other cases have no test.
 
 **Cost.** None.

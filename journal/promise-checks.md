@@ -271,6 +271,9 @@ These runs had five cores of a busy machine, which builds, unit tests and the li
 | 20a6b0f | 290130105 | all kinds, `--duration 20m` | 430,679 | 601 | 152 | **failed**, with 788 violations and no wrong answer; see below |
 | 20a6b0f | 1 | `--idle --only '^long-gateway-pause$' --duration 20s --time-scale 120 --clients 8 --rate 30 --up=--agents=1 --up=--tls`, two gateways | 2,766 | 3 | 85 | passed, by the new rule. The killed agent's leases kept 338 MB for about half an hour, as long as its largest ticket lasts, and then the bucket was clean |
 | beeea80 | 41031 | `--clients 32 --rate 150 --up=--agents=2 --up=--tls --retries --parts --linked --expiring-keys --only '^(one-way-\|power-\|clients-)' --duration 9m` | 255,703 | 486 | 114 | **failed**: [three linked changes stalled](bug-linked-wait-and-election-add-up.md) for 3.02 to 3.41 s. No write was undone. These are the lab's versions of that seed's faults, on one machine |
+| f57680c | 243299635 | all kinds, `--duration 20m` | 634,021 | 799 | 143 | **failed**, with 20 violations of times and no wrong answer; see below |
+| f57680c | 101568324 | all kinds, `--chores --only '^long-gateway-cut$' --duration 40s` | 41,856 | 3 | 73 | passed. 52 % of all reads were striped, so the old demand would have held too |
+| f57680c | 1 | `--only '^cold-outage$' --time-scale 120 --clients 8 --rate 30`, two gateways | 3,582 | 4 | 48 | passed; the longest wait was 28.0 s |
 
 In the first, the gateways' logs gave the reason for each linked SlowDown. The 55 that the bucket had left unanswered took 21.6 to 29.3 s, and the 1,266 that waited for their key took 1.6 to 16.7 s.
 All 20 that the old rules blamed came within 60 s of one of the 55, on its key. The other three were two copies and a Complete that had been kept alive for over 10 s, and the access log had each as a 503.
@@ -279,6 +282,13 @@ In seed 290130105, 29 violations were those two mistakes again. One was a third:
 The other 758 are true: 750 stalls of over 3 s beside one node's fault, and eight 503s of agents that came late, or with no gateway at fault. They are put down to [full cores](bug-full-cores-stall-requests.md).
 These clients alone keep five cores over 90 % busy. All but ten fell in five minutes in which tests and builds ran on the same cores, some under the race detector, and those ten beside the reproductions.
 In each such stretch the median PUT took 1.2 to 5 s where it had taken 0.8, and the slowest requests straight to the bucket were mostly slower too.
+
+Seed 243299635 had its cores to itself, but for one small test. No request hung for 30 s, and none of its violations is known to be the checker's:
+
+- **Sixteen are of twelve changes of locked linked keys**, 3 to 15 s after a majority's cut was undone, when every member and gateway had served again. Four got 503 because a call for the lock took its whole 5 s, and eight got SlowDown after 3.2 to 4.0 s.
+  That is within the 20 s of the table, but not within the checker's reading of it, which runs with `--up=--tls` have escaped until now. **The cause was not found**, and there is no test. It is noted with [the other waits for a locked key](bug-linked-wait-and-election-add-up.md).
+- Two linked reads stalled for 3.3 and 3.5 s, over 10 s after a fault had ended. A read waits for a key that is being written, and a second longer since 1047dec; that this was the cause was not shown.
+- A PUT stalled for 3.2 s across an election, and one of a contested linked key for 3.3 s beside a member's wipe.
 
 At f0b1167, the 45 reproductions that had disproved a sentence of the documents at ced245f all held, and so did that of [the checker's search](bug-checker-drowns-in-failed-expiring-puts.md).
 

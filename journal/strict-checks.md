@@ -13,7 +13,7 @@ A review of ced245f listed 24 checks that proved less than they seemed to. This 
 | The suite ran the checker without agents, long episodes, `--retries`, `--transfers`, `--parts`, `--chores`, `--slips`, `--days` or `--idle` | `test/clients_and_episodes_test.go` has seven short runs with all of these | They have one long episode of nine, and agents meet only pauses and kills of gateways and agents |
 | Any write's 503 through an agent was excused, for up to 30 s | It must name the victim, and come within the guide's time (`RuleAgentGivesUp`) | That time is 4 s, or 10 s if the gateway has lost only the bucket |
 | A victim could fail with any status until 20 s after its fault | Only with 503 or a broken connection, and only until it serves (`RuleExcuse`). A member is lost only until it serves | A fault of the bucket still excuses 503 for 20 s after its end |
-| No outage of the bucket outlasted the 30 s of `RuleNoHang` | Episode `cold-outage` lasts 40 s, beside 600 cold readers | Not in the suite, and not in the runs below |
+| No outage of the bucket outlasted the 30 s of `RuleNoHang` | Episode `cold-outage` lasts 40 s, beside 600 cold readers | Not in the suite. It [passed once](promise-checks.md#the-checkers-own-mistakes) |
 | `RuleGoodput` failed by chance | [Its window](test-changes.md#the-window-of-a-backlog) holds whole writes, and only the store's own bucket is capped | `backlog` and `wide-overflow` are not in the suite |
 | Clocks were ten minutes wrong at most, and clients asked only If-Modified-Since | Episode `skew-by-days`, beside a lifecycle rule, and the other conditions by date. Both are in the suite | |
 | Nothing counted the blocks that a fault met, and no bug was planted in reading ahead | A run with `--stream` fails unless a gateway's fault met a download half way. Such a bug is planted, and caught | It counts downloads and not blocks. Nothing counts what was read ahead |
