@@ -263,3 +263,20 @@ func TestACommitThatIsUnderWayDoesNotEnterTheLogOfAnEarlierState(t *testing.T) {
 		}
 	})
 }
+
+func TestALookForSegmentsAtSlowListingsEndsInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWitnessing(t)
+		time.Sleep(time.Second)
+		w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+			time.Sleep(3800 * time.Millisecond)
+			return backingtest.None
+		})
+		began := time.Now()
+		_, err := w.Lacking(t.Context(), []stripe.Blob{storetest.Tier{}.NewBlob(stripe.ContentID{1}, 100<<30)})
+		if took := time.Since(began); took > 20*time.Second || !errors.Is(err, object.ErrBusy) {
+			t.Errorf("after %v: %v", took, err)
+		}
+		time.Sleep(time.Minute) // for the hedges under way
+	})
+}

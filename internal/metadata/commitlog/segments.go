@@ -23,6 +23,8 @@ const (
 	maxSegmentListings = 4 * parallelListings
 	// longestListingWait and requestLimit together keep a refusal within 10 s.
 	longestListingWait = 4 * time.Second
+	// longestLook leaves the commit its time, before a client has heard nothing for 30 s.
+	longestLook = 10 * time.Second
 )
 
 // Lacking returns those blobs of one content that the bucket does not hold whole. A client's commit that
@@ -56,8 +58,10 @@ func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blo
 		return nil, fmt.Errorf("%w: too many requests are looking for their segments", object.ErrBusy)
 	}
 	defer l.segmentListings.Release(listings)
+	ctx, end := context.WithTimeout(ctx, longestLook)
+	defer end()
 	gone, err := lacking(ctx, insistent{l.cfg.Witness}, blobs)
-	if errors.Is(err, backing.ErrThrottled) {
+	if errors.Is(err, backing.ErrThrottled) || err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrBusy, err)
 	}
 	if err != nil {
