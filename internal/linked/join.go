@@ -85,7 +85,9 @@ func (c *change) joiningID() string {
 }
 
 // joinNote names a key's note, which holds the joining id, a slash, and the key as it was spelt.
-func (c *change) joinNote() string { return "joining\x00" + c.keyName(c.request) }
+func (c *change) joinNote() string { return c.joinNoteOf(c.request) }
+
+func (b *Bucket) joinNoteOf(r Request) string { return "joining\x00" + b.keyName(r) }
 
 // ownJoin is what a Complete notes.
 func (c *change) ownJoin() string {

@@ -58,7 +58,7 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		if known, ok := b.remembered.Get(key); ok && known.under.ID == now.ID {
 			return known, nil
 		}
-		if b.lastsUnder(now, key) {
+		if b.mayRemember(ctx, now, key) {
 			lastsUnder = now
 		}
 	}

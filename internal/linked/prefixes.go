@@ -19,8 +19,8 @@ import (
 	"mayfly/internal/object"
 )
 
-// handoverTime outlasts the lock of a change that was admitted before a declaration.
-const handoverTime = time.Minute
+// handoverTime outlasts a Complete that was admitted before a declaration, and its lock.
+const handoverTime = joinStall + time.Minute
 
 var errFrozen = Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
 
@@ -78,6 +78,16 @@ func (b *Bucket) declare(ctx context.Context) error {
 // lastsUnder reports whether a key is sure to name an object that no gateway changes while a declaration stands.
 func (b *Bucket) lastsUnder(d *declaration, key string) bool {
 	return b.covers(key) && d.link().covers(key) && (!d.Replaces || time.Since(d.seen) > handoverTime)
+}
+
+// mayRemember is lastsUnder, unless a join may still be at work on the key. That can outlast any lock.
+func (b *Bucket) mayRemember(ctx context.Context, d *declaration, key string) bool {
+	lasts := b.lastsUnder(d, key)
+	if !lasts || !d.Replaces {
+		return lasts
+	}
+	joining, err := b.set.config.Note(ctx, b.joinNoteOf(Request{Key: key}))
+	return err == nil && joining == ""
 }
 
 // lasting goes by the declaration that was read last. Lookup reads it for each key that this gateway's file covers.

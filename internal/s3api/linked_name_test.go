@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/s3api"
@@ -88,4 +89,18 @@ func TestALinkOpensThoughTheCatalogIsFull(t *testing.T) {
 			return set(ctx, name, text)
 		}
 	}).do("GET /refs", "").is("200")
+}
+
+func TestAWriteIsNotUndoneByTheRolloutOfAnotherEndpoint(t *testing.T) {
+	t.Parallel()
+	var config, elsewhere linked.Config
+	old := newLinkRig(t, func(c *linked.Config) { config = *c })
+	newLinkRig(t, func(c *linked.Config) { elsewhere = *c })
+	config.Links = elsewhere.Links
+	restarted := old.startWithPrefixes(t, config, "fixed/")
+	var failure error
+	if old.do("PUT /refs/k", "new").status == 200 && restarted.do("GET /refs/k", "").status == 404 {
+		failure = errors.New("the acknowledged write is not at the new endpoint")
+	}
+	knownissue.Expect(t, "bug-linked-endpoints-differ-in-a-rollout.md", failure)
 }
