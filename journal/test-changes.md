@@ -1142,3 +1142,7 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 
 `TestALongCompleteThatOutlastsItsLockCannotReviveAKey` listed 100 parts and had uploaded one, so its Complete could never have made an object. It now uploads all of them. Its demands are the same.
 `TestAnOlderStoreShowsOverHowManyServersItIsSpread` now also reads the refusal's advice, whose last words a tester found garbled.
+
+## Stalled requests and many rules
+
+`TestStalledRequestsHoldNoneOfTheirBucketsManyRules` replaced the tier while its last GET could still be reading ahead, and the race detector once failed it for that. The stalling tier is now put in first, and switched on at the same point. The load and the limit are the same.

@@ -77,6 +77,10 @@ func TestStalledUploadsHoldLittleOfASmallGatewaysMemory(t *testing.T) {
 func TestStalledRequestsHoldNoneOfTheirBucketsManyRules(t *testing.T) {
 	const buckets = 40
 	s, c := withBucket(t)
+	var stalls atomic.Bool
+	var stalled, requests sync.WaitGroup
+	ended := make(chan struct{})
+	s.tier.Tier = stallingTier{s.tier.Tier, &stalls, &stalled, ended} // now, since a GET still uses the tier after its answer
 	rules := "<LifecycleConfiguration>"
 	for i := range 1000 {
 		rules += fmt.Sprintf("<Rule><ID>%0100d</ID><Status>Enabled</Status><Prefix/><Expiration><Days>%d</Days></Expiration></Rule>", i, 1000-i)
@@ -93,9 +97,7 @@ func TestStalledRequestsHoldNoneOfTheirBucketsManyRules(t *testing.T) {
 	}
 	c.do("GET /bkt0?lifecycle", "").is("200")
 
-	var stalled, requests sync.WaitGroup
-	ended := make(chan struct{})
-	s.tier.Tier = stallingTier{s.tier.Tier, &stalled, ended}
+	stalls.Store(true)
 	before := liveHeap()
 	for i := range 2 * buckets {
 		stalled.Add(2)
@@ -113,19 +115,25 @@ func TestStalledRequestsHoldNoneOfTheirBucketsManyRules(t *testing.T) {
 // stallingTier holds every write and read until the end.
 type stallingTier struct {
 	store.Tier
+	stalls  *atomic.Bool
 	stalled *sync.WaitGroup
 	ended   chan struct{}
 }
 
+func (s stallingTier) stall() {
+	if s.stalls.Load() {
+		s.stalled.Done()
+		<-s.ended
+	}
+}
+
 func (s stallingTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
-	s.stalled.Done()
-	<-s.ended
+	s.stall()
 	return s.Tier.Write(ctx, blob, client, body)
 }
 
 func (s stallingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {
-	s.stalled.Done()
-	<-s.ended
+	s.stall()
 	return s.Tier.Open(ctx, blobs, offset, length, intent)
 }
 
