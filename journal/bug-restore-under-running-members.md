@@ -43,4 +43,4 @@ With the profile `aws` on a busy machine, a Complete of two parts went from 140 
 At first the listings were not hedged, and a Complete got 503 while a fifth of all requests hung (`TestAListingThatHangsFailsNoCopy`).
 Nor were they bounded, and a tester's 256 copies of one large object failed every write, and took the gateway to 3.6 GB. Now requests for the same bytes share a look, and a gateway has 128 listings under way
 at most (`TestACrowdOfCopiesSendsTheBucketFewListings`). So it copies or completes only about four large objects at a time, and a request that has waited 4 s for that gets 503 SlowDown.
-So does one whose look takes 10 s (`TestALookForSegmentsAtSlowListingsEndsInTime`), as that of several gigabytes does once each listing takes over a second. While a listing takes over 4 s, all of them get 503, although PUTs go on.
+So does one whose look takes 10 s (`TestALookForSegmentsAtSlowListingsEndsInTime`), as that of several gigabytes does once each listing takes over a second. Each 512 GiB add 10 s; nothing that large was tried. While a listing takes over 4 s, all of them get 503, although PUTs go on.

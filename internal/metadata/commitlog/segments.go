@@ -23,8 +23,10 @@ const (
 	maxSegmentListings = 4 * parallelListings
 	// longestListingWait and requestLimit together keep a refusal within 10 s.
 	longestListingWait = 4 * time.Second
-	// longestLook leaves the commit its time, before a client has heard nothing for 30 s.
-	longestLook = 10 * time.Second
+	// longestLook leaves the commit its time, before a client has heard nothing for 30 s. It is given once more
+	// for each bytesPerRound, which fill about a page in every folder, or the largest uploads could never be completed.
+	longestLook   = 10 * time.Second
+	bytesPerRound = 512 << 30
 )
 
 // Lacking returns those blobs of one content that the bucket does not hold whole. A client's commit that
@@ -48,8 +50,9 @@ func (l *Log) Lacking(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, 
 }
 
 func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
-	var listings int64
+	var listings, size int64
 	for _, b := range blobs {
+		size += b.Size
 		listings = min(listings+int64(b.Stripes()), parallelListings)
 	}
 	waiting, cancel := context.WithTimeout(ctx, longestListingWait)
@@ -58,7 +61,7 @@ func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blo
 		return nil, fmt.Errorf("%w: too many requests are looking for their segments", object.ErrBusy)
 	}
 	defer l.segmentListings.Release(listings)
-	ctx, end := context.WithTimeout(ctx, longestLook)
+	ctx, end := context.WithTimeout(ctx, longestLook*time.Duration(1+size/bytesPerRound))
 	defer end()
 	gone, err := lacking(ctx, insistent{l.cfg.Witness}, blobs)
 	if errors.Is(err, backing.ErrThrottled) || err != nil && ctx.Err() != nil {
