@@ -46,7 +46,7 @@ From run 11 on, 44, 273 and 118 linked changes were held up as P101 allows. Thei
 1. Where b and f occurred, the judge also reported P3 and P6. Those reports vanish with `--as-plain`, so they follow from b and f.
 2. One listing broke P14 in each of these runs. Two showed a temporary file of versitygw's, and the third, with a wrong size, came from that server directly. They are not Mayfly's, and the judge still reports them.
 3. The judge also reported P87, and in run 12 P58, wrongly: boto3 shows a 503 in the body of a long copy or Complete as a 500, and the log had the 503.
-   For such an answer after 10 s it now demands that line. Nobody else has checked that change yet.
+   For such an answer after 10 s it now demands that line. [A second reader agreed](test-changes.md#a-second-reading-of-all-changes-since-20a6b0f).
 
 **The judge can fail.** Each of the six kinds of `--plant` was caught in the record of run 4.
 

@@ -1088,7 +1088,7 @@ Clients with expiring keys keep clocks of their own, so a run that has those bes
 
 ## The checker's rules for locks, long copies, wrong clocks, listings and leases
 
-**Awaiting a second reader.** No seed, load or episode was changed, and no time of the table. [The runs](promise-checks.md#the-checkers-own-mistakes) are recorded.
+No seed, load or episode was changed, and no time of the table. [The runs](promise-checks.md#the-checkers-own-mistakes) are recorded.
 
 | rule | why it was wrong | what it is now | test |
 | --- | --- | --- | --- |
@@ -1105,15 +1105,17 @@ With `--up=--tls` the checker could not ask the members anything. So it took mem
 
 ## The agent's count of connections no longer depends on time
 
-**Awaiting a second reader.** `TestBodiesOfEverySizeArriveWhole` counted connections and blocks on the real clock. A download that takes 0.5 s renews its lease, a probe comes every 0.5 s, and a block that waits 1.4 s is asked for again.
+`TestBodiesOfEverySizeArriveWhole` counted connections and blocks on the real clock. A download that takes 0.5 s renews its lease, a probe comes every 0.5 s, and a block that waits 1.4 s is asked for again.
 Each rightly costs a connection or a request. Stopped for 1.5 s after every 0.3 s, the old test failed on both transports.
 
 It now runs with a clock that stands still, and beside the other tests again. Its reads and its count of blocks are the same, and it allows three connections where it allowed five. Its object is no longer written through the agent,
 since a write needs the clock; `putLong` does that in the other tests. It passed 100 times in a row, and under those stops. It fails if a block's connection is not kept, and if a fast client loses its blocks.
+
 ## Format 5
 
 `TestTheHeadKeepsProgramsOfDifferentFormatsApart` and `TestAnUpgradeUnderLoadLosesNothing` name format 5 where they named 4. The first now also demands that a head of format 4 is refused.
 `TestAfterAnUpgradeNoNumberIsFreeForAnOlderAppender` shares its check with a new test, and demands what it did.
+
 ## A link whose name a bucket has taken
 
 `TestAGatewayServesNoLinkWhoseNameABucketHasTaken` was expected to fail. It is a plain test now, and stricter: it demands 503, also for listings, changes and copies, where it took any answer but the linked object.
@@ -1146,3 +1148,23 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 ## Stalled requests and many rules
 
 `TestStalledRequestsHoldNoneOfTheirBucketsManyRules` replaced the tier while its last GET could still be reading ahead, and the race detector once failed it for that. The stalling tier is now put in first, and switched on at the same point. The load and the limit are the same.
+## A second reading of all changes since 20a6b0f
+
+A reviewer who wrote none of them read every change to an existing test, checker rule or trial, recorded above or not. No seed, load or time of the table was changed. Two had become looser than they need be, and are mended.
+
+| change | verdict |
+| --- | --- |
+| The salvage tests' operator vouches for creations | **Too loose, and mended.** No test of a `history` then ran salvage as an operator does by default, without `--created-by`. Now all do again. Only `TestSalvageOfRandomHistoriesOfOlderFormats` must differ from 20a6b0f: it lets the heir have a bucket that the report calls ownerless, and then salvages again with the operator's word, and excuses nothing. The promise allows that, since the report names the bucket |
+| `--idle` waits for the tickets of killed agents | The old rule was wrong: the contract's 90 minutes are about instances and the bill, and the guide promises those leases. **But it allowed 5 minutes for rounding**, which is 10 s since restarts no longer prolong a lease. It now allows one. No run with `--idle` was made after that |
+| The checker's other seven rules, and its use of TLS | Accepted. Each excuse is one that the contract or a guide of 20a6b0f gives, and has a test of its edges. The guide left out that a linked copy or Complete is kept alive, which 20a6b0f did too |
+| `TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt` begins with another PUT | Accepted. The new case's 412 needs a key that exists. The old cases demand the same |
+| `TestBodiesOfEverySizeArriveWhole`, and the rig's `eventually` | Accepted, and stricter. No promise bounds the connections of a slow read |
+| Format 5, in the head's test and the upgrade's | Accepted, and stricter |
+| Eight tests that lost `knownissue`: the four above, `TestSalvageOfAnOlderLogGivesNoBucketToAStranger`, `TestASmallStoreWithoutLabelsShowsThatItHasASecondServer`, `TestAnIdleGatewayKeepsABucketThatStoresSegmentsSlowly` and `TestACheckpointAtASlowBucketFailsNoWrite` | Accepted. Each keeps its demands. The small store's old test was wrong, since a store has a log; the new one calls the check itself, and so does not show that a member does |
+| `TestALongCompleteThatOutlastsItsLockCannotReviveAKey` | Accepted |
+| `pinnedCluster` counts pins where it counted their bytes; `idleCompletes` has more cases; the rigs have new options | Accepted. None demands less |
+| The trial `careless` lets a member write `epochs/`, `servers/` and `whole/` | Accepted. P45 and the guide forbid commits, and any write to the log or of a segment still fails the trial |
+| The trial `twins` waits up to 10 s for a line of the log | Accepted. P108 sets no time, and the line must still come |
+| The trial `log` stays within S3's limits | Accepted. A request beyond them is refused before the log, and so tried nothing. It still demands that each large kind of change but a copy succeeded, and it then found a bug |
+
+One promise was narrowed, as a fix's cost: a linked read now needs a catalog majority. The contract allows 503 there.

@@ -35,9 +35,6 @@ const (
 	labelTime  = 500 * time.Millisecond
 )
 
-// maxParts is S3's limit.
-const maxParts = 10_000
-
 var errRestless = fmt.Errorf("%w: the key is written too often to tell which version was read", object.ErrBusy)
 
 // The ETags that versitygw makes: an MD5, one of parts, or with --data-integrity-etag, a checksum.
@@ -122,7 +119,7 @@ func (b *Bucket) etagOf(ctx context.Context, key string, body io.Reader, size in
 			return "", err
 		}
 		first.Body.Close()
-		partSize = max(first.ContentLength, size/maxParts+1)
+		partSize = max(first.ContentLength, size/object.MaxParts+1)
 	}
 	var sums []byte
 	for left := size; left > 0 || sums == nil; left -= partSize {

@@ -3,7 +3,8 @@ package linked
 // This file sees to it that a change is answered within 30 s, though each of its steps may take nearly as long.
 //
 // The time runs while the client has nothing to do: before its body is asked for, and once all of that has
-// come, but not while the body is being sent again and gets on. A change that is given up in flight locks its key, so one with little time left is not sent.
+// come. It stands still while the body is being sent again and gets on. A change that is given up in
+// flight locks its key, so one with little time left is not sent.
 // See journal/bug-linked-change-hangs-in-sum.md.
 
 import (

@@ -229,7 +229,7 @@ func (c *Command) awaitZero(ctx context.Context, cluster *harness.Cluster) error
 // tickets end, as docs/guide/agent.md gives that. These are real minutes at any time scale. Without agents it is 0.
 func longestLease(ops []history.Op) (longest time.Duration) {
 	const leastLife, lifePerMB = 15 * time.Minute, 10 * time.Second
-	const rounding = 5 * time.Minute // of a lease that outlives its gateway
+	const rounding = time.Minute // each heir of a lease may add 10 s to it
 	for i := range ops {
 		if op := &ops[i]; op.Agent && op.Kind == history.Get {
 			longest = max(longest, leastLife+rounding+time.Duration(op.Version.Content.Size()/1e6)*lifePerMB)

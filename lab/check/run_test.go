@@ -15,7 +15,7 @@ func TestGarbageMayOutlastOnlyTheTicketsOfAgents(t *testing.T) {
 		t.Errorf("a direct read keeps garbage for %v", got)
 	}
 	read.Agent = true
-	if beyond := longestLease([]history.Op{read}) - protocol.TicketLife(size); beyond < 4*time.Minute || beyond > 5*time.Minute {
+	if beyond := longestLease([]history.Op{read}) - protocol.TicketLife(size); beyond < 30*time.Second || beyond > time.Minute {
 		t.Errorf("a read through an agent keeps garbage for %v beyond its ticket", beyond)
 	}
 }

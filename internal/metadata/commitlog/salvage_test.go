@@ -34,6 +34,8 @@ type history struct {
 	fenced  bool            // as logs have been since commands got fences
 	// foreseeing gives commands their forecasts, as in logs since format 4.
 	foreseeing bool
+	// vouching has the operator say who created which bucket.
+	vouching bool
 }
 
 // step is a command, and what the test needs to know about it. A name is "bucket/key", or "bucket/".
@@ -273,10 +275,10 @@ func (h *history) mark() {
 	h.objects[fmt.Sprintf("marks/%020d-%x", math.MaxUint64-h.head.Number, h.head.Hash)] = nil
 }
 
-// creations is what an operator knows: who has really created which bucket.
+// creations is what a vouching operator knows: who has really created which bucket.
 func (h *history) creations() (all []catalog.Creation) {
 	for _, s := range slices.Concat(h.entries...) {
-		if op, creates := s.Op.(catalog.CreateBucket); creates && s.applied {
+		if op, creates := s.Op.(catalog.CreateBucket); creates && s.applied && h.vouching {
 			all = append(all, catalog.Creation{Bucket: op.Bucket.Name, Owner: op.Bucket.Owner})
 		}
 	}
@@ -470,19 +472,41 @@ func loseEachEntryInTurn(t *testing.T, foreseeing bool) {
 						losses = append(losses, []uint64{number, second})
 					}
 					for _, lost := range losses {
+						h.vouching = false
 						o := h.lose(lost...)
-						o.expectEveryChangeIsTold()
-						o.expectEveryDiscardIsTold()
-						o.expectNoCopyThatWasNeverMade()
-						if !races {
-							o.expectOnlyLostWritesAreLost()
-							o.expectNoKeyHoldsWhatItNeverHeld()
-							o.expectSurvivingWritesAreKept()
+						if !foreseeing {
+							o.excuseOwnerless()
+						}
+						o.expectSound(races)
+						if !foreseeing && len(o.report.Ownerless) > 0 {
+							h.vouching = true
+							h.lose(lost...).expectSound(races)
 						}
 					}
 				}
 			})
 		}
+	}
+}
+
+// excuseOwnerless lets the heir have a bucket that the report calls ownerless. An older log cannot show whose it was.
+func (o outcome) excuseOwnerless() {
+	for _, bucket := range o.report.Ownerless {
+		if name := bucket + "/"; o.got[name] == "heir" && o.want[name] != "" {
+			o.want[name] = "heir"
+		}
+	}
+}
+
+func (o outcome) expectSound(races bool) {
+	o.t.Helper()
+	o.expectEveryChangeIsTold()
+	o.expectEveryDiscardIsTold()
+	o.expectNoCopyThatWasNeverMade()
+	if !races {
+		o.expectOnlyLostWritesAreLost()
+		o.expectNoKeyHoldsWhatItNeverHeld()
+		o.expectSurvivingWritesAreKept()
 	}
 }
 
