@@ -145,7 +145,8 @@ func (b *Bucket) Tags(ctx context.Context, key string) (map[string]string, error
 // If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
 func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
 	var upload struct{ ChecksumAlgorithm string }
-	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: url.Values{"uploadId": {id}, "max-parts": {"1"}}}, &upload)
+	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(object.MaxParts - 1)}} // see hasParts
+	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: query}, &upload)
 	if statusOf(err) != 0 {
 		return "", nil
 	}

@@ -196,3 +196,17 @@ func TestALinkedCompleteAsksOnlyAboutItsLastPart(t *testing.T) {
 	})
 	c.do("POST "+upload, "<CompleteMultipartUpload><Part><PartNumber>600</PartNumber><ETag>"+etagOf("part")+"</ETag></Part></CompleteMultipartUpload>").is("200")
 }
+
+func TestAPartThatIsCopiedToALinkedBucketAsksAboutNoOtherParts(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /bkt/k", "own").is("200")
+	part := "PUT /refs/k?partNumber=1&uploadId=" + c.do("POST /refs/k?uploads", "", "X-Amz-Checksum-Algorithm: SHA256").all("UploadId")
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if query := r.URL.Query(); r.Method == http.MethodGet && query.Has("uploadId") && query.Get("part-number-marker") != "9999" {
+			t.Errorf("it asked for %s", r.URL)
+		}
+		return false
+	})
+	c.do(part, "", "X-Amz-Copy-Source: /bkt/k").is("200")
+}
