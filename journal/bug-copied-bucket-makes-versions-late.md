@@ -10,8 +10,10 @@
 **Fix.** The appender puts that time into the mark's key, by [the clock that the gateways date by](bug-late-write-beside-a-slow-clock.md). So neither a copy, nor a slow write of the mark, nor a wrong clock of the bucket moves it.
 It is in the key because a rebuild lists the marks anyway, and a body would cost a request for each.
 
-A mark that somebody else writes holds no time: a gateway's spare one, a new leader's, or an earlier release's. If it is an entry's first, [the open bug](bug-time-of-effect-is-unknown.md) applies.
+A mark that somebody else writes holds no time: a gateway's spare one, a new leader's, that of the leader's check, or an earlier release's. A tester found that under steady writes the check is ahead of the appender
+nearly every time, so 4 of 585 keys still got 412 with no fault. Entries are applied in order, so a rebuild now also takes the next time that a mark does hold, if that is earlier.
+If no such mark follows soon, [the open bug](bug-time-of-effect-is-unknown.md) applies.
 
-**Test.** `TestACopyOfTheBucketKnowsWhichWritesWereLate` in `internal/store`, which fails without the fix. On a cluster whose marks were all written again before a rebuild, the 412s fell from 10 of 10 to none, and a late write was still known as one.
+**Test.** `TestACopyOfTheBucketKnowsWhichWritesWereLate` and `TestACopyOfTheBucketDatesAnEntryByTheNextMarkThatHoldsATime` in `internal/store`, which each fail without their part of the fix. On a cluster whose marks were all written again before a rebuild, the 412s fell from 10 of 10 to none, and a late write was still known as one.
 
 **Cost.** Format 5. Each election leaves one more empty object, until the next checkpoint.

@@ -5,7 +5,7 @@
 **How it showed.** In two tests, and in a cluster whose nodes were all killed just after a PUT. Two more cases are fixed: [a copied bucket](bug-copied-bucket-makes-versions-late.md), and [a write that is as late as a clock is slow](bug-late-write-beside-a-slow-clock.md). These remain:
 
 - **Too late.** A rebuild replays an entry that has no mark, as when all nodes died within a quarter of a second of it. Its versions count as modified since any time up to the rebuild.
-  If its first mark holds no time, as an earlier release's does not, they count so up to when that mark was last written or copied. `If-Unmodified-Since` then gets 412, and a copy with `x-amz-copy-source-if-modified-since` is made. No read is stale.
+  If its first mark holds no time, as an earlier release's does not, they count so up to when that mark was last written or copied, or up to the next time that a mark holds if that is earlier. `If-Unmodified-Since` then gets 412, and a copy with `x-amz-copy-source-if-modified-since` is made. No read is stale.
 - **Too early.** The leader's clock or the bucket's is at least 3 s slow, a write is held up for about as long before this leader logs it, and the gateways disagree on the time as well, or the leader has heard none yet. A client that downloaded the version before meanwhile, and quotes that time, can get 304 for good.
   If the clock is fast instead, the error is the first kind.
 

@@ -100,12 +100,7 @@ func TestACopyOfTheBucketKnowsWhichWritesWereLate(t *testing.T) {
 		storetest.StartLog(t, s.Catalog, s.Backing) // a new leader marks the last entry again
 		time.Sleep(time.Hour)
 
-		copied := backingtest.New()
-		for _, key := range s.Backing.Keys() {
-			data, err := s.Backing.Get(t.Context(), key)
-			must(t, err)
-			must(t, copied.Put(t.Context(), key, data))
-		}
+		copied := copyOf(t, s.Backing)
 		rebuilt := catalog.New(memkv.New())
 		rebuilt.SetClock((*backing.Clock)(nil))
 		must(t, commitlog.Recover(t.Context(), rebuilt, copied, 2))
@@ -115,6 +110,57 @@ func TestACopyOfTheBucketKnowsWhichWritesWereLate(t *testing.T) {
 			demandModified(t, *found.Version, map[time.Time]bool{found.Version.Modified: false, downloaded: key == "late", quiet: false})
 		}
 	})
+}
+
+// A gateway's spare mark, and that of the leader's check, hold no time.
+func TestACopyOfTheBucketDatesAnEntryByTheNextMarkThatHoldsATime(t *testing.T) {
+	for _, copied := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			s.NotesDelays.Store(true)
+			time.Sleep(time.Minute)
+			downloaded := time.Now().Add(2 * time.Second)
+			slowLog(s, 2600*time.Millisecond)
+			must(t, putting("k", 3)(t.Context(), s))
+			s.Backing.SetHook(nil)
+			time.Sleep(time.Second)
+			for _, key := range s.Backing.Keys() {
+				if strings.HasPrefix(key, "marks/") && strings.Count(key, "-") == 2 {
+					must(t, s.Backing.Put(t.Context(), key[:strings.LastIndex(key, "-")]))
+					must(t, s.Backing.Delete(t.Context(), key))
+				}
+			}
+			time.Sleep(time.Minute)
+			before := time.Now().Add(-30 * time.Second)
+			must(t, putting("next", 3)(t.Context(), s))
+			after := time.Now().Add(30 * time.Second)
+			time.Sleep(time.Hour)
+
+			bucket := s.Backing
+			if copied {
+				bucket = copyOf(t, bucket)
+			}
+			rebuilt := catalog.New(memkv.New())
+			rebuilt.SetClock((*backing.Clock)(nil))
+			must(t, commitlog.Recover(t.Context(), rebuilt, bucket, 2))
+			found, err := rebuilt.Lookup(t.Context(), s.full, "k")
+			must(t, err)
+			demandModified(t, *found.Version, map[time.Time]bool{downloaded: true, after: false})
+			if !copied {
+				demandModified(t, *found.Version, map[time.Time]bool{before: false})
+			}
+		})
+	}
+}
+
+func copyOf(t *testing.T, bucket *backingtest.Fake) *backingtest.Fake {
+	copied := backingtest.New()
+	for _, key := range bucket.Keys() {
+		data, err := bucket.Get(t.Context(), key)
+		must(t, err)
+		must(t, copied.Put(t.Context(), key, data))
+	}
+	return copied
 }
 
 // split is the clock of a member that has heard no gateway. One of its two times is right.

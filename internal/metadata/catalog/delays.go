@@ -70,8 +70,10 @@ func (d *delays) noteDelay(key string, v *object.Version) {
 		return
 	}
 	effective := d.applied
-	if effective.IsZero() {
-		effective = d.timeOfEffect(key, v.Modified)
+	if effective.IsZero() || !d.marked.IsZero() {
+		if t := d.timeOfEffect(key, v.Modified); effective.IsZero() || t.Before(effective) {
+			effective = t
+		}
 	}
 	if effective.Sub(v.Modified) >= longDelay {
 		v.DelayedUntil = effective

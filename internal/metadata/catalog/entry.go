@@ -118,7 +118,7 @@ type Hash [16]byte
 type Entry struct {
 	// Marked is not stored. If set, an earlier catalog had applied the entry by then, on the bucket's clock.
 	Marked time.Time
-	// Applied is not stored. It is like Marked, but on the clock that dates versions.
+	// Applied is not stored. It is like Marked, but on the clock that dates versions. If both are set, the earlier counts.
 	Applied time.Time
 	// Sealed is not stored. If set, this process held all the commands by then, on its monotonic clock.
 	Sealed time.Time

@@ -193,14 +193,20 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 type datedMark struct {
 	mark
 	written time.Time
+	// by is the time that it holds, or else that of the next mark to hold one, since entries are applied in order. It may be zero.
+	by time.Time
 }
 
 // listMarks returns all marks, the oldest first. Of two with one number, that which holds a time is first.
 // The notes under appliedPrefix would not do: before format 4 most marks had none.
 func listMarks(ctx context.Context, bucket backing.Bucket) (marks []datedMark, err error) {
+	var by time.Time
 	err = backing.Walk(ctx, bucket, markPrefix, "", func(e backing.Entry) error {
 		if m, ok := parseMark(e.Key); ok {
-			marks = append(marks, datedMark{m, e.Modified})
+			if m.applied != 0 {
+				by = time.UnixMilli(m.applied)
+			}
+			marks = append(marks, datedMark{m, e.Modified, by})
 		}
 		return nil
 	})
@@ -208,19 +214,19 @@ func listMarks(ctx context.Context, bucket backing.Bucket) (marks []datedMark, e
 	return marks, err
 }
 
-// addTimesOfMarks tells each entry the time that the first mark to cover it holds, or else when that was written.
+// addTimesOfMarks tells each entry the time that the first mark to cover it holds. If that holds none,
+// it tells when that was written, and the next time that a mark does hold.
 //
 // The first release wrote no marks, so whichever covers its entries is as late as the upgrade. It wrote no fences
 // either, and this version makes no version without one.
 func addTimesOfMarks(marks []datedMark, entries []catalog.Entry) {
 	for i, e := range entries {
 		first := sort.Search(len(marks), func(m int) bool { return marks[m].number >= e.Number })
-		switch {
-		case first == len(marks):
-		case marks[first].applied != 0:
-			entries[i].Applied = time.UnixMilli(marks[first].applied)
-		default:
-			entries[i].Marked = marks[first].written
+		if first < len(marks) {
+			entries[i].Applied = marks[first].by
+			if marks[first].applied == 0 {
+				entries[i].Marked = marks[first].written
+			}
 		}
 		entries[i].Prompt = !slices.ContainsFunc(e.Commands, func(c catalog.Command) bool { return c.Fence != nil })
 	}
