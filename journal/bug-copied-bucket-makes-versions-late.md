@@ -14,6 +14,6 @@ A mark that somebody else writes holds no time: a gateway's spare one, a new lea
 nearly every time, so 4 of 585 keys still got 412 with no fault. Entries are applied in order, so a rebuild now also takes the next time that a mark does hold, if that is earlier.
 If no such mark follows soon, [the open bug](bug-time-of-effect-is-unknown.md) applies.
 
-**Test.** `TestACopyOfTheBucketKnowsWhichWritesWereLate` and `TestACopyOfTheBucketDatesAnEntryByTheNextMarkThatHoldsATime` in `internal/store`, which each fail without their part of the fix. On a cluster whose marks were all written again before a rebuild, the 412s fell from 10 of 10 to none, and a late write was still known as one.
+**Test.** `TestACopyOfTheBucketKnowsWhichWritesWereLate` and `TestACopyOfTheBucketDatesAnEntryByTheNextMarkThatHoldsATime` in `internal/store`, which each fail without their part of the fix. On a cluster whose marks were all written again before a rebuild, the 412s fell from 10 of 10 to none, and a late write was still known as one. In the tester's case none of 565 keys got 412.
 
 **Cost.** Format 5. Each election leaves one more empty object, until the next checkpoint.

@@ -9,7 +9,7 @@
 **Fix.** An owner saves its pins in the catalog when they change, at no more than 50 kB/s, and the next owner reads them with its claim. An owner that outlives a rebuild of the catalog saves them again.
 
 **What is left.** Pins are not in the bucket, so they end if the catalog is rebuilt while their owner is down. To keep them there would need a new kind of entry in the log, for a hint. A shard saves
-8,192 stripes at most, and a pin made just before a crash may not have been saved. That a pinned linked object can be loaded again after every gateway has restarted was not tried.
+8,192 stripes at most, and a pin made in the seconds before its owner crashes or stops may not have been saved. That a pinned linked object can be loaded again after every gateway has restarted was not tried.
 
 **Test.** `TestAPinOutlastsItsShardsOwner` in `internal/fleet/directory` fails without the fix. `TestAPinOutlastsTheLossOfTheCatalogWithItsOwner` is expected to fail.
 

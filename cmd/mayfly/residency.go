@@ -48,6 +48,7 @@ type evictCommand struct{ selection }
 
 func (*evictCommand) Help() string {
 	return `Ends any pins too. The objects stay in the bucket, and return to memory when they are read.
+It fails if some have returned before it ends.
 
 Example:
 

@@ -25,7 +25,11 @@ const (
 	loadPoll        = 100 * time.Millisecond
 )
 
-var errNotLoaded = errors.New("did not reach memory in time")
+var (
+	errNotLoaded   = errors.New("did not reach memory in time")
+	errStillPinned = errors.New("a longer pin is still on record: try again")
+	errBack        = errors.New("is in memory again: evict it once nobody reads or writes it")
+)
 
 // Catalog lists objects.
 type Catalog interface {
@@ -97,13 +101,31 @@ func (s Service) Do(ctx context.Context, r Request, progress func(bytes int64)) 
 	}
 	// A second pass, because warming more than fits pushes out what came first.
 	err = s.walk(ctx, r, t.object, func(ctx context.Context, key string, st stripe.Stripe) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		state, err := s.Memory.Stat(ctx, st)
+		state, err := s.confirm(ctx, r, st)
 		t.found(st, state)
 		t.finished(key, st, err, r.Action == Stat)
 	})
 	return t.Result, err
+}
+
+// confirm describes a stripe, and fails if it is not as the action should have left it.
+// It is here that a warm waits for the pins' record, so that one save serves all its stripes.
+func (s Service) confirm(ctx context.Context, r Request, st stripe.Stripe) (pool.StripeState, error) {
+	for start := time.Now(); ; time.Sleep(loadPoll) {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		state, err := s.Memory.Stat(call, st)
+		cancel()
+		switch {
+		case err != nil:
+			return state, err
+		case r.Action == Evict && state.Columns > 0:
+			return state, errBack
+		case r.Action != Warm || state.PinnedFor <= max(0, r.Pin):
+			return state, nil
+		case time.Since(start) > loadTimeout || ctx.Err() != nil:
+			return state, errStillPinned
+		}
+	}
 }
 
 func (s Service) act(ctx context.Context, r Request, t *tally, do func(context.Context, stripe.Stripe) error) error {

@@ -88,3 +88,56 @@ func TestWarmReportsWhatFailedAndEvictUndoesIt(t *testing.T) {
 		}
 	})
 }
+
+func loadsAll(stripe.Stripe) (int, error) { return 14, nil }
+
+// readMeanwhile is a memory in which a reader brings one stripe back.
+type readMeanwhile struct {
+	*memory
+	read stripe.ID
+}
+
+func (m readMeanwhile) Evict(ctx context.Context, s stripe.Stripe) error {
+	if s.ID == m.read {
+		return m.Pin(ctx, s, 0)
+	}
+	return m.memory.Evict(ctx, s)
+}
+
+func TestEvictFailsForWhatIsBackInMemoryButNotForATinyObject(t *testing.T) {
+	objects := append(newCatalog(2), object.Version{Key: "tiny", Size: 1})
+	service := residency.Service{Catalog: objects, Memory: readMeanwhile{&memory{load: loadsAll}, objects[1].Blobs[0].Stripe(0).ID}}
+	r, err := service.Do(t.Context(), residency.Request{Action: residency.Evict}, func(int64) {})
+	if err != nil || r.FailedStripes != 1 || r.Failures["1"] == "" {
+		t.Errorf("evict: %+v, %v", r, err)
+	}
+}
+
+// slowRecord is a memory whose record has pins of six hours until it is saved.
+type slowRecord struct {
+	*memory
+	saved time.Time
+}
+
+func (m slowRecord) Stat(ctx context.Context, s stripe.Stripe) (pool.StripeState, error) {
+	state, err := m.memory.Stat(ctx, s)
+	if time.Now().Before(m.saved) {
+		state.PinnedFor = 6 * time.Hour
+	}
+	return state, err
+}
+
+func TestWarmWaitsUntilALongerPinIsOffTheRecord(t *testing.T) {
+	for _, pin := range []time.Duration{0, time.Minute} {
+		for takes, failures := range map[time.Duration]int{7 * time.Second: 0, time.Hour: 4} {
+			synctest.Test(t, func(t *testing.T) {
+				start := time.Now()
+				service := residency.Service{Catalog: newCatalog(2), Memory: slowRecord{&memory{load: loadsAll}, start.Add(takes)}}
+				r, err := service.Do(t.Context(), residency.Request{Action: residency.Warm, Pin: pin}, func(int64) {})
+				if err != nil || r.FailedStripes != failures || time.Since(start) < 7*time.Second {
+					t.Errorf("pin %v, saved after %v: answered after %v with %+v, %v", pin, takes, time.Since(start), r, err)
+				}
+			})
+		}
+	}
+}

@@ -107,7 +107,8 @@ func (k *Keeper) Place(ctx context.Context, s stripe.Stripe, why fleet.Reason) (
 	return targets, err
 }
 
-// Stat describes a stripe without counting as a use of it.
+// Stat describes a stripe without counting as a use of it. A pin that was ended or
+// shortened still counts while the next owner would inherit it.
 func (k *Keeper) Stat(ctx context.Context, s stripe.Stripe) (pool.StripeState, error) {
 	return k.calls.stat.call(ctx, k.cfg.Fleet.ShardOf(s.ID), s)
 }
@@ -223,7 +224,10 @@ func (s *shard) place(ctx context.Context, r placeRequest) (targets []fleet.Targ
 }
 
 func (s *shard) stat(_ context.Context, st stripe.Stripe) (state pool.StripeState, err error) {
-	s.with(func(p *pool.Pool, now time.Duration) { state = p.Stat(now, st) })
+	s.with(func(p *pool.Pool, now time.Duration) {
+		state = p.Stat(now, st)
+		state.PinnedFor = max(state.PinnedFor, s.recordedPins[st.ID]-now)
+	})
 	return state, nil
 }
 

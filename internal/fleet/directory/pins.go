@@ -4,7 +4,6 @@ package directory
 
 import (
 	"encoding/binary"
-	"maps"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -32,13 +31,15 @@ func (s *shard) recordPins() {
 	for pause := saveGap; sleep.For(s.ctx, pause); {
 		var pins []pool.Pin
 		var version [2]int
+		var ends pinEnds
 		s.with(func(p *pool.Pool, now time.Duration) {
 			version = p.PinsVersion()
 			if version != saved {
 				pins = p.Pins(now, mostSavedPins)
 			}
-			if s.recordedPins != nil { // a save that fails may still land
-				maps.Copy(s.recordedPins, stripesOf(pins))
+			ends = endsOf(pins, now)
+			for id, end := range ends { // a save that fails may still land
+				s.recordedPins[id] = max(s.recordedPins[id], end)
 			}
 		})
 		record := encodePins(pins, time.Now())
@@ -49,23 +50,28 @@ func (s *shard) recordPins() {
 		if err := s.k.ledger.savePins(s.ctx, s.index, s.claim, record); err == nil {
 			saved = version
 			s.mu.Lock()
-			s.recordedPins = stripesOf(pins)
+			s.recordedPins = ends
+			s.savedPins = true
 			s.mu.Unlock()
 		}
 	}
 }
 
-func stripesOf(pins []pool.Pin) map[stripe.ID]bool {
-	ids := make(map[stripe.ID]bool, len(pins))
+// pinEnds says when pins run out, on the shard's clock.
+type pinEnds map[stripe.ID]time.Duration
+
+func endsOf(pins []pool.Pin, now time.Duration) pinEnds {
+	ends := make(pinEnds, len(pins))
 	for _, pin := range pins {
-		ids[pin.Stripe.ID] = true
+		ends[pin.Stripe.ID] = now + pin.For
 	}
-	return ids
+	return ends
 }
 
 // pinMayBeOnRecord reports whether the next owner might pin the stripe again. The caller holds s.mu.
 func (s *shard) pinMayBeOnRecord(id stripe.ID) bool {
-	return s.recordedPins == nil || s.recordedPins[id]
+	_, named := s.recordedPins[id]
+	return named || !s.savedPins
 }
 
 func encodePins(pins []pool.Pin, now time.Time) []byte {

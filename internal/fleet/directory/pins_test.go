@@ -57,13 +57,13 @@ func TestAPinOutlastsItsShardsOwner(t *testing.T) {
 	c.must(c.checkPinsAfterCrash(a, b))
 }
 
-// With many pins, the record is saved only every second or so.
-func TestEvictReturnsOnceThePinIsOffTheRecord(t *testing.T) {
-	c := newCluster(t)
-	a := c.start("a")
+// manyPins has a gateway with so many pins that their record is saved only every second or so.
+func manyPins(t *testing.T) (c *cluster, a *gateway, pinned []stripe.Stripe) {
+	c = newCluster(t)
+	a = c.start("a")
 	c.settle(a)
 	c.write(a)
-	pinned := make([]stripe.Stripe, 2000)
+	pinned = make([]stripe.Stripe, 2000)
 	for i := range pinned {
 		pinned[i] = c.blob.Stripe(0)
 		pinned[i].ID.Index = uint32(1000 + i)
@@ -71,6 +71,25 @@ func TestEvictReturnsOnceThePinIsOffTheRecord(t *testing.T) {
 		c.must(a.Pin(t.Context(), pinned[i], time.Hour))
 	}
 	c.eventually("the pins are on record", func() bool { return c.pinsOnRecord() == len(pinned) })
+	return c, a, pinned
+}
+
+func TestAStripeCountsAsPinnedUntilItsPinIsOffTheRecord(t *testing.T) {
+	c, a, pinned := manyPins(t)
+	for i, s := range pinned[:3] {
+		c.must(a.Pin(t.Context(), s, 0))
+		c.eventually("the pin has ended", func() bool {
+			state, err := a.Stat(t.Context(), s)
+			return err == nil && state.PinnedFor == 0
+		})
+		if n := c.pinsOnRecord(); n != len(pinned)-i-1 {
+			t.Fatalf("after %d pins have ended, %d of %d are on record", i+1, n, len(pinned))
+		}
+	}
+}
+
+func TestEvictReturnsOnceThePinIsOffTheRecord(t *testing.T) {
+	c, a, pinned := manyPins(t)
 	for i, s := range pinned[:4] {
 		c.must(a.Evict(t.Context(), s))
 		if n := c.pinsOnRecord(); n != len(pinned)-i-1 {

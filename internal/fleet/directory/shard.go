@@ -12,7 +12,6 @@ import (
 	"mayfly/internal/fleet/offers"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
-	"mayfly/internal/stripe"
 )
 
 // See journal/recovery-source.md for recoveringFor. tickEvery and saveGap are round numbers that were not measured.
@@ -40,14 +39,17 @@ type shard struct {
 	offers     offers.Board
 	recovering time.Time // when it last was
 	flagged    time.Time // since when the catalog has said so; zero if it does not
-	// recordedPins has the stripes that the catalog's record may name. It is nil until this owner has saved one.
-	recordedPins map[stripe.ID]bool
+	// recordedPins has the pins that the catalog's record may name. Until this owner has saved one, it has those inherited.
+	recordedPins pinEnds
+	savedPins    bool
 }
 
 func newShard(k *Keeper, index int, claim, previous ownership.Claim, handoff pool.Handoff) *shard {
 	s := &shard{
 		k: k, index: index, claim: claim, previous: previous, start: time.Now(), urgent: make(chan struct{}, 1),
 		pool: pool.New(k.cfg.Fleet.Shard(index), claim.Generation(), handoff, rand.Uint64()),
+
+		recordedPins: endsOf(handoff.Pins, 0),
 	}
 	s.ctx, s.stop = context.WithCancel(k.ctx)
 	return s
