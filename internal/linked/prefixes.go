@@ -28,15 +28,17 @@ var errFrozen = Refusal{http.StatusForbidden, "AccessDenied", "The key is under 
 type declaration struct {
 	ID       string   `json:"id"`
 	Prefixes []string `json:"prefixes"`
-	// Replaces means that other prefixes were in force before.
-	Replaces bool `json:"replaces"`
 
-	seen time.Time // first, by this gateway
+	replaces bool      // other prefixes may have been in force before
+	seen     time.Time // first, by this gateway
 }
 
 func (d *declaration) link() Link { return Link{ImmutablePrefixes: d.Prefixes} }
 
 func (b *Bucket) declarationNote() string { return catalog.PrefixesNote + b.Bucket }
+
+// replacedNote is set before any declaration is removed, and stays. So it does not matter who makes the next, or when.
+func (b *Bucket) replacedNote() string { return b.declarationNote() + "/replaced" }
 
 // declared returns the declaration that stands now.
 func (b *Bucket) declared(ctx context.Context) (*declaration, error) {
@@ -49,6 +51,11 @@ func (b *Bucket) declared(ctx context.Context) (*declaration, error) {
 	if last := b.declaration.Load(); last.ID == now.ID {
 		return last, nil
 	}
+	replaced, err := b.set.config.Note(ctx, b.replacedNote())
+	if err != nil {
+		return nil, err
+	}
+	now.replaces = replaced != ""
 	b.declaration.Store(now)
 	return now, nil
 }
@@ -56,34 +63,40 @@ func (b *Bucket) declared(ctx context.Context) (*declaration, error) {
 // declare comes before a link is opened.
 func (b *Bucket) declare(ctx context.Context) error {
 	own := slices.Sorted(slices.Values(b.ImmutablePrefixes))
-	for mine := (declaration{ID: rand.Text(), Prefixes: own}); ; {
+	mine, _ := json.Marshal(declaration{ID: rand.Text(), Prefixes: own}) // strings always encode
+	for {
 		old, err := b.declared(ctx)
 		if err != nil || old.ID != "" && slices.Equal(old.Prefixes, own) {
 			return err
 		}
-		var text []byte // the old one must be removed first
-		if old.ID == "" {
-			text, _ = json.Marshal(mine) // strings always encode
-		} else {
-			mine.Replaces = true
+		if old.ID != "" {
+			if err := b.removeDeclaration(ctx); err != nil {
+				return err
+			}
 		}
-		err = b.set.config.SetNote(ctx, b.declarationNote(), string(text))
-		lostRace := errors.Is(err, object.ErrPreconditionFailed)
-		if !lostRace && (err != nil || text != nil) {
+		err = b.set.config.SetNote(ctx, b.declarationNote(), string(mine))
+		if lostRace := errors.Is(err, object.ErrPreconditionFailed); !lostRace {
 			return err
 		}
 	}
 }
 
+func (b *Bucket) removeDeclaration(ctx context.Context) error {
+	if err := b.set.config.SetNote(ctx, b.replacedNote(), "yes"); err != nil {
+		return err
+	}
+	return b.set.config.SetNote(ctx, b.declarationNote(), "")
+}
+
 // lastsUnder reports whether a key is sure to name an object that no gateway changes while a declaration stands.
 func (b *Bucket) lastsUnder(d *declaration, key string) bool {
-	return b.covers(key) && d.link().covers(key) && (!d.Replaces || time.Since(d.seen) > handoverTime)
+	return b.covers(key) && d.link().covers(key) && (!d.replaces || time.Since(d.seen) > handoverTime)
 }
 
 // mayRemember is lastsUnder, unless a join may still be at work on the key. That can outlast any lock.
 func (b *Bucket) mayRemember(ctx context.Context, d *declaration, key string) bool {
 	lasts := b.lastsUnder(d, key)
-	if !lasts || !d.Replaces {
+	if !lasts || !d.replaces {
 		return lasts
 	}
 	joining, err := b.set.config.Note(ctx, b.joinNoteOf(Request{Key: key}))

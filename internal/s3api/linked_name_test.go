@@ -3,6 +3,7 @@ package s3api_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"mayfly/internal/base/knownissue"
@@ -103,4 +104,34 @@ func TestAWriteIsNotUndoneByTheRolloutOfAnotherEndpoint(t *testing.T) {
 		failure = errors.New("the acknowledged write is not at the new endpoint")
 	}
 	knownissue.Expect(t, "bug-linked-endpoints-differ-in-a-rollout.md", failure)
+}
+
+// The restarted gateway removes the old declaration, and an election fails the commit of its own. It tries again.
+func TestADeclarationThatIsInterruptedStillWaitsForChangesOnTheirWay(t *testing.T) {
+	t.Parallel()
+	var config linked.Config
+	old := newLinkRig(t, func(c *linked.Config) { config = *c })
+	old.do("PUT /refs/added/k", "first").is("200")
+	deliver := old.holdBack("PUT")
+	old.do("PUT /refs/added/k", "on its way").is("503 ServiceUnavailable")
+
+	interrupted := config
+	interrupted.Links = []linked.Link{config.Links[0]}
+	interrupted.Links[0].ImmutablePrefixes = []string{"added/"}
+	interrupted.SetNote = func(ctx context.Context, name, text string) error {
+		if strings.HasPrefix(name, catalog.PrefixesNote) && strings.Contains(text, "added/") {
+			return errors.New("no leader")
+		}
+		return config.SetNote(ctx, name, text)
+	}
+	links, err := linked.New(t.Context(), interrupted)
+	must(t, err)
+	if links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID") == nil {
+		t.Fatal("the link is open")
+	}
+
+	restarted := old.startWithPrefixes(t, config, "added/")
+	restarted.do("HEAD /refs/added/k", "").has("ETag: " + etagOf("first"))
+	deliver()
+	restarted.do("HEAD /refs/added/k", "").has("ETag: " + etagOf("on its way"))
 }
