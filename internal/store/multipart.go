@@ -92,6 +92,9 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	if err != nil {
 		return object.Version{}, err
 	}
+	if err := s.checkCondition(ctx, b, key, id, c); err != nil {
+		return object.Version{}, err
+	}
 	// The confirmations of the last parts are usually ahead of us in the log. See part.go.
 	err = s.commitComplete(ctx, b, id, &v, c)
 	if errors.Is(err, object.ErrInvalidPart) && slices.ContainsFunc(parts, unconfirmed) {
@@ -102,6 +105,27 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 		err = s.commitComplete(ctx, b, id, &v, c)
 	}
 	return v, err
+}
+
+// checkCondition keeps a Complete that is bound to fail from the appender, which would read all the upload's
+// parts for it while other commits wait. The log judges afresh whatever passes.
+func (s *Store) checkCondition(ctx context.Context, b object.BucketRef, key, id string, c object.Condition) error {
+	if len(c.Match) == 0 && len(c.NoneMatch) == 0 {
+		return nil
+	}
+	found, err := s.catalog.Lookup(ctx, b, key)
+	if err != nil {
+		return unlessRefusal(err)
+	}
+	refusal := c.Check(found.Version)
+	if refusal == nil {
+		return nil
+	}
+	// An earlier try may have succeeded just now. If the upload is still open, none had when we saw the key.
+	if _, err := s.Upload(ctx, b, key, id); err != nil {
+		return unlessRefusal(err)
+	}
+	return refusal
 }
 
 // requireSource adds to c that the key still holds the version from which parts were copied, if any were.

@@ -198,3 +198,37 @@ func TestANewBucketInheritsNoUploads(t *testing.T) {
 		f.released(part.Blob)
 	})
 }
+
+// The appender would read all the upload's parts for it, while other users' commits wait.
+func TestACompleteWhoseConditionFailsStaysOutOfTheLog(t *testing.T) {
+	run(t, func(f fixture) {
+		f.write("k", nil)
+		u := f.upload()
+		part := u.send(1, []byte("part"))
+		before, err := f.Catalog.Head(f.t.Context())
+		f.want(err, nil)
+		_, err = u.complete(object.Condition{NoneMatch: []string{object.Any}}, nil, part)
+		f.want(err, object.ErrPreconditionFailed)
+		after, err := f.Catalog.Head(f.t.Context())
+		f.want(err, nil)
+		if after.Number != before.Number {
+			t.Error("it has taken an entry")
+		}
+	})
+}
+
+func TestAConditionalCompleteIsNotRefusedForItsOwnEarlierTry(t *testing.T) {
+	run(t, func(f fixture) {
+		u := f.upload()
+		part := u.send(1, []byte("part"))
+		ifAbsent := object.Condition{NoneMatch: []string{object.Any}}
+		other := func() {
+			_, err := u.complete(ifAbsent, nil, part)
+			f.want(err, nil)
+		}
+		_, err := u.complete(ifAbsent, other, part)
+		f.want(err, nil)
+		other()
+		f.holds("k", []byte("part"))
+	})
+}
