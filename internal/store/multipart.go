@@ -72,6 +72,7 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (_ object.Version, err error) {
 
 	id := u.ID
+	ctx = s.log.RestingOn(ctx, func(ctx context.Context) error { return s.checkParts(ctx, b, key, id, parts) })
 	if err := s.checkParts(ctx, b, key, id, parts); err != nil {
 		return object.Version{}, err
 	}

@@ -50,7 +50,9 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 
 	content := stripe.NewContentID()
 	defer s.inUse.hold(content)()
-	part, err := s.receive(ctx, s.tier.NewBlob(content, body.Size), body, true)
+	var part object.Part
+	ctx = s.log.RestingOn(ctx, func(ctx context.Context) error { return s.checkBody(ctx, part) })
+	part, err = s.receive(ctx, s.tier.NewBlob(content, body.Size), body, true)
 	if err != nil {
 		s.abandon(part)
 		return object.Version{}, err
@@ -63,6 +65,15 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: began}, &v)
 	s.abandonUnlessJudged(part, err)
 	return v, err
+}
+
+// checkBody fails if the bucket has lost bytes that receive has stored.
+func (s *Store) checkBody(ctx context.Context, part object.Part) error {
+	gone, err := s.log.Lacking(ctx, catalog.BlobsOf(part))
+	if len(gone) > 0 {
+		return fmt.Errorf("%w: the bucket has lost bytes of the body", object.ErrUnavailable)
+	}
+	return err
 }
 
 // receive takes in a body, and returns once its bytes are durable or inline.
@@ -128,6 +139,7 @@ func (s *Store) abandon(part object.Part) {
 // Copy makes key share another key's bytes, in one step. Of the new version it
 // returns the key, size, time and digest.
 func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
+	ctx = s.log.RestingOn(ctx, func(ctx context.Context) error { return s.checkSource(ctx, from) })
 	if err := s.checkSource(ctx, from); err != nil {
 		return object.Version{}, err
 	}

@@ -87,6 +87,7 @@ type Catalog struct {
 	seen     uint64    // an entry that had been applied
 	seenAt   time.Time // when that was asked
 	furthest Sighting
+	opening  Opening // of the catalog that answered last
 	wentBack error
 }
 

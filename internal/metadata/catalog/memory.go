@@ -38,6 +38,13 @@ func (c *Catalog) Furthest() Sighting {
 	return c.furthest
 }
 
+// LastOpening returns the opening of the catalog that answered last.
+func (c *Catalog) LastOpening() Opening {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.opening
+}
+
 // Follows takes note of what a request has found. It returns an error, now and for ever,
 // if that catalog was rebuilt without an entry that had been seen before the request.
 func (c *Catalog) Follows(before, found Sighting) error {
@@ -46,6 +53,7 @@ func (c *Catalog) Follows(before, found Sighting) error {
 	if found.Opening.Lacks(before) && c.wentBack == nil {
 		c.wentBack = wentBack(fmt.Sprintf("the catalog was rebuilt up to entry %d, but this process has seen entry %d", found.Opening.Number, before.Number))
 	}
+	c.opening = found.Opening
 	if found.Number > c.furthest.Number {
 		c.furthest = found
 	}

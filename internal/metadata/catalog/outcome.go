@@ -6,7 +6,9 @@ import "mayfly/internal/stripe"
 type Outcome struct {
 	// Busy means that the appender's queue was full, so it took none of the commands.
 	Busy bool
-	// Results holds one result for each command, unless Busy is set.
+	// Rebuilt means that it took none because its catalog, which has Opening, is newer than the sender's look for their bytes.
+	Rebuilt bool
+	// Results holds one result for each command, unless Busy or Rebuilt is set.
 	Results []Result
 	// Entries holds the number of each command's entry, or 0 if the appender had only its receipt.
 	Entries []uint64
@@ -26,6 +28,7 @@ func DecodeOutcome(data []byte) (Outcome, error) { return decode(data, codeOutco
 
 func codeOutcome(c *coder, o *Outcome) {
 	c.flag(&o.Busy)
+	c.flag(&o.Rebuilt)
 	list(c, &o.Results, codeNestedResult)
 	list(c, &o.Entries, number[uint64])
 	codeOpening(c, &o.Opening)

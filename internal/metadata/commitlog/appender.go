@@ -69,8 +69,8 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestCommit)
 	defer cancel()
-	if err := a.checkFollows(ctx, offer); err != nil {
-		return catalog.Outcome{}, err
+	if refusal, err := a.checkFollows(ctx, offer); err != nil || refusal.Rebuilt {
+		return refusal, err
 	}
 	outcome, err := a.submit(ctx, offer.Commands)
 	if errors.Is(err, object.ErrBusy) {
@@ -94,17 +94,21 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 
 var errEarlierState = errors.New("the bucket has gone back to an earlier state than the sender has seen")
 
-// checkFollows keeps out the commands of a later state, whose bytes may have gone with that. Only a fresh reading refuses them.
-func (a *appender) checkFollows(ctx context.Context, offer Offer) error {
+// checkFollows keeps out commands whose bytes may have gone with a later state. Only a fresh reading refuses them.
+func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outcome, error) {
 	known := a.opening.Load()
-	if len(offer.Commands) == 0 || known != nil && !known.Lacks(offer.Seen) {
-		return nil
+	if len(offer.Commands) == 0 || known != nil && !known.Lacks(offer.Seen) && !offer.lookedBefore(*known) {
+		return catalog.Outcome{}, nil
 	}
 	snapshot, err := a.catalog.Snapshot(ctx)
-	if err == nil && snapshot.Head.Opening.Lacks(offer.Seen) {
-		return errEarlierState
+	if err != nil {
+		return catalog.Outcome{}, err
 	}
-	return err
+	opening := snapshot.Head.Opening
+	if opening.Lacks(offer.Seen) {
+		return catalog.Outcome{}, errEarlierState
+	}
+	return catalog.Outcome{Rebuilt: offer.lookedBefore(opening), Opening: opening}, nil
 }
 
 // run appends until ctx ends.

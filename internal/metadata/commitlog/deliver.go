@@ -26,8 +26,31 @@ type Offer struct {
 	// Store is the tag of the sender's store. An appender of another store refuses them.
 	Store uint64
 	// Seen is how far the sender had seen the log applied. An appender whose catalog lacks that refuses them too.
-	Seen     catalog.Sighting
+	Seen catalog.Sighting
+	// Looked, if set, is the catalog that stood before the sender looked for the commands' bytes. See RestingOn.
+	Looked   catalog.Opening
 	Commands []catalog.Command
+}
+
+func (o Offer) lookedBefore(now catalog.Opening) bool {
+	return o.Looked != catalog.Opening{} && o.Looked != now
+}
+
+type footingKey struct{}
+
+// footing is what RestingOn has noted. Its zero value is for commands that name no bytes.
+type footing struct {
+	opening   catalog.Opening
+	lookAgain func(context.Context) error
+}
+
+// RestingOn returns a context for commits that name bytes in the bucket. Call it before those are stored or looked for.
+//
+// A restore takes the bytes away, and if no entry was written since its snapshot, the log shows nothing of that.
+// So a catalog that has been rebuilt since this call takes the commands only once lookAgain has returned nil.
+// That must not return an object.Refusal, since the old catalog may have logged an earlier try.
+func (l *Log) RestingOn(ctx context.Context, lookAgain func(context.Context) error) context.Context {
+	return context.WithValue(ctx, footingKey{}, footing{l.cfg.Catalog.LastOpening(), lookAgain})
 }
 
 // Members is how a gateway reaches the catalog's members.
@@ -39,11 +62,20 @@ type Members interface {
 
 // deliver sends commands until an appender answers or ctx ends.
 func (l *Log) deliver(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	rest, _ := ctx.Value(footingKey{}).(footing)
+	offer.Looked = rest.opening
 	for pause := firstBackoff; ; pause = min(2*pause, maxResendPause) {
 		before := l.cfg.Catalog.Furthest()
 		outcome, err := l.cfg.Members.Submit(ctx, offer)
 		if err == nil && outcome.Busy {
 			return catalog.Outcome{}, object.ErrBusy
+		}
+		if err == nil && outcome.Rebuilt {
+			if err := rest.lookAgain(ctx); err != nil {
+				return catalog.Outcome{}, unconfirmed(err)
+			}
+			offer.Looked = outcome.Opening
+			continue
 		}
 		if err == nil && len(offer.Commands) > 0 { // an offer of nothing is answered without a look at the catalog
 			err = l.cfg.Catalog.Follows(before, catalog.Sighting{Opening: outcome.Opening, Number: outcome.Number})

@@ -16,6 +16,7 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
+	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
@@ -279,4 +280,47 @@ func TestALookForSegmentsAtSlowListingsEndsInTime(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // for the hedges under way
 	})
+}
+
+// switching is members that are replaced just as the first commit is sent to them.
+type switching struct{ now func() *commitlog.Host }
+
+func (m switching) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
+	return m.now().Submit(ctx, offer)
+}
+
+func TestTheFirstWriteAfterASnapshotEntersARebuiltCatalogOnlyWithItsBytes(t *testing.T) {
+	for restored, want := range map[bool]error{false: nil, true: object.ErrUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			r, ctx := storetest.New(t), t.Context()
+			grow(t, r, 5)
+			b, err := r.Bucket(ctx, "b")
+			must(t, err)
+			bucket := without(t, r)
+			putBack := bucket.Snapshot()
+			members := &replaceable{r.KV}
+			gateway := catalog.New(members)
+			rebuild := sync.OnceValue(func() *commitlog.Host {
+				if restored {
+					putBack()
+				}
+				members.KV = memkv.New()
+				c := catalog.New(members.KV)
+				must(t, commitlog.Recover(ctx, c, bucket, 1))
+				host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone})
+				host.Admit(0)
+				go host.Lead(ctx, c)
+				return host
+			})
+			log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Witness: bucket, Members: switching{rebuild}})
+			s := store.New(store.Config{Catalog: gateway, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
+
+			_, refusal := s.Put(ctx, b.BucketRef, "first", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 2*object.MaxInline)))
+			found, err := gateway.Lookup(ctx, b.BucketRef, "first")
+			must(t, err)
+			if exists := found.Version != nil; !errors.Is(refusal, want) || exists == restored {
+				t.Errorf("restored %v: the PUT gives %v, and its key exists: %v", restored, refusal, exists)
+			}
+		})
+	}
 }
