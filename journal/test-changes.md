@@ -1163,6 +1163,7 @@ A reviewer who wrote none of them read every change to an existing test, checker
 | Eight tests that lost `knownissue`: the four above, `TestSalvageOfAnOlderLogGivesNoBucketToAStranger`, `TestASmallStoreWithoutLabelsShowsThatItHasASecondServer`, `TestAnIdleGatewayKeepsABucketThatStoresSegmentsSlowly` and `TestACheckpointAtASlowBucketFailsNoWrite` | Accepted. Each keeps its demands. The small store's old test was wrong, since a store has a log; the new one calls the check itself, and so does not show that a member does |
 | `TestALongCompleteThatOutlastsItsLockCannotReviveAKey` | Accepted |
 | `pinnedCluster` counts pins where it counted their bytes; `idleCompletes` has more cases; the rigs have new options | Accepted. None demands less |
+| `TestStalledRequestsHoldNoneOfTheirBucketsManyRules` puts its tier in first; the advice on a wrong count is read; a planted bug follows its code; three tests share their set-up with new ones | Accepted. The race was the test's own, and each demands what it did, or more |
 | The trial `careless` lets a member write `epochs/`, `servers/` and `whole/` | Accepted. P45 and the guide forbid commits, and any write to the log or of a segment still fails the trial |
 | The trial `twins` waits up to 10 s for a line of the log | Accepted. P108 sets no time, and the line must still come |
 | The trial `log` stays within S3's limits | Accepted. A request beyond them is refused before the log, and so tried nothing. It still demands that each large kind of change but a copy succeeded, and it then found a bug |
