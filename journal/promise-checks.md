@@ -286,8 +286,8 @@ In each such stretch the median PUT took 1.2 to 5 s where it had taken 0.8, and 
 Seed 243299635 had its cores to itself, but for one small test. No request hung for 30 s, and none of its violations is known to be the checker's:
 
 - **Sixteen are of twelve changes of locked linked keys**, 3 to 15 s after a majority's cut was undone, when every member and gateway had served again. Four got 503 because a call for the lock took its whole 5 s, and eight got SlowDown after 3.2 to 4.0 s.
-  That is within the 20 s of the table, but not within the checker's reading of it, which runs with `--up=--tls` have escaped until now. **The cause was not found**, and there is no test. It is noted with [the other waits for a locked key](bug-linked-wait-and-election-add-up.md).
-- Two linked reads stalled for 3.3 and 3.5 s, over 10 s after a fault had ended. A read waits for a key that is being written, and a second longer since 1047dec; that this was the cause was not shown.
+  That is within the 20 s of the table, but not within the checker's reading of it, which runs with `--up=--tls` have escaped until now. The cause was [a call that was lost between two members](bug-linked-lock-call-is-lost.md), which is mended.
+- Two linked reads stalled for 3.3 and 3.5 s, over 10 s after a fault had ended. Both had [lost a race with an overwrite](bug-linked-read-stalls-across-an-overwrite.md), which is open.
 - A PUT stalled for 3.2 s across an election, and one of a contested linked key for 3.3 s beside a member's wipe.
 
 At f0b1167, the 45 reproductions that had disproved a sentence of the documents at ced245f all held, and so did that of [the checker's search](bug-checker-drowns-in-failed-expiring-puts.md).

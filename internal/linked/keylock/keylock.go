@@ -46,10 +46,13 @@ const (
 	renewPeriod = 250 * time.Millisecond
 	sweepPeriod = 2 * time.Second
 	callTimeout = 5 * time.Second
+	resendGap   = 300 * time.Millisecond
 	// A change waits for stuckTime behind one that shows no life, and otherwise for waitTime. That is
 	// less than the 20 s for which S3 keeps an upload's connection while no bytes come.
 	stuckTime = 1500 * time.Millisecond
 	waitTime  = 15 * time.Second
+	// Of stuckTime, the catalog must have answered promptly for this long. A sound holder can resend a renewal in it.
+	leastSilence = 800 * time.Millisecond
 	// A waiting change looks again after lookGap for each change that is ahead of it, of which there may be longestLine.
 	lookGap     = 4 * time.Millisecond
 	longestLine = 256
@@ -79,9 +82,10 @@ type Hold struct {
 
 	renewed atomic.Pointer[time.Time] // when the last write of the entries that succeeded was sent
 	stop    context.CancelFunc
-	// strayJoin means that a try at joining went unanswered. A member that was paused may pass it on at any time.
-	strayJoin bool
-	forgone   []string // the names that were stuck
+	// strayJoins counts the tries at joining that have no answer. A member that was paused may pass one on at any time.
+	strayJoins atomic.Int64
+	joinTime   time.Duration // how long joining took, until Await has counted it
+	forgone    []string      // the names that were stuck
 }
 
 // Join takes a place in the lines of up to 1,000 names. Changes with the same effect, unless that is
@@ -92,10 +96,12 @@ func Join(ctx context.Context, etcd clientv3.KV, names []string, effect string, 
 	h := &Hold{etcd: etcd, id: rand.Text(), names: slices.Compact(slices.Sorted(slices.Values(names))), effect: effect}
 	var renewing context.Context
 	renewing, h.stop = context.WithCancel(context.WithoutCancel(ctx))
-	if err := h.join(ctx); err != nil {
+	began := time.Now()
+	if err := h.join(ctx, renewing); err != nil {
 		h.Release(nil)
 		return nil, err
 	}
+	h.joinTime = time.Since(began)
 	go h.renew(renewing, canGetOn)
 	return h, nil
 }
@@ -112,14 +118,14 @@ func (h *Hold) Release(inDoubt []string) {
 			deletes = append(deletes, clientv3.OpDelete(h.entry(name)))
 		}
 	}
-	if h.strayJoin {
+	if h.strayJoins.Load() > 0 {
 		deletes = append(deletes, clientv3.OpPut(etcdclient.LockGate, ""))
 	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		_ = insist(context.Background(), waitTime, func(ctx context.Context) error { // or else they lapse
-			_, err := h.etcd.Txn(ctx).Then(nested(deletes)...).Commit()
+			_, err := h.commit(ctx, deletes)
 			return err
 		})
 	}()
@@ -162,15 +168,26 @@ func (h *Hold) write(ctx context.Context, only clientv3.Cmp) (written bool, err 
 
 // join enters all lines in one step, so that two changes are in the same order in each, and cannot wait for each other.
 // It requires that the gate has not been written since, so that Release can end a try that is still on its way.
-func (h *Hold) join(ctx context.Context) error {
+// A try that another has overtaken goes on until held ends: its answer spares the gate a write, which sets all joins back.
+func (h *Hold) join(ctx, held context.Context) error {
 	h.renewed.Store(new(time.Now()))
 	return insist(ctx, callTimeout, func(ctx context.Context) error {
 		now, err := h.etcd.Get(ctx, etcdclient.LockGate)
 		if err != nil {
 			return err
 		}
-		written, err := h.write(ctx, clientv3.Compare(clientv3.ModRevision(etcdclient.LockGate), "<", now.Header.Revision+1))
-		h.strayJoin = h.strayJoin || err != nil
+		open := clientv3.Compare(clientv3.ModRevision(etcdclient.LockGate), "<", now.Header.Revision+1)
+		written, err := resend(ctx, func() (bool, error) {
+			h.strayJoins.Add(1)
+			if held.Err() != nil { // Release may have missed the count
+				return false, held.Err()
+			}
+			written, err := h.write(held, open)
+			if err == nil {
+				h.strayJoins.Add(-1)
+			}
+			return written, err
+		})
 		if err == nil && !written {
 			return errGateWritten
 		}
@@ -180,7 +197,9 @@ func (h *Hold) join(ctx context.Context) error {
 
 // rewrite does nothing once the entries have been removed.
 func (h *Hold) rewrite(ctx context.Context) error {
-	_, err := h.write(ctx, clientv3.Compare(clientv3.Version(h.entry(h.names[0])), ">", 0))
+	_, err := resend(ctx, func() (bool, error) {
+		return h.write(ctx, clientv3.Compare(clientv3.Version(h.entry(h.names[0])), ">", 0))
+	})
 	return err
 }
 
@@ -194,26 +213,41 @@ func (h *Hold) renew(ctx context.Context, canGetOn func() bool) {
 
 // Await waits until no other change of the names can take effect, nor an earlier one of the names in after, which it does not lock.
 // An error wraps object.ErrBusy or object.ErrUnavailable. If it has names that are stuck, a further call is for the others only.
-// It does not count a long look as the other's silence, since nobody can renew during an election.
+// A long look or join counts towards stuckTime, but not towards leastSilence, since nobody can renew during an election.
 func (h *Hold) Await(ctx context.Context, after ...string) error {
 	var seen int64   // the revision of the last sign of life
 	var latest int64 // and the greatest of any entry at that time
 	var silence time.Duration
+	quietSince := time.Now().Add(-h.joinTime)
+	h.joinTime = 0
+	var ahead []*mvccpb.KeyValue
 	for began := time.Now(); ; {
 		looked := time.Now()
-		ahead, err := h.ahead(ctx, after)
-		if err != nil || len(ahead) == 0 {
+		limit := callTimeout
+		if silence > leastSilence { // a look that is held up need not be waited for
+			limit = max(renewPeriod/2, stuckTime-time.Since(quietSince))
+		}
+		found, err := h.ahead(ctx, after, limit)
+		switch {
+		case err == nil && len(found) == 0:
+			return nil
+		case err == nil:
+			ahead = found
+		case silence <= leastSilence, time.Since(looked) < limit:
 			return err
 		}
 		quietest := slices.MinFunc(ahead, byRenewal)
 		if quietest.ModRevision != seen {
+			if seen != 0 {
+				quietSince = time.Now()
+			}
 			seen = quietest.ModRevision
 			latest = slices.MaxFunc(ahead, byRenewal).ModRevision
 			silence = 0
 		}
 		waiting := countChanges(ahead)
 		switch {
-		case silence > stuckTime:
+		case silence > leastSilence && time.Since(quietSince) >= stuckTime:
 			stuck := h.stuck(ahead, latest)
 			h.forgone = append(h.forgone, stuck.names...)
 			return stuck
@@ -249,15 +283,15 @@ func countChanges(entries []*mvccpb.KeyValue) int {
 }
 
 // ahead returns the entries that this change must wait for.
-func (h *Hold) ahead(ctx context.Context, after []string) (entries []*mvccpb.KeyValue, err error) {
+func (h *Hold) ahead(ctx context.Context, after []string, limit time.Duration) (entries []*mvccpb.KeyValue, err error) {
 	reads := []clientv3.Op{clientv3.OpGet(etcdclient.RebuiltPrefix, clientv3.WithPrefix())}
 	names := slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return slices.Contains(h.forgone, name) })
 	for _, name := range slices.Concat(names, after) {
 		reads = append(reads, clientv3.OpGet(line(name), clientv3.WithPrefix()))
 	}
 	var result *clientv3.TxnResponse
-	err = insist(ctx, callTimeout, func(ctx context.Context) (err error) {
-		result, err = h.etcd.Txn(ctx).Then(nested(reads)...).Commit()
+	err = insist(ctx, limit, func(ctx context.Context) (err error) {
+		result, err = h.commit(ctx, reads)
 		return err
 	})
 	if err != nil {
@@ -282,6 +316,37 @@ func (h *Hold) ahead(ctx context.Context, after []string) (entries []*mvccpb.Key
 		return alike || e.CreateRevision >= joined || path.Base(string(e.Key)) == h.id
 	})
 	return slices.Concat(lines[0], others), nil
+}
+
+// commit runs ops that are harmless to repeat. Even reads go through the leader's log, because they are nested.
+func (h *Hold) commit(ctx context.Context, ops []clientv3.Op) (*clientv3.TxnResponse, error) {
+	return resend(ctx, func() (*clientv3.TxnResponse, error) { return h.etcd.Txn(ctx).Then(nested(ops)...).Commit() })
+}
+
+// resend starts a call again, ever less often, until one of them ends. A member passes a transaction on to its leader
+// only once, and does not notice if it is lost on the way. See journal/bug-linked-lock-call-is-lost.md.
+func resend[T any](ctx context.Context, call func() (T, error)) (result T, err error) {
+	type outcome struct {
+		result T
+		err    error
+	}
+	first := make(chan outcome, 1)
+	for gap := resendGap; ; gap *= 2 {
+		go func() {
+			result, err := call()
+			select {
+			case first <- outcome{result, err}:
+			default:
+			}
+		}()
+		select {
+		case o := <-first:
+			return o.result, o.err
+		case <-ctx.Done():
+			return result, ctx.Err()
+		case <-time.After(gap):
+		}
+	}
 }
 
 // insist repeats a call, which must be harmless to repeat, until it succeeds or the time is up.

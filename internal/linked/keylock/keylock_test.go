@@ -13,9 +13,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/object"
@@ -116,10 +118,31 @@ func TestAChangeBehindADeadOneIsRefusedWithin3SecondsDespiteAnElection(t *testin
 	mustTake(t, etcd, "", "k").Release([]string{"k"})
 	began := time.Now()
 	mustBeRefused(t, &electing{KV: etcd}, "", "k")
-	var late error
 	if took := time.Since(began); took > 3*time.Second {
-		late = fmt.Errorf("it took %v", took)
+		t.Errorf("it took %v", took)
 	}
+}
+
+// The holder's request is in TCP's backoff after a cut, while its gateway hears from the bucket again.
+func TestAChangeBehindALiveButHeldUpOneIsAnsweredWithin3Seconds(t *testing.T) {
+	t.Parallel()
+	rival, catalog := behindASilentOne(t)
+	var late error
+	synctest.Test(t, func(t *testing.T) {
+		rival.etcd = scripted{answer: func(context.Context) (*clientv3.TxnResponse, error) {
+			for _, e := range catalog.answer.Responses[0].GetResponseTxn().Responses[1].GetResponseRange().Kvs {
+				e.ModRevision++
+			}
+			return catalog.answer, nil
+		}}
+		began := time.Now()
+		if err := rival.Await(t.Context()); !errors.Is(err, object.ErrBusy) {
+			t.Fatalf("got %v", err)
+		}
+		if took := time.Since(began); took > 3*time.Second {
+			late = fmt.Errorf("it took %v", took)
+		}
+	})
 	knownissue.Expect(t, "bug-linked-wait-adds-to-an-election.md", late)
 }
 
@@ -228,7 +251,7 @@ func behindASilentOne(t *testing.T) (*Hold, *stillCatalog) {
 	t.Cleanup(func() { joined.Release(nil) })
 	catalog := &stillCatalog{KV: etcd}
 	rival := &Hold{etcd: catalog, id: joined.id, names: joined.names}
-	if _, err := rival.ahead(t.Context(), nil); err != nil {
+	if _, err := rival.ahead(t.Context(), nil, callTimeout); err != nil {
 		t.Fatal(err)
 	}
 	return rival, catalog
@@ -250,7 +273,6 @@ func TestAChangeBehindASilentOneIsRefusedInTwoSeconds(t *testing.T) {
 func TestAChangeOfALockedKeyIsRefusedInTwoSecondsAcrossAnElection(t *testing.T) {
 	t.Parallel()
 	rival, catalog := behindASilentOne(t)
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		catalog.elected = began.Add(1200 * time.Millisecond)
@@ -258,10 +280,116 @@ func TestAChangeOfALockedKeyIsRefusedInTwoSecondsAcrossAnElection(t *testing.T) 
 			t.Fatalf("got %v", err)
 		}
 		if took := time.Since(began); took > 2*time.Second {
-			failure = fmt.Errorf("it was refused after %v", took)
+			t.Errorf("it was refused after %v", took)
 		}
 	})
-	knownissue.Expect(t, "bug-linked-wait-and-election-add-up.md", failure)
+}
+
+// scripted is a catalog on the fake clock, whose transactions are answered by a function.
+type scripted struct {
+	clientv3.KV
+	answer func(context.Context) (*clientv3.TxnResponse, error)
+}
+
+func (s scripted) Txn(ctx context.Context) clientv3.Txn { return scriptedTxn{scripted: s, ctx: ctx} }
+
+func (scripted) Get(context.Context, string, ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return &clientv3.GetResponse{Header: &pb.ResponseHeader{}}, nil
+}
+
+type scriptedTxn struct {
+	clientv3.Txn
+	scripted scripted
+	ctx      context.Context
+}
+
+func (x scriptedTxn) If(...clientv3.Cmp) clientv3.Txn        { return x }
+func (x scriptedTxn) Then(...clientv3.Op) clientv3.Txn       { return x }
+func (x scriptedTxn) Commit() (*clientv3.TxnResponse, error) { return x.scripted.answer(x.ctx) }
+
+// losing answers all transactions but the first, which is lost on its way to the leader.
+func losing(answer *clientv3.TxnResponse, answered *atomic.Int64) scripted {
+	var lost atomic.Bool
+	return scripted{answer: func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		if !lost.Swap(true) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		answered.Add(1)
+		return answer, nil
+	}}
+}
+
+func TestATransactionThatIsLostOnItsWayToTheLeaderIsSentAgain(t *testing.T) {
+	t.Parallel()
+	rival, catalog := behindASilentOne(t)
+	calls := map[string]func(context.Context, *Hold) error{
+		"join":    func(ctx context.Context, h *Hold) error { return h.join(ctx, ctx) },
+		"renewal": func(ctx context.Context, h *Hold) error { return insist(ctx, callTimeout, h.rewrite) },
+		"look":    func(ctx context.Context, h *Hold) error { _, err := h.ahead(ctx, nil, callTimeout); return err },
+		"release": func(_ context.Context, h *Hold) error { h.Release(nil); return nil },
+	}
+	for name, call := range calls {
+		synctest.Test(t, func(t *testing.T) {
+			var answered atomic.Int64
+			h := &Hold{etcd: losing(catalog.answer, &answered), id: rival.id, names: rival.names, stop: func() {}}
+			began := time.Now()
+			h.renewed.Store(&began)
+			if err := call(t.Context(), h); err != nil || answered.Load() != 1 || time.Since(began) > time.Second/2 {
+				t.Errorf("a %s got %v after %v, with %d answers", name, err, time.Since(began), answered.Load())
+			}
+		})
+	}
+}
+
+// Otherwise every release would write the gate, and no join would get through.
+func TestASlowCatalogLeavesNoStrayJoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := scripted{answer: func(ctx context.Context) (*clientv3.TxnResponse, error) {
+			sleep.For(ctx, time.Second)
+			return &clientv3.TxnResponse{Succeeded: true}, ctx.Err()
+		}}
+		h, err := Join(t.Context(), slow, []string{"k"}, "", func() bool { return false })
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer h.stop()
+		time.Sleep(time.Second) // a look
+		if strays := h.strayJoins.Load(); strays != 0 {
+			t.Errorf("%d tries count as stray", strays)
+		}
+	})
+}
+
+func TestAnElectionAtAnyMomentOfTheWaitLeavesHalfASecondOfTheThree(t *testing.T) {
+	t.Parallel()
+	rival, catalog := behindASilentOne(t)
+	for start := time.Duration(0); start < stuckTime; start += 50 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			h := &Hold{id: rival.id, names: rival.names, etcd: scripted{answer: func(ctx context.Context) (*clientv3.TxnResponse, error) {
+				if passed := time.Since(began); passed >= start {
+					sleep.For(ctx, start+1500*time.Millisecond-passed)
+				}
+				return catalog.answer, ctx.Err()
+			}}}
+			if err := h.Await(t.Context()); !errors.Is(err, errStuck) || time.Since(began) > 2500*time.Millisecond {
+				t.Errorf("with an election from %v on, got %v after %v", start, err, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestAHolderHasTimeToShowLifeAfterAnElection(t *testing.T) {
+	t.Parallel()
+	rival, catalog := behindASilentOne(t)
+	synctest.Test(t, func(t *testing.T) {
+		elected := time.Now().Add(2 * time.Second)
+		catalog.elected = elected
+		if err := rival.Await(t.Context()); time.Since(elected) < 2*renewPeriod {
+			t.Errorf("got %v, %v after the election", err, time.Since(elected))
+		}
+	})
 }
 
 // pausedMember takes the first transaction, and answers nothing.
