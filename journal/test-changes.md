@@ -1169,6 +1169,7 @@ A reviewer who wrote none of them read every change to an existing test, checker
 | The trial `log` stays within S3's limits | Accepted. A request beyond them is refused before the log, and so tried nothing. It still demands that each large kind of change but a copy succeeded, and it then found a bug |
 
 One promise was narrowed, as a fix's cost: a linked read now needs a catalog majority. The contract allows 503 there.
+
 ## A locked linked key across an election
 
-`TestAChangeOfALockedKeyIsRefusedInTwoSecondsAcrossAnElection` and `TestAChangeBehindADeadOneIsRefusedWithin3SecondsDespiteAnElection` are no longer expected to fail. Their demands are the same.
+`TestAChangeOfALockedKeyIsRefusedInTwoSecondsAcrossAnElection` and `TestAChangeBehindADeadOneIsRefusedWithin3SecondsDespiteAnElection` are no longer expected to fail. Their demands are the same. A second reader agreed.
