@@ -38,10 +38,15 @@ Undoing a late arrival would not help: direct readers see it first, and the byte
 That is mended. From 30 parts on, the next change also aborts an upload whose join has not begun.
 
 A Complete can still land late in three cases. Its client has padded a list of fewer parts to that length. Or the server runs with `--sidecar`, and has reached the last part, after which it no longer misses the upload: that was tried, and revived the key.
-Or, by reading, the removal of an earlier Complete's note is held up until it takes the new one away.
+Or the removal of an earlier Complete's note is held up until it takes the new one away.
+
+That last case is mended in part. A change that had lost its lock while it waited for the bucket, as in a pause, went on to remove whichever note was there. Now it reads the note again, and removes only the one that it has dealt with.
+What remains is a removal that is held between that read and the log, until the lock has passed on and the next Complete is noted. To end that, the log would have to remove a note only if it has a given text.
+It has no such command, and its fences do not apply to notes. That change of the format has not been tried.
 
 **What a user can do.** Reach versitygw directly, or through a proxy that drops a request which it has not passed on within 20 s. Or upload in parts. Keep its metadata in extended attributes, as is its default. S3 needs none of this.
 
 **Test.** `TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain` in `internal/s3api`, which is expected to fail. `TestALongCompleteThatOutlastsItsLockCannotReviveAKey` there fails without what was mended.
+So do `TestACompleteThatHasLostItsLockLeavesALaterOnesNote` and `TestAChangeThatLostItsLockWhileItEndedAJoinLeavesALaterOnesNote`. `TestARemovalThatIsHeldOnItsWayToTheLogLeavesALaterOnesNote` is expected to fail.
 
-**Cost.** If a Complete of 30 parts or more has an unknown fate, and its key is changed before it is repeated, the repeat gets NoSuchUpload.
+**Cost.** If a Complete of 30 parts or more has an unknown fate, and its key is changed before it is repeated, the repeat gets NoSuchUpload. A Complete on versitygw reads the catalog once more.

@@ -47,6 +47,9 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	}
 	b.leaveOut(stuck, changes, outcomes)
 	defer func() { hold.Release(b.namesInDoubt(changes...)) }()
+	if err := b.CheckPlace(sending); err != nil {
+		return nil, err
+	}
 	declared, err := b.declared(sending)
 	if err != nil {
 		return nil, err

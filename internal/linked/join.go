@@ -114,6 +114,18 @@ func (c *change) endJoin(ctx context.Context) error {
 			return err
 		}
 	}
+	return c.removeJoin(ctx, noted)
+}
+
+// removeJoin leaves a later Complete's note alone. There may be one if this change has lost its lock, as in a pause.
+func (c *change) removeJoin(ctx context.Context, ended string) error {
+	noted, err := c.set.config.Note(ctx, c.joinNote())
+	if err != nil || noted == "" {
+		return err
+	}
+	if noted != ended {
+		return errJoining
+	}
 	return c.set.config.SetNote(ctx, c.joinNote(), "")
 }
 
@@ -167,7 +179,7 @@ func (c *change) forgetJoin(ctx context.Context, outcome error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, forgetTime)
 	defer cancel()
-	_ = c.set.config.SetNote(ctx, c.joinNote(), "")
+	_ = c.removeJoin(ctx, c.ownJoin())
 }
 
 // hasParts does not go by the status alone, since a server may list an upload that it lacks as an empty one.

@@ -55,6 +55,8 @@ type Link struct {
 	Bucket   string `json:"bucket"`
 	Endpoint string `json:"endpoint,omitempty"` // empty means AWS itself
 	Region   string `json:"region,omitempty"`   // empty means the gateway's
+	// Moves counts how often the link has been pointed at other data. See moves.go.
+	Moves uint `json:"moves,omitempty"`
 
 	// Without a key, credentials are found as every AWS program finds them, in Profile if it is given.
 	AccessKey string `json:"access_key,omitempty"`
@@ -89,6 +91,8 @@ func (l Link) check() error {
 		return errors.New("give an access_key and a secret_key, or a profile, or none of them")
 	case len(l.Users)+len(l.Readers) == 0:
 		return errors.New("it has no users and no readers")
+	case l.Moves > maxMoves:
+		return fmt.Errorf("its moves are over %d", maxMoves)
 	}
 	return nil
 }
@@ -151,6 +155,7 @@ type Bucket struct {
 	earlierMisses *lru.Cache[string, misses]
 
 	declaration atomic.Pointer[declaration] // see prefixes.go
+	moved       atomic.Bool                 // see moves.go
 
 	// See young.go.
 	keepsFiles atomic.Bool

@@ -190,6 +190,9 @@ func (c *change) lock(ctx context.Context) error {
 
 // prepareKey is Client.Check with what a change of a key needs before it, most of all on a server that keeps files.
 func (c *change) prepareKey(ctx context.Context) error {
+	if err := c.CheckPlace(ctx); err != nil {
+		return err
+	}
 	if err := c.checkDeclared(ctx, c.request.Key); err != nil {
 		return err
 	}

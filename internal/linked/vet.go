@@ -92,6 +92,9 @@ func (b *Bucket) Reaches(ctx context.Context) bool {
 // Vet opens the bucket for use if it does not hold storeID under key. A bucket that refuses
 // to say might be the store's own, and stays closed. Vet must not be called concurrently.
 func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
+	if b.moved.Load() {
+		return errMoved
+	}
 	record, err := b.readRecord(ctx, key)
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", key, err)
@@ -103,6 +106,9 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 	select {
 	case <-b.vetted:
 	default:
+		if err := b.declareMoves(ctx); err != nil {
+			return fmt.Errorf("declaring its moves: %w", err)
+		}
 		if err := b.declare(ctx); err != nil {
 			return fmt.Errorf("declaring its immutable prefixes: %w", err)
 		}

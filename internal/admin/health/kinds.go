@@ -85,7 +85,7 @@ func (k Kind) advice() (Severity, string) {
 	case BucketVersioned:
 		return Warning, "Suspend versioning, and add a lifecycle rule that expires noncurrent versions only. `mayfly fsck` counts the bytes."
 	case LinkedBucketUnusable:
-		return Critical, "Check the link's name, endpoint, region and credentials, and the route to it. The credentials need s3:ListBucket, and s3:GetObject on epochs/*, to show that it is not Mayfly's own bucket."
+		return Critical, "Check the link's name, endpoint, region, moves and credentials, and the route to it. The credentials need s3:ListBucket, and s3:GetObject on epochs/*, to show that it is not Mayfly's own bucket."
 	case CatalogUnreachable:
 		return Critical, "Bring the members back, and check that gateways reach the addresses in --etcd. The catalog rebuilds itself from the bucket."
 	case CatalogFull:
