@@ -7,9 +7,9 @@
 **Cause.** The restore took only that write's segments, after the look for them. The rebuilt catalog lacked no entry, so it took the commit when that was sent again.
 
 **Fix.** A PUT, a copy and a Complete note which catalog stands before their bytes are stored or looked for. The appender of any other takes nothing, and says so. The gateway then lists the segments,
-and sends the commit again only if they are there (`RestingOn` in `commitlog/deliver.go`). A part needs no such care, since its Complete looks for its bytes.
+and sends the commit again only if they are there (`RestingOn` in `commitlog/deliver.go`). So does a part, which a tester showed to get 200 too. An announced one looks before its answer, if the catalog has changed.
 It takes a rebuild to show a restore: [one under running members](bug-restore-under-running-members.md) is another matter.
 
-**Test.** `TestTheFirstWriteAfterASnapshotEntersARebuiltCatalogOnlyWithItsBytes` in `internal/metadata/commitlog`, which fails without the fix. In the tester's case the key keeps its restored version.
+**Test.** `TestTheFirstWriteAfterASnapshotEntersARebuiltCatalogOnlyWithItsBytes` and `TestAPartThatSpansARebuildIsAcknowledgedOnlyWithItsBytes` in `internal/metadata/commitlog`, which fail without the fix. In the tester's case the key keeps its restored version.
 
 **Cost.** 16 more bytes in each commit's call and one in its answer, which are part of format 5. A write that spans a rebuild lists its segments within its commit's time limit, and gets 503 if that is too short.

@@ -87,6 +87,9 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, err
 	}
 
+	// An announcement claims nothing of the bucket, so any catalog may take it. The answer does, as does a plain commit.
+	opening := s.catalog.LastOpening()
+	resting := s.log.RestingOn(ctx, func(ctx context.Context) error { return s.checkBody(ctx, op.Part) })
 	early := &announcement{}
 	if body.Size > object.MaxInline && body.Size <= maxAnnounced && body.SourceStamp == 0 {
 		body, early = s.announceAtEnd(ctx, catalog.AnnouncePart(op), body)
@@ -103,7 +106,10 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 
 	announced, err := early.wait()
 	if err == nil && !announced {
-		err = s.commit(ctx, op)
+		err = s.commit(resting, op)
+	}
+	if announced && s.catalog.LastOpening() != opening {
+		err = s.checkBody(ctx, op.Part)
 	}
 	s.abandonUnlessJudged(op.Part, err)
 	if err != nil || !announced {

@@ -296,24 +296,7 @@ func TestTheFirstWriteAfterASnapshotEntersARebuiltCatalogOnlyWithItsBytes(t *tes
 			grow(t, r, 5)
 			b, err := r.Bucket(ctx, "b")
 			must(t, err)
-			bucket := without(t, r)
-			putBack := bucket.Snapshot()
-			members := &replaceable{r.KV}
-			gateway := catalog.New(members)
-			rebuild := sync.OnceValue(func() *commitlog.Host {
-				if restored {
-					putBack()
-				}
-				members.KV = memkv.New()
-				c := catalog.New(members.KV)
-				must(t, commitlog.Recover(ctx, c, bucket, 1))
-				host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone})
-				host.Admit(0)
-				go host.Lead(ctx, c)
-				return host
-			})
-			log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Witness: bucket, Members: switching{rebuild}})
-			s := store.New(store.Config{Catalog: gateway, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
+			gateway, s := rebuiltAtItsCommit(t, r, restored)
 
 			_, refusal := s.Put(ctx, b.BucketRef, "first", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 2*object.MaxInline)))
 			found, err := gateway.Lookup(ctx, b.BucketRef, "first")
@@ -322,5 +305,50 @@ func TestTheFirstWriteAfterASnapshotEntersARebuiltCatalogOnlyWithItsBytes(t *tes
 				t.Errorf("restored %v: the PUT gives %v, and its key exists: %v", restored, refusal, exists)
 			}
 		})
+	}
+}
+
+// rebuiltAtItsCommit returns a gateway on a copy of the rig's bucket, which may be put back for the rebuild.
+func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog.Catalog, *store.Store) {
+	ctx := t.Context()
+	bucket := without(t, r)
+	putBack := bucket.Snapshot()
+	members := &replaceable{r.KV}
+	gateway := catalog.New(members)
+	rebuild := sync.OnceValue(func() *commitlog.Host {
+		time.Sleep(time.Millisecond) // an announced part stores its segments meanwhile
+		if restored {
+			putBack()
+		}
+		members.KV = memkv.New()
+		c := catalog.New(members.KV)
+		must(t, commitlog.Recover(ctx, c, bucket, 1))
+		host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone})
+		host.Admit(0)
+		go host.Lead(ctx, c)
+		return host
+	})
+	log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Witness: bucket, Members: switching{rebuild}})
+	return gateway, store.New(store.Config{Catalog: gateway, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
+}
+
+func TestAPartThatSpansARebuildIsAcknowledgedOnlyWithItsBytes(t *testing.T) {
+	for name, source := range map[string]uint64{"announced": 0, "committed after its bytes": 1} {
+		for restored, want := range map[bool]error{false: nil, true: object.ErrUnavailable} {
+			synctest.Test(t, func(t *testing.T) {
+				r := storetest.New(t)
+				grow(t, r, 5)
+				b, err := r.Bucket(t.Context(), "b")
+				must(t, err)
+				id, err := r.CreateUpload(t.Context(), b.BucketRef, object.Upload{Key: "k"})
+				must(t, err)
+				_, s := rebuiltAtItsCommit(t, r, restored)
+				body := storetest.Body(make([]byte, 2*object.MaxInline))
+				body.SourceStamp = source
+				if _, err := s.PutPart(t.Context(), b.BucketRef, "k", id, 1, body); !errors.Is(err, want) {
+					t.Errorf("%s, restored %v: the part gives %v", name, restored, err)
+				}
+			})
+		}
 	}
 }
