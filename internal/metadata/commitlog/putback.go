@@ -72,7 +72,7 @@ func (l *Log) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint
 
 // bytesAreGone is false for a version that has been replaced, since its bytes may have been collected.
 func (l *Log) bytesAreGone(ctx context.Context, b object.BucketRef, v object.Version) (bool, error) {
-	gone, err := lacking(ctx, l.cfg.Bucket, v.Blobs)
+	gone, err := lacking(ctx, l.cfg.Bucket, v.Blobs, parallelListings)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}
@@ -86,7 +86,7 @@ func (l *Log) partIsGone(ctx context.Context, before *catalog.Snapshot, b object
 	if err != nil {
 		return false, err
 	}
-	gone, err := lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(slices.DeleteFunc(parts, func(p object.Part) bool { return p.Unconfirmed })...))
+	gone, err := lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(slices.DeleteFunc(parts, func(p object.Part) bool { return p.Unconfirmed })...), parallelListings)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -351,4 +352,28 @@ func TestAPartThatSpansARebuildIsAcknowledgedOnlyWithItsBytes(t *testing.T) {
 			})
 		}
 	}
+}
+
+// lookAtSlowListings looks for a content that has segments in every folder.
+func lookAtSlowListings(t *testing.T, delay time.Duration) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWitnessing(t)
+		time.Sleep(time.Second)
+		w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+			time.Sleep(delay)
+			return backingtest.None
+		})
+		_, err = w.Lacking(t.Context(), []stripe.Blob{storetest.Tier{}.NewBlob(stripe.ContentID{1}, 100<<30)})
+		time.Sleep(time.Minute) // for the hedges under way
+	})
+	return err
+}
+
+func TestALargeUploadIsFoundAtSlowListings(t *testing.T) {
+	must(t, lookAtSlowListings(t, 1500*time.Millisecond))
+	must(t, lookAtSlowListings(t, 3*time.Second))
+}
+
+func TestALargeUploadIsFoundAtVerySlowListings(t *testing.T) {
+	knownissue.Expect(t, "bug-slow-listings-fail-completes.md", lookAtSlowListings(t, 4200*time.Millisecond))
 }

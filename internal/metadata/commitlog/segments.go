@@ -21,6 +21,8 @@ import (
 const (
 	// maxSegmentListings is for the whole gateway, without their hedges.
 	maxSegmentListings = 4 * parallelListings
+	// widestLook covers a content's 256 folders in three rounds, and leaves room for another look.
+	widestLook = maxSegmentListings - parallelListings
 	// longestListingWait and requestLimit together keep a refusal within 10 s.
 	longestListingWait = 4 * time.Second
 	// longestLook leaves the commit its time, before a client has heard nothing for 30 s. It is given once more
@@ -50,20 +52,25 @@ func (l *Log) Lacking(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, 
 }
 
 func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
-	var listings, size int64
+	var stripes, size int64
 	for _, b := range blobs {
 		size += b.Size
-		listings = min(listings+int64(b.Stripes()), parallelListings)
+		stripes += int64(b.Stripes())
 	}
+	listings := min(stripes, parallelListings)
 	waiting, cancel := context.WithTimeout(ctx, longestListingWait)
 	defer cancel()
 	if l.segmentListings.Acquire(waiting, listings) != nil {
 		return nil, fmt.Errorf("%w: too many requests are looking for their segments", object.ErrBusy)
 	}
+	// It takes more of what nobody waits for, so as to end in time at a slow bucket.
+	for listings < min(stripes, widestLook) && l.segmentListings.TryAcquire(1) {
+		listings++
+	}
 	defer l.segmentListings.Release(listings)
 	ctx, end := context.WithTimeout(ctx, longestLook*time.Duration(1+size/bytesPerRound))
 	defer end()
-	gone, err := lacking(ctx, insistent{l.cfg.Witness}, blobs)
+	gone, err := lacking(ctx, insistent{l.cfg.Witness}, blobs, int(listings))
 	if errors.Is(err, backing.ErrThrottled) || err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrBusy, err)
 	}
@@ -74,7 +81,7 @@ func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blo
 }
 
 // lacking lists each folder that the blobs have segments in. One content has 256 at most, however large it is.
-func lacking(ctx context.Context, bucket backing.Bucket, blobs []stripe.Blob) ([]stripe.Blob, error) {
+func lacking(ctx context.Context, bucket backing.Bucket, blobs []stripe.Blob, atOnce int) ([]stripe.Blob, error) {
 	folders := map[string]bool{}
 	unseen := map[uint64]int{} // segments, by attempt
 	for _, b := range blobs {
@@ -86,7 +93,7 @@ func lacking(ctx context.Context, bucket backing.Bucket, blobs []stripe.Blob) ([
 	}
 	var mu sync.Mutex
 	listings, ctx := errgroup.WithContext(ctx)
-	listings.SetLimit(parallelListings)
+	listings.SetLimit(atOnce)
 	for folder := range folders {
 		listings.Go(func() error {
 			return backing.Walk(ctx, bucket, folder, "", func(e backing.Entry) error {
