@@ -8,6 +8,7 @@
 
 **Fix.** A PUT, a copy and a Complete note which catalog stands before their bytes are stored or looked for. The appender of any other takes nothing, and says so. The gateway then lists the segments,
 and sends the commit again only if they are there (`RestingOn` in `commitlog/deliver.go`). So does a part, which a tester showed to get 200 too. An announced one looks before its answer, if the catalog has changed.
+A gateway that knows of no catalog yet looks again in any case; at first it never did (`TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill` in `internal/store`).
 It takes a rebuild to show a restore: [one under running members](bug-restore-under-running-members.md) is another matter.
 
 **Test.** `TestTheFirstWriteAfterASnapshotEntersARebuiltCatalogOnlyWithItsBytes` and `TestAPartThatSpansARebuildIsAcknowledgedOnlyWithItsBytes` in `internal/metadata/commitlog`, which fail without the fix. In the tester's case the key keeps its restored version.

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -50,7 +51,8 @@ type footing struct {
 // So a catalog that has been rebuilt since this call takes the commands only once lookAgain has returned nil.
 // That must not return an object.Refusal, since the old catalog may have logged an earlier try.
 func (l *Log) RestingOn(ctx context.Context, lookAgain func(context.Context) error) context.Context {
-	return context.WithValue(ctx, footingKey{}, footing{l.cfg.Catalog.LastOpening(), lookAgain})
+	unknown := catalog.Opening{Nonce: 1} // no catalog has it, whereas all take the zero value
+	return context.WithValue(ctx, footingKey{}, footing{cmp.Or(l.cfg.Catalog.LastOpening(), unknown), lookAgain})
 }
 
 // Members is how a gateway reaches the catalog's members.

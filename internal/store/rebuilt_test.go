@@ -1,0 +1,108 @@
+package store_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/object"
+	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
+)
+
+// restarting is a catalog of one member, which can lose its memory and be rebuilt.
+type restarting struct {
+	catalog.KV
+	host   *commitlog.Host
+	stop   func()
+	before func() // the next commit's arrival
+}
+
+func (m *restarting) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
+	if do := m.before; do != nil {
+		m.before = nil
+		do()
+	}
+	return m.host.Submit(ctx, offer)
+}
+
+func (m *restarting) rebuild(f fixture) {
+	m.stop()
+	m.KV = memkv.New()
+	c := catalog.New(m.KV)
+	f.want(commitlog.Recover(f.t.Context(), c, f.Backing, 1), nil)
+	m.host.Admit(c.Store())
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var leading sync.WaitGroup
+	leading.Go(func() { m.host.Lead(ctx, c) })
+	m.stop = func() {
+		cancel()
+		leading.Wait()
+	}
+	time.Sleep(time.Second)
+}
+
+// withRestarts returns a gateway that uses such a member.
+func (f fixture) withRestarts() (fixture, *restarting) {
+	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
+	m := &restarting{host: commitlog.NewHost(commitlog.HostConfig{Bucket: f.Backing, Others: alone}), stop: func() {}}
+	m.rebuild(f)
+	f.t.Cleanup(func() { m.stop() })
+	c := catalog.New(m)
+	c.Expect(f.Catalog.Store())
+	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: f.Backing, Witness: f.Backing, Members: m})
+	s := store.New(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: f.Backing}})
+	return fixture{&storetest.Rig{Store: s, Backing: f.Backing, Catalog: c, CommitLog: log}, f.t, f.b}, m
+}
+
+// The bucket comes back with every entry, so only the bytes can show that it is an earlier state.
+func TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill(t *testing.T) {
+	for _, name := range []string{"put", "part", "complete", "copy"} {
+		for _, want := range []error{nil, object.ErrUnavailable} {
+			t.Run(name, func(t *testing.T) {
+				run(t, func(f fixture) {
+					f.write("k", large(1))
+					source := f.write("source", large(2))
+					u := f.upload()
+					part := u.send(1, large(2))
+					time.Sleep(time.Second) // for its confirmation
+
+					f, member := f.withRestarts()
+					u.fixture = f
+					ctx, putBack := f.t.Context(), f.Backing.Snapshot()
+					member.before = func() {
+						if want != nil {
+							putBack()
+							f.loseBytes(source.Blobs[0])
+							f.loseBytes(part.Blob)
+						}
+						member.rebuild(f)
+					}
+					var err error
+					switch name {
+					case "put":
+						_, err = f.Put(ctx, f.b, "k", object.Attributes{}, object.Condition{}, storetest.Body(large(2)))
+					case "part":
+						body := storetest.Body(large(2))
+						body.SourceStamp = 1 // so it is not announced
+						_, err = f.PutPart(ctx, f.b, "k", u.id, 1, body)
+					case "complete":
+						_, err = u.complete(object.Condition{}, nil, part)
+					case "copy":
+						_, err = f.Copy(ctx, f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
+					}
+					f.want(err, want)
+					if want != nil || name == "part" {
+						f.holds("k", large(1))
+					} else {
+						f.holds("k", large(2))
+					}
+				})
+			})
+		}
+	}
+}
