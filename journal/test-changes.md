@@ -1173,3 +1173,7 @@ One promise was narrowed, as a fix's cost: a linked read now needs a catalog maj
 ## A locked linked key across an election
 
 `TestAChangeOfALockedKeyIsRefusedInTwoSecondsAcrossAnElection` and `TestAChangeBehindADeadOneIsRefusedWithin3SecondsDespiteAnElection` are no longer expected to fail. Their demands are the same. A second reader agreed.
+
+## A removal of a note that is held on its way to the log
+
+`TestARemovalThatIsHeldOnItsWayToTheLogLeavesALaterOnesNote` is no longer expected to fail. It holds the same removal, which is now a `ReplaceNote`. It demands that the log refuses that, where it wanted no error, and that the later upload answers NoSuchUpload, where it wanted anything but 200.

@@ -30,6 +30,9 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 		},
 		Note:    func(ctx context.Context, name string) (string, error) { return g.store.LinkedSource(ctx, name) },
 		SetNote: func(ctx context.Context, name, text string) error { return g.store.SetLinkedSource(ctx, name, text) },
+		ReplaceNote: func(ctx context.Context, name, old, text string) error {
+			return g.store.ReplaceNote(ctx, name, old, text)
+		},
 		InMemory: func(ctx context.Context, s stripe.Stripe) bool {
 			state, err := g.keeper.Stat(ctx, s)
 			return err == nil && state.Columns >= int(s.Data)

@@ -148,9 +148,10 @@ func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, st
 	set, err := New(t.Context(), Config{
 		Links:  []Link{{Bucket: "refs", Endpoint: endpoint, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
 		Region: "us-east-1", Dial: dial, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
-		Note:    func(context.Context, string) (string, error) { return "", nil },
-		SetNote: func(context.Context, string, string) error { return nil },
-		Spool:   new(spool.Disk), Join: func(context.Context, []string, string, func() bool) (Hold, error) { return idleHold{}, nil },
+		Note:        func(context.Context, string) (string, error) { return "", nil },
+		SetNote:     func(context.Context, string, string) error { return nil },
+		ReplaceNote: func(context.Context, string, string, string) error { return nil },
+		Spool:       new(spool.Disk), Join: func(context.Context, []string, string, func() bool) (Hold, error) { return idleHold{}, nil },
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/xml"
@@ -84,12 +85,17 @@ func (c *change) joiningID() string {
 	return c.request.Query.Get("uploadId") + "." + c.joinedETag() + ".inprogress"
 }
 
-// joinNote names a key's note, which holds the joining id, a slash, and the key as it was spelt.
+// joinNote names a key's note, which holds the joining id, a slash, the key as it was spelt, and a tryMark.
 func (c *change) joinNote() string { return c.joinNoteOf(c.request) }
 
 func (b *Bucket) joinNoteOf(r Request) string { return "joining\x00" + b.keyName(r) }
 
-// ownJoin is what a Complete notes.
+// tryMark tells the notes of two tries at one Complete apart, so that the late removal of one leaves the other. Format 4 had none.
+var tryMark = regexp.MustCompile(`\x00try [A-Z2-7]{26}$`)
+
+func newTryMark() string { return "\x00try " + rand.Text()[:26] }
+
+// ownJoin is what each try at a Complete notes, before its tryMark.
 func (c *change) ownJoin() string {
 	if !c.request.completes() {
 		return ""
@@ -103,30 +109,28 @@ func (c *change) endJoin(ctx context.Context) error {
 	if err != nil || noted == "" {
 		return err
 	}
-	if noted == c.ownJoin() {
-		c.repeatsJoin = true
+	join := tryMark.ReplaceAllString(noted, "")
+	if join == c.ownJoin() {
+		c.repeatedJoin = noted
 		return nil
 	}
-	id, key, _ := strings.Cut(noted, "/")
+	id, key, _ := strings.Cut(join, "/")
 	ids, parts := c.idsToAbort(id)
 	for _, id := range ids {
 		if err := c.abort(ctx, key, id, parts); err != nil {
 			return err
 		}
 	}
-	return c.removeJoin(ctx, noted)
+	return c.replaceJoin(ctx, noted, "")
 }
 
-// removeJoin leaves a later Complete's note alone. There may be one if this change has lost its lock, as in a pause.
-func (c *change) removeJoin(ctx context.Context, ended string) error {
-	noted, err := c.set.config.Note(ctx, c.joinNote())
-	if err != nil || noted == "" {
-		return err
-	}
-	if noted != ended {
+// replaceJoin leaves another's note alone. That may have come late, or this change may have lost its lock, as in a pause.
+func (c *change) replaceJoin(ctx context.Context, old, text string) error {
+	err := c.set.config.ReplaceNote(ctx, c.joinNote(), old, text)
+	if errors.Is(err, object.ErrPreconditionFailed) {
 		return errJoining
 	}
-	return c.set.config.SetNote(ctx, c.joinNote(), "")
+	return err
 }
 
 var joiningIDs = regexp.MustCompile(`^(.+)\.[0-9a-f]+-([0-9]+)\.inprogress$`)
@@ -160,18 +164,18 @@ func (c *change) abort(ctx context.Context, key, id string, parts int) error {
 
 // noteJoin comes after endJoin, and before a Complete is sent.
 func (c *change) noteJoin(ctx context.Context) error {
-	err := c.set.config.SetNote(ctx, c.joinNote(), c.ownJoin())
-	if errors.Is(err, object.ErrPreconditionFailed) { // another's note has come late
-		return errJoining
+	text := c.ownJoin() + newTryMark()
+	err := c.replaceJoin(ctx, c.repeatedJoin, text)
+	if err == nil {
+		c.notedJoin = text
 	}
-	c.notedJoin = err == nil
 	return err
 }
 
 // forgetJoin removes a Complete's note, unless it or an earlier try may still be at work. If
 // that fails, the key's next change removes it.
 func (c *change) forgetJoin(ctx context.Context, outcome error) {
-	if !c.notedJoin || c.inDoubt || c.repeatsJoin && outcome != nil {
+	if c.notedJoin == "" || c.inDoubt || c.repeatedJoin != "" && outcome != nil {
 		return
 	}
 	if c.foundParts && outcome != nil {
@@ -179,7 +183,7 @@ func (c *change) forgetJoin(ctx context.Context, outcome error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, forgetTime)
 	defer cancel()
-	_ = c.removeJoin(ctx, c.ownJoin())
+	_ = c.replaceJoin(ctx, c.notedJoin, "")
 }
 
 // hasParts does not go by the status alone, since a server may list an upload that it lacks as an empty one.

@@ -123,10 +123,12 @@ type Config struct {
 	InMemory func(ctx context.Context, s stripe.Stripe) bool
 	// Join is keylock.Join.
 	Join func(ctx context.Context, names []string, effect string, canGetOn func() bool) (Hold, error)
-	// Note and SetNote keep a text under a name in the catalog. The empty text removes it, and no other replaces it.
+	// Note and SetNote keep a text under a name in the catalog. No other text replaces it.
 	Note    func(ctx context.Context, name string) (string, error)
 	SetNote func(ctx context.Context, name, text string) error
-	Spool   *spool.Disk
+	// ReplaceNote is catalog.ReplaceNote.
+	ReplaceNote func(ctx context.Context, name, old, text string) error
+	Spool       *spool.Disk
 	// MaxKept, unless it is 0, replaces the most bytes of a body that are kept there. It is for tests.
 	MaxKept int64
 	Logger  *slog.Logger

@@ -68,9 +68,10 @@ type change struct {
 	misses misses
 
 	// These are for a server that keeps files. See pin.go and join.go.
-	before                 marks // of what the key held when its turn came
-	notedJoin, repeatsJoin bool
-	foundParts             bool // see receipt.go
+	before       marks  // of what the key held when its turn came
+	notedJoin    string // this Complete's note, once it has been made
+	repeatedJoin string // the note that an earlier try at it had left
+	foundParts   bool   // see receipt.go
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -313,7 +314,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	case pinned && failsCondition(err):
 		c.misses.count++
 		return nil, errOvertaken
-	case err == nil && c.notedJoin:
+	case err == nil && c.notedJoin != "":
 		if err := c.confirmJoined(ctx, answer); err != nil {
 			return nil, err
 		}

@@ -29,6 +29,7 @@ type declaration struct {
 	ID       string   `json:"id"`
 	Prefixes []string `json:"prefixes"`
 
+	text     string    // as it is stored
 	replaces bool      // other prefixes may have been in force before
 	seen     time.Time // first, by this gateway
 }
@@ -46,7 +47,7 @@ func (b *Bucket) declared(ctx context.Context) (*declaration, error) {
 	if err != nil {
 		return nil, err
 	}
-	now := &declaration{seen: time.Now()}
+	now := &declaration{text: text, seen: time.Now()}
 	_ = json.Unmarshal([]byte(text), now) // it fails only if there is none
 	if last := b.declaration.Load(); last.ID == now.ID {
 		return last, nil
@@ -70,22 +71,22 @@ func (b *Bucket) declare(ctx context.Context) error {
 			return err
 		}
 		if old.ID != "" {
-			if err := b.removeDeclaration(ctx); err != nil {
-				return err
-			}
+			err = b.removeDeclaration(ctx, old)
 		}
-		err = b.set.config.SetNote(ctx, b.declarationNote(), string(mine))
+		if err == nil {
+			err = b.set.config.SetNote(ctx, b.declarationNote(), string(mine))
+		}
 		if lostRace := errors.Is(err, object.ErrPreconditionFailed); !lostRace {
 			return err
 		}
 	}
 }
 
-func (b *Bucket) removeDeclaration(ctx context.Context) error {
+func (b *Bucket) removeDeclaration(ctx context.Context, old *declaration) error {
 	if err := b.set.config.SetNote(ctx, b.replacedNote(), "yes"); err != nil {
 		return err
 	}
-	return b.set.config.SetNote(ctx, b.declarationNote(), "")
+	return b.set.config.ReplaceNote(ctx, b.declarationNote(), old.text, "")
 }
 
 // lastsUnder reports whether a key is sure to name an object that no gateway changes while a declaration stands.

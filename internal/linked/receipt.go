@@ -73,18 +73,15 @@ func (c *change) voidReceipt(ctx context.Context) {
 	defer cancel()
 	r := c.receipt()
 	if text, _ := c.set.config.Note(ctx, r.place); strings.HasPrefix(text, r.upload) {
-		_ = c.set.config.SetNote(ctx, r.place, "")
+		_ = c.set.config.ReplaceNote(ctx, r.place, text, "")
 	}
 }
 
 // replaceNote fails with object.ErrPreconditionFailed if another text gets there first.
 func (b *Bucket) replaceNote(ctx context.Context, name, text string) error {
 	old, err := b.set.config.Note(ctx, name)
-	if err == nil && old != "" && old != text {
-		err = b.set.config.SetNote(ctx, name, "")
-	}
 	if err != nil || old == text {
 		return err
 	}
-	return b.set.config.SetNote(ctx, name, text)
+	return b.set.config.ReplaceNote(ctx, name, old, text)
 }

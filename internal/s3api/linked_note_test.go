@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/linked"
+	"mayfly/internal/object"
 )
 
 // beginOnFiles uploads so many parts of the key k, to a bucket that says it is versitygw.
@@ -83,30 +83,46 @@ func TestAChangeThatLostItsLockWhileItEndedAJoinLeavesALaterOnesNote(t *testing.
 	c.direct.do("GET "+later, "").is("404 NoSuchUpload")
 }
 
-func TestARemovalThatIsHeldOnItsWayToTheLogLeavesALaterOnesNote(t *testing.T) {
-	t.Parallel()
+// holdingARemoval keeps the first removal of a Complete's note from the log, and gives what delivers it.
+func holdingARemoval(t *testing.T) (rig *linkRig, deliver func()) {
 	held := make(chan func() error, 1)
 	var taken atomic.Bool
-	c := newLinkRig(t, func(c *linked.Config) {
-		set := c.SetNote
-		c.SetNote = func(ctx context.Context, name, text string) error {
+	rig = newLinkRig(t, func(c *linked.Config) {
+		replace := c.ReplaceNote
+		c.ReplaceNote = func(ctx context.Context, name, old, text string) error {
 			if !strings.HasPrefix(name, "joining") || text != "" || taken.Swap(true) {
-				return set(ctx, name, text)
+				return replace(ctx, name, old, text)
 			}
-			held <- func() error { return set(t.Context(), name, text) }
+			held <- func() error { return replace(t.Context(), name, old, text) }
 			return errors.New("no answer")
 		}
 	})
+	return rig, func() {
+		if err := (<-held)(); !errors.Is(err, object.ErrPreconditionFailed) {
+			t.Errorf("the late removal gives %v", err)
+		}
+	}
+}
+
+func TestARemovalThatIsHeldOnItsWayToTheLogLeavesALaterOnesNote(t *testing.T) {
+	t.Parallel()
+	c, deliver := holdingARemoval(t)
 	first, firstList := c.beginOnFiles(1)
 	later, laterList := c.beginOnFiles(30)
 	c.do("POST "+first, firstList).is("200")
 	c.completeInDoubt(later, laterList)
-	deliver := <-held
-	must(t, deliver())
+	deliver()
 	c.do("DELETE /refs/k", "").is("204")
-	var failure error
-	if c.direct.do("GET "+later, "").status == 200 {
-		failure = errors.New("the Complete that is on its way can still revive the key")
-	}
-	knownissue.Expect(t, "bug-linked-write-held-for-minutes.md", failure)
+	c.direct.do("GET "+later, "").is("404 NoSuchUpload")
+}
+
+func TestARemovalThatIsHeldOnItsWayToTheLogLeavesTheNoteOfItsCompletesRepeat(t *testing.T) {
+	t.Parallel()
+	c, deliver := holdingARemoval(t)
+	upload, list := c.beginOnFiles(30)
+	c.do("POST "+upload, list).is("400 EntityTooSmall")
+	c.completeInDoubt(upload, list)
+	deliver()
+	c.do("DELETE /refs/k", "").is("204")
+	c.direct.do("GET "+upload, "").is("404 NoSuchUpload")
 }

@@ -116,7 +116,7 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		InMemory: func(_ context.Context, s stripe.Stripe) bool { return rig.warm.Load() && s.ID.Index != 1 },
 		Join:     rig.locks.join, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
-		Note: s.store.LinkedSource, SetNote: s.store.SetLinkedSource,
+		Note: s.store.LinkedSource, SetNote: s.store.SetLinkedSource, ReplaceNote: s.store.ReplaceNote,
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 	}
 	for _, change := range changes {

@@ -47,6 +47,12 @@ func (s *Store) SetLinkedSource(ctx context.Context, upload, etag string) error 
 	return err
 }
 
+// ReplaceNote is catalog.ReplaceNote.
+func (s *Store) ReplaceNote(ctx context.Context, name, old, text string) error {
+	_, err := s.log.Commit(ctx, catalog.ReplaceNote{Name: name, Old: old, New: text})
+	return err
+}
+
 // LinkedSource returns the ETag that an upload's key must still have when it is completed, or "".
 func (s *Store) LinkedSource(ctx context.Context, upload string) (string, error) {
 	return s.catalog.LinkedSource(ctx, upload)

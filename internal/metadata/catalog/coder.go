@@ -23,7 +23,7 @@ const (
 	thirdFormat = 3
 	// fourthFormat is the first byte of whatever holds something that format 3 lacked.
 	fourthFormat = 4
-	// fifthFormat is the first byte of the head.
+	// fifthFormat is the first byte of the head, and of an entry with a kind that format 4 lacked.
 	fifthFormat = 5
 )
 

@@ -29,8 +29,8 @@ type Op interface {
 
 // The kinds that a format added begin at these numbers.
 const (
-	firstKindOfThirdFormat  = 23
-	firstKindOfFourthFormat = 55
+	firstKindOfThirdFormat = 23
+	firstKindOfFifthFormat = 55
 )
 
 // opKinds numbers the ops in the log. A number is never changed or used again. Some are unused, and nil.
@@ -44,6 +44,7 @@ func opKinds() []Op {
 		AnnouncePart{}, ConfirmPart{},
 		Redate{}, ExpireUpload{}, LinkName{}, UnlinkName{},
 		50: ChangeLinked{}, SetLinkedSource{},
+		55: ReplaceNote{},
 	}
 }
 
@@ -161,6 +162,8 @@ func codeEntry(c *coder, e *Entry) {
 	c.otherFormat(thirdFormat, &third)
 	fourth := slices.ContainsFunc(e.Commands, Command.needsFourthFormat)
 	c.otherFormat(fourthFormat, &fourth)
+	fifth := slices.ContainsFunc(e.Commands, Command.needsFifthFormat)
+	c.otherFormat(fifthFormat, &fifth)
 	number(c, &e.Number)
 	c.fixed(e.Previous[:])
 	codeCommands(c, &e.Commands)
@@ -199,8 +202,10 @@ func (c Command) needsThirdFormat() bool {
 
 func (c Command) needsFourthFormat() bool {
 	tagged := slices.ContainsFunc(namedBy(c.Op), func(b stripe.Blob) bool { return b.Shape.Key != 0 })
-	return tagged || c.Forecast != nil || c.NotesACL || kindOf(c.Op) >= firstKindOfFourthFormat
+	return tagged || c.Forecast != nil || c.NotesACL
 }
+
+func (c Command) needsFifthFormat() bool { return kindOf(c.Op) >= firstKindOfFifthFormat }
 
 // These stand where a command's kind would, and no kind may be given their numbers.
 const (
@@ -236,6 +241,8 @@ func Grows(op Op) bool {
 		return addsAnything(op.Settings)
 	case SetLinkedSource:
 		return op.ETag != "" && !strings.HasPrefix(op.Upload, PrefixesNote) // a link has one, and stays closed without it
+	case ReplaceNote:
+		return op.Old == "" && op.New != ""
 	case CreateBucket, Put, Copy, SetObject, CreateUpload, PutPart, AnnouncePart:
 		return true
 	}

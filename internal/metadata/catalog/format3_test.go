@@ -23,7 +23,7 @@ func TestOriginsAndTheirKindsHaveFormatThree(t *testing.T) {
 	}
 	for number, kind := range opKinds() {
 		stored := slices.ContainsFunc(commands, func(c Command) bool { return kindOf(c.Op) == number })
-		if number >= firstKindOfThirdFormat && number < firstKindOfFourthFormat && kind != nil && !stored {
+		if number >= firstKindOfThirdFormat && number < firstKindOfFifthFormat && kind != nil && !stored {
 			t.Errorf("%T has no stored bytes", kind)
 		}
 	}

@@ -85,6 +85,35 @@ func (o SetLinkedSource) apply(s *state) error {
 	return nil
 }
 
+// ReplaceNote changes what SetLinkedSource keeps from Old to New. The empty text stands for no note. It is
+// refused if the note has any third text, so one that comes late leaves a later writer's note alone.
+type ReplaceNote struct{ Name, Old, New string }
+
+func (o ReplaceNote) code(c *coder) Op {
+	c.text(&o.Name)
+	c.text(&o.Old)
+	c.text(&o.New)
+	return o
+}
+
+func (o ReplaceNote) touches() []string { return []string{sourceKey(o.Name)} }
+
+func (o ReplaceNote) apply(s *state) error {
+	var text string
+	if noted := load(s, sourceKey(o.Name), codeSource); noted != nil {
+		text = *noted
+	}
+	switch {
+	case text != o.Old && text != o.New:
+		return object.ErrPreconditionFailed
+	case o.New == "":
+		s.put(sourceKey(o.Name), nil)
+	default:
+		s.put(sourceKey(o.Name), encode(o.New, codeSource))
+	}
+	return nil
+}
+
 func sourceKey(upload string) string {
 	sum := sha256.Sum256([]byte(upload))
 	return sourceKeys + string(sum[:16])
