@@ -88,7 +88,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	detach := context.AfterFunc(ctx, func() { stop(nil) })
 	defer detach()
 
-	c := &change{Bucket: b, request: r, body: body, client: client, limit: new(limit)}
+	c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}
 	c.enter = sync.OnceValues(func() (string, error) {
 		defer detach()
 		trailer, err := body.Vouch()

@@ -117,6 +117,20 @@ func (c *change) pinAbsent(ctx context.Context, h http.Header) (pinned bool, err
 // makesVersion is true of a PUT of an object, and of a Complete.
 func (r Request) makesVersion() bool { return r.replaces() && r.Method != http.MethodDelete }
 
+// withBareStars respells a condition that has "*" in quotes or in a list. An own bucket takes that for any object, and a server may not.
+func (r Request) withBareStars() Request {
+	for _, name := range []string{"If-Match", "If-None-Match"} {
+		for etag := range strings.SplitSeq(strings.Join(r.Header.Values(name), ","), ",") {
+			if r.makesVersion() && strings.Trim(etag, "\" \t") == object.Any {
+				r.Header = r.Header.Clone()
+				r.Header.Set(name, object.Any)
+				break
+			}
+		}
+	}
+	return r
+}
+
 // wantsAbsence is false on a server that can be left to judge that.
 func (c *change) wantsAbsence() bool {
 	h := c.request.Header
@@ -170,6 +184,9 @@ func (c *change) judgePresence(ctx context.Context) (err error) {
 	absent := c.before == marks{}
 	if err == nil && wantsPresence && absent {
 		return Refusal{http.StatusNotFound, "NoSuchKey", "The specified key does not exist."}
+	}
+	if wantsPresence && c.before.ETag == NoETag && c.request.Header.Get("If-Match") != object.Any {
+		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object has no ETag."}
 	}
 	if err != nil || absent || c.before.Size == hidden || !c.wantsAbsence() {
 		return err

@@ -161,6 +161,25 @@ func TestConditionsOnExistenceSeeAFileThatTheServerTakesForAbsent(t *testing.T) 
 	c.do("PUT /refs/k", "new", "If-Match: *").is("200")
 }
 
+func TestConditionsOnAFileWithoutAnETagAreJudgedAsInAnOwnBucket(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /bkt/k", "plain").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		return c.showPlainFile(w, r, "")
+	})
+	c.do("HEAD /refs/k", "").is("200")
+	for _, key := range []string{"/bkt/k", "/refs/k"} {
+		for _, condition := range []string{`If-None-Match: "*"`, `If-None-Match: "x", *`, "If-Match: " + etagOf("other")} {
+			c.do("PUT "+key, "new", condition).is("412 PreconditionFailed")
+		}
+		c.do("GET "+key, "").holds("plain")
+		c.do("PUT "+key, "new", `If-Match: "*"`).is("200")
+		c.do("PUT "+key+"2", "new", `If-None-Match: "*"`).is("200")
+	}
+}
+
 func TestTheConditionsOfALinkedGetObjectAttributesAreJudgedThoughTheServerIgnoresThem(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
