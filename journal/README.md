@@ -119,6 +119,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [fifth-review](fifth-review.md) | What was wrong with expiring keys, the access log, encryption and linked buckets? |
 | [sixth-review](sixth-review.md) | What was wrong with the fixes for correctness? |
 | [seventh-review](seventh-review.md) | What was wrong with format 4, the confirmation of writes, and the fixes that followed? |
+| [eighth-review](eighth-review.md) | What was wrong with 20a6b0f, with format 5, and with the fixes that followed? |
 | [constants](constants.md) | Which constants were measured, and what bounds the others? |
 | [one-of-each](one-of-each.md) | Which copies of one idea were joined, and where does a library not do the job? |
 | [layout](layout.md) | Where did each package and each word of the earlier entries go? |
