@@ -21,10 +21,10 @@ const (
 	// When many requests are overdue together, that is not chance either: the bucket has just
 	// turned slow, or all of them hang. One hedge in every probeGap is enough to tell which.
 	probeGap = 4 * time.Second
-	// SwampedAfter is how long an upload has lasted whose failure is a sign that the bucket has fallen behind. It leaves no usual
+	// swampedAfter is how long an upload has lasted whose failure is a sign that the bucket has fallen behind. It leaves no usual
 	// time, yet hedges would keep the bucket from catching up. So swampedDebt of them are forgone.
 	// See journal/bug-swamped-bucket-never-catches-up.md.
-	SwampedAfter = 13500 * time.Millisecond
+	swampedAfter = 13500 * time.Millisecond
 	swampedDebt  = 5
 	// A small segment hangs if it fails after smallHangsAfter, and is quick if it is stored within smallIsQuick.
 	smallHangsAfter = time.Second
@@ -104,7 +104,7 @@ func (p *hedgePolicy) end(now time.Time, size int64, took time.Duration, err err
 	case errors.Is(err, ErrThrottled):
 		p.budget = 0
 		p.earnedAt = now
-	case size >= largeUpload && took > SwampedAfter && now.Sub(p.backAt) > took:
+	case size >= largeUpload && took > swampedAfter && now.Sub(p.backAt) > took:
 		p.budget = -swampedDebt
 		p.earnedAt = now
 	}

@@ -3,8 +3,6 @@ package admission
 import (
 	"slices"
 	"time"
-
-	"mayfly/internal/backing"
 )
 
 // See journal/admission-control.md for horizon, calmHeadroom and slowHeadroom. The rest are round numbers that were not
@@ -67,7 +65,7 @@ func (w *uploadLimiter) end(now time.Time, u upload, taken bool) {
 	}
 	if taken {
 		w.deliver(now, u.size, took)
-	} else if took > backing.SwampedAfter {
+	} else if took > maxStall/2 {
 		w.swampedUntil = now.Add(maxStall)
 	}
 }
