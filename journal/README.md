@@ -131,29 +131,29 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 
 | entry | what happens |
 | --- | --- |
-| [checkpoint-at-a-slow-bucket](bug-checkpoint-at-a-slow-bucket.md) | At a slow bucket, a write fails once a checkpoint has truncated the last entry found |
 | [complete-overtakes-a-confirmation](bug-complete-overtakes-a-confirmation.md) | Completing an upload right behind its last part can take four trips to the bucket, and not one |
 | [full-cores-fail-requests](bug-full-cores-fail-requests.md) | On overloaded cores, requests can fail with no node at fault |
 | [full-cores-stall-requests](bug-full-cores-stall-requests.md) | On full cores, requests stall for longer than the promised 3 s |
-| [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After uploads have hung for 30 s, large writes fail for 25 s more |
+| [gateway-that-stores-only-small-segments-stays](bug-gateway-that-stores-only-small-segments-stays.md) | A gateway that can store only small segments stays ready |
+| [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After large uploads alone have hung for 30 s, large writes fail for 25 s more |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
-| [linked-change-hangs-in-sum](bug-linked-change-hangs-in-sum.md) | A linked write that waits for its key and then meets a hung request gets no answer for over 30 s |
-| [linked-complete-that-made-nothing](bug-linked-complete-that-made-nothing.md) | On versitygw, a linked Complete was acknowledged although it had made no object |
-| [linked-etag-of-another-version](bug-linked-etag-of-another-version.md) | On versitygw, a read of a busy linked key could have one version's bytes and another's ETag |
+| [linked-endpoints-differ-in-a-rollout](bug-linked-endpoints-differ-in-a-rollout.md) | If a link is pointed at a copy of its bucket in a rolling restart, and its `moves` is not raised, writes through the old gateways stay behind |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
-| [linked-name-is-reused-beside-an-absent-gateway](bug-linked-name-is-reused-beside-an-absent-gateway.md) | A gateway that was paused serves a link whose name has been freed and reused |
+| [linked-name-outlasts-an-upgrade](bug-linked-name-outlasts-an-upgrade.md) | A link that is dropped in the very upgrade from 11bfd11 keeps its name |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
+| [linked-read-stalls-across-an-overwrite](bug-linked-read-stalls-across-an-overwrite.md) | A linked read that loses a race with an overwrite can stall for over 3 s |
+| [linked-wait-adds-to-an-election](bug-linked-wait-adds-to-an-election.md) | A linked change behind a holder that has just been cut off can stall for over 3 s |
 | [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
 | [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
 | [not-modified-since-a-time-of-the-clients-own](bug-not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
 | [old-kernel-stalls-a-reader](bug-old-kernel-stalls-a-reader.md) | Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s |
 | [reads-beyond-a-very-slow-bucket](bug-reads-beyond-a-very-slow-bucket.md) | Reads get SlowDown if the bucket cannot send each of them one row within 28 s |
+| [restart-after-the-return-from-a-copy](bug-restart-after-the-return-from-a-copy.md) | If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator |
 | [restart-ends-a-pin](bug-restart-ends-a-pin.md) | A restart of the gateways ended every pin |
 | [restore-under-running-members](bug-restore-under-running-members.md) | A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version |
-| [salvage-guesses-in-an-older-log](bug-salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can carry out a request that had been refused |
+| [salvage-guesses-in-an-older-log](bug-salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can make a copy that had been refused |
 | [slow-clock-behind-a-proxy](bug-slow-clock-behind-a-proxy.md) | A client whose clock is behind can be refused a key that another machine has just written |
-| [slow-segments-turn-idle-gateways-away](bug-slow-segments-turn-idle-gateways-away.md) | When segments are slow for everybody, the idle gateways stand aside |
-| [small-store-is-upgraded-with-one-server](bug-small-store-is-upgraded-with-one-server.md) | A very small store from before format 3 can be upgraded with its first server alone |
+| [slow-listings-fail-completes](bug-slow-listings-fail-completes.md) | While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try |
 | [time-of-effect-is-unknown](bug-time-of-effect-is-unknown.md) | Where nothing shows when a write took effect, a condition with the client's own time can be misjudged |
 | [very-slow-bucket-loses-the-first-writes](bug-very-slow-bucket-loses-the-first-writes.md) | A very slow bucket's bandwidth goes to writes that are then given up |
 | [write-amid-stalled-uploads-without-a-disk](bug-write-amid-stalled-uploads-without-a-disk.md) | Without a scratch disk, a write that arrives amid a crowd of stalled uploads waits for those behind it |
@@ -167,6 +167,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [agent-keeps-each-ticket-twice](bug-agent-keeps-each-ticket-twice.md) | An agent kept each ticket twice, and passed its memory limit |
 | [agent-swallows-a-key](bug-agent-swallows-a-key.md) | An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing |
 | [batch-delete-without-a-scratch-disk](bug-batch-delete-without-a-scratch-disk.md) | Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails |
+| [batch-deletes-fill-a-small-catalog](bug-batch-deletes-fill-a-small-catalog.md) | After batches of deletes, a small catalog stayed full for good |
 | [bucket-changes-under-running-nodes](bug-bucket-changes-under-running-nodes.md) | Running nodes followed the bucket's address to an empty bucket, or to another store |
 | [bucket-put-back](bug-bucket-put-back.md) | When the bucket was put back to an earlier state, gateways that had seen later entries served the earlier ones |
 | [bucket-settings-fill-the-catalog](bug-bucket-settings-fill-the-catalog.md) | Any user could fill the catalog for good with lifecycle rules |
@@ -175,6 +176,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [bytes-collected-under-a-paused-gateway](bug-bytes-collected-under-a-paused-gateway.md) | A deleted key's bytes were collected under the download of a paused gateway |
 | [bytes-collected-under-an-agent](bug-bytes-collected-under-an-agent.md) | A deleted key's bytes were collected under an agent's download |
 | [checker-drowns-in-failed-expiring-puts](bug-checker-drowns-in-failed-expiring-puts.md) | The checker calls a right history not linearizable, because its search runs out of time |
+| [checkpoint-at-a-slow-bucket](bug-checkpoint-at-a-slow-bucket.md) | At a slow bucket, a write failed once a checkpoint had truncated the last entry found |
 | [closed-log-ends-a-node](bug-closed-log-ends-a-node.md) | A node died when the reader of its log did |
 | [cold-reads-fail-hot-ones](bug-cold-reads-fail-hot-ones.md) | While the bucket is down or slow, reads of cold objects fail the reads of what is in memory |
 | [commands-crowd-out-probes](bug-commands-crowd-out-probes.md) | 256 operator's commands at once shut the admin port to its probes |
@@ -183,11 +185,13 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [confirmations-crowd-out-reads](bug-confirmations-crowd-out-reads.md) | At the bucket's rate limits, the leader's look for segments made cold reads fail |
 | [contrary-advice](bug-contrary-advice.md) | `status` advised both to start a member and not to restart nodes |
 | [contrived-policy](bug-contrived-policy.md) | A contrived policy stalled other users' deletes for 9 s |
+| [copied-bucket-makes-versions-late](bug-copied-bucket-makes-versions-late.md) | In a copied bucket, untouched objects counted as modified |
 | [copy-in-parts-revives-a-delete](bug-copy-in-parts-revives-a-delete.md) | A copy onto itself in parts revived a key that was deleted meanwhile |
 | [copy-is-refused-late](bug-copy-is-refused-late.md) | With the bucket cut off, a copy that moves bytes got its 503 after 18 s |
 | [copy-of-the-bucket](bug-copy-of-the-bucket.md) | A node with a replica of the bucket, or another list of servers, passed for a right one |
 | [damaged-entry-goes-unnoticed](bug-damaged-entry-goes-unnoticed.md) | A damaged entry was not noticed while the catalog ran |
 | [damaged-epoch-record](bug-damaged-epoch-record.md) | One damaged epoch record kept every catalog from opening |
+| [damaged-scratch-disk-breaks-downloads](bug-damaged-scratch-disk-breaks-downloads.md) | A scratch disk that lost bytes broke off slow downloads |
 | [date-of-a-signature-refuses-honest-writes](bug-date-of-a-signature-refuses-honest-writes.md) | The date of a signature refused writes that nobody had given up |
 | [dead-link-fails-a-sound-one](bug-dead-link-fails-a-sound-one.md) | One linked bucket that was cut off failed the cold reads of all others |
 | [delayed-write-is-not-modified](bug-delayed-write-is-not-modified.md) | A write that took effect long after its date was "not modified" since a download in between |
@@ -201,6 +205,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [empty-second-server-is-not-reported](bug-empty-second-server-is-not-reported.md) | When the second of two servers came back on an empty disk, nothing said why writes failed |
 | [evict-misses-unknown-instances](bug-evict-misses-unknown-instances.md) | `evict` reported success while instances that the owner did not know of still held the bytes |
 | [evict-never-ends](bug-evict-never-ends.md) | After a gateway's restart, `evict` of all that a shard held never succeeded |
+| [evict-succeeds-with-bytes-in-memory](bug-evict-succeeds-with-bytes-in-memory.md) | `evict` exited with 0 although it found bytes in memory |
 | [evicted-bytes-come-back](bug-evicted-bytes-come-back.md) | Evicted objects were served from memory again after a restart |
 | [failed-commits-stop-the-sweep](bug-failed-commits-stop-the-sweep.md) | Writes that failed in an outage of the catalog stopped the sweep |
 | [failed-copy-is-taken-for-a-success](bug-failed-copy-is-taken-for-a-success.md) | A client took a copy that failed after 10 s for a success, and deleted its source |
@@ -212,11 +217,13 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [first-download-has-no-ticket](bug-first-download-has-no-ticket.md) | A new agent's first download broke off when its gateway died |
 | [first-release-runs-on-beside-its-successor](bug-first-release-runs-on-beside-its-successor.md) | A catalog of the first release that was left running served old data beside its successor, and acknowledged writes that were lost |
 | [first-release-takes-the-id](bug-first-release-takes-the-id.md) | Members of the first release that were started on an upgraded store took its id |
+| [first-write-after-a-snapshot](bug-first-write-after-a-snapshot.md) | The first write after a snapshot was acknowledged by the restored store, without its bytes |
 | [first-write-to-a-slow-bucket](bug-first-write-to-a-slow-bucket.md) | With a bucket that took over 2 s a request, a write on a new connection could get 503 |
 | [flag-is-not-a-number](bug-flag-is-not-a-number.md) | `--network-gbit NaN` was accepted, and broke the status |
 | [flipped-bit-in-an-epoch-record](bug-flipped-bit-in-an-epoch-record.md) | A flipped bit in an epoch record gave the store another id, or kept it from opening |
 | [foreign-object-stops-rebuilds](bug-foreign-object-stops-rebuilds.md) | One foreign object beside the checkpoints stopped every rebuild |
 | [forged-copy-source](bug-forged-copy-source.md) | The access log could name another source than the one that was copied |
+| [founders-in-other-words-wait-in-silence](bug-founders-in-other-words-wait-in-silence.md) | Members that spelt the bucket's endpoint differently formed no store, and logged no reason |
 | [fsck-hides-the-lost-writes](bug-fsck-hides-the-lost-writes.md) | After salvage nothing named the lost writes' bytes, and `fsck --repair --skip-rebuild` did nothing in silence |
 | [fsck-passes-spoilt-segments](bug-fsck-passes-spoilt-segments.md) | fsck passed an object whose segment was cut short, or had changed bytes |
 | [full-pool-serves-less-from-memory](bug-full-pool-serves-less-from-memory.md) | A full pool served 94 % of a simulated day's bytes from memory, where the goal is 95 % |
@@ -238,6 +245,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [last-entry-lost-without-a-mark](bug-last-entry-lost-without-a-mark.md) | If the log's last entry was lost before it had a mark, an acknowledged delete reappeared |
 | [late-copy-and-late-delete-bucket](bug-late-copy-and-late-delete-bucket.md) | A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since |
 | [late-copy-error-is-not-retried](bug-late-copy-error-is-not-retried.md) | boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again |
+| [late-write-beside-a-slow-clock](bug-late-write-beside-a-slow-clock.md) | A write that was as late as a clock was slow got a stale 304 |
 | [late-write-of-a-direct-client](bug-late-write-of-a-direct-client.md) | A write that a direct client gave up undid a later one |
 | [leader-refused-only-the-log](bug-leader-refused-only-the-log.md) | A leader that was refused only `log/` stopped all writes, and kept leading |
 | [leader-without-the-segments](bug-leader-without-the-segments.md) | A leader that reached the log but not the segments went on leading, and writes got 503 |
@@ -245,10 +253,13 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-304-for-success](bug-linked-304-for-success.md) | A copy that a linked bucket answered with 304 got 200 |
 | [linked-404-during-a-rollout](bug-linked-404-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it answered 404 for objects that exist |
 | [linked-attributes-tell-an-open-date](bug-linked-attributes-tell-an-open-date.md) | GetObjectAttributes told a linked date that a later version could get |
+| [linked-backslash-hides-a-way-out](bug-linked-backslash-hides-a-way-out.md) | On versitygw, a key with a backslash changed an immutable object |
 | [linked-batch-leaves-deletes](bug-linked-batch-leaves-deletes.md) | DeleteObjects was answered while some of its deletes were still on their way to a linked bucket |
 | [linked-batch-tries-twice](bug-linked-batch-tries-twice.md) | A linked DeleteObjects got 503 as a whole when a second of its keys was stuck |
+| [linked-change-hangs-in-sum](bug-linked-change-hangs-in-sum.md) | A linked write that waited for its key and then met a hung request got no answer for over 30 s |
 | [linked-chunked-label](bug-linked-chunked-label.md) | An object was stored in a linked bucket with `Content-Encoding: aws-chunked` |
 | [linked-complete-fails-late](bug-linked-complete-fails-late.md) | A linked Complete that failed after the bucket's 200 was logged as a success |
+| [linked-complete-that-made-nothing](bug-linked-complete-that-made-nothing.md) | On versitygw, a linked Complete was acknowledged although it had made no object |
 | [linked-condition-never-holds](bug-linked-condition-never-holds.md) | On versitygw, some linked keys could never be written again |
 | [linked-conditions-over-a-marker](bug-linked-conditions-over-a-marker.md) | On versitygw, a deleted version met a client's conditions, and a copy onto itself revived it |
 | [linked-copy-drops-checksum](bug-linked-copy-drops-checksum.md) | A copy to or from a linked bucket lost its source's checksum |
@@ -259,31 +270,40 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-delete-outwaits-an-outage](bug-linked-delete-outwaits-an-outage.md) | A linked DELETE waited out a cut of the bucket, where it should have been refused within 10 s |
 | [linked-early-refusal](bug-linked-early-refusal.md) | A linked PUT that the bucket refused early got 503 in place of the refusal |
 | [linked-empty-page](bug-linked-empty-page.md) | `mayfly warm` never ended after an empty page of a linked bucket's listing |
+| [linked-etag-of-another-version](bug-linked-etag-of-another-version.md) | On versitygw, a read of a busy linked key could have one version's bytes and another's ETag |
 | [linked-expired-credentials](bug-linked-expired-credentials.md) | A HEAD or a copy got 400 or 403 when a link's credentials had expired |
 | [linked-file-without-etag](bug-linked-file-without-etag.md) | A file that versitygw gives no ETag could not be read through a link |
 | [linked-folder-stays](bug-linked-folder-stays.md) | An acknowledged delete of an empty folder in a linked bucket was never sent |
 | [linked-gateway-shut-out](bug-linked-gateway-shut-out.md) | A gateway that its linked bucket refused answered 403, also through agents |
 | [linked-headers-only](bug-linked-headers-only.md) | A linked read hung if the bucket sent headers and no body |
+| [linked-if-none-match-replaces-a-plain-file](bug-linked-if-none-match-replaces-a-plain-file.md) | On versitygw, a write with `If-None-Match: *` replaced a file that a program had put there |
+| [linked-interrupted-declaration](bug-linked-interrupted-declaration.md) | A change of immutable prefixes that was interrupted skipped its wait, and a gateway served a stale object |
 | [linked-join-outlasts-its-lock](bug-linked-join-outlasts-its-lock.md) | On versitygw, a slow Complete whose gateway had died revived a key that was deleted since |
 | [linked-last-byte-outlives-a-pause](bug-linked-last-byte-outlives-a-pause.md) | A gateway that was paused for longer than its lock could still complete a linked PUT |
 | [linked-late-abort](bug-linked-late-abort.md) | A linked Abort or Complete that had failed took away a later, acknowledged part |
 | [linked-late-write](bug-linked-late-write.md) | In a linked bucket, a write that failed undid a later, acknowledged one |
+| [linked-lock-call-is-lost](bug-linked-lock-call-is-lost.md) | After a majority's cut, changes of linked keys were refused for up to 15 s more |
 | [linked-lock-fails-a-batch](bug-linked-lock-fails-a-batch.md) | One locked key failed a whole DeleteObjects in a linked bucket |
 | [linked-lock-outlasts-restarts](bug-linked-lock-outlasts-restarts.md) | Restarting the gateways began a linked lock's 45 s anew |
 | [linked-lock-outlives-its-change](bug-linked-lock-outlives-its-change.md) | After one member's pause, a linked key was refused for 45 s, though no write of it had failed |
 | [linked-lost-by-one-gateway](bug-linked-lost-by-one-gateway.md) | A gateway that alone had lost a linked bucket kept getting agents' writes |
 | [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
+| [linked-move-to-another-spelling](bug-linked-move-to-another-spelling.md) | On versitygw, a move of a linked object to another spelling of its key lost it |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
 | [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name was freed while every gateway that linked it was down |
+| [linked-name-is-reused-beside-an-absent-gateway](bug-linked-name-is-reused-beside-an-absent-gateway.md) | A gateway that was paused served a link whose name had been freed and reused |
 | [linked-not-modified](bug-linked-not-modified.md) | If-Modified-Since gave 304 for a linked object that had been replaced within the second |
+| [linked-part-copy-lists-all-parts](bug-linked-part-copy-lists-all-parts.md) | On versitygw with a slow disk, a large copy into a linked bucket could never finish |
 | [linked-passed-on-read](bug-linked-passed-on-read.md) | A linked read that was passed on did not outlive its gateway, or its connection to the bucket |
 | [linked-plain-file-unprotected](bug-linked-plain-file-unprotected.md) | Over a linked file without an ETag, a copy onto itself or a late PUT undid an acknowledged write |
+| [linked-prefixes-differ-in-a-rollout](bug-linked-prefixes-differ-in-a-rollout.md) | While a change of immutable prefixes was rolled out, a gateway served an object that another had replaced |
 | [linked-proxy-with-a-slow-clock](bug-linked-proxy-with-a-slow-clock.md) | A proxy whose clock was 30 s behind stopped all writes to a linked bucket |
 | [linked-put-over-a-marker](bug-linked-put-over-a-marker.md) | On versitygw, a PUT over a delete marker was sent with no condition |
 | [linked-refusal-taken-for-a-race](bug-linked-refusal-taken-for-a-race.md) | A linked change that the bucket rightly refused got 503 for ever |
 | [linked-resets-drop-the-condition](bug-linked-resets-drop-the-condition.md) | Two broken connections cost a linked PUT its condition |
 | [linked-s3cmd-mv](bug-linked-s3cmd-mv.md) | `s3cmd mv` into a linked bucket reported a failure |
 | [linked-silent-batch](bug-linked-silent-batch.md) | A batch of deletes in a slow linked bucket was silent for over 30 s |
+| [linked-slash-passes-a-policy](bug-linked-slash-passes-a-policy.md) | On versitygw, a slash at the end of a key got round a policy on its tags |
 | [linked-slow-file-clock](bug-linked-slow-file-clock.md) | If a linked server's files were dated by a clock that was behind its own, memory could keep a replaced version |
 | [linked-slow-upload](bug-linked-slow-upload.md) | A linked upload failed if its client was slow, or the server joined its parts in silence |
 | [linked-truncated-object](bug-linked-truncated-object.md) | A write that Mayfly refused left a truncated object in a linked bucket |
@@ -292,6 +312,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-unreadable-condition](bug-linked-unreadable-condition.md) | A condition that could not be read deleted or replaced a linked object |
 | [linked-upload-id-is-a-path](bug-linked-upload-id-is-a-path.md) | An upload's id reached files outside a linked bucket |
 | [linked-versions-of-one-second](bug-linked-versions-of-one-second.md) | A linked read mixed two versions of one second, or stayed stale |
+| [linked-wait-and-election-add-up](bug-linked-wait-and-election-add-up.md) | A change of a locked linked key stalled for a little over 3 s across an election |
 | [linked-young-read-differs](bug-linked-young-read-differs.md) | A read of a linked object under two seconds old got other answers than a later one |
 | [listing-renames-a-key](bug-listing-renames-a-key.md) | A listing renamed a key with a control character, and its next page skipped others |
 | [listing-waits-behind-its-own-prefix](bug-listing-waits-behind-its-own-prefix.md) | A listing waited behind a crowd that listed the same prefix |
@@ -299,6 +320,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [listings-wait-behind-a-crowd](bug-listings-wait-behind-a-crowd.md) | A crowd that listed one prefix held up every other listing of its bucket |
 | [locked-key-crashes-gateways](bug-locked-key-crashes-gateways.md) | A PUT of a linked key that was locked crashed its gateway |
 | [many-parts-exhaust-memory](bug-many-parts-exhaust-memory.md) | Slow readers of an object of many parts take a gateway or an agent past its memory limit |
+| [many-rules-exhaust-memory](bug-many-rules-exhaust-memory.md) | Readers of a bucket with many lifecycle rules took a gateway past its memory limit |
+| [many-rules-stall-the-log](bug-many-rules-stall-the-log.md) | In a bucket with many lifecycle rules, batches of deletes held up everybody's writes |
 | [member-listens-on-every-interface](bug-member-listens-on-every-interface.md) | A member with `--client-listen :2379` never voted again after a restart |
 | [member-reads-a-group-at-once](bug-member-reads-a-group-at-once.md) | A member read the records of a whole group of entries at once, without a bound |
 | [member-whose-disk-hangs](bug-member-whose-disk-hangs.md) | A member whose disk had frozen said that it was led, and kept the others from founding an epoch |
@@ -318,6 +341,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [pool-does-not-converge](bug-pool-does-not-converge.md) | In some histories a pool left a stripe degraded for good |
 | [presigned-type-altered](bug-presigned-type-altered.md) | A Version 2 URL that was signed for one type stored another |
 | [presigned-upload-empties-the-bucket](bug-presigned-upload-empties-the-bucket.md) | One presigned upload could be turned into a lifecycle rule or an ACL |
+| [put-back-during-a-checkpoint](bug-put-back-during-a-checkpoint.md) | A bucket that was put back while a checkpoint was being written lost its restored log |
 | [racing-writers-are-refused](bug-racing-writers-are-refused.md) | Among many writers of one key, copies and taggings got 503 |
 | [rate-limit-starves-the-log](bug-rate-limit-starves-the-log.md) | At the bucket's rate limit the commit log starves |
 | [read-ahead-is-kept-in-a-stall](bug-read-ahead-is-kept-in-a-stall.md) | An agent kept its read-ahead for as long as a gateway stalled the download |
@@ -325,6 +349,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [reads-fail-at-the-rate-limit](bug-reads-fail-at-the-rate-limit.md) | After instances are lost, reads fail if the bucket is at its rate limit or slow |
 | [recovery-passes-its-budget](bug-recovery-passes-its-budget.md) | At the start of a storm, recovery could send the bucket more reads than its budget |
 | [refusal-is-not-logged](bug-refusal-is-not-logged.md) | A request that got 503 was in no log with its cause |
+| [refused-completes-stall-the-log](bug-refused-completes-stall-the-log.md) | Refused Completes of an upload with 10,000 parts held up everybody's writes |
 | [refused-deletes-pin-memory](bug-refused-deletes-pin-memory.md) | A key that may only read pinned 3 GB with refused deletes |
 | [refused-empty-put-hangs-the-next](bug-refused-empty-put-hangs-the-next.md) | After an empty PUT was refused, boto3's next PUT hung |
 | [refused-only-what-exists](bug-refused-only-what-exists.md) | A node that was refused only the objects that exist did not stand aside |
@@ -335,8 +360,13 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [repeated-complete-with-other-parts](bug-repeated-complete-with-other-parts.md) | A Complete that named other parts than the object was made of got 200 |
 | [replaced-catalog-acknowledges-a-write](bug-replaced-catalog-acknowledges-a-write.md) | A catalog that had been replaced acknowledged a write that was lost |
 | [replaced-member-leaves-a-dead-voter](bug-replaced-member-leaves-a-dead-voter.md) | A member that was replaced at a new address left a dead voter, so that one more death stopped the store |
+| [restart-revives-an-ended-pin](bug-restart-revives-an-ended-pin.md) | A restart right after `warm` brought back the pins that it had ended |
+| [restart-revives-an-evicted-pin](bug-restart-revives-an-evicted-pin.md) | A restart right after `evict` pinned the objects again |
 | [restarted-leader-testifies](bug-restarted-leader-testifies.md) | A killed leader that restarted at once with another bucket made writes fail |
+| [restarts-prolong-a-lease](bug-restarts-prolong-a-lease.md) | Restarts of the gateways could keep a vanished agent's garbage for ever |
+| [restore-ends-a-gateway-that-knew](bug-restore-ends-a-gateway-that-knew.md) | After a restore, a gateway that had seen later entries exited, and its successor served the earlier state |
 | [restore-leaves-memory-cold](bug-restore-leaves-memory-cold.md) | After a restore from a backup, nothing got into memory |
+| [restore-undoes-an-eviction](bug-restore-undoes-an-eviction.md) | A restore that was under way brought an evicted object back |
 | [rights-outlast-their-removal](bug-rights-outlast-their-removal.md) | A removed guest, and an expired or narrowed key, could still change things |
 | [salvage-carries-out-what-never-happened](bug-salvage-carries-out-what-never-happened.md) | Salvage carried out a copy that had got 412, and gave another bytes that it never had |
 | [salvage-copies-a-replaced-version](bug-salvage-copies-a-replaced-version.md) | Salvage could carry out a copy with bytes that its key never had |
@@ -346,11 +376,14 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [salvage-names-a-thousand](bug-salvage-names-a-thousand.md) | Salvage named at most 1,000 of the lost writes' blobs, and the sweep deleted the others unannounced |
 | [salvage-of-a-lost-move](bug-salvage-of-a-lost-move.md) | Salvage of a lost move let the sweep delete the object's bytes |
 | [salvage-revives-a-lifecycle-rule](bug-salvage-revives-a-lifecycle-rule.md) | Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived |
+| [salvage-writes-no-barrier](bug-salvage-writes-no-barrier.md) | If salvage came before an old store's first rebuild, nothing stopped an appender of format 1 or 2 |
 | [silent-connection-holds-up-a-rebuild](bug-silent-connection-holds-up-a-rebuild.md) | One silent connection to a member's client port held up a rebuild for two minutes |
 | [silent-source-of-credentials](bug-silent-source-of-credentials.md) | One unanswered renewal of credentials stopped a gateway for good |
 | [slow-bucket-acknowledges-nothing](bug-slow-bucket-acknowledges-nothing.md) | With eight gateways and a slow bucket, no write is acknowledged |
 | [slow-scan-stops-the-log](bug-slow-scan-stops-the-log.md) | A DeleteBucket of a very large bucket stopped all writes, or every later rebuild |
+| [slow-segments-turn-idle-gateways-away](bug-slow-segments-turn-idle-gateways-away.md) | When segments were slow for everybody, the idle gateways stood aside |
 | [slow-upload-starves](bug-slow-upload-starves.md) | A slow upload fails while faster ones keep the gateway busy |
+| [small-store-is-upgraded-with-one-server](bug-small-store-is-upgraded-with-one-server.md) | A very small store from before format 3 could be upgraded with its first server alone |
 | [some-broken-functions-go-unreported](bug-some-broken-functions-go-unreported.md) | `status` missed functions of which only some were broken |
 | [stack-forgets-the-earlier-key](bug-stack-forgets-the-earlier-key.md) | Changing the stack's `kmsKey` made all earlier data unreadable |
 | [stack-hides-broken-users](bug-stack-hides-broken-users.md) | In the CDK stack, a users file with a slip revoked nothing and reported nothing |
@@ -386,6 +419,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [unfinished-copy-is-served](bug-unfinished-copy-is-served.md) | Nodes that started on a copy of the bucket before it had ended served an earlier state |
 | [unfinished-salvage](bug-unfinished-salvage.md) | A salvage that failed stopped later rebuilds, and one that was paused undid later writes |
 | [unfinished-second-sync](bug-unfinished-second-sync.md) | If the gateways were killed, nodes that started on a copy of the bucket during its second sync served the state of the first |
+| [unreadable-entry-fails-its-write](bug-unreadable-entry-fails-its-write.md) | A write got 503 if the server could not read its entry, although the copy was sound |
 | [unreadable-label](bug-unreadable-label.md) | A label that its server could not read kept every restarted gateway unready |
 | [unreadable-object-stops-rebuilds](bug-unreadable-object-stops-rebuilds.md) | One object that the server listed but could not read stopped every rebuild, although its copy was sound |
 | [up-resets-the-users-file](bug-up-resets-the-users-file.md) | A restart of `mayfly up` revived removed keys, and dropped added ones |
@@ -394,6 +428,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [wide-stripes-swell-the-coder](bug-wide-stripes-swell-the-coder.md) | With wide stripes, decoding takes a gateway past its memory limit |
 | [write-conflicts-with-itself](bug-write-conflicts-with-itself.md) | On a busy member, a write to the catalog could conflict with its own first try |
 | [write-hangs-on-a-paused-draining-gateway](bug-write-hangs-on-a-paused-draining-gateway.md) | An agent's writes hung on a gateway that was paused while it drained |
+| [write-in-flight-enters-a-restored-bucket](bug-write-in-flight-enters-a-restored-bucket.md) | A write that was under way entered the log of a restored bucket, and its key had neither version |
 | [write-only-key-reads-etags](bug-write-only-key-reads-etags.md) | A key that may only write learnt whether it had guessed an object's bytes |
 | [write-that-gives-way-is-told-a-wrong-date](bug-write-that-gives-way-is-told-a-wrong-date.md) | A write that gave way was told a date for which the other version was "not modified" |
 | [writes-without-checksums](bug-writes-without-checksums.md) | A body that was cut short or changed on its way to the bucket was stored, and acknowledged |
