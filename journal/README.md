@@ -137,6 +137,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [gateway-that-stores-only-small-segments-stays](bug-gateway-that-stores-only-small-segments-stays.md) | A gateway that can store only small segments stays ready |
 | [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After large uploads alone have hung for 30 s, large writes fail for 25 s more |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
+| [linked-batches-swamp-the-catalog](bug-linked-batches-swamp-the-catalog.md) | A crowd of large batch deletes in a linked bucket can fail other writes |
 | [linked-endpoints-differ-in-a-rollout](bug-linked-endpoints-differ-in-a-rollout.md) | If a link is pointed at a copy of its bucket in a rolling restart, and its `moves` is not raised, writes through the old gateways stay behind |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
 | [linked-name-outlasts-an-upgrade](bug-linked-name-outlasts-an-upgrade.md) | A link that is dropped in the very upgrade from 11bfd11 keeps its name |

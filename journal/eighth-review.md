@@ -47,14 +47,21 @@ Two earlier runs failed in part: two cases because htslib's writer ignores `CURL
 | readiness, hedges and checkpoints | Eleven kinds of slow or refusing bucket. | Held. With segments of 4 s, one PUT got 503 in one of four runs, and the cause was not found. |
 | a damaged scratch disk | 721 damages under 48 slow downloads. | Held. |
 | `evict` | 22 runs beside recovery, refills, pauses and restarts. | Held. For 4,000 pinned objects it took 112 s, against 6.5. |
+| a second look for bytes across a rebuild | About 30 runs with a PUT, part or copy in flight; 24 slow uploads. No Complete was among them. | **A part was acknowledged without its bytes**, until a second fix. A write that spans a rebuild at a slow bucket gets 503. |
+| calls for a lock are sent again | About 30 runs with members paused, killed or slow. Crowds of batches. | No condition won twice. [The crowd swamps the catalog](bug-linked-batches-swamp-the-catalog.md), as at 20a6b0f. |
+| a link's `moves`, refused Completes, and notes | A rollout and a move back; 40 races of 18 conditional Completes; 205 doubled Completes across kills and a rebuild. | Held. |
+
+In 4 of 15 runs that paused one member at a time, writes stalled for 4 to 7 s, and in two of those some got 503. Two clusters stalled in the same second, so the shared machine is suspected, but that is not proven. Six further runs stayed under 2.3 s.
+The second fix of the marks, the copy of a linked part, and the six minutes after a change of prefixes were only read.
 
 ## Leads that nobody followed
 
 - A move to a bucket without encryption probably keeps the objects' claims to be encrypted.
 - versitygw with `--sidecar` or `--default-etag`, and symbolic links as a second name of a linked file.
-- On a linked file without an ETag, `If-None-Match: "*"` in quotes is taken for an ETag, and a wrong `If-Match` gets 404.
 - With versitygw's `--data-integrity-etag`, the repeat of a successful Complete gets NoSuchUpload.
 - A copy into a linked bucket drops `x-amz-website-redirect-location`.
 - The look for the segments of a Complete of 1 TiB or more may be silent for over 30 s.
 - A paused member that hears old dates from the gateways while a clock is wrong.
 - Revoking a key in the middle of a download, beside faults; rotating certificates; `salvage --created-by`.
+- Two large Completes can hold all of a gateway's listings, so at a slow bucket small copies may get SlowDown.
+- At 0.6 s for a trip to the catalog, a linked PUT took 5.8 s, against 3.4 s at 20a6b0f, in one run each.

@@ -2,6 +2,8 @@ package s3api_test
 
 import (
 	"bufio"
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -9,8 +11,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/base/knownissue"
 )
 
 func TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey(t *testing.T) {
@@ -167,4 +171,39 @@ func TestACopyWhoseSourceIsDeletedBeforeItsTagsAreReadGets404(t *testing.T) {
 		return tags
 	})
 	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("404 NoSuchKey")
+}
+
+// Each batch renews the locks of all its keys four times a second. On four cores the catalog bore ten such batches, and not twenty.
+func TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce(t *testing.T) {
+	t.Parallel()
+	const batches, borne = 20, 10
+	c := newLinkRig(t)
+	held, release := context.WithTimeout(t.Context(), 15*time.Second)
+	defer release()
+	var locked atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasPrefix(r.URL.Path, "/refs/") {
+			return false
+		}
+		if strings.HasSuffix(r.URL.Path, "/0") && held.Err() == nil && locked.Add(1) > borne {
+			release()
+		}
+		<-held.Done()
+		refuse(w, http.StatusServiceUnavailable, "SlowDown") // which spares the test the rest of the batch
+		return true
+	})
+	var calls sync.WaitGroup
+	for batch := range batches {
+		var list strings.Builder
+		for key := range 1000 {
+			fmt.Fprintf(&list, "<Object><Key>%d/%d</Key></Object>", batch, key)
+		}
+		calls.Go(func() { c.do("POST /refs?delete", "<Delete>"+list.String()+"</Delete>") })
+	}
+	calls.Wait()
+	var swamped error
+	if locked.Load() > borne {
+		swamped = fmt.Errorf("over %d batches held their locks at once", borne)
+	}
+	knownissue.Expect(t, "bug-linked-batches-swamp-the-catalog.md", swamped)
 }
