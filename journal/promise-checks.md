@@ -343,3 +343,21 @@ Each named trial is [`trials.py OUT SEED TRIAL`](../test/recorder/README.md#the-
 | Geometry | 196 objects and 1,744 reads at the edges of cells, stripes and parts, while instances failed. | Held. |
 
 **These runs also looked at** what the recorder judges, and saw no breach beyond those above. The older trials and the reproductions of the known bugs were not repeated, so this check says nothing new of the promises that only they cover, nor of the open bugs.
+
+## At 2078e26, with format 5 complete
+
+A seventh tester, who wrote none of the store, made these runs one at a time on eight cores. Other tests shared those at times, so **no stall is known to be the store's alone**.
+Seeds were drawn afresh, no run is left out, and the judge was not changed. **No run lost data or gave a wrong answer.** The load is the machine's, at a run's start and end.
+
+| run | commit | arguments | seed | calls | faults | load | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 58 | 2078e26 | `200 --wide --hold 3` | 276969021 | 13,634 | 37 | 47, 15 | none |
+| 59 | 2078e26 | `170 --wide --versitygw --skip lost-entry --hold 3 -- --https` | 17815047 | 17,464 | 47 | 14, 96 | **P22**: note 14 (1) |
+| 60 | 2078e26 | `170 --wide --only member\|majority\|leader\|lost-entry` | 538027200 | 14,136 | 23 | 90, 86 | none |
+| 61 | 20a6b0f, read back by 2078e26 | `60 --hold 3 --only gateway-kill\|member\|instances --upgrade-from …` | 701348869 | 6,348 | 17 | 87, 79 | none |
+
+14. A GET of a contested linked key, through an agent, took 3.11 s across a gateway's kill, and got a right 404. By the times in the logs, it spent 1.05 s on the victim, and then 2.05 s on another gateway while the key was written again and again.
+    So probably a linked read's waits begin anew after a failover. That is akin to [an open bug](bug-linked-read-stalls-across-an-overwrite.md), whose test has no failover. It was seen once, and is not mended.
+
+The slowest recovery took 10.2 s, and `fsck` found no segment missing, spoilt or leaked. Of 47 slow downloads of a deleted key, nine broke off as the judge allows beside a fault, and were not examined.
+The trials were not repeated, so these runs say nothing of the promises that the recorder leaves out.

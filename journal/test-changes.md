@@ -1177,3 +1177,28 @@ One promise was narrowed, as a fix's cost: a linked read now needs a catalog maj
 ## A removal of a note that is held on its way to the log
 
 `TestARemovalThatIsHeldOnItsWayToTheLogLeavesALaterOnesNote` is no longer expected to fail. It holds the same removal, which is now a `ReplaceNote`. It demands that the log refuses that, where it wanted no error, and that the later upload answers NoSuchUpload, where it wanted anything but 200.
+
+A second reader, who wrote none of it, accepts the change as stricter. The old test's "no error" described the bug, since the removal that succeeds is the one that takes the later note. With the log's condition on a removal taken out, the new test fails in both demands.
+
+## A second reading of the other changes since 34127fb
+
+The same reader read every change to an existing test up to 2078e26. No seed, load or limit was changed.
+
+| change | verdict |
+| --- | --- |
+| `TestTheFirstWriteAfterASnapshotEntersARebuiltCatalogOnlyWithItsBytes` shares its set-up with a new test, and its rebuild comes 1 ms later on the simulated clock | Accepted. It demands the same, and still fails if a write does not look for its bytes again |
+| `TestOriginsAndTheirKindsHaveFormatThree` names `firstKindOfFifthFormat` | Accepted. The constant was renamed, and is still 55 |
+| The two rigs of linked buckets supply `ReplaceNote` | Accepted. No demand changed |
+
+## The reproductions of many parts deleted their own segments
+
+`many-parts-exhaust-a-gateway` and `many-parts-exhaust-an-agent` show [that bug](bug-many-parts-exhaust-memory.md) on real processes, and are kept outside the repository. To spare the disk, their set-up deleted the segments of all but the first 200 parts from the bucket, and then sent the Complete.
+A Complete [now looks for its segments](bug-restore-under-running-members.md) and gets 503 if one is gone, so both ended before they measured anything. **The replacement empties those segments instead.** Nothing else differs.
+
+A second reader, who did not write it, accepts it.
+
+- **The old set-up was wrong.** It needed a 200 for an object whose bytes the bucket had lost, which the first promise forbids. With 210 parts, at 2078e26, it got that 503 and the new one got its object.
+- **The new one is as strict.** It has the same 10,000 and 5,000 parts, 1,000 readers, 10 s and limits of memory. The parts that the readers reach are whole, as before. At ced245f, which has the bug, both new cases fail: the gateway had 2,668 MB where 2,000 are allowed, and the agent 423 where 256 are.
+- Both cases held at 1a57ab7, in their author's run. They were not repeated at 2078e26.
+
+The new set-up still completes an object that cannot be read to its end. It passes only because the look goes by the segments' names, and not by their sizes. If that changes, these cases must keep their bytes.
