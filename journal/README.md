@@ -248,6 +248,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [late-copy-error-is-not-retried](bug-late-copy-error-is-not-retried.md) | boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again |
 | [late-write-beside-a-slow-clock](bug-late-write-beside-a-slow-clock.md) | A write that was as late as a clock was slow got a stale 304 |
 | [late-write-of-a-direct-client](bug-late-write-of-a-direct-client.md) | A write that a direct client gave up undid a later one |
+| [late-writes-share-a-connection](bug-late-writes-share-a-connection.md) | A write that a proxy had held undid a delete, because another late write had just used its connection |
 | [leader-refused-only-the-log](bug-leader-refused-only-the-log.md) | A leader that was refused only `log/` stopped all writes, and kept leading |
 | [leader-without-the-segments](bug-leader-without-the-segments.md) | A leader that reached the log but not the segments went on leading, and writes got 503 |
 | [lifecycle-filter-ignored](bug-lifecycle-filter-ignored.md) | A lifecycle rule with a misplaced filter expired the whole bucket |

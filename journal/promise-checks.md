@@ -361,3 +361,19 @@ Seeds were drawn afresh, no run is left out, and the judge was not changed. **No
 
 The slowest recovery took 10.2 s, and `fsck` found no segment missing, spoilt or leaked. Of 47 slow downloads of a deleted key, nine broke off as the judge allows beside a fault, and were not examined.
 The trials were not repeated, so these runs say nothing of the promises that the recorder leaves out.
+
+### The soak, and the old cases
+
+Three clusters ran side by side, on eight cores each, with `mayfly check --duration 21m --clients 32 --rate 200 --up=--agents=3 --retries --late --parts --linked --expiring-keys --up=--tls --up=--https`.
+The machine's load reached 140. They checked 2,284,661 operations beside 2,733 faults. **Two of the three failed, and one of those undid a delete.**
+
+| seed | operations | result |
+| --- | --- | --- |
+| 523100316 | 634,219 | passed |
+| 103106056 | 824,616 | **[A PUT that a proxy had held undid a delete](bug-late-writes-share-a-connection.md)**, once in 4,833 held attempts. That was fixed after the soak. Four writes failed that should have succeeded; the one that was read is a linked delete that got SlowDown after 1.6 s |
+| 824769742 | 825,826 | Two stalls and six failed writes. The two that were read are of linked keys: a Complete that got SlowDown after 15 s, and a PUT that got it after 1.7 s with no fault |
+
+The cause of those twelve failures was not found, and no test shows them.
+
+At 1fe0aa9, 165 of the 170 reproductions of the bugs that were known at ced245f held. One did not start, and held at 1a57ab7. Four no longer fit: one mixes two formats, one needs a lost entry that its copy now replaces,
+and two delete their parts' bytes before the Complete, and [hold once they empty them instead](test-changes.md). The 31 cases of security held again at 2078e26. Of the 32 older cases, 29 held at 1fe0aa9, and three need a lost entry too.

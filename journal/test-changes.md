@@ -1202,3 +1202,8 @@ A second reader, who did not write it, accepts it.
 - Both cases held at 1a57ab7, in their author's run. They were not repeated at 2078e26.
 
 The new set-up still completes an object that cannot be read to its end. It passes only because the look goes by the segments' names, and not by their sizes. If that changes, these cases must keep their bytes.
+
+## A slow clock has a connection of its own
+
+`TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock` sent one machine's writes on time, and another's late ones, over one connection, and demanded that the second late one succeed. That is [how a proxy undid a delete](bug-late-writes-share-a-connection.md).
+The writes on time now close their connection. Its demands and its rounds are the same.

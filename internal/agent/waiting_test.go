@@ -91,19 +91,20 @@ func TestAnAgentThatSignsAnewKeepsItsClientsDate(t *testing.T) {
 }
 
 // Its two writes go to different gateways, and so on different connections of the agent's.
+// The writes on time are another machine's, so they leave it no connection.
 func TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock(t *testing.T) {
 	s := newSite(t, options{gateways: 2, trust: true})
 	other := "/bkt/0"
 	for i := 1; s.homeOf(other) == s.homeOf("/bkt/k"); i++ {
 		other = fmt.Sprint("/bkt/", i)
 	}
-	s.do("PUT /bkt/k", nil).is(200)
+	s.do("PUT /bkt/k", nil, "Connection: close").is(200)
 	behind := func(path string) answer {
 		return s.do("DELETE "+path, nil, "As: nobody", "X-Amz-Date: "+time.Now().Add(-time.Minute).UTC().Format("20060102T150405Z"))
 	}
 	// A machine that stalls for a second between signing and sending needs another round.
 	for range 3 {
-		s.do("PUT "+other, nil).is(200)
+		s.do("PUT "+other, nil, "Connection: close").is(200)
 		behind(other).is(503)
 		if behind("/bkt/k").StatusCode == 204 {
 			return

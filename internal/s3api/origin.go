@@ -22,8 +22,13 @@ import (
 	"mayfly/internal/store"
 )
 
-// provingTime is for how long the lag of a connection's writes must stay the same to count as a clock's.
-const provingTime = catalog.ClearlyLater * time.Second
+const (
+	// provingTime is for how long the lag of a connection's writes must stay the same to count as a clock's.
+	provingTime = catalog.ClearlyLater * time.Second
+	// doubtSeconds are added to that if the connection was on time before: clocks seldom jump, but
+	// proxies share their connections. It is a round number. See journal/bug-late-writes-share-a-connection.md.
+	doubtSeconds = 20
+)
 
 // lag is by how many seconds the dates of a connection's latest writes were before their arrival.
 //
@@ -33,7 +38,7 @@ const provingTime = catalog.ClearlyLater * time.Second
 // An agent's connections are shared, so it keeps this for each of its clients (protocol.LagHeader).
 type lag struct {
 	seconds int64
-	since   int64 // the date of the first of those writes
+	since   int64 // the date from which they count
 }
 
 // after returns the lag after one more write.
@@ -42,11 +47,17 @@ func (l lag) after(signed, arrived int64) lag {
 	if l.since != 0 && max(change, -change) <= 1 {
 		return l
 	}
-	return lag{seconds: arrived - signed, since: signed}
+	counts := max(arrived, l.since+l.seconds) // a doubt outlasts a change of the lag
+	if l.since != 0 && !l.isOff() {
+		counts = arrived + doubtSeconds
+	}
+	return lag{seconds: arrived - signed, since: signed + counts - arrived}
 }
 
+func (l lag) isOff() bool { return max(l.seconds, -l.seconds) >= catalog.ClearlyLater }
+
 func (l lag) isClocks(signed int64) bool {
-	return max(l.seconds, -l.seconds) >= catalog.ClearlyLater && signed >= l.since+int64(provingTime/time.Second)
+	return l.isOff() && signed >= l.since+int64(provingTime/time.Second)
 }
 
 // trackLag reports whether the request's date is off only as its client's clock is.

@@ -134,6 +134,23 @@ func TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt(t *testing.T) {
 	c.do("GET /bkt/k", "").holds("behind")
 }
 
+// A proxy's pool may give one connection to two writes that it has held for equally long.
+func TestTwoLateWritesOnAConnectionThatWasOnTimeAreBothRefused(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	conn := c.dial()
+	in := bufio.NewReader(conn)
+	put := func(key string, late time.Duration) answer {
+		must(t, c.signedAt(time.Now().Add(-late), "PUT /bkt/"+key, late.String()).Write(conn))
+		return receive(t, in)
+	}
+	put("other", 0).is("200")
+	put("k", 0).is("200")
+	put("other", time.Minute).is("503 ServiceUnavailable")
+	put("k", time.Minute).is("503 ServiceUnavailable")
+	c.do("GET /bkt/k", "").holds("0s")
+}
+
 func TestAClientWhoseClockIsBehindSucceedsOnNewConnections(t *testing.T) {
 	t.Parallel()
 	_, c := withBucket(t)
