@@ -370,10 +370,11 @@ The machine's load reached 140. They checked 2,284,661 operations beside 2,733 f
 | seed | operations | result |
 | --- | --- | --- |
 | 523100316 | 634,219 | passed |
-| 103106056 | 824,616 | **[A PUT that a proxy had held undid a delete](bug-late-writes-share-a-connection.md)**, once in 4,833 held attempts. That was fixed after the soak. Four writes failed that should have succeeded; the one that was read is a linked delete that got SlowDown after 1.6 s |
-| 824769742 | 825,826 | Two stalls and six failed writes. The two that were read are of linked keys: a Complete that got SlowDown after 15 s, and a PUT that got it after 1.7 s with no fault |
+| 103106056 | 824,616 | **[A PUT that a proxy had held undid a delete](bug-late-writes-share-a-connection.md)**, once in 4,833 held attempts. That was fixed after the soak. Four linked writes got SlowDown that the checker held should succeed |
+| 824769742 | 825,826 | Six such writes, and two linked Completes that got SlowDown after 15 s |
 
-The cause of those twelve failures was not found, and no test shows them.
+All twelve came within about 45 s of the end of `long-backing-hangs`. The one key that was traced was refused for 45 s after a PUT that had failed in that fault, which the promises allow.
+So the checker may miss that such a PUT locks its key. That is not settled, and its rule was left.
 
 At 1fe0aa9, 165 of the 170 reproductions of the bugs that were known at ced245f held. One did not start, and held at 1a57ab7. Four no longer fit: one mixes two formats, one needs a lost entry that its copy now replaces,
 and two delete their parts' bytes before the Complete, and [hold once they empty them instead](test-changes.md). The 31 cases of security held again at 2078e26. Of the 32 older cases, 29 held at 1fe0aa9, and three need a lost entry too.
