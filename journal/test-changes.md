@@ -1207,3 +1207,4 @@ The new set-up still completes an object that cannot be read to its end. It pass
 
 `TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock` sent one machine's writes on time, and another's late ones, over one connection, and demanded that the second late one succeed. That is [how a proxy undid a delete](bug-late-writes-share-a-connection.md).
 The writes on time now close their connection. Its demands and its rounds are the same.
+A second reader accepted it: it fails if the agent does not store the lag, with the old rule and the new. Like the old test, it passes if the agent sends no such header at all.

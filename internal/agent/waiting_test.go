@@ -112,3 +112,13 @@ func TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock(t *testing.T) {
 	}
 	t.Error("each gateway refuses it anew")
 }
+
+func TestAPresignedWriteDoesNotMakeAnAgentForgetThatItsClientWasOnTime(t *testing.T) {
+	s := newSite(t, options{gateways: 1, trust: true})
+	s.do("PUT /bkt/other", nil).is(200)
+	s.do("PUT /bkt/k", nil).is(200)
+	s.do(s.presign("PUT", "/bkt/presigned", "ada"), nil, "As: nobody").is(200)
+	for _, path := range []string{"/bkt/other", "/bkt/k"} {
+		s.do("DELETE "+path, nil, "As: nobody", "X-Amz-Date: "+time.Now().Add(-time.Minute).UTC().Format("20060102T150405Z")).is(503)
+	}
+}

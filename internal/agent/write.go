@@ -53,7 +53,7 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 		a.failWrite(ctx, u, c, err)
 		return
 	}
-	u.client().lag = response.Header.Get(protocol.LagHeader)
+	u.client().lag = cmp.Or(response.Header.Get(protocol.LagHeader), u.client().lag) // a write without a date tells nothing
 	u.prepareAnswer()
 	copyHeaders(w, response)
 	if response.StatusCode == http.StatusServiceUnavailable {

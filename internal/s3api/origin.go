@@ -38,7 +38,8 @@ const (
 // An agent's connections are shared, so it keeps this for each of its clients (protocol.LagHeader).
 type lag struct {
 	seconds int64
-	since   int64 // the date from which they count
+	since   int64 // the date of the first of those writes
+	doubt   int64 // doubtSeconds once a write has been on time
 }
 
 // after returns the lag after one more write.
@@ -47,17 +48,17 @@ func (l lag) after(signed, arrived int64) lag {
 	if l.since != 0 && max(change, -change) <= 1 {
 		return l
 	}
-	counts := max(arrived, l.since+l.seconds) // a doubt outlasts a change of the lag
-	if l.since != 0 && !l.isOff() {
-		counts = arrived + doubtSeconds
+	l.seconds, l.since = arrived-signed, signed
+	if !l.isOff() {
+		l.doubt = doubtSeconds
 	}
-	return lag{seconds: arrived - signed, since: signed + counts - arrived}
+	return l
 }
 
 func (l lag) isOff() bool { return max(l.seconds, -l.seconds) >= catalog.ClearlyLater }
 
 func (l lag) isClocks(signed int64) bool {
-	return l.isOff() && signed >= l.since+int64(provingTime/time.Second)
+	return l.isOff() && signed >= l.since+l.doubt+int64(provingTime/time.Second)
 }
 
 // trackLag reports whether the request's date is off only as its client's clock is.
@@ -65,11 +66,11 @@ func (c *call) trackLag(signed, arrived int64) bool {
 	known := c.conn().lastLag()
 	if kept := c.header(protocol.LagHeader); kept != "" {
 		known = new(lag)
-		_, _ = fmt.Sscan(kept, &known.seconds, &known.since) // anything else is as good as none
+		_, _ = fmt.Sscan(kept, &known.seconds, &known.since, &known.doubt) // anything else is as good as none
 	}
 	*known = known.after(signed, arrived)
 	if c.header(protocol.LagHeader) != "" {
-		c.set(protocol.LagHeader, fmt.Sprint(known.seconds, " ", known.since))
+		c.set(protocol.LagHeader, fmt.Sprint(known.seconds, " ", known.since, " ", known.doubt))
 	}
 	return known.isClocks(signed)
 }
