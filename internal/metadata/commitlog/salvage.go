@@ -203,7 +203,7 @@ func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mar
 	case s.number <= known.number && known.number <= last.Number:
 		anchor = known
 	case s.number == head.Number && (head.Number == 0 || head.Hash != catalog.Hash{}):
-		anchor = mark{number: head.Number, hash: head.Hash} // there is no gap, and no manifest was guessed
+		anchor = markAt(head.Position) // there is no gap, and no manifest was guessed
 	default:
 		anchor = endOfLongestChain(run)
 		guessed = true

@@ -35,7 +35,7 @@ func discards(ctx context.Context, bucket backing.Bucket, dropped []catalog.Drop
 	return all, err
 }
 
-// stillStored returns the items whose blobs the bucket holds.
+// stillStored returns the items whose blobs the bucket holds whole.
 func stillStored[T any](ctx context.Context, bucket backing.Bucket, items []T, blobs func(T) []stripe.Blob) (left []T, err error) {
 	gone := make([]bool, len(items))
 	looks, ctx := errgroup.WithContext(ctx)
@@ -58,14 +58,11 @@ func stillStored[T any](ctx context.Context, bucket backing.Bucket, items []T, b
 	return left, nil
 }
 
-// storedIn looks for the first segment of each blob.
+// storedIn looks for every segment, since the collector may have died halfway through a blob.
+// It lists one folder at a time: stillStored has many looks under way.
 func storedIn(bucket backing.Bucket) catalog.Stored {
 	return func(ctx context.Context, blobs []stripe.Blob) (bool, error) {
-		for _, b := range blobs {
-			if stored, err := exists(ctx, bucket, b.SegmentKeys()[0]); err != nil || !stored {
-				return false, err
-			}
-		}
-		return true, nil
+		gone, err := lacking(ctx, bucket, blobs, 1)
+		return err == nil && len(gone) == 0, err
 	}
 }

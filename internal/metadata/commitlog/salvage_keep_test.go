@@ -363,3 +363,29 @@ func TestAStoresMovesOutliveTheLossOfAnUnrelatedEntry(t *testing.T) {
 		}
 	})
 }
+
+// The collector deletes a blob's segments in several requests, and may have died between them.
+func TestSalvageKeepsNoVersionThatWasCollectedInPart(t *testing.T) {
+	for _, foreseeing := range []bool{true, false} {
+		s := newScript(t)
+		s.foreseeing = foreseeing
+		replaced := s.putBytes("final")
+		blob := stripe.NewPart(replaced.Version.Content, 1, 25<<20, stripe.Shape{Data: 10, Rows: 64})
+		replaced.Version.Blobs = []stripe.Blob{blob}
+		segments := blob.SegmentKeys()
+		for _, key := range segments[:len(segments)-1] {
+			s.objects[key] = []byte("x")
+		}
+		s.commit("final", replaced)
+		s.commit("tmp", s.putBytes("tmp"))
+		lost := s.commit("unrelated", s.put("unrelated"))
+		s.commit("final", s.copyOf("tmp", "final"))
+		s.mark()
+		o := s.lose(lost)
+		if o.kept[blob] {
+			t.Errorf("with forecasts %v, a key has a version that lacks its last segment: %+v", foreseeing, o.report)
+		}
+		o.expectEveryChangeIsTold()
+		o.expectSurvivingWritesAreKept()
+	}
+}
