@@ -11,7 +11,7 @@
 //     for all of it, so a wrong body never becomes an object (upload.go);
 //   - a change that failed undoes no later one (order.go), and nothing more of it is sent once it has been given up (conn.go);
 //   - no key or parameter reaches outside its bucket, or changes an immutable object, however it is spelt (paths.go);
-//   - nothing is changed unless a client asked for it. The collector has no way into this package;
+//   - no object is changed unless a client asked for it, and nothing else but for a passing mark (mark.go). The collector has no way into this package;
 //   - a bucket is used only once it is known not to be Mayfly's own (vet.go);
 //   - no answer that is passed on tells a client of the link's credentials (send.go).
 //
@@ -57,6 +57,8 @@ type Link struct {
 	Region   string `json:"region,omitempty"`   // empty means the gateway's
 	// Moves counts how often the link has been pointed at other data. See moves.go.
 	Moves uint `json:"moves,omitempty"`
+	// ManyAddresses says that only Moves tells of a move, whatever addresses the gateways have. See address.go.
+	ManyAddresses bool `json:"many_addresses,omitempty"`
 
 	// Without a key, credentials are found as every AWS program finds them, in Profile if it is given.
 	AccessKey string `json:"access_key,omitempty"`
@@ -159,6 +161,10 @@ type Bucket struct {
 	declaration atomic.Pointer[declaration] // see prefixes.go
 	moved       atomic.Bool                 // see moves.go
 
+	// See address.go.
+	apart       atomic.Bool
+	comparisons *rate.Limiter
+
 	// See young.go.
 	keepsFiles atomic.Bool
 	knownSince *lru.Cache[string, time.Time] // by date and key
@@ -206,24 +212,30 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	remembered, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
-	earlierMisses, _ := lru.New[string, misses](keysWithMisses)
-	b := &Bucket{
-		Link: l, set: s, root: endpoint.URI, transport: newTransport(s.config.Dial), remembered: remembered, earlierMisses: earlierMisses,
-		vetted: make(chan struct{}), failed: make(chan struct{}, 1), spares: make(chan struct{}, maxSpares),
-		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
-		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
-		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
-	}
-	b.declaration.Store(new(declaration))
-	b.heard.Store(new(time.Time))
-	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
+	b := s.bucketAt(l, endpoint.URI)
 	if l.AccessKey != "" {
 		return b, nil
 	}
 	found, err := awsconfig.Load(ctx, config.WithRegion(l.Region), config.WithSharedConfigProfile(l.Profile))
 	b.credentials = found.Credentials
 	return b, err
+}
+
+func (s *Set) bucketAt(l Link, root url.URL) *Bucket {
+	remembered, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
+	earlierMisses, _ := lru.New[string, misses](keysWithMisses)
+	b := &Bucket{
+		Link: l, set: s, root: root, transport: newTransport(s.config.Dial), remembered: remembered, earlierMisses: earlierMisses,
+		vetted: make(chan struct{}), failed: make(chan struct{}, 1), spares: make(chan struct{}, maxSpares),
+		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
+		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
+		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
+		comparisons: rate.NewLimiter(rate.Every(comparisonGap), firstComparisons),
+	}
+	b.declaration.Store(new(declaration))
+	b.heard.Store(new(time.Time))
+	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
+	return b
 }
 
 // All returns the buckets in the operator's order.

@@ -2,8 +2,8 @@ package linked
 
 // This file keeps gateways from serving a bucket and its copy under one name, as in a rollout of another endpoint.
 //
-// An address does not tell them apart, since one bucket may have many, and nor does what they hold. So the operator
-// counts the moves. A gateway that starts notes in the catalog that each lower count has been left behind, and no
+// Gateways notice a new address by themselves (address.go), but not a move back, or one behind the same address. So the operator
+// can count the moves. A gateway that starts notes in the catalog that each lower count has been left behind, and no
 // gateway serves under such a count. Those notes stay, so an outdated file closes the link on its own gateway alone.
 // See journal/bug-linked-endpoints-differ-in-a-rollout.md.
 
@@ -28,12 +28,19 @@ func (b *Bucket) declareMoves(ctx context.Context) error {
 			return err
 		}
 	}
-	return b.CheckPlace(ctx)
+	return b.checkMoves(ctx)
 }
 
 // CheckPlace fails if the link has moved away from where this gateway's file has it. It comes before
 // each client's request, and again when a change of a key has its lock.
 func (b *Bucket) CheckPlace(ctx context.Context) error {
+	if err := b.checkMoves(ctx); err != nil {
+		return err
+	}
+	return b.checkAddress(ctx)
+}
+
+func (b *Bucket) checkMoves(ctx context.Context) error {
 	left, err := b.set.config.Note(ctx, b.leftNote(b.Moves))
 	if err != nil || left == "" {
 		return err

@@ -103,18 +103,36 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 		return ErrOwnBucket
 	}
 	b.vettedBy.Store(&key)
-	select {
-	case <-b.vetted:
-	default:
-		if err := b.declareMoves(ctx); err != nil {
-			return fmt.Errorf("declaring its moves: %w", err)
-		}
-		if err := b.declare(ctx); err != nil {
-			return fmt.Errorf("declaring its immutable prefixes: %w", err)
-		}
-		close(b.vetted)
+	switch {
+	case !b.isOpen():
+		return b.open(ctx)
+	case b.apart.Load():
+		return b.declareAddress(ctx)
 	}
 	return nil
+}
+
+func (b *Bucket) open(ctx context.Context) error {
+	if err := b.declareMoves(ctx); err != nil {
+		return fmt.Errorf("declaring its moves: %w", err)
+	}
+	if err := b.declareAddress(ctx); err != nil {
+		return fmt.Errorf("declaring its address: %w", err)
+	}
+	if err := b.declare(ctx); err != nil {
+		return fmt.Errorf("declaring its immutable prefixes: %w", err)
+	}
+	close(b.vetted)
+	return nil
+}
+
+func (b *Bucket) isOpen() bool {
+	select {
+	case <-b.vetted:
+		return true
+	default:
+		return false
+	}
 }
 
 // shutOut reports whether a bucket that has denied a request also denies what every link must be allowed.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -163,11 +162,9 @@ func TestAWriteIsNotUndoneByTheRolloutOfAnotherEndpoint(t *testing.T) {
 	newLinkRig(t, func(c *linked.Config) { elsewhere = *c })
 	config.Links = elsewhere.Links
 	restarted := old.startWithPrefixes(t, config, "fixed/")
-	var failure error
 	if old.do("PUT /refs/k", "new").status == 200 && restarted.do("GET /refs/k", "").status == 404 {
-		failure = errors.New("the acknowledged write is not at the new endpoint")
+		t.Error("the acknowledged write is not at the new endpoint")
 	}
-	knownissue.Expect(t, "bug-linked-endpoints-differ-in-a-rollout.md", failure)
 }
 
 // The restarted gateway removes the old declaration, and an election fails the commit of its own. It tries again.

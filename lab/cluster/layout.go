@@ -109,9 +109,11 @@ func (l *layout) link() {
 		return
 	}
 	server := l.description.Backing
+	_, err := os.Stat(l.home.path(linksFile))
+	mayHaveOtherPorts := err == nil && l.flags.Product == "" // than in an earlier run. An older product lacks the field
 	l.note(l.home.write(linksFile, []linked.Link{{
 		Bucket: l.flags.LinkedBucket, Endpoint: server.Endpoint, AccessKey: server.AccessKey, SecretKey: server.SecretKey,
-		Users: []string{"main"}, ImmutablePrefixes: l.flags.ImmutablePrefix,
+		Users: []string{"main"}, ImmutablePrefixes: l.flags.ImmutablePrefix, ManyAddresses: mayHaveOtherPorts,
 	}}))
 	l.linkFlags = []string{"--linked-buckets", l.home.path(linksFile)}
 }

@@ -1,0 +1,104 @@
+package linked
+
+// This file notices a move that the operator has not counted (moves.go).
+//
+// For each count of moves, the catalog has the addresses at which the link is served, and those that it has left.
+// A gateway that starts with a new address joins the former if it can show that it reaches the same bucket (mark.go).
+// Otherwise it takes their place, and their gateways serve no more. An address that has been left never takes
+// the link back, since its gateway may merely have been restarted with an outdated file. It can only join again.
+//
+// A link without users loses no writes, so it notes nothing, and only goes by what others have noted.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"mayfly/internal/object"
+)
+
+var errApart = fmt.Errorf(`%w: the link is served at another address, which is not known to lead to the same bucket. `+
+	`If it does, set "many_addresses". To move the link to this gateway's address, raise "moves"`, object.ErrUnavailable)
+
+type address struct {
+	URL    string `json:"url"` // of the bucket itself
+	Region string `json:"region"`
+}
+
+// addresses is stored as JSON.
+type addresses struct {
+	Served []address `json:"served"`
+	Left   []address `json:"left,omitempty"`
+
+	text string // as it is stored
+}
+
+func (b *Bucket) isAt(a address) bool { return a.URL == b.root.String() }
+
+func (b *Bucket) addressesNote() string {
+	return fmt.Sprint(b.declarationNote(), "/addresses/", b.Moves)
+}
+
+func (b *Bucket) notedAddresses(ctx context.Context) (noted addresses, err error) {
+	noted.text, err = b.set.config.Note(ctx, b.addressesNote())
+	_ = json.Unmarshal([]byte(noted.text), &noted) // it fails only if there is none
+	return noted, err
+}
+
+// checkAddress leaves a link that is still being opened to admit.
+func (b *Bucket) checkAddress(ctx context.Context) error {
+	if b.ManyAddresses || !b.isOpen() && !b.apart.Load() {
+		return nil
+	}
+	noted, err := b.notedAddresses(ctx)
+	if err != nil || noted.text == "" || slices.ContainsFunc(noted.Served, b.isAt) {
+		return err
+	}
+	b.apart.Store(true)
+	b.noteFailure()
+	return errApart
+}
+
+// declareAddress comes before a link is opened, and again while its address is not served.
+func (b *Bucket) declareAddress(ctx context.Context) error {
+	if b.ManyAddresses {
+		return nil
+	}
+	for {
+		err := b.noteAddress(ctx)
+		if err == nil || err == errApart {
+			b.apart.Store(err != nil)
+		}
+		if lostRace := errors.Is(err, object.ErrPreconditionFailed); !lostRace {
+			return err
+		}
+	}
+}
+
+func (b *Bucket) noteAddress(ctx context.Context) error {
+	noted, err := b.notedAddresses(ctx)
+	if err != nil || slices.ContainsFunc(noted.Served, b.isAt) || noted.text == "" && len(b.Users) == 0 {
+		return err
+	}
+	own := address{URL: b.root.String(), Region: b.Region}
+	wasLeft := slices.ContainsFunc(noted.Left, b.isAt)
+	switch {
+	case len(b.Users) == 0, wasLeft && !b.comparisons.Allow():
+		return errApart
+	case noted.text == "", b.sharesBucket(ctx, noted.Served):
+		noted.Served = append(noted.Served, own)
+		noted.Left = slices.DeleteFunc(noted.Left, b.isAt)
+	case wasLeft:
+		return errApart
+	default:
+		noted.Left = append(noted.Left, noted.Served...)
+		noted.Served = []address{own}
+	}
+	text, _ := json.Marshal(noted) // strings always encode
+	if noted.text == "" {          // a full catalog allows only this way
+		return b.set.config.SetNote(ctx, b.addressesNote(), string(text))
+	}
+	return b.set.config.ReplaceNote(ctx, b.addressesNote(), noted.text, string(text))
+}
