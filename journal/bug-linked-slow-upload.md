@@ -10,4 +10,4 @@
 
 **Test.** `TestASlowClientAndASlowCompleteAreWaitedFor` in `internal/linked`, which fails without the fix.
 
-**Cost.** A Complete that the network holds keeps its key locked for up to five minutes.
+**Cost.** A Complete that the network holds [keeps its key locked for up to five minutes](bug-linked-lost-complete-locks-for-minutes.md), though [no longer on S3](bug-linked-lock-outlasts-its-minute.md).

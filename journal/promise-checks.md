@@ -373,8 +373,7 @@ The machine's load reached 140. They checked 2,284,661 operations beside 2,733 f
 | 103106056 | 824,616 | **[A PUT that a proxy had held undid a delete](bug-late-writes-share-a-connection.md)**, once in 4,833 held attempts. That was fixed after the soak. Four linked writes got SlowDown that the checker held should succeed |
 | 824769742 | 825,826 | Six such writes, and two linked Completes that got SlowDown after 15 s |
 
-All twelve came within about 45 s of the end of `long-backing-hangs`. The one key that was traced was refused for 45 s after a PUT that had failed in that fault, which the promises allow.
-So the checker may miss that such a PUT locks its key. That is not settled, and its rule was left.
+All twelve came within about 70 s of the end of `long-backing-hangs`. The checker was right: [those keys were refused for over 60 s](bug-linked-lock-outlasts-its-minute.md) after a write had failed in that fault. That is fixed.
 
 At 1fe0aa9, 165 of the 170 reproductions of the bugs that were known at ced245f held. One did not start, and held at 1a57ab7. Four no longer fit: one mixes two formats, one needs a lost entry that its copy now replaces,
 and two delete their parts' bytes before the Complete, and [hold once they empty them instead](test-changes.md). The 31 cases of security held again at 2078e26. Of the 32 older cases, 29 held at 1fe0aa9, and three need a lost entry too.

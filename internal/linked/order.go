@@ -57,6 +57,8 @@ type change struct {
 	// enter checks the body, takes the lock and asks the client, the first time that it is called.
 	enter func() (trailer string, err error)
 	hold  atomic.Pointer[Hold]
+	// latest is its latest request.
+	latest atomic.Pointer[exchange]
 	// spent is how long it took until the body was first asked for.
 	spent time.Duration
 	limit *limit
@@ -179,6 +181,7 @@ func (c *change) lock(ctx context.Context) error {
 		after = []string{c.ending(c.request, http.MethodPost), c.ending(c.request, http.MethodDelete)}
 	}
 	client := c.client
+	client.Abandoned = func() bool { return c.client.Abandoned() && !c.mayBeJoining() }
 	if names[0] == c.keyName(c.request) {
 		client.Check = func() error { return c.prepareKey(ctx) }
 	}
@@ -187,6 +190,13 @@ func (c *change) lock(ctx context.Context) error {
 		c.hold.Store(&hold)
 	}
 	return err
+}
+
+// mayBeJoining reports whether the bucket may be at work on a Complete, which can take longer than a lock takes to lapse.
+// S3 begins its answer before it joins the parts, and other servers may say nothing.
+func (c *change) mayBeJoining() bool {
+	x := c.latest.Load()
+	return c.request.completes() && (c.keepsFiles.Load() || x != nil && x.answering.Load())
 }
 
 // prepareKey is Client.Check with what a change of a key needs before it, most of all on a server that keeps files.
@@ -292,10 +302,11 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	body.Reader = &excusing{Reader: c.kept, limit: c.limit}
 	body.Vouch = c.enter
 	patience := slowStall
-	if r.completes() {
+	if r.completes() && c.keepsFiles.Load() {
 		patience = joinStall
 	}
 	x := c.newChange(ctx, c.mustStop, patience)
+	c.latest.Store(x)
 	answer, err := x.change(r, body)
 	c.inDoubt = x.inDoubt()
 	switch status := statusOf(err); {

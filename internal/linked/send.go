@@ -39,7 +39,7 @@ const (
 	// completionStall applies once the answer to a POST has begun. A bucket that is joining
 	// the parts of an upload sends only a space now and then.
 	completionStall = 25 * time.Second
-	// joinStall takes the place of slowStall for a Complete, since some servers join the parts in silence.
+	// joinStall takes the place of slowStall for a Complete on a server that may keep files, and join them in silence.
 	joinStall = 5 * time.Minute
 
 	complaintGap = 10 * time.Second
@@ -158,6 +158,8 @@ type exchange struct {
 
 	// final means that the next write to the socket may complete the request, and delivered that one may have.
 	final, delivered atomic.Bool
+	// answering means that the head of an answer has come.
+	answering atomic.Bool
 	// concluded means that the bucket has done all that it will do, and refusal is what it said against it.
 	concluded bool
 	refusal   Refusal
@@ -226,6 +228,7 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 		return nil, x.unavailable(cmp.Or(context.Cause(x.ctx), err))
 	}
 	x.noteProgress()
+	x.answering.Store(true)
 	x.heard.Store(new(time.Now()))
 	if mayKeepFiles(answer) {
 		x.keepsFiles.Store(true)

@@ -9,7 +9,9 @@ package linked
 //   - A change whose client is slow to answer leaves the line, and joins it again when the answer has come.
 //   - A change whose gateway does not hear from the bucket stops renewing its place, as if the gateway had died.
 //     Those behind it are refused, because its last byte may be on its way.
-//   - When that silence has lasted for outageTime, the change ends, whichever step it has reached.
+//   - So does a change whose client has left, since a key may be refused only for 60 s after its client has heard of
+//     a failure. It sends nothing more, and it still frees the key at once if the bucket answers.
+//   - When the bucket's silence has lasted for outageTime, the change ends, whichever step it has reached.
 //
 // See journal/bug-faulty-node-holds-linked-keys.md.
 
@@ -32,6 +34,9 @@ const (
 	quietTime = 600 * time.Millisecond
 	// outageTime leaves room to release the lock, and to refuse the change within 10 s.
 	outageTime = 8 * time.Second
+	// lingerTime is how long a change without a client is still renewed, so that its rivals can wait for a slow
+	// answer. With the 49 s in which a lock lapses, it must stay under 60 s.
+	lingerTime = 5 * time.Second
 )
 
 // Hold is a place in the lines of some names, as package keylock gives it.
@@ -83,7 +88,7 @@ func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, cl
 
 func (b *Bucket) joinWhileWanted(ctx context.Context, names []string, effect string, client Client) (Hold, error) {
 	for ask := 1; ; ask++ {
-		hold, err := b.set.config.Join(ctx, names, effect, func() bool { return b.silence() < quietTime })
+		hold, err := b.set.config.Join(ctx, names, effect, b.canGetOn(client))
 		if err != nil {
 			return nil, err
 		}
@@ -100,6 +105,17 @@ func (b *Bucket) joinWhileWanted(ctx context.Context, names []string, effect str
 		if inLine {
 			return hold, nil
 		}
+	}
+}
+
+// canGetOn returns what tells one hold whether to renew its place.
+func (b *Bucket) canGetOn(client Client) func() bool {
+	wanted := time.Now()
+	return func() bool {
+		if !client.Abandoned() {
+			wanted = time.Now()
+		}
+		return b.silence() < quietTime && time.Since(wanted) < lingerTime
 	}
 }
 
