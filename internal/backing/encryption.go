@@ -5,7 +5,9 @@ package backing
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -17,6 +19,8 @@ import (
 // ErrNotEncrypted means that the bucket did not confirm the encryption that a write required.
 // The bytes may be in the bucket all the same, so nothing may refer to them.
 var ErrNotEncrypted = fmt.Errorf("%w: it did not apply the required encryption", ErrRejected)
+
+var errStoredOtherwise = fmt.Errorf("%w, with the required encryption", ErrNotFound)
 
 type (
 	requiredKey struct{}
@@ -51,6 +55,20 @@ func DefaultEncryption(ctx context.Context, b Bucket) (object.Encryption, error)
 	answer.Store(&object.Encryption{})
 	err := b.Put(context.WithValue(ctx, answerKey{}, &answer), reachKey, []byte("reached"))
 	return *answer.Load(), err
+}
+
+// HasEncryption reports whether the bucket holds an object, which is not empty, under e.
+func HasEncryption(ctx context.Context, b Bucket, key string, e object.Encryption) (bool, error) {
+	first, err := b.GetRange(RequireEncryption(ctx, e), key, 0, 1)
+	if errors.Is(err, errStoredOtherwise) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer first.Close()
+	_, err = io.Copy(io.Discard, first)
+	return err == nil, err
 }
 
 // noteEncryption hands the bucket's answer to DefaultEncryption, if that is who wrote.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"path"
 	"testing"
 	"testing/synctest"
 
@@ -28,6 +29,29 @@ func TestARequiredEncryptionIsAskedForAndMustBeConfirmed(t *testing.T) {
 			err := bucket.Put(backing.RequireEncryption(t.Context(), required), "key", []byte("bytes"))
 			if asked != required || (err == nil) != (applied == required) || err != nil && !errors.Is(err, backing.ErrNotEncrypted) {
 				t.Errorf("a write asked for %v and got %v: %v", asked, applied, err)
+			}
+		}
+	})
+}
+
+func TestOnlyAnObjectThatIsThereLacksAnEncryption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch path.Base(r.URL.Path) {
+			case "absent":
+				w.WriteHeader(http.StatusNotFound)
+				io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
+				return
+			case "encrypted":
+				w.Header().Set(object.EncryptionHeader, "AES256")
+			}
+			w.WriteHeader(http.StatusPartialContent)
+			io.WriteString(w, "x")
+		})
+		for _, key := range []string{"encrypted", "plain", "absent"} {
+			has, err := backing.HasEncryption(t.Context(), bucket, key, object.Encryption{Algorithm: "AES256"})
+			if has != (key == "encrypted") || (err != nil) != (key == "absent") {
+				t.Errorf("%s: %v, %v", key, has, err)
 			}
 		}
 	})

@@ -137,7 +137,7 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 	}
 	if lacksEncryption(ctx, encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)) {
 		out.Body.Close()
-		return nil, fmt.Errorf("get %s with the required encryption: %w", key, ErrNotFound)
+		return nil, fmt.Errorf("get %s: %w", key, errStoredOtherwise)
 	}
 	return out.Body, nil
 }

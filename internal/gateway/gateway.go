@@ -256,6 +256,9 @@ func (g *gateway) buildFront() error {
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
+		HasEncryption: func(ctx context.Context, segment string, e object.Encryption) (bool, error) {
+			return backing.HasEncryption(ctx, g.bucket, segment, e)
+		},
 	})
 	return err
 }

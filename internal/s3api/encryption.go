@@ -6,6 +6,7 @@ package s3api
 // See journal/audit-and-encryption.md.
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -16,6 +17,9 @@ import (
 // encryptionMemory is how long the bucket's default is accepted without a new look. An outdated
 // one causes no false claim, because each segment asks for it by name.
 const encryptionMemory = time.Minute
+
+// longestClaimCheck is how long a read waits to hear how its bytes are encrypted. It is a round number that was not measured.
+const longestClaimCheck = time.Second
 
 // seenEncryption is the bucket's default at one moment.
 type seenEncryption struct {
@@ -71,6 +75,34 @@ func satisfies(applied, asked object.Encryption) bool {
 
 func errInvalidEncryption(asked object.Encryption, message string) error {
 	return errInvalidArgument("x-amz-server-side-encryption", asked.Algorithm, message)
+}
+
+// withoutFalseClaim returns a version's attributes, less an encryption that the bucket says its bytes lack.
+//
+// A store may have been moved to a copy of its bucket, which has encrypted all segments in its own way. Every
+// gateway has started since. If one version still has its encryption, so have the later ones that claim the
+// same: they were either copied alike, or written after the move. So few reads need to ask.
+// If the bucket does not answer, the record stands, since what is in memory must be read without it.
+// See journal/bug-move-keeps-a-claim-of-encryption.md.
+func (c *call) withoutFalseClaim(v object.Version) object.Attributes {
+	claim := v.Encryption()
+	if claim.Algorithm == "" || len(v.Blobs) == 0 || c.config.HasEncryption == nil {
+		return v.Attributes
+	}
+	if oldest, ok := c.upheld.Load(claim); ok && !v.Modified.Before(oldest.(time.Time)) {
+		return v.Attributes
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, longestClaimCheck)
+	defer cancel()
+	has, err := c.config.HasEncryption(ctx, v.Blobs[0].Stripe(0).Segments()[0].Key, claim)
+	switch {
+	case err != nil:
+		return v.Attributes
+	case !has:
+		return v.WithEncryption(object.Encryption{})
+	}
+	c.upheld.Store(claim, v.Modified) // if this replaces an older date, that only costs another question
+	return v.Attributes
 }
 
 func (c *call) setEncryption(a object.Attributes) {

@@ -81,6 +81,8 @@ type Config struct {
 	TLS             *tls.Config // nil serves plain HTTP
 	// DefaultEncryption asks the backing bucket what it applies. If it is nil, no encryption is on offer.
 	DefaultEncryption func(context.Context) (object.Encryption, error)
+	// HasEncryption asks it whether a segment is stored under e. If it is nil, every claim is taken as it was recorded.
+	HasEncryption func(ctx context.Context, segment string, e object.Encryption) (bool, error)
 	// StallLimit is how long a sender may make no progress; 30 s if zero. A reader may
 	// take ten times as long.
 	StallLimit time.Duration
@@ -151,6 +153,7 @@ type Server struct {
 	downloads  atomic.Int64 // GETs under way
 	demand     demand
 	encryption atomic.Pointer[seenEncryption]
+	upheld     sync.Map // for each object.Encryption, the date of the oldest version that was found to have it
 
 	linkedWords linkedWords
 	passing     *semaphore.Weighted // requests being passed on to linked buckets
