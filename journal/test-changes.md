@@ -1208,3 +1208,8 @@ The new set-up still completes an object that cannot be read to its end. It pass
 `TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock` sent one machine's writes on time, and another's late ones, over one connection, and demanded that the second late one succeed. That is [how a proxy undid a delete](bug-late-writes-share-a-connection.md).
 The writes on time now close their connection. Its demands and its rounds are the same.
 A second reader accepted it: it fails if the agent does not store the lag, with the old rule and the new. Like the old test, it passes if the agent sends no such header at all.
+
+## Batches that hold their locks are counted as such
+
+`TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce` counted the requests for each batch's first key. With [the bound](bug-linked-batches-swamp-the-catalog.md) it still failed: six batches, in two rounds of three, had each sent a stalled HEAD twice.
+It now counts the locks that are held, at every request. It has the same 20 batches, limit of 10 and 15 s, and fails without the bound. A second reader has yet to check it.

@@ -3,12 +3,21 @@ package linked
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"time"
 
 	"mayfly/internal/object"
+)
+
+const (
+	// lockedAtOnce bounds the keys of a link's large batches on one gateway, since each lock is renewed through the catalog's log.
+	// On four cores that bore 10,000 in all, and not 20,000. See journal/bug-linked-batches-swamp-the-catalog.md.
+	lockedAtOnce = 3000
+	// batchWait leaves a batch half of its time. It was not measured.
+	batchWait = 7 * time.Second
 )
 
 // DeleteMany returns a Refusal or nil for each deletion, or object.ErrBusy for one that was not begun by the
@@ -37,6 +46,11 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	defer stop(nil)
 	go b.endInOutage(sending, stop)
 	shared.start(sending, time.Since(began), stop)
+	leave, err := b.enterBatch(ctx, len(names))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	var stuck []string
 	hold, err := b.takeTurn(sending, names, deletes, client, func(ctx context.Context, h Hold) (err error) {
 		stuck, err = awaitUnstuck(ctx, h, names, deadline)
@@ -76,6 +90,19 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 		return nil
 	})
 	return outcomes, err
+}
+
+// enterBatch waits until so many more keys may be locked. A small batch costs no more than single deletes would, and does not wait.
+func (b *Bucket) enterBatch(ctx context.Context, keys int) (leave func(), err error) {
+	if keys <= ParallelKeys {
+		return func() {}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, batchWait)
+	defer cancel()
+	if b.batches.Acquire(ctx, int64(keys)) != nil {
+		return nil, fmt.Errorf("%w: too many batches of deletes are under way", object.ErrBusy)
+	}
+	return func() { b.batches.Release(int64(keys)) }, nil
 }
 
 // stuckError is how a lock tells which of its names wait for a change of unknown fate. It waits for those no more.

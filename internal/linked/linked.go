@@ -41,6 +41,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/base/awsconfig"
@@ -154,6 +155,7 @@ type Bucket struct {
 	clock       clock
 	complaints  rate.Sometimes
 	spares      chan struct{}               // has a value for each spare GET
+	batches     *semaphore.Weighted         // of keys. See batch.go
 	remembered  *lru.Cache[string, *Object] // by key, and only under immutable prefixes
 	// earlierMisses are those of changes whose bodies could not be sent again, by key. The client's next try goes on from there.
 	earlierMisses *lru.Cache[string, misses]
@@ -230,6 +232,7 @@ func (s *Set) bucketAt(l Link, root url.URL) *Bucket {
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
+		batches:     semaphore.NewWeighted(lockedAtOnce),
 		comparisons: rate.NewLimiter(rate.Every(comparisonGap), firstComparisons),
 	}
 	b.declaration.Store(new(declaration))

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/base/knownissue"
 )
 
 func TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey(t *testing.T) {
@@ -180,12 +179,13 @@ func TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce(t *testing.T) {
 	c := newLinkRig(t)
 	held, release := context.WithTimeout(t.Context(), 15*time.Second)
 	defer release()
-	var locked atomic.Int64
+	var swamped atomic.Bool
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 		if !strings.HasPrefix(r.URL.Path, "/refs/") {
 			return false
 		}
-		if strings.HasSuffix(r.URL.Path, "/0") && held.Err() == nil && locked.Add(1) > borne {
+		if c.locks.held() > borne {
+			swamped.Store(true)
 			release()
 		}
 		<-held.Done()
@@ -201,9 +201,23 @@ func TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce(t *testing.T) {
 		calls.Go(func() { c.do("POST /refs?delete", "<Delete>"+list.String()+"</Delete>") })
 	}
 	calls.Wait()
-	var swamped error
-	if locked.Load() > borne {
-		swamped = fmt.Errorf("over %d batches held their locks at once", borne)
+	if swamped.Load() {
+		t.Errorf("over %d batches held their locks at once", borne)
 	}
-	knownissue.Expect(t, "bug-linked-batches-swamp-the-catalog.md", swamped)
+}
+
+func TestABatchOfLinkedDeletesThatFailsMakesRoomForTheNext(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		refuse(w, http.StatusBadRequest, "ExpiredToken")
+		return true
+	})
+	for batch := range 5 {
+		var list strings.Builder
+		for key := range 1000 {
+			fmt.Fprintf(&list, "<Object><Key>%d/%d</Key></Object>", batch, key)
+		}
+		c.do("POST /refs?delete", "<Delete>"+list.String()+"</Delete>").is("503 ServiceUnavailable")
+	}
 }

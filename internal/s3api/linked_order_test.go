@@ -84,6 +84,18 @@ func (*stuckNames) Error() string     { return "stuck" }
 func (*stuckNames) Unwrap() error     { return object.ErrBusy }
 func (s *stuckNames) Stuck() []string { return *s }
 
+// held counts the holds that have not been released.
+func (l *memoryLocks) held() (count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, h := range l.holds {
+		if !h.released {
+			count++
+		}
+	}
+	return count
+}
+
 func (l *memoryLocks) lapse() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
