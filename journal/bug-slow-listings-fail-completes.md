@@ -11,8 +11,11 @@
 **What is left.** Three rounds take too long at over 3.3 s, which concerns objects of about 350 stripes or more. One listing is given up after 4 s, and then every Complete, and every copy that is not tiny, gets 503.
 Without the limit of 10 s, a client heard nothing for over 30 s. To skip the look would acknowledge a version without bytes.
 
+Each 512 GiB add 10 s to that limit, so the client of a Complete of 1 TiB or more may hear nothing for over 30 s, as it did for 31 s in a test at 3.9 s for a listing. It then gets the right answer.
+A fixed limit would end the silence, but such an upload could then never be completed at a slow bucket.
+
 **What a user can do.** Send the request again once the bucket is faster, or when the gateway copies and completes less. The upload and its parts are kept.
 
-**Test.** `TestALargeUploadIsFoundAtSlowListings` in `internal/metadata/commitlog`, which fails without the fix. `TestALargeUploadIsFoundAtVerySlowListings`, beside it, is expected to fail.
+**Test.** `TestALargeUploadIsFoundAtSlowListings` in `internal/metadata/commitlog`, which fails without the fix. `TestALargeUploadIsFoundAtVerySlowListings` and `TestTheLookForAHugeUploadEndsWithinThirtySeconds`, beside it, are expected to fail.
 
 **Cost.** Fewer large looks are under way at once, each for a shorter time.

@@ -88,8 +88,9 @@ type Log struct {
 	trail       trail
 	readings    singleflight.Group // of confirm, by the entry's key
 
-	looks           singleflight.Group // of Lacking, by the blobs
-	segmentListings *semaphore.Weighted
+	looks         singleflight.Group  // of Lacking, by the blobs
+	shortListings *semaphore.Weighted // of the looks that take one round
+	longListings  *semaphore.Weighted // of the others
 
 	atRisk   atomic.Bool
 	repairs  atomic.Int64
@@ -111,11 +112,12 @@ func New(cfg Config) *Log {
 		cfg.Leads = func() bool { return true }
 	}
 	return &Log{
-		cfg:             cfg,
-		spareMarker:     newSpareMarker(cfg.Bucket, cfg.Catalog),
-		background:      make(chan catalog.Op, maxBackground),
-		segmentListings: semaphore.NewWeighted(maxSegmentListings),
-		positions:       make(chan catalog.Position),
+		cfg:           cfg,
+		spareMarker:   newSpareMarker(cfg.Bucket, cfg.Catalog),
+		background:    make(chan catalog.Op, maxBackground),
+		shortListings: semaphore.NewWeighted(maxSegmentListings),
+		longListings:  semaphore.NewWeighted(maxSegmentListings),
+		positions:     make(chan catalog.Position),
 	}
 }
 

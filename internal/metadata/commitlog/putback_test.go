@@ -3,6 +3,7 @@ package commitlog_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -354,15 +355,20 @@ func TestAPartThatSpansARebuildIsAcknowledgedOnlyWithItsBytes(t *testing.T) {
 	}
 }
 
+func witnessingSlowly(t *testing.T, delay time.Duration) witnessing {
+	w := newWitnessing(t)
+	time.Sleep(time.Second)
+	w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+		time.Sleep(delay)
+		return backingtest.None
+	})
+	return w
+}
+
 // lookAtSlowListings looks for a content that has segments in every folder.
 func lookAtSlowListings(t *testing.T, delay time.Duration) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWitnessing(t)
-		time.Sleep(time.Second)
-		w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
-			time.Sleep(delay)
-			return backingtest.None
-		})
+		w := witnessingSlowly(t, delay)
 		_, err = w.Lacking(t.Context(), []stripe.Blob{storetest.Tier{}.NewBlob(stripe.ContentID{1}, 100<<30)})
 		time.Sleep(time.Minute) // for the hedges under way
 	})
@@ -376,4 +382,41 @@ func TestALargeUploadIsFoundAtSlowListings(t *testing.T) {
 
 func TestALargeUploadIsFoundAtVerySlowListings(t *testing.T) {
 	knownissue.Expect(t, "bug-slow-listings-fail-completes.md", lookAtSlowListings(t, 4200*time.Millisecond))
+}
+
+// besideALargeLook calls test while listings are slow, and another look holds as many as one may.
+func besideALargeLook(t *testing.T, size int64, delay time.Duration, test func(look func(content byte, size int64) error)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := witnessingSlowly(t, delay)
+		look := func(content byte, size int64) error {
+			_, err := w.Lacking(t.Context(), []stripe.Blob{storetest.Tier{}.NewBlob(stripe.ContentID{content}, size)})
+			return err
+		}
+		go look(0, size)
+		synctest.Wait()
+		test(look)
+		time.Sleep(2 * time.Minute) // for the looks and hedges under way
+	})
+}
+
+func TestLargeLooksForSegmentsDoNotKeepASmallOneOut(t *testing.T) {
+	var err error
+	besideALargeLook(t, 100<<30, 2*time.Second, func(look func(byte, int64) error) {
+		go look(1, 100<<30)
+		synctest.Wait()
+		err = look(2, 1<<20)
+	})
+	must(t, err)
+}
+
+func TestTheLookForAHugeUploadEndsWithinThirtySeconds(t *testing.T) {
+	var failure error
+	besideALargeLook(t, 100<<30, 3900*time.Millisecond, func(look func(byte, int64) error) {
+		began := time.Now()
+		err := look(1, 1536<<30)
+		if took := time.Since(began); took > 30*time.Second {
+			failure = fmt.Errorf("it gives %v after %v", err, took)
+		}
+	})
+	knownissue.Expect(t, "bug-slow-listings-fail-completes.md", failure)
 }

@@ -19,7 +19,7 @@ import (
 
 // These are round numbers that were not measured.
 const (
-	// maxSegmentListings is for the whole gateway, without their hedges.
+	// maxSegmentListings is for all of a gateway's short looks, and again for its long ones, without their hedges.
 	maxSegmentListings = 4 * parallelListings
 	// widestLook covers a content's 256 folders in three rounds, and leaves room for another look.
 	widestLook = maxSegmentListings - parallelListings
@@ -58,16 +58,20 @@ func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blo
 		stripes += int64(b.Stripes())
 	}
 	listings := min(stripes, parallelListings)
+	turns := l.longListings
+	if listings == stripes { // it takes one round, and must not wait for those that take many
+		turns = l.shortListings
+	}
 	waiting, cancel := context.WithTimeout(ctx, longestListingWait)
 	defer cancel()
-	if l.segmentListings.Acquire(waiting, listings) != nil {
+	if turns.Acquire(waiting, listings) != nil {
 		return nil, fmt.Errorf("%w: too many requests are looking for their segments", object.ErrBusy)
 	}
 	// It takes more of what nobody waits for, so as to end in time at a slow bucket.
-	for listings < min(stripes, widestLook) && l.segmentListings.TryAcquire(1) {
+	for listings < min(stripes, widestLook) && turns.TryAcquire(1) {
 		listings++
 	}
-	defer l.segmentListings.Release(listings)
+	defer turns.Release(listings)
 	ctx, end := context.WithTimeout(ctx, longestLook*time.Duration(1+size/bytesPerRound))
 	defer end()
 	gone, err := lacking(ctx, insistent{l.cfg.Witness}, blobs, int(listings))
