@@ -1,12 +1,15 @@
 package identity_test
 
 import (
+	"encoding/json"
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/stripe"
 )
@@ -101,4 +104,22 @@ func TestTheFirstReleaseDoesNotTakeAnUpgradedStoresID(t *testing.T) {
 	if err != nil || epochs.Last.Epoch != 1 || next.Store != upgraded.Store || next.Epoch != 4 {
 		t.Errorf("after %+v, the next epoch is %+v, %v", epochs.Last, next, err)
 	}
+}
+
+// The first release reads the first object under epochs/, and writes a record of its own unless that is no JSON.
+// The next two releases go by the newest record alone, so they would then take the store for one of format 1.
+func TestTheFirstReleaseWritesNoEpochRecordIntoThisStore(t *testing.T) {
+	ctx := t.Context()
+	bucket := newStore(t)
+	_, err := identity.MarkOpened(ctx, bucket, 1)
+	must(t, err)
+	page, err := bucket.List(ctx, "epochs/", "")
+	must(t, err)
+	first, err := bucket.Get(ctx, page.Entries[0].Key)
+	must(t, err)
+	var failure error
+	if json.Valid(first) {
+		failure = errors.New("it would follow " + page.Entries[0].Key)
+	}
+	knownissue.Expect(t, "bug-first-release-lifts-the-fence.md", failure)
 }
