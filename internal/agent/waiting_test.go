@@ -122,3 +122,15 @@ func TestAPresignedWriteDoesNotMakeAnAgentForgetThatItsClientWasOnTime(t *testin
 		s.do("DELETE "+path, nil, "As: nobody", "X-Amz-Date: "+time.Now().Add(-time.Minute).UTC().Format("20060102T150405Z")).is(503)
 	}
 }
+
+func TestAWriteThatNoGatewayAnsweredCountsAsOnTime(t *testing.T) {
+	s := newSite(t, options{gateways: 2, trust: true})
+	s.do("PUT /bkt/other", nil).is(200)
+	s.do("PUT /bkt/k", nil).is(200)
+	s.http.CloseIdleConnections()
+	s.homeOf("/bkt/k").pause()
+	s.do("DELETE /bkt/k", nil).is(503)
+	for _, path := range []string{"/bkt/other", "/bkt/k"} {
+		s.do("DELETE "+path, nil, "As: nobody", "X-Amz-Date: "+time.Now().Add(-time.Minute).UTC().Format("20060102T150405Z")).is(503)
+	}
+}

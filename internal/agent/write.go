@@ -36,6 +36,8 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := newUpload(w, r)
 	defer u.discardRest()
+	lag := cmp.Or(u.client().lag, "0")
+	u.client().lag = protocol.MaybeOnTime // unless a gateway answers
 	c, err := a.connect(r)
 	if err != nil {
 		u.prepareAnswer()
@@ -47,13 +49,13 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	keepOpen := context.AfterFunc(ctx, c.close)
 	go a.watchWrite(ctx, c.address, cancel)
 
-	request = request.with(protocol.AskHeader, "1").with(protocol.LagHeader, cmp.Or(u.client().lag, "0"))
+	request = request.with(protocol.AskHeader, "1").with(protocol.LagHeader, lag)
 	response, err := u.exchange(c, request, a.buffers)
 	if err != nil {
 		a.failWrite(ctx, u, c, err)
 		return
 	}
-	u.client().lag = cmp.Or(response.Header.Get(protocol.LagHeader), u.client().lag) // a write without a date tells nothing
+	u.client().lag = cmp.Or(response.Header.Get(protocol.LagHeader), lag) // a write without a date tells nothing
 	u.prepareAnswer()
 	copyHeaders(w, response)
 	if response.StatusCode == http.StatusServiceUnavailable {

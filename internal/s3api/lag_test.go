@@ -11,3 +11,28 @@ func TestALagIsDoubtedAnewAfterEachChangeOnAConnectionThatWasOnTime(t *testing.T
 		}
 	}
 }
+
+func TestLateWritesAreNotTakenForAClocksAfterPrompterOnes(t *testing.T) {
+	for name, tc := range map[string]struct {
+		lags   []int64 // of writes that are signed 2 s apart
+		clocks bool    // the verdict on the last
+	}{
+		"one, after a slow first write and prompt ones": {lags: []int64{2, 1, 1, 2}},
+		"two, after a slow first write and prompt ones": {lags: []int64{2, 1, 1, 8, 8}},
+		"two from a fast clock":                         {lags: []int64{-3, -3, 9, 9}},
+		"two from a slow clock":                         {lags: []int64{3, 3, 11, 11}},
+		"a slow clock":                                  {lags: []int64{60, 61}, clocks: true},
+		"a slow clock whose first write was held up":    {lags: []int64{70, 60, 60}, clocks: true},
+		"a slow clock with a slight delay":              {lags: []int64{60, 62, 60, 60}, clocks: true},
+	} {
+		var l lag
+		signed := int64(1000)
+		for _, seconds := range tc.lags {
+			signed += 2
+			l = l.after(signed, signed+seconds)
+		}
+		if got := l.isClocks(signed); got != tc.clocks {
+			t.Errorf("%s: taken for a clock's: %v", name, got)
+		}
+	}
+}

@@ -25,7 +25,7 @@ import (
 const (
 	// provingTime is for how long the lag of a connection's writes must stay the same to count as a clock's.
 	provingTime = catalog.ClearlyLater * time.Second
-	// doubtSeconds are added to that if the connection was on time before: clocks seldom jump, but
+	// doubtSeconds are added to that if the connection was on time before, or clearly less late: clocks seldom jump, but
 	// proxies share their connections. It is a round number. See journal/bug-late-writes-share-a-connection.md.
 	doubtSeconds = 20
 )
@@ -39,26 +39,29 @@ const (
 type lag struct {
 	seconds int64
 	since   int64 // the date of the first of those writes
-	doubt   int64 // doubtSeconds once a write has been on time
+	doubt   int64 // doubtSeconds once a write has been on time, or the lag has risen
 }
 
-// after returns the lag after one more write.
+// after returns the lag after one more write. One that is dated ahead of its arrival is on time too.
 func (l lag) after(signed, arrived int64) lag {
-	change := arrived - signed - l.seconds
-	if l.since != 0 && max(change, -change) <= 1 {
+	next := lag{seconds: arrived - signed, since: signed, doubt: l.doubt}
+	rise := next.seconds - l.seconds
+	switch {
+	case !next.isBehind():
+		next.doubt = doubtSeconds
+	case l.since == 0:
+	case rise >= -1 && rise <= 1:
 		return l
+	case rise > catalog.ClearlyLater: // whole seconds and a slight delay can make up a rise of 2
+		next.doubt = doubtSeconds
 	}
-	l.seconds, l.since = arrived-signed, signed
-	if !l.isOff() {
-		l.doubt = doubtSeconds
-	}
-	return l
+	return next
 }
 
-func (l lag) isOff() bool { return max(l.seconds, -l.seconds) >= catalog.ClearlyLater }
+func (l lag) isBehind() bool { return l.seconds >= catalog.ClearlyLater }
 
 func (l lag) isClocks(signed int64) bool {
-	return l.isOff() && signed >= l.since+l.doubt+int64(provingTime/time.Second)
+	return l.isBehind() && signed >= l.since+l.doubt+int64(provingTime/time.Second)
 }
 
 // trackLag reports whether the request's date is off only as its client's clock is.

@@ -71,6 +71,9 @@ const (
 	LagHeader = HeaderPrefix + "Lag"
 )
 
+// MaybeOnTime is the LagHeader after a write that no gateway has answered: no lag, and the doubt that follows a write on time.
+const MaybeOnTime = "0 0 20"
+
 // DateOf returns the date of a request that is signed in its headers, as it is spelt there.
 func DateOf(h interface{ Get(name string) string }) string {
 	return cmp.Or(h.Get("X-Amz-Date"), h.Get("Date"))
