@@ -3,9 +3,11 @@ package agent
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -40,12 +42,29 @@ type signer struct {
 
 func newSigner(c Config) *signer {
 	s := &signer{v4: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }), region: c.Region}
-	host, _ := os.Hostname() // without one, agents that listen alike count as one
-	place := sha256.Sum256([]byte(host + " " + c.Listen))
-	s.agent = hex.EncodeToString(place[:protocol.MaxAgentName/2])
+	s.agent = agentName(c.Listen, networkName())
 	s.current.Store(&aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey})
 	s.holder.Store(&c.AccessKey)
 	return s
+}
+
+// agentName is the same for an agent that is restarted in its place, and differs for any two that run at once.
+func agentName(listen, within string) string {
+	_, port, _ := net.SplitHostPort(listen) // if it is malformed, the agent does not start
+	if strings.Trim(port, "0") == "" {
+		listen = rand.Text() // the kernel picks the port
+	}
+	place := sha256.Sum256([]byte(within + " " + listen))
+	return hex.EncodeToString(place[:protocol.MaxAgentName/2])
+}
+
+// networkName says where an address is unique. Machines and containers may share a host name,
+// so on Linux it also has the kernel's boot and the network namespace. What cannot be read is left out.
+func networkName() string {
+	host, _ := os.Hostname()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	namespace, _ := os.Readlink("/proc/self/ns/net")
+	return host + " " + string(boot) + namespace
 }
 
 func (s *signer) key() aws.Credentials { return *s.current.Load() }
