@@ -78,7 +78,7 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 		default:
 			changes[i].hold.Store(&hold)
 			if b.keepsFiles.Load() {
-				outcomes[i] = changes[i].endJoin(sending)
+				outcomes[i] = changes[i].endEarlier(sending)
 			}
 			if outcomes[i] == nil {
 				_, outcomes[i] = changes[i].run(sending)

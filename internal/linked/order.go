@@ -74,6 +74,9 @@ type change struct {
 	notedJoin    string // this Complete's note, once it has been made
 	repeatedJoin string // the note that an earlier try at it had left
 	foundParts   bool   // see receipt.go
+	// See snapshot.go.
+	replacedSize  int64 // of the file that this try's condition names
+	notedSnapshot string
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -210,7 +213,7 @@ func (c *change) prepareKey(ctx context.Context) error {
 	if !c.keepsFiles.Load() {
 		return c.client.Check()
 	}
-	err := c.endJoin(ctx)
+	err := c.endEarlier(ctx)
 	if err == nil {
 		err = c.judgePresence(ctx)
 	}
@@ -227,6 +230,14 @@ func (c *change) prepareKey(ctx context.Context) error {
 		c.forgetJoin(ctx, err)
 	}
 	return err
+}
+
+// endEarlier fails unless no change that has outlasted its lock can take effect. It is for a server that keeps files.
+func (c *change) endEarlier(ctx context.Context) error {
+	if err := c.checkSnapshot(ctx); err != nil {
+		return err
+	}
+	return c.endJoin(ctx)
 }
 
 func (c *change) unlock() {
@@ -300,7 +311,13 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	r.expires = c.tooOld < 2 && (c.kept.whole() || !c.clock.expiredLately()) // a proxy may date the answers wrongly
 	body := c.body
 	body.Reader = &excusing{Reader: c.kept, limit: c.limit}
-	body.Vouch = c.enter
+	body.Vouch = sync.OnceValues(func() (string, error) {
+		trailer, err := c.enter()
+		if err != nil {
+			return "", err
+		}
+		return trailer, c.noteSnapshot(ctx, pinned)
+	})
 	patience := slowStall
 	if r.completes() && c.keepsFiles.Load() {
 		patience = joinStall
@@ -309,6 +326,9 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	c.latest.Store(x)
 	answer, err := x.change(r, body)
 	c.inDoubt = x.inDoubt()
+	if !c.inDoubt || x.refusal.Code == "InternalError" { // the server says so itself, as when its disk is full
+		c.forgetSnapshot(ctx)
+	}
 	switch status := statusOf(err); {
 	case pinned && status == http.StatusNotImplemented:
 		c.unconditional = true

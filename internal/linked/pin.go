@@ -52,6 +52,7 @@ func (m *misses) choose(h http.Header, shown string, conditions ...[2]string) (p
 
 // pin adds the condition that the key is as it is now, unless the client has given one as narrow.
 func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error) {
+	c.replacedSize = 0
 	if c.wantsAbsence() && !c.unconditional {
 		return c.pinWantedAbsence(ctx, h)
 	}
@@ -78,6 +79,7 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	if differs(h, answer) { // or the bucket's refusal would pass for that of our own condition
 		return false, Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object's size or date is not the one that was given."}
 	}
+	c.replacedSize = answer.ContentLength
 	var conditions [][2]string
 	etag := cmp.Or(answer.Header.Get("ETag"), NoETag)
 	if etag != NoETag {
@@ -100,7 +102,10 @@ func (c *change) pinAbsent(ctx context.Context, h http.Header) (pinned bool, err
 		return true, nil
 	}
 	var listing struct {
-		Versions []struct{ Key, ETag string } `xml:"Version"` // the newest of a key comes first
+		Versions []struct {
+			Key, ETag string
+			Size      int64
+		} `xml:"Version"` // the newest of a key comes first
 	}
 	query := url.Values{"versions": {""}, "prefix": {c.request.Key}, "max-keys": {strconv.Itoa(versionsLookedAt)}}
 	if err := c.askXML(ctx, Request{Method: http.MethodGet, Query: query}, &listing); err != nil && statusOf(err) == 0 {
@@ -108,6 +113,7 @@ func (c *change) pinAbsent(ctx context.Context, h http.Header) (pinned bool, err
 	}
 	for _, v := range listing.Versions {
 		if v.Key == c.request.Key && v.ETag != "" {
+			c.replacedSize = v.Size
 			return c.misses.choose(h, "", ifAbsent(), [2]string{"If-Match", v.ETag}), nil
 		}
 	}
