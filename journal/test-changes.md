@@ -1213,3 +1213,7 @@ A second reader accepted it: it fails if the agent does not store the lag, with 
 
 `TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce` counted the requests for each batch's first key. With [the bound](bug-linked-batches-swamp-the-catalog.md) it still failed: six batches, in two rounds of three, had each sent a stalled HEAD twice.
 It now counts the locks that are held, at every request. It has the same 20 batches, limit of 10 and 15 s, and fails without the bound. A second reader has yet to check it.
+
+## A catalog that answers for every note knows one more
+
+The catalog of `TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork` gives a declaration for any name but a join's. It now has nothing under [a snapshot's name](bug-linked-large-version-outlasts-its-lock.md), or no key would ever be remembered, and the test would pass whatever happened. Its demands are the same.

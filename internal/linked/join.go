@@ -172,6 +172,15 @@ func (c *change) noteJoin(ctx context.Context) error {
 	return err
 }
 
+// noteOwnJoin is noteJoin for S3, where no join is aborted, and the note only keeps the key from being remembered (prefixes.go).
+func (c *change) noteOwnJoin(ctx context.Context) (err error) {
+	c.repeatedJoin, err = c.set.config.Note(ctx, c.joinNote())
+	if err != nil {
+		return err
+	}
+	return c.noteJoin(ctx)
+}
+
 // forgetJoin removes a Complete's note, unless it or an earlier try may still be at work. If
 // that fails, the key's next change removes it.
 func (c *change) forgetJoin(ctx context.Context, outcome error) {

@@ -210,9 +210,22 @@ func (c *change) prepareKey(ctx context.Context) error {
 	if err := c.checkDeclared(ctx, c.request.Key); err != nil {
 		return err
 	}
-	if !c.keepsFiles.Load() {
-		return c.client.Check()
+	var err error
+	if c.keepsFiles.Load() {
+		err = c.prepareFile(ctx)
+	} else if c.request.completes() {
+		err = c.noteOwnJoin(ctx)
 	}
+	if err == nil {
+		err = c.client.Check()
+	}
+	if err != nil {
+		c.forgetJoin(ctx, err)
+	}
+	return err
+}
+
+func (c *change) prepareFile(ctx context.Context) error {
 	err := c.endEarlier(ctx)
 	if err == nil {
 		err = c.judgePresence(ctx)
@@ -222,12 +235,6 @@ func (c *change) prepareKey(ctx context.Context) error {
 	}
 	if err == nil && c.request.completes() {
 		err = c.leaveReceipt(ctx)
-	}
-	if err == nil {
-		err = c.client.Check()
-	}
-	if err != nil {
-		c.forgetJoin(ctx, err)
 	}
 	return err
 }
@@ -345,7 +352,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	case pinned && failsCondition(err):
 		c.misses.count++
 		return nil, errOvertaken
-	case err == nil && c.notedJoin != "":
+	case err == nil && c.notedJoin != "" && c.keepsFiles.Load():
 		if err := c.confirmJoined(ctx, answer); err != nil {
 			return nil, err
 		}

@@ -19,7 +19,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// handoverTime outlasts a Complete that was admitted before a declaration, and its lock.
+// handoverTime outlasts a change that was admitted before a declaration, and its lock. Any that may take longer has a note by then.
 const handoverTime = joinStall + time.Minute
 
 var errFrozen = Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
@@ -94,14 +94,14 @@ func (b *Bucket) lastsUnder(d *declaration, key string) bool {
 	return b.covers(key) && d.link().covers(key) && (!d.replaces || time.Since(d.seen) > handoverTime)
 }
 
-// mayRemember is lastsUnder, unless a join may still be at work on the key. That can outlast any lock.
+// mayRemember is lastsUnder, unless a join or a snapshot may still be at work on the key. Those can outlast
+// any lock, and a join may be older than the first declaration.
 func (b *Bucket) mayRemember(ctx context.Context, d *declaration, key string) bool {
-	lasts := b.lastsUnder(d, key)
-	if !lasts || !d.replaces {
-		return lasts
+	noted := func(name string) bool {
+		text, err := b.set.config.Note(ctx, name)
+		return err != nil || text != ""
 	}
-	joining, err := b.set.config.Note(ctx, b.joinNoteOf(Request{Key: key}))
-	return err == nil && joining == ""
+	return b.lastsUnder(d, key) && !noted(b.joinNoteOf(Request{Key: key})) && !(d.replaces && noted(b.snapshotNote(key)))
 }
 
 // lasting goes by the declaration that was read last. Lookup reads it for each key that this gateway's file covers.

@@ -3,7 +3,9 @@ package linked
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -31,6 +33,7 @@ func TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork(t *testing.T) {
 				b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
 				b.set.config.Note = func(_ context.Context, name string) (string, error) {
 					switch {
+					case strings.HasPrefix(name, "snapshot"):
 					case !strings.HasPrefix(name, "joining"):
 						return `{"id": "1", "prefixes": ["ref/"], "replaces": true}`, nil
 					case server == "VERSITYGW" && !joined():
@@ -45,6 +48,53 @@ func TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork(t *testing.T) {
 					}
 				}
 			})
+		})
+	}
+}
+
+func TestAKeyIsNotRememberedWhileACompleteFromBeforeItsPrefixIsAtWork(t *testing.T) {
+	const takes = 20 * time.Minute
+	for _, first := range []bool{false, true} { // as after an upgrade from a release that made no declarations
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			joined := func() bool { return time.Since(start) >= takes }
+			server := pipeTo(func(conn net.Conn) {
+				defer conn.Close()
+				r, err := http.ReadRequest(bufio.NewReader(conn))
+				if err != nil {
+					return
+				}
+				_, _ = io.Copy(io.Discard, r.Body)
+				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nServer: AmazonS3\r\nETag: %v\r\nConnection: close\r\n", joined())
+				if r.Method != http.MethodPost {
+					fmt.Fprint(conn, "Content-Length: 0\r\n\r\n")
+					return
+				}
+				for fmt.Fprint(conn, "\r\n"); !joined(); time.Sleep(5 * time.Second) {
+					fmt.Fprint(conn, " ")
+				}
+				fmt.Fprint(conn, "<a/>")
+			})
+			old, b := linkTo(t, "http://bucket", server, nil), linkTo(t, "http://bucket", server, nil)
+			keepNotes(old)
+			b.set.config = old.set.config
+			b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+			b.ImmutablePrefixes = []string{"k"}
+			if !first && old.declare(t.Context()) != nil {
+				t.Fatal("nothing was declared")
+			}
+			completed := make(chan error, 1)
+			go func() { completed <- complete(t.Context(), old, patientClient()) }()
+			time.Sleep(time.Second)
+			declared := b.declare(t.Context())
+			for ; time.Since(start) < takes+time.Minute; time.Sleep(time.Minute) {
+				if found, err := b.Lookup(t.Context(), "k"); err != nil || found.Version.ETag != fmt.Sprint(joined()) {
+					t.Errorf("after %v: a stale object, or %v", time.Since(start), err)
+				}
+			}
+			if err := errors.Join(declared, <-completed); err != nil || !b.remembered.Contains("k") {
+				t.Errorf("the key is not remembered in the end, or %v", err)
+			}
 		})
 	}
 }

@@ -142,7 +142,8 @@ func (x *exchange) sendInSteps(r Request, body Body) (*http.Response, error) {
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		answer, sendErr = x.send(r, bodyHash, io.NopCloser(from), length)
+		// The transport reads once more after the last byte, and would hang up on a quick answer if that read failed.
+		answer, sendErr = x.send(r, bodyHash, io.NopCloser(io.LimitReader(from, length)), length)
 		from.CloseWithError(errAnswered)
 	}()
 	// The transport waits for a read of the body to end before it reports a failure.
