@@ -12,6 +12,7 @@ answer 503, and `status` shows `linked-bucket-unusable`. Every request looks at 
 
 No read can show that two addresses are one bucket: a copy may keep its dates, and both may be empty. So the gateway begins an upload at its own address, looks for it at the other, and aborts it (`linked/mark.go`).
 If that cannot be done, it is a move. A gateway that was left behind tries the same from its side, and serves again if it succeeds.
+A link without users makes no mark, so each new address of it is a move. At first such a link noted nothing, and a tester showed that its old gateways served stale objects (`TestALinkThatHasNoUsersOrManyAddressesGetsNoMark`).
 
 An earlier fix had added a count, `moves`, which helped only an operator who raised it. It stays, for a move back.
 
@@ -26,6 +27,6 @@ fail without the fix. `TestAGatewayServesNoLinkThatHasMoved` and `TestAChangeTha
 
 - Two more reads of the catalog for each linked request, and four for a change of a key, half of them for the count. It was not measured. The notes fit format 5, and its first release ignores that of the addresses.
 - While addresses differ, an empty upload appears in the bucket for a moment, though no client asked for it. A crash in that moment leaves it, until the next comparison from that address.
-- Gateways that reach one bucket by addresses which they cannot compare need `many_addresses`. Otherwise only the last to start serves.
+- Gateways that reach one bucket by addresses which they cannot compare, as for a link without users, need `many_addresses`. Otherwise only the last to start serves.
 - A move back needs a higher `moves`, even if all gateways are stopped first.
 - If the old address hangs, the first gateway opens the link 4.5 s later.

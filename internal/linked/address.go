@@ -7,7 +7,7 @@ package linked
 // Otherwise it takes their place, and their gateways serve no more. An address that has been left never takes
 // the link back, since its gateway may merely have been restarted with an outdated file. It can only join again.
 //
-// A link without users loses no writes, so it notes nothing, and only goes by what others have noted.
+// A link without users makes no mark, so each new address of it is a move.
 
 import (
 	"context"
@@ -79,15 +79,15 @@ func (b *Bucket) declareAddress(ctx context.Context) error {
 
 func (b *Bucket) noteAddress(ctx context.Context) error {
 	noted, err := b.notedAddresses(ctx)
-	if err != nil || slices.ContainsFunc(noted.Served, b.isAt) || noted.text == "" && len(b.Users) == 0 {
+	if err != nil || slices.ContainsFunc(noted.Served, b.isAt) {
 		return err
 	}
 	own := address{URL: b.root.String(), Region: b.Region}
 	wasLeft := slices.ContainsFunc(noted.Left, b.isAt)
 	switch {
-	case len(b.Users) == 0, wasLeft && !b.comparisons.Allow():
+	case wasLeft && !b.comparisons.Allow():
 		return errApart
-	case noted.text == "", b.sharesBucket(ctx, noted.Served):
+	case noted.text == "", len(b.Users) > 0 && b.sharesBucket(ctx, noted.Served):
 		noted.Served = append(noted.Served, own)
 		noted.Left = slices.DeleteFunc(noted.Left, b.isAt)
 	case wasLeft:

@@ -76,26 +76,30 @@ func TestAnAddressThatCouldNotBeComparedIsServedAgainOnceItCanBe(t *testing.T) {
 	}
 }
 
-func TestALinkThatHasNoUsersOrManyAddressesIsNotCompared(t *testing.T) {
+func TestALinkThatHasNoUsersOrManyAddressesGetsNoMark(t *testing.T) {
 	t.Parallel()
-	for _, change := range []func(*linked.Link){
-		func(l *linked.Link) { l.ManyAddresses = true },
-		func(l *linked.Link) { l.Users, l.Readers = nil, l.Users },
+	for oldAddressGets, change := range map[string]func(*linked.Link){
+		"200":                    func(l *linked.Link) { l.ManyAddresses = true },
+		"503 ServiceUnavailable": func(l *linked.Link) { l.Users, l.Readers = nil, []string{"ada"} },
 	} {
-		var config linked.Config
-		first := newLinkRig(t, func(c *linked.Config) {
-			change(&c.Links[0])
-			config = *c
-		})
-		first.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
-			if strings.Contains(r.URL.RawQuery, "uploads") {
-				t.Errorf("the bucket was sent %s %s", r.Method, r.URL)
-			}
-			return false
-		})
-		second, err := first.startAt(t, config, first.direct.url)
-		must(t, err)
-		first.do("GET /refs", "").is("200")
-		second.do("GET /refs", "").is("200")
+		for _, fromTheStart := range []bool{true, false} {
+			var config linked.Config
+			first := newLinkRig(t, func(c *linked.Config) {
+				if fromTheStart {
+					change(&c.Links[0])
+				}
+				config = *c
+			})
+			first.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+				if strings.Contains(r.URL.RawQuery, "uploads") {
+					t.Errorf("the bucket was sent %s %s", r.Method, r.URL)
+				}
+				return false
+			})
+			second, err := first.startAt(t, config, first.direct.url, change)
+			must(t, err)
+			first.do("GET /refs", "").is(oldAddressGets)
+			second.do("GET /refs", "").is("200")
+		}
 	}
 }
