@@ -19,6 +19,7 @@ An earlier fix had added a count, `moves`, which helped only an operator who rai
 On real processes the case above gave 503 for the PUT and the DELETE, and so did a copy of versitygw's folder that kept its dates. Three gateways that started together, each with a proxy of its own, failed no write and left no upload.
 
 **What no gateway can know.** A change that gets its lock between the copy and the first restart stays behind. Nor is a move seen in the rollout that upgrades from a release which notes no address.
+One [behind the same address](bug-linked-move-behind-one-address.md) still needs the count.
 
 **Test.** In `internal/s3api`, `TestAWriteIsNotUndoneByTheRolloutOfAnotherEndpoint`, `TestAnAddressThatALinkHasLeftComesBackOnlyByACountedMove` and `TestAnAddressThatCouldNotBeComparedIsServedAgainOnceItCanBe`
 fail without the fix. `TestAGatewayServesNoLinkThatHasMoved` and `TestAChangeThatWaitedForItsLockIsRefusedOnceItsLinkHasMoved` are for the count.

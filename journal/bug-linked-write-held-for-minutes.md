@@ -37,14 +37,17 @@ Undoing a late arrival would not help: direct readers see it first, and the byte
 **A Complete** that the server has begun [is aborted by the key's next change](bug-linked-join-outlasts-its-lock.md). One whose list of parts was over 8,192 bytes could be held as a PUT can: with 110 parts, that revived a deleted key.
 That is mended. From 30 parts on, the next change also aborts an upload whose join has not begun.
 
-A Complete can still land late in two cases. Its client has padded a list of fewer parts to that length. Or the server runs with `--sidecar`, and has reached the last part, after which it no longer misses the upload: that was tried, and revived the key.
+So is a list of fewer parts that its client has padded to that length: the gateway spells it anew, or refuses it if it is still too long (`linked/padding.go`).
 
-A third case is mended: the removal of an earlier Complete's note was held up, by a pause or on its way to the log, until it took the next one's away. Now the log [changes a note only if it has a given text](../docs/design/format.md#a-log-entry),
+A Complete can still land late if the server runs with `--sidecar`, and has reached the last part, after which it no longer misses the upload: that was tried, and revived the key.
+Such a join cannot be told from one that has crashed, so the key's next change could only wait, without a bound.
+
+Another case is mended: the removal of an earlier Complete's note was held up, by a pause or on its way to the log, until it took the next one's away. Now the log [changes a note only if it has a given text](../docs/design/format.md#a-log-entry),
 and each try at a Complete has a text of its own. Receipts and declarations of prefixes are removed in the same way.
 
 **What a user can do.** Reach versitygw directly, or through a proxy that drops a request which it has not passed on within 20 s. Or upload in parts. Keep its metadata in extended attributes, as is its default. S3 needs none of this.
 
 **Test.** `TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain` in `internal/s3api`, which is expected to fail. `TestALongCompleteThatOutlastsItsLockCannotReviveAKey` there fails without what was mended.
-So do `TestACompleteThatHasLostItsLockLeavesALaterOnesNote`, `TestAChangeThatLostItsLockWhileItEndedAJoinLeavesALaterOnesNote`, and the two whose names begin with `TestARemovalThatIsHeldOnItsWayToTheLog`.
+So do `TestAShortListOfPartsIsSentWithoutItsPadding`, `TestACompleteThatHasLostItsLockLeavesALaterOnesNote`, `TestAChangeThatLostItsLockWhileItEndedAJoinLeavesALaterOnesNote`, and the two whose names begin with `TestARemovalThatIsHeldOnItsWayToTheLog`.
 
 **Cost.** If a Complete of 30 parts or more has an unknown fate, and its key is changed before it is repeated, the repeat gets NoSuchUpload. The log has one more kind of command, in format 5.

@@ -58,8 +58,8 @@ The second fix of the marks, the copy of a linked part, and the six minutes afte
 
 - A move to a bucket without encryption probably keeps the objects' claims to be encrypted.
 - versitygw with `--sidecar` or `--default-etag`, and symbolic links as a second name of a linked file.
-- With versitygw's `--data-integrity-etag`, the repeat of a successful Complete gets NoSuchUpload.
-- A copy into a linked bucket drops `x-amz-website-redirect-location`.
+- With versitygw's `--data-integrity-etag`, the repeat of a successful Complete gets NoSuchUpload. It has [since been fixed](bug-linked-repeat-with-checksum-etags.md).
+- A copy into a linked bucket drops `x-amz-website-redirect-location`. It has [since been fixed](bug-linked-copy-drops-the-redirect.md).
 - The look for the segments of a Complete of 1 TiB or more may be silent for over 30 s.
 - A paused member that hears old dates from the gateways while a clock is wrong.
 - Revoking a key in the middle of a download, beside faults; rotating certificates; `salvage --created-by`.

@@ -35,8 +35,8 @@ import (
 const (
 	// forgetTime outlasts an election.
 	forgetTime = 5 * time.Second
-	// longList is how many parts may make a Complete longer than 8,192 bytes, with the longest checksums. versitygw
-	// checks a signature's date when it has so many. See journal/bug-linked-write-held-for-minutes.md.
+	// longList is how many parts may make a Complete longer than checkedSize, with the longest checksums.
+	// See journal/bug-linked-write-held-for-minutes.md.
 	longList = 30
 )
 

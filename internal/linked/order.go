@@ -94,6 +94,9 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	defer detach()
 
 	c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}
+	if err := c.dropPadding(); err != nil {
+		return nil, err
+	}
 	c.enter = sync.OnceValues(func() (string, error) {
 		defer detach()
 		trailer, err := body.Vouch()

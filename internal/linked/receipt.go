@@ -15,6 +15,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
 	"strings"
 
 	"mayfly/internal/base/sleep"
@@ -46,7 +49,7 @@ func (c *change) leaveReceipt(ctx context.Context) (err error) {
 	if !c.foundParts {
 		return err
 	}
-	if c.hasSameParts(c.before) { // only its date will tell the new object from this one
+	if c.hasSameParts(c.before) || checksumETag.MatchString(c.before.ETag) { // only its date may tell the new object from this one
 		sleep.For(ctx, c.doubtTime(origin{Key: c.request.Key, marks: c.before}))
 	}
 	r := c.receipt()
@@ -59,12 +62,37 @@ func (c *change) leaveReceipt(ctx context.Context) (err error) {
 
 // madeByUpload reports whether the key has been given its present object by this Complete's upload.
 func (c *change) madeByUpload(ctx context.Context, now marks) (bool, error) {
-	if !c.hasSameParts(now) {
-		return false, nil
-	}
 	r := c.receipt()
 	text, err := c.set.config.Note(ctx, r.place)
-	return strings.HasPrefix(text, r.upload) && text != r.text(now), err
+	if err != nil || !strings.HasPrefix(text, r.upload) || text == r.text(now) {
+		return false, err
+	}
+	if checksumETag.MatchString(now.ETag) {
+		return c.hasSameChecksum(ctx, now)
+	}
+	return c.hasSameParts(now), nil
+}
+
+// hasSameChecksum is hasSameParts for versitygw's --data-integrity-etag. A CRC of the whole depends on each part's size.
+func (c *change) hasSameChecksum(ctx context.Context, held marks) (bool, error) {
+	sizes := make([]int64, len(c.listedParts()))
+	err := inParallel(ctx, len(sizes), func(ctx context.Context, i int) error {
+		query := url.Values{"partNumber": {strconv.Itoa(i + 1)}}
+		answer, err := c.ask(ctx, Request{Method: http.MethodHead, Key: c.request.Key, Query: query})
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if answer.Header.Get("X-Amz-Mp-Parts-Count") != strconv.Itoa(len(sizes)) { // a PUT of the same bytes may have the same ETag
+			return object.ErrChanged
+		}
+		sizes[i] = answer.ContentLength
+		return nil
+	})
+	if statusOf(err) != 0 || errors.Is(err, object.ErrChanged) {
+		return false, nil
+	}
+	return err == nil && c.body.Makes(held.ETag, sizes), err
 }
 
 // voidReceipt is for an upload that is known to have made nothing. If it fails, the receipt still shows whether the key has been written.

@@ -47,6 +47,8 @@ type Body struct {
 	Digest func() string
 	// Document is all of the body, if that is XML.
 	Document []byte
+	// Makes, which only a Complete has, reports whether its parts, if they have those sizes, make an ETag that is a checksum.
+	Makes func(etag string, sizes []int64) bool
 }
 
 // change sends a request once, and takes the whole of its answer.

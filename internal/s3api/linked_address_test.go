@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
@@ -102,4 +103,25 @@ func TestALinkThatHasNoUsersOrManyAddressesGetsNoMark(t *testing.T) {
 			second.do("GET /refs", "").is("200")
 		}
 	}
+}
+
+// The server gives each tenant a bucket of that name, and the operator has not counted the move.
+func TestAWriteIsNotUndoneByTheRolloutOfAnotherTenantsCredentials(t *testing.T) {
+	t.Parallel()
+	var config linked.Config
+	old := newLinkRig(t, func(c *linked.Config) { config = *c })
+	old.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		ofTheTenant := strings.Contains(r.Header.Get("Authorization"), "Credential=tenant/")
+		if ofTheTenant {
+			refuse(w, http.StatusNotFound, "NoSuchKey")
+		}
+		return ofTheTenant
+	})
+	restarted, err := old.startAt(t, config, config.Links[0].Endpoint, func(l *linked.Link) { l.AccessKey = "tenant" })
+	must(t, err)
+	var failure error
+	if old.do("PUT /refs/k", "new").status == 200 && restarted.do("GET /refs/k", "").status == 404 {
+		failure = errors.New("the acknowledged write is not in the new tenant's bucket")
+	}
+	knownissue.Expect(t, "bug-linked-move-behind-one-address.md", failure)
 }

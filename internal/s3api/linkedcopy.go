@@ -241,6 +241,9 @@ func setAttributes(h http.Header, a object.Attributes) {
 			h.Set(name, value)
 		}
 	}
+	if to := a.Headers[redirectHeader]; to != "" && h.Get(redirectHeader) == "" { // as on S3, a copy may name its own
+		h.Set(redirectHeader, to)
+	}
 }
 
 func setTags(h http.Header, tags map[string]string) {

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"mayfly/internal/cluster/network"
@@ -115,8 +116,12 @@ func (c *call) passDocument(r route) error {
 	if err != nil {
 		return err
 	}
-	if r.name == "PutObjectTagging" { // S3 wants a checksum, and the client's may have come as a trailer
-		request.Header = http.Header{"Content-Md5": {contentMD5(text)}}
+	if r.name == "PutObjectTagging" {
+		var document tagging
+		if decodeXML(text, &document) != nil || document.TagSet == nil { // a server may take it for no tags
+			return errMalformedXML()
+		}
+		request.Header = http.Header{"Content-Md5": {contentMD5(text)}} // S3 wants a checksum, and the client's may have come as a trailer
 	}
 	hash := sha256.Sum256(text)
 	body := linked.Body{
@@ -145,6 +150,7 @@ func (c *call) completeLinked(request linked.Request, body linked.Body) error {
 	if err != nil {
 		return err
 	}
+	body.Makes = func(etag string, sizes []int64) bool { return makesChecksumETag(body.Document, etag, sizes) }
 	stop := c.keepAlive()
 	answer, err := c.link.Change(c.ctx, request, body, client)
 	stop()
@@ -155,6 +161,31 @@ func (c *call) completeLinked(request linked.Request, body linked.Body) error {
 	document, _ := io.ReadAll(answer.Body) // it is in memory
 	c.returnHeaders(answer.Header, c.linkedWords.returned)
 	return c.send(answer.StatusCode, bytes.TrimSpace(document))
+}
+
+// makesChecksumETag is linked.Body.Makes for a list of parts. Such an ETag is an algorithm, a dash and the
+// object's checksum. A part's own ETag has its CRC64NVME, and the list has any other.
+func makesChecksumETag(list []byte, etag string, sizes []int64) bool {
+	name, value, _ := strings.Cut(unquoted(etag), "-")
+	algorithm, _ := payload.ParseAlgorithm(name)
+	parts, err := parseChosenParts(list)
+	if err != nil || algorithm == "" || len(parts) != len(sizes) {
+		return false
+	}
+	pieces := make([]payload.Piece, len(parts))
+	for i, part := range parts {
+		sum, inETag := strings.CutPrefix(part.ETag, name+"-")
+		if !inETag {
+			sum = part.Checksum
+		}
+		pieces[i] = payload.Piece{Checksum: sum, Size: sizes[i]}
+	}
+	join := algorithm.Compose
+	if algorithm.IsCRC() && !strings.Contains(value, "-") {
+		join = algorithm.Concatenate
+	}
+	made, err := join(pieces)
+	return err == nil && made == value
 }
 
 func contentMD5(text []byte) string {
