@@ -44,14 +44,14 @@ Two earlier runs failed in part: two cases because htslib's writer ignores `CURL
 | spellings, and busy keys | 306 moves; about 780 reads and copies of keys that were being written. | Nothing was lost or mixed. A copy from `Done` to `done` was refused, until that was mended. |
 | a third clock | Nine mixes of wrong clocks with a late write. | Eight were right, against four at 20a6b0f. With all nodes 5 s fast, a version counted as modified for 3 s too long. |
 | marks that hold a time | A copy of a busy store's bucket. An upgrade, checkpoints and salvage. | **One version in a hundred was still late**, until a second fix. |
-| readiness, hedges and checkpoints | Eleven kinds of slow or refusing bucket. | Held. With segments of 4 s, one PUT got 503 in one of four runs, and the cause was not found. |
+| readiness, hedges and checkpoints | Eleven kinds of slow or refusing bucket. | Held. With segments of 4 s, one PUT got 503 in one of four runs, and the cause was not found. *Since:* in 2 of 6 more runs, both tries of a small segment met [the limit of 4 s](bucket-client.md) after which a silent request is given up. |
 | a damaged scratch disk | 721 damages under 48 slow downloads. | Held. |
 | `evict` | 22 runs beside recovery, refills, pauses and restarts. | Held. For 4,000 pinned objects it took 112 s, against 6.5. |
 | a second look for bytes across a rebuild | About 30 runs with a PUT, part or copy in flight; 24 slow uploads. No Complete was among them. | **A part was acknowledged without its bytes**, until a second fix. A write that spans a rebuild at a slow bucket gets 503. |
 | calls for a lock are sent again | About 30 runs with members paused, killed or slow. Crowds of batches. | No condition won twice. [The crowd swamps the catalog](bug-linked-batches-swamp-the-catalog.md), as at 20a6b0f. |
 | a link's `moves`, refused Completes, and notes | A rollout and a move back; 40 races of 18 conditional Completes; 205 doubled Completes across kills and a rebuild. | Held. |
 
-In 4 of 15 runs that paused one member at a time, writes stalled for 4 to 7 s, and in two of those some got 503. Two clusters stalled in the same second, so the shared machine is suspected, but that is not proven. Six further runs stayed under 2.3 s.
+In 4 of 15 runs that paused one member at a time, writes stalled for 4 to 7 s, and in two of those some got 503. Two clusters stalled in the same second, so the shared machine is suspected, but that is not proven. Six further runs stayed under 2.3 s. *Since:* it was [a bug](bug-resumed-member-is-flooded.md).
 The second fix of the marks, the copy of a linked part, and the six minutes after a change of prefixes were only read.
 
 ## Leads that nobody followed
