@@ -42,7 +42,7 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	if names == nil {
 		return outcomes, nil
 	}
-	sending, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	sending, stop := changing(ctx)
 	defer stop(nil)
 	go b.endInOutage(sending, stop)
 	shared.start(sending, time.Since(began), stop)

@@ -88,7 +88,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 		return nil, err
 	}
 	// Once the change may be sent, its answer is awaited even if the client leaves, or the key would stay locked.
-	sending, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	sending, stop := changing(ctx)
 	defer stop(nil)
 	detach := context.AfterFunc(ctx, func() { stop(nil) })
 	defer detach()

@@ -125,6 +125,14 @@ func (b *Bucket) headBeforeChange(ctx context.Context, r Request) (*http.Respons
 	return answer, err
 }
 
+// forChange marks the context of a change. That does not wait for its gateway to be let in again, since others wait for its lock.
+type forChange struct{}
+
+// changing returns a context for a change, which outlasts its client's.
+func changing(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	return context.WithCancelCause(context.WithValue(context.WithoutCancel(ctx), forChange{}, true))
+}
+
 // ask makes at least two attempts, since the first may have met a dead connection.
 func (b *Bucket) ask(ctx context.Context, r Request) (*http.Response, error) {
 	start := time.Now()
@@ -135,8 +143,10 @@ func (b *Bucket) ask(ctx context.Context, r Request) (*http.Response, error) {
 		} else if attempt == 1 {
 			stall = firstStall
 		}
-		answer, err := b.newExchange(ctx, stall).send(r, unsignedBody, http.NoBody, 0)
-		late := attempt > 1 && time.Since(start) > retryPeriod
+		x := b.newExchange(ctx, stall)
+		answer, err := x.send(r, unsignedBody, http.NoBody, 0)
+		shutOut := x.refusal.Status/100 == 4 && errors.Is(err, object.ErrUnavailable)
+		late := attempt > 1 && (time.Since(start) > retryPeriod || shutOut && ctx.Value(forChange{}) != nil)
 		if err == nil || statusOf(err) != 0 || late || !sleep.For(ctx, time.Duration(attempt)*50*time.Millisecond) {
 			return answer, err
 		}

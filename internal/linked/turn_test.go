@@ -37,8 +37,9 @@ func (h *watchedHold) Release([]string) { h.released.Store(true) }
 // turnRig is a link whose bucket takes a while over each change, and can be cut off.
 type turnRig struct {
 	*Bucket
-	cut   atomic.Bool
-	holds chan *watchedHold
+	cut    atomic.Bool
+	denial atomic.Pointer[string] // the code of every answer
+	holds  chan *watchedHold
 }
 
 func newTurnRig(t *testing.T, wait, changeTakes time.Duration) *turnRig {
@@ -52,6 +53,10 @@ func newTurnRig(t *testing.T, wait, changeTakes time.Duration) *turnRig {
 		_, _ = io.Copy(io.Discard, r.Body)
 		if r.Method == http.MethodPut || r.Method == http.MethodDelete {
 			time.Sleep(changeTakes)
+		}
+		if code := rig.denial.Load(); code != nil {
+			_, _ = io.WriteString(conn, "HTTP/1.1 403 Forbidden\r\nConnection: close\r\n\r\n<Error><Code>"+*code+"</Code></Error>")
+			return
 		}
 		if !rig.cut.Load() {
 			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
@@ -151,4 +156,20 @@ func TestAChangeIsAdmittedWhileItWaitsInLine(t *testing.T) {
 			t.Errorf("got %v after %v", err, time.Since(start))
 		}
 	})
+}
+
+func TestAChangeFreesItsKeyAtOnceIfItsBucketRefusesItsGateway(t *testing.T) {
+	for name, change := range putAndBatch {
+		for _, code := range []string{"AccessDenied", "ExpiredToken"} {
+			synctest.Test(t, func(t *testing.T) {
+				rig := newTurnRig(t, 0, 0)
+				rig.denial.Store(&code)
+				start := time.Now()
+				err := change(t.Context(), rig.Bucket, patientClient())
+				if took := time.Since(start); !errors.Is(err, object.ErrUnavailable) || took > time.Second {
+					t.Errorf("a %s that met %s got %v after %v", name, code, err, took)
+				}
+			})
+		}
+	}
 }
