@@ -195,10 +195,10 @@ func TestTheCheckerCatches(t *testing.T) {
 			}()`},
 			linkedRun, validate.RuleRightBytes},
 		{"a linked write that was given up, and is sent all the same", bug{"internal/linked/order.go",
-			"c := &change{Bucket: b, request: r, body: body, client: client, limit: new(limit)}", `detach()
+			"c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}", `detach()
 			ctx = sending
 			client = Client{Since: client.Since, Waiting: func() error { return nil }, Admit: func([]string) error { return nil }, Check: func() error { return nil }, Abandoned: func() bool { return false }}
-			c := &change{Bucket: b, request: r, body: body, client: client, limit: new(limit), unconditional: true}`},
+			c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit), unconditional: true}`},
 			"--only=gateway-pause --retries --linked --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"a scope that is ignored", bug{"internal/s3api/scope.go",
 			"if !c.inScope(r) {", "if !c.inScope(r) && false {"},
