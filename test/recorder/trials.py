@@ -98,7 +98,7 @@ class Cluster:
                 return reply.status, reply.read()
         except urllib.error.HTTPError as e:
             return e.code, e.read()
-        except OSError as e:
+        except (OSError, http.client.HTTPException) as e:
             return 0, str(e).encode()
 
     def lab(self, path):
@@ -308,6 +308,72 @@ def absence(c):
             c.fault("catalog", c.rng.choice(["wipe", "rollback", "pause"]), count=c.rng.choice([1, 3]), for_s=3)
             time.sleep(50)
         demand("P32 service returns", c.undo())
+    garbage(c, faults)
+
+
+@trial("--md5-etags", "--time-scale", "120")
+def stutter(c):
+    """The same, but every node is stopped again and again for a moment, which widens each race. Once all stop together, as on a machine that is suspended.
+    Meanwhile others raise one counter by If-Match, and send the same part and the same Complete by two ways at once."""
+    raised, wrong, uploads, freezing = [], [], [], threading.Event()
+    c.s3.put_object(Bucket="own", Key="counter", Body=b"0")
+
+    def stop(pids, seconds):
+        for sign in signal.SIGSTOP, signal.SIGCONT:
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, sign)
+            time.sleep(seconds * (sign == signal.SIGSTOP))
+
+    def twitch(n, rng):
+        time.sleep(rng.uniform(0, .6))
+        if not freezing.is_set():
+            stop([rng.choice([p["pid"] for p in c.lab("/processes") if p["role"] != "instance" and p["pid"] > 0])], rng.choice([.02, .05, .1, .3, .3, 1, 2.5]))
+
+    def count(n, rng):
+        least = max(raised, default=0)
+        try:
+            reply = rng.choice(c.ways).get_object(Bucket="own", Key="counter")
+            value = int(reply["Body"].read())
+        except Exception:
+            return time.sleep(.2)
+        value >= least or wrong.append(("stale", value, least))
+        if c.http("PUT", rng.choice(c.urls) + "/own/counter", b"%d" % (value + 1) + b" " * rng.choice([0, 9000]), {"If-Match": reply["ETag"], "Content-Type": "text/plain"}, c.key)[0] == 200:
+            raised.append(value + 1)
+
+    def race(n, rng):
+        """Two bodies race for one part, and then two Completes and an abort for the upload."""
+        at, bodies = dict(Bucket="own", Key=f"race/{rng.getrandbits(60)}"), [rng.randbytes(rng.choice([9, 5000, 400_000])) for _ in range(2)]
+        ways = rng.sample(c.ways, 3)
+        try:
+            at["UploadId"] = ways[0].create_multipart_upload(**at)["UploadId"]
+        except Exception:
+            return time.sleep(.2)
+        sent = each(lambda i: status(ways[i].upload_part, **at, PartNumber=1, Body=bodies[i]), range(2))
+        calls = [lambda i=i: status(ways[i].complete_multipart_upload, **at, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": md5(bodies[i])}]}) for i in range(2)]
+        calls.append(lambda: rng.random() < .3 and not time.sleep(rng.uniform(0, .2)) and status(ways[2].abort_multipart_upload, **at) or 404)
+        ended = each(lambda call: call(), calls)
+        won = [i for i in range(3) if ended[i] in (200, 204)]
+        unsure = [i for i in range(3) if ended[i] == 0 or ended[i] >= 500]
+        if len(won) > 1 or sent == [200, 200] and not won + unsure:
+            wrong.append((at["Key"], sent, ended))
+        uploads.append((at["Key"], {[*map(md5, bodies), 404][i] for i in won or unsure + [2]}))
+
+    def faults(c):
+        with c.load(twitch, 2), c.load(count, 4), c.load(race, 4):
+            c.storm(50)
+            time.sleep(20)
+            freezing.set(), time.sleep(3)
+            stop([p["pid"] for p in c.lab("/processes") if p["pid"] > 0], 40)
+            freezing.clear(), time.sleep(30)
+        demand("P32 service returns", c.undo())
+        c.destroy()
+        last = int(c.patient.get_object(Bucket="own", Key="counter")["Body"].read())
+        demand("P3, P9 no value was raised twice or lost", len(set(raised)) == len(raised) > 20 and last >= max(raised), (len(raised), len(set(raised)), last))
+        found = each(lambda u: read(c.patient, "own", u[0]), uploads)
+        wrong.extend((*u, got) for u, got in zip(uploads, found) if got not in u[1])
+        demand("P3, P12, P13 no stale counter, and each upload has one end", not wrong and len(uploads) > 50, (len(uploads), wrong))
+        each(lambda k: c.patient.delete_object(Bucket="own", Key=k), ["counter", *dict(uploads)])
     garbage(c, faults)
 
 
