@@ -1217,3 +1217,7 @@ It now counts the locks that are held, at every request. It has the same 20 batc
 ## A catalog that answers for every note knows one more
 
 The catalog of `TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork` gives a declaration for any name but a join's. It now has nothing under [a snapshot's name](bug-linked-large-version-outlasts-its-lock.md), or no key would ever be remembered, and the test would pass whatever happened. Its demands are the same.
+## The recorder missed a call's last attempt
+
+With boto3's default retries, the fifth attempt was not recorded if its connection broke: the SDK's own handler raises that error before the recorder's runs. So [run 68](promise-checks.md#at-32b5cf1-and-while-the-last-fixes-were-landing) blamed a copy's effect on an attempt that had failed 4 s earlier.
+Against a server that closes each connection, five attempts were sent and four recorded. Now all five are, and the counts for 503s and for the standard retries are as before. The judge, the workload and the faults are unchanged.

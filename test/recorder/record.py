@@ -47,7 +47,9 @@ class Client:
         self.s3 = boto3.session.Session().client("s3", "us-east-1", endpoint_url=url, aws_access_key_id=self.keys[0], aws_secret_access_key=self.keys[1], config=config)
         self.s3.meta.events.register("before-call.s3", lambda params, model, **_: params["headers"].update(self.headers.get(model.name, {})))
         self.s3.meta.events.register("before-send.s3", lambda **_: setattr(local, "t0", now()))
-        self.s3.meta.events.register_last("needs-retry.s3", self.attempted)
+        # The default retries raise the last attempt's exception from their own handler, so one that came after it would miss that attempt.
+        self.s3.meta.events.register_first("needs-retry.s3", lambda response, **more: None if response else self.attempted(response, **more))
+        self.s3.meta.events.register_last("needs-retry.s3", lambda response, **more: response and self.attempted(response, **more))
 
     def attempted(self, response, operation, caught_exception, **_):
         status, code = (response[0].status_code, response[1].get("Error", {}).get("Code")) if response else (0, type(caught_exception).__name__)
