@@ -377,3 +377,45 @@ All twelve came within about 70 s of the end of `long-backing-hangs`. The checke
 
 At 1fe0aa9, 165 of the 170 reproductions of the bugs that were known at ced245f held. One did not start, and held at 1a57ab7. Four no longer fit: one mixes two formats, one needs a lost entry that its copy now replaces,
 and two delete their parts' bytes before the Complete, and [hold once they empty them instead](test-changes.md). The 31 cases of security held again at 2078e26. Of the 32 older cases, 29 held at 1fe0aa9, and three need a lost entry too.
+
+## At 32b5cf1, and while the last fixes were landing
+
+An eighth tester, who wrote none of the store, added P121 to P136 to the list, and made these runs on six cores. Up to five other clusters shared those, except in run 72, so **no stall is known to be the store's alone** unless a script repeated it.
+Seeds were drawn afresh, no run is left out, and the judge was not changed. **No run lost data or gave a wrong answer.**
+
+| run | commit | arguments | seed | calls | faults | load | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 62 | 32b5cf1 | `200 --wide --hold 3` | 67315029 | 16,841 | 56 | 33 | none |
+| 63 | 32b5cf1 | `170 --wide --versitygw --skip lost-entry --hold 3 -- --https` | 102780772 | 22,151 | 36 | 67 | **P22**: note 15 (1) |
+| 64 | 32b5cf1 | `170 --only relay\|skew\|bucket-slow\|bucket-flaky\|gateway-pause\|agent-pause\|lost-entry\|majority -- --gateway-cache 0` | 736685118 | 7,501 | 23 | 60 | none |
+| 65 | 32b5cf1 | `130 --wide --hold 35 --only gateway-pause\|gateway-cut\|agent-pause\|leader-down -- --tls --https` | 519528562 | 13,642 | 11 | 48 | none |
+| 66 | 20a6b0f, read back by 32b5cf1 | `60 --hold 3 --only gateway-kill\|member\|instances --upgrade-from …` | 552851307 | 6,889 | 17 | 70 | none |
+| 67 | 32b5cf1 | `130 --wide --versitygw --only storm\|majority\|wild -- --profile rough` | 226222671 | 9,067 | 77 | 49 | none |
+| 68 | 32b5cf1 | `150 --wide --hold 4 --only member\|majority\|leader\|lost-entry\|relay` | 735860096 | 12,421 | 25 | 78 | note 16 (1) |
+| 69 | fefa9f9 | `170 --wide --hold 3` | 430408474 | 14,257 | 30 | 64 | **P24**: note 17 (3); note 18 (1) |
+| 70 | fefa9f9 | `140 --wide --versitygw --skip lost-entry --hold 3 -- --https` | 101247323 | 18,417 | 45 | 71 | notes 18 (1) and 19 (1) |
+| 71 | 32b5cf1, read back by d4e580d | `120 --hold 3 --skip wild\|majority --upgrade-from …` | 23743993 | 11,733 | 25 | 31 | none |
+| 72 | d4e580d | `150 --wide --hold 3` | 890764240 | 13,541 | 48 | 29 | none |
+
+15. A linked HEAD through an agent took 4.2 s: 1.8 s on a gateway that was then cut off, and 2.4 s on the next. That is the kind of note 14, and of [an open bug](bug-linked-read-stalls-across-an-overwrite.md).
+16. The judge reported P6, wrongly. A copy's fifth attempt was under way when every node was killed, and took effect, but [the recorder had missed it](test-changes.md#the-recorder-missed-a-calls-last-attempt).
+    The call's error shows that attempt, and the bytes that it copied were written only after the other four had ended. With it added by hand, the record passes. Runs 71 and 72 had the mended recorder.
+17. While the bucket refused one gateway, PUTs of contested linked keys through the others took up to 4.6 s. A script of its own gave over 4 s in at least four of six such faults, and 1.0 s at most without them. That is new.
+18. The judge reported P55, wrongly: the HEAD was of a copy's source in the own bucket. It goes by the copy's target, and was left so.
+19. A linked PUT got SlowDown behind a Complete whose gateway was paused, and which ended with 412. That is the case of note 11.
+
+Of 104 slow downloads of a deleted key 23 broke off, and in each the reader's own gateway or agent had been killed.
+
+| trial | commit | seed | result |
+| --- | --- | --- | --- |
+| `stutter`, which is new | 32b5cf1 | 388927197, 680528405, 877515782 | The first **failed** in one line, wrongly: its boto3 could not send `If-Match`, so the counter never rose. Then it held twice, the last on versitygw with `--https --gateway-cache 0` |
+| `history` | 32b5cf1 | 919609180 | **broken** (P42): the repair took 16 s, since it first lists the segments of each recent object, one after another. In a script of its own, writes were refused for 45 s at 800 objects, and for over 80 s at 1,500, before any repair. With 1,500 tiny ones it took 12 s. That is new |
+| `lifecycle`, `access`, `tickets`, `limits`, `twins` | 32b5cf1 | 1013416998, 870162629, 222791896, 743208440, 1004737205 | held |
+| `absence`, `operate`, `careless`, `provision`, `lapse` | 32b5cf1 | 528621932, 934707054, 1038141053, 925288012, 798056225 | held. The programs were rebuilt at d4e580d in the last minute of `operate` |
+| `fleet`, `log`, `rules`, `backlog`, `restarts` | 32b5cf1 | 190263354, 790192912, 489674698, 230559632, 259713403 | held |
+| `settings`, `scratch` | d4e580d | 887348588, 768117546 | held |
+
+A reading of the catalog, the log, the collector, the members, the read path and the agent gave one more find: [two agents had one name](bug-two-agents-share-a-name.md) (P46, P128). It took 14 runs of a script that changed as it went, five of them controls.
+Three broke, among them both of its last form, and no control did. That form held at fefa9f9.
+
+The trials `large`, `crowd`, `full`, `receipts` and `cleanup` were not repeated, nor the reproductions of the known bugs. Nothing here looked at P38, P44, P63, P98, P100, P123, P124, P126, P129 to P131 or P134, and the other new promises were looked at in part at most.
