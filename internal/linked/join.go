@@ -24,7 +24,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -91,9 +90,30 @@ func (c *change) joinNote() string { return c.joinNoteOf(c.request) }
 func (b *Bucket) joinNoteOf(r Request) string { return "joining\x00" + b.keyName(r) }
 
 // tryMark tells the notes of two tries at one Complete apart, so that the late removal of one leaves the other. Format 4 had none.
-var tryMark = regexp.MustCompile(`\x00try [A-Z2-7]{26}$`)
+const (
+	tryMark   = "\x00try "
+	tryLength = 26 // of the random text after it
+)
 
-func newTryMark() string { return "\x00try " + rand.Text()[:26] }
+func newTryMark() string { return tryMark + rand.Text()[:tryLength] }
+
+// earlierJoin is a key's note, taken apart.
+type earlierJoin struct {
+	joiningID, key string
+	upload         string // its own id
+	parts          int
+}
+
+func parseJoin(note string) (j earlierJoin) {
+	if cut := len(note) - len(tryMark) - tryLength; cut >= 0 && strings.HasPrefix(note[cut:], tryMark) {
+		note = note[:cut]
+	}
+	j.joiningID, j.key, _ = strings.Cut(note, "/")
+	withETag := strings.TrimSuffix(j.joiningID, ".inprogress")
+	j.upload = withETag[:max(0, strings.LastIndex(withETag, "."))]
+	j.parts, _ = strconv.Atoi(withETag[strings.LastIndex(withETag, "-")+1:])
+	return j
+}
 
 // ownJoin is what each try at a Complete notes, before its tryMark.
 func (c *change) ownJoin() string {
@@ -109,15 +129,13 @@ func (c *change) endJoin(ctx context.Context) error {
 	if err != nil || noted == "" {
 		return err
 	}
-	join := tryMark.ReplaceAllString(noted, "")
-	if join == c.ownJoin() {
+	join := parseJoin(noted)
+	if join.joiningID+"/"+join.key == c.ownJoin() {
 		c.repeatedJoin = noted
 		return nil
 	}
-	id, key, _ := strings.Cut(join, "/")
-	ids, parts := c.idsToAbort(id)
-	for _, id := range ids {
-		if err := c.abort(ctx, key, id, parts); err != nil {
+	for _, id := range c.idsToAbort(join) {
+		if err := c.abort(ctx, join.key, id, join.parts); err != nil {
 			return err
 		}
 	}
@@ -133,19 +151,13 @@ func (c *change) replaceJoin(ctx context.Context, old, text string) error {
 	return err
 }
 
-var joiningIDs = regexp.MustCompile(`^(.+)\.[0-9a-f]+-([0-9]+)\.inprogress$`)
-
 // idsToAbort adds the upload's own id to its joining id, if a proxy may still hold the end of its list of parts. That comes
 // first, since a join may begin meanwhile, and last, since one that fails gives the id back.
-func (c *change) idsToAbort(joining string) (ids []string, parts int) {
-	if found := joiningIDs.FindStringSubmatch(joining); found != nil {
-		upload := found[1]
-		parts, _ = strconv.Atoi(found[2])
-		if parts >= longList && upload != c.request.Query.Get("uploadId") {
-			return []string{upload, joining, upload}, parts
-		}
+func (c *change) idsToAbort(j earlierJoin) []string {
+	if j.parts >= longList && j.upload != "" && j.upload != c.request.Query.Get("uploadId") {
+		return []string{j.upload, j.joiningID, j.upload}
 	}
-	return []string{joining}, parts
+	return []string{j.joiningID}
 }
 
 func (c *change) abort(ctx context.Context, key, id string, parts int) error {
