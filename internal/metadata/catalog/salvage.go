@@ -54,6 +54,7 @@ type Salvager struct {
 
 	restamped map[object.BucketRef]bool // the buckets that have been given their first incarnation again
 	standIns  map[object.BucketRef]bool // the buckets that were made up, because commands name them
+	unproven  map[object.BucketRef]bool // the buckets that may have been created only because the checkpoint lacks an earlier one's record
 	doubts    []Doubt
 	dropped   []Dropped
 	strays    []Stray
@@ -95,7 +96,7 @@ func NewSalvager(ctx context.Context, c *Catalog, whole bool, stored Stored, vou
 		catalog: c, stored: stored, vouched: vouched, lacksRecords: !whole, doubts: []Doubt{}, standIns: map[object.BucketRef]bool{}, restamped: map[object.BucketRef]bool{},
 		seenAlive: map[object.BucketRef]uint64{}, deleted: map[string]uint64{},
 		tried: map[string]uint64{}, written: map[string]uint64{}, abandoned: map[string]bool{},
-		settled: map[string]bool{}, closed: map[stripe.ContentID]bool{}, displaced: map[stripe.Blob]bool{},
+		settled: map[string]bool{}, closed: map[stripe.ContentID]bool{}, displaced: map[stripe.Blob]bool{}, unproven: map[object.BucketRef]bool{},
 	}
 	if err := r.recount(ctx); err != nil {
 		return nil, err

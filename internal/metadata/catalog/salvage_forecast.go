@@ -53,16 +53,20 @@ func (r *Salvager) knowsSource(s *state, o Copy, c Command) bool {
 
 // checkOwner takes a bucket from its owner, unless the forecast of a CreateBucket bears out how that was judged.
 // A creation that raced with a lost entry may have been refused, and one that is refused now may have followed a lost deletion.
+// So may one have been that finds no record in a checkpoint which is not whole.
 // In a log without forecasts, only the operator can bear a creation out.
 func (r *Salvager) checkOwner(s *state, c Command, f *Forecast, refusal error) (disowned bool) {
 	o, creates := c.Op.(CreateBucket)
-	if !creates || !r.lostCommands {
+	if !creates || !r.lostCommands && !r.lacksRecords {
 		return false
+	}
+	b := load(s, bucketKey(o.Bucket.Name), codeBucket)
+	if b != nil && r.lacksRecords && f == nil && refusal == nil {
+		r.unproven[b.BucketRef] = true
 	}
 	if c.Forecast == nil && slices.Contains(r.vouched, Creation{o.Bucket.Name, o.Bucket.Owner}) {
 		return false
 	}
-	b := load(s, bucketKey(o.Bucket.Name), codeBucket)
 	succeeded := f != nil && f.Refusal == 0
 	if b == nil || succeeded == (refusal == nil) {
 		return false

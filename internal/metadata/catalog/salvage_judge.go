@@ -141,7 +141,9 @@ func target(op Op) (object.BucketRef, string) {
 func (r *Salvager) judge(s *state, op Op, seen uint64) error {
 	switch o := op.(type) {
 	case CreateBucket:
-		r.dropLeftovers(s, o.Bucket.Name)
+		if r.lostCommands || !r.lacksRecords { // or else they are those of a living bucket, whose record is lost
+			r.dropLeftovers(s, o.Bucket.Name)
+		}
 	case Put:
 		if r.conditionHeld(o) {
 			o.If = object.Condition{}
@@ -192,6 +194,9 @@ func (r *Salvager) findBucket(s *state, ref object.BucketRef) {
 	case usurped:
 		r.standIn(s, ref)
 	case b != nil && b.Incarnation == ref.Incarnation:
+		delete(r.unproven, ref)
+	case b != nil && r.unproven[b.BucketRef] && ref.Incarnation <= r.exact:
+		r.standIn(s, ref) // it was there all along, so the creation had been refused
 	case unnamed && r.exact < b.Incarnation && b.Incarnation < ref.Incarnation:
 		b.Incarnation = ref.Incarnation // it was created after the loss, with too low a stamp
 		r.restamped[ref] = true
