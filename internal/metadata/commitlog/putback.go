@@ -1,10 +1,13 @@
 package commitlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -15,6 +18,12 @@ import (
 // versions' bytes went with their entries, a key would then have neither version. So when entries
 // are gone with their copies, the upkeep first looks for the bytes of open uploads, and of what was written since the checkpoint.
 // If all are there, the catalog's state is whole, and it is the one that clients were told of.
+
+// These are round numbers that were not measured.
+const (
+	parallelLooks   = 64
+	listingsPerLook = 4
+)
 
 // CheckNotPutBack fails if entries and bytes are both gone, and from then on so does every read of this
 // gateway's catalog. Call it before anything is deleted that an earlier state of the store may need.
@@ -27,28 +36,34 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 	if err != nil || lost == 0 {
 		return err
 	}
-	return snapshot.Buckets(ctx, func(b object.Bucket) error {
-		err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
-			gone, err := l.partIsGone(ctx, snapshot, b.BucketRef, u)
+	// Writes are refused until this ends, so the looks run side by side.
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(parallelLooks)
+	look := func(what string, isGone func() (bool, error)) error {
+		looks.Go(func() error {
+			gone, err := isGone()
 			if err != nil || !gone {
 				return err
 			}
-			return l.cfg.Catalog.NoteWentBack(fmt.Sprintf("it lacks entry %d, and the bytes of a part of %q", lost, b.Name+"/"+u.Key))
+			return l.cfg.Catalog.NoteWentBack(fmt.Sprintf("it lacks entry %d, and the bytes of %s", lost, what))
+		})
+		return ctx.Err()
+	}
+	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
+		err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
+			return look(fmt.Sprintf("a part of %q", b.Name+"/"+u.Key), func() (bool, error) { return l.partIsGone(ctx, snapshot, b.BucketRef, u) })
 		})
 		if err != nil {
 			return err
 		}
 		return snapshot.Versions(ctx, b.Name, "", func(v object.Version) error {
-			if v.Stamp <= m.Position.Stamp {
+			if v.Stamp <= m.Position.Stamp || len(v.Blobs) == 0 {
 				return nil
 			}
-			gone, err := l.bytesAreGone(ctx, b.BucketRef, v)
-			if err != nil || !gone {
-				return err
-			}
-			return l.cfg.Catalog.NoteWentBack(fmt.Sprintf("it lacks entry %d, and the bytes of %q", lost, b.Name+"/"+v.Key))
+			return look(fmt.Sprintf("%q", b.Name+"/"+v.Key), func() (bool, error) { return l.bytesAreGone(ctx, b.BucketRef, v) })
 		})
 	})
+	return cmp.Or(looks.Wait(), err)
 }
 
 // lostEntry returns the newest checkpoint, and a number from there to last that has neither an entry nor a copy, or 0.
@@ -72,7 +87,7 @@ func (l *Log) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint
 
 // bytesAreGone is false for a version that has been replaced, since its bytes may have been collected.
 func (l *Log) bytesAreGone(ctx context.Context, b object.BucketRef, v object.Version) (bool, error) {
-	gone, err := lacking(ctx, l.cfg.Bucket, v.Blobs, parallelListings)
+	gone, err := lacking(ctx, l.cfg.Bucket, v.Blobs, listingsPerLook)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}
@@ -86,7 +101,7 @@ func (l *Log) partIsGone(ctx context.Context, before *catalog.Snapshot, b object
 	if err != nil {
 		return false, err
 	}
-	gone, err := lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(slices.DeleteFunc(parts, func(p object.Part) bool { return p.Unconfirmed })...), parallelListings)
+	gone, err := lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(slices.DeleteFunc(parts, func(p object.Part) bool { return p.Unconfirmed })...), listingsPerLook)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}

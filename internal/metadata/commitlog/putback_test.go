@@ -420,3 +420,52 @@ func TestTheLookForAHugeUploadEndsWithinThirtySeconds(t *testing.T) {
 	})
 	knownissue.Expect(t, "bug-slow-listings-fail-completes.md", failure)
 }
+
+// timeToCheck is how long writes wait, once an entry is lost with its copy, for the look at so many recent objects.
+func timeToCheck(t *testing.T, objects int) (took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ctx := storetest.New(t), t.Context()
+		grow(t, r, 5)
+		lost := slices.Max(under(r, "log/"))
+		b, err := r.Bucket(ctx, "b")
+		must(t, err)
+		var ops []catalog.Op
+		var segments []string
+		for i := range objects {
+			blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), 5000)
+			v := object.Version{Key: fmt.Sprint(i), Size: blob.Size, Content: blob.Content, Blobs: []stripe.Blob{blob}}
+			ops = append(ops, catalog.Put{Bucket: b.BucketRef, Version: v})
+			segments = append(segments, blob.SegmentKeys()...)
+		}
+		for _, key := range segments {
+			must(t, r.Backing.Put(ctx, key, []byte("x")))
+		}
+		for batch := range slices.Chunk(ops, 500) {
+			_, err := r.CommitLog.CommitAll(ctx, batch)
+			must(t, err)
+		}
+		bucket := without(t, r, lost)
+		bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+			time.Sleep(50 * time.Millisecond)
+			return backingtest.None
+		})
+		began := time.Now()
+		must(t, commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: bucket}).CheckNotPutBack(ctx))
+		took = time.Since(began)
+	})
+	return took
+}
+
+func TestALostEntryIsSoonToldFromABucketThatWasPutBack(t *testing.T) {
+	if took := timeToCheck(t, 1500); took > 10*time.Second {
+		t.Errorf("it takes %v", took)
+	}
+}
+
+func TestALostEntryIsSoonToldFromABucketThatWasPutBackAfterManyWrites(t *testing.T) {
+	var failure error
+	if took := timeToCheck(t, 15_000); took > 10*time.Second {
+		failure = fmt.Errorf("it takes %v", took)
+	}
+	knownissue.Expect(t, "bug-repair-lists-every-object.md", failure)
+}
