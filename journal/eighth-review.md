@@ -54,14 +54,18 @@ Two earlier runs failed in part: two cases because htslib's writer ignores `CURL
 In 4 of 15 runs that paused one member at a time, writes stalled for 4 to 7 s, and in two of those some got 503. Two clusters stalled in the same second, so the shared machine is suspected, but that is not proven. Six further runs stayed under 2.3 s. *Since:* it was [a bug](bug-resumed-member-is-flooded.md).
 The second fix of the marks, the copy of a linked part, and the six minutes after a change of prefixes were only read.
 
+## Leads that were followed later
+
+- A move to a bucket without encryption [kept the objects' claims](bug-move-keeps-a-claim-of-encryption.md).
+- The look for the segments of a Complete of 1 TiB or more [can be silent for over 30 s](bug-slow-listings-fail-completes.md).
+- Two large Completes [kept small copies out](bug-large-completes-keep-small-copies-out.md) at a slow bucket.
+- In two floods of 96 clients that repeated a refused Complete of an upload with 10,000 parts, on three busy cores, 7 of 620 got 503 instead of 412. Each reads all the parts' records, and in the six refusals that were looked at, a read of the catalog had timed out. None succeeded, and another user's PUTs all did.
+
 ## Leads that nobody followed
 
-- A move to a bucket without encryption probably keeps the objects' claims to be encrypted.
 - versitygw with `--sidecar` or `--default-etag`, and symbolic links as a second name of a linked file.
 - With versitygw's `--data-integrity-etag`, the repeat of a successful Complete gets NoSuchUpload. It has [since been fixed](bug-linked-repeat-with-checksum-etags.md).
 - A copy into a linked bucket drops `x-amz-website-redirect-location`. It has [since been fixed](bug-linked-copy-drops-the-redirect.md).
-- The look for the segments of a Complete of 1 TiB or more may be silent for over 30 s.
 - A paused member that hears old dates from the gateways while a clock is wrong.
 - Revoking a key in the middle of a download, beside faults; rotating certificates; `salvage --created-by`.
-- Two large Completes can hold all of a gateway's listings, so at a slow bucket small copies may get SlowDown.
 - At 0.6 s for a trip to the catalog, a linked PUT took 5.8 s, against 3.4 s at 20a6b0f, in one run each.
