@@ -1221,3 +1221,7 @@ The catalog of `TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork` gives 
 
 With boto3's default retries, the fifth attempt was not recorded if its connection broke: the SDK's own handler raises that error before the recorder's runs. So [run 68](promise-checks.md#at-32b5cf1-and-while-the-last-fixes-were-landing) blamed a copy's effect on an attempt that had failed 4 s earlier.
 Against a server that closes each connection, five attempts were sent and four recorded. Now all five are, and the counts for 503s and for the standard retries are as before. The judge, the workload and the faults are unchanged.
+## When an agent asks a second gateway
+
+Two cases of `TestSearch` in `agent/route` pinned that a ready gateway has a read to itself at 1.9 s, and not at 2 s. That was [the bug](bug-agent-hedges-too-late-for-a-linked-read.md).
+They now pin 1.4 and 1.5 s, so the edge is as narrow. The cases for an election and a late refusal are the same, as are the checker's 3 s.

@@ -135,8 +135,8 @@ func TestSearch(t *testing.T) {
 	}{
 		"the fitter goes first":                {func(*Search) {}, unready, ready, 0, "b"},
 		"an unready one is better than none":   {func(*Search) {}, silent, unready, 0, "b"},
-		"a ready gateway is given time":        {started, ready, ready, 1900 * ms, "wait"},
-		"but not for ever":                     {started, ready, ready, 2000 * ms, "b"},
+		"a ready gateway is given time":        {started, ready, ready, 1400 * ms, "wait"},
+		"but not for ever":                     {started, ready, ready, 1500 * ms, "b"},
 		"one that falls silent is raced":       {started, silent, ready, 600 * ms, "b"},
 		"an election is no reason for a race":  {started, unready, unready, 1900 * ms, "wait"},
 		"a failure moves on at once":           {broke, silent, ready, 0, "b"},

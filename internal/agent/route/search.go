@@ -5,8 +5,10 @@ import "time"
 // These are set by the promises: a stall of 3 s at most, 503 within 10 s when no
 // gateway can be reached, and no hang of 30 s. See journal/agent.md.
 const (
-	// hedgeAfter is when a second gateway is asked although the first seems fit.
-	// Any sooner, and a cluster that is merely busy would be given twice the work.
+	// hedgeReadyAfter is when a second gateway is asked although the first seems fit. It leaves room for a linked
+	// read, which may wait 1.2 s there. Any sooner, and a cluster that is merely busy would be given twice the work.
+	hedgeReadyAfter = 1500 * time.Millisecond
+	// hedgeAfter takes its place if no other gateway is ready, as in an election.
 	hedgeAfter = 2 * time.Second
 	// retryAfter is how long a gateway that failed is left alone.
 	retryAfter = 250 * time.Millisecond
@@ -91,7 +93,7 @@ func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
 	next, found := s.candidate(view, now)
 	ready := found && next.Health == Ready
 	switch {
-	case ready && !under.anyReady && under.count < mostRunning:
+	case ready && !under.anyReady && under.count < mostRunning, ready && under.count == 1 && under.age >= hedgeReadyAfter:
 		return next.Address, false
 	case !under.anyHope && (s.refusals > 0 && !found || now-s.heard >= unreachableLimit):
 		return "", true

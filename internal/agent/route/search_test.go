@@ -48,3 +48,15 @@ func TestADownloadThatHasBegunOutwaitsBusyGatewaysButNotAbsentOnes(t *testing.T)
 		}
 	}
 }
+
+// The first gateway has just lost the bucket, and still seems ready.
+func TestASecondGatewayIsAskedInTimeForALinkedReadThatWaitsOutASecond(t *testing.T) {
+	const linkedRead = 1400 * time.Millisecond // 1.2 s, between two requests to the bucket
+	view := tableOf("a", "b").View()
+	var search Search
+	first, _ := search.Next(view, 0)
+	search.Started(first, 0)
+	if second, _ := search.Next(view, 3*time.Second-linkedRead); second == "" {
+		t.Error("the read will stall for over 3 s")
+	}
+}
