@@ -419,3 +419,19 @@ A reading of the catalog, the log, the collector, the members, the read path and
 Three broke, among them both of its last form, and no control did. That form held at fefa9f9.
 
 The trials `large`, `crowd`, `full`, `receipts` and `cleanup` were not repeated, nor the reproductions of the known bugs. Nothing here looked at P38, P44, P63, P98, P100, P123, P124, P126, P129 to P131 or P134, and the other new promises were looked at in part at most.
+
+### The refused linked writes, and four old seeds
+
+Each ran once, on eight cores, with other clusters on the machine's other cores. No run is left out. **None lost data or gave a wrong answer.**
+
+| code | seed | arguments | operations | result |
+| --- | --- | --- | --- | --- |
+| 32b5cf1 | 10048 | [its own](fourth-round-check.md#a-backlog-beside-a-linked-bucket) | 135,840 | **failed**: [one linked listing stalled](bug-agent-hedges-too-late-for-a-linked-read.md) for 3.01 s |
+| with [the lock's fix](bug-linked-lock-outlasts-its-minute.md) | 103106056 | the soak's, for 3 minutes of `long-backing-hangs`, `blink` and `long-instances-pause` | 151,782 | passed. A key with one writer was refused for 51 s at most, where it had been 63 |
+| the same | 824769742 | the same | 145,999 | passed, with 51 s where it had been 124 |
+| 6a1a22f, with the listing's fix | 136830584 | the soak's | 804,858 | **failed**: three changes of locked linked keys got their SlowDown after 3.13 to 3.16 s |
+| the same | 10048 | its own | 134,262 | passed, with 92 % of a slow bucket |
+| the same | 9718 | `--clients 32 --rate 200 --up=--agents=3 --slow-clients 1000 --time-scale 1` | 53,625 | **failed**: three stalls beside the crowd. The first was a direct PUT, of 3.10 s |
+
+The soak's three began together, through agents, 3.5 s after a gateway's cut had been undone, at a load of 84. Such a refusal usually takes 1.6 s. The cause of the rest is not known, and they have no test.
+The stalls of 9718 were not traced. They look like [those that it has shown before](bug-full-cores-stall-requests.md). Seeds 41018 and 41031 were not repeated.
