@@ -132,23 +132,26 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | entry | what happens |
 | --- | --- |
 | [complete-overtakes-a-confirmation](bug-complete-overtakes-a-confirmation.md) | Completing an upload right behind its last part can take four trips to the bucket, and not one |
+| [first-release-lifts-the-fence](bug-first-release-lifts-the-fence.md) | One start of the first release lets other old releases into an upgraded store |
 | [full-cores-fail-requests](bug-full-cores-fail-requests.md) | On overloaded cores, requests can fail with no node at fault |
 | [full-cores-stall-requests](bug-full-cores-stall-requests.md) | On full cores, requests stall for longer than the promised 3 s |
 | [gateway-that-stores-only-small-segments-stays](bug-gateway-that-stores-only-small-segments-stays.md) | A gateway that can store only small segments stays ready |
 | [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After large uploads alone have hung for 30 s, large writes fail for 25 s more |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
-| [linked-batches-swamp-the-catalog](bug-linked-batches-swamp-the-catalog.md) | A crowd of large batch deletes in a linked bucket can fail other writes |
-| [linked-endpoints-differ-in-a-rollout](bug-linked-endpoints-differ-in-a-rollout.md) | If a link is pointed at a copy of its bucket in a rolling restart, and its `moves` is not raised, writes through the old gateways stay behind |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
+| [linked-lost-complete-locks-for-minutes](bug-linked-lost-complete-locks-for-minutes.md) | On a server other than S3, a Complete that is never answered locks its key for almost six minutes |
+| [linked-move-behind-one-address](bug-linked-move-behind-one-address.md) | If a link is moved to another bucket behind the same address in a rolling restart, and its `moves` is not raised, writes through the old gateways stay behind |
 | [linked-name-outlasts-an-upgrade](bug-linked-name-outlasts-an-upgrade.md) | A link that is dropped in the very upgrade from 11bfd11 keeps its name |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-read-stalls-across-an-overwrite](bug-linked-read-stalls-across-an-overwrite.md) | A linked read that loses a race with an overwrite can stall for over 3 s |
 | [linked-wait-adds-to-an-election](bug-linked-wait-adds-to-an-election.md) | A linked change behind a holder that has just been cut off can stall for over 3 s |
 | [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
 | [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
+| [move-keeps-a-claim-of-encryption](bug-move-keeps-a-claim-of-encryption.md) | After a move to a bucket that encrypts otherwise, objects claimed their old encryption |
 | [not-modified-since-a-time-of-the-clients-own](bug-not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
 | [old-kernel-stalls-a-reader](bug-old-kernel-stalls-a-reader.md) | Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s |
 | [reads-beyond-a-very-slow-bucket](bug-reads-beyond-a-very-slow-bucket.md) | Reads get SlowDown if the bucket cannot send each of them one row within 28 s |
+| [repair-lists-every-object](bug-repair-lists-every-object.md) | After the loss of an entry with its copy, writes waited for a look at every recent object in turn |
 | [restart-after-the-return-from-a-copy](bug-restart-after-the-return-from-a-copy.md) | If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator |
 | [restart-ends-a-pin](bug-restart-ends-a-pin.md) | A restart of the gateways ended every pin |
 | [restore-under-running-members](bug-restore-under-running-members.md) | A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version |
@@ -165,6 +168,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | --- | --- |
 | [abort-outlives-its-rule](bug-abort-outlives-its-rule.md) | The abort of an old upload outlived its lifecycle rule |
 | [acknowledged-beyond-a-gap](bug-acknowledged-beyond-a-gap.md) | A write was acknowledged beyond a gap in the log, and no rebuild applied it |
+| [agent-hedges-too-late-for-a-linked-read](bug-agent-hedges-too-late-for-a-linked-read.md) | Through an agent, a linked read stalled for over 3 s when its gateway lost the bucket |
 | [agent-keeps-each-ticket-twice](bug-agent-keeps-each-ticket-twice.md) | An agent kept each ticket twice, and passed its memory limit |
 | [agent-swallows-a-key](bug-agent-swallows-a-key.md) | An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing |
 | [batch-delete-without-a-scratch-disk](bug-batch-delete-without-a-scratch-disk.md) | Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails |
@@ -242,12 +246,14 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [hung-read-of-the-users-file](bug-hung-read-of-the-users-file.md) | After one hung read of the users file, nothing was revoked or reported |
 | [hung-scratch-disk-hangs-requests](bug-hung-scratch-disk-hangs-requests.md) | A scratch disk that hung made some writes hang for as long |
 | [inventory-swells-the-directory](bug-inventory-swells-the-directory.md) | One instance's inventory swelled the directory without bound |
+| [large-completes-keep-small-copies-out](bug-large-completes-keep-small-copies-out.md) | At a slow bucket, two large Completes made small copies fail |
 | [large-download-has-no-ticket](bug-large-download-has-no-ticket.md) | Through a crowded agent, a download of an object of many parts ended with its gateway |
 | [last-entry-lost-without-a-mark](bug-last-entry-lost-without-a-mark.md) | If the log's last entry was lost before it had a mark, an acknowledged delete reappeared |
 | [late-copy-and-late-delete-bucket](bug-late-copy-and-late-delete-bucket.md) | A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since |
 | [late-copy-error-is-not-retried](bug-late-copy-error-is-not-retried.md) | boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again |
 | [late-write-beside-a-slow-clock](bug-late-write-beside-a-slow-clock.md) | A write that was as late as a clock was slow got a stale 304 |
 | [late-write-of-a-direct-client](bug-late-write-of-a-direct-client.md) | A write that a direct client gave up undid a later one |
+| [late-write-on-a-prompt-connection](bug-late-write-on-a-prompt-connection.md) | A write that a proxy had held undid a delete, although its connection had carried writes on time |
 | [late-writes-share-a-connection](bug-late-writes-share-a-connection.md) | A write that a proxy had held undid a delete, because another late write had just used its connection |
 | [leader-refused-only-the-log](bug-leader-refused-only-the-log.md) | A leader that was refused only `log/` stopped all writes, and kept leading |
 | [leader-without-the-segments](bug-leader-without-the-segments.md) | A leader that reached the log but not the segments went on leading, and writes got 503 |
@@ -258,13 +264,16 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-backslash-hides-a-way-out](bug-linked-backslash-hides-a-way-out.md) | On versitygw, a key with a backslash changed an immutable object |
 | [linked-batch-leaves-deletes](bug-linked-batch-leaves-deletes.md) | DeleteObjects was answered while some of its deletes were still on their way to a linked bucket |
 | [linked-batch-tries-twice](bug-linked-batch-tries-twice.md) | A linked DeleteObjects got 503 as a whole when a second of its keys was stuck |
+| [linked-batches-swamp-the-catalog](bug-linked-batches-swamp-the-catalog.md) | A crowd of large batch deletes in a linked bucket failed other writes |
 | [linked-change-hangs-in-sum](bug-linked-change-hangs-in-sum.md) | A linked write that waited for its key and then met a hung request got no answer for over 30 s |
 | [linked-chunked-label](bug-linked-chunked-label.md) | An object was stored in a linked bucket with `Content-Encoding: aws-chunked` |
 | [linked-complete-fails-late](bug-linked-complete-fails-late.md) | A linked Complete that failed after the bucket's 200 was logged as a success |
+| [linked-complete-outlasts-the-handover](bug-linked-complete-outlasts-the-handover.md) | A gateway served a linked object that a long Complete had replaced under a new immutable prefix |
 | [linked-complete-that-made-nothing](bug-linked-complete-that-made-nothing.md) | On versitygw, a linked Complete was acknowledged although it had made no object |
 | [linked-condition-never-holds](bug-linked-condition-never-holds.md) | On versitygw, some linked keys could never be written again |
 | [linked-conditions-over-a-marker](bug-linked-conditions-over-a-marker.md) | On versitygw, a deleted version met a client's conditions, and a copy onto itself revived it |
 | [linked-copy-drops-checksum](bug-linked-copy-drops-checksum.md) | A copy to or from a linked bucket lost its source's checksum |
+| [linked-copy-drops-the-redirect](bug-linked-copy-drops-the-redirect.md) | A copy into a linked bucket dropped its source's redirect |
 | [linked-copy-gets-403-or-405](bug-linked-copy-gets-403-or-405.md) | A copy from a linked bucket got 403 after a passing denial, or 405 if its source had just been deleted |
 | [linked-copy-mixes-tags](bug-linked-copy-mixes-tags.md) | A copy of a linked object had the bytes of one version and the tags of another |
 | [linked-copy-onto-itself](bug-linked-copy-onto-itself.md) | A copy onto itself in a linked bucket brought back old bytes or old tags |
@@ -272,6 +281,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-delete-outwaits-an-outage](bug-linked-delete-outwaits-an-outage.md) | A linked DELETE waited out a cut of the bucket, where it should have been refused within 10 s |
 | [linked-early-refusal](bug-linked-early-refusal.md) | A linked PUT that the bucket refused early got 503 in place of the refusal |
 | [linked-empty-page](bug-linked-empty-page.md) | `mayfly warm` never ended after an empty page of a linked bucket's listing |
+| [linked-endpoints-differ-in-a-rollout](bug-linked-endpoints-differ-in-a-rollout.md) | When a link was pointed at a copy of its bucket in a rolling restart, writes through the old gateways stayed behind |
 | [linked-etag-of-another-version](bug-linked-etag-of-another-version.md) | On versitygw, a read of a busy linked key could have one version's bytes and another's ETag |
 | [linked-expired-credentials](bug-linked-expired-credentials.md) | A HEAD or a copy got 400 or 403 when a link's credentials had expired |
 | [linked-file-without-etag](bug-linked-file-without-etag.md) | A file that versitygw gives no ETag could not be read through a link |
@@ -281,14 +291,17 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-if-none-match-replaces-a-plain-file](bug-linked-if-none-match-replaces-a-plain-file.md) | On versitygw, a write with `If-None-Match: *` replaced a file that a program had put there |
 | [linked-interrupted-declaration](bug-linked-interrupted-declaration.md) | A change of immutable prefixes that was interrupted skipped its wait, and a gateway served a stale object |
 | [linked-join-outlasts-its-lock](bug-linked-join-outlasts-its-lock.md) | On versitygw, a slow Complete whose gateway had died revived a key that was deleted since |
+| [linked-large-version-outlasts-its-lock](bug-linked-large-version-outlasts-its-lock.md) | On versitygw, a failed change of a large versioned object undid a later one |
 | [linked-last-byte-outlives-a-pause](bug-linked-last-byte-outlives-a-pause.md) | A gateway that was paused for longer than its lock could still complete a linked PUT |
 | [linked-late-abort](bug-linked-late-abort.md) | A linked Abort or Complete that had failed took away a later, acknowledged part |
 | [linked-late-write](bug-linked-late-write.md) | In a linked bucket, a write that failed undid a later, acknowledged one |
 | [linked-lock-call-is-lost](bug-linked-lock-call-is-lost.md) | After a majority's cut, changes of linked keys were refused for up to 15 s more |
 | [linked-lock-fails-a-batch](bug-linked-lock-fails-a-batch.md) | One locked key failed a whole DeleteObjects in a linked bucket |
+| [linked-lock-outlasts-its-minute](bug-linked-lock-outlasts-its-minute.md) | A linked key was refused for over 60 s after a write that its client had given up |
 | [linked-lock-outlasts-restarts](bug-linked-lock-outlasts-restarts.md) | Restarting the gateways began a linked lock's 45 s anew |
 | [linked-lock-outlives-its-change](bug-linked-lock-outlives-its-change.md) | After one member's pause, a linked key was refused for 45 s, though no write of it had failed |
 | [linked-lost-by-one-gateway](bug-linked-lost-by-one-gateway.md) | A gateway that alone had lost a linked bucket kept getting agents' writes |
+| [linked-malformed-tags](bug-linked-malformed-tags.md) | On versitygw, a malformed document of tags removed a linked object's tags |
 | [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
 | [linked-move-to-another-spelling](bug-linked-move-to-another-spelling.md) | On versitygw, a move of a linked object to another spelling of its key lost it |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
@@ -301,7 +314,10 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-prefixes-differ-in-a-rollout](bug-linked-prefixes-differ-in-a-rollout.md) | While a change of immutable prefixes was rolled out, a gateway served an object that another had replaced |
 | [linked-proxy-with-a-slow-clock](bug-linked-proxy-with-a-slow-clock.md) | A proxy whose clock was 30 s behind stopped all writes to a linked bucket |
 | [linked-put-over-a-marker](bug-linked-put-over-a-marker.md) | On versitygw, a PUT over a delete marker was sent with no condition |
+| [linked-quick-answer-is-hung-up-on](bug-linked-quick-answer-is-hung-up-on.md) | A gateway could hang up on a linked Complete whose answer began at once |
 | [linked-refusal-taken-for-a-race](bug-linked-refusal-taken-for-a-race.md) | A linked change that the bucket rightly refused got 503 for ever |
+| [linked-refused-gateway-holds-keys](bug-linked-refused-gateway-holds-keys.md) | A gateway that its linked bucket refused kept contested keys from the others for over 4 s |
+| [linked-repeat-with-checksum-etags](bug-linked-repeat-with-checksum-etags.md) | With versitygw's `--data-integrity-etag`, the repeat of a successful Complete got NoSuchUpload |
 | [linked-resets-drop-the-condition](bug-linked-resets-drop-the-condition.md) | Two broken connections cost a linked PUT its condition |
 | [linked-s3cmd-mv](bug-linked-s3cmd-mv.md) | `s3cmd mv` into a linked bucket reported a failure |
 | [linked-silent-batch](bug-linked-silent-batch.md) | A batch of deletes in a slow linked bucket was silent for over 30 s |
@@ -369,14 +385,17 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [restore-ends-a-gateway-that-knew](bug-restore-ends-a-gateway-that-knew.md) | After a restore, a gateway that had seen later entries exited, and its successor served the earlier state |
 | [restore-leaves-memory-cold](bug-restore-leaves-memory-cold.md) | After a restore from a backup, nothing got into memory |
 | [restore-undoes-an-eviction](bug-restore-undoes-an-eviction.md) | A restore that was under way brought an evicted object back |
+| [resumed-member-is-flooded](bug-resumed-member-is-flooded.md) | A member that had been paused was flooded with the same entries, and writes stalled if another was paused meanwhile |
 | [rights-outlast-their-removal](bug-rights-outlast-their-removal.md) | A removed guest, and an expired or narrowed key, could still change things |
 | [salvage-carries-out-what-never-happened](bug-salvage-carries-out-what-never-happened.md) | Salvage carried out a copy that had got 412, and gave another bytes that it never had |
 | [salvage-copies-a-replaced-version](bug-salvage-copies-a-replaced-version.md) | Salvage could carry out a copy with bytes that its key never had |
 | [salvage-gives-a-bucket-to-a-stranger](bug-salvage-gives-a-bucket-to-a-stranger.md) | Salvage gave a bucket to a user whose CreateBucket had been refused |
 | [salvage-ignores-an-older-checkpoint](bug-salvage-ignores-an-older-checkpoint.md) | Salvage gave up keys that an older checkpoint and the log still held |
+| [salvage-keeps-a-version-collected-in-part](bug-salvage-keeps-a-version-collected-in-part.md) | Salvage kept a version whose later segments had been collected |
 | [salvage-leaves-out-a-right-copy](bug-salvage-leaves-out-a-right-copy.md) | Salvage left out copies and conditional requests that were right |
 | [salvage-names-a-thousand](bug-salvage-names-a-thousand.md) | Salvage named at most 1,000 of the lost writes' blobs, and the sweep deleted the others unannounced |
 | [salvage-of-a-lost-move](bug-salvage-of-a-lost-move.md) | Salvage of a lost move let the sweep delete the object's bytes |
+| [salvage-of-a-part-replaces-a-bucket](bug-salvage-of-a-part-replaces-a-bucket.md) | After the loss of a checkpoint's part, salvage let a refused CreateBucket replace the bucket |
 | [salvage-revives-a-lifecycle-rule](bug-salvage-revives-a-lifecycle-rule.md) | Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived |
 | [salvage-writes-no-barrier](bug-salvage-writes-no-barrier.md) | If salvage came before an old store's first rebuild, nothing stopped an appender of format 1 or 2 |
 | [silent-connection-holds-up-a-rebuild](bug-silent-connection-holds-up-a-rebuild.md) | One silent connection to a member's client port held up a rebuild for two minutes |
@@ -415,6 +434,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [tiny-objects-swell-the-cache](bug-tiny-objects-swell-the-cache.md) | Tiny objects take a gateway past its memory limit |
 | [token-goes-to-a-stranger](bug-token-goes-to-a-stranger.md) | An agent sent its web identity's token to whatever listened at a plain address |
 | [twin-beside-members-without-the-bucket](bug-twin-beside-members-without-the-bucket.md) | A second catalog opened beside members that had lost the bucket, and the first went on serving deleted keys |
+| [two-agents-share-a-name](bug-two-agents-share-a-name.md) | A paused agent's download of a deleted key broke off, because another agent had its name |
 | [two-gateways-with-one-name](bug-two-gateways-with-one-name.md) | Two gateways with one name both served, and bytes were collected under one's downloads |
 | [two-slow-clocks-outvote-the-bucket](bug-two-slow-clocks-outvote-the-bucket.md) | A gateway and a leader whose clocks were both slow had the Go SDK's writes refused |
 | [unencrypted-part-is-listed](bug-unencrypted-part-is-listed.md) | A part that was refused for its encryption was listed, but could not be completed |

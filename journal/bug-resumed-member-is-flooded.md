@@ -9,7 +9,7 @@ the leader sending 683 MB to a follower that had missed 1 MB. That one needed 4 
 heartbeats wait in the second. The member then answers them all. Raft's leader replies to each answer with up to 1 MiB of the missing entries, until it hears that those have arrived.
 
 **Fix.** A member that finds that it has stood still for over 2 s drops all of raft's messages for 200 ms, and so that pile (`etcdnode/standstill.go`). Raft's leader cannot be changed from outside etcd.
-The tester's case then stalled for 1.8 s at most in two runs, and nine pauses in a like case for 1.7 s. In 30 pauses under the test's kind of load, with three clusters on three cores, no member was sent three times what it had missed.
+The tester's case then stalled for 1.8 s at most in two runs, and nine pauses in a like case for 1.7 s. The longest stall in any run with the fix was 2.1 s. In 30 pauses under the test's kind of load, with three clusters on three cores, no member was sent three times what it had missed.
 A shorter pause ends no connection, but at several thousand rounds of lookups a second it could overflow etcd's own queue and lose entries so. That was not seen, and such rates were not tried.
 
 **Test.** `TestAMemberThatWasPausedIsNotFlooded` in `test`, which counts bytes. A flood takes a race inside etcd, so without the fix it failed in 3 of 5 runs.

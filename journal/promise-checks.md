@@ -400,7 +400,7 @@ Seeds were drawn afresh, no run is left out, and the judge was not changed. **No
 15. A linked HEAD through an agent took 4.2 s: 1.8 s on a gateway that was then cut off, and 2.4 s on the next. That is the kind of note 14, and of [an open bug](bug-linked-read-stalls-across-an-overwrite.md).
 16. The judge reported P6, wrongly. A copy's fifth attempt was under way when every node was killed, and took effect, but [the recorder had missed it](test-changes.md#the-recorder-missed-a-calls-last-attempt).
     The call's error shows that attempt, and the bytes that it copied were written only after the other four had ended. With it added by hand, the record passes. Runs 71 and 72 had the mended recorder.
-17. While the bucket refused one gateway, PUTs of contested linked keys through the others took up to 4.6 s. A script of its own gave over 4 s in at least four of six such faults, and 1.0 s at most without them. That is new.
+17. While the bucket refused one gateway, PUTs of contested linked keys through the others took up to 4.6 s. A script of its own gave over 4 s in at least four of six such faults, and 1.0 s at most without them. That was [a new bug](bug-linked-refused-gateway-holds-keys.md).
 18. The judge reported P55, wrongly: the HEAD was of a copy's source in the own bucket. It goes by the copy's target, and was left so.
 19. A linked PUT got SlowDown behind a Complete whose gateway was paused, and which ended with 412. That is the case of note 11.
 
@@ -409,7 +409,7 @@ Of 104 slow downloads of a deleted key 23 broke off, and in each the reader's ow
 | trial | commit | seed | result |
 | --- | --- | --- | --- |
 | `stutter`, which is new | 32b5cf1 | 388927197, 680528405, 877515782 | The first **failed** in one line, wrongly: its boto3 could not send `If-Match`, so the counter never rose. Then it held twice, the last on versitygw with `--https --gateway-cache 0` |
-| `history` | 32b5cf1 | 919609180 | **broken** (P42): the repair took 16 s, since it first lists the segments of each recent object, one after another. In a script of its own, writes were refused for 45 s at 800 objects, and for over 80 s at 1,500, before any repair. With 1,500 tiny ones it took 12 s. That is new |
+| `history` | 32b5cf1 | 919609180 | **broken** (P42): the repair took 16 s, since it first lists the segments of each recent object, one after another. In a script of its own, writes were refused for 45 s at 800 objects, and for over 80 s at 1,500, before any repair. With 1,500 tiny ones it took 12 s. That was [a new bug](bug-repair-lists-every-object.md) |
 | `lifecycle`, `access`, `tickets`, `limits`, `twins` | 32b5cf1 | 1013416998, 870162629, 222791896, 743208440, 1004737205 | held |
 | `absence`, `operate`, `careless`, `provision`, `lapse` | 32b5cf1 | 528621932, 934707054, 1038141053, 925288012, 798056225 | held. The programs were rebuilt at d4e580d in the last minute of `operate` |
 | `fleet`, `log`, `rules`, `backlog`, `restarts` | 32b5cf1 | 190263354, 790192912, 489674698, 230559632, 259713403 | held |
