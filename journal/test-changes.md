@@ -1212,16 +1212,39 @@ A second reader accepted it: it fails if the agent does not store the lag, with 
 ## Batches that hold their locks are counted as such
 
 `TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce` counted the requests for each batch's first key. With [the bound](bug-linked-batches-swamp-the-catalog.md) it still failed: six batches, in two rounds of three, had each sent a stalled HEAD twice.
-It now counts the locks that are held, at every request. It has the same 20 batches, limit of 10 and 15 s, and fails without the bound. A second reader has yet to check it.
+It now counts the locks that are held, at every request. It has the same 20 batches, limit of 10 and 15 s, and fails without the bound.
+
+A second reader, who did not write it, accepts it. A repeated request is no further lock, so the old count was wrong. The new one also sees a batch that holds its locks and has sent nothing yet. It fails with a bound of 11,000 keys, which is one batch too many.
 
 ## A catalog that answers for every note knows one more
 
 The catalog of `TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork` gives a declaration for any name but a join's. It now has nothing under [a snapshot's name](bug-linked-large-version-outlasts-its-lock.md), or no key would ever be remembered, and the test would pass whatever happened. Its demands are the same.
+
+A second reader accepts it. One case still fails if the join's note is not read, and the other if the handover is not waited for.
+
 ## The recorder missed a call's last attempt
 
 With boto3's default retries, the fifth attempt was not recorded if its connection broke: the SDK's own handler raises that error before the recorder's runs. So [run 68](promise-checks.md#at-32b5cf1-and-while-the-last-fixes-were-landing) blamed a copy's effect on an attempt that had failed 4 s earlier.
 Against a server that closes each connection, five attempts were sent and four recorded. Now all five are, and the counts for 503s and for the standard retries are as before. The judge, the workload and the faults are unchanged.
+
+A second reader accepts it, from the code alone. Each attempt is recorded by just one of the two handlers, and neither decides on a retry. The added attempt was really sent, so the judge excuses only what a client could have caused.
+
 ## When an agent asks a second gateway
 
 Two cases of `TestSearch` in `agent/route` pinned that a ready gateway has a read to itself at 1.9 s, and not at 2 s. That was [the bug](bug-agent-hedges-too-late-for-a-linked-read.md).
 They now pin 1.4 and 1.5 s, so the edge is as narrow. The cases for an election and a late refusal are the same, as are the checker's 3 s.
+
+A second reader found the edge as narrow: the test fails with 1.39 s and with 1.51 s. **But it had become looser, and is mended.** The old case at 2 s was also the only one to reach the rule that now asks a gateway which is not ready.
+With that rule taken out, every test of the package passed, where the old one failed. A further case now demands that such a gateway is asked at 2 s, and fails without the rule.
+
+## A second reading of the other changes since 32b5cf1
+
+The same reader read every change to an existing test, planted bug, recorder or trial up to b8ef001. No seed, load or limit was changed, and no test that passed is now expected to fail.
+
+| change | verdict |
+| --- | --- |
+| The planted "linked write that was given up, and is sent all the same" names `r.withBareStars()` | Accepted. It follows its line, and plants the same bug, for the same run and rule. The reader did not run it |
+| `TestAWriteIsNotUndoneByTheRolloutOfAnotherEndpoint` and `TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce` lost `knownissue` | Accepted, and stricter. The first has the same demand, and the second is above |
+| `lookAtSlowListings` shares its set-up with new tests; `turnRig` can deny, and `memoryLocks` counts its holds | Accepted. No demand changed |
+| The trials' `http` gives status 0 for an answer that is cut short, where the trial crashed | Accepted. Every demand on its status names those that it allows, and 0 is none of them. Only the helpers that poll, or that look for a text, now go on after such an answer, as they did after a reset |
+| `mayfly up` sets the link's `many_addresses` when it opens a folder again | Accepted. Its object server may then have another port, and the link behaves as at 32b5cf1. So a restarted lab does not try [the new check of addresses](bug-linked-endpoints-differ-in-a-rollout.md); `linked_address_test.go` does |

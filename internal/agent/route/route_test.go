@@ -139,6 +139,7 @@ func TestSearch(t *testing.T) {
 		"but not for ever":                     {started, ready, ready, 1500 * ms, "b"},
 		"one that falls silent is raced":       {started, silent, ready, 600 * ms, "b"},
 		"an election is no reason for a race":  {started, unready, unready, 1900 * ms, "wait"},
+		"until it has lasted 2 s":              {started, unready, unready, 2000 * ms, "b"},
 		"a failure moves on at once":           {broke, silent, ready, 0, "b"},
 		"even late in the search":              {broke, silent, ready, 20_000 * ms, "b"},
 		"those that failed rest":               {bothFailed, silent, silent, 200 * ms, "wait"},
