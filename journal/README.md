@@ -140,7 +140,6 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
 | [linked-lost-complete-locks-for-minutes](bug-linked-lost-complete-locks-for-minutes.md) | On a server other than S3, a Complete that is never answered locks its key for almost six minutes |
-| [linked-move-behind-one-address](bug-linked-move-behind-one-address.md) | If a link is moved to another bucket behind the same address in a rolling restart, and its `moves` is not raised, writes through the old gateways stay behind |
 | [linked-name-outlasts-an-upgrade](bug-linked-name-outlasts-an-upgrade.md) | A link that is dropped in the very upgrade from 11bfd11 keeps its name |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-read-stalls-across-an-overwrite](bug-linked-read-stalls-across-an-overwrite.md) | A linked read that loses a race with an overwrite can stall for over 3 s |
@@ -303,6 +302,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-lost-by-one-gateway](bug-linked-lost-by-one-gateway.md) | A gateway that alone had lost a linked bucket kept getting agents' writes |
 | [linked-malformed-tags](bug-linked-malformed-tags.md) | On versitygw, a malformed document of tags removed a linked object's tags |
 | [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
+| [linked-move-behind-one-address](bug-linked-move-behind-one-address.md) | When a link was given another tenant's credentials in a rolling restart, writes through the old gateways stayed behind |
+| [linked-outdated-spelling-takes-the-link](bug-linked-outdated-spelling-takes-the-link.md) | After a move, a gateway with another spelling of the old endpoint took the link back for all |
 | [linked-move-to-another-spelling](bug-linked-move-to-another-spelling.md) | On versitygw, a move of a linked object to another spelling of its key lost it |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
 | [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name was freed while every gateway that linked it was down |

@@ -1248,3 +1248,6 @@ The same reader read every change to an existing test, planted bug, recorder or 
 | `lookAtSlowListings` shares its set-up with new tests; `turnRig` can deny, and `memoryLocks` counts its holds | Accepted. No demand changed |
 | The trials' `http` gives status 0 for an answer that is cut short, where the trial crashed | Accepted. Every demand on its status names those that it allows, and 0 is none of them. Only the helpers that poll, or that look for a text, now go on after such an answer, as they did after a reset |
 | `mayfly up` sets the link's `many_addresses` when it opens a folder again | Accepted. Its object server may then have another port, and the link behaves as at 32b5cf1. So a restarted lab does not try [the new check of addresses](bug-linked-endpoints-differ-in-a-rollout.md); `linked_address_test.go` does |
+## Another tenant's credentials move a link
+
+`TestAWriteIsNotUndoneByTheRolloutOfAnotherTenantsCredentials` was expected to fail. [Its bug](bug-linked-move-behind-one-address.md) is fixed, and it is a plain test with the same steps.

@@ -6,8 +6,10 @@ package linked
 // A gateway that starts with a new address joins the former if it can show that it reaches the same bucket (mark.go).
 // Otherwise it takes their place, and their gateways serve no more. An address that has been left never takes
 // the link back, since its gateway may merely have been restarted with an outdated file. It can only join again.
+// Once a URL has been left, the same holds for any new one, which may be another spelling of it.
 //
-// A link without users makes no mark, so each new address of it is a move.
+// An address is a URL and the identity with which it is reached (witness.go).
+// A link without users makes no mark, so each new URL of it is a move.
 
 import (
 	"context"
@@ -19,12 +21,14 @@ import (
 	"mayfly/internal/object"
 )
 
-var errApart = fmt.Errorf(`%w: the link is served at another address, which is not known to lead to the same bucket. `+
-	`If it does, set "many_addresses". To move the link to this gateway's address, raise "moves"`, object.ErrUnavailable)
+var errApart = fmt.Errorf(`%w: the link is served at another address or with other credentials, which are not known to lead to the same bucket. `+
+	`If they do, set "many_addresses". To move the link to this gateway's address, raise "moves"`, object.ErrUnavailable)
 
 type address struct {
 	URL    string `json:"url"` // of the bucket itself
 	Region string `json:"region"`
+	// Identity is a hash. Format 5 had none.
+	Identity string `json:"identity,omitempty"`
 }
 
 // addresses is stored as JSON.
@@ -35,7 +39,19 @@ type addresses struct {
 	text string // as it is stored
 }
 
-func (b *Bucket) isAt(a address) bool { return a.URL == b.root.String() }
+func (b *Bucket) hasURL(a address) bool      { return a.URL == b.root.String() }
+func (b *Bucket) hasIdentity(a address) bool { return a.Identity == b.own.Load().Identity }
+func (b *Bucket) isAt(a address) bool        { return b.hasURL(a) && b.hasIdentity(a) }
+
+// mayBeOutdated reports whether this gateway's address may lead to a bucket that the link has left.
+func (b *Bucket) mayBeOutdated(noted addresses) bool {
+	isNewURL := !slices.ContainsFunc(noted.Served, b.hasURL)
+	isNewIdentity := !slices.ContainsFunc(noted.Served, b.hasIdentity)
+	return slices.ContainsFunc(noted.Left, func(left address) bool {
+		urlWasLeft := !slices.ContainsFunc(noted.Served, func(a address) bool { return a.URL == left.URL })
+		return b.isAt(left) || isNewURL && urlWasLeft || isNewIdentity && b.hasIdentity(left)
+	})
+}
 
 func (b *Bucket) addressesNote() string {
 	return fmt.Sprint(b.declarationNote(), "/addresses/", b.Moves)
@@ -82,15 +98,18 @@ func (b *Bucket) noteAddress(ctx context.Context) error {
 	if err != nil || slices.ContainsFunc(noted.Served, b.isAt) {
 		return err
 	}
-	own := address{URL: b.root.String(), Region: b.Region}
-	wasLeft := slices.ContainsFunc(noted.Left, b.isAt)
+	own := *b.own.Load()
+	mayBeOutdated := b.mayBeOutdated(noted)
+	unidentified := slices.IndexFunc(noted.Served, func(a address) bool { return b.hasURL(a) && a.Identity == "" })
 	switch {
-	case wasLeft && !b.comparisons.Allow():
+	case unidentified >= 0:
+		noted.Served[unidentified] = own
+	case mayBeOutdated && !b.comparisons.Allow():
 		return errApart
-	case noted.text == "", len(b.Users) > 0 && b.sharesBucket(ctx, noted.Served):
+	case noted.text == "", b.sharesBucket(ctx, noted.Served):
 		noted.Served = append(noted.Served, own)
 		noted.Left = slices.DeleteFunc(noted.Left, b.isAt)
-	case wasLeft:
+	case mayBeOutdated:
 		return errApart
 	default:
 		noted.Left = append(noted.Left, noted.Served...)

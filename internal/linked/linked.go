@@ -122,6 +122,8 @@ type Config struct {
 	Pace func(ctx context.Context, bytes int64)
 	// AskOthers returns what Set.Origin returns on any other gateway.
 	AskOthers func(ctx context.Context, content stripe.ContentID) string
+	// AskWitnesses reports whether Set.Sees is true on any gateway.
+	AskWitnesses func(ctx context.Context, s Sight) bool
 	// InMemory reports whether a stripe can be read without the bucket.
 	InMemory func(ctx context.Context, s stripe.Stripe) bool
 	// Join is keylock.Join.
@@ -164,6 +166,7 @@ type Bucket struct {
 	moved       atomic.Bool                 // see moves.go
 
 	// See address.go.
+	own         atomic.Pointer[address] // set once, before the link is opened
 	apart       atomic.Bool
 	comparisons *rate.Limiter
 

@@ -36,12 +36,16 @@ type mark struct {
 	ID  string `xml:"UploadId"`
 }
 
-// sharesBucket is false unless one of the addresses is shown to lead to this gateway's bucket. If none answers, it makes no mark.
+// sharesBucket is false unless one of the addresses is shown to lead to this gateway's bucket. If none can answer, it makes no mark.
 func (b *Bucket) sharesBucket(ctx context.Context, addresses []address) bool {
-	sum := sha256.Sum256([]byte(b.root.String()))
+	if len(b.Users) == 0 {
+		return b.sharesObjects(ctx, addresses)
+	}
+	sum := sha256.Sum256([]byte(b.root.String() + b.own.Load().Identity))
 	prefix := fmt.Sprintf("mayfly-address-check-%x-", sum[:8])
 	others := b.answering(ctx, addresses, prefix)
-	if len(others) == 0 {
+	witnesses := slices.DeleteFunc(slices.Clone(addresses), b.hasIdentity)
+	if len(others)+len(witnesses) == 0 {
 		return false
 	}
 	if _, err := b.removeMarks(ctx, prefix); err != nil { // then a new one could not be removed either
@@ -58,6 +62,9 @@ func (b *Bucket) sharesBucket(ctx context.Context, addresses []address) bool {
 			marks, _ := other.marks(ctx, prefix) // a failure shows nothing
 			return slices.ContainsFunc(marks, isMine)
 		})
+		if err == nil && !shared && len(witnesses) > 0 {
+			shared = b.set.config.AskWitnesses(ctx, Sight{Bucket: b.Bucket, Witnesses: witnesses, Mark: key})
+		}
 		removed, _ := b.removeMarks(context.WithoutCancel(ctx), prefix) // or else the next comparison does
 		if shared || statusOf(err) != 0 || slices.ContainsFunc(removed, isMine) {
 			return shared
@@ -66,7 +73,7 @@ func (b *Bucket) sharesBucket(ctx context.Context, addresses []address) bool {
 	return false
 }
 
-// answering returns this link at each of the addresses that lists uploads for its credentials.
+// answering returns this link at each of the addresses that has its identity, and lists uploads.
 func (b *Bucket) answering(ctx context.Context, addresses []address, prefix string) []*Bucket {
 	quiet := &Set{config: b.set.config} // their failures are not the link's
 	quiet.config.Logger = slog.New(slog.DiscardHandler)
@@ -75,7 +82,7 @@ func (b *Bucket) answering(ctx context.Context, addresses []address, prefix stri
 	for i, a := range addresses {
 		asking.Go(func() {
 			root, err := url.Parse(a.URL)
-			if err != nil {
+			if err != nil || !b.hasIdentity(a) {
 				return
 			}
 			other := quiet.bucketAt(Link{Bucket: b.Bucket, Region: a.Region}, *root)

@@ -2,7 +2,7 @@ package linked
 
 // This file keeps gateways from serving a bucket and its copy under one name, as in a rollout of another endpoint.
 //
-// Gateways notice a new address by themselves (address.go), but not a move back, or one behind the same address. So the operator
+// Gateways notice a new address by themselves (address.go), but not a move back, or one behind the same host name. So the operator
 // can count the moves. A gateway that starts notes in the catalog that each lower count has been left behind, and no
 // gateway serves under such a count. Those notes stay, so an outdated file closes the link on its own gateway alone.
 // See journal/bug-linked-endpoints-differ-in-a-rollout.md.

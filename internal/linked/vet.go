@@ -113,6 +113,9 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 }
 
 func (b *Bucket) open(ctx context.Context) error {
+	if err := b.identify(ctx); err != nil {
+		return fmt.Errorf("finding its credentials: %w", err)
+	}
 	if err := b.declareMoves(ctx); err != nil {
 		return fmt.Errorf("declaring its moves: %w", err)
 	}

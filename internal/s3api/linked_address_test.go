@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
@@ -119,9 +118,22 @@ func TestAWriteIsNotUndoneByTheRolloutOfAnotherTenantsCredentials(t *testing.T) 
 	})
 	restarted, err := old.startAt(t, config, config.Links[0].Endpoint, func(l *linked.Link) { l.AccessKey = "tenant" })
 	must(t, err)
-	var failure error
 	if old.do("PUT /refs/k", "new").status == 200 && restarted.do("GET /refs/k", "").status == 404 {
-		failure = errors.New("the acknowledged write is not in the new tenant's bucket")
+		t.Error("the acknowledged write is not in the new tenant's bucket")
 	}
-	knownissue.Expect(t, "bug-linked-move-behind-one-address.md", failure)
+}
+
+func TestAnotherSpellingOfAnAddressThatWasLeftDoesNotTakeTheLinkBack(t *testing.T) {
+	t.Parallel()
+	var config linked.Config
+	old := newLinkRig(t, func(c *linked.Config) { config = *c })
+	moved, err := old.startAt(t, config, newLinkRig(t).direct.url)
+	must(t, err)
+	moved.do("PUT /refs/k", "new").is("200")
+	outdated, err := old.startAt(t, config, old.direct.url)
+	if !errors.Is(err, object.ErrUnavailable) {
+		t.Errorf("the check of the outdated file says %v", err)
+	}
+	outdated.do("GET /refs/k", "").is("503 ServiceUnavailable")
+	moved.do("GET /refs/k", "").holds("new")
 }
