@@ -132,7 +132,6 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | entry | what happens |
 | --- | --- |
 | [complete-overtakes-a-confirmation](bug-complete-overtakes-a-confirmation.md) | Completing an upload right behind its last part can take four trips to the bucket, and not one |
-| [first-release-lifts-the-fence](bug-first-release-lifts-the-fence.md) | One start of the first release lets other old releases into an upgraded store |
 | [full-cores-fail-requests](bug-full-cores-fail-requests.md) | On overloaded cores, requests can fail with no node at fault |
 | [full-cores-stall-requests](bug-full-cores-stall-requests.md) | On full cores, requests stall for longer than the promised 3 s |
 | [gateway-that-stores-only-small-segments-stays](bug-gateway-that-stores-only-small-segments-stays.md) | A gateway that can store only small segments stays ready |
@@ -219,6 +218,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [faulty-node-holds-linked-keys](bug-faulty-node-holds-linked-keys.md) | A paused agent, or a gateway without the bucket, held up others' changes of the linked keys that it was changing |
 | [files-drop-a-limit](bug-files-drop-a-limit.md) | The users and links files dropped a limit that was null or given twice |
 | [first-download-has-no-ticket](bug-first-download-has-no-ticket.md) | A new agent's first download broke off when its gateway died |
+| [first-release-lifts-the-fence](bug-first-release-lifts-the-fence.md) | One start of the first release let other old releases into an upgraded store |
 | [first-release-runs-on-beside-its-successor](bug-first-release-runs-on-beside-its-successor.md) | A catalog of the first release that was left running served old data beside its successor, and acknowledged writes that were lost |
 | [first-release-takes-the-id](bug-first-release-takes-the-id.md) | Members of the first release that were started on an upgraded store took its id |
 | [first-write-after-a-snapshot](bug-first-write-after-a-snapshot.md) | The first write after a snapshot was acknowledged by the restored store, without its bytes |

@@ -18,15 +18,15 @@ An earlier fix had added a count, `moves`, which helped only an operator who rai
 
 On real processes the case above gave 503 for the PUT and the DELETE, and so did a copy of versitygw's folder that kept its dates. Three gateways that started together, each with a proxy of its own, failed no write and left no upload.
 
-**What no gateway can know.** A change that gets its lock between the copy and the first restart stays behind. Nor is a move seen in the rollout that upgrades from a release which notes no address.
-One [behind the same host name](bug-linked-move-behind-one-address.md) still needs the count, and so does [a second one](bug-linked-outdated-spelling-takes-the-link.md).
+**What no gateway can know.** A change that gets its lock between the copy and the first restart stays behind.
+A move [behind the same host name](bug-linked-move-behind-one-address.md) still needs the count, and so does [a second one](bug-linked-outdated-spelling-takes-the-link.md).
 
 **Test.** In `internal/s3api`, `TestAWriteIsNotUndoneByTheRolloutOfAnotherEndpoint`, `TestAnAddressThatALinkHasLeftComesBackOnlyByACountedMove` and `TestAnAddressThatCouldNotBeComparedIsServedAgainOnceItCanBe`
 fail without the fix. `TestAGatewayServesNoLinkThatHasMoved` and `TestAChangeThatWaitedForItsLockIsRefusedOnceItsLinkHasMoved` are for the count.
 
 **Cost.**
 
-- Two more reads of the catalog for each linked request, and four for a change of a key, half of them for the count. It was not measured. The notes fit format 5, and its first release ignores that of the addresses.
+- Two more reads of the catalog for each linked request, and four for a change of a key, half of them for the count. It was not measured. The note of the count is part of format 5, and that of the addresses of format 6.
 - While addresses differ, an empty upload appears in the bucket for a moment, though no client asked for it. A crash in that moment leaves it, until the next comparison from that address.
 - Gateways that reach one bucket by addresses which they cannot compare, as for a link without users, need `many_addresses`. Otherwise only one address is served.
 - A move back needs a higher `moves`, even if all gateways are stopped first.

@@ -17,4 +17,4 @@ Nothing that the server shows tells a running copy from a request that was lost,
 
 **Cost.** Such a key can be refused for more than the promised 60 s: for as long as the server works, and if the request was lost, for the whole bound. That is 3 minutes for 220 MB, and 16 for 14 GB.
 This holds on every server but S3, also where no file is copied, and without `s3:GetBucketVersioning` also in a bucket without versions.
-There each change costs one more read of the catalog, and some cost one more HEAD. One of a large file costs up to two more requests and two commits. Not measured. The note fits format 5, whose first release ignores it.
+There each change costs one more read of the catalog, and some cost one more HEAD. One of a large file costs up to two more requests and two commits. Not measured. The note is part of format 6.

@@ -1251,3 +1251,8 @@ The same reader read every change to an existing test, planted bug, recorder or 
 ## Another tenant's credentials move a link
 
 `TestAWriteIsNotUndoneByTheRolloutOfAnotherTenantsCredentials` was expected to fail. [Its bug](bug-linked-move-behind-one-address.md) is fixed, and it is a plain test with the same steps.
+## Format 6
+
+`TestTheHeadKeepsProgramsOfDifferentFormatsApart` names format 6 where it named 5, and now also demands that a head of format 5 is refused. `TestTheFirstReleaseWritesNoEpochRecordIntoThisStore` is no longer expected to fail.
+`TestAnUpgradeUnderLoadLosesNothing` names format 6 too. Of e720583 it demands the error that [the guard](bug-first-release-lifts-the-fence.md) causes, since that release now stops before it reads anything with a format. Of every release it now demands that `epochs/` stays as it was.
+The trial `twins` counts the keys under `epochs/` that begin with a digit, where it counted all but the challenges: it takes them for the epochs' records.

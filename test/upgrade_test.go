@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,9 @@ func TestAStoreOfFormatThreeOpens(t *testing.T) { expectToOpen(t, "testdata/buck
 
 // In this one each key was written once.
 func TestAStoreOfFormatFourOpens(t *testing.T) { expectToOpen(t, "testdata/bucket-20a6b0f.zip") }
+
+// So it was in this one.
+func TestAStoreOfFormatFiveOpens(t *testing.T) { expectToOpen(t, "testdata/bucket-32b5cf1.zip") }
 
 func expectToOpen(t *testing.T, fixture string) {
 	t.Parallel()
@@ -252,10 +256,24 @@ func (u *upgrade) expectNoLoss(ways []endpoint, during func()) {
 	}
 }
 
+func (u *upgrade) epochKeys() (keys []string) {
+	page, err := u.client(9200).ListObjectsV2(u.t.Context(), &s3.ListObjectsV2Input{Bucket: new("mayfly"), Prefix: new("epochs/")})
+	must(u.t, err)
+	for _, o := range page.Contents {
+		keys = append(keys, *o.Key)
+	}
+	return keys
+}
+
 // expectRefusal tries to go back, and then forward again.
 func (u *upgrade) expectRefusal(old string) {
 	t := u.t
 	u.stop(9090, 9091, 2380, 2381, 2382)
+	refusal := "has format 6"
+	if u.isFirstRelease() {
+		refusal = "find the last epoch: invalid character" // it knows no formats, and stops at the guard
+	}
+	before := u.epochKeys()
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	defer log.Close()
@@ -271,11 +289,14 @@ func (u *upgrade) expectRefusal(old string) {
 	}
 	labtest.Eventually(t, patience, func() error {
 		said, err := os.ReadFile(log.Name())
-		if err == nil && !bytes.Contains(said, []byte("has format 5")) {
-			err = fmt.Errorf("the old members do not name the format:\n%.2000s", said)
+		if err == nil && !bytes.Contains(said, []byte(refusal)) {
+			err = fmt.Errorf("the old members do not say %q:\n%.2000s", refusal, said)
 		}
 		return err
 	})
+	if after := u.epochKeys(); !slices.Equal(before, after) {
+		t.Errorf("the old members have changed %v to %v", before, after)
+	}
 	u.asTheGuideSays()
 	must(t, u.client(9000).put(t.Context(), "at last", nil))
 }

@@ -857,7 +857,7 @@ def add_user(c, name, **more):
 @trial()
 def twins(c):
     wanted, i = c.fill(20), c.info
-    epochs = lambda: [o["Key"] for o in listed(c.backing, "mayfly", Prefix="epochs/") if "challenge" not in o["Key"]]
+    epochs = lambda: [o["Key"] for o in listed(c.backing, "mayfly", Prefix="epochs/") if re.match(r"epochs/\d", o["Key"])]
     before, same, failed = epochs(), [f"catalog-{n}" for n in range(3)], []
     with c.load(lambda n, rng: status(c.ways[n].put_object, Bucket="own", Key="beside", Body=b"x") == 200 or failed.append(n), 2):
         for flags in [], ["--old-catalog-stopped"]:

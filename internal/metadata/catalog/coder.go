@@ -23,8 +23,10 @@ const (
 	thirdFormat = 3
 	// fourthFormat is the first byte of whatever holds something that format 3 lacked.
 	fourthFormat = 4
-	// fifthFormat is the first byte of the head, and of an entry with a kind that format 4 lacked.
+	// fifthFormat is the first byte of an entry with a kind that format 4 lacked.
 	fifthFormat = 5
+	// sixthFormat is the first byte of the head.
+	sixthFormat = 6
 )
 
 var errMalformed = errors.New("malformed record")

@@ -25,10 +25,13 @@ const (
 	openedSuffix = ".opened"
 	// challengePrefix sorts before the epoch records, so that one listing shows the newest of both.
 	challengePrefix = epochPrefix + "-challenge-"
+	// guardKey sorts before both. The first release takes the first object for the newest record, and writes none of
+	// its own if that is no JSON. See journal/bug-first-release-lifts-the-fence.md.
+	guardKey = epochPrefix + "!guard"
 
 	// StoreFormat covers the whole bucket. Epoch records of format 1 have no such field.
 	// docs/design/format.md says what each format added.
-	StoreFormat = 5
+	StoreFormat = 6
 )
 
 // checksumField ends every record from format 4 on.
@@ -190,12 +193,23 @@ func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (recor
 		record, err = parseRecord(body)
 	}
 	if err == nil {
+		err = placeGuard(ctx, bucket)
+	}
+	if err == nil {
 		err = create(ctx, bucket, epochKey(epoch)+openedSuffix, record)
 	}
 	if err != nil && !errors.Is(err, backing.ErrExists) {
 		return record, fmt.Errorf("open epoch %d: %w", epoch, err)
 	}
 	return record, nil
+}
+
+func placeGuard(ctx context.Context, bucket backing.Bucket) error {
+	err := bucket.Create(ctx, guardKey, []byte("This object keeps the first release of Mayfly from writing here.\n"))
+	if errors.Is(err, backing.ErrExists) {
+		return nil
+	}
+	return err
 }
 
 // Challenge leaves an object in the bucket for a live catalog to delete, and returns its key.

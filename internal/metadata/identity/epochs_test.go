@@ -2,14 +2,12 @@ package identity_test
 
 import (
 	"encoding/json"
-	"errors"
 	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/stripe"
 )
@@ -117,9 +115,7 @@ func TestTheFirstReleaseWritesNoEpochRecordIntoThisStore(t *testing.T) {
 	must(t, err)
 	first, err := bucket.Get(ctx, page.Entries[0].Key)
 	must(t, err)
-	var failure error
 	if json.Valid(first) {
-		failure = errors.New("it would follow " + page.Entries[0].Key)
+		t.Errorf("it would follow %s", page.Entries[0].Key)
 	}
-	knownissue.Expect(t, "bug-first-release-lifts-the-fence.md", failure)
 }
