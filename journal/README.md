@@ -304,6 +304,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
 | [linked-move-behind-one-address](bug-linked-move-behind-one-address.md) | When a link was given another tenant's credentials in a rolling restart, writes through the old gateways stayed behind |
 | [linked-outdated-spelling-takes-the-link](bug-linked-outdated-spelling-takes-the-link.md) | After a move, a gateway with another spelling of the old endpoint took the link back for all |
+| [linked-stale-alias-hides-a-move](bug-linked-stale-alias-hides-a-move.md) | A name that a link had once used, and that had followed the data, hid its move |
 | [linked-move-to-another-spelling](bug-linked-move-to-another-spelling.md) | On versitygw, a move of a linked object to another spelling of its key lost it |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
 | [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name was freed while every gateway that linked it was down |

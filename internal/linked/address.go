@@ -3,8 +3,8 @@ package linked
 // This file notices a move that the operator has not counted (moves.go).
 //
 // For each count of moves, the catalog has the addresses at which the link is served, and those that it has left.
-// A gateway that starts with a new address joins the former if it can show that it reaches the same bucket (mark.go).
-// Otherwise it takes their place, and their gateways serve no more. An address that has been left never takes
+// A gateway that starts with a new address joins those of the former that it can show to lead to its bucket (mark.go).
+// It takes the place of the others, and their gateways serve no more. An address that has been left never takes
 // the link back, since its gateway may merely have been restarted with an outdated file. It can only join again.
 // Once a URL has been left, the same holds for any new one, which may be another spelling of it.
 //
@@ -98,26 +98,38 @@ func (b *Bucket) noteAddress(ctx context.Context) error {
 	if err != nil || slices.ContainsFunc(noted.Served, b.isAt) {
 		return err
 	}
-	own := *b.own.Load()
-	mayBeOutdated := b.mayBeOutdated(noted)
 	unidentified := slices.IndexFunc(noted.Served, func(a address) bool { return b.hasURL(a) && a.Identity == "" })
-	switch {
-	case unidentified >= 0:
-		noted.Served[unidentified] = own
-	case mayBeOutdated && !b.comparisons.Allow():
-		return errApart
-	case noted.text == "", b.sharesBucket(ctx, noted.Served):
-		noted.Served = append(noted.Served, own)
-		noted.Left = slices.DeleteFunc(noted.Left, b.isAt)
-	case mayBeOutdated:
-		return errApart
-	default:
-		noted.Left = append(noted.Left, noted.Served...)
-		noted.Served = []address{own}
+	if unidentified >= 0 {
+		noted.Served[unidentified] = *b.own.Load()
+	} else if err := b.addAddress(ctx, &noted); err != nil {
+		return err
 	}
 	text, _ := json.Marshal(noted) // strings always encode
 	if noted.text == "" {          // a full catalog allows only this way
 		return b.set.config.SetNote(ctx, b.addressesNote(), string(text))
 	}
 	return b.set.config.ReplaceNote(ctx, b.addressesNote(), noted.text, string(text))
+}
+
+// addAddress has a new address keep only those that it has seen to be its like. Any other may have been
+// the same bucket as they were once, and have stayed behind when their name was pointed elsewhere.
+func (b *Bucket) addAddress(ctx context.Context, noted *addresses) error {
+	mayBeOutdated := b.mayBeOutdated(*noted)
+	if mayBeOutdated && !b.comparisons.Allow() {
+		return errApart
+	}
+	found := b.compare(ctx, noted.Served)
+	comesBack := slices.ContainsFunc(noted.Left, b.isAt)
+	switch {
+	case mayBeOutdated && len(found.same) == 0, comesBack && found.differs:
+		return errApart
+	case comesBack:
+		noted.Left = slices.DeleteFunc(noted.Left, b.isAt)
+	default:
+		unproven := slices.DeleteFunc(noted.Served, func(a address) bool { return slices.Contains(found.same, a) })
+		noted.Left = append(noted.Left, unproven...)
+		noted.Served = found.same
+	}
+	noted.Served = append(noted.Served, *b.own.Load())
+	return nil
 }

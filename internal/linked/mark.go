@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,65 +37,90 @@ type mark struct {
 	ID  string `xml:"UploadId"`
 }
 
-// sharesBucket is false unless one of the addresses is shown to lead to this gateway's bucket. If none can answer, it makes no mark.
-func (b *Bucket) sharesBucket(ctx context.Context, addresses []address) bool {
+// comparison is what a gateway has found out about some addresses. A failure shows nothing.
+type comparison struct {
+	same    []address // those that lead to its bucket
+	differs bool      // one of them leads to another
+}
+
+// compare makes no mark if none of the addresses can look for it.
+func (b *Bucket) compare(ctx context.Context, addresses []address) comparison {
 	if len(b.Users) == 0 {
-		return b.sharesObjects(ctx, addresses)
+		return b.compareObjects(ctx, addresses)
 	}
 	sum := sha256.Sum256([]byte(b.root.String() + b.own.Load().Identity))
 	prefix := fmt.Sprintf("mayfly-address-check-%x-", sum[:8])
-	others := b.answering(ctx, addresses, prefix)
-	witnesses := slices.DeleteFunc(slices.Clone(addresses), b.hasIdentity)
-	if len(others)+len(witnesses) == 0 {
-		return false
+	others := those(addresses, func(a address) bool {
+		_, err := b.hasMarkAt(ctx, a, prefix)
+		return err == nil
+	})
+	if len(others) == 0 {
+		return comparison{}
 	}
 	if _, err := b.removeMarks(ctx, prefix); err != nil { // then a new one could not be removed either
-		return false
+		return comparison{}
 	}
 	for range markTries {
 		key := prefix + rand.Text()
-		isMine := func(m mark) bool { return m.Key == key }
+		var found comparison
 		answer, err := b.ask(ctx, Request{Method: http.MethodPost, Key: key, Query: url.Values{"uploads": {""}}})
 		if err == nil {
 			answer.Body.Close()
-		}
-		shared := err == nil && slices.ContainsFunc(others, func(other *Bucket) bool {
-			marks, _ := other.marks(ctx, prefix) // a failure shows nothing
-			return slices.ContainsFunc(marks, isMine)
-		})
-		if err == nil && !shared && len(witnesses) > 0 {
-			shared = b.set.config.AskWitnesses(ctx, Sight{Bucket: b.Bucket, Witnesses: witnesses, Mark: key})
+			found = b.lookForMark(ctx, others, key)
 		}
 		removed, _ := b.removeMarks(context.WithoutCancel(ctx), prefix) // or else the next comparison does
-		if shared || statusOf(err) != 0 || slices.ContainsFunc(removed, isMine) {
-			return shared
+		lasted := slices.ContainsFunc(removed, func(m mark) bool { return m.Key == key })
+		if len(found.same) == len(others) || statusOf(err) != 0 || lasted {
+			return found
 		}
 	}
-	return false
+	return comparison{}
 }
 
-// answering returns this link at each of the addresses that has its identity, and lists uploads.
-func (b *Bucket) answering(ctx context.Context, addresses []address, prefix string) []*Bucket {
-	quiet := &Set{config: b.set.config} // their failures are not the link's
-	quiet.config.Logger = slog.New(slog.DiscardHandler)
-	others := make([]*Bucket, len(addresses))
-	var asking sync.WaitGroup
+func (b *Bucket) lookForMark(ctx context.Context, addresses []address, key string) comparison {
+	var differs atomic.Bool
+	same := those(addresses, func(a address) bool {
+		if !b.hasIdentity(a) {
+			return b.set.config.AskWitnesses(ctx, Sight{Bucket: b.Bucket, At: a, Mark: key})
+		}
+		found, err := b.hasMarkAt(ctx, a, key)
+		if err == nil && !found {
+			differs.Store(true)
+		}
+		return found
+	})
+	return comparison{same: same, differs: differs.Load()}
+}
+
+// those tests all addresses at once, and returns the ones that pass.
+func those(addresses []address, test func(address) bool) (passed []address) {
+	passes := make([]bool, len(addresses))
+	var testing sync.WaitGroup
 	for i, a := range addresses {
-		asking.Go(func() {
-			root, err := url.Parse(a.URL)
-			if err != nil || !b.hasIdentity(a) {
-				return
-			}
-			other := quiet.bucketAt(Link{Bucket: b.Bucket, Region: a.Region}, *root)
-			other.credentials = b.credentials
-			other.transport.DisableKeepAlives = true
-			if _, err := other.marks(ctx, prefix); err == nil {
-				others[i] = other
-			}
-		})
+		testing.Go(func() { passes[i] = test(a) })
 	}
-	asking.Wait()
-	return slices.DeleteFunc(others, func(other *Bucket) bool { return other == nil })
+	testing.Wait()
+	for i, a := range addresses {
+		if passes[i] {
+			passed = append(passed, a)
+		}
+	}
+	return passed
+}
+
+// hasMarkAt sends nothing to an address of another identity, where only a witness can look.
+func (b *Bucket) hasMarkAt(ctx context.Context, a address, prefix string) (bool, error) {
+	root, err := url.Parse(a.URL)
+	if err != nil || !b.hasIdentity(a) {
+		return false, err
+	}
+	quiet := &Set{config: b.set.config} // its failures are not the link's
+	quiet.config.Logger = slog.New(slog.DiscardHandler)
+	other := quiet.bucketAt(Link{Bucket: b.Bucket, Region: a.Region}, *root)
+	other.credentials = b.credentials
+	other.transport.DisableKeepAlives = true
+	marks, err := other.marks(ctx, prefix)
+	return len(marks) > 0, err
 }
 
 func (b *Bucket) marks(ctx context.Context, prefix string) ([]mark, error) {

@@ -22,10 +22,10 @@ const sampleSize = "100"
 
 // Sight is what one gateway sees of a linked bucket: a mark, or else some objects.
 type Sight struct {
-	Bucket    string
-	Witnesses []address // only gateways that are at one of these are asked
-	Mark      string
-	Objects   []listedObject
+	Bucket  string
+	At      address // only the gateways there are asked
+	Mark    string
+	Objects []listedObject
 }
 
 type listedObject struct{ Key, ETag, LastModified string }
@@ -48,16 +48,17 @@ func (b *Bucket) identify(ctx context.Context) error {
 	return nil
 }
 
-// sharesObjects is sharesBucket for a link without users. It trusts a date only at its own URL.
-func (b *Bucket) sharesObjects(ctx context.Context, addresses []address) bool {
-	witnesses := slices.DeleteFunc(slices.Clone(addresses), func(a address) bool { return !b.hasURL(a) })
-	return len(witnesses) > 0 && b.set.config.AskWitnesses(ctx, Sight{Bucket: b.Bucket, Witnesses: witnesses, Objects: b.sample(ctx)})
+// compareObjects is compare for a link without users. It trusts a date only at its own URL.
+func (b *Bucket) compareObjects(ctx context.Context, addresses []address) comparison {
+	return comparison{same: those(addresses, func(a address) bool {
+		return b.hasURL(a) && b.set.config.AskWitnesses(ctx, Sight{Bucket: b.Bucket, At: a, Objects: b.sample(ctx)})
+	})}
 }
 
 // Sees answers another gateway's Config.AskWitnesses. A failure shows nothing.
 func (s *Set) Sees(ctx context.Context, sight Sight) bool {
 	b := s.Find(sight.Bucket)
-	if b == nil || b.own.Load() == nil || !slices.ContainsFunc(sight.Witnesses, b.isAt) {
+	if b == nil || b.own.Load() == nil || !b.isAt(sight.At) {
 		return false
 	}
 	if sight.Mark != "" {

@@ -137,3 +137,29 @@ func TestAnotherSpellingOfAnAddressThatWasLeftDoesNotTakeTheLinkBack(t *testing.
 	outdated.do("GET /refs/k", "").is("503 ServiceUnavailable")
 	moved.do("GET /refs/k", "").holds("new")
 }
+
+// The link was first served under a name, which nobody uses any more, and which has followed the data.
+func TestAnAddressThatNowLeadsToTheCopyHidesNoMove(t *testing.T) {
+	t.Parallel()
+	var config linked.Config
+	named := newLinkRig(t, func(c *linked.Config) { config = *c })
+	old, err := named.startAt(t, config, named.direct.url)
+	must(t, err)
+	old.do("PUT /refs/k", "old").is("200")
+	copied := newLinkRig(t)
+	proxy := proxyTo(t, copied.direct)
+	named.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		proxy.ServeHTTP(w, r)
+		return true
+	})
+	moved, err := named.startAt(t, config, copied.direct.url)
+	must(t, err)
+	moved.do("PUT /refs/k", "new").is("200")
+	old.do("PUT /refs/k", "lost").is("503 ServiceUnavailable")
+
+	named.meddle.Store(nil) // the name goes back, and would vouch for the old address
+	if _, err := named.startAt(t, config, named.direct.url); !errors.Is(err, object.ErrUnavailable) {
+		t.Errorf("the check of the old address says %v", err)
+	}
+	moved.do("GET /refs/k", "").holds("new")
+}

@@ -47,12 +47,17 @@ func (r *rollout) startWithNewKey(t *testing.T) client {
 	return r.site.gateway(func(c *s3api.Config) { c.Linked = links })
 }
 
-// leadNewKeyTo gives the key "ada" another bucket behind the same URL.
-func (r *rollout) leadNewKeyTo(t *testing.T, other client) {
+func proxyTo(t *testing.T, other client) http.Handler {
 	target, err := url.Parse(other.url)
 	must(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.Transport = other.http.Transport
+	return proxy
+}
+
+// leadNewKeyTo gives the key "ada" another bucket behind the same URL.
+func (r *rollout) leadNewKeyTo(t *testing.T, other client) {
+	proxy := proxyTo(t, other)
 	r.onRequest(func(w http.ResponseWriter, request *http.Request) bool {
 		isNew := strings.Contains(request.Header.Get("Authorization"), "Credential=ada/")
 		if isNew {
