@@ -1228,6 +1228,8 @@ With boto3's default retries, the fifth attempt was not recorded if its connecti
 Against a server that closes each connection, five attempts were sent and four recorded. Now all five are, and the counts for 503s and for the standard retries are as before. The judge, the workload and the faults are unchanged.
 
 A second reader accepts it, from the code alone. Each attempt is recorded by just one of the two handlers, and neither decides on a retry. The added attempt was really sent, so the judge excuses only what a client could have caused.
+The judge now also sees a last attempt that the client itself breaks off. One run at 5013b9e **failed** so, for one of 6,992 requests (seed 8801, 130 s, `--clients 14 --only '^(relay|member-stop|majority|agent-pause|gateway-partly)' -- --tls --https`).
+One part of a managed upload had used up its retries on SlowDown, which P101 allows, and so boto3 raised that error from the other part's body. That attempt ended after 7 ms with `HTTPClientError`, and the gateway logged `IncompleteBody`. The judge was not changed, nor the run repeated.
 
 ## When an agent asks a second gateway
 
@@ -1248,11 +1250,15 @@ The same reader read every change to an existing test, planted bug, recorder or 
 | `lookAtSlowListings` shares its set-up with new tests; `turnRig` can deny, and `memoryLocks` counts its holds | Accepted. No demand changed |
 | The trials' `http` gives status 0 for an answer that is cut short, where the trial crashed | Accepted. Every demand on its status names those that it allows, and 0 is none of them. Only the helpers that poll, or that look for a text, now go on after such an answer, as they did after a reset |
 | `mayfly up` sets the link's `many_addresses` when it opens a folder again | Accepted. Its object server may then have another port, and the link behaves as at 32b5cf1. So a restarted lab does not try [the new check of addresses](bug-linked-endpoints-differ-in-a-rollout.md); `linked_address_test.go` does |
+
 ## Another tenant's credentials move a link
 
-`TestAWriteIsNotUndoneByTheRolloutOfAnotherTenantsCredentials` was expected to fail. [Its bug](bug-linked-move-behind-one-address.md) is fixed, and it is a plain test with the same steps.
+`TestAWriteIsNotUndoneByTheRolloutOfAnotherTenantsCredentials` was expected to fail. [Its bug](bug-linked-move-behind-one-address.md) is fixed, and it is a plain test with the same steps. A second reader accepts it as stricter.
+
 ## Format 6
 
 `TestTheHeadKeepsProgramsOfDifferentFormatsApart` names format 6 where it named 5, and now also demands that a head of format 5 is refused. `TestTheFirstReleaseWritesNoEpochRecordIntoThisStore` is no longer expected to fail.
 `TestAnUpgradeUnderLoadLosesNothing` names format 6 too. Of e720583 it demands the error that [the guard](bug-first-release-lifts-the-fence.md) causes, since that release now stops before it reads anything with a format. Of every release it now demands that `epochs/` stays as it was.
 The trial `twins` counts the keys under `epochs/` that begin with a digit, where it counted all but the challenges: it takes them for the epochs' records.
+
+A second reader accepts these, from the code alone. The tests are stricter. The trial now overlooks only `epochs/!guard` besides, which opens no epoch.
