@@ -113,11 +113,12 @@ func (c *call) run() error {
 	if c.isAgentCall() {
 		return c.serveAgent()
 	}
-	if routeErr != nil {
-		return routeErr
+	if routeErr == nil {
+		routeErr = c.refuseUnknown(route)
 	}
-	if err := c.refuseUnknown(route); err != nil {
-		return err
+	if routeErr != nil {
+		c.trackLagOfRefused()
+		return routeErr
 	}
 	if route.changes() {
 		c.ctx = store.WithWaiting(c.ctx, c.checkWaiting)

@@ -21,6 +21,7 @@ func TestLateWritesAreNotTakenForAClocksAfterPrompterOnes(t *testing.T) {
 		"two, after a slow first write and prompt ones": {lags: []int64{2, 1, 1, 8, 8}},
 		"two from a fast clock":                         {lags: []int64{-3, -3, 9, 9}},
 		"two from a slow clock":                         {lags: []int64{3, 3, 11, 11}},
+		"two behind a growing queue":                    {lags: []int64{3, 3, 5, 7, 9, 9}},
 		"a slow clock":                                  {lags: []int64{60, 61}, clocks: true},
 		"a slow clock whose first write was held up":    {lags: []int64{70, 60, 60}, clocks: true},
 		"a slow clock with a slight delay":              {lags: []int64{60, 62, 60, 60}, clocks: true},

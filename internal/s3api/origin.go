@@ -40,20 +40,23 @@ type lag struct {
 	seconds int64
 	since   int64 // the date of the first of those writes
 	doubt   int64 // doubtSeconds once a write has been on time, or the lag has risen
+	least   int64 // the smallest lag so far, since a growing queue raises it in small steps
 }
 
 // after returns the lag after one more write. One that is dated ahead of its arrival is on time too.
 func (l lag) after(signed, arrived int64) lag {
-	next := lag{seconds: arrived - signed, since: signed, doubt: l.doubt}
-	rise := next.seconds - l.seconds
-	switch {
-	case !next.isBehind():
+	next := lag{seconds: arrived - signed, since: signed, doubt: l.doubt, least: arrived - signed}
+	if l.since != 0 {
+		next.least = min(next.least, l.least)
+	}
+	hasRisen := next.seconds-next.least > catalog.ClearlyLater // whole seconds and a slight delay can make up a rise of 2
+	if !next.isBehind() || hasRisen {
 		next.doubt = doubtSeconds
-	case l.since == 0:
-	case rise >= -1 && rise <= 1:
-		return l
-	case rise > catalog.ClearlyLater: // whole seconds and a slight delay can make up a rise of 2
-		next.doubt = doubtSeconds
+	}
+	change := next.seconds - l.seconds
+	if next.isBehind() && l.since != 0 && change >= -1 && change <= 1 {
+		next.seconds = l.seconds
+		next.since = l.since
 	}
 	return next
 }
@@ -69,13 +72,21 @@ func (c *call) trackLag(signed, arrived int64) bool {
 	known := c.conn().lastLag()
 	if kept := c.header(protocol.LagHeader); kept != "" {
 		known = new(lag)
-		_, _ = fmt.Sscan(kept, &known.seconds, &known.since, &known.doubt) // anything else is as good as none
+		_, _ = fmt.Sscan(kept, &known.seconds, &known.since, &known.doubt, &known.least) // anything else is as good as none
 	}
 	*known = known.after(signed, arrived)
 	if c.header(protocol.LagHeader) != "" {
-		c.set(protocol.LagHeader, fmt.Sprint(known.seconds, " ", known.since, " ", known.doubt))
+		c.set(protocol.LagHeader, fmt.Sprint(known.seconds, " ", known.since, " ", known.doubt, " ", known.least))
 	}
 	return known.isClocks(signed)
+}
+
+// trackLagOfRefused lets a write that is not understood show how late its connection is, as any other does.
+func (c *call) trackLagOfRefused() {
+	isRead := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead
+	if signed := c.signedAt(); signed > 0 && !isRead {
+		c.trackLag(signed, c.config.Clock.Common(c.start).Unix())
+	}
 }
 
 // withOrigin returns the context for a write. It must be called once for each.

@@ -203,3 +203,19 @@ func TestALateCopyThatMovesBytesTakesNoLaterSource(t *testing.T) {
 	late := c.signedAt(time.Now().Add(-time.Minute), "PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
 	c.sendAlone(late).is("503 ServiceUnavailable")
 }
+
+func TestAWriteThatIsNotUnderstoodStillShowsItsConnectionToBeOnTime(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "on time").is("200")
+	conn := c.dial()
+	in := bufio.NewReader(conn)
+	send := func(line string, late time.Duration) answer {
+		must(t, c.signedAt(time.Now().Add(-late), line, "").Write(conn))
+		return receive(t, in)
+	}
+	send("PUT /bkt?replication", 0).is("501 NotImplemented")
+	send("PUT /bkt/k", time.Minute).is("503 ServiceUnavailable")
+	send("PUT /bkt/k", time.Minute).is("503 ServiceUnavailable")
+	c.do("GET /bkt/k", "").holds("on time")
+}
