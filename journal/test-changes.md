@@ -1262,3 +1262,7 @@ The same reader read every change to an existing test, planted bug, recorder or 
 The trial `twins` counts the keys under `epochs/` that begin with a digit, where it counted all but the challenges: it takes them for the epochs' records.
 
 A second reader accepts these, from the code alone. The tests are stricter. The trial now overlooks only `epochs/!guard` besides, which opens no epoch.
+## A salvaged bucket's incarnation
+
+`TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost` looked an upload up under the bucket's old incarnation after the salvage had been accepted. Such a bucket [now gets a new one](bug-salvage-admits-a-former-owner.md) at that step.
+So the test looks under the old one just before that step, and under the new one after the rebuild.

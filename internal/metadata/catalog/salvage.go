@@ -139,7 +139,8 @@ func (r *Salvager) lose(entry uint64) {
 // something is lost. If it may have been void after all, each of its commands is reported.
 func (r *Salvager) Apply(ctx context.Context, e Entry, mayBeVoid bool) error {
 	if e.Previous != r.head.Hash || mayBeVoid && r.lost == 0 {
-		r.lostCommands = r.lostCommands || e.Number > r.head.Number+1
+		overlaid := e.Previous != r.head.Hash && r.head.Hash != Hash{}
+		r.lostCommands = r.lostCommands || e.Number > r.head.Number+1 || overlaid
 		r.lose(e.Number - 1)
 	}
 	a := applier{
@@ -167,6 +168,22 @@ func (r *Salvager) Skip(e Entry) {
 		r.doubt(e.Number, command.Op, "left out, because its entry seems void")
 		r.noteDropped(current(command.Op), nil)
 	}
+}
+
+// SetAside is Skip for an entry that may well have counted. The versions that it brings become strays.
+func (r *Salvager) SetAside(ctx context.Context, e Entry) error {
+	r.Skip(e)
+	s := newState(ctx, r.catalog.kv)
+	for _, command := range e.Commands {
+		bucket, key := target(command.Op)
+		switch o := current(command.Op).(type) {
+		case Put:
+			r.noteStray(s, bucket.Name, key, encode(o.Version, codeVersion))
+		case Complete:
+			r.noteStray(s, bucket.Name, key, encode(o.Version, codeVersion))
+		}
+	}
+	return s.err
 }
 
 // Finish makes the catalog fit to be a checkpoint.
@@ -250,6 +267,7 @@ func (r *Salvager) SetOwner(ctx context.Context, buckets []string, owner string,
 		}
 		if b == nil {
 			b = &object.Bucket{BucketRef: object.BucketRef{Name: name, Incarnation: r.head.Stamp}}
+			r.standIns[b.BucketRef] = true
 		}
 		b.Owner = owner
 		b.Created = created
@@ -258,6 +276,28 @@ func (r *Salvager) SetOwner(ctx context.Context, buckets []string, owner string,
 		}
 	}
 	return nil
+}
+
+// Reincarnate gives an incarnation that none has had to the buckets whose present one may have gone with another
+// owner. A gateway that has run on would still admit the owner that it remembers.
+func (r *Salvager) Reincarnate(ctx context.Context, incarnation uint64) error {
+	s, err := r.catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	var buckets []Pair
+	err = s.Buckets(ctx, func(b object.Bucket) error {
+		stampIsTooLow := r.lostCommands && b.Incarnation > r.exact && !r.restamped[b.BucketRef]
+		if r.standIns[b.BucketRef] || stampIsTooLow {
+			b.Incarnation = incarnation
+			buckets = append(buckets, BucketRecord(b))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.catalog.kv.Write(ctx, Batch{If: r.head.guard(), Writes: buckets})
 }
 
 // recount makes the head's totals and stamp, and the counts of copies, agree with the records that

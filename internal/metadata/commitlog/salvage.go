@@ -34,9 +34,10 @@ type Salvaged struct {
 	bucket   backing.Bucket
 	catalog  *catalog.Catalog
 	salvager *catalog.Salvager
-	number   uint64          // of the last entry that has been replayed, or is known to be lost
-	taken    map[uint64]bool // the numbers that have an entry, readable or not
-	claims   []catalog.Entry // of earlier salvages
+	number   uint64                // of the last entry that has been replayed, or is known to be lost
+	taken    map[uint64]bool       // the numbers that have an entry, readable or not
+	claims   []catalog.Entry       // of earlier salvages
+	marked   map[catalog.Hash]bool // the hashes that some mark holds, and whose entries therefore counted
 }
 
 // Discard is one blob that a key or its upload once had.
@@ -159,6 +160,10 @@ func (s *Salvaged) replay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.marked, err = markedHashes(ctx, s.bucket)
+	if err != nil {
+		return err
+	}
 	s.claims = claimsAmong(entries)
 	s.salvager.Foresee(entries)
 	for _, run := range unbrokenRuns(entries) {
@@ -172,6 +177,15 @@ func (s *Salvaged) replay(ctx context.Context) error {
 	}
 	s.noteLostUpTo(applied)
 	return nil
+}
+
+func markedHashes(ctx context.Context, bucket backing.Bucket) (map[catalog.Hash]bool, error) {
+	marks, err := listMarks(ctx, bucket)
+	marked := map[catalog.Hash]bool{}
+	for _, m := range marks {
+		marked[m.hash] = true
+	}
+	return marked, err
 }
 
 // unbrokenRuns cuts entries wherever a number is missing.
@@ -191,34 +205,58 @@ func unbrokenRuns(entries []catalog.Entry) (runs [][]catalog.Entry) {
 // A gap breaks the chain of hashes, but the chain can be followed back from any later point at which
 // its hash is known. A mark is such a point. Without one, the run's longest chain is taken. That is
 // sure to be right if it is longer than the most entries that an appender sends after losing a number.
+//
+// An entry of another history, in the place of a lost one, breaks the chain too. It is taken up again at
+// the next older mark. The entries in between may belong to either history, so their bytes are set aside.
 func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mark) error {
 	head := s.salvager.Head()
 	last := run[len(run)-1]
 	if len(s.Lost) == 0 && known.contradicts(head.Position, run) != nil {
 		s.Lost = append(s.Lost, fmt.Sprintf("an entry up to %s, in whose place there is another", numbered(logPrefix, known.number)))
 	}
-	anchor := mark{}
+	anchor := s.lastMarkedIn(run)
 	guessed := false
 	switch {
 	case s.number <= known.number && known.number <= last.Number:
 		anchor = known
+	case anchor != mark{}:
 	case s.number == head.Number && (head.Number == 0 || head.Hash != catalog.Hash{}):
 		anchor = markAt(head.Position) // there is no gap, and no manifest was guessed
 	default:
 		anchor = endOfLongestChain(run)
 		guessed = true
 	}
-	counted := anchor.chainThrough(run)
+	counted := anchor.chainThrough(run, s.marked)
 	mayBeVoid := guessed && len(counted) <= defaultDepth
+	tip := head.Hash
 	for _, e := range run {
-		if !counted[e.Number] {
+		var err error
+		switch {
+		case counted[e.Number]:
+			err = s.salvager.Apply(ctx, e, mayBeVoid)
+		case e.Previous == tip && e.Number <= anchor.number:
+			err = s.salvager.SetAside(ctx, e)
+		default:
 			s.salvager.Skip(e)
-		} else if err := s.salvager.Apply(ctx, e, mayBeVoid); err != nil {
+			continue
+		}
+		if err != nil {
 			return err
 		}
+		tip = e.Hash
 	}
 	s.number = last.Number
 	return nil
+}
+
+// lastMarkedIn returns the zero mark if no entry has one.
+func (s *Salvaged) lastMarkedIn(run []catalog.Entry) mark {
+	for _, e := range slices.Backward(run) {
+		if s.marked[e.Hash] {
+			return mark{number: e.Number, hash: e.Hash}
+		}
+	}
+	return mark{}
 }
 
 func endOfLongestChain(run []catalog.Entry) (end mark) {
@@ -232,12 +270,12 @@ func endOfLongestChain(run []catalog.Entry) (end mark) {
 	return end
 }
 
-// chainThrough returns the numbers of those consecutive entries that lead to the mark or follow from it.
-func (m mark) chainThrough(run []catalog.Entry) map[uint64]bool {
+// chainThrough returns the numbers of those consecutive entries that lead to the mark, or to an older one, or follow from it.
+func (m mark) chainThrough(run []catalog.Entry, marked map[catalog.Hash]bool) map[uint64]bool {
 	counted := map[uint64]bool{}
 	hash := m.hash
 	for _, e := range slices.Backward(run) {
-		if e.Number <= m.number && e.Hash == hash {
+		if e.Number <= m.number && (e.Hash == hash || marked[e.Hash]) {
 			counted[e.Number] = true
 			hash = e.Previous
 		}

@@ -56,6 +56,10 @@ func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 	if len(s.Ownerless) > 0 {
 		return fmt.Errorf("nothing was changed: these buckets need an owner: %s", strings.Join(s.Ownerless, ", "))
 	}
+	// That lies beyond the old history's stamps, and not beyond the one that the new history begins after.
+	if err := s.salvager.Reincarnate(ctx, salvagedAt(s.number+1)*maxBatch); err != nil {
+		return err
+	}
 	snapshot, err := s.catalog.Snapshot(ctx)
 	if err != nil {
 		return err

@@ -80,9 +80,21 @@ func TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost(t *testing.
 			o.fail("one part should be lost")
 		}
 		o.expectSameBut(map[string]bool{"a/": o.got["a/"] == "heir"})
-		if _, salvaged := s.salvage(); c.hasUpload {
-			_, _, err := salvaged.Upload(t.Context(), s.bucket, u.Key, u.ID)
-			must(t, err)
+		if c.hasUpload {
+			s.expectUploadIsSalvaged(u)
 		}
 	}
+}
+
+// expectUploadIsSalvaged checks that the replay keeps the bucket's incarnation, and the rebuild the upload.
+func (s script) expectUploadIsSalvaged(u object.Upload) {
+	ctx := s.t.Context()
+	replayed, _ := s.examine()
+	_, _, err := replayed.Catalog().Upload(ctx, s.bucket, u.Key, u.ID)
+	must(s.t, err)
+	_, accepted := s.salvage()
+	b, err := accepted.Bucket(ctx, s.bucket.Name)
+	must(s.t, err)
+	_, _, err = accepted.Upload(ctx, b.BucketRef, u.Key, u.ID)
+	must(s.t, err)
 }

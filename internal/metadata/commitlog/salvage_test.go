@@ -285,8 +285,8 @@ func (h *history) creations() (all []catalog.Creation) {
 	return all
 }
 
-// salvage loses entries, accepts the loss, and returns the report and the catalog that is rebuilt.
-func (h *history) salvage(lost ...uint64) (commitlog.Salvaged, *catalog.Catalog) {
+// examine loses entries, and returns a salvage that is not accepted yet.
+func (h *history) examine(lost ...uint64) (*commitlog.Salvaged, *backingtest.Fake) {
 	ctx, bucket := h.t.Context(), backingtest.New()
 	for key, data := range h.objects {
 		must(h.t, bucket.Put(ctx, key, data))
@@ -296,6 +296,13 @@ func (h *history) salvage(lost ...uint64) (commitlog.Salvaged, *catalog.Catalog)
 	}
 	salvaged, err := commitlog.Salvage(ctx, bucket, h.creations()...)
 	must(h.t, err)
+	return salvaged, bucket
+}
+
+// salvage accepts that loss, and returns the report and the catalog that is rebuilt.
+func (h *history) salvage(lost ...uint64) (commitlog.Salvaged, *catalog.Catalog) {
+	ctx := h.t.Context()
+	salvaged, bucket := h.examine(lost...)
 	report := *salvaged
 	must(h.t, salvaged.GiveBucketsTo(ctx, "heir"))
 	must(h.t, salvaged.Accept(ctx, func() error { return nil }))
