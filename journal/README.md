@@ -250,6 +250,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [last-entry-lost-without-a-mark](bug-last-entry-lost-without-a-mark.md) | If the log's last entry was lost before it had a mark, an acknowledged delete reappeared |
 | [late-copy-and-late-delete-bucket](bug-late-copy-and-late-delete-bucket.md) | A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since |
 | [late-copy-error-is-not-retried](bug-late-copy-error-is-not-retried.md) | boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again |
+| [late-write-behind-a-growing-queue](bug-late-write-behind-a-growing-queue.md) | A write that a proxy had held undid a delete, if the delay had grown in small steps |
 | [late-write-beside-a-slow-clock](bug-late-write-beside-a-slow-clock.md) | A write that was as late as a clock was slow got a stale 304 |
 | [late-write-of-a-direct-client](bug-late-write-of-a-direct-client.md) | A write that a direct client gave up undid a later one |
 | [late-write-on-a-prompt-connection](bug-late-write-on-a-prompt-connection.md) | A write that a proxy had held undid a delete, although its connection had carried writes on time |
@@ -303,13 +304,12 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-malformed-tags](bug-linked-malformed-tags.md) | On versitygw, a malformed document of tags removed a linked object's tags |
 | [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
 | [linked-move-behind-one-address](bug-linked-move-behind-one-address.md) | When a link was given another tenant's credentials in a rolling restart, writes through the old gateways stayed behind |
-| [linked-outdated-spelling-takes-the-link](bug-linked-outdated-spelling-takes-the-link.md) | After a move, a gateway with another spelling of the old endpoint took the link back for all |
-| [linked-stale-alias-hides-a-move](bug-linked-stale-alias-hides-a-move.md) | A name that a link had once used, and that had followed the data, hid its move |
 | [linked-move-to-another-spelling](bug-linked-move-to-another-spelling.md) | On versitygw, a move of a linked object to another spelling of its key lost it |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
 | [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name was freed while every gateway that linked it was down |
 | [linked-name-is-reused-beside-an-absent-gateway](bug-linked-name-is-reused-beside-an-absent-gateway.md) | A gateway that was paused served a link whose name had been freed and reused |
 | [linked-not-modified](bug-linked-not-modified.md) | If-Modified-Since gave 304 for a linked object that had been replaced within the second |
+| [linked-outdated-spelling-takes-the-link](bug-linked-outdated-spelling-takes-the-link.md) | After a move, a gateway with another spelling of the old endpoint took the link back for all |
 | [linked-part-copy-lists-all-parts](bug-linked-part-copy-lists-all-parts.md) | On versitygw with a slow disk, a large copy into a linked bucket could never finish |
 | [linked-passed-on-read](bug-linked-passed-on-read.md) | A linked read that was passed on did not outlive its gateway, or its connection to the bucket |
 | [linked-plain-file-unprotected](bug-linked-plain-file-unprotected.md) | Over a linked file without an ETag, a copy onto itself or a late PUT undid an acknowledged write |
@@ -326,6 +326,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-slash-passes-a-policy](bug-linked-slash-passes-a-policy.md) | On versitygw, a slash at the end of a key got round a policy on its tags |
 | [linked-slow-file-clock](bug-linked-slow-file-clock.md) | If a linked server's files were dated by a clock that was behind its own, memory could keep a replaced version |
 | [linked-slow-upload](bug-linked-slow-upload.md) | A linked upload failed if its client was slow, or the server joined its parts in silence |
+| [linked-stale-alias-hides-a-move](bug-linked-stale-alias-hides-a-move.md) | A name that a link had once used, and that had followed the data, hid its move |
 | [linked-truncated-object](bug-linked-truncated-object.md) | A write that Mayfly refused left a truncated object in a linked bucket |
 | [linked-unmodified-since](bug-linked-unmodified-since.md) | `If-Unmodified-Since` let a later linked version of the same second pass |
 | [linked-unread-answers](bug-linked-unread-answers.md) | Clients that did not read their answers took every place for linked requests |
@@ -389,8 +390,10 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [restore-undoes-an-eviction](bug-restore-undoes-an-eviction.md) | A restore that was under way brought an evicted object back |
 | [resumed-member-is-flooded](bug-resumed-member-is-flooded.md) | A member that had been paused was flooded with the same entries, and writes stalled if another was paused meanwhile |
 | [rights-outlast-their-removal](bug-rights-outlast-their-removal.md) | A removed guest, and an expired or narrowed key, could still change things |
+| [salvage-admits-a-former-owner](bug-salvage-admits-a-former-owner.md) | After a salvage, a gateway that had run on let a bucket's former owner list it |
 | [salvage-carries-out-what-never-happened](bug-salvage-carries-out-what-never-happened.md) | Salvage carried out a copy that had got 412, and gave another bytes that it never had |
 | [salvage-copies-a-replaced-version](bug-salvage-copies-a-replaced-version.md) | Salvage could carry out a copy with bytes that its key never had |
+| [salvage-drops-the-log-before-a-foreign-entry](bug-salvage-drops-the-log-before-a-foreign-entry.md) | If one entry had another in its place, salvage threw away every sound entry before it |
 | [salvage-gives-a-bucket-to-a-stranger](bug-salvage-gives-a-bucket-to-a-stranger.md) | Salvage gave a bucket to a user whose CreateBucket had been refused |
 | [salvage-ignores-an-older-checkpoint](bug-salvage-ignores-an-older-checkpoint.md) | Salvage gave up keys that an older checkpoint and the log still held |
 | [salvage-keeps-a-version-collected-in-part](bug-salvage-keeps-a-version-collected-in-part.md) | Salvage kept a version whose later segments had been collected |
