@@ -268,6 +268,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-change-hangs-in-sum](bug-linked-change-hangs-in-sum.md) | A linked write that waited for its key and then met a hung request got no answer for over 30 s |
 | [linked-chunked-label](bug-linked-chunked-label.md) | An object was stored in a linked bucket with `Content-Encoding: aws-chunked` |
 | [linked-complete-fails-late](bug-linked-complete-fails-late.md) | A linked Complete that failed after the bucket's 200 was logged as a success |
+| [linked-complete-ignores-its-checksum](bug-linked-complete-ignores-its-checksum.md) | On versitygw, a Complete with a wrong checksum was accepted |
 | [linked-complete-outlasts-the-handover](bug-linked-complete-outlasts-the-handover.md) | A gateway served a linked object that a long Complete had replaced under a new immutable prefix |
 | [linked-complete-that-made-nothing](bug-linked-complete-that-made-nothing.md) | On versitygw, a linked Complete was acknowledged although it had made no object |
 | [linked-condition-never-holds](bug-linked-condition-never-holds.md) | On versitygw, some linked keys could never be written again |
@@ -278,6 +279,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-copy-mixes-tags](bug-linked-copy-mixes-tags.md) | A copy of a linked object had the bytes of one version and the tags of another |
 | [linked-copy-onto-itself](bug-linked-copy-onto-itself.md) | A copy onto itself in a linked bucket brought back old bytes or old tags |
 | [linked-copy-precedes-the-tags](bug-linked-copy-precedes-the-tags.md) | On versitygw, a copy of a key that was being written got its bytes and no tags |
+| [linked-copy-tells-an-open-date](bug-linked-copy-tells-an-open-date.md) | A linked copy told a date that a later version could get |
 | [linked-delete-outwaits-an-outage](bug-linked-delete-outwaits-an-outage.md) | A linked DELETE waited out a cut of the bucket, where it should have been refused within 10 s |
 | [linked-early-refusal](bug-linked-early-refusal.md) | A linked PUT that the bucket refused early got 503 in place of the refusal |
 | [linked-empty-page](bug-linked-empty-page.md) | `mayfly warm` never ended after an empty page of a linked bucket's listing |
@@ -287,6 +289,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-file-without-etag](bug-linked-file-without-etag.md) | A file that versitygw gives no ETag could not be read through a link |
 | [linked-folder-stays](bug-linked-folder-stays.md) | An acknowledged delete of an empty folder in a linked bucket was never sent |
 | [linked-gateway-shut-out](bug-linked-gateway-shut-out.md) | A gateway that its linked bucket refused answered 403, also through agents |
+| [linked-head-and-wait-add-up](bug-linked-head-and-wait-add-up.md) | A change of a locked linked key stalled for over 3 s if its HEAD was held up |
 | [linked-headers-only](bug-linked-headers-only.md) | A linked read hung if the bucket sent headers and no body |
 | [linked-if-none-match-replaces-a-plain-file](bug-linked-if-none-match-replaces-a-plain-file.md) | On versitygw, a write with `If-None-Match: *` replaced a file that a program had put there |
 | [linked-interrupted-declaration](bug-linked-interrupted-declaration.md) | A change of immutable prefixes that was interrupted skipped its wait, and a gateway served a stale object |
@@ -295,6 +298,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-last-byte-outlives-a-pause](bug-linked-last-byte-outlives-a-pause.md) | A gateway that was paused for longer than its lock could still complete a linked PUT |
 | [linked-late-abort](bug-linked-late-abort.md) | A linked Abort or Complete that had failed took away a later, acknowledged part |
 | [linked-late-write](bug-linked-late-write.md) | In a linked bucket, a write that failed undid a later, acknowledged one |
+| [linked-listing-tells-an-access-key](bug-linked-listing-tells-an-access-key.md) | On versitygw, a linked listing told the link's access key |
 | [linked-lock-call-is-lost](bug-linked-lock-call-is-lost.md) | After a majority's cut, changes of linked keys were refused for up to 15 s more |
 | [linked-lock-fails-a-batch](bug-linked-lock-fails-a-batch.md) | One locked key failed a whole DeleteObjects in a linked bucket |
 | [linked-lock-outlasts-its-minute](bug-linked-lock-outlasts-its-minute.md) | A linked key was refused for over 60 s after a write that its client had given up |
@@ -350,6 +354,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [move-strands-agents](bug-move-strands-agents.md) | After the guide's move of a store, agents answered 503 for good |
 | [new-connection-leads-to-a-copy](bug-new-connection-leads-to-a-copy.md) | A running gateway whose bucket's name came to lead to a copy acknowledged writes for up to 10 s |
 | [new-store-on-an-unfinished-copy](bug-new-store-on-an-unfinished-copy.md) | Members founded a new, empty store on a copy of a bucket that was not finished |
+| [no-break-space-spoils-a-signature](bug-no-break-space-spoils-a-signature.md) | A PUT whose metadata ended in a no-break space got 403 |
 | [object-stalls-in-mid-answer](bug-object-stalls-in-mid-answer.md) | While the bucket stalled in mid-answer on one object, cold reads of all others waited for 26 s |
 | [old-gateway-leads](bug-old-gateway-leads.md) | An old gateway that was left running through an upgrade could stop all collection |
 | [old-objects-count-as-late](bug-old-objects-count-as-late.md) | After an upgrade, or beside one fast clock, untouched objects counted as modified |

@@ -11,7 +11,7 @@ Mayfly cannot keep count as it does in its own buckets.
 **Fix.** A GET or HEAD tells no date whose second is still running (`linked/dates.go`). It waits until 0.2 s after that second, and asks again. If the
 key has a later date by then, the first answer is served, and otherwise the second. Either way no later version can have that date, whoever writes it.
 This needs a bucket that dates its versions in their order, and shows each within 0.2 s. S3 dates an upload in parts by its beginning, so there a date
-proves nothing, with or without Mayfly. Nor does one that the client has from the bucket itself, from its own clock, or from the answer to a copy.
+proves nothing, with or without Mayfly. Nor does one that the client has from the bucket itself, or from its own clock. The answer to a copy [was mended later](bug-linked-copy-tells-an-open-date.md).
 
 A listing waits likewise, and then looks up the keys whose second was running (`linked/listing.go`). That needs the scratch disk, and a page that a strict parser can read.
 

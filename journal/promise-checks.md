@@ -433,5 +433,5 @@ Each ran once, on eight cores, with other clusters on the machine's other cores.
 | the same | 10048 | its own | 134,262 | passed, with 92 % of a slow bucket |
 | the same | 9718 | `--clients 32 --rate 200 --up=--agents=3 --slow-clients 1000 --time-scale 1` | 53,625 | **failed**: three stalls beside the crowd. The first was a direct PUT, of 3.10 s |
 
-The soak's three began together, through agents, 3.5 s after a gateway's cut had been undone, at a load of 84. Such a refusal usually takes 1.6 s. The cause of the rest is not known, and they have no test.
+The soak's three began together, through agents, 3.5 s after a gateway's cut had been undone, at a load of 84. Such a refusal usually takes 1.6 s. They were not traced, but [a HEAD that is held up](bug-linked-head-and-wait-add-up.md) gave the same times, and that is mended.
 The stalls of 9718 were not traced. They look like [those that it has shown before](bug-full-cores-stall-requests.md). Seeds 41018 and 41031 were not repeated.

@@ -1231,6 +1231,11 @@ A second reader accepts it, from the code alone. Each attempt is recorded by jus
 The judge now also sees a last attempt that the client itself breaks off. One run at 5013b9e **failed** so, for one of 6,992 requests (seed 8801, 130 s, `--clients 14 --only '^(relay|member-stop|majority|agent-pause|gateway-partly)' -- --tls --https`).
 One part of a managed upload had used up its retries on SlowDown, which P101 allows, and so boto3 raised that error from the other part's body. That attempt ended after 7 ms with `HTTPClientError`, and the gateway logged `IncompleteBody`. The judge was not changed, nor the run repeated.
 
+## Linked listings name no account
+
+`TestWritesAndListingsPassThroughToALinkedBucket` demanded that a listing be the bucket's own, byte for byte, which was [the bug](bug-linked-listing-tells-an-access-key.md). It still demands every byte, but with stars for the owner's name.
+The three stand-ins for a `Hold` have gained the method `Delayed`, which changes none of their answers.
+
 ## When an agent asks a second gateway
 
 Two cases of `TestSearch` in `agent/route` pinned that a ready gateway has a read to itself at 1.9 s, and not at 2 s. That was [the bug](bug-agent-hedges-too-late-for-a-linked-read.md).

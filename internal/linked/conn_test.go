@@ -167,6 +167,7 @@ func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, st
 type idleHold struct{}
 
 func (idleHold) Await(context.Context, ...string) error { return nil }
+func (idleHold) Delayed(time.Duration)                  {}
 func (idleHold) Good() bool                             { return true }
 func (idleHold) Release([]string)                       {}
 

@@ -20,8 +20,13 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// publishTime is how long a bucket may take to show a version that it has dated. It was not measured.
-const publishTime = 200 * time.Millisecond
+const (
+	// publishTime is how long a bucket may take to show a version that it has dated. It was not measured.
+	publishTime = 200 * time.Millisecond
+	// A request should be answered within promisedTime, so one that still can be spends no more than datingTime in all.
+	promisedTime = 3 * time.Second
+	datingTime   = 2300 * time.Millisecond
+)
 
 // AskDated is Ask for a GET or a HEAD of an object, whose date a client will be told.
 func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error) {
@@ -58,6 +63,51 @@ func (b *Bucket) askAfterSecond(ctx context.Context, r Request, first *http.Resp
 	}
 	first.Body.Close()
 	return second, !movedOn, err
+}
+
+// DateOfWritten returns a date for the version that a request has just written, which no later version has. That is the
+// version's own, unless it was replaced within its second, or the bucket does not tell in time. It is then an earlier one.
+func (b *Bucket) DateOfWritten(ctx context.Context, key, etag string, requested time.Time) time.Time {
+	earlier := b.clock.now().Add(-settleTime)
+	deadline := requested.Add(datingTime)
+	if time.Since(requested) > promisedTime { // a long copy
+		deadline = time.Now().Add(datingTime)
+	}
+	ctx, cancel := context.WithCancel(ctx) // a deadline would be reported as the bucket's fault
+	defer cancel()
+	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
+	var seen time.Time // the version's own date
+	for range 2 {
+		answer, err := b.ask(ctx, Request{Method: http.MethodHead, Key: key})
+		if err != nil {
+			return earlier
+		}
+		answer.Body.Close()
+		date, rest := dateOf(answer.Header), b.restOfSecond(answer.Header)
+		waited := !seen.IsZero()
+		switch {
+		case date.IsZero():
+			return earlier
+		case waited && date.After(seen):
+			return seen
+		case answer.Header.Get("ETag") != etag:
+			return minTime(earlier, date.Add(-time.Second))
+		case waited, !b.Unsealed(key, answer.Header):
+			return date
+		case rest > time.Until(deadline):
+			return date.Add(-time.Second)
+		}
+		seen = date
+		sleep.For(ctx, rest)
+	}
+	return earlier
+}
+
+func minTime(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
 }
 
 // Unsealed reports whether the date of an answer that has just come must not be told to a client yet.

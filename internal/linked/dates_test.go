@@ -86,3 +86,43 @@ func readFromASlowClock(t *testing.T, server string) {
 		}
 	})
 }
+
+// The version is written 0.1 s into its second.
+func TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt(t *testing.T) {
+	const never = time.Hour
+	for name, c := range map[string]struct {
+		spent, replaced, silent time.Duration
+		own                     bool
+	}{
+		"left alone":               {0, never, never, true},
+		"replaced at once":         {0, 0, never, false},
+		"replaced in its second":   {0, 800 * time.Millisecond, never, false},
+		"replaced in the next":     {0, 950 * time.Millisecond, never, true},
+		"the bucket falls silent":  {0, never, time.Second / 2, false},
+		"a wait would miss 3 s":    {2 * time.Second, never, never, false},
+		"a long copy is past that": {time.Minute, never, never, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			second := time.Now()
+			time.Sleep(100 * time.Millisecond)
+			start := time.Now()
+			b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+				defer conn.Close()
+				if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil || time.Since(start) >= c.silent {
+					_, _ = io.Copy(io.Discard, conn)
+					return
+				}
+				etag, written := "ours", start
+				if time.Since(start) >= c.replaced {
+					etag, written = "later", start.Add(c.replaced)
+				}
+				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: %s\r\nConnection: close\r\n\r\n",
+					time.Now().UTC().Format(http.TimeFormat), written.UTC().Format(http.TimeFormat), etag)
+			}), nil)
+			told := b.DateOfWritten(t.Context(), "k", "ours", start.Add(-c.spent))
+			if told.After(second) || told.Equal(second) != c.own || c.spent%time.Minute+time.Since(start) > datingTime {
+				t.Errorf("%s: a version of %v was told %v, after %v", name, second, told, time.Since(start))
+			}
+		})
+	}
+}

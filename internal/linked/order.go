@@ -40,6 +40,8 @@ const (
 	signatureLife = 20 * time.Second
 	// maxSends is how often a change is sent while others write its key directly. It was not measured.
 	maxSends = 5
+	// spareTime is what the 3 s leave for the HEAD before a wait for a locked key. One that takes longer shortens the wait.
+	spareTime = 750 * time.Millisecond
 	// deletes is the effect of every delete, whatever its conditions.
 	deletes = "delete"
 )
@@ -191,7 +193,11 @@ func (c *change) lock(ctx context.Context) error {
 	if names[0] == c.keyName(c.request) {
 		client.Check = func() error { return c.prepareKey(ctx) }
 	}
-	hold, err := c.takeTurn(ctx, names, c.effect(), client, func(ctx context.Context, h Hold) error { return h.Await(ctx, after...) })
+	lost := max(0, c.spent-spareTime)
+	hold, err := c.takeTurn(ctx, names, c.effect(), client, func(ctx context.Context, h Hold) error {
+		h.Delayed(lost)
+		return h.Await(ctx, after...)
+	})
 	if err == nil {
 		c.hold.Store(&hold)
 	}

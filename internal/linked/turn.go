@@ -42,6 +42,7 @@ const (
 // Hold is a place in the lines of some names, as package keylock gives it.
 type Hold interface {
 	Await(ctx context.Context, after ...string) error
+	Delayed(lost time.Duration)
 	Good() bool
 	Release(inDoubt []string)
 }

@@ -20,6 +20,7 @@ import (
 // watchedHold is at the front of its line after a wait, and notes when it is released.
 type watchedHold struct {
 	wait     time.Duration
+	lost     time.Duration
 	canGetOn func() bool
 	released atomic.Bool
 }
@@ -30,6 +31,8 @@ func (h *watchedHold) Await(ctx context.Context, _ ...string) error {
 	}
 	return nil
 }
+
+func (h *watchedHold) Delayed(lost time.Duration) { h.lost = lost }
 
 func (h *watchedHold) Good() bool       { return !h.released.Load() }
 func (h *watchedHold) Release([]string) { h.released.Store(true) }
@@ -172,4 +175,20 @@ func TestAChangeFreesItsKeyAtOnceIfItsBucketRefusesItsGateway(t *testing.T) {
 			})
 		}
 	}
+}
+
+// 1.5 s of waiting in line, less what it is told, must leave half a second of the three.
+func TestAChangeWhoseHeadMetADeadConnectionTellsItsLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rig := newTurnRig(t, 0, 0)
+		rig.cut.Store(true)
+		time.AfterFunc(time.Second, func() { rig.cut.Store(false) })
+		start := time.Now()
+		if err := <-rig.put(patientClient()); err != nil {
+			t.Fatal(err)
+		}
+		if took := time.Since(start) + 1500*time.Millisecond - (<-rig.holds).lost; took > 2500*time.Millisecond {
+			t.Errorf("behind a locked key it would be refused after %v", took)
+		}
+	})
 }

@@ -204,6 +204,7 @@ func (c *call) passRead(r route) error {
 	if r.name == "HeadBucket" {
 		c.set("x-amz-bucket-region", c.config.Region) // the one that clients must sign for
 	}
+	answer.Body = linked.WithoutAccounts(answer.Body)
 	return c.relay(answer)
 }
 

@@ -104,6 +104,8 @@ func (l *memoryLocks) lapse() {
 	}
 }
 
+func (*memoryHold) Delayed(time.Duration) {}
+
 func (h *memoryHold) Good() bool { return !h.lapsed.Load() }
 
 func (h *memoryHold) Release(inDoubt []string) {

@@ -229,7 +229,7 @@ func TestWritesAndListingsPassThroughToALinkedBucket(t *testing.T) {
 		c.do("GET /refs/"+key, "").holds(key)
 	}
 	for _, query := range []string{"", "?delimiter=/&prefix=a/", "?marker=a/..&max-keys=1", "?list-type=2&encoding-type=url&prefix=a/%2B%20", "?list-type=2&start-after=a//"} {
-		c.do("GET /refs"+query, "").is("200").holds(c.direct.do("GET /refs"+query, "").body)
+		c.do("GET /refs"+query, "").is("200").holds(strings.ReplaceAll(c.direct.do("GET /refs"+query, "").body, ">ada<", ">***<"))
 	}
 	c.do("HEAD /refs", "").is("200").has("x-amz-bucket-region: us-east-1")
 	c.do("POST /refs?delete", `<Delete><Object><Key>a/../up</Key></Object><Object><Key>a//b</Key><ETag>"0"</ETag></Object></Delete>`).

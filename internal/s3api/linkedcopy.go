@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -58,13 +59,19 @@ func (c *call) copyToLinked(r route) error {
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
+	closeStream := sync.OnceFunc(func() { stream.Close() })
+	defer closeStream()
 	client := c.linkedClient()
 	if r.name == "PutObject" && c.isOwnKey(reading) {
 		client = c.whileUnchanged(client, reading.Version)
 	}
 	stop := c.keepAlive()
 	answer, err := c.sendToLinked(request, promise, stream, client)
+	closeStream()
+	modified := time.Now() // no condition goes by a part's date
+	if err == nil && r.name == "PutObject" {
+		modified = c.link.DateOfWritten(c.ctx, c.key, answer.Header.Get("ETag"), c.start)
+	}
 	stop()
 	if err != nil {
 		return err
@@ -72,7 +79,7 @@ func (c *call) copyToLinked(r route) error {
 	defer answer.Body.Close()
 	c.returnHeaders(answer.Header, c.linkedWords.reported)
 	sum := object.Checksum{Algorithm: string(promise.Algorithm), Value: answer.Header.Get(promise.Algorithm.Header())}
-	return c.replyXML(root, copyResult{LastModified: timestamp(time.Now()), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
+	return c.replyXML(root, copyResult{LastModified: timestamp(modified), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
 }
 
 func (c *call) isOwnKey(source *store.Reading) bool {

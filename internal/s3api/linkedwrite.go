@@ -150,6 +150,9 @@ func (c *call) completeLinked(request linked.Request, body linked.Body) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkVerifiable(request); err != nil {
+		return err
+	}
 	body.Makes = func(etag string, sizes []int64) bool { return makesChecksumETag(body.Document, etag, sizes) }
 	stop := c.keepAlive()
 	answer, err := c.link.Change(c.ctx, request, body, client)
@@ -161,6 +164,20 @@ func (c *call) completeLinked(request linked.Request, body linked.Body) error {
 	document, _ := io.ReadAll(answer.Body) // it is in memory
 	c.returnHeaders(answer.Header, c.linkedWords.returned)
 	return c.send(answer.StatusCode, bytes.TrimSpace(document))
+}
+
+// checkVerifiable refuses a Complete's checksum if its upload has another algorithm, or says that it has none, since
+// versitygw would ignore it. A bucket that does not say is left to judge, also of an upload that has ended.
+func (c *call) checkVerifiable(complete linked.Request) error {
+	sent, _, err := payload.ChecksumHeader(complete.Header)
+	if err != nil || sent == "" {
+		return err
+	}
+	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
+	if err != nil || name == "" || strings.EqualFold(name, string(sent)) {
+		return err
+	}
+	return errInvalidRequest(fmt.Sprintf("The upload was not created with the checksum algorithm %s, so the linked bucket would not verify this checksum.", sent))
 }
 
 // makesChecksumETag is linked.Body.Makes for a list of parts. Such an ETag is an algorithm, a dash and the

@@ -84,7 +84,7 @@ type Hold struct {
 	stop    context.CancelFunc
 	// strayJoins counts the tries at joining that have no answer. A member that was paused may pass one on at any time.
 	strayJoins atomic.Int64
-	joinTime   time.Duration // how long joining took, until Await has counted it
+	joinTime   time.Duration // how long joining took, with any Delayed, until Await has counted it
 	forgone    []string      // the names that were stuck
 }
 
@@ -105,6 +105,9 @@ func Join(ctx context.Context, etcd clientv3.KV, names []string, effect string, 
 	go h.renew(renewing, canGetOn)
 	return h, nil
 }
+
+// Delayed has the next Await count time that the change lost before it joined, as it counts a long join.
+func (h *Hold) Delayed(lost time.Duration) { h.joinTime += lost }
 
 // Good reports whether bytes may still be sent, once Await has succeeded. It does not block.
 func (h *Hold) Good() bool { return time.Since(*h.renewed.Load()) < goodTime }

@@ -450,3 +450,16 @@ func TestAHoldKeepsItsPlaceForTheNamesThatAreNotStuck(t *testing.T) {
 		t.Errorf("got %v, and then %v", first, second)
 	}
 }
+
+func TestADelayedChangeWaitsLessButLeavesItsHolderTimeToShowLife(t *testing.T) {
+	t.Parallel()
+	rival, _ := behindASilentOne(t)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		rival.Delayed(time.Minute)
+		err := rival.Await(t.Context())
+		if took := time.Since(began); !errors.Is(err, errStuck) || took < leastSilence || took > time.Second {
+			t.Errorf("got %v after %v", err, took)
+		}
+	})
+}

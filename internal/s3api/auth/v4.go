@@ -35,6 +35,7 @@ type v4Fields struct {
 	headers   string // names, separated by ";"
 	payload   string
 	signature string
+	presigned bool
 }
 
 func (v *Verifier) headerV4(r Request, authorization string, now time.Time) (Identity, error) {
@@ -101,7 +102,7 @@ func (v *Verifier) parsePresigned(q url.Values) (c v4Fields, lifetime int, err e
 	if q.Get("X-Amz-Algorithm") != algorithmV4 {
 		return c, 0, bad.UnsupportedAlgorithm()
 	}
-	c = v4Fields{headers: q.Get("X-Amz-SignedHeaders"), signature: q.Get("X-Amz-Signature")}
+	c = v4Fields{headers: q.Get("X-Amz-SignedHeaders"), signature: q.Get("X-Amz-Signature"), presigned: true}
 	c.accessKey, c.day, err = v.parseCredential(q.Get("X-Amz-Credential"), bad)
 	if err != nil {
 		return c, 0, err
@@ -169,9 +170,13 @@ func (v *Verifier) checkV4(r Request, c v4Fields) (Identity, error) {
 	var canonical, toSign string
 	// Clients differ on whether a tab in a header counts as a space, and on whether
 	// they sign the path as sent or in its canonical spelling. None of it changes
-	// what the request means.
-	for _, blanks := range []string{" ", " \t"} {
-		headers := canonicalHeaders(r, names, blanks)
+	// what the request means. The holder of a presigned URL may not add Unicode's spaces to its text.
+	spellings := []spelling{{blanks: " "}, {blanks: " ", trimsText: true}, {blanks: " \t"}}
+	for _, spelt := range spellings {
+		if spelt.trimsText && c.presigned {
+			continue
+		}
+		headers := canonicalHeaders(r, names, spelt)
 		for _, path := range []string{rawPath(r), Escape(r.URL.Path, "/")} {
 			canonical = strings.Join([]string{r.Method, path, query, headers, c.headers, c.payload}, "\n")
 			toSign = chain.stringToSign(algorithmV4, hexSHA256(canonical))
@@ -223,7 +228,19 @@ func canonicalQuery(q url.Values) string {
 	return strings.Join(joined, "&")
 }
 
-func canonicalHeaders(r Request, names []string, blanks string) string {
+// spelling is one way in which clients write headers when they sign them.
+type spelling struct {
+	blanks string
+	// trimsText is the way of Go's SDK, which drops any of Unicode's spaces from the ends of a value. It is granted
+	// only for free text, since a copy's source that ends in one is another key. See journal/bug-no-break-space-spoils-a-signature.md.
+	trimsText bool
+}
+
+func isFreeText(header string) bool {
+	return strings.HasPrefix(header, "x-amz-meta-") || header == "content-disposition"
+}
+
+func canonicalHeaders(r Request, names []string, spelt spelling) string {
 	var b strings.Builder
 	for _, name := range names {
 		values := r.Header.Values(name)
@@ -233,7 +250,13 @@ func canonicalHeaders(r Request, names []string, blanks string) string {
 		case "transfer-encoding":
 			values = r.TransferEncoding
 		}
-		words := strings.FieldsFunc(strings.Join(values, ","), func(c rune) bool { return strings.ContainsRune(blanks, c) })
+		if spelt.trimsText && isFreeText(name) {
+			values = slices.Clone(values)
+			for i, value := range values {
+				values[i] = strings.TrimSpace(value)
+			}
+		}
+		words := strings.FieldsFunc(strings.Join(values, ","), func(c rune) bool { return strings.ContainsRune(spelt.blanks, c) })
 		b.WriteString(name + ":" + strings.Join(words, " ") + "\n")
 	}
 	return b.String()
