@@ -1271,3 +1271,7 @@ A second reader accepts these, from the code alone. The tests are stricter. The 
 
 `TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost` looked an upload up under the bucket's old incarnation after the salvage had been accepted. Such a bucket [now gets a new one](bug-salvage-admits-a-former-owner.md) at that step.
 So the test looks under the old one just before that step, and under the new one after the rebuild.
+## A move that left a sample
+
+`TestAMovedObjectClaimsNothingWhileTheBucketIsDown` and `TestACopyOfAMovedObjectClaimsNothingOnceTheBucketEncryptsAgain` are no longer expected to fail. Their requests and demands are the same, but their gateway is now told what [the bucket's sample](bug-move-keeps-a-claim-of-encryption.md) shows.
+`TestAnObjectThatWasMovedWithoutASampleClaimsNothing` runs both as they were, and is expected to fail.

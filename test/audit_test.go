@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,7 +19,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"mayfly/internal/admin/audit"
+	"mayfly/internal/stripe"
 	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
 )
 
@@ -70,6 +73,48 @@ func TestWhatAnAuditorSees(t *testing.T) {
 		}
 	})
 	expectNoCrashes(t, c)
+}
+
+// Objects that are written again get the object server's encryption of the moment, as they do in a copy of the bucket.
+func TestAfterAMoveOnlyAnEncryptionThatWasKeptIsClaimedInAnOutage(t *testing.T) {
+	t.Parallel()
+	dir, data := t.TempDir(), randomBytes(100_000)
+	put := func(c *harness.Cluster, key string, asked types.ServerSideEncryption) {
+		_, err := gateway(c, 0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: &key, Body: bytes.NewReader(data), ServerSideEncryption: asked})
+		must(t, err)
+	}
+	c := labtest.StartIn(t, dir, "--pretend-encryption=AES256")
+	gateway(c, 0).makeBucket(t)
+	put(c, "old", "AES256")
+	must(t, c.Stop())
+
+	c = labtest.StartIn(t, dir, "--pretend-encryption=aws:kms")
+	for _, key := range storedKeys(t, c, c.Backing.Bucket, "") {
+		if _, isSegment := stripe.ParseSegmentKey(key); isSegment || strings.HasPrefix(key, "encryptions/") {
+			plant(t, c, c.Backing.Bucket, key, storedBytes(t, c, key))
+		}
+	}
+	put(c, "new", "aws:kms")
+	must(t, c.Stop())
+
+	c = labtest.StartIn(t, dir, "--pretend-encryption=aws:kms")
+	inject(t, c, labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Cut})
+	for key, want := range map[string]types.ServerSideEncryption{"old": "", "new": "aws:kms"} {
+		head, err := gateway(c, 1).HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: &key})
+		must(t, err)
+		if head.ServerSideEncryption != want {
+			t.Errorf("%s claims %q, want %q", key, head.ServerSideEncryption, want)
+		}
+	}
+}
+
+func storedBytes(t *testing.T, c *harness.Cluster, key string) []byte {
+	stored, err := backing(c).GetObject(t.Context(), &s3.GetObjectInput{Bucket: &c.Backing.Bucket, Key: &key})
+	must(t, err)
+	defer stored.Body.Close()
+	data, err := io.ReadAll(stored.Body)
+	must(t, err)
+	return data
 }
 
 // expectEncryption wants the algorithm and the key, end to end.

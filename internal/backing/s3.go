@@ -135,7 +135,9 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 	if err != nil {
 		return nil, classify("get", key, err)
 	}
-	if lacksEncryption(ctx, encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)) {
+	stored := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
+	noteEncryption(ctx, stored)
+	if lacksEncryption(ctx, stored) {
 		out.Body.Close()
 		return nil, fmt.Errorf("get %s: %w", key, errStoredOtherwise)
 	}

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/object"
 )
 
 // These are round numbers that were not measured.
@@ -40,6 +41,7 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	}
 	g.learnTime(ctx)
 	admit := sync.OnceFunc(func() {
+		g.lostEncryptions.Store(new(inCatalog.Lost))
 		g.catalog.Expect(inCatalog.Tag())
 		g.storeTag.Store(inCatalog.Tag())
 		close(g.admitted)
@@ -74,6 +76,12 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	admit()
 	g.bucket.Pass()
 	return g.watchStore(ctx, inBucket)
+}
+
+// mayHaveLost is true until the catalog has said which encryptions a move has taken away.
+func (g *gateway) mayHaveLost(e object.Encryption) bool {
+	lost := g.lostEncryptions.Load()
+	return lost == nil || lost.Has(e)
 }
 
 // learnTime comes before the first write is dated, which may be before the first proof.

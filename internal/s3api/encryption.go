@@ -79,7 +79,10 @@ func errInvalidEncryption(asked object.Encryption, message string) error {
 
 // withoutFalseClaim returns a version's attributes, less an encryption that the bucket says its bytes lack.
 //
-// A store may have been moved to a copy of its bucket, which has encrypted all segments in its own way. Every
+// A store may have been moved to a copy of its bucket, which has encrypted all segments in its own way.
+// If that is known to have cost an encryption, it is claimed only when the bucket confirms it for this very read.
+//
+// But no sample tells of a move from before format 6 (see backing.LostEncryptions), so other claims are checked too. Every
 // gateway has started since. If one version still has its encryption, so have the later ones that claim the
 // same: they were either copied alike, or written after the move. So few reads need to ask.
 // If the bucket does not answer, the record stands, since what is in memory must be read without it.
@@ -89,14 +92,15 @@ func (c *call) withoutFalseClaim(v object.Version) object.Attributes {
 	if claim.Algorithm == "" || len(v.Blobs) == 0 || c.config.HasEncryption == nil {
 		return v.Attributes
 	}
-	if oldest, ok := c.upheld.Load(claim); ok && !v.Modified.Before(oldest.(time.Time)) {
+	doubted := c.config.MayHaveLost != nil && c.config.MayHaveLost(claim)
+	if oldest, ok := c.upheld.Load(claim); ok && !doubted && !v.Modified.Before(oldest.(time.Time)) {
 		return v.Attributes
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, longestClaimCheck)
 	defer cancel()
 	has, err := c.config.HasEncryption(ctx, v.Blobs[0].Stripe(0).Segments()[0].Key, claim)
 	switch {
-	case err != nil:
+	case err != nil && !doubted:
 		return v.Attributes
 	case !has:
 		return v.WithEncryption(object.Encryption{})

@@ -19,11 +19,14 @@ import (
 type movedBucket struct {
 	copied sync.Map // by content
 	down   atomic.Bool
-	asked  atomic.Int64
+	// sampled is set if the bucket had a sample of that encryption when it was copied.
+	sampled atomic.Bool
+	asked   atomic.Int64
 }
 
 func (b *movedBucket) serve(c *s3api.Config) {
 	bucketApplies("AES256", "")(c)
+	c.MayHaveLost = func(object.Encryption) bool { return b.sampled.Load() }
 	c.HasEncryption = func(_ context.Context, segment string, _ object.Encryption) (bool, error) {
 		b.asked.Add(1)
 		if b.down.Load() {
@@ -78,24 +81,37 @@ func TestFewReadsAskTheBucketAboutEncryptionAndNoneNeedsIt(t *testing.T) {
 	s.gateway(b.serve).do("GET /bkt/k", "").holds("bytes").has(sse + "AES256")
 }
 
-func expectNoClaim(t *testing.T, a answer) {
-	var failure error
-	if claim := a.is("200").header.Get(object.EncryptionHeader); claim != "" {
-		failure = fmt.Errorf("it claims %s", claim)
+// The ways to a false claim. Each returns the answer that must have none.
+func askWhileTheBucketIsDown(b *movedBucket, c client) answer {
+	b.down.Store(true)
+	return c.do("HEAD /bkt/old", "")
+}
+
+func askForACopyOnceTheBucketEncryptsAgain(_ *movedBucket, c client) answer {
+	c.do("PUT /bkt/new", "bytes", sse+"AES256").is("200")
+	c.do("HEAD /bkt/new", "").is("200").has(sse + "AES256")
+	c.do("PUT /bkt/copy", "", "x-amz-copy-source: bkt/old").is("200")
+	return c.do("HEAD /bkt/copy", "")
+}
+
+func falseClaim(t *testing.T, sampled bool, ask func(*movedBucket, client) answer) error {
+	b, c := afterAMove(t)
+	b.sampled.Store(sampled)
+	if claim := ask(b, c).is("200").header.Get(object.EncryptionHeader); claim != "" {
+		return fmt.Errorf("it claims %s", claim)
 	}
-	knownissue.Expect(t, "bug-move-keeps-a-claim-of-encryption.md", failure)
+	return nil
 }
 
 func TestAMovedObjectClaimsNothingWhileTheBucketIsDown(t *testing.T) {
-	b, c := afterAMove(t)
-	b.down.Store(true)
-	expectNoClaim(t, c.do("HEAD /bkt/old", ""))
+	must(t, falseClaim(t, true, askWhileTheBucketIsDown))
 }
 
 func TestACopyOfAMovedObjectClaimsNothingOnceTheBucketEncryptsAgain(t *testing.T) {
-	_, c := afterAMove(t)
-	c.do("PUT /bkt/new", "bytes", sse+"AES256").is("200")
-	c.do("HEAD /bkt/new", "").is("200")
-	c.do("PUT /bkt/copy", "", "x-amz-copy-source: bkt/old").is("200")
-	expectNoClaim(t, c.do("HEAD /bkt/copy", ""))
+	must(t, falseClaim(t, true, askForACopyOnceTheBucketEncryptsAgain))
+}
+
+func TestAnObjectThatWasMovedWithoutASampleClaimsNothing(t *testing.T) {
+	failure := errors.Join(falseClaim(t, false, askWhileTheBucketIsDown), falseClaim(t, false, askForACopyOnceTheBucketEncryptsAgain))
+	knownissue.Expect(t, "bug-move-keeps-a-claim-of-encryption.md", failure)
 }

@@ -83,6 +83,8 @@ type Config struct {
 	DefaultEncryption func(context.Context) (object.Encryption, error)
 	// HasEncryption asks it whether a segment is stored under e. If it is nil, every claim is taken as it was recorded.
 	HasEncryption func(ctx context.Context, segment string, e object.Encryption) (bool, error)
+	// MayHaveLost, if set, reports whether a move of the store is known to have taken e from some object.
+	MayHaveLost func(e object.Encryption) bool
 	// StallLimit is how long a sender may make no progress; 30 s if zero. A reader may
 	// take ten times as long.
 	StallLimit time.Duration
