@@ -1275,3 +1275,6 @@ So the test looks under the old one just before that step, and under the new one
 
 `TestAMovedObjectClaimsNothingWhileTheBucketIsDown` and `TestACopyOfAMovedObjectClaimsNothingOnceTheBucketEncryptsAgain` are no longer expected to fail. Their requests and demands are the same, but their gateway is now told what [the bucket's sample](bug-move-keeps-a-claim-of-encryption.md) shows.
 `TestAnObjectThatWasMovedWithoutASampleClaimsNothing` runs both as they were, and is expected to fail.
+## Many writes before a lost entry
+
+`TestALostEntryIsSoonToldFromABucketThatWasPutBackAfterManyWrites` is no longer expected to fail. It has the same 15,000 objects, 50 ms and 10 s. Its set-up has moved into a function that two new tests share.

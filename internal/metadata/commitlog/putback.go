@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 // A bucket may be put back to an earlier state under a running catalog. To the upkeep that looks like lost
@@ -49,6 +50,7 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 		})
 		return ctx.Err()
 	}
+	var recent sieve
 	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
 		err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
 			return look(fmt.Sprintf("a part of %q", b.Name+"/"+u.Key), func() (bool, error) { return l.partIsGone(ctx, snapshot, b.BucketRef, u) })
@@ -60,10 +62,27 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 			if v.Stamp <= m.Position.Stamp || len(v.Blobs) == 0 {
 				return nil
 			}
-			return look(fmt.Sprintf("%q", b.Name+"/"+v.Key), func() (bool, error) { return l.bytesAreGone(ctx, b.BucketRef, v) })
+			v = object.Version{Key: v.Key, Content: v.Content, Blobs: v.Blobs} // the sieve need not hold the rest
+			recent.add(segmentKeys(v.Blobs), func() error {
+				return look(fmt.Sprintf("%q", b.Name+"/"+v.Key), func() (bool, error) { return l.bytesAreGone(ctx, b.BucketRef, v) })
+			})
+			if recent.segments < siftAtOnce {
+				return nil
+			}
+			return recent.sift(ctx, l.cfg.Bucket)
 		})
 	})
+	if err == nil {
+		err = recent.sift(ctx, l.cfg.Bucket)
+	}
 	return cmp.Or(looks.Wait(), err)
+}
+
+func segmentKeys(blobs []stripe.Blob) (keys []string) {
+	for _, b := range blobs {
+		keys = append(keys, b.SegmentKeys()...)
+	}
+	return keys
 }
 
 // lostEntry returns the newest checkpoint, and a number from there to last that has neither an entry nor a copy, or 0.

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
@@ -421,36 +422,45 @@ func TestTheLookForAHugeUploadEndsWithinThirtySeconds(t *testing.T) {
 	knownissue.Expect(t, "bug-slow-listings-fail-completes.md", failure)
 }
 
-// timeToCheck is how long writes wait, once an entry is lost with its copy, for the look at so many recent objects.
-func timeToCheck(t *testing.T, objects int) (took time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
-		r, ctx := storetest.New(t), t.Context()
-		grow(t, r, 5)
-		lost := slices.Max(under(r, "log/"))
-		b, err := r.Bucket(ctx, "b")
+// afterManyWrites returns a catalog with so many recent objects, their segments, and a bucket that has lost an entry with its copy.
+func afterManyWrites(t *testing.T, objects int) (*catalog.Catalog, []string, *backingtest.Fake) {
+	r, ctx := storetest.New(t), t.Context()
+	grow(t, r, 5)
+	lost := slices.Max(under(r, "log/"))
+	b, err := r.Bucket(ctx, "b")
+	must(t, err)
+	var ops []catalog.Op
+	var segments []string
+	for i := range objects {
+		blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), 5000)
+		v := object.Version{Key: fmt.Sprint(i), Size: blob.Size, Content: blob.Content, Blobs: []stripe.Blob{blob}}
+		ops = append(ops, catalog.Put{Bucket: b.BucketRef, Version: v})
+		segments = append(segments, blob.SegmentKeys()...)
+	}
+	for _, key := range segments {
+		must(t, r.Backing.Put(ctx, key, []byte("x")))
+	}
+	for batch := range slices.Chunk(ops, 500) {
+		_, err := r.CommitLog.CommitAll(ctx, batch)
 		must(t, err)
-		var ops []catalog.Op
-		var segments []string
-		for i := range objects {
-			blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), 5000)
-			v := object.Version{Key: fmt.Sprint(i), Size: blob.Size, Content: blob.Content, Blobs: []stripe.Blob{blob}}
-			ops = append(ops, catalog.Put{Bucket: b.BucketRef, Version: v})
-			segments = append(segments, blob.SegmentKeys()...)
-		}
-		for _, key := range segments {
-			must(t, r.Backing.Put(ctx, key, []byte("x")))
-		}
-		for batch := range slices.Chunk(ops, 500) {
-			_, err := r.CommitLog.CommitAll(ctx, batch)
-			must(t, err)
-		}
-		bucket := without(t, r, lost)
+	}
+	return r.Catalog, segments, without(t, r, lost)
+}
+
+// timeToCheck is how long writes wait, once an entry is lost with its copy, for the look at so many recent objects.
+func timeToCheck(t *testing.T, objects int) time.Duration {
+	return timeToCheckIn(t, objects, func(b backing.Bucket) backing.Bucket { return b })
+}
+
+func timeToCheckIn(t *testing.T, objects int, wrap func(backing.Bucket) backing.Bucket) (took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		index, _, bucket := afterManyWrites(t, objects)
 		bucket.SetHook(func(backingtest.Call) backingtest.Fault {
 			time.Sleep(50 * time.Millisecond)
 			return backingtest.None
 		})
 		began := time.Now()
-		must(t, commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: bucket}).CheckNotPutBack(ctx))
+		must(t, commitlog.New(commitlog.Config{Catalog: index, Bucket: wrap(bucket)}).CheckNotPutBack(t.Context()))
 		took = time.Since(began)
 	})
 	return took
@@ -463,8 +473,42 @@ func TestALostEntryIsSoonToldFromABucketThatWasPutBack(t *testing.T) {
 }
 
 func TestALostEntryIsSoonToldFromABucketThatWasPutBackAfterManyWrites(t *testing.T) {
-	var failure error
 	if took := timeToCheck(t, 15_000); took > 10*time.Second {
+		t.Errorf("it takes %v", took)
+	}
+}
+
+// crowded stands for a bucket with so many older segments that a page of a folder has only a few recent ones.
+type crowded struct {
+	backing.Bucket
+	recentInAPage int
+}
+
+func (c crowded) List(ctx context.Context, prefix, after string) (backing.Page, error) {
+	page, err := c.Bucket.List(ctx, prefix, after)
+	if len(prefix) == len("00/") && len(page.Entries) > c.recentInAPage {
+		return backing.Page{Entries: page.Entries[:c.recentInAPage], More: true}, err
+	}
+	return page, err
+}
+
+func TestOneLostSegmentAmongManyShowsABucketThatWasPutBack(t *testing.T) {
+	for _, recentInAPage := range []int{3, 9, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			index, segments, bucket := afterManyWrites(t, 4000)
+			log := commitlog.New(commitlog.Config{Catalog: index, Bucket: crowded{bucket, recentInAPage}})
+			must(t, log.CheckNotPutBack(t.Context()))
+			must(t, bucket.Delete(t.Context(), segments[0]))
+			if err := log.CheckNotPutBack(t.Context()); !errors.Is(err, object.ErrUnavailable) {
+				t.Errorf("with %d in a page, the check gives %v", recentInAPage, err)
+			}
+		})
+	}
+}
+
+func TestALostEntryIsSoonToldFromABucketThatWasPutBackInALargeStore(t *testing.T) {
+	var failure error
+	if took := timeToCheckIn(t, 15_000, func(b backing.Bucket) backing.Bucket { return crowded{b, 3} }); took > 10*time.Second {
 		failure = fmt.Errorf("it takes %v", took)
 	}
 	knownissue.Expect(t, "bug-repair-lists-every-object.md", failure)
