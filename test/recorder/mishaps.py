@@ -1,0 +1,416 @@
+#!/usr/bin/python3
+"""More trials, with the same arguments as trials.py. Most run a store of their own beside `mayfly up`, whose ways to the bucket can be led elsewhere."""
+import sys
+sys.dont_write_bytecode = True
+from trials import *
+
+QUIET = "--max-instances", "0", "--gateways", "1"
+
+
+class Way:
+    """Passes connections on to a server. look(bytes) sees what is sent there, may take its time, and may return an answer of its own."""
+
+    def __init__(self, server):
+        self.listener, self.open, self.look = socket.create_server(("127.0.0.1", 0), backlog=512), [], lambda data: None
+        self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
+        self.lead(server)
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def lead(self, server):
+        self.server, old, self.open = server, self.open, []
+        [self.end(s) for s in old]
+
+    def end(self, s):
+        with contextlib.suppress(OSError):
+            s.shutdown(socket.SHUT_RDWR)
+
+    def accept(self):
+        while near := self.listener.accept()[0]:
+            opened, far = self.open, socket.create_connection(self.server.at.split(":"))
+            opened.append(near)
+            opened is self.open or self.end(near)
+            for ends in (near, far, True), (far, near, False):
+                ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                threading.Thread(target=self.carry, args=ends, daemon=True).start()
+
+    def carry(self, source, to, outward):
+        with contextlib.suppress(OSError):
+            while data := source.recv(MIB):
+                if outward and (answer := self.look(data)):
+                    source.sendall(answer)
+                    break
+                to.sendall(data)
+        self.end(to), self.end(source), source.close()
+
+
+class Server:
+    """An object server with the bucket `mayfly`."""
+
+    def __init__(self, c):
+        self.at, folder = address(), f"{c.dir}/copies/server-{len(c.further)}"
+        os.makedirs(folder)
+        shutil.copy(c.dir + "/backing.panel", folder + ".panel")
+        Node(c, "objectserver", "--listen", self.at, "--dir", folder, "--panel", folder + ".panel", "--bucket", "mayfly,data", "--md5-etags", program=MAYFLY + "-lab")
+        self.s3 = c.client("http://" + self.at, (c.info["backing"]["access_key"], c.info["backing"]["secret_key"]), attempts=3)
+        within(20, lambda: status(self.s3.list_buckets) == 200)
+
+    def keys(self, prefix=""):
+        return [o["Key"] for o in listed(self.s3, "mayfly", Prefix=prefix)]
+
+    def segments(self):
+        return {k for k in self.keys() if re.match("[0-9a-f]{2}/[0-9a-f]", k)}
+
+    def get(self, key):
+        with contextlib.suppress(bx.ClientError):
+            return self.s3.get_object(Bucket="mayfly", Key=key)["Body"].read()
+
+    def save(self):
+        keys = self.keys()
+        return {k: body for k, body in zip(keys, each(self.get, keys)) if body is not None}
+
+    def restore(self, saved):
+        self.lose(set(self.keys()) - set(saved))
+        each(lambda k: self.s3.put_object(Bucket="mayfly", Key=k, Body=saved[k]), saved)
+        return self
+
+    def lose(self, keys):
+        each(lambda k: self.s3.delete_object(Bucket="mayfly", Key=k), keys)
+
+
+class Store:
+    """Three members, which share a way to the bucket, and gateways with one each."""
+
+    def __init__(self, c, gateways=2, *flags):
+        self.c, self.server, self.flags = c, Server(c), flags
+        self.way, self.ways = Way(self.server), [Way(self.server) for _ in range(gateways)]
+        self.members, self.etcd = further_catalog(c, "abc", "mayfly", endpoint=self.way.url)
+        self.gateways = each(self.gateway, range(gateways), 1)
+        self.gateways[0].s3.create_bucket(Bucket="own")
+
+    def gateway(self, n, *flags):
+        g = further_gateway(self.c, self.etcd, "mayfly", "--name", f"g{n}", *self.flags, *flags, endpoint=self.ways[n].url, instances=0)
+        g.admin = "http://" + g.args[g.args.index("--admin-listen") + 1]
+        return g
+
+    def stop(self, nodes):
+        [(node.kill(), node.wait()) for node in nodes]
+
+    def start(self):
+        """Starts the nodes that have ended."""
+        self.members = [m if m.poll() is None else Node(self.c, *m.args[1:]) for m in self.members]
+        self.gateways = each(lambda n: self.gateways[n] if self.gateways[n].poll() is None else self.gateway(n), range(len(self.gateways)), 1)
+
+    def serves(self, seconds=60):
+        return within(seconds, lambda: all(status(g.s3.put_object, Bucket="own", Key="probe") == 200 for g in self.gateways))
+
+    def rebuild(self):
+        self.stop(self.members + self.gateways), self.start()
+        return self.serves()
+
+    def problems(self):
+        return set(re.findall(r'mayfly_problem{problem="(.*?)"} 1', "".join(self.c.http("GET", g.admin + "/metrics")[1].decode() for g in self.gateways if g.poll() is None)))
+
+    def put(self, key, n=0, size=9000):
+        self.gateways[n].s3.put_object(Bucket="own", Key=key, Body=(body := self.c.rng.randbytes(size)))
+        return {key: md5(body)}
+
+    def differing(self, wanted, n=0):
+        return self.c.differing(wanted, self.gateways[n].s3)
+
+    def tool(self, *argv):
+        node = Node(self.c, *argv, "--etcd", ",".join(self.etcd), "--backing-endpoint", self.way.url, "--backing-bucket", "mayfly")
+        return node.wait(120), open(node.log).read()
+
+
+def begin_upload(s3, key, *bodies):
+    at = dict(Bucket="own", Key=key, UploadId=s3.create_multipart_upload(Bucket="own", Key=key)["UploadId"])
+    return at, [{"PartNumber": n, "ETag": s3.upload_part(**at, PartNumber=n, Body=body)["ETag"]} for n, body in enumerate(bodies, 1)]
+
+
+@trial(*QUIET)
+def astray(c):
+    """One node after another is led to a copy of the bucket, beside clients that write each key once."""
+    s, copy, wanted, codes = Store(c), Server(c), {}, collections.Counter()
+
+    def work(n, rng):
+        s3, key, body, kind = rng.choice(s.gateways).s3, f"k{rng.getrandbits(60)}", rng.randbytes(rng.choice([9, 9000])), rng.choice(["put", "put", "delete", "copy", "parts"])
+        if kind == "parts":
+            try:
+                at, parts = begin_upload(s3, key, body)
+                code = status(rng.choice(s.gateways).s3.complete_multipart_upload, **at, MultipartUpload={"Parts": parts})
+            except Exception:
+                code = 503
+        else:
+            code = status(s3.put_object, Bucket="own", Key=key, Body=body)
+        codes[code] += 1
+        if code == 200 and kind != "delete":
+            wanted[key] = md5(body)
+        if code == 200 and kind == "delete" and status(rng.choice(s.gateways).s3.delete_object, Bucket="own", Key=key) == 204:
+            wanted[key] = 404
+        if code == 200 and kind == "copy" and status(rng.choice(s.gateways).s3.copy_object, Bucket="own", Key=key + "-copy", CopySource="own/" + key) == 200:
+            wanted[key + "-copy"] = md5(body)
+        time.sleep(.2)
+    for way in c.rng.sample([s.way, *s.ways] * 2, 6):
+        copy.restore(s.server.save())
+        with c.load(work, 6):
+            time.sleep(c.rng.choice([0, 0, .5]))
+            way.lead(copy), time.sleep(seconds := c.rng.choice([.3, 1, 3, 12])), way.lead(s.server), time.sleep(4)
+        print(time.strftime("%T"), "led", "the members" if way is s.way else s.ways.index(way), seconds, dict(codes), flush=True)
+        s.start()
+        demand("P32, P123 service returns", s.serves(), s.problems())
+        demand("P123 a rebuild has all that was acknowledged", s.rebuild() and not s.differing(wanted), (len(wanted), s.differing(wanted)))
+    demand("P123 some writes were refused, and none wrongly", codes[503] and set(codes) <= {0, 200, 503}, codes)
+    old, before = s.put("target"), s.server.segments()
+    at, parts = begin_upload(s.gateways[0].s3, "target", c.rng.randbytes(9000))
+    s.put("source"), time.sleep(1), s.server.lose(s.server.segments() - before)
+    got = [status(g.s3.complete_multipart_upload, **at, MultipartUpload={"Parts": parts}) for g in s.gateways] + [status(g.s3.copy_object, Bucket="own", Key="target", CopySource="own/source") for g in s.gateways]
+    demand("P123 a Complete or a copy whose bytes are gone gets 503", set(got) == {503} and not s.differing(old), got)
+
+
+@trial(*QUIET)
+def elsewhere(c):
+    """The bucket's address comes to lead to an empty bucket, and then to another store."""
+    other = Store(c, 1, "--time-scale", "60")
+    theirs = other.put("theirs")
+    other.stop(other.members + other.gateways)
+    s, empty, codes = Store(c, 2, "--time-scale", "60"), Server(c), collections.Counter()
+    wanted, before = s.put("a") | s.put("b", size=9), other.server.save()
+
+    def work(n, rng):
+        body = rng.randbytes(rng.choice([9, 9000]))
+        codes[code := status(rng.choice(s.gateways).s3.put_object, Bucket="own", Key=(key := f"k{rng.random()}"), Body=body)] += 1
+        code == 200 and wanted.update({key: md5(body)})
+        status(rng.choice(s.gateways).s3.put_object, Bucket="own", Key="churn", Body=bytes(9000)), time.sleep(.1)
+    lead = lambda server: [way.lead(server) for way in (s.way, *s.ways)]
+    with c.load(work, 4):
+        time.sleep(3), lead(empty), time.sleep(1), (acknowledged := codes[200]), time.sleep(20)
+        demand("P126 at a bucket without an id all stay, refuse writes and say so", all(n.poll() is None for n in s.members + s.gateways) and codes[200] == acknowledged and s.problems(), (codes, s.problems()))
+        demand("P126 and write nothing there", not empty.keys(), empty.keys())
+        lead(s.server)
+        demand("P32 service returns", s.serves(20))
+        time.sleep(3), lead(other.server)
+        demand("P126 at another store all exit", all(said := [n.last_words() for n in s.members + s.gateways]), said)
+    demand("P126 and have changed nothing there", (after := other.server.save()) == before, set(after.items()) ^ set(before.items()))
+    lead(s.server), s.start(), other.start()
+    demand("P2 both stores are whole", s.serves() and other.serves() and not s.differing(wanted) and not other.differing(theirs), len(wanted))
+    s.stop(s.members + s.gateways)
+    two = [Node(c, *[a + ",http://" + empty.at if a == s.way.url else a for a in m.args[1:]]) for m in s.members]
+    demand("P126 members with another number of servers exit", all(said := [m.last_words() for m in two]), said)
+
+
+@trial(*QUIET)
+def putback(c):
+    s = Store(c, 2, "--time-scale", "60")
+    earlier = s.put("replaced") | s.put("deleted") | s.put("kept") | {"new": 404}
+    time.sleep(2)
+    saved = s.server.save()
+
+    def go_on():
+        s.gateways[0].s3.delete_object(Bucket="own", Key="deleted")
+        later = earlier | s.put("replaced") | s.put("new", 1) | {"deleted": 404}
+        return s.differing(later, 0) or s.differing(later, 1) or later
+    answers = lambda: {read(g.s3, "own", k) for g in s.gateways for k in earlier} | {status(g.s3.put_object, Bucket="own", Key="w") for g in s.gateways}
+    says_so = lambda g: b"earlier state" in c.http("GET", g.admin + "/readyz")[1]
+    later = go_on()
+    s.stop(s.members), time.sleep(1), (newer := s.server.save()), s.server.restore(saved), s.start(), time.sleep(10)
+    demand("P124 gateways that have seen more answer 503, and say so", (got := answers()) == {503} and all(map(says_so, s.gateways)), got)
+    s.stop(s.members), s.server.restore(newer)
+    demand("P124 with the later objects back, nothing is lost", s.rebuild() and not s.differing(later), s.differing(later))
+
+    time.sleep(2)
+    earlier, restored = later, Server(c).restore(s.server.save())
+    segments, later, codes = restored.segments(), go_on(), set()
+    [way.lead(restored) for way in (s.way, *s.ways)]
+    with c.load(lambda n, rng: (codes.add(status(s.gateways[n].s3.put_object, Bucket="own", Key="kept", Body=b"x")), time.sleep(.1)), 2):
+        time.sleep(25)
+    demand("P124 under running members, no write is acknowledged and nothing is collected", codes == {503} and segments <= restored.segments(), (codes, segments - restored.segments()))
+    demand("P124 and a gateway says so", any(map(says_so, s.gateways)))
+    print("after a restart:", s.rebuild() or s.tool("salvage", "--accept-loss"), flush=True)
+    demand("P124 every restored key has its bytes", s.serves() and not s.differing(earlier := {k: v for k, v in earlier.items() if k != "kept"}), s.differing(earlier))
+
+    wanted = earlier | s.put("last", size=9)
+    s.stop(s.members + s.gateways)
+    saved, copy = restored.save(), Server(c)
+    [way.lead(copy) for way in (s.way, *s.ways)]
+    for end in "f", max(k for k in saved if k.startswith("log-copies/")):
+        copy.restore({k: body for k, body in saved.items() if k < end}), s.start()
+        demand(f"P124 a copy that has got as far as {end} is not served", (got := {read(g.s3, "own", k) for g in s.gateways for k in wanted}) <= {0, 503}, got)
+        s.stop(s.members + s.gateways)
+    copy.restore(saved), s.start()
+    demand("P124 and is once it has ended", s.serves() and not s.differing(wanted))
+
+
+@trial(*QUIET)
+def collector(c):
+    s = Store(c, 2, "--time-scale", "60")
+
+    def segments_of(write):
+        before = s.server.segments()
+        write()
+        return s.server.segments() - before
+    older = segments_of(lambda: s.put("older"))
+    s.gateways[1].send_signal(signal.SIGSTOP), time.sleep(40)
+    s.gateways[0].s3.delete_object(Bucket="own", Key="older"), time.sleep(5)
+    newer = segments_of(lambda: s.put("newer"))
+    s.gateways[0].s3.delete_object(Bucket="own", Key="newer")
+    demand("P134 a silent gateway holds up only older garbage", within(30, lambda: not newer & s.server.segments()) and older <= s.server.segments())
+    s.gateways[1].send_signal(signal.SIGCONT)
+    demand("P47 which leaves when it is back", within(30, lambda: not older & s.server.segments()))
+
+    denial = b"<Error><Code>AccessDenied</Code></Error>"
+    for way in s.ways:
+        way.look = lambda data: re.match(rb"POST /mayfly/?\?delete|DELETE /mayfly/[0-9a-f]{2}/[0-9a-f]", data) and b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: %d\r\n\r\n" % len(denial) + denial
+    s.put("churn"), s.put("churn")
+    demand("P134 a failing collector is reported", within(90, lambda: "garbage-stays" in s.problems()), s.problems())
+    for way in s.ways:
+        way.look = lambda data: None
+    demand("P89 and only while it fails", within(30, lambda: not s.problems()), s.problems())
+
+    for what, first, end in ("an object", "mf/oown/lost", "mf/oown/losu"), ("a part", "mf/p", "mf/q"):
+        body, wanted = c.rng.randbytes(9000), s.put("lost")
+        at, parts = begin_upload(s.gateways[0].s3, "parts", body)
+        time.sleep(8)
+        before = s.server.segments()
+        removed = subprocess.run([os.environ.get("ETCDCTL", "etcdctl"), "--endpoints", s.etcd[0], "del", first, end], capture_output=True, text=True).stdout
+        demand(f"P134 the sweep holds if the catalog lacks {what}", removed.strip() == "1" and within(40, lambda: "sweep-stopped" in s.problems()) and not time.sleep(12) and before <= s.server.segments(), (removed, s.problems()))
+        s.rebuild(), s.gateways[0].s3.complete_multipart_upload(**at, MultipartUpload={"Parts": parts})
+        demand("P134 and a rebuild has it again", not s.differing(wanted | {"parts": md5(body)}))
+
+
+@trial(*QUIET)
+def doubled(c):
+    """A Complete is refused, because its upload was closed before a checkpoint. Then an entry of another key is lost, and salvaged."""
+    s, wanted, cases = Store(c, 2, "--time-scale", "60"), {}, []
+    s3, slow = (g.s3 for g in s.gateways)
+    for key in "other-parts", "aborted", "replaced", "deleted", "resent":
+        bodies = [c.rng.randbytes(5 * MIB), c.rng.randbytes(9000)]
+        wanted |= s.put(key)
+        cases.append((key, bodies, *begin_upload(s3, key, *bodies)))
+    batch = lambda i: s3.delete_objects(Bucket="own", Delete={"Objects": [{"Key": f"tmp/{i}/{j}"} for j in range(1000)], "Quiet": True})
+    each(batch, range(19), 2)
+    held, release = threading.Event(), threading.Event()
+    s.ways[1].look = lambda data: re.match(rb"GET [^ ]*prefix=[0-9a-f]{2}%2F", data) and (held.set(), release.wait()) and None
+    with ThreadPoolExecutor(5) as pool:
+        losers = [pool.submit(status, slow.complete_multipart_upload, **at, MultipartUpload={"Parts": parts}) for _, _, at, parts in cases]
+        held.wait(10), time.sleep(.3)
+        began = now()
+
+        def close(case):
+            key, bodies, at, parts = case
+            if key == "aborted":
+                return s3.abort_multipart_upload(**at)
+            if key == "resent":  # its Complete is refused, and its gateway sends another
+                return s3.upload_part(**at, PartNumber=2, Body=bodies[1]), wanted.update({key: md5(b"".join(bodies))})
+            s3.complete_multipart_upload(**at, MultipartUpload={"Parts": parts[:1] if key == "other-parts" else parts})
+            wanted.update(s.put(key) if key == "replaced" else {key: md5(bodies[0])})
+            key == "deleted" and s3.delete_object(Bucket="own", Key=key) and wanted.update({key: 404})
+        each(close, cases)
+        if not os.environ.get("NO_CHECKPOINT"):
+            batch(19), within(8, lambda: s.server.keys("checkpoints/"))
+        s.put("bystander", size=9)
+        release.set()
+        print("held for", now() - began, "checkpoints", s.server.keys("checkpoints/"), flush=True)
+        demand("P13 the slower Completes are refused, but for the last", (got := [f.result() for f in losers]) == [404] * 4 + [200], got)
+    time.sleep(5)
+    demand("P13 and change nothing", not s.differing(wanted), s.differing(wanted))
+    s.stop(s.members + s.gateways), s.server.lose([k for k in s.server.keys("log") if b"bystander" in s.server.get(k)])
+    s.members = [Node(c, *m.args[1:]) for m in s.members]
+    within(90, lambda: any("whole history" in open(m.log).read() for m in s.members)), time.sleep(1)
+    print(*s.tool("salvage", "--accept-loss"), flush=True), s.start()
+    demand("P133 salvage carries none of them out", s.serves() and not s.differing(wanted), s.differing(wanted))
+    demand("P92 fsck passes", (said := s.tool("fsck"))[0] == 0, said)
+
+
+@trial("--max-instances", "0")
+def late(c):
+    """Honest clients share a key and an access key. One has a clock that is behind."""
+    def send(connection, url, method, path, behind):
+        request = botocore.awsrequest.AWSRequest(method=method, url=url + path, data=b"x" * (method == "PUT"))
+        auth = botocore.auth.S3SigV4Auth(botocore.credentials.Credentials(*c.key), "s3", "us-east-1")
+        request.context["timestamp"] = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time() - behind))
+        auth._modify_request_before_signing(request)
+        auth._inject_signature_to_request(request, auth.signature(auth.string_to_sign(request, auth.canonical_request(request)), request))
+        connection.request(method, path, request.data, dict(request.headers))
+        reply = connection.getresponse()
+        return reply.read() and 0 or reply.status
+    codes = collections.Counter()
+
+    def work(n, rng):
+        codes[status(rng.choice(c.ways).put_object, Bucket=rng.choice(["own", "lnk"]), Key="shared", Body=b"y")] += 1
+        time.sleep(.3)
+
+    def behind(case):
+        url, bucket, seconds = case
+        with contextlib.closing(http.client.HTTPConnection(url.split("/")[2], timeout=40)) as connection:
+            return case, [send(connection, url, "PUT", f"/{bucket}/shared", seconds) for _ in range(5)]
+    with c.load(work, 3):
+        time.sleep(2)
+        got = each(behind, [(url, b, seconds) for url in (c.urls[0], c.urls[3]) for b in ("own", "lnk") for seconds in (3, 5, 60, 800)], 2)
+    demand("P129 clients that are on time are never refused", set(codes) == {200}, codes)
+    demand("P129 one that is behind succeeds at its next attempt", all(set(seen[1:]) == {200} for _, seen in got), [case for case in got if set(case[1][1:]) != {200}] or collections.Counter(seen[0] for _, seen in got))
+    for url in c.urls[0], c.urls[3]:
+        status(c.s3.delete_object, Bucket="own", Key="shared")
+        with contextlib.closing(http.client.HTTPConnection(url.split("/")[2], timeout=40)) as connection:
+            demand("P6 a write that was signed 4 s before a delete is refused", send(connection, url, "PUT", "/own/shared", 4) == 503 and read(c.s3, "own", "shared") == 404)
+
+
+@trial(*QUIET)
+def moves(c):
+    s, old, new = Store(c, 3), Server(c), Server(c)
+
+    def link(n, server=None, **more):
+        s.gateways[n].terminate(), s.gateways[n].wait()
+        links = [dict(bucket="data", endpoint="http://" + server.at, users=[json.load(open(c.dir + "/users.json"))[0]["name"]], **more)] if server else []
+        with open(os.open(path := f"{c.dir}/links-{len(c.further)}.json", os.O_WRONLY | os.O_CREAT, 0o600), "w") as f:
+            json.dump(links, f)
+        s.gateways[n] = s.gateway(n, *["--linked-buckets", path] * bool(server))
+        server and within(15, lambda: status(s.gateways[n].s3.list_objects_v2, Bucket="data") == 200)
+    reads = lambda key: [read(g.s3, "data", key) for g in s.gateways]
+    put = lambda n, key, body: status(s.gateways[n].s3.put_object, Bucket="data", Key=key, Body=body)
+    old.s3.put_object(Bucket="data", Key="ref/a", Body=(ref := c.rng.randbytes(90_000)))
+    [link(n, old, immutable_prefixes=["ref/"]) for n in range(3)]
+    demand("P114 an immutable object is read", reads("ref/a") + reads("ref/a") == [md5(ref)] * 6)
+    link(0, old)
+    code = put(0, "ref/a", b"second")
+    demand("P130 other prefixes make no read stale", set(got := reads("ref/a")) <= {503, md5(b"second" if code == 200 else ref)}, (code, got))
+
+    s.gateways[2].send_signal(signal.SIGSTOP), link(0, new, moves=1)
+    code = put(0, "k", b"new")
+    s.gateways[2].send_signal(signal.SIGCONT)
+    demand("P130 after a move, no gateway serves the former place", (got := (code, reads("k"), [put(n, "behind", b"x") for n in (1, 2)])) == (200, [md5(b"new"), 503, 503], [503, 503]), got)
+    s.stop(s.members), s.start(), s.serves(), link(1, old)
+    demand("P130 nor after a rebuild, or a restart with the old file", (got := reads("k")) == [md5(b"new"), 503, 503] and read(old.s3, "data", "behind") == 404, got)
+
+    link(0), link(1)
+    demand("P130 the name is not freed while a gateway links it", (got := status(s.gateways[0].s3.create_bucket, Bucket="data")) in (409, 503), got)
+    link(2)
+    demand("P130 and is once none does", within(20, lambda: status(s.gateways[0].s3.create_bucket, Bucket="data") == 200))
+    put(0, "k", b"own"), link(2, new, moves=1)
+    demand("P57, P130 it is then never served as a link", (got := reads("k"))[:2] == [md5(b"own")] * 2 and got[2] in (0, 503), got)
+
+
+@trial("--max-instances", "0")
+def spellings(c):
+    """For `-- --versitygw PROGRAM`, which takes keys for paths."""
+    wrong = []
+    for s3 in c.ways[0], c.ways[3]:
+        for other in "a//b", "/a/b", "./a/b", "a/./b", "a/x/../b", "a/b/.", "a/b/", "a/b/x/..", "a///b", "../lnk/a/b", "a\\b", "a/b//", "A/B", "a/b\x00", "a%2Fb":
+            for source, target in ("a/b", other), (other, "a/b"):
+                c.s3.put_object(Bucket="lnk", Key="a/b", Body=b"kept")
+                if status(s3.copy_object, Bucket="lnk", Key=target, CopySource=dict(Bucket="lnk", Key=source), MetadataDirective="REPLACE") == 200:
+                    status(s3.delete_object, Bucket="lnk", Key=source)
+                    read(s3, "lnk", target) == md5(b"kept") or wrong.append((source, target))
+    demand("P131 no move between two spellings loses its file", not wrong, wrong)
+    upload = c.s3.create_multipart_upload(Bucket="lnk", Key="u")["UploadId"]
+    c.s3.upload_part(Bucket="lnk", Key="u", UploadId=upload, PartNumber=1, Body=b"part")
+    folder = f".sgwtmp/multipart/{hashlib.sha256(b'u').hexdigest()}/{upload}"
+    reached = [(key, got) for key in [way + folder + "/1" for way in ("", "/", "./", "x/../", "../lnk/", ".//")] + ["../mayfly/whole/end", "x/../../mayfly/whole/end", "..\\mayfly\\whole\\end"]
+               for got in [status(call, Bucket="lnk", Key=key) for call in (c.s3.get_object, c.s3.head_object, c.s3.put_object, c.s3.delete_object)] +
+               [status(c.s3.copy_object, Bucket="own", Key="k", CopySource=dict(Bucket="lnk", Key=key)), status(c.s3.list_objects_v2, Bucket="lnk", Prefix=key[:-1])] if got < 400]
+    reached += [(id, got) for id in ("..", ".", f"../{folder.split('/')[2]}/{upload}", "../../../../mayfly", "%2e%2e") for call in (c.s3.list_parts, c.s3.abort_multipart_upload)
+                if (got := status(call, Bucket="lnk", Key="other", UploadId=id)) < 400]
+    demand("P131 no key, prefix or upload id reaches the server's own files", not reached and len(c.s3.list_parts(Bucket="lnk", Key="u", UploadId=upload)["Parts"]) == 1, reached)
+
+
+if __name__ == "__main__":
+    main()
