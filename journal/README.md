@@ -153,6 +153,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [restart-after-the-return-from-a-copy](bug-restart-after-the-return-from-a-copy.md) | If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator |
 | [restart-ends-a-pin](bug-restart-ends-a-pin.md) | A restart of the gateways ended every pin |
 | [restore-under-running-members](bug-restore-under-running-members.md) | A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version |
+| [salvage-carries-out-a-refused-complete](bug-salvage-carries-out-a-refused-complete.md) | Salvage carried out a Complete that had been refused just behind a checkpoint, and so lost an object or its part |
 | [salvage-guesses-in-an-older-log](bug-salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can make a copy that had been refused |
 | [slow-clock-behind-a-proxy](bug-slow-clock-behind-a-proxy.md) | A client whose clock is behind can be refused a key that another machine has just written |
 | [slow-listings-fail-completes](bug-slow-listings-fail-completes.md) | While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try |

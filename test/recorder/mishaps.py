@@ -51,7 +51,8 @@ class Server:
         os.makedirs(folder)
         shutil.copy(c.dir + "/backing.panel", folder + ".panel")
         Node(c, "objectserver", "--listen", self.at, "--dir", folder, "--panel", folder + ".panel", "--bucket", "mayfly,data", "--md5-etags", program=MAYFLY + "-lab")
-        self.s3 = c.client("http://" + self.at, (c.info["backing"]["access_key"], c.info["backing"]["secret_key"]), attempts=3)
+        self.key = c.info["backing"]["access_key"], c.info["backing"]["secret_key"]
+        self.s3 = c.client("http://" + self.at, self.key, attempts=3)
         within(20, lambda: status(self.s3.list_buckets) == 200)
 
     def keys(self, prefix=""):
@@ -70,7 +71,8 @@ class Server:
 
     def restore(self, saved):
         self.lose(set(self.keys()) - set(saved))
-        each(lambda k: self.s3.put_object(Bucket="mayfly", Key=k, Body=saved[k]), saved)
+        if set(each(lambda k: exchange(f"http://{self.at}/mayfly/{urllib.parse.quote(k)}", "PUT", saved[k], key=self.key)[0], saved)) != {200}:
+            raise OSError("the restore failed")
         return self
 
     def lose(self, keys):

@@ -53,9 +53,16 @@ func restsOn(op Op) (keys []string) {
 		keys = append(keys, versionKey(o.Source.From.Name, o.Source.FromKey))
 	case CreateBucket:
 		keys = append(keys, bucketKey(o.Bucket.Name), linkKey(o.Bucket.Name))
+	case Complete:
+		if o.isInline() {
+			keys = append(keys, versionKey(o.Bucket.Name, o.Version.Key), uploadKey(o.Bucket.Name, o.Version.Key, o.ID))
+		}
 	}
 	return keys
 }
+
+// isInline reports whether the upload has no blob, by whose fate a Salvager could tell that it had ended.
+func (o Complete) isInline() bool { return len(o.Version.Blobs) == 0 }
 
 // conditionOf returns what an op that replaces a key's version asks of it.
 func conditionOf(op Op) object.Condition {
@@ -142,6 +149,11 @@ func (s *state) try(op Op) (copied uint64, refusal error) {
 	old, err := s.version(bucket, key)
 	if _, isDelete := op.(Delete); err != nil || isDelete && old == nil {
 		return 0, err
+	}
+	if o, completes := op.(Complete); completes && o.isInline() && (old == nil || old.Content != o.Version.Content) {
+		if _, err := s.openUpload(bucket, key, o.ID); err != nil {
+			return 0, err
+		}
 	}
 	return 0, s.holds(conditionOf(op), old)
 }

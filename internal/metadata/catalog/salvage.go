@@ -50,7 +50,7 @@ type Salvager struct {
 	written   map[string]uint64           // the last entry that changed each version
 	settled   map[string]bool             // the versions and uploads that no lost entry can have affected
 	closed    map[stripe.ContentID]bool   // the uploads that were completed or aborted
-	displaced map[stripe.Blob]bool        // the attempts at parts that a later attempt replaced
+	displaced map[stripe.Blob]bool        // the attempts at parts that a later attempt replaced, and all that the checkpoint has released
 
 	restamped map[object.BucketRef]bool // the buckets that have been given their first incarnation again
 	standIns  map[object.BucketRef]bool // the buckets that were made up, because commands name them
@@ -101,10 +101,34 @@ func NewSalvager(ctx context.Context, c *Catalog, whole bool, stored Stored, vou
 	if err := r.recount(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.noteEnded(ctx); err != nil {
+		return nil, err
+	}
 	if !whole {
 		r.lose(r.head.Number)
 	}
 	return r, nil
+}
+
+// noteEnded notes the uploads and parts that the checkpoint shows to have ended. A Complete that was on its way may still follow.
+func (r *Salvager) noteEnded(ctx context.Context) error {
+	s, err := r.catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	err = s.each(ctx, under(versionKeys), func(p Pair) error {
+		r.closed[contentOf(p.Value)] = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return visitAll(ctx, s, releaseKeys, codeRelease, func(release Release) error {
+		for _, b := range release.Blobs {
+			r.displaced[b] = true
+		}
+		return nil
+	})
 }
 
 // Head returns the catalog's head. Its number is that of the last entry that was applied.

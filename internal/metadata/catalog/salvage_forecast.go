@@ -11,6 +11,9 @@ import (
 // trusted returns a command's forecast if that must have been its outcome, and otherwise nil.
 func (r *Salvager) trusted(c Command) *Forecast {
 	f := c.Forecast
+	if f != nil && f.Refusal == object.ErrNoSuchUpload { // no upload opens again
+		return f
+	}
 	if f == nil || f.Entry < r.lost || slices.ContainsFunc(restsOn(c.Op), func(key string) bool { return r.tried[key] > f.Entry }) {
 		return nil
 	}

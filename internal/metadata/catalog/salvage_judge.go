@@ -253,7 +253,7 @@ func (r *Salvager) translateStamp(s *state, b object.BucketRef, key string, name
 
 // complete accepts a Complete although the upload, a part or a confirmation was in a lost entry.
 // The sender had read all of them, and the op holds the whole version. It is still refused
-// if a surviving command has closed the upload, or has replaced one of the chosen parts.
+// if the checkpoint or a surviving command has closed the upload, or has replaced one of the chosen parts.
 func (r *Salvager) complete(s *state, o Complete) error {
 	v := o.Version
 	err := o.apply(s)
@@ -262,15 +262,24 @@ func (r *Salvager) complete(s *state, o Complete) error {
 	if !lacksRecords || overtaken || r.settled[uploadKey(o.Bucket.Name, v.Key, o.ID)] {
 		return err
 	}
+	parts := s.parts(v.Content)
+	if !r.isStored(s, &v) && (errors.Is(err, object.ErrNoSuchUpload) || r.hasOtherAttempts(s, parts, v)) {
+		return err // what refused it may have been collected before the checkpoint, and left no other trace
+	}
 	old, err := s.replaceable(o.Bucket, v.Key, o.If)
 	if err != nil {
 		return err
 	}
-	parts := s.parts(v.Content)
 	s.release(BlobsOf(parts...)) // Finish sorts out those that the version names
 	s.closeUpload(o.Bucket.Name, v.Key, o.ID, v.Content, parts)
 	s.replace(o.Bucket.Name, v.Key, old, &v)
 	return nil
+}
+
+// hasOtherAttempts reports whether an open upload could still be completed, with the parts of v's numbers.
+func (r *Salvager) hasOtherAttempts(s *state, parts []object.Part, v object.Version) bool {
+	chosen, _ := choose(parts, v.Parts)
+	return len(chosen) == len(v.Parts) && r.isStored(s, &object.Version{Blobs: BlobsOf(chosen...)})
 }
 
 // isCertain reports whether an op that is applied now must have had the same effect the first
@@ -316,6 +325,9 @@ func (r *Salvager) remember(s *state, op Op, refusal error) {
 		}
 	case Complete:
 		r.closed[o.Version.Content] = true
+	case ExpireUpload:
+		content, _ := object.UploadContent(o.ID)
+		r.closed[content] = true
 	}
 	if _, changed := s.writes[versionKey(bucket.Name, key)]; changed {
 		r.written[versionKey(bucket.Name, key)] = s.head.Number + 1
