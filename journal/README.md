@@ -143,6 +143,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-read-stalls-across-an-overwrite](bug-linked-read-stalls-across-an-overwrite.md) | A linked read that loses a race with an overwrite can stall for over 3 s |
 | [linked-wait-adds-to-an-election](bug-linked-wait-adds-to-an-election.md) | A linked change behind a holder that has just been cut off can stall for over 3 s |
+| [linked-server-applies-a-change-late](bug-linked-server-applies-a-change-late.md) | On versitygw, a failed change can undo a later one if the server's disk stalls, or it waits behind a direct writer's large version |
 | [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
 | [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
 | [move-keeps-a-claim-of-encryption](bug-move-keeps-a-claim-of-encryption.md) | After a move to a bucket that encrypts otherwise, objects claimed their old encryption |
@@ -309,6 +310,10 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-malformed-tags](bug-linked-malformed-tags.md) | On versitygw, a malformed document of tags removed a linked object's tags |
 | [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
 | [linked-move-behind-one-address](bug-linked-move-behind-one-address.md) | When a link was given another tenant's credentials in a rolling restart, writes through the old gateways stayed behind |
+| [linked-outdated-spelling-takes-the-link](bug-linked-outdated-spelling-takes-the-link.md) | After a move, a gateway with another spelling of the old endpoint took the link back for all |
+| [linked-stale-alias-hides-a-move](bug-linked-stale-alias-hides-a-move.md) | A name that a link had once used, and that had followed the data, hid its move |
+| [linked-large-version-holds-up-other-keys](bug-linked-large-version-holds-up-other-keys.md) | While versitygw saved a large version, a failed PUT of another key waited, and revived that key |
+| [linked-equal-changes-meet-a-snapshot](bug-linked-equal-changes-meet-a-snapshot.md) | Equal changes of a large versioned key got SlowDown at once |
 | [linked-move-to-another-spelling](bug-linked-move-to-another-spelling.md) | On versitygw, a move of a linked object to another spelling of its key lost it |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
 | [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name was freed while every gateway that linked it was down |

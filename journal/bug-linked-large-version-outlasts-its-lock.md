@@ -8,9 +8,10 @@
 The gateway gave up after 20 s, and the lock lapsed 45 s later.
 
 **Fix.** Before it replaces or deletes a versioned file of 60 MB or more, a gateway notes in the catalog what the key holds (`linked/snapshot.go`). An answer removes the note. While it is there, the key's other changes get SlowDown,
-until the key has changed or the copy must be over. So the gateway's death does not matter. A copy is given a minute, and then 2 MB/s for up to ten minutes, and 50 MB/s beyond that. A Complete has five minutes more.
+until the key has changed as that change would have it, or the copy must be over. So the gateway's death does not matter. A copy is given a minute, and then 2 MB/s for up to ten minutes, and 50 MB/s beyond that. A Complete has five minutes more.
 
-**What it assumes.** That the disk is no slower, and that no direct writer changes the key during the copy, which would pass for its end. Over a delete marker, the size is known only with `s3:ListBucketVersions`.
+**What it assumes.** That the disk is no slower, which [is an open bug](bug-linked-server-applies-a-change-late.md). And that no direct writer deletes the key during a delete's copy, which would pass for its end.
+At first any direct change did (`TestADirectWriteIsNotTakenForTheEndOfASlowDelete`). Over a delete marker, the size is known only with `s3:ListBucketVersions`.
 Nothing that the server shows tells a running copy from a request that was lost, so without a bound a key could be refused for ever.
 
 **Test.** `TestNoChangeIsAcknowledgedWhileALargeVersionIsSavedForAnEarlierOne` in `internal/linked`, which fails without the fix, and `TestALostChangeHoldsUpItsKeyOnlyForAsLongAsAVersionMayTakeToSave`.

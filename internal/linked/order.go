@@ -77,8 +77,9 @@ type change struct {
 	repeatedJoin string // the note that an earlier try at it had left
 	foundParts   bool   // see receipt.go
 	// See snapshot.go.
-	replacedSize  int64 // of the file that this try's condition names
-	notedSnapshot string
+	replacedSize    int64 // of the file that this try's condition names
+	replacesVersion bool  // that file has a version id
+	notedSnapshot   string
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -172,6 +173,8 @@ func (c *change) effect() string {
 	switch {
 	case r.completes():
 		return ""
+	case c.keepsFiles.Load() && c.replacesVersion && c.replacedSize >= largeFile: // it would meet the other's snapshot
+		return ""
 	case r.replaces() && r.Method == http.MethodDelete:
 		return deletes
 	}
@@ -251,6 +254,9 @@ func (c *change) prepareFile(ctx context.Context) error {
 // endEarlier fails unless no change that has outlasted its lock can take effect. It is for a server that keeps files.
 func (c *change) endEarlier(ctx context.Context) error {
 	if err := c.checkSnapshot(ctx); err != nil {
+		return err
+	}
+	if err := c.checkQueue(ctx); err != nil {
 		return err
 	}
 	return c.endJoin(ctx)

@@ -80,6 +80,7 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 		return false, Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object's size or date is not the one that was given."}
 	}
 	c.replacedSize = answer.ContentLength
+	c.replacesVersion = answer.Header.Get("X-Amz-Version-Id") != ""
 	var conditions [][2]string
 	etag := cmp.Or(answer.Header.Get("ETag"), NoETag)
 	if etag != NoETag {

@@ -4,7 +4,7 @@ package linked
 // old file, in silence, and then it makes the change, whatever the key holds by then. For a large file that outlasts the lock.
 //
 // So the catalog has a note of such a change until its outcome is known. While the note is there, the key's other changes
-// are refused, until the key is seen to have changed or any copy must be over. See journal/bug-linked-large-version-outlasts-its-lock.md.
+// are refused, until the key is seen to have changed in that way or any copy must be over. See journal/bug-linked-large-version-outlasts-its-lock.md.
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"time"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
 
@@ -36,7 +37,20 @@ var errSnapshot = Refusal{http.StatusServiceUnavailable, "SlowDown", "The linked
 type snapshot struct {
 	ID    string    `json:"id"`
 	Held  marks     `json:"held"`  // by the key, before the change
-	Until time.Time `json:"until"` // by the bucket's clock
+	Since time.Time `json:"since"` // by the bucket's clock
+	Until time.Time `json:"until"`
+	Queue string    `json:"queue,omitempty"` // the name of its note (queue.go). A delete has none
+}
+
+// hasLanded does not take a direct writer's PUT for the end of a delete, nor the reverse. A PUT that follows a PUT waits for it.
+func (s snapshot) hasLanded(held marks) bool {
+	isDelete, isAbsent := s.Queue == "", held == marks{}
+	return held != s.Held && held.Size != hidden && isDelete == isAbsent
+}
+
+func parseSnapshot(text string) (s snapshot) {
+	_ = json.Unmarshal([]byte(text), &s) // noteSnapshot has written it
+	return s
 }
 
 func (b *Bucket) snapshotNote(key string) string {
@@ -65,13 +79,19 @@ func (c *change) noteSnapshot(ctx context.Context, pinned bool) error {
 	if versioned, err := c.mayBeVersioned(ctx, held); !versioned {
 		return err
 	}
-	note := snapshot{ID: rand.Text(), Held: held, Until: c.clock.now().Add(snapshotTime(size))}
+	note := snapshot{ID: rand.Text(), Held: held, Since: c.clock.now(), Until: c.clock.now().Add(snapshotTime(size))}
+	if c.request.makesVersion() {
+		note.Queue = queueNote(c.request.Key)
+	}
 	if c.request.completes() {
 		note.Until = note.Until.Add(joinStall)
 	}
 	text, _ := json.Marshal(note) // strings, numbers and such a date always encode
 	c.notedSnapshot = string(text)
-	return c.replaceSnapshot(ctx, "", c.notedSnapshot)
+	if err := c.replaceSnapshot(ctx, "", c.notedSnapshot); err != nil {
+		return err
+	}
+	return c.enqueue(ctx, note)
 }
 
 // mayBeVersioned has to ask about a file that is older than the bucket's versioning, since that has no id.
@@ -92,9 +112,13 @@ func (c *change) forgetSnapshot(ctx context.Context) {
 	if c.notedSnapshot == "" {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unnoteTime)
+	ctx = context.WithoutCancel(ctx)
+	if c.request.completes() { // no other change is answered after a lock's time
+		c.awaitDrain(ctx, parseSnapshot(c.notedSnapshot))
+	}
+	ctx, cancel := context.WithTimeout(ctx, unnoteTime)
 	defer cancel()
-	_ = c.replaceSnapshot(ctx, c.notedSnapshot, "")
+	_ = c.removeSnapshot(ctx, c.notedSnapshot)
 	c.notedSnapshot = ""
 }
 
@@ -104,14 +128,30 @@ func (c *change) checkSnapshot(ctx context.Context) error {
 	if err != nil || text == "" {
 		return err
 	}
-	var noted snapshot
-	_ = json.Unmarshal([]byte(text), &noted) // noteSnapshot has written it
+	noted := parseSnapshot(text)
 	held, err := c.look(ctx)
 	if err != nil {
 		return err
 	}
-	if (held == noted.Held || held.Size == hidden) && c.clock.now().Before(noted.Until) {
-		return errSnapshot
+	if c.clock.now().Before(noted.Until) {
+		if !noted.hasLanded(held) {
+			return errSnapshot
+		}
+		c.awaitDrain(ctx, noted)
+	}
+	return c.removeSnapshot(ctx, text)
+}
+
+// awaitDrain comes when a snapshot has ended.
+func (c *change) awaitDrain(ctx context.Context, s snapshot) {
+	if s.Queue != "" && c.clock.now().Sub(s.Since) > coveredTime {
+		sleep.For(ctx, drainTime)
+	}
+}
+
+func (c *change) removeSnapshot(ctx context.Context, text string) error {
+	if err := c.dequeue(ctx, parseSnapshot(text)); err != nil {
+		return err
 	}
 	return c.replaceSnapshot(ctx, text, "")
 }

@@ -55,6 +55,7 @@ type versionKeeper struct {
 	takes         time.Duration
 	mu            sync.Mutex
 	begun, landed int
+	deleted       bool // by the change that landed last
 }
 
 func (k *versionKeeper) serve(conn net.Conn) {
@@ -71,7 +72,7 @@ func (k *versionKeeper) serve(conn net.Conn) {
 	if k.landed > 0 {
 		id = "later"
 	}
-	absent := k.marked && k.landed == 0
+	absent := k.marked && k.landed == 0 || k.deleted
 	switch reads := r.Method == http.MethodHead || r.Method == http.MethodGet; {
 	case r.URL.Query().Has("versioning"):
 		body = "<a><Status>" + k.status + "</Status></a>"
@@ -92,6 +93,7 @@ func (k *versionKeeper) serve(conn net.Conn) {
 			k.mu.Lock()
 		}
 		k.landed++
+		k.deleted = r.Method == http.MethodDelete
 	}
 	k.mu.Unlock()
 	fmt.Fprintf(conn, "HTTP/1.1 %d -\r\nServer: VERSITYGW\r\nETag: old\r\nX-Amz-Version-Id: %s\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s",
