@@ -144,6 +144,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-read-stalls-across-an-overwrite](bug-linked-read-stalls-across-an-overwrite.md) | A linked read that loses a race with an overwrite can stall for over 3 s |
 | [linked-wait-adds-to-an-election](bug-linked-wait-adds-to-an-election.md) | A linked change behind a holder that has just been cut off can stall for over 3 s |
 | [linked-server-applies-a-change-late](bug-linked-server-applies-a-change-late.md) | On versitygw, a failed change can undo a later one if the server's disk stalls, or it waits behind a direct writer's large version |
+| [linked-sidecar-etag-before-bytes](bug-linked-sidecar-etag-before-bytes.md) | With versitygw's `--sidecar`, a linked read can give the old bytes under the new ETag |
 | [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
 | [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
 | [move-keeps-a-claim-of-encryption](bug-move-keeps-a-claim-of-encryption.md) | After a move to a bucket that encrypts otherwise, objects claimed their old encryption |
@@ -314,6 +315,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-stale-alias-hides-a-move](bug-linked-stale-alias-hides-a-move.md) | A name that a link had once used, and that had followed the data, hid its move |
 | [linked-large-version-holds-up-other-keys](bug-linked-large-version-holds-up-other-keys.md) | While versitygw saved a large version, a failed PUT of another key waited, and revived that key |
 | [linked-equal-changes-meet-a-snapshot](bug-linked-equal-changes-meet-a-snapshot.md) | Equal changes of a large versioned key got SlowDown at once |
+| [linked-move-through-a-symbolic-link](bug-linked-move-through-a-symbolic-link.md) | On versitygw, a move of a linked object into a folder that is a symbolic link to its own lost it |
 | [linked-move-to-another-spelling](bug-linked-move-to-another-spelling.md) | On versitygw, a move of a linked object to another spelling of its key lost it |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
 | [linked-name-is-freed-too-soon](bug-linked-name-is-freed-too-soon.md) | A linked name was freed while every gateway that linked it was down |

@@ -30,7 +30,7 @@ const (
 
 // AskDated is Ask for a GET or a HEAD of an object, whose date a client will be told.
 func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error) {
-	answer, err := b.Ask(ctx, r)
+	answer, err := b.askForBytes(ctx, r)
 	for _, limit := range []int64{smallObject, b.hashable()} { // a larger object is hashed only once its key has proved busy
 		if err != nil || !b.Unsealed(r.Key, answer.Header) {
 			return answer, err

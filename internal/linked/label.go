@@ -83,6 +83,24 @@ func (b *Bucket) checkLabel(ctx context.Context, r Request, answer *http.Respons
 	}
 }
 
+// askForBytes is Ask, but asks once more, a moment later, if a small object does not match its ETag though its date is old. With
+// --sidecar, versitygw shows the next version's ETag just before its file. The second answer stands, since a file that was
+// rewritten in place never matches. See journal/bug-linked-sidecar-etag-before-bytes.md.
+func (b *Bucket) askForBytes(ctx context.Context, r Request) (*http.Response, error) {
+	answer, err := b.Ask(ctx, r)
+	if err != nil || r.Method != http.MethodGet || r.Query.Has("attributes") {
+		return answer, err
+	}
+	isSmallAndWhole := answer.ContentLength >= 0 && answer.ContentLength <= smallObject && answer.ContentLength == sizeOf(answer)
+	hasMD5 := b.doubtsLabel(answer.Header) && md5ETag.MatchString(answer.Header.Get("ETag"))
+	if !isSmallAndWhole || !hasMD5 || b.Unsealed(r.Key, answer.Header) || b.matchesETag(ctx, r.Key, answer) {
+		return answer, nil
+	}
+	answer.Body.Close()
+	sleep.For(ctx, publishTime)
+	return b.Ask(ctx, r)
+}
+
 // askForProof adds to a GET what matchesETag needs for such an ETag.
 func askForProof(h http.Header, etag string) {
 	if checksumETag.MatchString(etag) {

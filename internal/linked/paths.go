@@ -25,10 +25,18 @@ const serverFolder = ".sgwtmp"
 func asPath(key string) string { return path.Clean("./" + strings.ReplaceAll(key, `\`, "/")) }
 
 // CheckDistinct refuses a copy between two spellings of one file, since a move would then delete that. Servers differ in
-// which spellings those are, so it looks whether both show one version. See journal/bug-linked-move-to-another-spelling.md.
+// which spellings those are, and any folder may be a symbolic link, so it looks whether both show one version.
+// See journal/bug-linked-move-to-another-spelling.md.
 func (b *Bucket) CheckDistinct(ctx context.Context, from, to string) error {
-	if !b.keepsFiles.Load() || from == to || !strings.EqualFold(asPath(from), asPath(to)) {
+	if !b.keepsFiles.Load() || from == to || !strings.EqualFold(path.Base(asPath(from)), path.Base(asPath(to))) {
 		return nil
+	}
+	before, err := b.Lookup(ctx, to)
+	if errors.Is(err, object.ErrNoSuchKey) || statusOf(err) != 0 { // the source could be read
+		return nil
+	}
+	if err != nil {
+		return err
 	}
 	source, err := b.Lookup(ctx, from)
 	if err != nil {
@@ -40,6 +48,9 @@ func (b *Bucket) CheckDistinct(ctx context.Context, from, to string) error {
 	}
 	if err == nil && target.origin.marks == source.origin.marks {
 		return b.checkBothListed(ctx, from, to) // they may be twins of one second
+	}
+	if err == nil && target.origin.marks == before.origin.marks {
+		return nil
 	}
 	return b.Confirm(ctx, source) // or they may differ only because the file has been written meanwhile
 }
