@@ -45,6 +45,8 @@ Such a join cannot be told from one that has crashed, so the key's next change c
 Another case is mended: the removal of an earlier Complete's note was held up, by a pause or on its way to the log, until it took the next one's away. Now the log [changes a note only if it has a given text](../docs/design/format.md#a-log-entry),
 and each try at a Complete has a text of its own. Receipts and declarations of prefixes are removed in the same way.
 
+The source was read once more for a request that would wait behind a held PUT. There is none: a PUT takes its key's lock on the server only after its last byte.
+
 **What a user can do.** Reach versitygw directly, or through a proxy that drops a request which it has not passed on within 20 s. Or upload in parts. Keep its metadata in extended attributes, as is its default. S3 needs none of this.
 
 **Test.** `TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain` in `internal/s3api`, which is expected to fail. `TestALongCompleteThatOutlastsItsLockCannotReviveAKey` there fails without what was mended.

@@ -1278,3 +1278,7 @@ So the test looks under the old one just before that step, and under the new one
 ## Many writes before a lost entry
 
 `TestALostEntryIsSoonToldFromABucketThatWasPutBackAfterManyWrites` is no longer expected to fail. It has the same 15,000 objects, 50 ms and 10 s. Its set-up has moved into a function that two new tests share.
+## A model of versitygw deletes what it is told to
+
+In `versionKeeper`, the server of `TestNoChangeIsAcknowledgedWhileALargeVersionIsSavedForAnEarlierOne`, a key still showed an object after its delete had landed. A gateway [now takes that for a direct writer's PUT](bug-linked-large-version-outlasts-its-lock.md), and the test failed.
+The key is now absent after a delete. The sizes, times and limits are the same, and all five cases fail without the note of a snapshot. A second reader has yet to check it.
