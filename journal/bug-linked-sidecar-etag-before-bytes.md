@@ -6,7 +6,7 @@
 
 **Cause.** The server stores the new ETag by path, and then links the new file. In between it shows every reader that ETag with the old file and its old date. A gateway [doubted an ETag](bug-linked-etag-of-another-version.md) only beside a new date.
 
-**What was tried.** A small object is now always held to its ETag, and asked for again after 200 ms if it does not match (`askForBytes` in `linked/label.go`). That cannot be made to cover the rest:
+**What was tried.** A small object is now always held to its ETag, and asked for again after 200 ms if it does not match (`askForBytes` in `linked/label.go`). The same clients then lost none of 160 appends. That cannot be made to cover the rest:
 
 - A HEAD or a range has nothing to hash, and a large object would have to be fetched whole before its first byte.
 - A file that was rewritten in place never matches, and must be served. So the second answer is believed, also if the server has stalled between its two steps.
