@@ -324,6 +324,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-outdated-spelling-takes-the-link](bug-linked-outdated-spelling-takes-the-link.md) | After a move, a gateway with another spelling of the old endpoint took the link back for all |
 | [linked-part-copy-lists-all-parts](bug-linked-part-copy-lists-all-parts.md) | On versitygw with a slow disk, a large copy into a linked bucket could never finish |
 | [linked-passed-on-read](bug-linked-passed-on-read.md) | A linked read that was passed on did not outlive its gateway, or its connection to the bucket |
+| [linked-plain-file-is-reported-absent](bug-linked-plain-file-is-reported-absent.md) | On versitygw with `--default-etag`, a copy of a plain file onto itself got 404 |
 | [linked-plain-file-unprotected](bug-linked-plain-file-unprotected.md) | Over a linked file without an ETag, a copy onto itself or a late PUT undid an acknowledged write |
 | [linked-prefixes-differ-in-a-rollout](bug-linked-prefixes-differ-in-a-rollout.md) | While a change of immutable prefixes was rolled out, a gateway served an object that another had replaced |
 | [linked-proxy-with-a-slow-clock](bug-linked-proxy-with-a-slow-clock.md) | A proxy whose clock was 30 s behind stopped all writes to a linked bucket |

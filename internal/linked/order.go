@@ -73,6 +73,7 @@ type change struct {
 
 	// These are for a server that keeps files. See pin.go and join.go.
 	before       marks  // of what the key held when its turn came
+	plainFile    marks  // of a file that the last try's If-Match took for absent
 	notedJoin    string // this Complete's note, once it has been made
 	repeatedJoin string // the note that an earlier try at it had left
 	foundParts   bool   // see receipt.go
@@ -361,6 +362,8 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 			c.clock.expired.Store(new(time.Now()))
 		}
 		return nil, errOvertaken
+	case err != nil && c.mayHaveMissedFile(x):
+		return nil, c.judgeMissedFile(ctx, err)
 	case pinned && x.cutOff(): // a broken connection is no reason to give up a condition
 		return nil, errOvertaken
 	case pinned && failsCondition(err) && c.wantsAbsence() && c.exists(ctx): // it is the client's own that has failed

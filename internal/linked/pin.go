@@ -53,6 +53,13 @@ func (m *misses) choose(h http.Header, shown string, conditions ...[2]string) (p
 // pin adds the condition that the key is as it is now, unless the client has given one as narrow.
 func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error) {
 	c.replacedSize = 0
+	if file := c.plainFile; file != (marks{}) {
+		c.plainFile = marks{}
+		c.replacedSize = file.Size
+		h.Del("If-Match")
+		h.Set("If-None-Match", object.Any)
+		return true, nil
+	}
 	if c.wantsAbsence() && !c.unconditional {
 		return c.pinWantedAbsence(ctx, h)
 	}
@@ -155,6 +162,28 @@ func (c *change) pinWantedAbsence(ctx context.Context, h http.Header) (pinned bo
 		return true, nil
 	}
 	return false, Refusal{http.StatusServiceUnavailable, "ServiceUnavailable", "The key is absent, but the linked bucket refuses If-None-Match for it, as some do for a deleted key."}
+}
+
+// mayHaveMissedFile reports whether the server's own answer to an If-Match is that the key is absent, as it says of a plain file too.
+func (c *change) mayHaveMissedFile(x *exchange) bool {
+	h := c.request.Header
+	return c.keepsFiles.Load() && c.request.makesVersion() && x.refusal.Code == "NoSuchKey" && h.Get("If-Match") != "" && h.Get("If-None-Match") == ""
+}
+
+// judgeMissedFile judges that If-Match by what a HEAD shows. If it holds, the next try requires the key's absence
+// in its place. Any write through the server ends that, and judgePresence sees to a delete.
+func (c *change) judgeMissedFile(ctx context.Context, refusal error) error {
+	now, err := c.look(ctx)
+	if err != nil || now.ETag == "" {
+		return cmp.Or(err, refusal)
+	}
+	for etag := range strings.SplitSeq(strings.Join(c.request.Header.Values("If-Match"), ","), ",") {
+		if etag = strings.Trim(etag, "\" \t"); etag == object.Any || now.ETag != NoETag && etag == strings.Trim(now.ETag, `"`) {
+			c.plainFile = now
+			return errOvertaken
+		}
+	}
+	return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object has another ETag."}
 }
 
 // look returns the marks of what the key holds, which are zero if the bucket shows no object.

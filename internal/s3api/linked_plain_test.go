@@ -198,3 +198,43 @@ func TestTheConditionsOfALinkedGetObjectAttributesAreJudgedThoughTheServerIgnore
 		c.do("GET /refs/k?attributes", "", "X-Amz-Object-Attributes: ObjectSize", condition).is(want)
 	}
 }
+
+func TestAFileWhoseETagNoConditionAcceptsIsNotReportedAbsent(t *testing.T) {
+	t.Parallel()
+	shown := etagOf("plain")
+	withPlainFile := func() *linkRig {
+		c := newLinkRig(t)
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("Server", "VERSITYGW")
+			writes := r.Method == http.MethodPut && !r.URL.Query().Has("uploadId") || r.Method == http.MethodPost && r.URL.Query().Has("uploadId")
+			if writes && r.Header.Get("If-Match")+r.Header.Get("If-None-Match") == "" {
+				t.Error("it was sent without a condition")
+			}
+			return c.showPlainFile(w, r, shown)
+		})
+		c.do("HEAD /refs/k", "").is("200")
+		return c
+	}
+	withPlainFile().do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE").is("200")
+	withPlainFile().do("PUT /refs/k", "new", "If-Match: "+shown).is("200")
+	withPlainFile().do("PUT /refs/k", "new", "If-Match: *").is("200")
+	withPlainFile().do("PUT /refs/k", "new", "If-Match: "+etagOf("other")).is("412 PreconditionFailed")
+	withPlainFile().do("PUT /refs/absent", "new", "If-Match: "+shown).is("404 NoSuchKey")
+
+	c := withPlainFile()
+	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+	c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: /refs/k").is("200")
+	c.do("POST "+upload, onePart(shown)).is("200")
+	c.direct.do("GET /refs/k", "").holds("plain")
+
+	c = withPlainFile()
+	show := *c.meddle.Load()
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.Header.Get("If-Match") == "" {
+			c.direct.do("PUT /refs/k", "later").is("200")
+		}
+		return show(w, r)
+	})
+	c.do("PUT /refs/k", "new", "If-Match: "+shown).is("412 PreconditionFailed")
+	c.direct.do("GET /refs/k", "").holds("later")
+}
