@@ -400,6 +400,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [restarted-leader-testifies](bug-restarted-leader-testifies.md) | A killed leader that restarted at once with another bucket made writes fail |
 | [restarts-prolong-a-lease](bug-restarts-prolong-a-lease.md) | Restarts of the gateways could keep a vanished agent's garbage for ever |
 | [restore-ends-a-gateway-that-knew](bug-restore-ends-a-gateway-that-knew.md) | After a restore, a gateway that had seen later entries exited, and its successor served the earlier state |
+| [restore-keeps-a-claim-of-encryption](bug-restore-keeps-a-claim-of-encryption.md) | After a restore, an object claimed a KMS key that its segments no longer had |
 | [restore-leaves-memory-cold](bug-restore-leaves-memory-cold.md) | After a restore from a backup, nothing got into memory |
 | [restore-undoes-an-eviction](bug-restore-undoes-an-eviction.md) | A restore that was under way brought an evicted object back |
 | [resumed-member-is-flooded](bug-resumed-member-is-flooded.md) | A member that had been paused was flooded with the same entries, and writes stalled if another was paused meanwhile |

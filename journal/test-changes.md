@@ -1282,3 +1282,8 @@ So the test looks under the old one just before that step, and under the new one
 
 In `versionKeeper`, the server of `TestNoChangeIsAcknowledgedWhileALargeVersionIsSavedForAnEarlierOne`, a key still showed an object after its delete had landed. A gateway [now takes that for a direct writer's PUT](bug-linked-large-version-outlasts-its-lock.md), and the test failed.
 The key is now absent after a delete. The sizes, times and limits are the same, and all five cases fail without the note of a snapshot. A second reader has yet to check it.
+
+## A gateway does not ask about what it has just stored
+
+`TestFewReadsAskTheBucketAboutEncryptionAndNoneNeedsIt` demanded exactly one question for five objects that its gateway had written. That one served to [trust the others by their dates](bug-restore-keeps-a-claim-of-encryption.md), which was wrong.
+It now demands none. Its requests and its outage are the same. A second reader has yet to check it.

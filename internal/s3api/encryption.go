@@ -7,11 +7,13 @@ package s3api
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"time"
 
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 // encryptionMemory is how long the bucket's default is accepted without a new look. An outdated
@@ -82,9 +84,9 @@ func errInvalidEncryption(asked object.Encryption, message string) error {
 // A store may have been moved to a copy of its bucket, which has encrypted all segments in its own way.
 // If that is known to have cost an encryption, it is claimed only when the bucket confirms it for this very read.
 //
-// But no sample tells of a move from before format 6 (see backing.LostEncryptions), so other claims are checked too. Every
-// gateway has started since. If one version still has its encryption, so have the later ones that claim the
-// same: they were either copied alike, or written after the move. So few reads need to ask.
+// But no sample tells of a move from before format 6 (see backing.LostEncryptions), or of a restore, which copies
+// only some segments. So other claims are checked too, once for each content: every gateway has started since.
+// A version's date says nothing of its bytes, which a copy shares.
 // If the bucket does not answer, the record stands, since what is in memory must be read without it.
 // See journal/bug-move-keeps-a-claim-of-encryption.md.
 func (c *call) withoutFalseClaim(v object.Version) object.Attributes {
@@ -93,20 +95,40 @@ func (c *call) withoutFalseClaim(v object.Version) object.Attributes {
 		return v.Attributes
 	}
 	doubted := c.config.MayHaveLost != nil && c.config.MayHaveLost(claim)
-	if oldest, ok := c.upheld.Load(claim); ok && !doubted && !v.Modified.Before(oldest.(time.Time)) {
-		return v.Attributes
+	has, known := c.verdicts.Get(claimOf(v))
+	if !known || doubted {
+		ctx, cancel := context.WithTimeout(c.ctx, longestClaimCheck)
+		defer cancel()
+		var err error
+		has, err = c.config.HasEncryption(ctx, v.Blobs[0].Stripe(0).Segments()[0].Key, claim)
+		if err == nil {
+			c.verdicts.Add(claimOf(v), has)
+		} else {
+			has = !doubted
+		}
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, longestClaimCheck)
-	defer cancel()
-	has, err := c.config.HasEncryption(ctx, v.Blobs[0].Stripe(0).Segments()[0].Key, claim)
-	switch {
-	case err != nil && !doubted:
-		return v.Attributes
-	case !has:
+	if !has {
 		return v.WithEncryption(object.Encryption{})
 	}
-	c.upheld.Store(claim, v.Modified) // if this replaces an older date, that only costs another question
 	return v.Attributes
+}
+
+// contentClaim says that some bytes have an encryption. It holds none of a version's memory.
+type contentClaim struct {
+	content    stripe.ContentID
+	encryption [sha256.Size]byte
+}
+
+func claimOf(v object.Version) contentClaim {
+	e := v.Encryption()
+	return contentClaim{v.Content, sha256.Sum256([]byte(e.Algorithm + " " + e.KeyID))}
+}
+
+// noteWritten is for a version whose bytes this gateway has just stored, so that the bucket has confirmed their encryption.
+func (c *call) noteWritten(v object.Version) {
+	if v.Encryption().Algorithm != "" {
+		c.verdicts.Add(claimOf(v), true)
+	}
 }
 
 func (c *call) setEncryption(a object.Attributes) {

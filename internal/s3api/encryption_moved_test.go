@@ -72,7 +72,7 @@ func TestFewReadsAskTheBucketAboutEncryptionAndNoneNeedsIt(t *testing.T) {
 		c.do(fmt.Sprint("PUT /bkt/", i), "bytes", sse+"AES256").is("200")
 		c.do(fmt.Sprint("GET /bkt/", i), "").holds("bytes").has(sse + "AES256")
 	}
-	if n := b.asked.Load(); n != 1 {
+	if n := b.asked.Load(); n != 0 {
 		t.Errorf("the bucket was asked %d times", n)
 	}
 	b.down.Store(true)
@@ -114,4 +114,27 @@ func TestACopyOfAMovedObjectClaimsNothingOnceTheBucketEncryptsAgain(t *testing.T
 func TestAnObjectThatWasMovedWithoutASampleClaimsNothing(t *testing.T) {
 	failure := errors.Join(falseClaim(t, false, askWhileTheBucketIsDown), falseClaim(t, false, askForACopyOnceTheBucketEncryptsAgain))
 	knownissue.Expect(t, "bug-move-keeps-a-claim-of-encryption.md", failure)
+}
+
+func TestARestoredObjectIsNotJudgedByAnOlderOneThatStayed(t *testing.T) {
+	s, before := withBucket(t, bucketApplies("AES256", ""))
+	before.do("PUT /bkt/stayed", "bytes", sse+"AES256").is("200")
+	before.do("PUT /bkt/restored", "bytes", sse+"AES256").is("200")
+	ref, err := s.other.Bucket(t.Context(), "bkt")
+	must(t, err)
+	restored, err := s.other.Head(t.Context(), ref.BucketRef, "restored")
+	must(t, err)
+	b := &movedBucket{}
+	b.copied.Store(restored.Content.String(), true)
+	c := s.gateway(b.serve)
+	c.do("PUT /bkt/copy", "", "x-amz-copy-source: bkt/restored").is("200")
+	for range 2 {
+		c.do("HEAD /bkt/stayed", "").is("200").has(sse + "AES256")
+		c.do("HEAD /bkt/restored", "").is("200").has(sse)
+		c.do("HEAD /bkt/copy", "").is("200").has(sse)
+		b.down.Store(true)
+	}
+	if n := b.asked.Load(); n != 2 {
+		t.Errorf("the bucket was asked %d times about two contents", n)
+	}
 }

@@ -47,6 +47,7 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
+	c.noteWritten(v)
 	c.set("ETag", quoted(v.ETag))
 	c.set("x-amz-object-size", strconv.FormatInt(v.Size, 10))
 	c.setChecksum(v.Checksum)

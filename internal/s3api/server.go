@@ -60,7 +60,8 @@ const (
 	// fixedMemory is about what a gateway needs beside a crowd of 1,000 uploads that have no blocks for hashing.
 	fixedMemory      = 224 << 20
 	maxCachedBuckets = 10_000
-	maxCachedRules   = 20 // of one bucket
+	maxVerdicts      = 50_000 // of about 200 bytes
+	maxCachedRules   = 20     // of one bucket
 )
 
 // Config says what to serve, and to whom.
@@ -155,7 +156,7 @@ type Server struct {
 	downloads  atomic.Int64 // GETs under way
 	demand     demand
 	encryption atomic.Pointer[seenEncryption]
-	upheld     sync.Map // for each object.Encryption, the date of the oldest version that was found to have it
+	verdicts   *lru.Cache[contentClaim, bool] // the bucket's
 
 	linkedWords linkedWords
 	passing     *semaphore.Weighted // requests being passed on to linked buckets
@@ -179,7 +180,9 @@ func New(config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	buckets, _ := lru.New[string, object.Bucket](maxCachedBuckets) // fails only for a size of 0
+	verdicts, _ := lru.New[contentClaim, bool](maxVerdicts)
 	s := &Server{
+		verdicts:   verdicts,
 		buckets:    buckets,
 		config:     config,
 		store:      config.Store,
