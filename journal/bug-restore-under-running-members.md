@@ -42,5 +42,5 @@ A Complete leaves out the parts of its last 100 ms or so, whose segments the lea
 With the profile `aws` on a busy machine, a Complete of two parts went from 140 to 240 ms and its copy from 150 to 220 (medians of nine), and one of 100 parts from 150 to 380 ms (one run).
 At first the listings were not hedged, and a Complete got 503 while a fifth of all requests hung (`TestAListingThatHangsFailsNoCopy`).
 Nor were they bounded, and a tester's 256 copies of one large object failed every write, and took the gateway to 3.6 GB. Now requests for the same bytes share a look, and a gateway has 128 listings under way
-at most (`TestACrowdOfCopiesSendsTheBucketFewListings`), and [as many again for small objects](bug-large-completes-keep-small-copies-out.md). So it copies or completes only two to four large objects at a time, and a request that has waited 4 s for that gets 503 SlowDown.
+at most (`TestACrowdOfCopiesSendsTheBucketFewListings`), and [as many again for medium objects, and for small ones](bug-large-completes-keep-small-copies-out.md). So it copies or completes only two to four large objects at a time, and a request that has waited 4 s for that gets 503 SlowDown.
 So does one whose look takes 10 s (`TestALookForSegmentsAtSlowListingsEndsInTime`), as that of several gigabytes does [once each listing takes over 3.3 s](bug-slow-listings-fail-completes.md). Each 512 GiB add 10 s; nothing that large was tried. While a listing takes over 4 s, all of them get 503, although PUTs go on.

@@ -89,8 +89,9 @@ type Log struct {
 	readings    singleflight.Group // of confirm, by the entry's key
 
 	looks         singleflight.Group  // of Lacking, by the blobs
-	shortListings *semaphore.Weighted // of the looks that take one round
-	longListings  *semaphore.Weighted // of the others
+	tinyListings  *semaphore.Weighted // of the looks for a few stripes
+	shortListings *semaphore.Weighted // of the other looks that take one round
+	longListings  *semaphore.Weighted // of the rest
 
 	atRisk   atomic.Bool
 	repairs  atomic.Int64
@@ -115,6 +116,7 @@ func New(cfg Config) *Log {
 		cfg:           cfg,
 		spareMarker:   newSpareMarker(cfg.Bucket, cfg.Catalog),
 		background:    make(chan catalog.Op, maxBackground),
+		tinyListings:  semaphore.NewWeighted(maxSegmentListings),
 		shortListings: semaphore.NewWeighted(maxSegmentListings),
 		longListings:  semaphore.NewWeighted(maxSegmentListings),
 		positions:     make(chan catalog.Position),

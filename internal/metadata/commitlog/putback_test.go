@@ -513,3 +513,16 @@ func TestALostEntryIsSoonToldFromABucketThatWasPutBackInALargeStore(t *testing.T
 	}
 	knownissue.Expect(t, "bug-repair-lists-every-object.md", failure)
 }
+
+func TestMediumLooksForSegmentsDoNotKeepASmallOneOut(t *testing.T) {
+	var err error
+	medium := 32 * storetest.Tier{}.NewBlob(stripe.ContentID{}, 1<<30).Shape.StripeSize()
+	besideALargeLook(t, medium, 2500*time.Millisecond, func(look func(byte, int64) error) {
+		for content := range byte(7) {
+			go look(1+content, medium)
+		}
+		synctest.Wait()
+		err = look(8, 1)
+	})
+	must(t, err)
+}

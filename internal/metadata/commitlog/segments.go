@@ -19,8 +19,10 @@ import (
 
 // These are round numbers that were not measured.
 const (
-	// maxSegmentListings is for all of a gateway's short looks, and again for its long ones, without their hedges.
+	// maxSegmentListings is for each kind of a gateway's looks, without their hedges: the tiny, the short and the long.
 	maxSegmentListings = 4 * parallelListings
+	// tinyLook is the most stripes of a look that need not wait for the short ones, of which four can hold all their listings.
+	tinyLook = 4
 	// widestLook covers a content's 256 folders in three rounds, and leaves room for another look.
 	widestLook = maxSegmentListings - parallelListings
 	// longestListingWait and requestLimit together keep a refusal within 10 s.
@@ -59,7 +61,9 @@ func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blo
 	}
 	listings := min(stripes, parallelListings)
 	turns := l.longListings
-	if listings == stripes { // it takes one round, and must not wait for those that take many
+	if stripes <= tinyLook {
+		turns = l.tinyListings
+	} else if listings == stripes { // it takes one round, and must not wait for those that take many
 		turns = l.shortListings
 	}
 	waiting, cancel := context.WithTimeout(ctx, longestListingWait)
