@@ -138,6 +138,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After large uploads alone have hung for 30 s, large writes fail for 25 s more |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
+| [linked-lost-complete-keeps-a-key-unremembered](bug-linked-lost-complete-keeps-a-key-unremembered.md) | After a Complete had lost its answer, its linked key was never remembered under an immutable prefix |
 | [linked-lost-complete-locks-for-minutes](bug-linked-lost-complete-locks-for-minutes.md) | On a server other than S3, a Complete that is never answered locks its key for almost six minutes |
 | [linked-name-outlasts-an-upgrade](bug-linked-name-outlasts-an-upgrade.md) | A link that is dropped in the very upgrade from 11bfd11 keeps its name |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -97,4 +98,42 @@ func TestAKeyIsNotRememberedWhileACompleteFromBeforeItsPrefixIsAtWork(t *testing
 			}
 		})
 	}
+}
+
+func TestAKeyIsRememberedLongAfterItsCompleteHasLostItsAnswer(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			r, err := http.ReadRequest(bufio.NewReader(conn))
+			if err != nil {
+				return
+			}
+			_, _ = io.Copy(io.Discard, r.Body)
+			status := "200 OK"
+			if r.Method == http.MethodPost {
+				status = "502 Bad Gateway"
+			} else if r.URL.Query().Has("uploadId") {
+				status = "404 Not Found"
+			}
+			fmt.Fprintf(conn, "HTTP/1.1 %s\r\nServer: AmazonS3\r\nETag: joined\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", status)
+		}), nil)
+		keepNotes(b)
+		b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+		if complete(t.Context(), b, patientClient()) == nil {
+			t.Fatal("the Complete was acknowledged")
+		}
+		b.ImmutablePrefixes = []string{"k"}
+		declared := b.declare(t.Context())
+		time.Sleep(24 * time.Hour)
+		_, err := b.Lookup(t.Context(), "k")
+		_, otherErr := b.Lookup(t.Context(), "k2")
+		if err := errors.Join(declared, err, otherErr); err != nil || !b.remembered.Contains("k2") {
+			t.Fatalf("not even another key is remembered, or %v", err)
+		}
+		if !b.remembered.Contains("k") {
+			failure = errors.New("each read of the key still needs the bucket")
+		}
+	})
+	knownissue.Expect(t, "bug-linked-lost-complete-keeps-a-key-unremembered.md", failure)
 }
