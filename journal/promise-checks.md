@@ -435,3 +435,37 @@ Each ran once, on eight cores, with other clusters on the machine's other cores.
 
 The soak's three began together, through agents, 3.5 s after a gateway's cut had been undone, at a load of 84. Such a refusal usually takes 1.6 s. They were not traced, but [a HEAD that is held up](bug-linked-head-and-wait-add-up.md) gave the same times, and that is mended.
 The stalls of 9718 were not traced. They look like [those that it has shown before](bug-full-cores-stall-requests.md). Seeds 41018 and 41031 were not repeated.
+
+## At b8ef001, and the promises that the last check left out
+
+A ninth tester, who had written none of the store, added P137 to P139 to the list and wrote [`mishaps.py`](../test/recorder/README.md#the-other-promises). Up to six clusters shared five cores, at a machine's load of 45 to 180, so **no stall is known to be the store's alone**, but for the second `cleanup`.
+Seeds were drawn afresh, no run is left out, and the judge was not changed. A † marks the build with [the salvage fix](bug-salvage-carries-out-a-refused-complete.md), on a904b05, in format 6.
+**One trial lost data, and that took a lost entry and salvage.** The same tester then wrote the fix.
+
+| run | arguments | seed | calls | faults | broken |
+| --- | --- | --- | --- | --- | --- |
+| 73 | `170 --wide --hold 3 --objects 100000` | 85268795 | 9,293 | 28 | **P21**: a linked Complete got its 412 after 3.1 s, beside a paused gateway. The slowest recovery took 14.0 s (P38) |
+| 74† | `130 --wide --hold 3 --only relay\|lost-entry\|majority\|leader\|storm\|skew\|gateway-pause\|bucket-flaky` | 1023869049 | 4,978 | 36 | One linked UploadPart ended in `HTTPClientError`, just after its twin had used up its retries on SlowDown. That looks like [boto3 breaking off its own part](test-changes.md) |
+
+| trial | promises | seed | result |
+| --- | --- | --- | --- |
+| `doubled` | P133 | 1004760435, 712948115; 636997761; 877160904† | **broken** twice. The control held, and so did the fixed build |
+| the same | | 900207333, 915019576, 664584417 | **failed**, and void: a syntax error, and twice the Completes were held for over 10 s and got 503. The last also ran salvage before the rebuild was stuck, and the trial now waits for that |
+| `cleanup` | P32, P38 | 271700849, 493714441† | **broken** twice: right behind 500 batches the rebuild took 38.3 s, and then 21.1 s on quiet cores, against 7 before them. That is what [the fix](bug-batch-deletes-fill-a-small-catalog.md) leaves. It is not mended |
+| `large`, `crowd` | P61, P63 to P66 | 567791317, 829153692 | held. Beside the crowd the slowest request took 0.5 s |
+| `full`, `receipts` | P44 | 1023121426, 214799148 | held, with room after 543 and 515 s |
+| `astray` | P123 | 586377897, 787866493† | held |
+| `putback` | P124 | 580438918 | held. After the restore under running members and writers, the rebuild needed salvage |
+| `elsewhere` | P126 | 449261615 | **failed** in one line: of three members with another number of servers, two exit, and the third waits for them. The rest held |
+| `late` | P129 | 369453139, 156723305 | held |
+| `moves`, `spellings` | P130, P131 | 563361086, 593892751 | held, the second on versitygw |
+| `collector` | P134 | 1040805623 | held. A small program stood in for `etcdctl` |
+
+**P98** held: `make stack` passed 14 tests, and `make dist image` gave ten equal files in two folders, with one Go cache. The image was not run.
+
+**P100.** Two planted bugs were tried, and caught. `mayfly check --duration 100s --clients 24 --rate 150 --retries --parts --chores --late --up=--agents=2` (1879226483, 77,808 operations, 182 faults) **failed**:
+
+- Service returned 30.8 s after `blackout`, and 97 requests got 503 beyond the 20 s (P32). The rebuild took 16 s, and then members' requests to the bucket timed out for a while. The cause was not traced.
+- The search of one key ran out of time, and that is reported as "not linearizable". The key has at least 22 writes of unknown fate. A weaker check by hand found none of its 103 reads stale, so the history is undecided.
+
+A reading of the commit log, the catalog, the collector and the store's multipart and read code gave nothing else. P137 to P139, the data path and the other trials were not looked at.
