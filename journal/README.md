@@ -136,6 +136,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [full-cores-stall-requests](bug-full-cores-stall-requests.md) | On full cores, requests stall for longer than the promised 3 s |
 | [gateway-that-stores-only-small-segments-stays](bug-gateway-that-stores-only-small-segments-stays.md) | A gateway that can store only small segments stays ready |
 | [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After large uploads alone have hung for 30 s, large writes fail for 25 s more |
+| [key-taken-but-absent](bug-key-taken-but-absent.md) | A key that the server had taken, but did not have, stopped the log for good |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
 | [linked-lost-complete-keeps-a-key-unremembered](bug-linked-lost-complete-keeps-a-key-unremembered.md) | After a Complete had lost its answer, its linked key was never remembered under an immutable prefix |

@@ -57,6 +57,15 @@ func TestNodesThatAreAllGivenAnotherNumberOfServersExit(t *testing.T) {
 	}
 }
 
+func TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.start(9200, versitygw(t), "--port IP:9200 --quiet posix --sidecar "+t.TempDir()+" "+t.TempDir())
+	_, err := s.client(9200).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("mayfly")})
+	must(t, err)
+	s.expectExit(soleMember+siteBucket+" --dir "+t.TempDir(), "--sidecar")
+}
+
 func TestARepairLeavesABackupAlone(t *testing.T) {
 	t.Parallel()
 	s, ctx, name := twoServers(t), t.Context(), new("mayfly")

@@ -23,7 +23,8 @@ var ErrUnconditional = errors.New("the backing bucket does not honour conditiona
 const vettingWait = 3 * time.Second
 
 // Vetted is a bucket that takes no write or delete until it has been shown to refuse an overwrite,
-// and a body that does not match its checksum. Reads go ahead, so a node that starts during an outage can read.
+// and a body that does not match its checksum, and to store an object in one step.
+// Reads go ahead, so a node that starts during an outage can read.
 type Vetted struct {
 	Bucket
 	servers []*S3
@@ -52,7 +53,7 @@ func (v *Vetted) Examine(ctx context.Context, logger *slog.Logger) error {
 		switch err := v.verify(ctx); {
 		case err == nil:
 			return nil
-		case errors.Is(err, ErrUnconditional), errors.Is(err, ErrUnchecked), errors.Is(err, ErrRejected):
+		case errors.Is(err, ErrUnconditional), errors.Is(err, ErrUnchecked), errors.Is(err, ErrAttributesApart), errors.Is(err, ErrRejected):
 			return err
 		case ctx.Err() == nil:
 			logger.Warn("waiting for the backing bucket", "error", err)
@@ -67,6 +68,7 @@ func (v *Vetted) verify(ctx context.Context) error {
 	var checks errgroup.Group
 	for _, server := range v.servers {
 		checks.Go(func() error { return server.verifyChecksums(ctx) })
+		checks.Go(func() error { return server.verifyOneStep(ctx) })
 	}
 	err := verifyCreate(ctx, v.Bucket)
 	return cmp.Or(err, checks.Wait())

@@ -28,6 +28,8 @@ import (
 
 var errTaken = errors.New("another appender has this entry's number")
 
+var errTakenButAbsent = errors.New("the bucket's server refuses to create a key that it does not have, which only its operator can mend")
+
 // createEntry returns nil if the bucket holds data as the entry of that number, and as its copy.
 func createEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, latencies *backing.Latencies) error {
 	delay := hedgeDelay(latencies)
@@ -64,6 +66,10 @@ func tryCreate(ctx context.Context, bucket backing.Bucket, key string, data []by
 		return err == nil, err
 	}
 	found, err := bucket.Get(ctx, key)
+	if errors.Is(err, backing.ErrNotFound) {
+		// Truncation has just freed the key, or else see journal/bug-key-taken-but-absent.md.
+		return false, fmt.Errorf("%w: %w", errTakenButAbsent, err)
+	}
 	return bytes.Equal(found, data), err
 }
 
