@@ -1236,13 +1236,15 @@ One part of a managed upload had used up its retries on SlowDown, which P101 all
 `TestWritesAndListingsPassThroughToALinkedBucket` demanded that a listing be the bucket's own, byte for byte, which was [the bug](bug-linked-listing-tells-an-access-key.md). It still demands every byte, but with stars for the owner's name.
 The three stand-ins for a `Hold` have gained the method `Delayed`, which changes none of their answers.
 
+A second reader accepts both, from the code alone. The listing is held to as many bytes, and the method only takes a note, or does nothing.
+
 ## When an agent asks a second gateway
 
 Two cases of `TestSearch` in `agent/route` pinned that a ready gateway has a read to itself at 1.9 s, and not at 2 s. That was [the bug](bug-agent-hedges-too-late-for-a-linked-read.md).
 They now pin 1.4 and 1.5 s, so the edge is as narrow. The cases for an election and a late refusal are the same, as are the checker's 3 s.
 
 A second reader found the edge as narrow: the test fails with 1.39 s and with 1.51 s. **But it had become looser, and is mended.** The old case at 2 s was also the only one to reach the rule that now asks a gateway which is not ready.
-With that rule taken out, every test of the package passed, where the old one failed. A further case now demands that such a gateway is asked at 2 s, and fails without the rule.
+With that rule taken out, every test of the package passed, where the old one failed. A further case now demands that such a gateway is asked at 2 s, and fails without the rule. Another reader accepts that case: it also fails with 2.01 s.
 
 ## A second reading of the other changes since 32b5cf1
 
@@ -1267,23 +1269,38 @@ The same reader read every change to an existing test, planted bug, recorder or 
 The trial `twins` counts the keys under `epochs/` that begin with a digit, where it counted all but the challenges: it takes them for the epochs' records.
 
 A second reader accepts these, from the code alone. The tests are stricter. The trial now overlooks only `epochs/!guard` besides, which opens no epoch.
+
 ## A salvaged bucket's incarnation
 
 `TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost` looked an upload up under the bucket's old incarnation after the salvage had been accepted. Such a bucket [now gets a new one](bug-salvage-admits-a-former-owner.md) at that step.
 So the test looks under the old one just before that step, and under the new one after the rebuild.
+
+A second reader accepts it. It makes two demands where it made one, and still fails if salvage drops the upload as a leftover. The helper `salvage` was only cut in two, and the growing queue in `lag_test.go` is one more case.
+
 ## A move that left a sample
 
 `TestAMovedObjectClaimsNothingWhileTheBucketIsDown` and `TestACopyOfAMovedObjectClaimsNothingOnceTheBucketEncryptsAgain` are no longer expected to fail. Their requests and demands are the same, but their gateway is now told what [the bucket's sample](bug-move-keeps-a-claim-of-encryption.md) shows.
 `TestAnObjectThatWasMovedWithoutASampleClaimsNothing` runs both as they were, and is expected to fail.
+
+A second reader accepts them as stricter. The first fails if the sample is ignored. The second then passes, since [each content is now asked about](bug-restore-keeps-a-claim-of-encryption.md).
+So only the outage keeps the third failing. The copy without a sample, which that failure would hide, is demanded by `TestARestoredObjectIsNotJudgedByAnOlderOneThatStayed`.
+
 ## Many writes before a lost entry
 
 `TestALostEntryIsSoonToldFromABucketThatWasPutBackAfterManyWrites` is no longer expected to fail. It has the same 15,000 objects, 50 ms and 10 s. Its set-up has moved into a function that two new tests share.
+
+A second reader accepts it as stricter, from the code alone. The set-up is the same, line by line.
+
 ## A model of versitygw deletes what it is told to
 
 In `versionKeeper`, the server of `TestNoChangeIsAcknowledgedWhileALargeVersionIsSavedForAnEarlierOne`, a key still showed an object after its delete had landed. A gateway [now takes that for a direct writer's PUT](bug-linked-large-version-outlasts-its-lock.md), and the test failed.
-The key is now absent after a delete. The sizes, times and limits are the same, and all five cases fail without the note of a snapshot. A second reader has yet to check it.
+The key is now absent after a delete. The sizes, times and limits are the same, and all five cases fail without the note of a snapshot.
+
+A second reader accepts it. A server shows no object after a delete, no demand has changed, and the reader too saw all five cases fail without the note.
 
 ## A gateway does not ask about what it has just stored
 
 `TestFewReadsAskTheBucketAboutEncryptionAndNoneNeedsIt` demanded exactly one question for five objects that its gateway had written. That one served to [trust the others by their dates](bug-restore-keeps-a-claim-of-encryption.md), which was wrong.
-It now demands none. Its requests and its outage are the same. A second reader has yet to check it.
+It now demands none. Its requests and its outage are the same.
+
+A second reader accepts it. The count is as exact, and the test fails if a gateway forgets what it has stored. That an answer is remembered, which the old count also showed, is now pinned by the two questions of `TestARestoredObjectIsNotJudgedByAnOlderOneThatStayed`.
