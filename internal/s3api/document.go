@@ -133,6 +133,9 @@ func (c *call) hold(size int64) error {
 
 // awaitListingTurn waits until a listing may be made. The turn lasts until its answer is ready.
 func (c *call) awaitListingTurn() error {
+	if c.endListing != nil { // it is served again, since its bucket was made anew
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, c.config.StallLimit*2/3)
 	defer cancel()
 	c.endListing = c.listings.enter(ctx.Done(), c.bucketName, c.query.Get("prefix"))
