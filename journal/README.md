@@ -144,9 +144,9 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-name-outlasts-an-upgrade](bug-linked-name-outlasts-an-upgrade.md) | A link that is dropped in the very upgrade from 11bfd11 keeps its name |
 | [linked-overwrite-breaks-download](bug-linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-read-stalls-across-an-overwrite](bug-linked-read-stalls-across-an-overwrite.md) | A linked read that loses a race with an overwrite can stall for over 3 s |
-| [linked-wait-adds-to-an-election](bug-linked-wait-adds-to-an-election.md) | A linked change behind a holder that has just been cut off can stall for over 3 s |
 | [linked-server-applies-a-change-late](bug-linked-server-applies-a-change-late.md) | On versitygw, a failed change can undo a later one if the server's disk stalls, or it waits behind a direct writer's large version |
 | [linked-sidecar-etag-before-bytes](bug-linked-sidecar-etag-before-bytes.md) | With versitygw's `--sidecar`, a linked read can give the old bytes under the new ETag |
+| [linked-wait-adds-to-an-election](bug-linked-wait-adds-to-an-election.md) | A linked change behind a holder that has just been cut off can stall for over 3 s |
 | [linked-write-held-for-minutes](bug-linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
 | [many-stalled-reads-hold-up-others](bug-many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
 | [move-keeps-a-claim-of-encryption](bug-move-keeps-a-claim-of-encryption.md) | After a move to a bucket that encrypts otherwise, objects claimed their old encryption |
@@ -159,6 +159,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [restore-under-running-members](bug-restore-under-running-members.md) | A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version |
 | [salvage-carries-out-a-refused-complete](bug-salvage-carries-out-a-refused-complete.md) | Salvage carried out a Complete that had been refused just behind a checkpoint, and so lost an object or its part |
 | [salvage-guesses-in-an-older-log](bug-salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can make a copy that had been refused |
+| [salvage-mixes-two-histories](bug-salvage-mixes-two-histories.md) | Where a restore has mixed the logs of two histories, salvage can give a key the wrong one's version, or undo a delete |
 | [slow-clock-behind-a-proxy](bug-slow-clock-behind-a-proxy.md) | A client whose clock is behind can be refused a key that another machine has just written |
 | [slow-listings-fail-completes](bug-slow-listings-fail-completes.md) | While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try |
 | [time-of-effect-is-unknown](bug-time-of-effect-is-unknown.md) | Where nothing shows when a write took effect, a condition with the client's own time can be misjudged |
@@ -289,6 +290,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-early-refusal](bug-linked-early-refusal.md) | A linked PUT that the bucket refused early got 503 in place of the refusal |
 | [linked-empty-page](bug-linked-empty-page.md) | `mayfly warm` never ended after an empty page of a linked bucket's listing |
 | [linked-endpoints-differ-in-a-rollout](bug-linked-endpoints-differ-in-a-rollout.md) | When a link was pointed at a copy of its bucket in a rolling restart, writes through the old gateways stayed behind |
+| [linked-equal-changes-meet-a-snapshot](bug-linked-equal-changes-meet-a-snapshot.md) | Equal changes of a large versioned key got SlowDown at once |
 | [linked-etag-of-another-version](bug-linked-etag-of-another-version.md) | On versitygw, a read of a busy linked key could have one version's bytes and another's ETag |
 | [linked-expired-credentials](bug-linked-expired-credentials.md) | A HEAD or a copy got 400 or 403 when a link's credentials had expired |
 | [linked-file-without-etag](bug-linked-file-without-etag.md) | A file that versitygw gives no ETag could not be read through a link |
@@ -299,6 +301,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-if-none-match-replaces-a-plain-file](bug-linked-if-none-match-replaces-a-plain-file.md) | On versitygw, a write with `If-None-Match: *` replaced a file that a program had put there |
 | [linked-interrupted-declaration](bug-linked-interrupted-declaration.md) | A change of immutable prefixes that was interrupted skipped its wait, and a gateway served a stale object |
 | [linked-join-outlasts-its-lock](bug-linked-join-outlasts-its-lock.md) | On versitygw, a slow Complete whose gateway had died revived a key that was deleted since |
+| [linked-large-version-holds-up-other-keys](bug-linked-large-version-holds-up-other-keys.md) | While versitygw saved a large version, a failed PUT of another key waited, and revived that key |
 | [linked-large-version-outlasts-its-lock](bug-linked-large-version-outlasts-its-lock.md) | On versitygw, a failed change of a large versioned object undid a later one |
 | [linked-last-byte-outlives-a-pause](bug-linked-last-byte-outlives-a-pause.md) | A gateway that was paused for longer than its lock could still complete a linked PUT |
 | [linked-late-abort](bug-linked-late-abort.md) | A linked Abort or Complete that had failed took away a later, acknowledged part |
@@ -313,10 +316,6 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-malformed-tags](bug-linked-malformed-tags.md) | On versitygw, a malformed document of tags removed a linked object's tags |
 | [linked-missing-bucket](bug-linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
 | [linked-move-behind-one-address](bug-linked-move-behind-one-address.md) | When a link was given another tenant's credentials in a rolling restart, writes through the old gateways stayed behind |
-| [linked-outdated-spelling-takes-the-link](bug-linked-outdated-spelling-takes-the-link.md) | After a move, a gateway with another spelling of the old endpoint took the link back for all |
-| [linked-stale-alias-hides-a-move](bug-linked-stale-alias-hides-a-move.md) | A name that a link had once used, and that had followed the data, hid its move |
-| [linked-large-version-holds-up-other-keys](bug-linked-large-version-holds-up-other-keys.md) | While versitygw saved a large version, a failed PUT of another key waited, and revived that key |
-| [linked-equal-changes-meet-a-snapshot](bug-linked-equal-changes-meet-a-snapshot.md) | Equal changes of a large versioned key got SlowDown at once |
 | [linked-move-through-a-symbolic-link](bug-linked-move-through-a-symbolic-link.md) | On versitygw, a move of a linked object into a folder that is a symbolic link to its own lost it |
 | [linked-move-to-another-spelling](bug-linked-move-to-another-spelling.md) | On versitygw, a move of a linked object to another spelling of its key lost it |
 | [linked-name-is-created-during-a-rollout](bug-linked-name-is-created-during-a-rollout.md) | While a link was rolled out, a gateway that lacked it created a bucket of that name |
@@ -350,6 +349,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-versions-of-one-second](bug-linked-versions-of-one-second.md) | A linked read mixed two versions of one second, or stayed stale |
 | [linked-wait-and-election-add-up](bug-linked-wait-and-election-add-up.md) | A change of a locked linked key stalled for a little over 3 s across an election |
 | [linked-young-read-differs](bug-linked-young-read-differs.md) | A read of a linked object under two seconds old got other answers than a later one |
+| [listing-keeps-its-turn](bug-listing-keeps-its-turn.md) | After six listings of buckets that had been made anew, a gateway refused all listings |
 | [listing-renames-a-key](bug-listing-renames-a-key.md) | A listing renamed a key with a control character, and its next page skipped others |
 | [listing-waits-behind-its-own-prefix](bug-listing-waits-behind-its-own-prefix.md) | A listing waited behind a crowd that listed the same prefix |
 | [listings-exhaust-memory](bug-listings-exhaust-memory.md) | Many listings at once take a gateway or a member past any memory limit |

@@ -41,6 +41,8 @@ type Salvager struct {
 	lostCommands bool
 	// lacksRecords says that the checkpoint was not whole.
 	lacksRecords bool
+	// keepsReplaced says that an entry may be of another history, with nothing to show it.
+	keepsReplaced bool
 
 	// What the surviving commands have shown. The maps with string keys use those of the catalog.
 	seenAlive map[object.BucketRef]uint64 // the last entry after which a writer used the bucket
@@ -193,6 +195,9 @@ func (r *Salvager) Skip(e Entry) {
 		r.noteDropped(current(command.Op), nil)
 	}
 }
+
+// KeepReplaced makes a stray of every version that a later entry replaces or deletes.
+func (r *Salvager) KeepReplaced() { r.keepsReplaced = true }
 
 // SetAside is Skip for an entry that may well have counted. The versions that it brings become strays.
 func (r *Salvager) SetAside(ctx context.Context, e Entry) error {

@@ -25,6 +25,9 @@ type rejudged struct {
 func (o rejudged) apply(s *state) error {
 	r := o.salvager
 	op := current(o.Op)
+	if bucket, key := target(op); r.keepsReplaced && key != "" {
+		r.noteStray(s, bucket.Name, key, s.get(versionKey(bucket.Name, key))) // Strays drops it if it stays
+	}
 	var err error
 	if r.lost == 0 {
 		err = s.perform(o.command)

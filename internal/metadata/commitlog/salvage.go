@@ -208,10 +208,12 @@ func unbrokenRuns(entries []catalog.Entry) (runs [][]catalog.Entry) {
 //
 // An entry of another history, in the place of a lost one, breaks the chain too. It is taken up again at
 // the next older mark. The entries in between may belong to either history, so their bytes are set aside.
+// So may that mark, and therefore no version that is replaced from then on is given up.
 func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mark) error {
 	head := s.salvager.Head()
 	last := run[len(run)-1]
-	if len(s.Lost) == 0 && known.contradicts(head.Position, run) != nil {
+	mixed := len(s.Lost) == 0 && known.contradicts(head.Position, run) != nil
+	if mixed {
 		s.Lost = append(s.Lost, fmt.Sprintf("an entry up to %s, in whose place there is another", numbered(logPrefix, known.number)))
 	}
 	anchor := s.lastMarkedIn(run)
@@ -228,25 +230,37 @@ func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mar
 	}
 	counted := anchor.chainThrough(run, s.marked)
 	mayBeVoid := guessed && len(counted) <= defaultDepth
-	tip := head.Hash
+	mixed = mixed || isBroken(run, counted)
+	if mixed {
+		s.salvager.KeepReplaced()
+	}
 	for _, e := range run {
 		var err error
 		switch {
 		case counted[e.Number]:
 			err = s.salvager.Apply(ctx, e, mayBeVoid)
-		case e.Previous == tip && e.Number <= anchor.number:
+		case mixed:
 			err = s.salvager.SetAside(ctx, e)
 		default:
 			s.salvager.Skip(e)
-			continue
 		}
 		if err != nil {
 			return err
 		}
-		tip = e.Hash
 	}
 	s.number = last.Number
 	return nil
+}
+
+// isBroken reports whether the counted entries form more than one chain.
+func isBroken(run []catalog.Entry, counted map[uint64]bool) bool {
+	chain := slices.DeleteFunc(slices.Clone(run), func(e catalog.Entry) bool { return !counted[e.Number] })
+	for i := 1; i < len(chain); i++ {
+		if chain[i].Previous != chain[i-1].Hash {
+			return true
+		}
+	}
+	return false
 }
 
 // lastMarkedIn returns the zero mark if no entry has one.

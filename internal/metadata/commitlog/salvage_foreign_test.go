@@ -1,16 +1,21 @@
 package commitlog_test
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"testing"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 )
 
 // commitOverlaid commits a write whose entry is then replaced with that of another history.
-func (s script) commitOverlaid(key string) {
+func (s script) commitOverlaid(key string) catalog.Entry {
 	other := catalog.Entry{Number: s.head.Number + 1, Previous: s.head.Hash, Commands: []catalog.Command{{Op: s.put("before")}}}
 	s.commit(key, s.put(key))
 	s.objects[entryKey(other.Number)] = other.Seal()
+	return other
 }
 
 func TestSalvageKeepsTheMarkedEntriesBeforeOneOfAnotherHistory(t *testing.T) {
@@ -68,4 +73,43 @@ func TestSalvageGivesNoFormerOwnersIncarnationToAnother(t *testing.T) {
 			t.Errorf("without entries %v, %s has the incarnation that %s had", lost, b.Owner, former.Owner)
 		}
 	}
+}
+
+func TestSalvageSetsAsideAWriteBetweenTwoEntriesOfAnotherHistory(t *testing.T) {
+	s := newScript(t)
+	s.mark()
+	s.commitOverlaid("overlaid")
+	s.commit("between", s.putBytes("between"))
+	s.commitOverlaid("overlaid")
+	s.commit("after", s.put("after"))
+	s.mark()
+	if o := s.lose(); len(o.report.Kept) != 1 || len(o.report.Discarded) > 0 {
+		o.fail("kept %v, and discarded %v", o.report.Kept, o.report.Discarded)
+	}
+}
+
+// mixedWithMarks salvages what a sync without --delete leaves: an entry of another history, with its mark.
+func mixedWithMarks(t *testing.T) outcome {
+	s := newScript(t)
+	s.commit("before", s.putBytes("before"))
+	s.mark()
+	other := s.commitOverlaid("overlaid")
+	s.objects[fmt.Sprintf("marks/%020d-%x", math.MaxUint64-other.Number, other.Hash)] = nil
+	s.commit("after", s.put("after"))
+	s.mark()
+	return s.lose()
+}
+
+func TestSalvageKeepsTheVersionThatAMarkedEntryOfAnotherHistoryReplaces(t *testing.T) {
+	if o := mixedWithMarks(t); len(o.report.Discarded) > 0 {
+		o.fail("discarded %v", o.report.Discarded)
+	}
+}
+
+func TestSalvageAppliesNoEntryOfAnotherHistory(t *testing.T) {
+	var failure error
+	if o := mixedWithMarks(t); o.got["a/before"] != o.want["a/before"] {
+		failure = errors.New("the key has the other history's version")
+	}
+	knownissue.Expect(t, "bug-salvage-mixes-two-histories.md", failure)
 }
