@@ -137,6 +137,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [gateway-that-stores-only-small-segments-stays](bug-gateway-that-stores-only-small-segments-stays.md) | A gateway that can store only small segments stays ready |
 | [hung-upload-delays-the-recovery](bug-hung-upload-delays-the-recovery.md) | After large uploads alone have hung for 30 s, large writes fail for 25 s more |
 | [key-taken-but-absent](bug-key-taken-but-absent.md) | A key that the server had taken, but did not have, stopped the log for good |
+| [last-member-with-a-wrong-list-stays](bug-last-member-with-a-wrong-list-stays.md) | Of three members that are given another number of servers, the last does not exit |
 | [lease-lost-in-a-pause](bug-lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
 | [linked-large-put-loses-a-race](bug-linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
 | [linked-lost-complete-keeps-a-key-unremembered](bug-linked-lost-complete-keeps-a-key-unremembered.md) | After a Complete had lost its answer, its linked key was never remembered under an immutable prefix |
@@ -153,6 +154,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [not-modified-since-a-time-of-the-clients-own](bug-not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
 | [old-kernel-stalls-a-reader](bug-old-kernel-stalls-a-reader.md) | Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s |
 | [reads-beyond-a-very-slow-bucket](bug-reads-beyond-a-very-slow-bucket.md) | Reads get SlowDown if the bucket cannot send each of them one row within 28 s |
+| [rebuild-right-behind-batch-deletes](bug-rebuild-right-behind-batch-deletes.md) | Right behind many batch deletes, a rebuild takes longer than the promised 20 s |
 | [repair-lists-every-object](bug-repair-lists-every-object.md) | After the loss of an entry with its copy, writes waited for a look at every recent object in turn |
 | [restart-after-the-return-from-a-copy](bug-restart-after-the-return-from-a-copy.md) | If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator |
 | [restart-ends-a-pin](bug-restart-ends-a-pin.md) | A restart of the gateways ended every pin |

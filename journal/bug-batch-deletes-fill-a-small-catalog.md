@@ -12,4 +12,4 @@ The first fix sent those one by one, and only if the catalog was full. The teste
 
 **Test.** `TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain` and `TestAnIdleCatalogDoesNotKeepTheRecordsOfManyDeletes` in `internal/store`, which fail without the fix, and `TestTheLogOfACatalogThatStaysFullComesToRest`.
 
-**Cost.** That many entries each time, and usually a checkpoint. They take about a minute and a half at 100 ms a commit, and until then a rebuild still loads those records. The room comes with the next compaction after that.
+**Cost.** That many entries each time, and usually a checkpoint. They take about a minute and a half at 100 ms a commit, and until then [a rebuild still loads those records](bug-rebuild-right-behind-batch-deletes.md). The room comes with the next compaction after that.

@@ -451,12 +451,12 @@ Seeds were drawn afresh, no run is left out, and the judge was not changed. A �
 | --- | --- | --- | --- |
 | `doubled` | P133 | 1004760435, 712948115; 636997761; 877160904† | **broken** twice. The control held, and so did the fixed build |
 | the same | | 900207333, 915019576, 664584417 | **failed**, and void: a syntax error, and twice the Completes were held for over 10 s and got 503. The last also ran salvage before the rebuild was stuck, and the trial now waits for that |
-| `cleanup` | P32, P38 | 271700849, 493714441† | **broken** twice: right behind 500 batches the rebuild took 38.3 s, and then 21.1 s on quiet cores, against 7 before them. That is what [the fix](bug-batch-deletes-fill-a-small-catalog.md) leaves. It is not mended |
+| `cleanup` | P32, P38 | 271700849, 493714441† | **broken** twice: right behind 500 batches the rebuild took 38.3 s, and then 21.1 s on quiet cores, against 7 before them. That is what [the fix](bug-batch-deletes-fill-a-small-catalog.md) leaves. It is [not mended](bug-rebuild-right-behind-batch-deletes.md) |
 | `large`, `crowd` | P61, P63 to P66 | 567791317, 829153692 | held. Beside the crowd the slowest request took 0.5 s |
 | `full`, `receipts` | P44 | 1023121426, 214799148 | held, with room after 543 and 515 s |
 | `astray` | P123 | 586377897, 787866493† | held |
 | `putback` | P124 | 580438918 | held. After the restore under running members and writers, the rebuild needed salvage |
-| `elsewhere` | P126 | 449261615 | **failed** in one line: of three members with another number of servers, two exit, and the third waits for them. The rest held |
+| `elsewhere` | P126 | 449261615 | **failed** in one line: of three members with another number of servers, two exit, and [the third waits for them](bug-last-member-with-a-wrong-list-stays.md). The rest held |
 | `late` | P129 | 369453139, 156723305 | held |
 | `moves`, `spellings` | P130, P131 | 563361086, 593892751 | held, the second on versitygw |
 | `collector` | P134 | 1040805623 | held. A small program stood in for `etcdctl` |
@@ -466,6 +466,8 @@ Seeds were drawn afresh, no run is left out, and the judge was not changed. A �
 **P100.** Two planted bugs were tried, and caught. `mayfly check --duration 100s --clients 24 --rate 150 --retries --parts --chores --late --up=--agents=2` (1879226483, 77,808 operations, 182 faults) **failed**:
 
 - Service returned 30.8 s after `blackout`, and 97 requests got 503 beyond the 20 s (P32). The rebuild took 16 s, and then members' requests to the bucket timed out for a while. The cause was not traced.
-- The search of one key ran out of time, and that is reported as "not linearizable". The key has at least 22 writes of unknown fate. A weaker check by hand found none of its 103 reads stale, so the history is undecided.
+- The search of one key ran out of time, and that is reported as "not linearizable". The key has at least 22 writes of unknown fate. A weaker check by hand found none of its 103 reads stale.
+  **It is linearizable.** A later search, depth first over the model's own 168 steps for `race/000036/2`, found an order of all 132 answered steps in which 5 of the 36 writes of unknown fate land.
+  That order was then replayed against each step's condition and its times. The checker is unchanged, so such a key can still fail a run.
 
 A reading of the commit log, the catalog, the collector and the store's multipart and read code gave nothing else. P137 to P139, the data path and the other trials were not looked at.

@@ -1304,3 +1304,11 @@ A second reader accepts it. A server shows no object after a delete, no demand h
 It now demands none. Its requests and its outage are the same.
 
 A second reader accepts it. The count is as exact, and the test fails if a gateway forgets what it has stored. That an answer is remembered, which the old count also showed, is now pinned by the two questions of `TestARestoredObjectIsNotJudgedByAnOlderOneThatStayed`.
+
+## A crowd of fast readers on a busy machine
+
+`TestACrowdOfReadersTakesTurnsAtWholeStripes` failed once under the race detector on overloaded cores, with 54 fetches of 40 stripes. Its readers take nothing until all have come, and then one at a time.
+If that takes 250 ms, they are a slow crowd, which is meant to get less than stripes. With a pause of 400 ms there, 18 were slow, and it failed with 52 and 61 fetches. With that pause and a `slowAfter` of an hour, it passed.
+
+It now runs on a fake clock, with the same readers, sizes, memory and exact count, and also demands that some wait in line. That clock allows no sockets, so the bytes come from the bucket and not from instances.
+The old test and the new both fail if every crowd counts as slow (62 fetches each), and if a fast stream's read-ahead is not raised to a stripe (78 to 105).

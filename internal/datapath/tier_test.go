@@ -246,33 +246,3 @@ func TestRangesOfAColdStripeShareOneFetch(t *testing.T) {
 	}
 	r.settle()
 }
-
-func TestACrowdOfReadersTakesTurnsAtWholeStripes(t *testing.T) {
-	const readers, size = 40, 2_600_000
-	o := usual()
-	o.memory = 128 << 20
-	r := newRig(t, o, slices.Repeat([]int64{size}, readers)...)
-	before := r.directory.lookups.Load()
-	var crowd sync.WaitGroup
-	opened := make(chan *datapath.Stream)
-	for i := range int64(readers) {
-		crowd.Go(func() {
-			s, err := r.Open(t.Context(), r.blobs, i*size, size, datapath.Intent{})
-			if err != nil {
-				t.Error(err)
-			}
-			opened <- s
-		})
-	}
-	r.eventually("all have come", func() bool { return r.Stats().Streams == readers })
-	for range readers {
-		s := <-opened
-		_, err := s.WriteTo(io.Discard)
-		r.must(errors.Join(err, s.Close()))
-	}
-	crowd.Wait()
-	if fetches := r.directory.lookups.Load() - before; fetches != readers {
-		t.Fatalf("%d fetches of %d stripes", fetches, readers)
-	}
-	r.settle()
-}

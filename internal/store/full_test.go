@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -52,6 +55,27 @@ func TestAnIdleCatalogDoesNotKeepTheRecordsOfManyDeletes(t *testing.T) {
 			t.Errorf("an empty store has %d records", records)
 		}
 	})
+}
+
+// It counts what the rebuild has stored, since that is what takes the time.
+func TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords(t *testing.T) {
+	records := 0
+	run(t, func(f fixture) {
+		f.deleteBatches(20)
+		rebuilt := catalog.New(memkv.New())
+		f.want(commitlog.Recover(f.t.Context(), rebuilt, f.Backing, 2), nil)
+		snapshot, err := rebuilt.Snapshot(f.t.Context())
+		f.want(err, nil)
+		f.want(snapshot.Records(f.t.Context(), func(catalog.Pair) error { records++; return nil }), nil)
+	})
+	if t.Failed() {
+		return
+	}
+	var failure error
+	if records > 10_000 {
+		failure = fmt.Errorf("the rebuild of an empty store has stored %d records", records)
+	}
+	knownissue.Expect(t, "bug-rebuild-right-behind-batch-deletes.md", failure)
 }
 
 func TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain(t *testing.T) {
