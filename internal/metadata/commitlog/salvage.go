@@ -38,6 +38,7 @@ type Salvaged struct {
 	taken    map[uint64]bool       // the numbers that have an entry, readable or not
 	claims   []catalog.Entry       // of earlier salvages
 	marked   map[catalog.Hash]bool // the hashes that some mark holds, and whose entries therefore counted
+	mixed    bool                  // some entries are of another history
 }
 
 // Discard is one blob that a key or its upload once had.
@@ -75,13 +76,24 @@ func Salvage(ctx context.Context, bucket backing.Bucket, vouched ...catalog.Crea
 }
 
 func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []string, vouched []catalog.Creation) (*Salvaged, error) {
-	s := &Salvaged{Lost: lost, bucket: bucket, catalog: catalog.New(memkv.NewWithoutHistory()), number: m.Position.Number}
-	if err := s.load(ctx, m, vouched); err != nil {
-		return nil, err
-	}
-	ofCheckpoint := len(s.Lost)
-	if err := s.replay(ctx); err != nil {
-		return nil, err
+	var s *Salvaged
+	var ofCheckpoint int
+	// Two histories may first show long after they have parted. Then the replay is repeated, and gives up no version.
+	for _, keepReplaced := range []bool{false, true} {
+		s = &Salvaged{Lost: lost, bucket: bucket, catalog: catalog.New(memkv.NewWithoutHistory()), number: m.Position.Number}
+		if err := s.load(ctx, m, vouched); err != nil {
+			return nil, err
+		}
+		ofCheckpoint = len(s.Lost)
+		if keepReplaced {
+			s.salvager.KeepReplaced()
+		}
+		if err := s.replay(ctx); err != nil {
+			return nil, err
+		}
+		if !s.mixed {
+			break
+		}
 	}
 	if _, err := checkWhole(ctx, bucket); errors.Is(err, ErrIncomplete) {
 		s.Lost = append(s.Lost, lastKeys()[0]+", and perhaps the log's last entries: if the bucket is being copied, let that end")
@@ -208,7 +220,6 @@ func unbrokenRuns(entries []catalog.Entry) (runs [][]catalog.Entry) {
 //
 // An entry of another history, in the place of a lost one, breaks the chain too. It is taken up again at
 // the next older mark. The entries in between may belong to either history, so their bytes are set aside.
-// So may that mark, and therefore no version that is replaced from then on is given up.
 func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mark) error {
 	head := s.salvager.Head()
 	last := run[len(run)-1]
@@ -231,9 +242,7 @@ func (s *Salvaged) replayRun(ctx context.Context, run []catalog.Entry, known mar
 	counted := anchor.chainThrough(run, s.marked)
 	mayBeVoid := guessed && len(counted) <= defaultDepth
 	mixed = mixed || isBroken(run, counted)
-	if mixed {
-		s.salvager.KeepReplaced()
-	}
+	s.mixed = s.mixed || mixed
 	for _, e := range run {
 		var err error
 		switch {

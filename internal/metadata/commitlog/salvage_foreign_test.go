@@ -113,3 +113,19 @@ func TestSalvageAppliesNoEntryOfAnotherHistory(t *testing.T) {
 	}
 	knownissue.Expect(t, "bug-salvage-mixes-two-histories.md", failure)
 }
+
+func TestSalvageKeepsWhatIsReplacedBeforeAGapIfTwoHistoriesShowBehindIt(t *testing.T) {
+	s := newScript(t)
+	s.commit("before", s.putBytes("before"))
+	s.mark()
+	s.commitOverlaid("overlaid")
+	lost := s.commit("lost", s.put("lost"))
+	s.commit("between", s.put("between"))
+	s.mark()
+	s.commitOverlaid("overlaid")
+	s.commit("after", s.put("after"))
+	s.mark()
+	if o := s.lose(lost); len(o.report.Discarded) > 0 {
+		o.fail("discarded %v", o.report.Discarded)
+	}
+}
