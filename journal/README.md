@@ -344,6 +344,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-slow-upload](bug-linked-slow-upload.md) | A linked upload failed if its client was slow, or the server joined its parts in silence |
 | [linked-stale-alias-hides-a-move](bug-linked-stale-alias-hides-a-move.md) | A name that a link had once used, and that had followed the data, hid its move |
 | [linked-truncated-object](bug-linked-truncated-object.md) | A write that Mayfly refused left a truncated object in a linked bucket |
+| [linked-twin-in-a-large-folder](bug-linked-twin-in-a-large-folder.md) | On versitygw, a copy over an equal file in a large folder was refused |
 | [linked-unmodified-since](bug-linked-unmodified-since.md) | `If-Unmodified-Since` let a later linked version of the same second pass |
 | [linked-unread-answers](bug-linked-unread-answers.md) | Clients that did not read their answers took every place for linked requests |
 | [linked-unreadable-condition](bug-linked-unreadable-condition.md) | A condition that could not be read deleted or replaced a linked object |

@@ -62,15 +62,29 @@ func (b *Bucket) checkBothListed(ctx context.Context, one, other string) error {
 		shared = withoutLastRune(shared)
 	}
 	for _, key := range []string{one, other} {
-		listed, _, err := b.listKeys(ctx, object.Query{Prefix: shared, After: withoutLastRune(key), Limit: object.MaxPage})
+		listed, err := b.isListed(ctx, shared, key)
 		if err != nil {
 			return err
 		}
-		if !slices.Contains(listed, key) {
+		if !listed {
 			return Refusal{http.StatusBadRequest, "InvalidRequest", "The linked bucket takes both keys for the same object."}
 		}
 	}
 	return nil
+}
+
+func (b *Bucket) isListed(ctx context.Context, prefix, key string) (bool, error) {
+	for after := withoutLastRune(key); ; {
+		keys, truncated, err := b.listKeys(ctx, object.Query{Prefix: prefix, After: after, Limit: object.MaxPage})
+		if err != nil || !truncated {
+			return slices.Contains(keys, key), err
+		}
+		last := keys[len(keys)-1]
+		if last >= key || last <= after {
+			return slices.Contains(keys, key), nil
+		}
+		after = last
+	}
 }
 
 func withoutLastRune(text string) string {

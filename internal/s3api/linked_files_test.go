@@ -36,6 +36,29 @@ func TestALinkedObjectIsNotCopiedOntoItselfThroughASymbolicLink(t *testing.T) {
 	}
 }
 
+// Over a page of keys lie between "twin/shard_" and the target.
+func TestALinkedObjectIsCopiedOverItsTwinInALargeFolder(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/run/shard_2", "same").is("200")
+	c.do("PUT /refs/twin/shard_2", "same").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("Server", "VERSITYGW")
+		switch {
+		case r.URL.Query().Get("start-after") == "twin/shard_":
+			fmt.Fprint(w, "<ListBucketResult><IsTruncated>true</IsTruncated><Contents><Key>twin/shard_1999</Key></Contents></ListBucketResult>")
+		case r.Method == http.MethodHead && r.URL.Path == "/refs/twin/shard_2":
+			maps.Copy(w.Header(), c.direct.do("HEAD /refs/run/shard_2", "").header)
+			w.Header().Set("Server", "VERSITYGW")
+		default:
+			return false
+		}
+		return true
+	})
+	c.do("HEAD /refs/absent", "").is("404")
+	c.do("PUT /refs/twin/shard_2", "", "X-Amz-Copy-Source: /refs/run/shard_2").is("200")
+}
+
 // readAmidAPublication reads a key whose first GET finds the old file under the new ETag, as do the HEADs before it.
 func readAmidAPublication(t *testing.T, size int, age time.Duration) error {
 	c := newLinkRig(t)
