@@ -41,7 +41,7 @@ func TestALinkedObjectIsCopiedOverItsTwinInALargeFolder(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
 	c.do("PUT /refs/run/shard_2", "same").is("200")
-	c.do("PUT /refs/twin/shard_2", "same").is("200")
+	c.direct.do("PUT /refs/twin/shard_2", "same").is("200")
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 		w.Header().Set("Server", "VERSITYGW")
 		switch {
