@@ -120,6 +120,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [sixth-review](sixth-review.md) | What was wrong with the fixes for correctness? |
 | [seventh-review](seventh-review.md) | What was wrong with format 4, the confirmation of writes, and the fixes that followed? |
 | [eighth-review](eighth-review.md) | What was wrong with 20a6b0f, with format 5, and with the fixes that followed? |
+| [ninth-review](ninth-review.md) | What was wrong with 32b5cf1, with format 6, and with the last fixes? |
 | [constants](constants.md) | Which constants were measured, and what bounds the others? |
 | [one-of-each](one-of-each.md) | Which copies of one idea were joined, and where does a library not do the job? |
 | [layout](layout.md) | Where did each package and each word of the earlier entries go? |

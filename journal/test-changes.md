@@ -1312,3 +1312,5 @@ If that takes 250 ms, they are a slow crowd, which is meant to get less than str
 
 It now runs on a fake clock, with the same readers, sizes, memory and exact count, and also demands that some wait in line. That clock allows no sockets, so the bytes come from the bucket and not from instances.
 The old test and the new both fail if every crowd counts as slow (62 fetches each), and if a fast stream's read-ahead is not raised to a stripe (78 to 105).
+
+A second reader accepts it. What it guards is how memory is handed out, which does not depend on where the bytes come from, and the count is as exact.
