@@ -15,7 +15,9 @@ If every foreign entry lies just before a gap, nothing may show the mixture, and
 
 **What was tried.** To trust only the newest mark leaves the first kind out, and lost 35 versions in that case. To apply what is in doubt would apply the other history's writes. An entry could name its history, but no existing log does.
 
-**What a user can do.** Restore into an empty bucket. If a rebuild says that an entry is not the one that was applied, copy `log/` and `log-copies/` from the backup again, with `aws s3 cp --recursive`, before you think of salvage.
+**What a user can do.** Restore into an empty bucket. If a rebuild says that an entry is not the one that was applied, mend the restore before you think of salvage:
+stop every node, sync the backup again with `aws s3 sync --delete`, copy its `log/` and `log-copies/` with `aws s3 cp --recursive`, and start the nodes. That gives up the other history's writes.
+The copy alone is not enough. A rebuild that is under way goes on refusing, and so does a new one while the other history's later entries and marks are there.
 
 **Test.** `TestSalvageSetsAsideAWriteBetweenTwoEntriesOfAnotherHistory` and `TestSalvageKeepsTheVersionThatAMarkedEntryOfAnotherHistoryReplaces` in `internal/metadata/commitlog`, which fail without the fix.
 `TestSalvageAppliesNoEntryOfAnotherHistory`, beside them, is expected to fail.

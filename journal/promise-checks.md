@@ -471,3 +471,31 @@ Seeds were drawn afresh, no run is left out, and the judge was not changed. A â€
   That order was then replayed against each step's condition and its times. The checker is unchanged, so such a key can still fail a run.
 
 A reading of the commit log, the catalog, the collector and the store's multipart and read code gave nothing else. P137 to P139, the data path and the other trials were not looked at.
+
+## At 45f0e4d, after the last fixes
+
+A tenth tester, who wrote none of the store, made these runs two at a time, on eight cores. Other work shared those in runs 75 and 76, and may have in the rest. No run is left out, and neither the judge nor a trial was changed.
+**No run lost data or gave a wrong answer. Four of the six failed, on time or on a refusal.** Runs 79 and 80 repeat the seeds of 75 and 76, to see whether the shared cores were the cause. They did not settle that.
+
+| run | arguments | seed | calls | faults | load | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 75 | `110 --hold 3 --upgrade-from â€¦`: 32b5cf1, read back by 45f0e4d | 641474397 | 3,807 | 19 | 92 | before the upgrade: eight stalls of up to 7.3 s (**P21-25**), and a recovery of 21.6 s (**P32**) |
+| 76 | as run 74 | 59359462 | 4,877 | 35 | 75 | **P19-25**: a PUT through an agent got 503, and a linked Complete took 3.2 s |
+| 77 | `170 --wide --hold 3` | 790048977 | 12,607 | 43 | 50 | none |
+| 78 | `150 --wide --versitygw --skip lost-entry --hold 3 -- --https` | 653881851 | 12,792 | 43 | 63 | none |
+| 79 | as run 75 | 641474397 | 6,221 | 23 | 118 | before the upgrade, **P19-25**: four stalls of up to 3.4 s, a linked PUT's SlowDown beside a gateway without the bucket, and an `HTTPClientError` like that of run 74 |
+| 80 | as run 76 | 59359462 | 7,540 | 38 | 93 | **P21-25**: ten writes took 3.1 to 5.0 s, beside a leader without the bucket and then a skewed clock |
+
+Just before the 503 of run 76, two gateways and a member timed out on a bucket that had no fault. The stalls of runs 79 and 80, which ran side by side, all came between their 97th and 122nd seconds.
+Both point to the busy machine, but neither proves it, and no stall was traced. They look like [the known ones](bug-full-cores-stall-requests.md).
+
+**Nineteen trials ran once each, up to six at a time, and all held:** `doubled` (510257794), `late` (49589018), `moves` (341807676), `history` (737158793), `operate` (194666411), `access` (685701270), `astray` (212773577),
+`spellings` on versitygw (29029055), `restarts` (116314770), `lifecycle` (149158765), `tickets` (266563826), `garbage` (476368943), `careless` (633567768), `twins` (657680166), `stutter` (40750336), `putback` (649327408),
+`collector` (16879061), `settings` (930330170) and `limits` (988703654). The others were not repeated, among them `cleanup` and `elsewhere`, which failed last time. Nothing here looked at P38, P98, P100 or P137 to P139.
+
+**The last fixes were attacked at b2b8238,** with scripts of their own. Six runs of those were void: four shared folders, and two stopped at the script's own assertion. One more could not send `If-Match` at first.
+
+- [Salvage discarded a version](bug-salvage-mixes-two-histories.md) that a foreign entry had replaced just before a gap, in both runs that had such an entry. With dc4a536 it was kept, in three of three.
+- That entry's advice failed in seven runs of eight: in six under running members, and in one after a sync without `--delete`. As it now stands it held in three of three.
+- These held: eleven kinds of request to a bucket that was made anew, seven times each; 28 uploads whose beginnings were lost, through salvage; 63 starts of gateways while versitygw was killed or paused;
+  and the first cases of the listing's turn, of the medium Completes and of the restored claim of encryption.
