@@ -499,3 +499,24 @@ Both point to the busy machine, but neither proves it, and no stall was traced. 
 - That entry's advice failed in seven runs of eight: in six under running members, and in one after a sync without `--delete`. As it now stands it held in three of three.
 - These held: eleven kinds of request to a bucket that was made anew, seven times each; 28 uploads whose beginnings were lost, through salvage; 63 starts of gateways while versitygw was killed or paused;
   and the first cases of the listing's turn, of the medium Completes and of the restored claim of encryption.
+
+### The soak, and the old cases
+
+Each cluster had eight cores, and the soak's arguments were those of the last one. They ran beside the suite, the recorder or the planted bugs, and the host took up to 41 % of the processors' time.
+**No run lost data or gave a wrong answer, and every run failed on stalls.** The three fresh seeds at 5348f97 checked 1,864,950 operations, which is short of the two million that were meant.
+
+| commit | seed | operations | faults | highest load | stalls of over 3 s | other violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| b2b8238 | 81904730 | 703,052 | 831 | 152 or more | 98, all within 57 s in which every kind of request was slow | none |
+| 5348f97 | 118926945 | 608,813 | 1,073 | 247 | 485, of up to 8.3 s | none |
+| 5348f97 | 688702903 | 642,208 | 980 | 288 | 87, of up to 6.2 s | none |
+| 5348f97 | 525963129 | 613,929 | 810 | 288 | 165, of up to 6.3 s | one write got an agent's 503: no gateway had answered |
+| 5348f97 | 41031, with its own arguments | 239,834 | 474 | 288 | 388, of up to 9.9 s | 50 such writes |
+
+They look like [stalls](bug-full-cores-stall-requests.md) and [refusals](bug-full-cores-fail-requests.md) on full cores, but none was traced, and no run was repeated on a quiet machine. So **nothing shows that the bound of 3 s holds in a soak of this code.**
+About two thirds were of linked keys, whose changes now take more steps. The soak of 2078e26 had no such stall, at a load of 140. Seeds 41018, 10048 and 9718 were not repeated.
+
+At b2b8238, 163 of the 170 reproductions of the bugs that were known at ced245f held. The four that no longer fit are as before. Three failed on time, on cores that were shared with other clusters: a batch of deletes took 4.0 s,
+a PUT beside stalled uploads stalled for 4.3 s, and one case could not send its PUTs in time. Run once more, at 5348f97 on a quiet machine, those three held. There 29 of the 32 older cases held, and three need a lost entry, as before.
+
+`make planted` was stopped for lack of time, when it had caught six bugs and **missed one**: the stale linked read from a lookup that is kept for 200 ms, at a load of 288. Run once more at a load of 37, it caught that too. The text of every bug is still in the code. `make large-catalog` was not repeated.
