@@ -63,8 +63,8 @@ refused for its age and waited again, up to 4.9 s in all, which failed another t
 
 ## What remains
 
-This is the list as it was then. [The direct client](bug-late-write-of-a-direct-client.md), [the late copy and DeleteBucket](bug-late-copy-and-late-delete-bucket.md) and
-[the lost races](bug-racing-writers-are-refused.md) have been mended since.
+This is the list as it was then. [The direct client](bugs/late-write-of-a-direct-client.md), [the late copy and DeleteBucket](bugs/late-copy-and-late-delete-bucket.md) and
+[the lost races](bugs/racing-writers-are-refused.md) have been mended since.
 
 - **A client that comes directly cannot be asked.** The gateway asks the kernel instead whether the client has closed the connection, and an SDK that times
   out does close it. If that news does not arrive, because the network between them is cut or a proxy keeps the connection open, the write counts as wanted. It

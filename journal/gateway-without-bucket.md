@@ -30,5 +30,5 @@ Nearly all those reads came from memory. So one more run, of 20 s with seed 6251
 
 ## What remains
 
-A gateway that had lost both the bucket and the other gateways stayed ready, and so did one whose writes vanished. [Both are fixed](bug-gateway-whose-writes-vanish.md).
+A gateway that had lost both the bucket and the other gateways stayed ready, and so did one whose writes vanished. [Both are fixed](bugs/gateway-whose-writes-vanish.md).
 The lab has no fault that refuses one gateway, so that case has only a unit test.

@@ -37,7 +37,7 @@ e720583 is kept in `catalog/testdata`, and must give the same records, byte for 
 
 ## What it does not do
 
-Conditions that name a version by its date [have been mended since](bug-condition-by-date-takes-a-later-version.md).
+Conditions that name a version by its date [have been mended since](bugs/condition-by-date-takes-a-later-version.md).
 
 - **The date rises or stands still; it does not rise with every version.** After a write through a gateway that is ten minutes
   fast, the key's date stands still for ten minutes, and gets no 304. A gateway that is over 15 minutes off refuses signed requests,
@@ -45,7 +45,7 @@ Conditions that name a version by its date [have been mended since](bug-conditio
 - `If-Unmodified-Since` on a read, and `x-amz-if-match-last-modified-time`, still compare whole seconds, as on S3. Being strict there
   would give 412 to a client that quotes the current version's own date, and nothing that it could do would help. On a write,
   `If-Unmodified-Since` is refused with 501.
-- A client that quotes its own clock, and not a date that it was given, could get a stale 304 if the writer's clock was behind. [The bucket's clock is now a second witness](bug-one-wrong-clock.md).
+- A client that quotes its own clock, and not a date that it was given, could get a stale 304 if the writer's clock was behind. [The bucket's clock is now a second witness](bugs/one-wrong-clock.md).
 
 ## Testing it with wrong clocks
 

@@ -50,7 +50,7 @@ There was no election or handover, and lookups stayed quick, but each commit too
 ## What is still possible
 
 - A mark that was due just as the leader lost the bucket is written by its successor, about a second later. If the whole catalog and that entry are lost within that second, the loss is not noticed.
-- A trial wrote under `probe/`, so a member that was refused only `log/` passed it. [That is fixed](bug-leader-refused-only-the-log.md).
+- A trial wrote under `probe/`, so a member that was refused only `log/` passed it. [That is fixed](bugs/leader-refused-only-the-log.md).
 - A leader whose bucket is much slower than the others', but still answers some write every 0.4 s and within 2 s, keeps the leadership.
 
 ## A wrong guess

@@ -24,7 +24,7 @@ cluster, one run). Four requests a second are $1.73 a day at list prices. `markE
 The appender has since moved into [the catalog's leader](appender.md), and dies with the catalog. So the gateway that sent a commit now writes a
 spare mark if the catalog does not answer 400 ms later.
 
-**What cannot be known.** (Now that [each entry has a copy](bug-last-entry-lost-without-a-mark.md), this takes the loss of both.) An entry has no mark for up to 250 ms, plus the time of one or two PUTs. Suppose that in this window the process that
+**What cannot be known.** (Now that [each entry has a copy](bugs/last-entry-lost-without-a-mark.md), this takes the loss of both.) An entry has no mark for up to 250 ms, plus the time of one or two PUTs. Suppose that in this window the process that
 owes the mark is killed, that the whole catalog is lost before the next leader's check writes the mark, and that the bucket then loses that very entry. The rebuild
 takes it for a write that never landed, and serves without it. Two of the three faults are not enough, and a gateway that stops on SIGTERM
 writes its last mark first. If the bucket loses the tail of the log *and* its marks, as when it is put back from a backup, nothing in it can tell either.

@@ -12,7 +12,7 @@ So memory should go to small objects, and large ones should make their trips at 
 
 ## What was built
 
-*Tails [are no longer left in the bucket](bug-hot-tail-stays-in-the-bucket.md). The figures below were taken while they were.*
+*Tails [are no longer left in the bucket](bugs/hot-tail-stays-in-the-bucket.md). The figures below were taken while they were.*
 
 | mechanism | where | what it does |
 | --- | --- | --- |
@@ -163,7 +163,7 @@ machine's cores were full, so nothing was changed for it. At 10 MB in ten ranges
 - **A gateway holds more.** One cold download keeps up to 320 MiB in flight. Read-ahead across ranges stops when half the memory
   for reading is in use, and what nobody comes for is dropped after 1.8 s. `mayfly_read_ahead_unused_bytes_total` counts it.
 - Each range of a large download asks the shard's owner one more question, or up to three if its ranges are spread.
-- Recovery passed its budget in two of the four days, for a second at least. [A cause was found later](bug-recovery-passes-its-budget.md).
+- Recovery passed its budget in two of the four days, for a second at least. [A cause was found later](bugs/recovery-passes-its-budget.md).
 - Parts of several stripes each, such as 64 MiB, are taken to be nearer the start than they are. They are kept longer than need be.
 
 ## Wrong guesses

@@ -57,7 +57,7 @@ No fault lasted over 15 s. Nor did they cut a client's packets, flip bits on the
 ## After the fixes
 
 A second tester made these runs, on six cores that the project's whole test suite shared at times. *Load* is as above. No run was repeated on the same product, and none is left out.
-**No run lost data.** Apart from note 6, the only wrong answer was [a known one](bug-linked-unmodified-since.md), which is n below.
+**No run lost data.** Apart from note 6, the only wrong answer was [a known one](bugs/linked-unmodified-since.md), which is n below.
 
 | run | commit | arguments | seed | calls | faults | load | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -74,11 +74,11 @@ Runs 20 and 21 are on the final product. From run 16 on, no promise was broken i
 
 | | promise | what was seen | |
 | --- | --- | --- | --- |
-| n | P4 | A linked read with `If-Unmodified-Since` got another version. In every case both versions had the same second. | [fixed later](bug-linked-unmodified-since.md) |
-| o | P34 | A write of a locked linked key made its gateway panic, and the client's retries reached the others. | new, and [fixed](bug-locked-key-crashes-gateways.md) in 187a9c1 |
-| p | P28 | With the bucket cut off, a copy from an own bucket to a linked one got its 503 after 18 s. At ced245f that took 8 s. | new, and [fixed](bug-copy-is-refused-late.md) in 6c4d01d |
+| n | P4 | A linked read with `If-Unmodified-Since` got another version. In every case both versions had the same second. | [fixed later](bugs/linked-unmodified-since.md) |
+| o | P34 | A write of a locked linked key made its gateway panic, and the client's retries reached the others. | new, and [fixed](bugs/locked-key-crashes-gateways.md) in 187a9c1 |
+| p | P28 | With the bucket cut off, a copy from an own bucket to a linked one got its 503 after 18 s. At ced245f that took 8 s. | new, and [fixed](bugs/copy-is-refused-late.md) in 6c4d01d |
 | q | P25 | Changes of contested linked keys stalled for 3.0 to 3.4 s while a member was stopped. | not explained; it may be the load |
-| r | P24, P35 | A paused agent held up others' changes of its linked keys for 10 s. The judge has no limit for that stall. It saw only that a 412 or 404 then came in the body of a 200, which boto3 shows as a 500. In run 20 a gateway without the bucket held them up for 6.9 s. | new, and [fixed later](bug-faulty-node-holds-linked-keys.md) |
+| r | P24, P35 | A paused agent held up others' changes of its linked keys for 10 s. The judge has no limit for that stall. It saw only that a 412 or 404 then came in the body of a 200, which boto3 shows as a 500. In run 20 a gateway without the bucket held them up for 6.9 s. | new, and [fixed later](bugs/faulty-node-holds-linked-keys.md) |
 
 4. The judge also reported hundreds of failed requests, 71 missing or false lines of the access log, and two broken linked downloads. They were put down to the crashes, and not examined one by one.
 5. One part also failed inside its client after 2 ms, just as the upload's other part had used up its retries. That is probably boto3's own cancellation.
@@ -109,7 +109,7 @@ Each command is `mayfly check --seed SEED --clients 32 --rate 200 --up=--agents=
 
 ## The reproductions of the known bugs
 
-At 8bc2ac9, one run of all 170 reproductions of the bugs that were known at ced245f gave 167 that hold. One shows [the tail of a hot object](bug-hot-tail-stays-in-the-bucket.md), which is open.
+At 8bc2ac9, one run of all 170 reproductions of the bugs that were known at ced245f gave 167 that hold. One shows [the tail of a hot object](bugs/hot-tail-stays-in-the-bucket.md), which is open.
 The other two [no longer fit](test-changes.md#two-reproductions-from-the-list-of-bugs-that-no-longer-fit).
 
 ## At 11bfd11, and while format 4 was landing
@@ -138,10 +138,10 @@ No run of the recorder was repeated, none was void, and none is left out. All we
 | | promise | what was seen | |
 | --- | --- | --- | --- |
 | n | P4 | As above. In runs 22 to 29 both versions always had the same second; run 31's case was not looked at. | known; not seen from 4e03944 on |
-| s | P21, P25, P35 | Changes of contested linked keys took over 3 s, and 5.5 s in the longest that was read. Some waited behind a faulty node, some were batches with a locked key, and some had begun before any fault was near. Only a sample was read. | in part [known](bug-faulty-node-holds-linked-keys.md) |
-| t | P28 | With the bucket cut off, linked changes that waited in a key's line got their 503 after up to 22 s. | [known](bug-linked-delete-outwaits-an-outage.md); not seen in run 33, after 71897d1 |
+| s | P21, P25, P35 | Changes of contested linked keys took over 3 s, and 5.5 s in the longest that was read. Some waited behind a faulty node, some were batches with a locked key, and some had begun before any fault was near. Only a sample was read. | in part [known](bugs/faulty-node-holds-linked-keys.md) |
+| t | P28 | With the bucket cut off, linked changes that waited in a key's line got their 503 after up to 22 s. | [known](bugs/linked-delete-outwaits-an-outage.md); not seen in run 33, after 71897d1 |
 | u | P24, P58 | Just as a linked bucket stopped refusing a gateway, a request there got 403, once through an agent. A second question had passed, and so the first answer was believed. A script of its own showed it at 2523d7b, in one of two runs with 120 refusals, and in neither of two with ten. | new |
-| v | P22, P52 | A linked download through an agent broke off when its key was replaced while its gateway was cut off from its clients. | [known](bug-linked-overwrite-breaks-download.md) |
+| v | P22, P52 | A linked download through an agent broke off when its key was replaced while its gateway was cut off from its clients. | [known](bugs/linked-overwrite-breaks-download.md) |
 
 7. A listing showed a temporary file of versitygw's, as in note 2.
 8. The judge also reported 501 for every PutObjectTagging of a linked key. The lab's object server has no tags, so the recorder now sends those only to versitygw.
@@ -161,7 +161,7 @@ No object was over 40 MiB. Between 50 and 635 linked changes were held up in eac
 
 | aim | on the real programs | result |
 | --- | --- | --- |
-| e7f27bb, turns that the bucket leaves unanswered | The bucket stalls in mid-answer on one download's ten ranges. | **Other cold reads waited 26.5 s**, twice. [Fixed](bug-object-stalls-in-mid-answer.md) in a49a8bf; one run at e175e0a held. |
+| e7f27bb, turns that the bucket leaves unanswered | The bucket stalls in mid-answer on one download's ten ranges. | **Other cold reads waited 26.5 s**, twice. [Fixed](bugs/object-stalls-in-mid-answer.md) in a49a8bf; one run at e175e0a held. |
 | Leases of an agent's downloads | Two of three gateways die and stay dead, and the keys are replaced. The agent is not paused. | **4 and 5 of 12 downloads broke**, in two of three runs (P22, P46). Three runs with one death, and one with no replacement, held. So did three of the whole case after 8d4732f. Seven more runs are void: the script failed to start, was too short, or had a race that looked like a break. |
 | 5461d80, prefixes that take turns | Four crowds of 300 listings, of which most hang up and the rest never read, once beside a paused majority. | No turn leaked, and a small listing was served beside them. |
 | 0e380df, a linked PUT's ETag | PUTs of 1 to 100 MiB over plain files of versitygw with `--default-etag`, by HTTP and HTTPS. | All succeeded. Through a proxy that takes the body whole and loses the early answer some got 503, as a write of unknown fate must. |
@@ -189,10 +189,10 @@ Seeds were drawn afresh, and no run is left out. The judge was not changed. **No
 
 | | promise | what was seen | |
 | --- | --- | --- | --- |
-| w | P101 | After a rebuild, all linked changes were refused for 80 s, because the gateways had restarted meanwhile. A script of its own gave 77 s twice, and 44 s without the restart. | new, and [fixed](bug-linked-lock-outlasts-restarts.md) in 6a26084 |
+| w | P101 | After a rebuild, all linked changes were refused for 80 s, because the gateways had restarted meanwhile. A script of its own gave 77 s twice, and 44 s without the restart. | new, and [fixed](bugs/linked-lock-outlasts-restarts.md) in 6a26084 |
 | x | P21, P25, P35 | Writes took 3.0 to 4.7 s, and succeeded or got a right 412. Five were PUTs of 14 or 42 MB, and three changed contested linked keys. Those of run 43 ended 1.9 s after the fault. | not explained; probably the full cores, since run 47 had none |
-| y | P119 | A write that got 503 was in no gateway's log. | new, and [fixed](bug-refusal-is-not-logged.md) in 58ec108 |
-| z | P66 | Beside 1,000 stalled readers of 5,000 parts, an agent had 259 MB resident, where 256 are allowed. | [had been fixed](bug-many-parts-exhaust-memory.md); seen once, and not explained |
+| y | P119 | A write that got 503 was in no gateway's log. | new, and [fixed](bugs/refusal-is-not-logged.md) in 58ec108 |
+| z | P66 | Beside 1,000 stalled readers of 5,000 parts, an agent had 259 MB resident, where 256 are allowed. | [had been fixed](bugs/many-parts-exhaust-memory.md); seen once, and not explained |
 
 12. A linked DELETE got SlowDown behind a copy that was under way when a gateway lost the bucket. That copy ended with 404, so it is the case of note 11.
 
@@ -230,11 +230,11 @@ These ran at 903f015, on a machine whose load average reached 146. Each command 
 | --- | --- | --- | --- | --- |
 | 923561903 | `--duration 12m --late --up=--tls --up=--https` | 478,313 | 371 | **failed**, in one episode; see below |
 | 10048 | [its own](fourth-round-check.md#a-backlog-beside-a-linked-bucket) | 127,431 | 7 | passed, with 91 % of a slow bucket |
-| 41018 | the same | 131,390 | 7 | **failed**: one linked read through an agent [stalled](bug-full-cores-stall-requests.md) for 3.00 s beside a paused gateway, at a load of 90. 93 % of a slow bucket |
+| 41018 | the same | 131,390 | 7 | **failed**: one linked read through an agent [stalled](bugs/full-cores-stall-requests.md) for 3.00 s beside a paused gateway, at a load of 90. 93 % of a slow bucket |
 
 All 32 violations of the first were of linked changes, in or just after `long-backing-hangs`:
 
-- One PUT [had no answer for 30 s](bug-linked-change-hangs-in-sum.md), which broke two rules.
+- One PUT [had no answer for 30 s](bugs/linked-change-hangs-in-sum.md), which broke two rules.
 - Two copies ended after 15 s with SlowDown in the body of a 200, as S3's long copies may. The checker wants a 503 in an outage.
 - 28 changes got SlowDown in the 25 s after the fault. The one key that was looked at had a change of unknown fate before, which allows that. The checker does not count such a change if it ended with SlowDown.
 
@@ -266,11 +266,11 @@ These runs had five cores of a busy machine, which builds, unit tests and the li
 
 | product | seed | flags | operations | faults | load | result |
 | --- | --- | --- | --- | --- | --- | --- |
-| 20a6b0f | 923561903 | all kinds, `--only ^long-backing-hangs --duration 3m` | 59,413 | 7 | 85 | **failed**, with 27 violations. By [the new rules](test-changes.md#the-checkers-rules-for-locks-long-copies-wrong-clocks-listings-and-leases) four are left: two PUTs that [hung for 30 s](bug-linked-change-hangs-in-sum.md) |
+| 20a6b0f | 923561903 | all kinds, `--only ^long-backing-hangs --duration 3m` | 59,413 | 7 | 85 | **failed**, with 27 violations. By [the new rules](test-changes.md#the-checkers-rules-for-locks-long-copies-wrong-clocks-listings-and-leases) four are left: two PUTs that [hung for 30 s](bugs/linked-change-hangs-in-sum.md) |
 | 20a6b0f | 1 | `--only '^skew-by-days$' --expiring-keys --chores --linked --clients 16 --rate 60 --up=--agents=1`, two gateways | 9,800 | 3 | 73 | **failed**: two HEADs got 403 for their date, which passed for a refusal of their key. By the new rules it passes |
 | 20a6b0f | 290130105 | all kinds, `--duration 20m` | 430,679 | 601 | 152 | **failed**, with 788 violations and no wrong answer; see below |
 | 20a6b0f | 1 | `--idle --only '^long-gateway-pause$' --duration 20s --time-scale 120 --clients 8 --rate 30 --up=--agents=1 --up=--tls`, two gateways | 2,766 | 3 | 85 | passed, by the new rule. The killed agent's leases kept 338 MB for about half an hour, as long as its largest ticket lasts, and then the bucket was clean |
-| beeea80 | 41031 | `--clients 32 --rate 150 --up=--agents=2 --up=--tls --retries --parts --linked --expiring-keys --only '^(one-way-\|power-\|clients-)' --duration 9m` | 255,703 | 486 | 114 | **failed**: [three linked changes stalled](bug-linked-wait-and-election-add-up.md) for 3.02 to 3.41 s. No write was undone. These are the lab's versions of that seed's faults, on one machine |
+| beeea80 | 41031 | `--clients 32 --rate 150 --up=--agents=2 --up=--tls --retries --parts --linked --expiring-keys --only '^(one-way-\|power-\|clients-)' --duration 9m` | 255,703 | 486 | 114 | **failed**: [three linked changes stalled](bugs/linked-wait-and-election-add-up.md) for 3.02 to 3.41 s. No write was undone. These are the lab's versions of that seed's faults, on one machine |
 | f57680c | 243299635 | all kinds, `--duration 20m` | 634,021 | 799 | 143 | **failed**, with 20 violations of times and no wrong answer; see below |
 | f57680c | 101568324 | all kinds, `--chores --only '^long-gateway-cut$' --duration 40s` | 41,856 | 3 | 73 | passed. 52 % of all reads were striped, so the old demand would have held too |
 | f57680c | 1 | `--only '^cold-outage$' --time-scale 120 --clients 8 --rate 30`, two gateways | 3,582 | 4 | 48 | passed; the longest wait was 28.0 s |
@@ -279,18 +279,18 @@ In the first, the gateways' logs gave the reason for each linked SlowDown. The 5
 All 20 that the old rules blamed came within 60 s of one of the 55, on its key. The other three were two copies and a Complete that had been kept alive for over 10 s, and the access log had each as a 503.
 
 In seed 290130105, 29 violations were those two mistakes again. One was a third: a refusal took 10.1 s, of which the checker's own proxy had held the write for 4.
-The other 758 are true: 750 stalls of over 3 s beside one node's fault, and eight 503s of agents that came late, or with no gateway at fault. They are put down to [full cores](bug-full-cores-stall-requests.md).
+The other 758 are true: 750 stalls of over 3 s beside one node's fault, and eight 503s of agents that came late, or with no gateway at fault. They are put down to [full cores](bugs/full-cores-stall-requests.md).
 These clients alone keep five cores over 90 % busy. All but ten fell in five minutes in which tests and builds ran on the same cores, some under the race detector, and those ten beside the reproductions.
 In each such stretch the median PUT took 1.2 to 5 s where it had taken 0.8, and the slowest requests straight to the bucket were mostly slower too.
 
 Seed 243299635 had its cores to itself, but for one small test. No request hung for 30 s, and none of its violations is known to be the checker's:
 
 - **Sixteen are of twelve changes of locked linked keys**, 3 to 15 s after a majority's cut was undone, when every member and gateway had served again. Four got 503 because a call for the lock took its whole 5 s, and eight got SlowDown after 3.2 to 4.0 s.
-  That is within the 20 s of the table, but not within the checker's reading of it, which runs with `--up=--tls` have escaped until now. The cause was [a call that was lost between two members](bug-linked-lock-call-is-lost.md), which is mended.
-- Two linked reads stalled for 3.3 and 3.5 s, over 10 s after a fault had ended. Both had [lost a race with an overwrite](bug-linked-read-stalls-across-an-overwrite.md), which is open.
+  That is within the 20 s of the table, but not within the checker's reading of it, which runs with `--up=--tls` have escaped until now. The cause was [a call that was lost between two members](bugs/linked-lock-call-is-lost.md), which is mended.
+- Two linked reads stalled for 3.3 and 3.5 s, over 10 s after a fault had ended. Both had [lost a race with an overwrite](bugs/linked-read-stalls-across-an-overwrite.md), which is open.
 - A PUT stalled for 3.2 s across an election, and one of a contested linked key for 3.3 s beside a member's wipe.
 
-At f0b1167, the 45 reproductions that had disproved a sentence of the documents at ced245f all held, and so did that of [the checker's search](bug-checker-drowns-in-failed-expiring-puts.md).
+At f0b1167, the 45 reproductions that had disproved a sentence of the documents at ced245f all held, and so did that of [the checker's search](bugs/checker-drowns-in-failed-expiring-puts.md).
 
 ## At 20a6b0f, and while format 5 was landing
 
@@ -318,9 +318,9 @@ Each named trial is [`trials.py OUT SEED TRIAL`](../test/recorder/README.md#the-
 | --- | --- | --- |
 | P31 | `backlog` 877802457 | held: 96 % of 30 MB/s, with 40 writers of 8 MiB to an own bucket |
 | P40, P81, P107, P108 | `twins` 102069475, 862010497 | held. The first run **failed** in one line, wrongly: it looked for a line of the log a second before that was written. It now waits for it |
-| P43 | `log` 338833965, 261711816, 589774320; at 56c6af2, 851203611 | **broken**, and held after [the fix](bug-many-rules-stall-the-log.md). The first run **failed** wrongly: its requests were beyond S3's limits, and it compared its own probe. The next two **failed** because so few commits got through. No entry was stuck for good, and each of those replayed alike |
+| P43 | `log` 338833965, 261711816, 589774320; at 56c6af2, 851203611 | **broken**, and held after [the fix](bugs/many-rules-stall-the-log.md). The first run **failed** wrongly: its requests were beyond S3's limits, and it compared its own probe. The next two **failed** because so few commits got through. No entry was stuck for good, and each of those replayed alike |
 | P45 | `careless` 986325053, 288864914 | held. The first run **failed**: it allowed a member nothing but probes, and then met that member's epoch record. A member does write such records before it exits, but nothing of the log, and the demand now says so. Nobody else has checked that change yet |
-| P67 | `scratch` 206648303, 10911207; at 0f55c2b, 477339188 | **broken** twice: a damaged disk [broke off slow downloads](bug-damaged-scratch-disk-breaks-downloads.md), though no byte was wrong. Held after the fix |
+| P67 | `scratch` 206648303, 10911207; at 0f55c2b, 477339188 | **broken** twice: a damaged disk [broke off slow downloads](bugs/damaged-scratch-disk-breaks-downloads.md), though no byte was wrong. Held after the fix |
 | P118 | the same | held |
 | P80, P116 | `tickets` 637955119 | held, for own and linked objects. Nobody waited for a ticket's time to end |
 | P83, P111, P113 | `fleet` 817339929 | held. The instances' memory was searched, and their URLs were tried; no hostile program ran in one. The budget of reads was judged over 10 s, beside the upkeep's. No peak was played |
@@ -332,10 +332,10 @@ Each named trial is [`trials.py OUT SEED TRIAL`](../test/recorder/README.md#the-
 
 | aim | on the real programs | result |
 | --- | --- | --- |
-| What every command reads | A bucket has 1,000 lifecycle rules, and gets eight batches of deletes. Two runs (984132739, 44219081), each beside a bucket without rules. The first ended early, on a document that was too large. | **[Other users' writes got 503](bug-many-rules-stall-the-log.md), and a rebuild took 25 and 27 s** (P32, P43). The trial `rules` held at 56c6af2 (525378136). |
-| What every read keeps | Up to 2,500 stalled readers of such a bucket, in three runs, and two without rules. Another user's ListBuckets beside 60 such buckets, and beside 60 with one rule. | **[3,400 MB where 2 GB are allowed](bug-many-rules-exhaust-memory.md), and 622 where 300 are** (P65). All 128 listings got 503. |
+| What every command reads | A bucket has 1,000 lifecycle rules, and gets eight batches of deletes. Two runs (984132739, 44219081), each beside a bucket without rules. The first ended early, on a document that was too large. | **[Other users' writes got 503](bugs/many-rules-stall-the-log.md), and a rebuild took 25 and 27 s** (P32, P43). The trial `rules` held at 56c6af2 (525378136). |
+| What every read keeps | Up to 2,500 stalled readers of such a bucket, in three runs, and two without rules. Another user's ListBuckets beside 60 such buckets, and beside 60 with one rule. | **[3,400 MB where 2 GB are allowed](bugs/many-rules-exhaust-memory.md), and 622 where 300 are** (P65). All 128 listings got 503. |
 | The fix for that, 56c6af2 | The readers take turns over 40 such buckets. | **Broke twice**, with 1,300 MB, and held with 30 buckets. At 553f7f5 it held with 284 MB of 300. |
-| What deletes leave behind | 200 batches at a quota of 16 MiB (431308537). | **[The empty store stayed full](bug-batch-deletes-fill-a-small-catalog.md)** (P44, P106). The trial `receipts` **failed** at 56c6af2 too (783060383). At 0f55c2b it held, with room after 564 s (13803395). |
+| What deletes leave behind | 200 batches at a quota of 16 MiB (431308537). | **[The empty store stayed full](bugs/batch-deletes-fill-a-small-catalog.md)** (P44, P106). The trial `receipts` **failed** at 56c6af2 too (783060383). At 0f55c2b it held, with room after 564 s (13803395). |
 | The same, at the default quota | The trial `cleanup` (1029761170; at f57680c, 186850363; at 0f55c2b, 511118811). | **The empty store's rebuild took 23.8 and 21.8 s**, where it had taken 7 (P32, P38). The last run held with 18.8 s. The fix needs an idle minute or two, so a rebuild right behind more batches would probably still be late. |
 | Checkpoints beside faults | 58 and 61 overlapping faults, mostly of members, with 9 and 16 checkpoints. Twelve keys had one writer each, and every read was judged. The second run's bucket was a versioned one on versitygw. | Held. |
 | Descriptors | Each kind of node loses its file descriptors for 10 s, while another dies. | Held. One member exited for its own lack of them. |
@@ -357,7 +357,7 @@ Seeds were drawn afresh, no run is left out, and the judge was not changed. **No
 | 61 | 20a6b0f, read back by 2078e26 | `60 --hold 3 --only gateway-kill\|member\|instances --upgrade-from …` | 701348869 | 6,348 | 17 | 87, 79 | none |
 
 14. A GET of a contested linked key, through an agent, took 3.11 s across a gateway's kill, and got a right 404. By the times in the logs, it spent 1.05 s on the victim, and then 2.05 s on another gateway while the key was written again and again.
-    So probably a linked read's waits begin anew after a failover. That is akin to [an open bug](bug-linked-read-stalls-across-an-overwrite.md), whose test has no failover. It was seen once, and is not mended.
+    So probably a linked read's waits begin anew after a failover. That is akin to [an open bug](bugs/linked-read-stalls-across-an-overwrite.md), whose test has no failover. It was seen once, and is not mended.
 
 The slowest recovery took 10.2 s, and `fsck` found no segment missing, spoilt or leaked. Of 47 slow downloads of a deleted key, nine broke off as the judge allows beside a fault, and were not examined.
 The trials were not repeated, so these runs say nothing of the promises that the recorder leaves out.
@@ -370,10 +370,10 @@ The machine's load reached 140. They checked 2,284,661 operations beside 2,733 f
 | seed | operations | result |
 | --- | --- | --- |
 | 523100316 | 634,219 | passed |
-| 103106056 | 824,616 | **[A PUT that a proxy had held undid a delete](bug-late-writes-share-a-connection.md)**, once in 4,833 held attempts. That was fixed after the soak. Four linked writes got SlowDown that the checker held should succeed |
+| 103106056 | 824,616 | **[A PUT that a proxy had held undid a delete](bugs/late-writes-share-a-connection.md)**, once in 4,833 held attempts. That was fixed after the soak. Four linked writes got SlowDown that the checker held should succeed |
 | 824769742 | 825,826 | Six such writes, and two linked Completes that got SlowDown after 15 s |
 
-All twelve came within about 70 s of the end of `long-backing-hangs`. The checker was right: [those keys were refused for over 60 s](bug-linked-lock-outlasts-its-minute.md) after a write had failed in that fault. That is fixed.
+All twelve came within about 70 s of the end of `long-backing-hangs`. The checker was right: [those keys were refused for over 60 s](bugs/linked-lock-outlasts-its-minute.md) after a write had failed in that fault. That is fixed.
 
 At 1fe0aa9, 165 of the 170 reproductions of the bugs that were known at ced245f held. One did not start, and held at 1a57ab7. Four no longer fit: one mixes two formats, one needs a lost entry that its copy now replaces,
 and two delete their parts' bytes before the Complete, and [hold once they empty them instead](test-changes.md). The 31 cases of security held again at 2078e26. Of the 32 older cases, 29 held at 1fe0aa9, and three need a lost entry too.
@@ -397,10 +397,10 @@ Seeds were drawn afresh, no run is left out, and the judge was not changed. **No
 | 71 | 32b5cf1, read back by d4e580d | `120 --hold 3 --skip wild\|majority --upgrade-from …` | 23743993 | 11,733 | 25 | 31 | none |
 | 72 | d4e580d | `150 --wide --hold 3` | 890764240 | 13,541 | 48 | 29 | none |
 
-15. A linked HEAD through an agent took 4.2 s: 1.8 s on a gateway that was then cut off, and 2.4 s on the next. That is the kind of note 14, and of [an open bug](bug-linked-read-stalls-across-an-overwrite.md).
+15. A linked HEAD through an agent took 4.2 s: 1.8 s on a gateway that was then cut off, and 2.4 s on the next. That is the kind of note 14, and of [an open bug](bugs/linked-read-stalls-across-an-overwrite.md).
 16. The judge reported P6, wrongly. A copy's fifth attempt was under way when every node was killed, and took effect, but [the recorder had missed it](test-changes.md#the-recorder-missed-a-calls-last-attempt).
     The call's error shows that attempt, and the bytes that it copied were written only after the other four had ended. With it added by hand, the record passes. Runs 71 and 72 had the mended recorder.
-17. While the bucket refused one gateway, PUTs of contested linked keys through the others took up to 4.6 s. A script of its own gave over 4 s in at least four of six such faults, and 1.0 s at most without them. That was [a new bug](bug-linked-refused-gateway-holds-keys.md).
+17. While the bucket refused one gateway, PUTs of contested linked keys through the others took up to 4.6 s. A script of its own gave over 4 s in at least four of six such faults, and 1.0 s at most without them. That was [a new bug](bugs/linked-refused-gateway-holds-keys.md).
 18. The judge reported P55, wrongly: the HEAD was of a copy's source in the own bucket. It goes by the copy's target, and was left so.
 19. A linked PUT got SlowDown behind a Complete whose gateway was paused, and which ended with 412. That is the case of note 11.
 
@@ -409,13 +409,13 @@ Of 104 slow downloads of a deleted key 23 broke off, and in each the reader's ow
 | trial | commit | seed | result |
 | --- | --- | --- | --- |
 | `stutter`, which is new | 32b5cf1 | 388927197, 680528405, 877515782 | The first **failed** in one line, wrongly: its boto3 could not send `If-Match`, so the counter never rose. Then it held twice, the last on versitygw with `--https --gateway-cache 0` |
-| `history` | 32b5cf1 | 919609180 | **broken** (P42): the repair took 16 s, since it first lists the segments of each recent object, one after another. In a script of its own, writes were refused for 45 s at 800 objects, and for over 80 s at 1,500, before any repair. With 1,500 tiny ones it took 12 s. That was [a new bug](bug-repair-lists-every-object.md) |
+| `history` | 32b5cf1 | 919609180 | **broken** (P42): the repair took 16 s, since it first lists the segments of each recent object, one after another. In a script of its own, writes were refused for 45 s at 800 objects, and for over 80 s at 1,500, before any repair. With 1,500 tiny ones it took 12 s. That was [a new bug](bugs/repair-lists-every-object.md) |
 | `lifecycle`, `access`, `tickets`, `limits`, `twins` | 32b5cf1 | 1013416998, 870162629, 222791896, 743208440, 1004737205 | held |
 | `absence`, `operate`, `careless`, `provision`, `lapse` | 32b5cf1 | 528621932, 934707054, 1038141053, 925288012, 798056225 | held. The programs were rebuilt at d4e580d in the last minute of `operate` |
 | `fleet`, `log`, `rules`, `backlog`, `restarts` | 32b5cf1 | 190263354, 790192912, 489674698, 230559632, 259713403 | held |
 | `settings`, `scratch` | d4e580d | 887348588, 768117546 | held |
 
-A reading of the catalog, the log, the collector, the members, the read path and the agent gave one more find: [two agents had one name](bug-two-agents-share-a-name.md) (P46, P128). It took 14 runs of a script that changed as it went, five of them controls.
+A reading of the catalog, the log, the collector, the members, the read path and the agent gave one more find: [two agents had one name](bugs/two-agents-share-a-name.md) (P46, P128). It took 14 runs of a script that changed as it went, five of them controls.
 Three broke, among them both of its last form, and no control did. That form held at fefa9f9.
 
 The trials `large`, `crowd`, `full`, `receipts` and `cleanup` were not repeated, nor the reproductions of the known bugs. Nothing here looked at P38, P44, P63, P98, P100, P123, P124, P126, P129 to P131 or P134, and the other new promises were looked at in part at most.
@@ -426,20 +426,20 @@ Each ran once, on eight cores, with other clusters on the machine's other cores.
 
 | code | seed | arguments | operations | result |
 | --- | --- | --- | --- | --- |
-| 32b5cf1 | 10048 | [its own](fourth-round-check.md#a-backlog-beside-a-linked-bucket) | 135,840 | **failed**: [one linked listing stalled](bug-agent-hedges-too-late-for-a-linked-read.md) for 3.01 s |
-| with [the lock's fix](bug-linked-lock-outlasts-its-minute.md) | 103106056 | the soak's, for 3 minutes of `long-backing-hangs`, `blink` and `long-instances-pause` | 151,782 | passed. A key with one writer was refused for 51 s at most, where it had been 63 |
+| 32b5cf1 | 10048 | [its own](fourth-round-check.md#a-backlog-beside-a-linked-bucket) | 135,840 | **failed**: [one linked listing stalled](bugs/agent-hedges-too-late-for-a-linked-read.md) for 3.01 s |
+| with [the lock's fix](bugs/linked-lock-outlasts-its-minute.md) | 103106056 | the soak's, for 3 minutes of `long-backing-hangs`, `blink` and `long-instances-pause` | 151,782 | passed. A key with one writer was refused for 51 s at most, where it had been 63 |
 | the same | 824769742 | the same | 145,999 | passed, with 51 s where it had been 124 |
 | 6a1a22f, with the listing's fix | 136830584 | the soak's | 804,858 | **failed**: three changes of locked linked keys got their SlowDown after 3.13 to 3.16 s |
 | the same | 10048 | its own | 134,262 | passed, with 92 % of a slow bucket |
 | the same | 9718 | `--clients 32 --rate 200 --up=--agents=3 --slow-clients 1000 --time-scale 1` | 53,625 | **failed**: three stalls beside the crowd. The first was a direct PUT, of 3.10 s |
 
-The soak's three began together, through agents, 3.5 s after a gateway's cut had been undone, at a load of 84. Such a refusal usually takes 1.6 s. They were not traced, but [a HEAD that is held up](bug-linked-head-and-wait-add-up.md) gave the same times, and that is mended.
-The stalls of 9718 were not traced. They look like [those that it has shown before](bug-full-cores-stall-requests.md). Seeds 41018 and 41031 were not repeated.
+The soak's three began together, through agents, 3.5 s after a gateway's cut had been undone, at a load of 84. Such a refusal usually takes 1.6 s. They were not traced, but [a HEAD that is held up](bugs/linked-head-and-wait-add-up.md) gave the same times, and that is mended.
+The stalls of 9718 were not traced. They look like [those that it has shown before](bugs/full-cores-stall-requests.md). Seeds 41018 and 41031 were not repeated.
 
 ## At b8ef001, and the promises that the last check left out
 
 A ninth tester, who had written none of the store, added P137 to P139 to the list and wrote [`mishaps.py`](../test/recorder/README.md#the-other-promises). Up to six clusters shared five cores, at a machine's load of 45 to 180, so **no stall is known to be the store's alone**, but for the second `cleanup`.
-Seeds were drawn afresh, no run is left out, and the judge was not changed. A † marks the build with [the salvage fix](bug-salvage-carries-out-a-refused-complete.md), on a904b05, in format 6.
+Seeds were drawn afresh, no run is left out, and the judge was not changed. A † marks the build with [the salvage fix](bugs/salvage-carries-out-a-refused-complete.md), on a904b05, in format 6.
 **One trial lost data, and that took a lost entry and salvage.** The same tester then wrote the fix.
 
 | run | arguments | seed | calls | faults | broken |
@@ -451,12 +451,12 @@ Seeds were drawn afresh, no run is left out, and the judge was not changed. A �
 | --- | --- | --- | --- |
 | `doubled` | P133 | 1004760435, 712948115; 636997761; 877160904† | **broken** twice. The control held, and so did the fixed build |
 | the same | | 900207333, 915019576, 664584417 | **failed**, and void: a syntax error, and twice the Completes were held for over 10 s and got 503. The last also ran salvage before the rebuild was stuck, and the trial now waits for that |
-| `cleanup` | P32, P38 | 271700849, 493714441† | **broken** twice: right behind 500 batches the rebuild took 38.3 s, and then 21.1 s on quiet cores, against 7 before them. That is what [the fix](bug-batch-deletes-fill-a-small-catalog.md) leaves. It is [not mended](bug-rebuild-right-behind-batch-deletes.md) |
+| `cleanup` | P32, P38 | 271700849, 493714441† | **broken** twice: right behind 500 batches the rebuild took 38.3 s, and then 21.1 s on quiet cores, against 7 before them. That is what [the fix](bugs/batch-deletes-fill-a-small-catalog.md) leaves. It is [not mended](bugs/rebuild-right-behind-batch-deletes.md) |
 | `large`, `crowd` | P61, P63 to P66 | 567791317, 829153692 | held. Beside the crowd the slowest request took 0.5 s |
 | `full`, `receipts` | P44 | 1023121426, 214799148 | held, with room after 543 and 515 s |
 | `astray` | P123 | 586377897, 787866493† | held |
 | `putback` | P124 | 580438918 | held. After the restore under running members and writers, the rebuild needed salvage |
-| `elsewhere` | P126 | 449261615 | **failed** in one line: of three members with another number of servers, two exit, and [the third waits for them](bug-last-member-with-a-wrong-list-stays.md). The rest held |
+| `elsewhere` | P126 | 449261615 | **failed** in one line: of three members with another number of servers, two exit, and [the third waits for them](bugs/last-member-with-a-wrong-list-stays.md). The rest held |
 | `late` | P129 | 369453139, 156723305 | held |
 | `moves`, `spellings` | P130, P131 | 563361086, 593892751 | held, the second on versitygw |
 | `collector` | P134 | 1040805623 | held. A small program stood in for `etcdctl` |
@@ -487,7 +487,7 @@ A tenth tester, who wrote none of the store, made these runs two at a time, on e
 | 80 | as run 76 | 59359462 | 7,540 | 38 | 93 | **P21-25**: ten writes took 3.1 to 5.0 s, beside a leader without the bucket and then a skewed clock |
 
 Just before the 503 of run 76, two gateways and a member timed out on a bucket that had no fault. The stalls of runs 79 and 80, which ran side by side, all came between their 97th and 122nd seconds.
-Both point to the busy machine, but neither proves it, and no stall was traced. They look like [the known ones](bug-full-cores-stall-requests.md).
+Both point to the busy machine, but neither proves it, and no stall was traced. They look like [the known ones](bugs/full-cores-stall-requests.md).
 
 **Nineteen trials ran once each, up to six at a time, and all held:** `doubled` (510257794), `late` (49589018), `moves` (341807676), `history` (737158793), `operate` (194666411), `access` (685701270), `astray` (212773577),
 `spellings` on versitygw (29029055), `restarts` (116314770), `lifecycle` (149158765), `tickets` (266563826), `garbage` (476368943), `careless` (633567768), `twins` (657680166), `stutter` (40750336), `putback` (649327408),
@@ -495,7 +495,7 @@ Both point to the busy machine, but neither proves it, and no stall was traced. 
 
 **The last fixes were attacked at b2b8238,** with scripts of their own. Six runs of those were void: four shared folders, and two stopped at the script's own assertion. One more could not send `If-Match` at first.
 
-- [Salvage discarded a version](bug-salvage-mixes-two-histories.md) that a foreign entry had replaced just before a gap, in both runs that had such an entry. With dc4a536 it was kept, in three of three.
+- [Salvage discarded a version](bugs/salvage-mixes-two-histories.md) that a foreign entry had replaced just before a gap, in both runs that had such an entry. With dc4a536 it was kept, in three of three.
 - That entry's advice failed in seven runs of eight: in six under running members, and in one after a sync without `--delete`. As it now stands it held in three of three.
 - These held: eleven kinds of request to a bucket that was made anew, seven times each; 28 uploads whose beginnings were lost, through salvage; 63 starts of gateways while versitygw was killed or paused;
   and the first cases of the listing's turn, of the medium Completes and of the restored claim of encryption.
@@ -513,7 +513,7 @@ Each cluster had eight cores, and the soak's arguments were those of the last on
 | 5348f97 | 525963129 | 613,929 | 810 | 288 | 165, of up to 6.3 s | one write got an agent's 503: no gateway had answered |
 | 5348f97 | 41031, with its own arguments | 239,834 | 474 | 288 | 388, of up to 9.9 s | 50 such writes |
 
-They look like [stalls](bug-full-cores-stall-requests.md) and [refusals](bug-full-cores-fail-requests.md) on full cores, but none was traced, and no run was repeated on a quiet machine. So **nothing shows that the bound of 3 s holds in a soak of this code.**
+They look like [stalls](bugs/full-cores-stall-requests.md) and [refusals](bugs/full-cores-fail-requests.md) on full cores, but none was traced, and no run was repeated on a quiet machine. So **nothing shows that the bound of 3 s holds in a soak of this code.**
 About two thirds were of linked keys, whose changes now take more steps. The soak of 2078e26 had no such stall, at a load of 140. Seeds 41018, 10048 and 9718 were not repeated.
 
 At b2b8238, 163 of the 170 reproductions of the bugs that were known at ced245f held. The four that no longer fit are as before. Three failed on time, on cores that were shared with other clusters: a batch of deletes took 4.0 s,

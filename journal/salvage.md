@@ -35,7 +35,7 @@ The cause is the same in all three. The log holds requests and not outcomes, and
 - [Fences](abandoned-writes.md) are judged as usual. A write that a lost entry could have overtaken is applied and reported, and one that is overtaken now is reported too.
 - Void entries stay void. The chain of hashes is followed backwards from the newest mark, where the first version applied them all.
 
-Since [a later review](bug-salvage-carries-out-what-never-happened.md), a copy or a condition for which there is no such evidence is left out, and [doubtful bytes are kept](bug-salvage-of-a-lost-move.md).
+Since [a later review](bugs/salvage-carries-out-what-never-happened.md), a copy or a condition for which there is no such evidence is left out, and [doubtful bytes are kept](bugs/salvage-of-a-lost-move.md).
 
 Every refusal is reported, and so is every command that was applied on a state which a lost entry could have changed.
 
@@ -80,7 +80,7 @@ The test found these in the new code:
 
 ## What remains
 
-The first two were mended later, by [keeping doubtful bytes](bug-salvage-of-a-lost-move.md) and by [forecasts](bug-salvage-leaves-out-a-right-copy.md). A copy of a version that is itself lost cannot be made.
+The first two were mended later, by [keeping doubtful bytes](bugs/salvage-of-a-lost-move.md) and by [forecasts](bugs/salvage-leaves-out-a-right-copy.md). A copy of a version that is itself lost cannot be made.
 
 - A copy, a conditional delete or a conditional Complete that depended on a lost write is judged without it. It is reported, but a move of a key that the lost entry wrote is lost with that write.
 - If the lost entry held the copy of a move, the delete still takes effect. The bytes are reported, but there is no command that makes an object of them again.

@@ -20,13 +20,13 @@ The verdicts on changed tests are in [test-changes.md](test-changes.md), and the
 | the token on loopback, the link port, tails | Six setups; 10,700 silent sockets; an overfull pool. | Held. |
 | a log that nobody reads | A stuck reader, and a closed pipe. | The second **broke**. |
 
-If every node restarts in the few seconds after the members return from a copy, [the rebuild refuses](bug-restart-after-the-return-from-a-copy.md), and needs those entries or `salvage`. Writes get 503 meanwhile, so none that was acknowledged is lost.
+If every node restarts in the few seconds after the members return from a copy, [the rebuild refuses](bugs/restart-after-the-return-from-a-copy.md), and needs those entries or `salvage`. Writes get 503 meanwhile, so none that was acknowledged is lost.
 
 ## The operator's tools
 
 | fix | attack | result |
 | --- | --- | --- |
-| a bucket that is put back | Snapshots of the server's disk, and a restore object by object. | **Lost data in four ways.** One [is still open](bug-restore-under-running-members.md). |
+| a bucket that is put back | Snapshots of the server's disk, and a restore object by object. | **Lost data in four ways.** One [is still open](bugs/restore-under-running-members.md). |
 | the number of servers | Wrong lists at an upgrade. | A wrong number is refused. A wrong order **lost data**. |
 | the first release, and the barrier | Paused clusters of all four releases, resumed after a truncation. | Held. Restarting e720583 **took the store's id**. |
 | salvage with forecasts | 15 salvages after random load. | No change went unreported. No conditional write was among them. |
@@ -57,7 +57,7 @@ Another tester attacked these at ad11bc3 and e893e4b. Each case is one run, unle
 
 | fix | attack | result |
 | --- | --- | --- |
-| b5eb07a, a date outvotes a clock | All members' clocks were wrong, and the bucket paused for 3.5 s during a PUT. | **A stale 304** with clocks 4 s slow, 3 of 3. With clocks 5 s fast, the version counted as modified 3 s after its PUT, 2 of 2. Both have the cause of [an open bug](bug-time-of-effect-is-unknown.md), and ended with a rebuild by right clocks. Right with 0, -10, -120 and +120 s. |
+| b5eb07a, a date outvotes a clock | All members' clocks were wrong, and the bucket paused for 3.5 s during a PUT. | **A stale 304** with clocks 4 s slow, 3 of 3. With clocks 5 s fast, the version counted as modified 3 s after its PUT, 2 of 2. Both have the cause of [an open bug](bugs/time-of-effect-is-unknown.md), and ended with a rebuild by right clocks. Right with 0, -10, -120 and +120 s. |
 | a91ac85, a mark is only created | Five faults of 40 % of the bucket's requests, and versitygw; then elections and two rebuilds. Six kills or stops of all members just after a PUT. | Held: the last entry had its mark, and the rebuilds gave no mark a new time. |
 | ad11bc3, a swamped bucket | Cuts, pauses, hangs, and 1 MB/s, followed by 20 MB/s or full speed; a steady 4 MB/s. Each also ran on the commit before. | No lasting harm. In the first 10 s at 20 MB/s, 29 large PUTs got 503 against 14, and 17 succeeded against 18. |
 | 0f76984, a linked PUT that wants its key absent | 25 races of five PUTs of up to 70 MiB, with and without plain ones. | Held. No body was too large to be kept, so the changed lines were hardly tried. |
@@ -66,8 +66,8 @@ Another tester attacked these at ad11bc3 and e893e4b. Each case is one run, unle
 
 ## Leads that were followed later
 
-Four were bugs, and are fixed: [the check for a bucket that was put back](bug-restore-under-running-members.md) saw only first segments, [salvage wrote no barrier](bug-salvage-writes-no-barrier.md),
-[restarts prolonged a lease](bug-restarts-prolong-a-lease.md), and [founders waited in silence](bug-founders-in-other-words-wait-in-silence.md). Two are none, by reading:
+Four were bugs, and are fixed: [the check for a bucket that was put back](bugs/restore-under-running-members.md) saw only first segments, [salvage wrote no barrier](bugs/salvage-writes-no-barrier.md),
+[restarts prolonged a lease](bugs/restarts-prolong-a-lease.md), and [founders waited in silence](bugs/founders-in-other-words-wait-in-silence.md). Two are none, by reading:
 
 - **`fsck` does not report an epoch record that is unreadable.** It reads the records by the same function as founders do, and so passes one over just when they would. The next rebuild writes a new one, and `--repair` could mend nothing.
 - **A member's probe of its disk has no fsync.** Neither has its etcd. The probe is to hang when etcd does, and with an fsync it would silence a member that works.

@@ -2,7 +2,7 @@
 
 Testers who had written none of them read each group of fixes, attacked it on the real programs, and judged every change to an existing test. Their reports follow as they gave them.
 Each find has [its own entry](README.md#bugs-that-are-open), which says whether it is fixed. The changes to tests that they did not accept were mended afterwards, as [test-changes.md](test-changes.md) records,
-but for one: `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` is still less strict than it was, and its old demand stands as [an expected failure](bug-salvage-leaves-out-a-right-copy.md).
+but for one: `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` is still less strict than it was, and its old demand stands as [an expected failure](bugs/salvage-leaves-out-a-right-copy.md).
 
 ## Review of format 3, of writes that were given up, and of conditions (bd09739 and 557e347)
 
@@ -10,16 +10,16 @@ but for one: `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` is still less 
 
 | entry | what was tried | result |
 | --- | --- | --- |
-| bug-late-write-of-a-direct-client.md | The ten reproductions. Presigned PUTs and DELETEs over a cut link, and with a paused node and a lost FIN, so that only the client's TCP can tell: gateway over HTTP and HTTPS, and agent. (They took effect when the sockets were left open.) An answer that breaks off after its first bytes, played by a proxy, with aws, s3cmd, rclone, samtools, curl and wget. Copies of 24 s. DeleteObjects of 1,000 keys from a slow clock. | Asking the TCP holds, and no client takes a broken answer for a success. **The date rule is a regression:** htslib signs with one date for 60 s, so samtools' Complete is refused with no fault, and its output is lost. |
-| bug-late-copy-and-late-delete-bucket.md | The reproductions. Late copies of each kind behind a proxy. | Holds for a plain copy. **A copy that moves bytes still takes a later source**, since its date is not compared with the source's. |
-| bug-racing-writers-are-refused.md | The reproduction. 150 writers of four keys, with ten kinds of request, on two gateways and an agent, over HTTP and HTTPS: about 18,000 calls. | No 503, and none took over 2.2 s. |
-| bug-condition-by-date-takes-a-later-version.md | The reproductions. New keys beside many deletes. Reading. | No wrong answer found. On keys that are written several times a second most conditions by date get 412, as its cost says. |
-| bug-copy-in-parts-revives-a-delete.md | The reproduction. The AWS CLI's copy of 20 MB onto itself, by every way in. Such copies among racing writers, and a rebuild. | Holds. |
-| bug-mixed-versions.md, and the replay of old entries | ced245f took 15 s of racing writes of 15 kinds, with conditions by date and copies onto themselves. The new version then rebuilt the catalog. Every bucket, object, date, tag, upload and part was compared, twice (566 and 544 records). The same for new entries and a wiped catalog (1,063 and 1,046). | Nothing differed, and `fsck` passed. |
-| bug-older-agent-passes-on-421.md | The reproduction, and the upgrade under load from ced245f and 662a557. | Holds. The case of a rolling upgrade fails, since members of two formats no longer join: see below. |
-| bug-write-that-gives-way-is-told-a-wrong-date.md, bug-abort-outlives-its-rule.md, bug-stranger-blocks-a-bucket.md, bug-linked-name-is-created-during-a-rollout.md | Only their reproductions, and reading. | They hold. |
+| bugs/late-write-of-a-direct-client.md | The ten reproductions. Presigned PUTs and DELETEs over a cut link, and with a paused node and a lost FIN, so that only the client's TCP can tell: gateway over HTTP and HTTPS, and agent. (They took effect when the sockets were left open.) An answer that breaks off after its first bytes, played by a proxy, with aws, s3cmd, rclone, samtools, curl and wget. Copies of 24 s. DeleteObjects of 1,000 keys from a slow clock. | Asking the TCP holds, and no client takes a broken answer for a success. **The date rule is a regression:** htslib signs with one date for 60 s, so samtools' Complete is refused with no fault, and its output is lost. |
+| bugs/late-copy-and-late-delete-bucket.md | The reproductions. Late copies of each kind behind a proxy. | Holds for a plain copy. **A copy that moves bytes still takes a later source**, since its date is not compared with the source's. |
+| bugs/racing-writers-are-refused.md | The reproduction. 150 writers of four keys, with ten kinds of request, on two gateways and an agent, over HTTP and HTTPS: about 18,000 calls. | No 503, and none took over 2.2 s. |
+| bugs/condition-by-date-takes-a-later-version.md | The reproductions. New keys beside many deletes. Reading. | No wrong answer found. On keys that are written several times a second most conditions by date get 412, as its cost says. |
+| bugs/copy-in-parts-revives-a-delete.md | The reproduction. The AWS CLI's copy of 20 MB onto itself, by every way in. Such copies among racing writers, and a rebuild. | Holds. |
+| bugs/mixed-versions.md, and the replay of old entries | ced245f took 15 s of racing writes of 15 kinds, with conditions by date and copies onto themselves. The new version then rebuilt the catalog. Every bucket, object, date, tag, upload and part was compared, twice (566 and 544 records). The same for new entries and a wiped catalog (1,063 and 1,046). | Nothing differed, and `fsck` passed. |
+| bugs/older-agent-passes-on-421.md | The reproduction, and the upgrade under load from ced245f and 662a557. | Holds. The case of a rolling upgrade fails, since members of two formats no longer join: see below. |
+| bugs/write-that-gives-way-is-told-a-wrong-date.md, bugs/abort-outlives-its-rule.md, bugs/stranger-blocks-a-bucket.md, bugs/linked-name-is-created-during-a-rollout.md | Only their reproductions, and reading. | They hold. |
 
-bug-upgrade-strands-the-store.md was not attacked.
+bugs/upgrade-strands-the-store.md was not attacked.
 
 ### Changes to existing tests
 

@@ -72,11 +72,11 @@ One or two runs each, on a busy shared machine.
 
 ## What is still possible
 
-- A twin with the same names, addresses and secret, or with `--old-catalog-stopped`, opens if [no member and no gateway](bug-twin-beside-members-without-the-bucket.md) of the first catalog can reach the bucket during
-  those 3 s. The first then [commits nothing](bug-replaced-catalog-acknowledges-a-write.md), but serves reads from memory until about 2 s after it reaches the bucket again. Closing that would take the lease.
+- A twin with the same names, addresses and secret, or with `--old-catalog-stopped`, opens if [no member and no gateway](bugs/twin-beside-members-without-the-bucket.md) of the first catalog can reach the bucket during
+  those 3 s. The first then [commits nothing](bugs/replaced-catalog-acknowledges-a-write.md), but serves reads from memory until about 2 s after it reaches the bucket again. Closing that would take the lease.
 - An earlier version's outside etcd answers no challenge, so [moving from one](no-outside-etcd.md) rests on the operator's word.
 - A charter of e720583 records only the members' names, and those members answer no challenge. So the first start after the upgrade goes by names alone.
-- A copy of the bucket under the same name, on another server, passed for the original. [Nodes now prove that they share one](bug-copy-of-the-bucket.md).
+- A copy of the bucket under the same name, on another server, passed for the original. [Nodes now prove that they share one](bugs/copy-of-the-bucket.md).
 
 ## Wrong guesses
 

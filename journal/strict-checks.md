@@ -27,9 +27,9 @@ A review of ced245f listed 24 checks that proved less than they seemed to. This 
 | what was weak | now | what is still not strict |
 | --- | --- | --- |
 | Six fixes had no test | Each has one (4c70a32) | |
-| `SendersThatStopKeepNobodyWaiting` had a hung upload only beside 70 senders | Also beside 1,000 | [Without a scratch disk](bug-write-amid-stalled-uploads-without-a-disk.md), one case is an expected failure |
-| The simulated day's 95 % had become 75 % | It is 95 % again, and [holds](bug-full-pool-serves-less-from-memory.md) | |
-| The test of a part and its completion gave its client 1 ms | A twin has no delay | The twin is [allowed to fail](bug-complete-overtakes-a-confirmation.md) |
+| `SendersThatStopKeepNobodyWaiting` had a hung upload only beside 70 senders | Also beside 1,000 | [Without a scratch disk](bugs/write-amid-stalled-uploads-without-a-disk.md), one case is an expected failure |
+| The simulated day's 95 % had become 75 % | It is 95 % again, and [holds](bugs/full-pool-serves-less-from-memory.md) | |
+| The test of a part and its completion gave its client 1 ms | A twin has no delay | The twin is [allowed to fail](bugs/complete-overtakes-a-confirmation.md) |
 | Nothing bounded the wait for a turn at the cores | `TheWaitBesideBulkWorkIsBounded`, `BulkWorkWaitsForTheCoresAndSmallCallsDoNot` | No run of the checker in the suite has slow links |
 | `directory`'s tests failed if their process stopped for 2 s | Their leases lapse only when a test says so, and one does | They still run on the real clock |
 | `WithNoGatewayEveryRequestGets503InTime` shared its process, and `TestSeeds` does not repeat exactly | The first runs alone | The second is as it was |
@@ -49,7 +49,7 @@ The linked read that goes on in a new version, once missed, was caught 63 times.
 | run | failure | cause | what was done |
 | --- | --- | --- | --- |
 | `--slips` | It broke off | A gateway truncated the log between the checker's listing of an entry and its reading | The checker leaves out what has gone meanwhile |
-| `--slips` | Four PUTs got 503 | [A bug in the store](bug-restarted-leader-testifies.md) | It is fixed |
+| `--slips` | Four PUTs got 503 | [A bug in the store](bugs/restarted-leader-testifies.md) | It is fixed |
 | `--idle`, with an agent | 327 MB of garbage were left | By reading: the finale kills the agent, whose leases last as long as its tickets. Those take 15 real minutes or more at any `--time-scale`, and the wait was 40 s | [The draft was split](test-changes.md#the-suites-short-runs-of-the-checker) |
 
 Four more runs passed once each, and were left out of the suite for their time. Each had `--seed=1 --clients=8 --rate=30 --time-scale=120 --min-ops=500 --up=--gateways=2 --up=--max-instances=20`, and:

@@ -613,35 +613,35 @@ judges each backlog beside a linked bucket by the old arithmetic too. Runs witho
 
 ## A part that is sent again beside a Complete
 
-`TestCompleteLosesToAPartSentAgainOrAnAbort` sent the same bytes again and wanted `InvalidPart`, which is [the bug](bug-complete-beside-a-repeated-part.md).
+`TestCompleteLosesToAPartSentAgainOrAnAbort` sent the same bytes again and wanted `InvalidPart`, which is [the bug](bugs/complete-beside-a-repeated-part.md).
 It now sends other bytes, with the same checks, and a new test wants success for the same bytes.
 
 ## A rebuild's scans
 
-`TestAClientInsideTheServerCanScan` held the scan without a stream, which was [the cause of a stuck rebuild](bug-slow-scan-stops-the-log.md) and is gone.
+`TestAClientInsideTheServerCanScan` held the scan without a stream, which was [the cause of a stuck rebuild](bugs/slow-scan-stops-the-log.md) and is gone.
 `TestARebuildCanStreamItsScans` replaces it.
 
 ## A linked download that is overwritten
 
 `TestLinkedBuckets/a download never mixes versions` began its downloads at once after the write. So young an object is now
-[read with one request](bug-linked-versions-of-one-second.md), and the downloads finished whole, where the test expects them to break. It now waits
+[read with one request](bugs/linked-versions-of-one-second.md), and the downloads finished whole, where the test expects them to break. It now waits
 three seconds first, so that it still tries the reading in ranges. What it demands is unchanged.
 
 ## Entries have copies
 
-With [its copy](bug-last-entry-lost-without-a-mark.md) left, an entry is not lost. So every test that loses or damages an entry now does the same to the copy, and asserts what it did before:
+With [its copy](bugs/last-entry-lost-without-a-mark.md) left, an entry is not lost. So every test that loses or damages an entry now does the same to the copy, and asserts what it did before:
 `without` and `TestDamageStopsARebuild` in `commitlog`, `TestACheckpointOvertakesARebuild` in the simulation, `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt`, and the checker's episodes `lost-entry`, `lost-tail` and `lost-entry-repaired`.
 The simulation draws the faults of a request for a copy by its key, as it does for an entry.
 
-`TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` allowed only listings while all is well. The leader's check now [reads too](bug-damaged-entry-goes-unnoticed.md), so the test also allows GETs of the applied entries and their copies. A watchdog asks for the entry after those, which still fails it. The watch ends with the test's minute, before the gateway stops and leaves its note.
+`TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot` allowed only listings while all is well. The leader's check now [reads too](bugs/damaged-entry-goes-unnoticed.md), so the test also allows GETs of the applied entries and their copies. A watchdog asks for the entry after those, which still fails it. The watch ends with the test's minute, before the gateway stops and leaves its note.
 
 ## Salvage leaves out what it cannot know
 
 `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` demanded that a copy or a conditional delete be applied whenever no lost entry had in fact changed its keys. Salvage cannot know that, so the demand pinned
-[the wrong behaviour](bug-salvage-carries-out-what-never-happened.md). Now such a request may be left out unless it names a stamp from before the loss, or follows a PUT of that key after the last loss. It must still be reported.
+[the wrong behaviour](bugs/salvage-carries-out-what-never-happened.md). Now such a request may be left out unless it names a stamp from before the loss, or follows a PUT of that key after the last loss. It must still be reported.
 Two demands are new, and the old code fails both: no key holds what it never held, and what any key had in the end is still there unless its own entry is lost. The objects that the report names as kept are set aside before the comparison.
 
-**A tester judged that change not as strict.** The old demand cannot hold beside the first new one, because those histories collect nothing. It stands as an expected failure, `TestSalvageCarriesOutAMoveThatNoLostEntryTouched`, and as [a known issue](bug-salvage-leaves-out-a-right-copy.md).
+**A tester judged that change not as strict.** The old demand cannot hold beside the first new one, because those histories collect nothing. It stands as an expected failure, `TestSalvageCarriesOutAMoveThatNoLostEntryTouched`, and as [a known issue](bugs/salvage-leaves-out-a-right-copy.md).
 
 In `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` the lost write now has segments, and salvage must name them.
 
@@ -651,7 +651,7 @@ The tests of parts in `store` give the log's fault to the entries' copies too, a
 ## Ranged GETs are no longer all sent after 2 s
 
 `TestRangesWaitForTheirTurnButNotForEver` required that the requests in line be sent to a bucket that hangs, after 2 s. That is what
-[swamped a slow bucket](bug-reads-fail-at-the-rate-limit.md). Its replacement of the same name has twenty windowfuls in line in place of five requests. It requires the same
+[swamped a slow bucket](bugs/reads-fail-at-the-rate-limit.md). Its replacement of the same name has twenty windowfuls in line in place of five requests. It requires the same
 width for a first and a second crowd, that a cancelled request is never sent, and that all have failed within 16 s. Review found it less strict than the old one about a request that is cancelled in line.
 So the reviewer's `TestARangeThatIsCancelledInLineIsNeverSentAndKeepsNoPlace` now stands beside it. It counts every request once the line has drained, for two crowds.
 
@@ -661,18 +661,18 @@ So the reviewer's `TestARangeThatIsCancelledInLineIsNeverSentAndKeepsNoPlace` no
 
 - `storetest.Tier` now stores a blob's columns with their checksums, as the real tier does, because `fsck` compares sizes. So `TestAudit` expects a segment's true size
   where it expected the object's. It is as exact as before.
-- "linked buckets and a KMS key add only their own rights" expected no right to any other key, which was [the bug](bug-stack-forgets-the-earlier-key.md). It still compares the whole list,
+- "linked buckets and a KMS key add only their own rights" expected no right to any other key, which was [the bug](bugs/stack-forgets-the-earlier-key.md). It still compares the whole list,
   and a new test pins the added right and its conditions.
 
 ## The upgrade to format 3
 
-Review had a case that upgraded gateways from 662a557 one at a time beneath a running agent, and wanted no read to fail. Old and new gateways [no longer serve together](bug-mixed-versions.md), and the guide now stops all nodes.
+Review had a case that upgraded gateways from 662a557 one at a time beneath a running agent, and wanted no read to fail. Old and new gateways [no longer serve together](bugs/mixed-versions.md), and the guide now stops all nodes.
 `TestAnUpgradeUnderLoadLosesNothing` takes its place. It keeps the old agent running and writing through that upgrade, and through one that is rolled by mistake, and then reads every acknowledged key through it.
 `TestTheStoredFormatIsUnchanged` now counts its ops against the kinds of format 2. `TestOriginsAndTheirKindsHaveFormatThree` requires stored bytes for every later kind, and has taken in the two for linked buckets.
 
 ## Linked changes begin with a HEAD
 
-A change of a linked key now [looks at the key first](bug-linked-late-write.md), and three tests in `internal/s3api` took every request for the change itself.
+A change of a linked key now [looks at the key first](bugs/linked-late-write.md), and three tests in `internal/s3api` took every request for the change itself.
 `AWrongBodyNeverReachesALinkedBucketWhole` now counts whole PUTs, and `ABatchOfDeletesStopsOnceItIsNoLongerWanted` counts DELETEs, and revokes the key at the first of those. Their limits are the same.
 `AChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel` lets that HEAD through, or the PUT would never be sent.
 
@@ -683,20 +683,20 @@ which `TestThePromisesHoldWithTheDefaultCache` meets when it kills a gateway. In
 
 ## A failed part that was announced is now condemned
 
-`TestWritesThatFailedBeforeTheirCommitDoNotStopTheSweep` required that such a part is not abandoned, which is [what stopped the sweep](bug-failed-commits-stop-the-sweep.md).
+`TestWritesThatFailedBeforeTheirCommitDoNotStopTheSweep` required that such a part is not abandoned, which is [what stopped the sweep](bugs/failed-commits-stop-the-sweep.md).
 That one condition is gone, and the rest is unchanged. What it guarded, that the bytes of a committed part stay, is now asserted directly by `TestAFailedWriteThatWasCommittedKeepsItsBytes`.
 
 ## A planted rebuild, and gateways that remember
 
-The planted "rebuild that takes a lost entry for the end of the log" would now be stopped by [the gateways](bug-bucket-put-back.md), and give 503 where the checker must find a wrong answer. So the planted rebuild also claims to have reached every entry. Its flags and its rule are the same.
+The planted "rebuild that takes a lost entry for the end of the log" would now be stopped by [the gateways](bugs/bucket-put-back.md), and give 503 where the checker must find a wrong answer. So the planted rebuild also claims to have reached every entry. Its flags and its rule are the same.
 
-Since [a cold download has a spare GET](bug-linked-overwrite-breaks-download.md), the same test demands that both downloads finish, whole and with no byte of the new version. Before, it demanded that they break off with none.
+Since [a cold download has a spare GET](bugs/linked-overwrite-breaks-download.md), the same test demands that both downloads finish, whole and with no byte of the new version. Before, it demanded that they break off with none.
 
 `AVersionedLinkedBucketLetsAReadFinishAfterAnOverwrite` had a bucket whose every HEAD showed the old version, also after a GET had shown the new one. Only its first HEAD does so now, as on a real bucket. It demands the same.
 
 ## Two counts in the pool's transcript of recovery
 
-[Recovery waits less after a failure](bug-pool-does-not-converge.md), so the pool makes its random draws in another order. In `fleet/pool/testdata/recovery.txt`, two lines now have 52 and 92 probes for 55 and 84.
+[Recovery waits less after a failure](bugs/pool-does-not-converge.md), so the pool makes its random draws in another order. In `fleet/pool/testdata/recovery.txt`, two lines now have 52 and 92 probes for 55 and 84.
 The second also has 3 reads of the bucket for 1. The numbers of fills and restores, the faults and the outcomes are the same.
 The planted bug "committing a write that its client has given up" now also leaves out the request's attempt and date, which would each refuse that write. The checker's flags and its rule are unchanged.
 
@@ -711,8 +711,8 @@ and the wait for the last of them is inside it. The cap is on the store's own bu
 - The planted "dropping a write for one that was given up before it" was missed by the checker, though the store's own test catches it. It now plays `stuttering-log` after its two episodes.
 - The planted "announced part that is taken for durable" was missed, because no fault failed a segment and spared the log. It now runs in `denied-segments`, which fails unless an upload with such a part was listed. Its rule is the same. An object with a part that failed is left to the audit.
 - `TestAStalledClientGivesUpItsBlocksAndStillGetsEverything` passed without the agent's giving up anything whenever the sockets took in all ten blocks, and two planted bugs were then missed. It now also waits for the request for the rest.
-- `TestTheDayIsServedFromAPoolThatFollowsTheLoad` has its 95 % again, as [an expected failure](bug-full-pool-serves-less-from-memory.md).
-- `TestAPartAndItsCompletionEachWaitForTheBucketOnce` has a twin without the delay, as [an expected failure](bug-complete-overtakes-a-confirmation.md).
+- `TestTheDayIsServedFromAPoolThatFollowsTheLoad` has its 95 % again, as [an expected failure](bugs/full-pool-serves-less-from-memory.md).
+- `TestAPartAndItsCompletionEachWaitForTheBucketOnce` has a twin without the delay, as [an expected failure](bugs/complete-overtakes-a-confirmation.md).
 
 ## The allowances for a linked key's lock were too wide
 
@@ -725,12 +725,12 @@ A reviewer found that both excused more than is promised. These changes only tak
 
 ## PutObjectAcl on a linked bucket
 
-`linked_test.go` demanded 403 for it, which [made s3cmd fail](bug-linked-s3cmd-mv.md). It now demands 501, and is otherwise the same.
+`linked_test.go` demanded 403 for it, which [made s3cmd fail](bugs/linked-s3cmd-mv.md). It now demands 501, and is otherwise the same.
 
 ## Two refusals that the checker took for failures
 
-Seed 603867662 failed at 187a9c1 with 15 failed writes, and no wrong answer. The checker demanded two successes that are now bugs: of a write [whose key expires before its commit](bug-rights-outlast-their-removal.md),
-and of a copy onto itself in parts that [would undo another change](bug-copy-in-parts-revives-a-delete.md). It now excuses a 503 only if the key's end falls within that call, and a 412 or 404 only for a Complete
+Seed 603867662 failed at 187a9c1 with 15 failed writes, and no wrong answer. The checker demanded two successes that are now bugs: of a write [whose key expires before its commit](bugs/rights-outlast-their-removal.md),
+and of a copy onto itself in parts that [would undo another change](bugs/copy-in-parts-revives-a-delete.md). It now excuses a 503 only if the key's end falls within that call, and a 412 or 404 only for a Complete
 of an upload that copied its own key while another change of that key was under way. Unit cases hold both edges. A tester wrote the change, and somebody else read and accepted it.
 
 ## A killed majority is a rebuild
@@ -746,7 +746,7 @@ which is promised, and which both judges would have failed. As the reviewer aske
 
 ## The crowd at the admin port
 
-`TestStrangersHoldFewConnections`, new in this round, opens 1,400 connections where it opened 600, because [the port's limit](bug-commands-crowd-out-probes.md) rose from 256 to 1,280. A reviewer noted that it so demands less.
+`TestStrangersHoldFewConnections`, new in this round, opens 1,400 connections where it opened 600, because [the port's limit](bugs/commands-crowd-out-probes.md) rose from 256 to 1,280. A reviewer noted that it so demands less.
 
 The two edits by which a killed majority counts as a rebuild again were read by somebody else, and accepted: the contract allows SlowDown for 60 s after a rebuild, and such a kill causes one.
 
@@ -757,27 +757,27 @@ Such a key's value now always counts. The tester who ran it wrote the change, an
 
 ## Two reproductions from the list of bugs that no longer fit
 
-- The one for [`fsck` after a salvage](bug-fsck-hides-the-lost-writes.md) deletes one object of an entry, and expects that salvage is needed. The entry's copy now makes that loss harmless. With the copy deleted too, it holds.
+- The one for [`fsck` after a salvage](bugs/fsck-hides-the-lost-writes.md) deletes one object of an entry, and expects that salvage is needed. The entry's copy now makes that loss harmless. With the copy deleted too, it holds.
   So do three older cases of salvage, which fail in the same way.
 - The one for a rolling upgrade from 662a557 mixes two formats, which now refuse each other. `TestAnUpgradeUnderLoadLosesNothing` follows the upgrade that is documented. It needs the earlier programs, so `make test` skips it.
 
 ## Forged bytes are now forged in the instances
 
-`TestAReaderIsNotGivenForgedBytes` was an expected failure. It let a gateway write other bytes to memory than the bucket held, so with [tags](bug-hostile-instance-deceives-readers.md) its
+`TestAReaderIsNotGivenForgedBytes` was an expected failure. It let a gateway write other bytes to memory than the bucket held, so with [tags](bugs/hostile-instance-deceives-readers.md) its
 forger would have had the key. It now changes the instances' chunks without the key, so that CRCs and parity still fit, and demands the same: the reader gets the true bytes.
 
 The tests of pins in `internal/fleet/directory` wait for records of an exact size, which rose from 41 to 43 bytes with the key id.
 
 ## Tails, and listings that share a scan
 
-- The end of `pool/testdata/position.txt` pinned that a full pool leaves a tail to the bucket, which was [the bug](bug-hot-tail-stays-in-the-bucket.md). It now demands all of the object from memory.
+- The end of `pool/testdata/position.txt` pinned that a full pool leaves a tail to the bucket, which was [the bug](bugs/hot-tail-stays-in-the-bucket.md). It now demands all of the object from memory.
 - `TestOnlyAFewListingsAreMadeAtOnce` and `TestAListingDoesNotWaitBehindACrowdThatListsAnotherPrefix` sent like listings, which now share scans, so they would have passed with no bound at all. Their listings now differ. Their limits are the same.
 - `TestAListingDoesNotWaitBehindACrowdThatListsTheSamePrefix` drove the line alone, and so could not see a shared scan. It now sends the same crowd, with scans of the same length, to the server.
 
 ## A holder of a linked key that gets nowhere
 
 `TestAChangeBehindOneThatGetsNowhereIsAnsweredInThreeSeconds` was an expected failure, in which any hold that was renewed stood for a cut gateway. A slow, sound write looks the same, and its rivals must wait.
-[Now the holder says which it is](bug-faulty-node-holds-linked-keys.md). `TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne` demands the refusal that comes after 1.5 s, and `TestAChangeShowsLifeWhileItsBucketAnswersAndNoLonger` that the holder stops within 1 s of a cut.
+[Now the holder says which it is](bugs/faulty-node-holds-linked-keys.md). `TestAChangeBehindOneThatGetsNowhereIsRefusedAsBehindADeadOne` demands the refusal that comes after 1.5 s, and `TestAChangeShowsLifeWhileItsBucketAnswersAndNoLonger` that the holder stops within 1 s of a cut.
 `TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey` demands that the rival succeeds before the agent's change is given up, and that this then succeeds too. Its limit on the real clock became 1.1 s on a fake one, in `TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame`.
 
 ## A note with every mark
@@ -790,22 +790,22 @@ The tests in `commitlog` that take away the marks now take their notes too, so t
 `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` has the demands of ced245f again, on logs whose commands have forecasts, and keeps the two that were added since. One more is new: with races too, no key holds a copy that was never made.
 The same seeds still run without forecasts and with the excuse for copies, as `TestSalvageOfRandomHistoriesOfOlderFormats`. `TestSalvageOfShortHistories` runs both ways.
 
-`TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` demanded a copy in a log without forecasts once something had been collected. That pinned [the rule that gave a key wrong bytes](bug-salvage-copies-a-replaced-version.md).
+`TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` demanded a copy in a log without forecasts once something had been collected. That pinned [the rule that gave a key wrong bytes](bugs/salvage-copies-a-replaced-version.md).
 It now demands the copy in a log with forecasts, and in the other that the key is reported, its bytes are kept, and no key has bytes that are gone. The three expected failures are plain tests, with forecasts; that of the replaced version runs without them too.
 
 ## The leader finds every segment
 
-[The fix](bug-gateway-led-to-a-copy.md) removed the bookkeeping of connections. `TestAConnectionIsInDoubtUntilASegmentThatOnlyItCarriedIsSeen` demanded that a write pass without the leader's answer, and that a proved connection be asked about no more.
+[The fix](bugs/gateway-led-to-a-copy.md) removed the bookkeeping of connections. `TestAConnectionIsInDoubtUntilASegmentThatOnlyItCarriedIsSeen` demanded that a write pass without the leader's answer, and that a proved connection be asked about no more.
 Both were the bug. `TestNoSegmentCountsUntilTheLeaderHasAnswered` replaces it. `TestARunningGatewayIsNotLedToACopyOfItsBucket` judged a bare PUT, which no node can judge alone. It now judges the PUT with its confirmation, as a write does, and without its wait of 2 s.
 `TestNoSegmentCountsOverANewConnectionToACopy` expects `ErrUnseen` itself, which was wrapped in `ErrNotOurs` before.
 
 ## A linked bucket that denies everything
 
-`TestALinkedBucketDecidesOnEncryptionAndKeepsItsCredentialsToItself` had its bucket deny every request, and wanted 403. [That is now a 503](bug-linked-gateway-shut-out.md). Its bucket denies one key, and it demands the same as before.
+`TestALinkedBucketDecidesOnEncryptionAndKeepsItsCredentialsToItself` had its bucket deny every request, and wanted 403. [That is now a 503](bugs/linked-gateway-shut-out.md). Its bucket denies one key, and it demands the same as before.
 
 ## A fast clock of the bucket
 
-`TestAFastClockOfTheBucketDatesNothingInTheFuture` gave the clock two witnesses, which cannot tell a fast bucket from a slow gateway. It now gives it [the third](bug-fast-clock-of-the-bucket.md), and has seven more cases. It allows 30 s of the 120 for a stalled test, where it allowed 1 s.
+`TestAFastClockOfTheBucketDatesNothingInTheFuture` gave the clock two witnesses, which cannot tell a fast bucket from a slow gateway. It now gives it [the third](bugs/fast-clock-of-the-bucket.md), and has seven more cases. It allows 30 s of the 120 for a stalled test, where it allowed 1 s.
 
 ## The checker's narrow excuses are its only ones
 
@@ -838,18 +838,18 @@ nearly 7 days, and is refused after them. The other test is unchanged. The plant
 
 ## The first release needs the operator's word
 
-`TestAStoreFromBeforeStoreIdsOpens` demanded that members open a store of e720583 without `--old-catalog-stopped`, which pinned [the bug](bug-first-release-runs-on-beside-its-successor.md). It now demands that a member
+`TestAStoreFromBeforeStoreIdsOpens` demanded that members open a store of e720583 without `--old-catalog-stopped`, which pinned [the bug](bugs/first-release-runs-on-beside-its-successor.md). It now demands that a member
 without the flag exits and says why, and that with it the store opens with the same contents as before. `TestAnUpgradeUnderLoadLosesNothing` passes the flag after that release only.
 
 ## A burst and a small quota
 
 `TestABurstOfRulesDoesNotPassASmallQuota` was an expected failure on a catalog in memory, which has no quota that refuses anything. It stood for the outage by demanding that the quota is never passed, and
-[the fix](bug-burst-fills-a-small-catalog.md) makes passing it harmless instead. `TestABurstOfRulesDoesNotStopASmallCatalog` replaces it: on real members, it demands that deletes go on after a burst of twice the quota.
+[the fix](bugs/burst-fills-a-small-catalog.md) makes passing it harmless instead. `TestABurstOfRulesDoesNotStopASmallCatalog` replaces it: on real members, it demands that deletes go on after a burst of twice the quota.
 
 ## Two linked versions of one second
 
 `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart` was an expected failure. Its bucket gave a second version the date of a second that had ended 25 years before, which no store could notice.
-Its bucket now writes again while the second lasts by its own `Date`. It demands, for GET and HEAD, that the date which the client was told leads to the version that it was told, and fails without [the fix](bug-linked-unmodified-since.md).
+Its bucket now writes again while the second lasts by its own `Date`. It demands, for GET and HEAD, that the date which the client was told leads to the version that it was told, and fails without [the fix](bugs/linked-unmodified-since.md).
 
 `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` was an expected failure too, and asked whether the file was called young. It has moved to `internal/linked` and a fake clock, its server names itself versitygw, and it asks which bytes memory gets.
 `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` now has a gateway reserve the name, where it wrote the record itself, and also demands that the name is freed in the end.
@@ -861,10 +861,10 @@ Its bucket now writes again while the second lasts by its own `Date`. It demands
 
 ## `--clocks` needed one fast gateway to date a write in the future
 
-`TestThePromisesHoldWhileClocksAreWrong` failed after [the fix](bug-fast-clock-of-the-bucket.md), with no promise broken. Its evidence demands a read of a version that is dated over a minute ahead, and got that from one fast gateway, which was the bug.
+`TestThePromisesHoldWhileClocksAreWrong` failed after [the fix](bugs/fast-clock-of-the-bucket.md), with no promise broken. Its evidence demands a read of a version that is dated over a minute ahead, and got that from one fast gateway, which was the bug.
 The demand, the seed and every episode stay as they were. One episode is added at the end, in which a gateway and all members are ten minutes fast for 14 s, so that such dates still arise. It was accepted in [the review after 11bfd11](#a-review-after-11bfd11).
 
-Since [the leader's clock outvotes a fast one](bug-fast-clock-of-the-bucket.md), `--clocks` saw a date in the future only by luck, and once failed for lack of one. Its demand is the same.
+Since [the leader's clock outvotes a fast one](bugs/fast-clock-of-the-bucket.md), `--clocks` saw a date in the future only by luck, and once failed for lack of one. Its demand is the same.
 It now has a client whose clock is as fast as the first gateway's, which is the case in which such dates remain.
 
 ## The recorder's judge was reviewed, and demands more
@@ -910,11 +910,11 @@ Five tests are gone by name, and each has the successor that is named above. No 
 
 | change | verdict |
 | --- | --- |
-| `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` has its server name itself versitygw | **Not accepted.** The move to a fake clock was right, but the name hides a part of [the bug](bug-linked-slow-file-clock.md). With `Server: nginx`, as behind a proxy, the test failed at 322a426. The store was mended in 24459ef, and the test now runs with that name and with none. |
+| `TestAFileThatIsDatedByASlowClockIsNotTakenForSettled` has its server name itself versitygw | **Not accepted.** The move to a fake clock was right, but the name hides a part of [the bug](bugs/linked-slow-file-clock.md). With `Server: nginx`, as behind a proxy, the test failed at 322a426. The store was mended in 24459ef, and the test now runs with that name and with none. |
 | `TestAFastClockOfTheBucketDatesNothingInTheFuture` allowed 30 s | The third witness was needed, and the 30 s were not: a stall can only make the date seem earlier. **The 1 s is restored**, and passes. |
 | the refusal behind a holder that gets nowhere had lost its 3 s | The old holder was wrong, but the new test passed with a wait of 5 s. **Restored** on a fake clock, as `TestAChangeBehindASilentOneIsRefusedInTwoSeconds`, beside the holder's 1 s. |
 | `TestUploadSeeds` | The model is right, and stricter. But a store that failed most parts unread would have passed. **The old inequality is restored for all 2,500 seeds**, where it holds by 19,802 to 18,175. The 75 seeds under the detector are among those, and keep the easier one. |
-| `TestALeaseOutlastsARestartWhileItsAgentIsPaused` | The old stores shared nothing, so no fix could pass. But the new gateway stops in good order, and nothing tested the saving that outlasts a kill. **Added:** `TestALeaseIsSavedSoonAfterItIsGiven`. A kill within that second still [loses the lease](bug-lease-lost-in-a-pause.md). |
+| `TestALeaseOutlastsARestartWhileItsAgentIsPaused` | The old stores shared nothing, so no fix could pass. But the new gateway stops in good order, and nothing tested the saving that outlasts a kill. **Added:** `TestALeaseIsSavedSoonAfterItIsGiven`. A kill within that second still [loses the lease](bugs/lease-lost-in-a-pause.md). |
 | `TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown` | It had stopped asking CreateBucket. **Restored.** The old record without a note is what 11bfd11 wrote, and at 322a426 such a name was still freed too soon. 8e3a819 mended that, with a test. |
 | `TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost` | Forecasts are needed. But the demand that an older log's report names the owner was dropped, which was not listed. **Restored**, as `TestSalvageOfAnOlderLogNamesAnOwnerWhoMayBeAStranger`. |
 | `TestSalvageCarriesOutAMoveWhoseBytesOutlivedTheLoss` | It is right to give up the copy in an older log, since that rule gave wrong bytes. The case in which nothing was collected was dropped, which was not listed. **Restored**, for both kinds of log. |
@@ -961,27 +961,27 @@ All other changes up to there only add cases or checks.
 
 Every test that a bug's entry names exists. For some twenty of the worst bugs the reviewer took the fix's key line out, and the named test failed. But in three fixes, a line had no test that noticed:
 
-- A write's call of the leader, and the gateway's use of a witness, in [the fix for a copy of the bucket](bug-gateway-led-to-a-copy.md). The rig did both itself. `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` now runs real programs.
-- The look before a checkpoint that is due, in [the fix for a restore](bug-restore-under-running-members.md). `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` is new.
-- The holding back of [a linked write's last bytes](bug-linked-last-byte-outlives-a-pause.md). Its test's reset overtook them anyway, and now comes 10 ms later.
+- A write's call of the leader, and the gateway's use of a witness, in [the fix for a copy of the bucket](bugs/gateway-led-to-a-copy.md). The rig did both itself. `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` now runs real programs.
+- The look before a checkpoint that is due, in [the fix for a restore](bugs/restore-under-running-members.md). `TestNoCheckpointThatIsDueGoesToABucketThatWasPutBack` is new.
+- The holding back of [a linked write's last bytes](bugs/linked-last-byte-outlives-a-pause.md). Its test's reset overtook them anyway, and now comes 10 ms later.
 
 ## A test demanded that `If-None-Match: *` succeeds over a delete marker
 
-`TestExactlyOneOfThoseWhoWantADeletedLinkedKeyAbsentGetsIt` came with [a fix that was partly undone](bug-linked-conditions-over-a-marker.md), because the only request that can succeed there may overwrite a direct write.
+`TestExactlyOneOfThoseWhoWantADeletedLinkedKeyAbsentGetsIt` came with [a fix that was partly undone](bugs/linked-conditions-over-a-marker.md), because the only request that can succeed there may overwrite a direct write.
 `TestAPutThatWantsADeletedLinkedKeyAbsentIsNotToldThatItExists` takes its place. It demands no winner, but also no false 412, and that no such request is sent.
 
 ## Salvage of older logs is held to one more demand
 
-`TestSalvageOfRandomHistoriesOfOlderFormats` now also demands that no copy is made that never was, as its twin did already. One seed failed that until [salvage was mended](bug-salvage-guesses-in-an-older-log.md).
+`TestSalvageOfRandomHistoriesOfOlderFormats` now also demands that no copy is made that never was, as its twin did already. One seed failed that until [salvage was mended](bugs/salvage-guesses-in-an-older-log.md).
 And the object server of `internal/metadata/identity`'s tests lists sizes, as any real one does. No demand changed there.
 
 ## An old kernel's backoff is an expected failure
 
-`TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` was skipped before Linux 6.15. It now runs there, and is [expected to fail](bug-old-kernel-stalls-a-reader.md). On later kernels it demands what it did.
+`TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` was skipped before Linux 6.15. It now runs there, and is [expected to fail](bugs/old-kernel-stalls-a-reader.md). On later kernels it demands what it did.
 
 ## A test demanded a format for a command that is gone
 
-`TestADelayHasFormatFour` checked the format of a `NoteDelay` entry and of a delayed version's record. That command was never released and [has been removed](bug-delayed-write-is-not-modified.md), so only the check of the record stays.
+`TestADelayHasFormatFour` checked the format of a `NoteDelay` entry and of a delayed version's record. That command was never released and [has been removed](bugs/delayed-write-is-not-modified.md), so only the check of the record stays.
 
 ## The suite's short runs of the checker
 
@@ -1009,14 +1009,14 @@ So the rule accepts histories that it refused, but only of that kind. `TestAnAge
 
 **A linked key's lock was excused only after a direct write.** Gateway 2 was cut off while it had a PUT from an agent. The bucket's answer had reached it, so it acknowledged the PUT, but it could not
 release the lock. Two PUTs of that key got SlowDown on gateway 1. Both were sent while the first was still unanswered. To every other node that write's fate is unknown: they would see the same had the cut
-come before the bucket's answer, and then [they must refuse](bug-linked-late-write.md). The contract allows that SlowDown after a write of unknown fate. We read that as unknown to those who refuse, as the checker already did for a direct write.
+come before the bucket's answer, and then [they must refuse](bugs/linked-late-write.md). The contract allows that SlowDown after a write of unknown fate. We read that as unknown to those who refuse, as the checker already did for a direct write.
 
 The checker now takes from the access logs which gateway had an agent's acknowledged write, and judges it as it does a direct one. A write that another gateway had, that is in no log, or that ended before the fault excuses nothing
 (`TestALinkedKeyMayBeRefusedAfterAnAgentsWriteOnlyIfTheVictimHadIt`).
 
 ## A test withheld only half of a mark
 
-`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bug-old-objects-count-as-late.md), so the test refuses every write of either. It demands what it did.
+`TestARebuildKnowsWhichWritesWereLate` made an entry unmarked by refusing the mark's note under `-applied/`. A rebuild [now reads the mark itself](bugs/old-objects-count-as-late.md), so the test refuses every write of either. It demands what it did.
 
 ## A review after 4e18a51
 
@@ -1051,7 +1051,7 @@ One could have: `backingtest.ClockAhead` took its time from a single answer, and
 
 ## The limit after an upload has run out of time
 
-`TestUploadsThatRanOutOfTimeKeepTheLimitNarrow` demanded a limit of 20 MiB. That was [too wide](bug-swamped-bucket-never-catches-up.md), and it now demands 4 MiB. It also demands that the limit widens again.
+`TestUploadsThatRanOutOfTimeKeepTheLimitNarrow` demanded a limit of 20 MiB. That was [too wide](bugs/swamped-bucket-never-catches-up.md), and it now demands 4 MiB. It also demands that the limit widens again.
 
 ## The same reviewer, up to d972da5
 
@@ -1065,7 +1065,7 @@ One could have: `backingtest.ClockAhead` took its time from a single answer, and
 ## The checker demanded writes beyond a gap in the log
 
 `TestThePromisesHoldThroughAnOperatorsSlips` failed in the review above. After `lost-entry-repaired` had deleted an entry and its copy, 65 writes got 503 in the 10 s before the repair. No answer was wrong.
-Since [a write is no longer acknowledged beyond a gap](bug-acknowledged-beyond-a-gap.md), that happens whenever a gateway finds the gap before the leader has repaired it, which is a matter of chance.
+Since [a write is no longer acknowledged beyond a gap](bugs/acknowledged-beyond-a-gap.md), that happens whenever a gateway finds the gap before the leader has repaired it, which is a matter of chance.
 
 The checker let that loss excuse nothing while there was a catalog. That was wrong: no rebuild would reach such a write, so it is not durable, and the contract's row for a lost object of the log allows writes "right or 503".
 The store could instead hold the write and repair at once. That was not tried, since a gap may also be a restore under way, which a checkpoint would spoil.
@@ -1136,7 +1136,7 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 
 | test | change |
 | --- | --- |
-| the salvage tests that use `history` | Their operator already named an heir for ownerless buckets. It now also vouches for the creations that really succeeded, as `--created-by` does. What they demand of the result is unchanged. Without that word, an older log's later buckets are ownerless, which is [the fix's cost](bug-salvage-guesses-in-an-older-log.md). |
+| the salvage tests that use `history` | Their operator already named an heir for ownerless buckets. It now also vouches for the creations that really succeeded, as `--created-by` does. What they demand of the result is unchanged. Without that word, an older log's later buckets are ownerless, which is [the fix's cost](bugs/salvage-guesses-in-an-older-log.md). |
 | `TestSalvageOfAnOlderLogGivesNoBucketToAStranger` | It is no longer expected to fail. |
 | `TestASmallStoreWithoutLabelsShowsThatItHasASecondServer` | It had segments and no log, which is just what a lone server may hold, so nothing could pass it. It has moved to `cmd/mayfly`, and has the same 20 objects on two servers, with their log. It demands the same refusal, and also that a server which is really alone passes. |
 
@@ -1192,8 +1192,8 @@ The same reader read every change to an existing test up to 2078e26. No seed, lo
 
 ## The reproductions of many parts deleted their own segments
 
-`many-parts-exhaust-a-gateway` and `many-parts-exhaust-an-agent` show [that bug](bug-many-parts-exhaust-memory.md) on real processes, and are kept outside the repository. To spare the disk, their set-up deleted the segments of all but the first 200 parts from the bucket, and then sent the Complete.
-A Complete [now looks for its segments](bug-restore-under-running-members.md) and gets 503 if one is gone, so both ended before they measured anything. **The replacement empties those segments instead.** Nothing else differs.
+`many-parts-exhaust-a-gateway` and `many-parts-exhaust-an-agent` show [that bug](bugs/many-parts-exhaust-memory.md) on real processes, and are kept outside the repository. To spare the disk, their set-up deleted the segments of all but the first 200 parts from the bucket, and then sent the Complete.
+A Complete [now looks for its segments](bugs/restore-under-running-members.md) and gets 503 if one is gone, so both ended before they measured anything. **The replacement empties those segments instead.** Nothing else differs.
 
 A second reader, who did not write it, accepts it.
 
@@ -1205,20 +1205,20 @@ The new set-up still completes an object that cannot be read to its end. It pass
 
 ## A slow clock has a connection of its own
 
-`TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock` sent one machine's writes on time, and another's late ones, over one connection, and demanded that the second late one succeed. That is [how a proxy undid a delete](bug-late-writes-share-a-connection.md).
+`TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock` sent one machine's writes on time, and another's late ones, over one connection, and demanded that the second late one succeed. That is [how a proxy undid a delete](bugs/late-writes-share-a-connection.md).
 The writes on time now close their connection. Its demands and its rounds are the same.
 A second reader accepted it: it fails if the agent does not store the lag, with the old rule and the new. Like the old test, it passes if the agent sends no such header at all.
 
 ## Batches that hold their locks are counted as such
 
-`TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce` counted the requests for each batch's first key. With [the bound](bug-linked-batches-swamp-the-catalog.md) it still failed: six batches, in two rounds of three, had each sent a stalled HEAD twice.
+`TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce` counted the requests for each batch's first key. With [the bound](bugs/linked-batches-swamp-the-catalog.md) it still failed: six batches, in two rounds of three, had each sent a stalled HEAD twice.
 It now counts the locks that are held, at every request. It has the same 20 batches, limit of 10 and 15 s, and fails without the bound.
 
 A second reader, who did not write it, accepts it. A repeated request is no further lock, so the old count was wrong. The new one also sees a batch that holds its locks and has sent nothing yet. It fails with a bound of 11,000 keys, which is one batch too many.
 
 ## A catalog that answers for every note knows one more
 
-The catalog of `TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork` gives a declaration for any name but a join's. It now has nothing under [a snapshot's name](bug-linked-large-version-outlasts-its-lock.md), or no key would ever be remembered, and the test would pass whatever happened. Its demands are the same.
+The catalog of `TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork` gives a declaration for any name but a join's. It now has nothing under [a snapshot's name](bugs/linked-large-version-outlasts-its-lock.md), or no key would ever be remembered, and the test would pass whatever happened. Its demands are the same.
 
 A second reader accepts it. One case still fails if the join's note is not read, and the other if the handover is not waited for.
 
@@ -1233,14 +1233,14 @@ One part of a managed upload had used up its retries on SlowDown, which P101 all
 
 ## Linked listings name no account
 
-`TestWritesAndListingsPassThroughToALinkedBucket` demanded that a listing be the bucket's own, byte for byte, which was [the bug](bug-linked-listing-tells-an-access-key.md). It still demands every byte, but with stars for the owner's name.
+`TestWritesAndListingsPassThroughToALinkedBucket` demanded that a listing be the bucket's own, byte for byte, which was [the bug](bugs/linked-listing-tells-an-access-key.md). It still demands every byte, but with stars for the owner's name.
 The three stand-ins for a `Hold` have gained the method `Delayed`, which changes none of their answers.
 
 A second reader accepts both, from the code alone. The listing is held to as many bytes, and the method only takes a note, or does nothing.
 
 ## When an agent asks a second gateway
 
-Two cases of `TestSearch` in `agent/route` pinned that a ready gateway has a read to itself at 1.9 s, and not at 2 s. That was [the bug](bug-agent-hedges-too-late-for-a-linked-read.md).
+Two cases of `TestSearch` in `agent/route` pinned that a ready gateway has a read to itself at 1.9 s, and not at 2 s. That was [the bug](bugs/agent-hedges-too-late-for-a-linked-read.md).
 They now pin 1.4 and 1.5 s, so the edge is as narrow. The cases for an election and a late refusal are the same, as are the checker's 3 s.
 
 A second reader found the edge as narrow: the test fails with 1.39 s and with 1.51 s. **But it had become looser, and is mended.** The old case at 2 s was also the only one to reach the rule that now asks a gateway which is not ready.
@@ -1256,33 +1256,33 @@ The same reader read every change to an existing test, planted bug, recorder or 
 | `TestAWriteIsNotUndoneByTheRolloutOfAnotherEndpoint` and `TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce` lost `knownissue` | Accepted, and stricter. The first has the same demand, and the second is above |
 | `lookAtSlowListings` shares its set-up with new tests; `turnRig` can deny, and `memoryLocks` counts its holds | Accepted. No demand changed |
 | The trials' `http` gives status 0 for an answer that is cut short, where the trial crashed | Accepted. Every demand on its status names those that it allows, and 0 is none of them. Only the helpers that poll, or that look for a text, now go on after such an answer, as they did after a reset |
-| `mayfly up` sets the link's `many_addresses` when it opens a folder again | Accepted. Its object server may then have another port, and the link behaves as at 32b5cf1. So a restarted lab does not try [the new check of addresses](bug-linked-endpoints-differ-in-a-rollout.md); `linked_address_test.go` does |
+| `mayfly up` sets the link's `many_addresses` when it opens a folder again | Accepted. Its object server may then have another port, and the link behaves as at 32b5cf1. So a restarted lab does not try [the new check of addresses](bugs/linked-endpoints-differ-in-a-rollout.md); `linked_address_test.go` does |
 
 ## Another tenant's credentials move a link
 
-`TestAWriteIsNotUndoneByTheRolloutOfAnotherTenantsCredentials` was expected to fail. [Its bug](bug-linked-move-behind-one-address.md) is fixed, and it is a plain test with the same steps. A second reader accepts it as stricter.
+`TestAWriteIsNotUndoneByTheRolloutOfAnotherTenantsCredentials` was expected to fail. [Its bug](bugs/linked-move-behind-one-address.md) is fixed, and it is a plain test with the same steps. A second reader accepts it as stricter.
 
 ## Format 6
 
 `TestTheHeadKeepsProgramsOfDifferentFormatsApart` names format 6 where it named 5, and now also demands that a head of format 5 is refused. `TestTheFirstReleaseWritesNoEpochRecordIntoThisStore` is no longer expected to fail.
-`TestAnUpgradeUnderLoadLosesNothing` names format 6 too. Of e720583 it demands the error that [the guard](bug-first-release-lifts-the-fence.md) causes, since that release now stops before it reads anything with a format. Of every release it now demands that `epochs/` stays as it was.
+`TestAnUpgradeUnderLoadLosesNothing` names format 6 too. Of e720583 it demands the error that [the guard](bugs/first-release-lifts-the-fence.md) causes, since that release now stops before it reads anything with a format. Of every release it now demands that `epochs/` stays as it was.
 The trial `twins` counts the keys under `epochs/` that begin with a digit, where it counted all but the challenges: it takes them for the epochs' records.
 
 A second reader accepts these, from the code alone. The tests are stricter. The trial now overlooks only `epochs/!guard` besides, which opens no epoch.
 
 ## A salvaged bucket's incarnation
 
-`TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost` looked an upload up under the bucket's old incarnation after the salvage had been accepted. Such a bucket [now gets a new one](bug-salvage-admits-a-former-owner.md) at that step.
+`TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost` looked an upload up under the bucket's old incarnation after the salvage had been accepted. Such a bucket [now gets a new one](bugs/salvage-admits-a-former-owner.md) at that step.
 So the test looks under the old one just before that step, and under the new one after the rebuild.
 
 A second reader accepts it. It makes two demands where it made one, and still fails if salvage drops the upload as a leftover. The helper `salvage` was only cut in two, and the growing queue in `lag_test.go` is one more case.
 
 ## A move that left a sample
 
-`TestAMovedObjectClaimsNothingWhileTheBucketIsDown` and `TestACopyOfAMovedObjectClaimsNothingOnceTheBucketEncryptsAgain` are no longer expected to fail. Their requests and demands are the same, but their gateway is now told what [the bucket's sample](bug-move-keeps-a-claim-of-encryption.md) shows.
+`TestAMovedObjectClaimsNothingWhileTheBucketIsDown` and `TestACopyOfAMovedObjectClaimsNothingOnceTheBucketEncryptsAgain` are no longer expected to fail. Their requests and demands are the same, but their gateway is now told what [the bucket's sample](bugs/move-keeps-a-claim-of-encryption.md) shows.
 `TestAnObjectThatWasMovedWithoutASampleClaimsNothing` runs both as they were, and is expected to fail.
 
-A second reader accepts them as stricter. The first fails if the sample is ignored. The second then passes, since [each content is now asked about](bug-restore-keeps-a-claim-of-encryption.md).
+A second reader accepts them as stricter. The first fails if the sample is ignored. The second then passes, since [each content is now asked about](bugs/restore-keeps-a-claim-of-encryption.md).
 So only the outage keeps the third failing. The copy without a sample, which that failure would hide, is demanded by `TestARestoredObjectIsNotJudgedByAnOlderOneThatStayed`.
 
 ## Many writes before a lost entry
@@ -1293,14 +1293,14 @@ A second reader accepts it as stricter, from the code alone. The set-up is the s
 
 ## A model of versitygw deletes what it is told to
 
-In `versionKeeper`, the server of `TestNoChangeIsAcknowledgedWhileALargeVersionIsSavedForAnEarlierOne`, a key still showed an object after its delete had landed. A gateway [now takes that for a direct writer's PUT](bug-linked-large-version-outlasts-its-lock.md), and the test failed.
+In `versionKeeper`, the server of `TestNoChangeIsAcknowledgedWhileALargeVersionIsSavedForAnEarlierOne`, a key still showed an object after its delete had landed. A gateway [now takes that for a direct writer's PUT](bugs/linked-large-version-outlasts-its-lock.md), and the test failed.
 The key is now absent after a delete. The sizes, times and limits are the same, and all five cases fail without the note of a snapshot.
 
 A second reader accepts it. A server shows no object after a delete, no demand has changed, and the reader too saw all five cases fail without the note.
 
 ## A gateway does not ask about what it has just stored
 
-`TestFewReadsAskTheBucketAboutEncryptionAndNoneNeedsIt` demanded exactly one question for five objects that its gateway had written. That one served to [trust the others by their dates](bug-restore-keeps-a-claim-of-encryption.md), which was wrong.
+`TestFewReadsAskTheBucketAboutEncryptionAndNoneNeedsIt` demanded exactly one question for five objects that its gateway had written. That one served to [trust the others by their dates](bugs/restore-keeps-a-claim-of-encryption.md), which was wrong.
 It now demands none. Its requests and its outage are the same.
 
 A second reader accepts it. The count is as exact, and the test fails if a gateway forgets what it has stored. That an answer is remembered, which the old count also showed, is now pinned by the two questions of `TestARestoredObjectIsNotJudgedByAnOlderOneThatStayed`.

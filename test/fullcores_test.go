@@ -33,8 +33,8 @@ func TestNoRequestStallsOrFailsOnFullCores(t *testing.T) {
 				t.Fatalf("%v: %s", err, output)
 			}
 			t.Logf("%s", output)
-			knownissue.Allow(t, "bug-full-cores-fail-requests.md", failed)
-			knownissue.Allow(t, "bug-full-cores-stall-requests.md", stalled)
+			knownissue.Allow(t, "bugs/full-cores-fail-requests.md", failed)
+			knownissue.Allow(t, "bugs/full-cores-stall-requests.md", stalled)
 		})
 	}
 }

@@ -24,7 +24,7 @@ type fsckCommand struct {
 	Repair bool `xor:"history" help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
 	// Read gains the finding of segments whose bytes have changed. It is off because it downloads the whole store. Turn it on once after an
 	// upgrade on a server other than S3, and after any doubt about its disks. Its time was not measured. See
-	// journal/bug-fsck-passes-spoilt-segments.md.
+	// journal/bugs/fsck-passes-spoilt-segments.md.
 	Read bool `help:"Also read every segment, and verify its checksums. That downloads the whole store."`
 	outputFlags
 }

@@ -9,7 +9,7 @@ import (
 // must know by which of them the gateways date their writes, or it cannot tell how late one is.
 // Each gateway tells each member its Date several times a second.
 //
-// See journal/bug-late-write-beside-a-slow-clock.md.
+// See journal/bugs/late-write-beside-a-slow-clock.md.
 
 // gatewayKeptFor is how long a gateway may be silent while others are heard. It is a round number that was not measured.
 const gatewayKeptFor = 5 * time.Second

@@ -291,5 +291,5 @@ func TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack(t *te
 			cancel()
 		}
 	})
-	knownissue.Expect(t, "bug-hung-upload-delays-the-recovery.md", failure)
+	knownissue.Expect(t, "bugs/hung-upload-delays-the-recovery.md", failure)
 }

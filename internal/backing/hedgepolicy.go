@@ -23,7 +23,7 @@ const (
 	probeGap = 4 * time.Second
 	// swampedAfter is how long an upload has lasted whose failure is a sign that the bucket has fallen behind. It leaves no usual
 	// time, yet hedges would keep the bucket from catching up. So swampedDebt of them are forgone.
-	// See journal/bug-swamped-bucket-never-catches-up.md.
+	// See journal/bugs/swamped-bucket-never-catches-up.md.
 	swampedAfter = 13500 * time.Millisecond
 	swampedDebt  = 5
 	// A small segment hangs if it fails after smallHangsAfter, and is quick if it is stored within smallIsQuick.

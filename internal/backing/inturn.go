@@ -47,7 +47,7 @@ var errThrottledTooLong = fmt.Errorf("%w, and has for %v", ErrThrottled, throttl
 // So ranged GETs pass through one window that follows the bucket, and those writes through another.
 // The others wait here in order of arrival, which costs the bucket nothing. One that is throttled
 // keeps its place, and is sent again. Whatever else is asked of the bucket, such as a checkpoint or
-// a probe, does not wait. See journal/bug-reads-fail-at-the-rate-limit.md.
+// a probe, does not wait. See journal/bugs/reads-fail-at-the-rate-limit.md.
 type InTurn struct {
 	Bucket
 	gets, puts *window

@@ -5,7 +5,7 @@ package backing
 // bytes, the key can never be created, read or deleted, and the commit log cannot get past it.
 //
 // No request can make that happen on purpose. But such a server also leaves the attributes of an
-// object to the next one under its key, which S3 never does. See journal/bug-key-taken-but-absent.md.
+// object to the next one under its key, which S3 never does. See journal/bugs/key-taken-but-absent.md.
 
 import (
 	"bytes"

@@ -3,7 +3,7 @@ package backing
 // A store may be moved to a copy of its bucket, which encrypts every object in its own way. So before
 // any object claims an encryption, the bucket gets a sample of it: a small object that is stored so,
 // and never written again. A copy treats it as it treats the segments. If the sample has lost its
-// encryption, so may they. See journal/bug-move-keeps-a-claim-of-encryption.md.
+// encryption, so may they. See journal/bugs/move-keeps-a-claim-of-encryption.md.
 
 import (
 	"context"

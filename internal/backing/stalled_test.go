@@ -51,5 +51,5 @@ func TestNoNumberOfObjectsThatStallKeepsTheWindowFromOthers(t *testing.T) {
 	if took := readBesideStalled(t, requests/10, requests); took > 3*time.Second {
 		heldUp = fmt.Errorf("a read took %v", took)
 	}
-	knownissue.Expect(t, "bug-many-stalled-reads-hold-up-others.md", heldUp)
+	knownissue.Expect(t, "bugs/many-stalled-reads-hold-up-others.md", heldUp)
 }

@@ -19,7 +19,7 @@ package datapath
 //     grow until a turn takes 2 s, so each client gets 1.2 MB in every 8 s.
 //
 // Each linked bucket has a line of its own, since its trouble says nothing of another. They share a quarter of the memory.
-// See journal/bug-cold-reads-fail-hot-ones.md.
+// See journal/bugs/cold-reads-fail-hot-ones.md.
 
 import (
 	"context"

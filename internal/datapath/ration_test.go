@@ -227,7 +227,7 @@ func TestNoReadFailsHoweverSlowTheBucketIs(t *testing.T) {
 		}
 		readers.Wait()
 	})
-	knownissue.Expect(t, "bug-reads-beyond-a-very-slow-bucket.md", cmp.Or(refusals...))
+	knownissue.Expect(t, "bugs/reads-beyond-a-very-slow-bucket.md", cmp.Or(refusals...))
 }
 
 func TestALinkedBucketThatIsGoneHoldsUpNoReadOfAnother(t *testing.T) {

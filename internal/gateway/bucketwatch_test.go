@@ -306,5 +306,5 @@ func TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored(t *testing.T) {
 	if r.loss.Load() == nil {
 		failure = errors.New("the gateway stays ready")
 	}
-	knownissue.Expect(t, "bug-gateway-that-stores-only-small-segments-stays.md", failure)
+	knownissue.Expect(t, "bugs/gateway-that-stores-only-small-segments-stays.md", failure)
 }

@@ -77,5 +77,5 @@ func TestALinkThatIsDroppedInTheUpgradeFromFormat3FreesItsName(t *testing.T) {
 	if err != nil && !errors.Is(err, object.ErrBucketExists) {
 		t.Fatal(err)
 	}
-	knownissue.Expect(t, "bug-linked-name-outlasts-an-upgrade.md", err)
+	knownissue.Expect(t, "bugs/linked-name-outlasts-an-upgrade.md", err)
 }

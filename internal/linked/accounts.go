@@ -1,7 +1,7 @@
 package linked
 
 // This file keeps the bucket's accounts from Mayfly's users. A listing names owners and initiators,
-// and versitygw does so by their access keys. See journal/bug-linked-listing-tells-an-access-key.md.
+// and versitygw does so by their access keys. See journal/bugs/linked-listing-tells-an-access-key.md.
 
 import "io"
 

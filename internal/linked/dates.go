@@ -10,7 +10,7 @@ package linked
 //     If not, the read begins once more, with the later version.
 //   - Otherwise the new answer is served. It is of the last version that will ever have its date.
 //
-// See journal/bug-linked-unmodified-since.md.
+// See journal/bugs/linked-unmodified-since.md.
 
 import (
 	"context"

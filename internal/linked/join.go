@@ -5,10 +5,10 @@ package linked
 //
 //  1. It answers 200 to a Complete that does not find its upload, if that join is running or has crashed, and
 //     also if the key holds anything at all. Only a Complete that has made its object tells the type of its
-//     checksum. So any other answer is checked. See journal/bug-linked-complete-that-made-nothing.md.
+//     checksum. So any other answer is checked. See journal/bugs/linked-complete-that-made-nothing.md.
 //  2. A join goes on when its gateway has died, and may outlast the lock. So the catalog has a note of each Complete
 //     until its outcome is known. The next change of the key finds that, and aborts the upload under its
-//     other id, which makes the join fail. See journal/bug-linked-join-outlasts-its-lock.md.
+//     other id, which makes the join fail. See journal/bugs/linked-join-outlasts-its-lock.md.
 
 import (
 	"bytes"
@@ -35,7 +35,7 @@ const (
 	// forgetTime outlasts an election.
 	forgetTime = 5 * time.Second
 	// longList is how many parts may make a Complete longer than checkedSize, with the longest checksums.
-	// See journal/bug-linked-write-held-for-minutes.md.
+	// See journal/bugs/linked-write-held-for-minutes.md.
 	longList = 30
 )
 

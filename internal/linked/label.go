@@ -5,7 +5,7 @@ package linked
 // versitygw reads a key's ETag before it opens the file. If the key is replaced in between, the new bytes come under the
 // old ETag, and a download in ranges would join them to the old ones. No second request can rule that out, since the key
 // may have got its old bytes back by then. Only two things do. Either the answer was asked for when its date's second
-// was over (dates.go), or the whole object has been held to its ETag. See journal/bug-linked-etag-of-another-version.md.
+// was over (dates.go), or the whole object has been held to its ETag. See journal/bugs/linked-etag-of-another-version.md.
 
 import (
 	"bytes"
@@ -85,7 +85,7 @@ func (b *Bucket) checkLabel(ctx context.Context, r Request, answer *http.Respons
 
 // askForBytes is Ask, but asks once more, a moment later, if a small object does not match its ETag though its date is old. With
 // --sidecar, versitygw shows the next version's ETag just before its file. The second answer stands, since a file that was
-// rewritten in place never matches. See journal/bug-linked-sidecar-etag-before-bytes.md.
+// rewritten in place never matches. See journal/bugs/linked-sidecar-etag-before-bytes.md.
 func (b *Bucket) askForBytes(ctx context.Context, r Request) (*http.Response, error) {
 	answer, err := b.Ask(ctx, r)
 	if err != nil || r.Method != http.MethodGet || r.Query.Has("attributes") {

@@ -5,7 +5,7 @@ package linked
 // The time runs while the client has nothing to do: before its body is asked for, and once all of that has
 // come. It stands still while the body is being sent again and gets on. A change that is given up in
 // flight locks its key, so one with little time left is not sent.
-// See journal/bug-linked-change-hangs-in-sum.md.
+// See journal/bugs/linked-change-hangs-in-sum.md.
 
 import (
 	"context"

@@ -132,5 +132,5 @@ func TestALostCompleteLocksItsKeyForAMinuteAtMostOnAServerThatMayJoinInSilence(t
 			late = fmt.Errorf("the lock was renewed for %v", renewed)
 		}
 	})
-	knownissue.Expect(t, "bug-linked-lost-complete-locks-for-minutes.md", late)
+	knownissue.Expect(t, "bugs/linked-lost-complete-locks-for-minutes.md", late)
 }

@@ -5,7 +5,7 @@ package linked
 // Gateways notice a new address by themselves (address.go), but not a move back, or one behind the same host name. So the operator
 // can count the moves. A gateway that starts notes in the catalog that each lower count has been left behind, and no
 // gateway serves under such a count. Those notes stay, so an outdated file closes the link on its own gateway alone.
-// See journal/bug-linked-endpoints-differ-in-a-rollout.md.
+// See journal/bugs/linked-endpoints-differ-in-a-rollout.md.
 
 import (
 	"context"

@@ -16,7 +16,7 @@ package linked
 //     which waits longer than the lock lasts. It cannot see that a key has changed, and has changed back.
 //
 // The condition is ours, so the client must not hear that it failed. The change is then sent again under
-// the lock, from a copy of its body. See journal/bug-linked-late-write.md.
+// the lock, from a copy of its body. See journal/bugs/linked-late-write.md.
 
 import (
 	"cmp"

@@ -26,7 +26,7 @@ func asPath(key string) string { return path.Clean("./" + strings.ReplaceAll(key
 
 // CheckDistinct refuses a copy between two spellings of one file, since a move would then delete that. Servers differ in
 // which spellings those are, and any folder may be a symbolic link, so it looks whether both show one version.
-// See journal/bug-linked-move-to-another-spelling.md.
+// See journal/bugs/linked-move-to-another-spelling.md.
 func (b *Bucket) CheckDistinct(ctx context.Context, from, to string) error {
 	if !b.keepsFiles.Load() || from == to || !strings.EqualFold(path.Base(asPath(from)), path.Base(asPath(to))) {
 		return nil

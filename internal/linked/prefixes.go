@@ -4,7 +4,7 @@ package linked
 //
 // A gateway that starts declares its prefixes in the catalog, in place of any others. A key is changed only if neither
 // its gateway's file nor that declaration freezes it. An object is remembered only if both do, and only while the same
-// declaration stands. See journal/bug-linked-prefixes-differ-in-a-rollout.md.
+// declaration stands. See journal/bugs/linked-prefixes-differ-in-a-rollout.md.
 
 import (
 	"context"

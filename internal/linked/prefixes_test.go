@@ -135,5 +135,5 @@ func TestAKeyIsRememberedLongAfterItsCompleteHasLostItsAnswer(t *testing.T) {
 			failure = errors.New("each read of the key still needs the bucket")
 		}
 	})
-	knownissue.Expect(t, "bug-linked-lost-complete-keeps-a-key-unremembered.md", failure)
+	knownissue.Expect(t, "bugs/linked-lost-complete-keeps-a-key-unremembered.md", failure)
 }

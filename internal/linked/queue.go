@@ -5,7 +5,7 @@ package linked
 // The server has 256 queues, for the keys of all its buckets. A PUT or a Complete holds its key's while it saves the old
 // file, and those behind it go on when their gateways have hung up. A later PUT queues behind them. A delete or a change of tags does
 // not, and they would undo it. So those are refused while such a copy may have been running for as long as a lock lasts.
-// See journal/bug-linked-large-version-holds-up-other-keys.md.
+// See journal/bugs/linked-large-version-holds-up-other-keys.md.
 
 import (
 	"context"

@@ -185,7 +185,7 @@ func TestEqualChangesOfALargeVersionTakeTurns(t *testing.T) {
 func TestAPutRevivesNothingHoweverSlowlyItsServerSavesAVersion(t *testing.T) {
 	var failure error
 	withQueueKeeper(t, time.Hour, func(k *queueKeeper) { failure = k.revives(t, "large") })
-	knownissue.Expect(t, "bug-linked-server-applies-a-change-late.md", failure)
+	knownissue.Expect(t, "bugs/linked-server-applies-a-change-late.md", failure)
 }
 
 func TestAPutThatWaitsBehindADirectWritersLargeVersionRevivesNothing(t *testing.T) {
@@ -195,5 +195,5 @@ func TestAPutThatWaitsBehindADirectWritersLargeVersionRevivesNothing(t *testing.
 		time.Sleep(2 * time.Second)
 		failure = k.revives(t, neighbour())
 	})
-	knownissue.Expect(t, "bug-linked-server-applies-a-change-late.md", failure)
+	knownissue.Expect(t, "bugs/linked-server-applies-a-change-late.md", failure)
 }

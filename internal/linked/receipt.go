@@ -7,7 +7,7 @@ package linked
 // find its upload succeeds only with that receipt, and only if the key has been written since.
 //
 // Receipts share a fixed number of places. To lose one is safe: the repeat then gets NoSuchUpload, as S3
-// may answer for any upload that has ended. See journal/bug-linked-complete-that-made-nothing.md.
+// may answer for any upload that has ended. See journal/bugs/linked-complete-that-made-nothing.md.
 
 import (
 	"context"

@@ -4,7 +4,7 @@ package linked
 // old file, in silence, and then it makes the change, whatever the key holds by then. For a large file that outlasts the lock.
 //
 // So the catalog has a note of such a change until its outcome is known. While the note is there, the key's other changes
-// are refused, until the key is seen to have changed in that way or any copy must be over. See journal/bug-linked-large-version-outlasts-its-lock.md.
+// are refused, until the key is seen to have changed in that way or any copy must be over. See journal/bugs/linked-large-version-outlasts-its-lock.md.
 
 import (
 	"context"

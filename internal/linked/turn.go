@@ -13,7 +13,7 @@ package linked
 //     a failure. It sends nothing more, and it still frees the key at once if the bucket answers.
 //   - When the bucket's silence has lasted for outageTime, the change ends, whichever step it has reached.
 //
-// See journal/bug-faulty-node-holds-linked-keys.md.
+// See journal/bugs/faulty-node-holds-linked-keys.md.
 
 import (
 	"context"

@@ -4,7 +4,7 @@ package linked
 //
 // A gateway has only its own credentials, so it asks those that run with the others whether they see its mark (mark.go).
 // A link without users makes none. It asks whether they see one of its objects with the same date, which a
-// copy through S3's API does not keep. See journal/bug-linked-move-behind-one-address.md.
+// copy through S3's API does not keep. See journal/bugs/linked-move-behind-one-address.md.
 
 import (
 	"context"

@@ -15,5 +15,5 @@ func TestAWriteInTheSecondOfADownloadIsModifiedSince(t *testing.T) {
 	if !next.modifiedSince(downloaded) {
 		failure = errors.New("it counts as not modified")
 	}
-	knownissue.Expect(t, "bug-not-modified-since-a-time-of-the-clients-own.md", failure)
+	knownissue.Expect(t, "bugs/not-modified-since-a-time-of-the-clients-own.md", failure)
 }

@@ -88,7 +88,7 @@ func errInvalidEncryption(asked object.Encryption, message string) error {
 // only some segments. So other claims are checked too, once for each content: every gateway has started since.
 // A version's date says nothing of its bytes, which a copy shares.
 // If the bucket does not answer, the record stands, since what is in memory must be read without it.
-// See journal/bug-move-keeps-a-claim-of-encryption.md.
+// See journal/bugs/move-keeps-a-claim-of-encryption.md.
 func (c *call) withoutFalseClaim(v object.Version) object.Attributes {
 	claim := v.Encryption()
 	if claim.Algorithm == "" || len(v.Blobs) == 0 || c.config.HasEncryption == nil {

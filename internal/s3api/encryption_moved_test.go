@@ -113,7 +113,7 @@ func TestACopyOfAMovedObjectClaimsNothingOnceTheBucketEncryptsAgain(t *testing.T
 
 func TestAnObjectThatWasMovedWithoutASampleClaimsNothing(t *testing.T) {
 	failure := errors.Join(falseClaim(t, false, askWhileTheBucketIsDown), falseClaim(t, false, askForACopyOnceTheBucketEncryptsAgain))
-	knownissue.Expect(t, "bug-move-keeps-a-claim-of-encryption.md", failure)
+	knownissue.Expect(t, "bugs/move-keeps-a-claim-of-encryption.md", failure)
 }
 
 func TestARestoredObjectIsNotJudgedByAnOlderOneThatStayed(t *testing.T) {

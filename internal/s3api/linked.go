@@ -108,7 +108,7 @@ func (c *call) serveLinked(r route) error {
 var errLinkIsGone = fmt.Errorf("%w: this gateway links a name that a bucket has taken", object.ErrUnavailable)
 
 // checkLinkedName is for a gateway that was taken for replaced while it was paused or cut off. Its link's name may
-// have been freed and reused since. See journal/bug-linked-name-is-reused-beside-an-absent-gateway.md.
+// have been freed and reused since. See journal/bugs/linked-name-is-reused-beside-an-absent-gateway.md.
 // The name may also have moved to another place.
 func (c *call) checkLinkedName(name string) error {
 	_, err := c.store.Bucket(c.ctx, name)

@@ -96,5 +96,5 @@ func TestASmallLinkedObjectIsNotServedUnderTheNextVersionsETag(t *testing.T) {
 
 func TestALargeLinkedObjectIsNotServedUnderTheNextVersionsETag(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, "bug-linked-sidecar-etag-before-bytes.md", readAmidAPublication(t, 1<<20, time.Minute))
+	knownissue.Expect(t, "bugs/linked-sidecar-etag-before-bytes.md", readAmidAPublication(t, 1<<20, time.Minute))
 }

@@ -371,7 +371,7 @@ func TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain(t *testing.T) 
 	if c.do("HEAD /refs/k", "").status != http.StatusNotFound {
 		revived = errors.New("the deleted key is back")
 	}
-	knownissue.Expect(t, "bug-linked-write-held-for-minutes.md", revived)
+	knownissue.Expect(t, "bugs/linked-write-held-for-minutes.md", revived)
 }
 
 // versitygw looks at a Complete's signature before a long list of parts has come, and then waits for the rest for ever.

@@ -106,7 +106,7 @@ func TestALinkedPutThatIsTooLargeToKeepSucceedsThoughItLosesARace(t *testing.T) 
 		got.is("503 SlowDown")
 		failure = errors.New("it got SlowDown")
 	}
-	knownissue.Expect(t, "bug-linked-large-put-loses-a-race.md", failure)
+	knownissue.Expect(t, "bugs/linked-large-put-loses-a-race.md", failure)
 }
 
 func TestBrokenConnectionsDoNotCostAPutItsCondition(t *testing.T) {

@@ -40,5 +40,5 @@ func TestALinkedReadThatLosesToAnOverwriteIsAnsweredWithin3Seconds(t *testing.T)
 	if took := time.Since(began); took > 3*time.Second {
 		late = fmt.Errorf("it took %v", took)
 	}
-	knownissue.Expect(t, "bug-linked-read-stalls-across-an-overwrite.md", late)
+	knownissue.Expect(t, "bugs/linked-read-stalls-across-an-overwrite.md", late)
 }

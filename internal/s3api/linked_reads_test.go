@@ -209,7 +209,7 @@ func TestAColdDownloadOutlivesAnOverwrite(t *testing.T) {
 
 func TestAWarmDownloadOutlivesAnOverwriteAndTheLossOfItsMemory(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, "bug-linked-overwrite-breaks-download.md", downloadAcrossAnOverwrite(t, true))
+	knownissue.Expect(t, "bugs/linked-overwrite-breaks-download.md", downloadAcrossAnOverwrite(t, true))
 }
 
 func TestADownloadWhoseEndsAloneAreWarmGetsASpare(t *testing.T) {

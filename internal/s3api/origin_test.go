@@ -162,7 +162,7 @@ func TestAClientWhoseClockIsBehindSucceedsOnNewConnections(t *testing.T) {
 			failure = nil
 		}
 	}
-	knownissue.Expect(t, "bug-slow-clock-behind-a-proxy.md", failure)
+	knownissue.Expect(t, "bugs/slow-clock-behind-a-proxy.md", failure)
 }
 
 // A proxy that speaks HTTP may send what it has held up on one connection.

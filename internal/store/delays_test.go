@@ -248,7 +248,7 @@ func TestAVersionWhoseMarkIsLostIsNotModifiedSinceALaterTime(t *testing.T) {
 	if modifiedAfterRebuild(t, func(t *testing.T, s *scene) { must(t, putting("k", 3)(t.Context(), s)) }, isMark) {
 		failure = errors.New("it is as late as the rebuild")
 	}
-	knownissue.Expect(t, "bug-time-of-effect-is-unknown.md", failure)
+	knownissue.Expect(t, "bugs/time-of-effect-is-unknown.md", failure)
 }
 
 func TestALateWriteDoesNotFailTheProofOfARebuild(t *testing.T) {

@@ -2,7 +2,7 @@ package store
 
 // A Complete and a copy name bytes that earlier requests have stored. If the bucket has lost those since,
 // the commit would be acknowledged without them, and the version that it replaced would be collected.
-// So both look first. See journal/bug-restore-under-running-members.md.
+// So both look first. See journal/bugs/restore-under-running-members.md.
 //
 // Bytes may also be missing because they were released and collected after their record was read. So the
 // record is read again, and if it no longer names them, the log judges the commit as it would have.

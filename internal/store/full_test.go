@@ -75,7 +75,7 @@ func TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords(t *testing.T) {
 	if records > 10_000 {
 		failure = fmt.Errorf("the rebuild of an empty store has stored %d records", records)
 	}
-	knownissue.Expect(t, "bug-rebuild-right-behind-batch-deletes.md", failure)
+	knownissue.Expect(t, "bugs/rebuild-right-behind-batch-deletes.md", failure)
 }
 
 func TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain(t *testing.T) {

@@ -153,5 +153,5 @@ func TestACompletionRightBehindItsPartWaitsForTheBucketOnce(t *testing.T) {
 			f.holds("k", large(1))
 		})
 	}
-	knownissue.Allow(t, "bug-complete-overtakes-a-confirmation.md", slow)
+	knownissue.Allow(t, "bugs/complete-overtakes-a-confirmation.md", slow)
 }

@@ -57,7 +57,7 @@ type Command struct {
 	Retries   bool `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
 	// Late gains a check that a write which was given up undoes nothing, even behind a proxy. It is off because its clients spend most of their
 	// time waiting. Turn it on after a change to the fence. It catches two planted bugs, and nothing else was measured. See
-	// journal/bug-late-write-of-a-direct-client.md.
+	// journal/bugs/late-write-of-a-direct-client.md.
 	Late         bool `help:"Add clients behind a proxy that holds a write until they have repeated it and made the next, and then delivers it."`
 	Parts        bool `help:"Add clients that send the parts of an upload at the same time, and repeat those that fail."`
 	Linked       bool `help:"Add clients of a linked bucket, some of which write and read it directly."`

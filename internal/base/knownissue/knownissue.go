@@ -1,4 +1,4 @@
-// Package knownissue marks a test as expected to fail, for a bug that README.md lists as open.
+// Package knownissue marks a test as expected to fail, for a bug that docs/known-issues.md lists as open.
 // Only tests import it.
 //
 // The test goes on to its last check as any other does, and passes that check's outcome here.

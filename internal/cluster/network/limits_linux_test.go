@@ -61,7 +61,7 @@ func TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond(t *testing.T) {
 			err = fmt.Errorf("it has backed off to %v", pause)
 		}
 		if _, unknown := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); unknown != nil {
-			knownissue.Allow(t, "bug-old-kernel-stalls-a-reader.md", err)
+			knownissue.Allow(t, "bugs/old-kernel-stalls-a-reader.md", err)
 		}
 		check(t, err)
 	})

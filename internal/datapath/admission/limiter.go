@@ -34,7 +34,7 @@ type uploadLimiter struct {
 	round     time.Duration // somewhat more than uploads take of late, up to the horizon
 	slowUntil time.Time
 	// swampedUntil is set by an upload that ran out of time. The bucket still works on such bytes, and
-	// may never catch up if it is sent slowHeadroom more each time. See journal/bug-swamped-bucket-never-catches-up.md.
+	// may never catch up if it is sent slowHeadroom more each time. See journal/bugs/swamped-bucket-never-catches-up.md.
 	swampedUntil time.Time
 }
 

@@ -91,5 +91,5 @@ func TestTheFirstWritesToAVerySlowBucketBecomeObjects(t *testing.T) {
 	if share := shareOfAVerySlowBucket(t, 1, 3*mb, 0, time.Minute); share < 0.7 {
 		failure = fmt.Errorf("%.2f of the bandwidth became objects", share)
 	}
-	knownissue.Expect(t, "bug-very-slow-bucket-loses-the-first-writes.md", failure)
+	knownissue.Expect(t, "bugs/very-slow-bucket-loses-the-first-writes.md", failure)
 }

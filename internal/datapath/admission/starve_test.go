@@ -89,7 +89,7 @@ func TestSendersThatStopKeepNobodyWaitingWhoCameAmongThemWithoutADisk(t *testing
 		hangUp()
 		w.stop(t)
 	})
-	knownissue.Expect(t, "bug-write-amid-stalled-uploads-without-a-disk.md", late)
+	knownissue.Expect(t, "bugs/write-amid-stalled-uploads-without-a-disk.md", late)
 }
 
 func TestOneUploadThatHangsDoesNotLetStalledSendersHoldUpOthers(t *testing.T) {

@@ -102,5 +102,5 @@ func TestAPinOutlastsTheLossOfTheCatalogWithItsOwner(t *testing.T) {
 	c, a, b := pinnedCluster(t)
 	_, err := c.etcd.Delete(t.Context(), "shards/pins/", clientv3.WithPrefix())
 	c.must(err)
-	knownissue.Expect(t, "bug-restart-ends-a-pin.md", c.checkPinsAfterCrash(a, b))
+	knownissue.Expect(t, "bugs/restart-ends-a-pin.md", c.checkPinsAfterCrash(a, b))
 }

@@ -10,7 +10,7 @@
 // on one machine. etcd's leases are not used, because every election begins them anew.
 //
 // A rebuilt catalog starts with one entry that is ahead of all lines, and that lapses like any other.
-// See journal/bug-linked-late-write.md.
+// See journal/bugs/linked-late-write.md.
 package keylock
 
 import (
@@ -327,7 +327,7 @@ func (h *Hold) commit(ctx context.Context, ops []clientv3.Op) (*clientv3.TxnResp
 }
 
 // resend starts a call again, ever less often, until one of them ends. A member passes a transaction on to its leader
-// only once, and does not notice if it is lost on the way. See journal/bug-linked-lock-call-is-lost.md.
+// only once, and does not notice if it is lost on the way. See journal/bugs/linked-lock-call-is-lost.md.
 func resend[T any](ctx context.Context, call func() (T, error)) (result T, err error) {
 	type outcome struct {
 		result T

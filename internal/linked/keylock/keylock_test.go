@@ -143,7 +143,7 @@ func TestAChangeBehindALiveButHeldUpOneIsAnsweredWithin3Seconds(t *testing.T) {
 			late = fmt.Errorf("it took %v", took)
 		}
 	})
-	knownissue.Expect(t, "bug-linked-wait-adds-to-an-election.md", late)
+	knownissue.Expect(t, "bugs/linked-wait-adds-to-an-election.md", late)
 }
 
 func TestANameInDoubtAdmitsOnlyTheSameEffectUntilItLapses(t *testing.T) {

@@ -6,7 +6,7 @@ package catalog
 // replaced, no ACL is left to say which of the two happened. So the catalog keeps the entry at which the
 // ACL of each key and content last changed, in a table like those of origin.go. No op goes by that table.
 //
-// See journal/bug-guest-ticket-revived.md.
+// See journal/bugs/guest-ticket-revived.md.
 
 import (
 	"context"

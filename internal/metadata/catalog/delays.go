@@ -18,7 +18,7 @@ import (
 // Two catalogs of one log may therefore differ in DelayedUntil, so no command's outcome may depend on it.
 // A command's sender allows for it instead (object.Condition.Restated).
 //
-// See journal/bug-delayed-write-is-not-modified.md.
+// See journal/bugs/delayed-write-is-not-modified.md.
 
 // longDelay is the least time from a version's date to its taking effect that is worth a note. HTTP's dates are no finer.
 const longDelay = time.Second

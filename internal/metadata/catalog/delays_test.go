@@ -140,7 +140,7 @@ func TestAVersionThatIsAsLateAsAClockIsSlowIsModifiedSinceATimeInBetween(t *test
 	if !h.isModified(t, time.Time{}, 3*time.Second) {
 		failure = errors.New("it counts as not modified")
 	}
-	knownissue.Expect(t, "bug-time-of-effect-is-unknown.md", failure)
+	knownissue.Expect(t, "bugs/time-of-effect-is-unknown.md", failure)
 }
 
 func TestAVersionIsModifiedSinceATimeWithinASlowBatchWhoseApplierDies(t *testing.T) {
@@ -149,5 +149,5 @@ func TestAVersionIsModifiedSinceATimeWithinASlowBatchWhoseApplierDies(t *testing
 	if !h.isModified(t, time.Time{}, 3*time.Second) {
 		failure = errors.New("it counts as not modified")
 	}
-	knownissue.Expect(t, "bug-not-modified-since-a-time-of-the-clients-own.md", failure)
+	knownissue.Expect(t, "bugs/not-modified-since-a-time-of-the-clients-own.md", failure)
 }

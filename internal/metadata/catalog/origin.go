@@ -14,7 +14,7 @@ package catalog
 // decides what a key holds.
 //
 // Nobody can tell when such a record is no longer needed, so the records are kept in two tables of
-// fixed size, which forget what was noted longest ago. See journal/bug-late-write-of-a-direct-client.md.
+// fixed size, which forget what was noted longest ago. See journal/bugs/late-write-of-a-direct-client.md.
 
 import (
 	"context"

@@ -54,5 +54,5 @@ func TestAKeyThatIsTakenButAbsentIsNamed(t *testing.T) {
 }
 
 func TestARebuildGetsPastAKeyThatIsTakenButAbsent(t *testing.T) {
-	knownissue.Expect(t, "bug-key-taken-but-absent.md", rebuildWithHalfWritten(t, copyKey(2)))
+	knownissue.Expect(t, "bugs/key-taken-but-absent.md", rebuildWithHalfWritten(t, copyKey(2)))
 }

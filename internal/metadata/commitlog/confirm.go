@@ -6,7 +6,7 @@ package commitlog
 //
 // Only clients' commits wait for this. A repair must go through while the leader is astray, since
 // its checkpoint is what puts those entries' effects into the right bucket.
-// See journal/bug-gateway-led-to-a-copy.md.
+// See journal/bugs/gateway-led-to-a-copy.md.
 
 import (
 	"cmp"

@@ -67,7 +67,7 @@ func tryCreate(ctx context.Context, bucket backing.Bucket, key string, data []by
 	}
 	found, err := bucket.Get(ctx, key)
 	if errors.Is(err, backing.ErrNotFound) {
-		// Truncation has just freed the key, or else see journal/bug-key-taken-but-absent.md.
+		// Truncation has just freed the key, or else see journal/bugs/key-taken-but-absent.md.
 		return false, fmt.Errorf("%w: %w", errTakenButAbsent, err)
 	}
 	return bytes.Equal(found, data), err

@@ -382,7 +382,7 @@ func TestALargeUploadIsFoundAtSlowListings(t *testing.T) {
 }
 
 func TestALargeUploadIsFoundAtVerySlowListings(t *testing.T) {
-	knownissue.Expect(t, "bug-slow-listings-fail-completes.md", lookAtSlowListings(t, 4200*time.Millisecond))
+	knownissue.Expect(t, "bugs/slow-listings-fail-completes.md", lookAtSlowListings(t, 4200*time.Millisecond))
 }
 
 // besideALargeLook calls test while listings are slow, and another look holds as many as one may.
@@ -419,7 +419,7 @@ func TestTheLookForAHugeUploadEndsWithinThirtySeconds(t *testing.T) {
 			failure = fmt.Errorf("it gives %v after %v", err, took)
 		}
 	})
-	knownissue.Expect(t, "bug-slow-listings-fail-completes.md", failure)
+	knownissue.Expect(t, "bugs/slow-listings-fail-completes.md", failure)
 }
 
 // afterManyWrites returns a catalog with so many recent objects, their segments, and a bucket that has lost an entry with its copy.
@@ -511,7 +511,7 @@ func TestALostEntryIsSoonToldFromABucketThatWasPutBackInALargeStore(t *testing.T
 	if took := timeToCheckIn(t, 15_000, func(b backing.Bucket) backing.Bucket { return crowded{b, 3} }); took > 10*time.Second {
 		failure = fmt.Errorf("it takes %v", took)
 	}
-	knownissue.Expect(t, "bug-repair-lists-every-object.md", failure)
+	knownissue.Expect(t, "bugs/repair-lists-every-object.md", failure)
 }
 
 func TestMediumLooksForSegmentsDoNotKeepASmallOneOut(t *testing.T) {

@@ -3,7 +3,7 @@ package commitlog
 // Each command leaves a receipt and a fence's record, which go only some thousand entries later. After batches
 // of deletes there may be millions, which slow each rebuild for as long as the log is idle. They can also fill a
 // small catalog, which then refuses the writes that would make entries. So the leading gateway moves
-// the log on with commands that do nothing. See journal/bug-batch-deletes-fill-a-small-catalog.md.
+// the log on with commands that do nothing. See journal/bugs/batch-deletes-fill-a-small-catalog.md.
 
 import (
 	"context"

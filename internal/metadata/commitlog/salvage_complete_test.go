@@ -147,7 +147,7 @@ func TestSalvageCompletesNoTinyUploadThatHadEndedWithoutAForecast(t *testing.T) 
 	if o.got["a/k"] != o.want["a/k"] {
 		failure = errors.New("the deleted key is back")
 	}
-	knownissue.Expect(t, "bug-salvage-carries-out-a-refused-complete.md", failure)
+	knownissue.Expect(t, "bugs/salvage-carries-out-a-refused-complete.md", failure)
 }
 
 func TestSalvageLeavesNoUploadOpenWhoseObjectHasBeenCollected(t *testing.T) {

@@ -111,7 +111,7 @@ func TestSalvageAppliesNoEntryOfAnotherHistory(t *testing.T) {
 	if o := mixedWithMarks(t); o.got["a/before"] != o.want["a/before"] {
 		failure = errors.New("the key has the other history's version")
 	}
-	knownissue.Expect(t, "bug-salvage-mixes-two-histories.md", failure)
+	knownissue.Expect(t, "bugs/salvage-mixes-two-histories.md", failure)
 }
 
 func TestSalvageKeepsWhatIsReplacedBeforeAGapIfTwoHistoriesShowBehindIt(t *testing.T) {

@@ -238,7 +238,7 @@ func TestSalvageOfAnOlderLogMakesNoCopyThatWasRefused(t *testing.T) {
 	if o.got["a/copy"] != o.want["a/copy"] {
 		failure = errors.New("the copy is made")
 	}
-	knownissue.Expect(t, "bug-salvage-guesses-in-an-older-log.md", failure)
+	knownissue.Expect(t, "bugs/salvage-guesses-in-an-older-log.md", failure)
 }
 
 func TestSalvageGivesNoBucketToTheLastOwnerOfItsName(t *testing.T) {

@@ -4,7 +4,7 @@ package commitlog
 // entries may go to a copy of the bucket for a while, or the bucket may be put back to an earlier state.
 // So before a gateway acknowledges a write, or deletes what a write has released, it finds every entry up to there.
 // It begins with the last one that it found before, since a bucket that was put back lacks that too.
-// A gap ends with the checkpoint that repairs it. See journal/bug-acknowledged-beyond-a-gap.md.
+// A gap ends with the checkpoint that repairs it. See journal/bugs/acknowledged-beyond-a-gap.md.
 
 import (
 	"cmp"

@@ -203,7 +203,7 @@ func TestAGapBehindTheLastEntryFoundStopsWritesAtOnce(t *testing.T) {
 	if gapBehind(t).commitForAClient() == nil {
 		failure = errors.New("a write is acknowledged beyond the gap")
 	}
-	knownissue.Expect(t, "bug-restore-under-running-members.md", failure)
+	knownissue.Expect(t, "bugs/restore-under-running-members.md", failure)
 }
 
 // All nodes die before a mark is written. The id of a command may be a second old, but its fence is not.
@@ -255,5 +255,5 @@ func TestARebuildJustAfterTheReturnFromACopyNeedsNoOperator(t *testing.T) {
 	}
 	must(t, w.bucket.Put(t.Context(), entryKey(2), inTheCopy))
 	same(t, w.catalog, rebuilt(t, w.bucket))
-	knownissue.Expect(t, "bug-restart-after-the-return-from-a-copy.md", failure)
+	knownissue.Expect(t, "bugs/restart-after-the-return-from-a-copy.md", failure)
 }

@@ -38,5 +38,5 @@ func TestTheLastMemberWithAnotherNumberOfServersExits(t *testing.T) {
 	case !errors.Is(err, identity.ErrMismatch):
 		t.Fatal(err)
 	}
-	knownissue.Expect(t, "bug-last-member-with-a-wrong-list-stays.md", failure)
+	knownissue.Expect(t, "bugs/last-member-with-a-wrong-list-stays.md", failure)
 }

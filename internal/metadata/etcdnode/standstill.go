@@ -12,7 +12,7 @@ import (
 // every one of them with up to 1 MiB of the same entries. The member then takes seconds to catch up, and
 // meanwhile the catalog cannot spare another. So a member that has stood still throws that pile away.
 //
-// Raft allows for lost messages, and sends what is missing once. See journal/bug-resumed-member-is-flooded.md.
+// Raft allows for lost messages, and sends what is missing once. See journal/bugs/resumed-member-is-flooded.md.
 
 // These are round numbers that were not measured.
 const (

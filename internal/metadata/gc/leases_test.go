@@ -62,7 +62,7 @@ func TestALeaseThatWasNeverSavedOutlastsItsGateway(t *testing.T) {
 	r.collector.cfg.Leases = store.New(store.Config{})
 	r.collect()
 	_, failure := r.Backing.Get(t.Context(), leased.Blobs[0].SegmentKeys()[0])
-	knownissue.Expect(t, "bug-lease-lost-in-a-pause.md", failure)
+	knownissue.Expect(t, "bugs/lease-lost-in-a-pause.md", failure)
 }
 
 // A gateway that is killed writes nothing more, so the record must be there while it runs.

@@ -26,7 +26,7 @@ const (
 	// challengePrefix sorts before the epoch records, so that one listing shows the newest of both.
 	challengePrefix = epochPrefix + "-challenge-"
 	// guardKey sorts before both. The first release takes the first object for the newest record, and writes none of
-	// its own if that is no JSON. See journal/bug-first-release-lifts-the-fence.md.
+	// its own if that is no JSON. See journal/bugs/first-release-lifts-the-fence.md.
 	guardKey = epochPrefix + "!guard"
 
 	// StoreFormat covers the whole bucket. Epoch records of format 1 have no such field.

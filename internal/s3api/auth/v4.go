@@ -232,7 +232,7 @@ func canonicalQuery(q url.Values) string {
 type spelling struct {
 	blanks string
 	// trimsText is the way of Go's SDK, which drops any of Unicode's spaces from the ends of a value. It is granted
-	// only for free text, since a copy's source that ends in one is another key. See journal/bug-no-break-space-spoils-a-signature.md.
+	// only for free text, since a copy's source that ends in one is another key. See journal/bugs/no-break-space-spoils-a-signature.md.
 	trimsText bool
 }
 

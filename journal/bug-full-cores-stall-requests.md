@@ -1,18 +1,0 @@
-# On full cores, requests stall for longer than the promised 3 s
-
-**State:** open. **Found by:** the checker, in seeds [10021, 10012](fourth-round-check.md) and [9718](promise-checks.md), and [on overloaded gateways](../docs/guide/scaling.md#full-gateways). No answer was wrong.
-
-**How it showed.** Requests stalled for up to 6.2 s under one fault, and for over 3 s with none. Beside 1,000 slow clients on an agent with 8 cores, others stalled for 3 to 4.8 s.
-With a whole cluster and its clients on three cores of a busy machine, it is up to 13 s.
-
-**Cause.** A gateway takes on more work than its cores can do, and every request then waits its turn. Reads may not be refused, so nothing bounds that wait.
-
-**What was tried.** [The leader appends to the log](full-cores.md), so that a full gateway delays only its own requests. [Small calls go first](small-calls-first.md), and [a crowd gets no read-ahead](four-failed-runs.md#a-crowd-on-an-agent-9718). Each shortened the stalls, and none bounds them.
-
-**What a user can do.** Leave the nodes some spare cores, and add gateways when `mayfly status` wants more.
-
-**Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It would starve the tests beside it, so it runs only when asked:
-
-    go test ./test -timeout 20m -run FullCores -few-cores 0-2 -v
-
-**Cost.** On a full gateway, [a write of 100 MB takes 3.1 to 4.6 s](full-cores.md#the-price), where it took 2.7 to 3.6. With turns, [two full cores download about a fifth less](small-calls-first.md).

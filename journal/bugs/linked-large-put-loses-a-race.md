@@ -1,0 +1,17 @@
+# Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown
+
+**State:** open. **Found by:** a tester, attacking [the lock on linked keys](linked-late-write.md), which caused it.
+
+**How it showed.** Four PUTs of 70 MiB at once got 503, 503, 503 and 200. Nothing wrong is stored.
+
+**Cause.** The gateway's own condition fails, and it kept only 64 MiB of a body to send again.
+
+**Fix.** It keeps 256 MiB, which is more than the 200 MiB that rclone sends in one PUT by default. To keep every body would have the client wait in silence, and its rivals in line, while gigabytes are sent again.
+It would also let a few PUTs of 5 GiB fill the scratch disk. To lock the key from the first byte would have its rivals refused instead, and would not keep direct writers out.
+To acknowledge the loser unwritten, as own buckets do, would be wrong if the winner had a condition, and the bucket does not say whether it had.
+
+**What a user can do.** Let the SDK repeat the call, as it does by default, or upload in parts.
+
+**Test.** `TestALargeLinkedPutThatLosesARaceSucceeds` in `internal/s3api` fails without the fix. `TestALinkedPutThatIsTooLargeToKeepSucceedsThoughItLosesARace` is expected to fail.
+
+**Cost.** Up to 256 MiB of each linked PUT go to the scratch disk. Not measured.

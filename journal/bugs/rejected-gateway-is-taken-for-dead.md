@@ -1,0 +1,16 @@
+# A gateway that a firewall cut off with rejections was taken for dead, and bytes were collected under its reads
+
+**State:** fixed. No fix is possible for one that is cut off from the bucket too, whose reads may fail. **Found by:** a tester, by reading.
+
+**How it showed.** A firewall that rejects, and does not drop, answers as a machine does whose process has ended. A few seconds after such a cut the collector deleted replaced objects that the gateway was still sending.
+It also struck the gateway from [the register](bytes-collected-under-a-paused-gateway.md) for up to ten minutes, so that it was not spared in a later pause either.
+
+**Cause.** A refused connection was the proof of death.
+
+**Fix.** A gateway that has not reached the catalog for a second says so in the bucket, and again every 2 s. While that note is fresh the collector takes it for silent, and spares what it may be reading. Afterwards it registers anew.
+
+A gateway that is cut off from the bucket too, behind rejections, gives no sign that a dead one does not. Its reads of objects that are replaced meanwhile may fail, as after six hours of silence. They give no wrong byte.
+
+**Test.** `TestAGatewayBehindAFirewallThatRejectsIsNotTakenForDead` in `internal/metadata/gc`, which fails without the fix.
+
+**Cost.** Format 4. While the catalog is away, each gateway sends a PUT every 2 s. One that dies then keeps older garbage for 15 s more.
