@@ -77,7 +77,7 @@ func newVocabulary() vocabulary {
 			"HeadObject":                      namesIn(ifRead),
 			"GetObjectAttributes":             namesIn(ifRead),
 			"PutObject":                       namesIn(attributes, encryption, ifWrite),
-			"CopyObject":                      namesIn(attributes, encryption, ifWrite, source),
+			"CopyObject":                      namesIn(attributes, encryption, ifWrite, source, "x-amz-object-annotation-directive"),
 			"DeleteObject":                    namesIn("if-match x-amz-if-match-last-modified-time x-amz-if-match-size"),
 			"CreateMultipartUpload":           namesIn(attributes, encryption),
 			"UploadPart":                      namesIn(attributes),

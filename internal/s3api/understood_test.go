@@ -99,6 +99,16 @@ func TestWhatClientsAddForThemselvesIsIgnored(t *testing.T) {
 	c.do("DELETE /bkt/k?versionId=null", "", "x-amz-bypass-governance-retention: true").is("204")
 }
 
+// The AWS CLI 2.36 sends this with every CopyObject. No object here has annotations, so both values ask for the same.
+func TestACopyMaySayWhatBecomesOfAnnotations(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "bytes").is("200")
+	for _, directive := range []string{"EXCLUDE", "COPY"} {
+		c.do("PUT /bkt/"+directive, "", "x-amz-copy-source: bkt/k", "x-amz-object-annotation-directive: "+directive).is("200")
+		c.do("GET /bkt/"+directive, "").is("200").holds("bytes")
+	}
+}
+
 func TestARangeOfAnEmptyObjectIsToldItsSize(t *testing.T) {
 	_, c := withBucket(t)
 	c.do("PUT /bkt/k", "").is("200")
