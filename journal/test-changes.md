@@ -1314,3 +1314,9 @@ It now runs on a fake clock, with the same readers, sizes, memory and exact coun
 The old test and the new both fail if every crowd counts as slow (62 fetches each), and if a fast stream's read-ahead is not raised to a stripe (78 to 105).
 
 A second reader accepts it. What it guards is how memory is handed out, which does not depend on where the bytes come from, and the count is as exact.
+
+## Format 7
+
+`TestTheHeadKeepsProgramsOfDifferentFormatsApart` and the upgrade tests expect 7 where they expected 6, and the first also refuses a head of format 6.
+`TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning` skipped every release but the first. It now runs with all of them, pausing the later ones through the upgrade, since they would
+answer the challenge. It keeps its demand, and adds one: the old gateways, whose sweeps are sped up, delete nothing of the new store. Second reading: pending.

@@ -37,10 +37,13 @@ const (
 type site struct {
 	t       *testing.T
 	ip, bin string
+	// processes has the one that was last started on each port.
+	processes map[int]*os.Process
 }
 
 func newSite(t *testing.T) site {
-	return site{t: t, ip: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)), bin: labtest.Bin(t)}
+	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	return site{t: t, ip: ip, bin: labtest.Bin(t), processes: map[int]*os.Process{}}
 }
 
 // command takes a program in bin or a path, and replaces IP in its arguments. It runs in an empty folder.
@@ -65,6 +68,7 @@ func (s site) start(port int, program, arguments string) (kill func()) {
 	command.Stderr = &output
 	command.WaitDelay = time.Second
 	must(s.t, command.Start())
+	s.processes[port] = command.Process
 	kill = func() {
 		_ = command.Process.Kill() // fails only if it has ended
 		_ = command.Wait()

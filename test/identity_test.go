@@ -244,14 +244,18 @@ func replaceStore(t *testing.T, c *harness.Cluster, path string) {
 	}
 }
 
+func fixtureBytes(size int) []byte {
+	data := make([]byte, size)
+	for i := range data {
+		data[i] = byte(i % 251)
+	}
+	return data
+}
+
 func expectFixture(t *testing.T, c *harness.Cluster) {
 	e := gateway(c, 1)
 	for key, size := range map[string]int{"before/inline": 100, "before/striped": 40_000, "after/inline": 200, "after/striped": 50_000} {
-		want := make([]byte, size)
-		for i := range want {
-			want[i] = byte(i % 251)
-		}
-		e.eventuallyHolds(t, key, want)
+		e.eventuallyHolds(t, key, fixtureBytes(size))
 	}
 	expectGone(t, e, "deleted")
 	must(t, e.put(t.Context(), "new", randomBytes(mb)))

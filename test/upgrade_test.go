@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,13 +38,27 @@ func TestAStoreOfFormatFourOpens(t *testing.T) { expectToOpen(t, "testdata/bucke
 // So it was in this one.
 func TestAStoreOfFormatFiveOpens(t *testing.T) { expectToOpen(t, "testdata/bucket-32b5cf1.zip") }
 
-func expectToOpen(t *testing.T, fixture string) {
+// This one also has, both in its checkpoint and in its log, a copy, a refused copy, an upload in parts, and an
+// overwrite that took effect over a second after its date. Its log has forecasts.
+func TestAStoreOfFormatSixOpens(t *testing.T) {
+	e := expectToOpen(t, "testdata/bucket-45033b0.zip")
+	for folder, copied := range map[string]int{"before/": 40_000, "after/": 50_000} {
+		for key, size := range map[string]int{"copied": copied, "parts": 6000, "late": 50} {
+			e.eventuallyHolds(t, folder+key, fixtureBytes(size))
+		}
+		expectGone(t, e, folder+"refused")
+	}
+}
+
+func expectToOpen(t *testing.T, fixture string) endpoint {
 	t.Parallel()
 	dir := t.TempDir()
 	c := labtest.StartIn(t, dir)
 	replaceStore(t, c, fixture)
 	must(t, c.Stop())
-	expectFixture(t, labtest.StartIn(t, dir))
+	c = labtest.StartIn(t, dir)
+	expectFixture(t, c)
+	return gateway(c, 0)
 }
 
 // upgrade is a site whose nodes run one program or another, and clients that never stop writing.
@@ -53,6 +68,8 @@ type upgrade struct {
 	acked   atomic.Int64
 	// vouch is a flag for new members, if the old ones did not record their addresses.
 	vouch string
+	// gatewayFlags are added to every gateway's.
+	gatewayFlags string
 }
 
 func (u *upgrade) stop(ports ...int) {
@@ -74,7 +91,7 @@ func (u *upgrade) member(i int, program string) {
 
 func (u *upgrade) gateway(i int, program string) {
 	u.stop(9090 + i)
-	u.running[9090+i] = u.start(9090+i, program, u.gatewayArguments(i))
+	u.running[9090+i] = u.start(9090+i, program, u.gatewayArguments(i)+u.gatewayFlags)
 }
 
 func (u *upgrade) startAll(program string) {
@@ -173,7 +190,15 @@ func (u *upgrade) isFirstRelease() bool {
 	return !bytes.Contains(text, []byte(`"format"`))
 }
 
-// The operator has vouched for it by mistake. Later releases answer the new members' challenge.
+// signal reaches every member and gateway.
+func (u *upgrade) signal(s syscall.Signal) {
+	for port := range u.running {
+		must(u.t, u.processes[port].Signal(s))
+	}
+}
+
+// The operator has vouched for it by mistake. Later releases would answer the new members' challenge, so they
+// are paused during the upgrade. The old gateways would sweep twice a second.
 func TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning(t *testing.T) {
 	t.Parallel()
 	if *earlier == "" {
@@ -181,13 +206,13 @@ func TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning(t *testing.T) {
 	}
 	for program := range strings.SplitSeq(*earlier, ",") {
 		t.Run(program, func(t *testing.T) {
-			old := &upgrade{site: newSite(t), running: map[int]func(){}}
+			old := &upgrade{site: newSite(t), running: map[int]func(){}, gatewayFlags: " --time-scale 600"}
 			old.startBucket("mayfly")
 			old.startAll(program)
-			if !old.isFirstRelease() {
-				t.Skip("this is a later release")
-			}
 			old.client(9000).makeBucket(t)
+			if !old.isFirstRelease() {
+				old.signal(syscall.SIGSTOP)
+			}
 
 			next, elsewhere := newSite(t), strings.NewReplacer("IP:9200", old.ip+":9200")
 			for i := range 3 {
@@ -195,6 +220,8 @@ func TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning(t *testing.T) {
 			}
 			next.start(9090, "mayfly", elsewhere.Replace(next.gatewayArguments(0)))
 			next.awaitGateway(0)
+			data := randomBytes(mb)
+			must(t, next.client(9000).put(t.Context(), "unknown to the old catalog", data))
 			var keys types.Delete
 			for i := range 1000 {
 				keys.Objects = append(keys.Objects, types.ObjectIdentifier{Key: new(sampleKey(i))})
@@ -210,9 +237,16 @@ func TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning(t *testing.T) {
 				}
 				return err
 			})
+			old.signal(syscall.SIGCONT)
 			if old.client(9000).put(within(t, patience), "through an old gateway", nil) == nil {
 				t.Error("the old catalog has acknowledged a write")
 			}
+			time.Sleep(10 * time.Second) // for a sweep
+			fsck := next.command("mayfly", elsewhere.Replace("fsck "+siteBucket+siteCatalog))
+			if output, err := fsck.CombinedOutput(); err != nil {
+				t.Errorf("fsck: %v: %s", err, output)
+			}
+			must(t, next.client(9000).holds(t.Context(), "unknown to the old catalog", data))
 		})
 	}
 }
@@ -269,7 +303,7 @@ func (u *upgrade) epochKeys() (keys []string) {
 func (u *upgrade) expectRefusal(old string) {
 	t := u.t
 	u.stop(9090, 9091, 2380, 2381, 2382)
-	refusal := "has format 6"
+	refusal := "has format 7"
 	if u.isFirstRelease() {
 		refusal = "find the last epoch: invalid character" // it knows no formats, and stops at the guard
 	}

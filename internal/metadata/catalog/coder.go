@@ -25,8 +25,8 @@ const (
 	fourthFormat = 4
 	// fifthFormat is the first byte of an entry with a kind that format 4 lacked.
 	fifthFormat = 5
-	// sixthFormat is the first byte of the head.
-	sixthFormat = 6
+	// headFormat is the first byte of the head. It rises with identity.StoreFormat.
+	headFormat = 7
 )
 
 var errMalformed = errors.New("malformed record")

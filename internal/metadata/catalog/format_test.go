@@ -152,10 +152,10 @@ func FuzzEntry(f *testing.F) {
 
 func TestTheHeadKeepsProgramsOfDifferentFormatsApart(t *testing.T) {
 	record := Head{Epoch: 1, Ready: true}.record()
-	if record[0] != 6 {
+	if record[0] != 7 {
 		t.Errorf("the head has format %d, and older gateways would serve from this catalog", record[0])
 	}
-	for older, name := range map[byte]string{1: "format 1", 3: "format 3", 4: "format 4", 5: "format 5"} {
+	for older, name := range map[byte]string{1: "format 1", 3: "format 3", 4: "format 4", 5: "format 5", 6: "format 6"} {
 		record[0] = older
 		if _, err := parseHead(record); !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), name) {
 			t.Errorf("an older catalog's head gives %v", err)

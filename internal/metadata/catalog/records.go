@@ -282,7 +282,7 @@ func codeRelease(c *coder, r *Release) {
 
 // codeHead keeps gateways and members of different formats apart: every read includes the head.
 func codeHead(c *coder, h *Head) {
-	c.onlyFormat(sixthFormat)
+	c.onlyFormat(headFormat)
 	number(c, &h.Epoch)
 	c.flag(&h.Ready)
 	c.text(&h.Loading)

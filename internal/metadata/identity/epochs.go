@@ -31,7 +31,7 @@ const (
 
 	// StoreFormat covers the whole bucket. Epoch records of format 1 have no such field.
 	// docs/design/format.md says what each format added.
-	StoreFormat = 6
+	StoreFormat = 7
 )
 
 // checksumField ends every record from format 4 on.
