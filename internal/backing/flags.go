@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"regexp"
 
 	"github.com/aws/aws-sdk-go-v2/config"
 
@@ -15,17 +16,26 @@ import (
 type Flags struct {
 	BackingBucket   string   `required:"" help:"Bucket that holds everything durable. Nothing else may write to it." placeholder:"NAME"`
 	BackingEndpoint []string `help:"S3 endpoint of that bucket, if not AWS. Segments are dealt over several separate servers, whose list must then never change." placeholder:"URL"`
-	Region          string   `default:"us-east-1" help:"AWS region."`
+	BackingOwner    string   `help:"AWS account that must own that bucket. S3 refuses every request if another does." placeholder:"ACCOUNT"`
+	// BackingIsS3 gains two of a write's four trips to the bucket. It is off because no node can check it. Give it only for a stand-in, or
+	// where something else makes sure that the endpoint is S3 itself. See journal/direct-writes.md.
+	BackingIsS3 bool   `name:"backing-is-s3" env:"MAYFLY_BACKING_IS_S3" help:"You guarantee that the bucket's address leads to S3 itself, and can never lead to a copy of the bucket."`
+	Region      string `default:"us-east-1" help:"AWS region."`
 }
+
+var accountID = regexp.MustCompile(`^[0-9]{12}$`)
 
 // Open finds credentials as every AWS program does (environment, profile,
 // machine role), and returns a client without contacting the bucket.
 func (f Flags) Open(ctx context.Context, dial func(ctx context.Context, network, address string) (net.Conn, error)) (Bucket, error) {
+	if f.BackingOwner != "" && !accountID.MatchString(f.BackingOwner) {
+		return nil, fmt.Errorf("--backing-owner %q is not an AWS account id, which has 12 digits", f.BackingOwner)
+	}
 	found, err := awsconfig.Load(ctx, config.WithRegion(f.Region))
 	if err != nil {
 		return nil, err
 	}
-	c := Config{Region: f.Region, Bucket: f.BackingBucket, Credentials: found.Credentials, Dial: dial}
+	c := Config{Region: f.Region, Bucket: f.BackingBucket, Owner: f.BackingOwner, Credentials: found.Credentials, Dial: dial}
 	if len(f.BackingEndpoint) == 0 {
 		return NewS3(c), nil
 	}

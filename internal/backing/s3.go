@@ -24,6 +24,7 @@ type Config struct {
 	Endpoint    string // empty means AWS itself
 	Region      string
 	Bucket      string
+	Owner       string // if set, the account that must own the bucket
 	Credentials aws.CredentialsProvider
 	// Dial is optional.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -59,8 +60,12 @@ func NewS3(c Config) *S3 {
 		options.BaseEndpoint = &c.Endpoint
 		options.UsePathStyle = true
 	}
+	// A signed URL's holder sends no headers. It can only read, and checks what it gets.
+	b.presigner = s3.NewPresignClient(s3.New(options))
+	if c.Owner != "" {
+		options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Expected-Bucket-Owner", c.Owner))
+	}
 	b.client = s3.New(options)
-	b.presigner = s3.NewPresignClient(b.client)
 	return b
 }
 

@@ -66,6 +66,9 @@ type Command struct {
 	// Versitygw gains a real server's behaviour, which the lab's own hid. It is off because that server has none of the lab's delays or counters.
 	// Set it to check promises, and not to measure. No gain was measured. See journal/promise-checks.md.
 	Versitygw string `type:"existingfile" placeholder:"PROGRAM" help:"Run this build of versitygw in place of the lab's object server. It can only be killed and paused, and counts nothing."`
+	// Witnessed gains a store that behaves as on any server but S3. It is off because the object server stands for S3. Turn it on to see what
+	// writes cost elsewhere. See journal/direct-writes.md.
+	Witnessed bool `help:"Do not vouch to the nodes that the object server stands for S3 itself, so that a second node must see each write in the bucket. --versitygw implies it."`
 	// TLS and HTTPS gain a cluster whose links are encrypted as a real one's are. They are off because every link here is on loopback: the first
 	// added 17 % to the gateways' processor time, and the second 12 to 63 ms to a median read. Turn them on to test those paths. See
 	// journal/internal-tls.md.
@@ -98,6 +101,7 @@ func (c *Command) settle() error {
 	if c.MaxInstances == nil {
 		c.MaxInstances = new(max(c.MinInstances, instancesThatFit(instanceMemory)))
 	}
+	c.Witnessed = c.Witnessed || c.Versitygw != ""
 	if c.Churn == nil {
 		c.Churn = new(fakelambda.UsualKillRate(c.Profile))
 	}
@@ -175,6 +179,7 @@ func (c *Command) values() map[string]string {
 		"linked-bucket":       c.LinkedBucket,
 		"churn":               strconv.FormatFloat(*c.Churn, 'f', -1, 64),
 		"shared-prefix-limit": strconv.FormatBool(c.SharedPrefixLimit),
+		"witnessed":           strconv.FormatBool(c.Witnessed),
 		"tls":                 strconv.FormatBool(c.TLS),
 		"https":               strconv.FormatBool(c.HTTPS),
 		"flow-gbit":           strconv.FormatFloat(c.FlowGbit, 'f', -1, 64),

@@ -235,6 +235,8 @@ func (l *layout) environment() []string {
 		"AWS_SECRET_ACCESS_KEY="+l.home.secrets.Backing.SecretKey,
 		"AWS_CONFIG_FILE="+os.DevNull, "AWS_SHARED_CREDENTIALS_FILE="+os.DevNull, "AWS_EC2_METADATA_DISABLED=true",
 		"MAYFLY_CLUSTER_SECRET="+l.home.secrets.Cluster,
+		// It is no flag, because --product may name a build that lacks it.
+		"MAYFLY_BACKING_IS_S3="+strconv.FormatBool(!l.flags.Witnessed),
 		// Multipath listeners cannot be cut off by a filter.
 		"GODEBUG="+strings.TrimSuffix("multipathtcp=0,"+os.Getenv("GODEBUG"), ","))
 }
