@@ -16,10 +16,9 @@ import (
 	"hash/crc64"
 	"io"
 	"net/textproto"
+	"slices"
 	"strconv"
 	"strings"
-
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 )
 
 const (
@@ -33,6 +32,7 @@ const (
 
 	unsignedChunks = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
 	signedChunks   = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
+	signedTrailer  = signedChunks + "-TRAILER"
 	crc64NVME      = 0x9a6c9329ac4bc9b5
 )
 
@@ -84,7 +84,7 @@ func (x *exchange) receive(sink io.Writer, size int64) (etag string, err error) 
 		sinks = append(sinks, payload)
 	}
 	sum := digests["content-md5"]
-	if sum == nil && (hashed || size <= maxUnaskedMD5 || x.md5ETags) {
+	if sum == nil && (hashed || x.wantsMD5(size)) {
 		sum = md5.New()
 		sinks = append(sinks, sum)
 	}
@@ -102,16 +102,23 @@ func (x *exchange) receive(sink io.Writer, size int64) (etag string, err error) 
 		}
 	}
 	if sum == nil {
-		var random [md5.Size]byte
-		rand.Read(random[:])
-		return hex.EncodeToString(random[:]) + "-1", nil
+		return randomETag(), nil
 	}
 	return hex.EncodeToString(sum.Sum(nil)), nil
 }
 
+// wantsMD5 reports whether a body that nobody hashed gets its MD5 as its ETag.
+func (x *exchange) wantsMD5(size int64) bool { return size <= maxUnaskedMD5 || x.md5ETags }
+
+func randomETag() string {
+	var random [md5.Size]byte
+	rand.Read(random[:])
+	return hex.EncodeToString(random[:]) + "-1"
+}
+
 func (x *exchange) copyBody(sink io.Writer, size int64) (trailer textproto.MIMEHeader, err error) {
 	switch {
-	case x.signature.payloadHash == unsignedChunks || x.signature.payloadHash == signedChunks:
+	case slices.Contains([]string{unsignedChunks, signedChunks, signedTrailer}, x.signature.payloadHash):
 		return x.copyChunks(sink, size)
 	case x.isChunked():
 		return nil, errNotImplemented
@@ -125,17 +132,16 @@ func (x *exchange) copyBody(sink io.Writer, size int64) (trailer textproto.MIMEH
 // copyChunks undoes aws-chunked framing.
 func (x *exchange) copyChunks(sink io.Writer, size int64) (textproto.MIMEHeader, error) {
 	body := textproto.NewReader(bufio.NewReader(pacedBody{x}))
-	seed, _ := hex.DecodeString(x.signature.value) // it has been verified
-	signer := v4.NewStreamSigner(x.verifier.user, "s3", x.verifier.region, seed)
+	previous := x.signature.value
 	var chunk bytes.Buffer
 	for {
 		claimed, err := readChunk(body, &chunk)
 		if err != nil {
 			return nil, err
 		}
-		if x.signature.payloadHash == signedChunks {
-			want, err := signer.GetSignature(x.r.Context(), nil, chunk.Bytes(), x.signature.date)
-			if err != nil || hex.EncodeToString(want) != claimed {
+		if x.signature.payloadHash != unsignedChunks {
+			previous = x.verifier.sign(x.signature.date, algorithm+"-PAYLOAD", previous, hashOf(nil), hashOf(chunk.Bytes()))
+			if claimed != previous {
 				return nil, errSignature
 			}
 		}
@@ -145,12 +151,24 @@ func (x *exchange) copyChunks(sink io.Writer, size int64) (textproto.MIMEHeader,
 		}
 		if chunk.Len() == 0 {
 			trailer, _ := body.ReadMIMEHeader() // a trailer that is missing fails its digest
-			return trailer, nil
+			return trailer, x.verifyTrailer(trailer, previous)
 		}
 		if _, err := sink.Write(chunk.Bytes()); err != nil {
 			return nil, err
 		}
 	}
+}
+
+func (x *exchange) verifyTrailer(trailer textproto.MIMEHeader, previous string) error {
+	if x.signature.payloadHash != signedTrailer {
+		return nil
+	}
+	name := strings.ToLower(x.r.Header.Get("X-Amz-Trailer"))
+	line := []byte(name + ":" + trailer.Get(name) + "\n")
+	if trailer.Get("X-Amz-Trailer-Signature") != x.verifier.sign(x.signature.date, algorithm+"-TRAILER", previous, hashOf(line)) {
+		return errSignature
+	}
+	return nil
 }
 
 func readChunk(body *textproto.Reader, chunk *bytes.Buffer) (signature string, err error) {

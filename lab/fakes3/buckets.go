@@ -31,8 +31,10 @@ func (x *exchange) listBuckets() error {
 	type bucket struct{ Name, CreationDate string }
 	var result struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListAllMyBucketsResult"`
+		Owner   account
 		Buckets []bucket `xml:"Buckets>Bucket"`
 	}
+	result.Owner = owner
 	for _, name := range names {
 		result.Buckets = append(result.Buckets, bucket{name, time.Unix(0, 0).UTC().Format(timeLayout)})
 	}
@@ -84,6 +86,40 @@ func (x *exchange) bucketVersioning() error {
 	return x.answerXML(http.StatusOK, struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ VersioningConfiguration"`
 	}{})
+}
+
+// neverSet answers the read of a setting that no bucket here has.
+func (x *exchange) neverSet(code string) func() error {
+	return func() error {
+		return cmp.Or[error](x.findBucket(), newError(404, code, "The bucket has no such setting."))
+	}
+}
+
+// account is the one user, who owns everything.
+type account struct{ ID string }
+
+var owner = account{hashOf([]byte("lab"))}
+
+func (x *exchange) getACL() (err error) {
+	if x.key == "" {
+		err = x.findBucket()
+	} else {
+		_, err = x.findObject()
+	}
+	if err != nil {
+		return err
+	}
+	type grantee struct {
+		Schema string `xml:"xmlns:xsi,attr"`
+		Type   string `xml:"xsi:type,attr"`
+		account
+	}
+	return x.answerXML(http.StatusOK, struct {
+		XMLName    xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ AccessControlPolicy"`
+		Owner      account
+		Grantee    grantee `xml:"AccessControlList>Grant>Grantee"`
+		Permission string  `xml:"AccessControlList>Grant>Permission"`
+	}{Owner: owner, Grantee: grantee{"http://www.w3.org/2001/XMLSchema-instance", "CanonicalUser", owner}, Permission: "FULL_CONTROL"})
 }
 
 func (x *exchange) deleteBucket() error {

@@ -99,7 +99,7 @@ func Open(c Command) (*Server, error) {
 	s := &Server{
 		disk:       store,
 		panel:      panel.shared,
-		verifier:   newVerifier(aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, c.Region),
+		verifier:   verifier{aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, c.Region},
 		limits:     newLimits(c.SharedLimit),
 		rough:      c.Profile == "rough",
 		md5ETags:   c.MD5ETags,

@@ -15,6 +15,8 @@ type s3Error struct {
 	status  int
 	Code    string
 	Message string
+	// ActualObjectSize is how AWS's Common Runtime learns that an object is empty.
+	ActualObjectSize *int64
 }
 
 func (e *s3Error) Error() string { return e.Code + ": " + e.Message }
@@ -25,6 +27,12 @@ func newError(status int, code, message string) *s3Error {
 
 func invalidArgument(message string) error { return newError(400, "InvalidArgument", message) }
 func accessDenied(message string) error    { return newError(403, "AccessDenied", message) }
+
+func errOutside(size int64) error {
+	e := newError(416, "InvalidRange", "The requested range is not satisfiable.")
+	e.ActualObjectSize = &size
+	return e
+}
 
 var (
 	errInternal       = newError(500, "InternalError", "We encountered an internal error. Please try again.")

@@ -103,6 +103,10 @@ func (x *exchange) serve() (err error) {
 		return err
 	}
 	x.received = time.Now()
+	if x.r.ContentLength == 0 && strings.EqualFold(x.r.Header.Get("Expect"), "100-continue") {
+		// net/http skips this for an empty body, and botocore then misreads the next answer on the connection.
+		x.w.WriteHeader(http.StatusContinue)
+	}
 	op := x.route()
 	op.counter.Add(1)
 	if x.signature, err = x.verifier.verify(x.r, x.received); err != nil {
@@ -112,7 +116,7 @@ func (x *exchange) serve() (err error) {
 		return err
 	}
 	if op.limitedBy != nil {
-		if err := x.admit(op.limitedBy); err != nil {
+		if err := x.admit(x.bucket, op.limitedBy, x.isWrite()); err != nil {
 			return err
 		}
 	}
@@ -123,8 +127,8 @@ func (x *exchange) isWrite() bool {
 	return x.r.Method != http.MethodGet && x.r.Method != http.MethodHead
 }
 
-func (x *exchange) admit(keys []string) error {
-	if x.limits.admit(time.Now(), x.bucket, keys, x.isWrite(), x.panel.throttleFactor()) {
+func (x *exchange) admit(bucket string, keys []string, write bool) error {
+	if x.limits.admit(time.Now(), bucket, keys, write, x.panel.throttleFactor()) {
 		return nil
 	}
 	x.panel.throttled.Add(1)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 const (
 	maxPartNumber = 10000
+	tagsHeader    = "X-Amz-Tagging" // an object keeps its tags as they came, among its headers
 	// overrun is how long after its drawn wait a write must end for the machine to be at fault.
 	// S3 has no disk that fills up with work, so a benchmark with overruns has measured the lab.
 	overrun = 100 * time.Millisecond
@@ -30,7 +32,7 @@ func (x *exchange) setETag(etag string) { x.w.Header()["ETag"] = []string{quote(
 // keptHeaders returns the request's headers that are stored with an object.
 func (x *exchange) keptHeaders() map[string]string {
 	kept := map[string]string{}
-	content := []string{"Cache-Control", "Content-Disposition", "Content-Language", "Content-Type", "Expires"}
+	content := []string{"Cache-Control", "Content-Disposition", "Content-Language", "Content-Type", "Expires", tagsHeader}
 	for name, values := range x.r.Header {
 		if slices.Contains(content, name) || strings.HasPrefix(name, "X-Amz-Meta-") {
 			kept[name] = strings.Join(values, ",")
@@ -71,32 +73,49 @@ func (x *exchange) store(commit func(disk.Object) error) error {
 	if size, err = x.meetAccident(size); err != nil {
 		return err
 	}
-	draft, err := x.disk.NewDraft(size)
+	record, err := x.write(size, func(draft io.Writer) (string, error) { return x.receive(draft, size) })
 	if err != nil {
 		return err
 	}
-	etag, err := x.receive(draft, size)
-	if err != nil {
-		draft.Discard()
-		return err
-	}
-	piece, err := draft.Finish()
-	if err != nil {
-		return err
-	}
-	x.halfway()
-	record := disk.Object{Size: size, ETag: etag, Modified: time.Now(), Headers: x.keptHeaders(), Pieces: []disk.Piece{piece}}
+	record.Headers = x.keptHeaders()
 	if err := commit(record); err != nil {
 		return err
 	}
+	x.noteOverrun()
+	x.setETag(record.ETag)
+	x.reportEncryption()
+	return x.answer(http.StatusOK)
+}
+
+// write makes durable what fill writes, and returns its record at the moment when the request should take effect.
+func (x *exchange) write(size int64, fill func(draft io.Writer) (etag string, err error)) (disk.Object, error) {
+	draft, err := x.disk.NewDraft(size)
+	if err != nil {
+		return disk.Object{}, err
+	}
+	etag, err := fill(draft)
+	if err != nil {
+		draft.Discard()
+		return disk.Object{}, err
+	}
+	piece, err := draft.Finish()
+	if err != nil {
+		return disk.Object{}, err
+	}
+	x.halfway()
+	return disk.Object{Size: size, ETag: etag, Modified: time.Now(), Pieces: []disk.Piece{piece}}, nil
+}
+
+func (x *exchange) noteOverrun() {
 	if time.Since(x.received) > x.wait+overrun {
 		x.panel.overruns.Add(1)
 	}
-	x.setETag(etag)
+}
+
+func (x *exchange) reportEncryption() {
 	for name, value := range x.encryptionHeaders() {
 		x.w.Header().Set(name, value)
 	}
-	return x.answer(http.StatusOK)
 }
 
 func (x *exchange) putObject() error {
@@ -124,7 +143,7 @@ func (x *exchange) getObject() error {
 	status, offset, length := http.StatusOK, int64(0), object.Size
 	if first, last, ok := parseRange(x.r.Header.Get("Range"), object.Size); ok {
 		if first > last {
-			return newError(416, "InvalidRange", "The requested range is not satisfiable.")
+			return errOutside(object.Size)
 		}
 		status = http.StatusPartialContent
 		offset = first
@@ -141,18 +160,37 @@ func (x *exchange) getObject() error {
 	return object.Each(offset, length, func(source io.Reader, n int64) error { return x.send(source, n, length) })
 }
 
-// getTags finds none, since none are kept. The AWS CLI asks before it copies a large object.
-func (x *exchange) getTags() error {
+// findObject is for a request that wants an object's record, and none of its bytes.
+func (x *exchange) findObject() (disk.Object, error) {
 	x.halfway()
 	object, err := x.disk.Read(x.bucket, x.key)
 	if err != nil {
-		return err
+		return disk.Object{}, err
 	}
 	defer object.Close()
-	return x.answerXML(http.StatusOK, struct {
+	return object.Object, nil
+}
+
+func tagsOf(o disk.Object) url.Values {
+	tags, _ := url.ParseQuery(o.Headers[tagsHeader]) // what is malformed is no tag
+	return tags
+}
+
+func (x *exchange) getTags() error {
+	object, err := x.findObject()
+	if err != nil {
+		return err
+	}
+	type tag struct{ Key, Value string }
+	var result struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Tagging"`
-		TagSet  struct{}
-	}{})
+		TagSet  struct{ Tag []tag }
+	}
+	tags := tagsOf(object)
+	for _, key := range slices.Sorted(maps.Keys(tags)) {
+		result.TagSet.Tag = append(result.TagSet.Tag, tag{key, tags.Get(key)})
+	}
+	return x.answerXML(http.StatusOK, result)
 }
 
 func (x *exchange) describe(o disk.Object, length int64) {
@@ -163,6 +201,10 @@ func (x *exchange) describe(o disk.Object, length int64) {
 	header.Set("Accept-Ranges", "bytes")
 	for name, value := range o.Headers {
 		header.Set(name, value)
+	}
+	header.Del(tagsHeader)
+	if count := len(tagsOf(o)); count > 0 {
+		header.Set("X-Amz-Tagging-Count", strconv.Itoa(count))
 	}
 }
 
@@ -216,7 +258,7 @@ func (x *exchange) deleteObjects() error {
 	for _, object := range request.Object {
 		keys = append(keys, object.Key)
 	}
-	if err := x.admit(keys); err != nil {
+	if err := x.admit(x.bucket, keys, true); err != nil {
 		return err
 	}
 	x.halfway()
@@ -250,10 +292,18 @@ func (x *exchange) beginUpload() error {
 	}{Bucket: x.bucket, Key: x.key, ID: upload.ID})
 }
 
-func (x *exchange) putPart() error {
+func (x *exchange) partNumber() (int, error) {
 	number, err := strconv.Atoi(x.query.Get("partNumber"))
 	if err != nil || number < 1 || number > maxPartNumber {
-		return invalidArgument("A part's number is from 1 to 10000.")
+		return 0, invalidArgument("A part's number is from 1 to 10000.")
+	}
+	return number, nil
+}
+
+func (x *exchange) putPart() error {
+	number, err := x.partNumber()
+	if err != nil {
+		return err
 	}
 	return x.store(func(part disk.Object) error { return x.disk.PutPart(x.upload(), number, part) })
 }

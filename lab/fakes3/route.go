@@ -44,6 +44,18 @@ func (x *exchange) route() operation {
 		op = operation{x.deleteObjects, &x.panel.deletes, nil}
 	case "PUT object":
 		op.run = x.putObject
+	case "PUT object copy":
+		op.run = x.copyObject
+	case "PUT object?uploadId?partNumber copy":
+		op.run = x.copyPart
+	case "GET bucket?acl", "GET object?acl":
+		op.run = x.getACL
+	case "GET bucket?policy":
+		op.run = x.neverSet("NoSuchBucketPolicy")
+	case "GET bucket?cors":
+		op.run = x.neverSet("NoSuchCORSConfiguration")
+	case "GET bucket?tagging":
+		op.run = x.neverSet("NoSuchTagSet")
 	case "GET object", "HEAD object":
 		op.run = x.getObject
 	case "GET object?tagging":
@@ -81,12 +93,13 @@ func (x *exchange) shape() string {
 			shape += "?" + selector
 		}
 	}
-	if x.r.Header.Get("X-Amz-Copy-Source") != "" {
+	if x.r.Header.Get(sourceHeader) != "" {
 		shape += " copy"
 	}
 	return shape
 }
 
-const subresources = `uploads uploadId partNumber delete location acl attributes cors encryption
-	legal-hold lifecycle logging notification object-lock ownershipControls policy publicAccessBlock
-	replication requestPayment restore retention tagging versionId versioning versions website`
+const subresources = `uploads uploadId partNumber delete location abac accelerate acl analytics annotation attributes cors
+	encryption intelligent-tiering inventory legal-hold lifecycle logging metrics notification object-lock ownershipControls
+	policy policyStatus publicAccessBlock renameObject replication requestPayment restore retention session tagging torrent
+	versionId versioning versions website`

@@ -3,15 +3,15 @@ package fakes3
 import (
 	"cmp"
 	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 )
 
@@ -23,18 +23,11 @@ const (
 	maxPresignedAge = 7 * 24 * time.Hour
 )
 
-// verifier checks SigV4 by signing the request again, with the AWS SDK's signer.
+// verifier checks SigV4. The AWS SDK's signer cannot do it by signing the request again, since it
+// leaves out headers that other clients sign: an empty Content-Length, User-Agent, Expect and more.
 type verifier struct {
 	user   aws.Credentials
 	region string
-	signer *v4.Signer
-}
-
-func newVerifier(user aws.Credentials, region string) verifier {
-	return verifier{user, region, v4.NewSigner(func(o *v4.SignerOptions) {
-		o.DisableURIPathEscaping = true
-		o.DisableHeaderHoisting = true
-	})}
 }
 
 // signature is what a request claims about itself.
@@ -85,7 +78,7 @@ func (v verifier) verify(r *http.Request, now time.Time) (signature, error) {
 	if accessKey != v.user.AccessKeyID {
 		return sig, newError(403, "InvalidAccessKeyId", "The access key is unknown.")
 	}
-	if want := sig.date.Format("20060102") + "/" + v.region + "/s3/aws4_request"; scope != want {
+	if want := v.scope(sig.date); scope != want {
 		return sig, newError(400, "AuthorizationHeaderMalformed", "The credential's scope should be "+want)
 	}
 	if err := checkDate(r, sig, now); err != nil {
@@ -97,11 +90,10 @@ func (v verifier) verify(r *http.Request, now time.Time) (signature, error) {
 			return sig, accessDenied("The header " + name + " is not signed.")
 		}
 	}
-	want, err := v.sign(r, sig)
-	if err == nil && !hmac.Equal([]byte(want), []byte(sig.value)) {
-		err = errSignature
+	if !hmac.Equal([]byte(v.sign(sig.date, algorithm, hashOf(canonicalRequest(r, sig)))), []byte(sig.value)) {
+		return sig, errSignature
 	}
-	return sig, err
+	return sig, nil
 }
 
 func checkDate(r *http.Request, sig signature, now time.Time) error {
@@ -123,26 +115,45 @@ func checkDate(r *http.Request, sig signature, now time.Time) error {
 	return nil
 }
 
-// sign returns the signature of a copy of r that has only the headers that its client signed.
-func (v verifier) sign(r *http.Request, sig signature) (string, error) {
+func (v verifier) scope(date time.Time) string {
+	return date.Format("20060102") + "/" + v.region + "/s3/aws4_request"
+}
+
+// sign returns the signature of a request, a chunk or a trailer, as kind says.
+func (v verifier) sign(date time.Time, kind string, lines ...string) string {
+	scope := v.scope(date)
+	text := strings.Join(append([]string{kind, date.Format(dateLayout), scope}, lines...), "\n")
+	key := []byte("AWS4" + v.user.SecretAccessKey)
+	for _, step := range append(strings.Split(scope, "/"), text) {
+		mac := hmac.New(sha256.New, key)
+		mac.Write([]byte(step))
+		key = mac.Sum(nil)
+	}
+	return hex.EncodeToString(key)
+}
+
+func hashOf(text []byte) string {
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:])
+}
+
+func canonicalRequest(r *http.Request, sig signature) []byte {
 	query := r.URL.Query()
 	query.Del("X-Amz-Signature")
-	twin := &http.Request{Method: r.Method, Host: r.Host, Header: http.Header{}, URL: &url.URL{
-		Host: r.Host, Path: r.URL.Path, RawPath: httpbinding.EscapePath(r.URL.Path, false), RawQuery: query.Encode(),
-	}}
+	for _, values := range query {
+		slices.Sort(values)
+	}
+	lines := []string{r.Method, httpbinding.EscapePath(r.URL.Path, false), strings.ReplaceAll(query.Encode(), "+", "%20")}
 	for _, name := range sig.headers {
-		switch {
-		case name == "content-length" && r.ContentLength > 0:
-			twin.ContentLength = r.ContentLength
-		case name != "host":
-			twin.Header[http.CanonicalHeaderKey(name)] = r.Header.Values(name)
+		values := r.Header.Values(name)
+		switch name { // net/http takes these out of the headers
+		case "host":
+			values = []string{r.Host}
+		case "transfer-encoding":
+			values = r.TransferEncoding
 		}
+		words := strings.FieldsFunc(strings.Join(values, ","), func(c rune) bool { return c == ' ' })
+		lines = append(lines, name+":"+strings.Join(words, " "))
 	}
-	if !sig.presigned {
-		err := v.signer.SignHTTP(r.Context(), v.user, twin, sig.payloadHash, "s3", v.region, sig.date)
-		return authorizationField(twin.Header.Get("Authorization"), "Signature"), err
-	}
-	signed, _, err := v.signer.PresignHTTP(r.Context(), v.user, twin, sig.payloadHash, "s3", v.region, sig.date)
-	_, value, _ := strings.Cut(signed, "X-Amz-Signature=")
-	return value, err
+	return []byte(strings.Join(append(lines, "", strings.Join(sig.headers, ";"), sig.payloadHash), "\n"))
 }
