@@ -4,6 +4,8 @@ FLAGS ?=
 # Where `make build` puts the programs, and how many times slower their clocks run.
 BIN   ?= bin
 SLOW  ?= 1
+# Another checkout, whose gateways, members, agents and function `make bench` and `make peak` time in place of this one's.
+PRODUCT ?=
 # What `make image` builds for: amd64 or arm64.
 ARCH  ?= amd64
 
@@ -22,13 +24,15 @@ up: build ## start a local cluster in the foreground
 
 # For example: make bench BENCH='storm --duration 30s'. docs/testing/benchmarks.md has the rest.
 bench: build ## start a cluster, measure it against the plain object store, print the ratios
-	$(BIN)/mayfly bench --out results $(BENCH)
+	$(if $(PRODUCT),$(MAKE) -C $(PRODUCT) build BIN=bin)
+	$(BIN)/mayfly bench --out results $(if $(PRODUCT),--product $(PRODUCT)/bin) $(BENCH)
 
 # For example: make peak PEAK='--gateways 8 --way-in dns'.
 peak: SLOW = 4
 peak: ## play a share of Larkspur's peak in slow motion, with every node behind a link of its own
 	$(MAKE) build SLOW=$(SLOW) BIN=$(BIN)/slow$(SLOW)
-	$(BIN)/slow$(SLOW)/mayfly-lab peak $(PEAK)
+	$(if $(PRODUCT),$(MAKE) -C $(PRODUCT) build SLOW=$(SLOW) BIN=bin/slow$(SLOW))
+	$(BIN)/slow$(SLOW)/mayfly-lab peak $(if $(PRODUCT),--product $(PRODUCT)/bin/slow$(SLOW)) $(PEAK)
 
 # One after another, even under -j: they would starve each other on a small machine.
 # Only the simulation has company, because no delay can fail it.

@@ -46,6 +46,8 @@ func (c *Command) run(ctx context.Context, out, progress io.Writer) error {
 	switch c.Scenario {
 	case pipelinesScenario:
 		return c.runPipelines(ctx, out, progress)
+	case writesScenario:
+		return c.runWrites(ctx, out, progress)
 	case samtoolsScenario:
 		return c.runSamtools(ctx, out, progress)
 	}

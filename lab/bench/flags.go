@@ -23,6 +23,7 @@ type Command struct {
 
 	Workload  workloadFlags `embed:"" group:"Load (each defaults to the scenario's)"`
 	Pipelines pipelineFlags `embed:"" group:"Pipelines (which also heed --duration, --read-rate and --seed)"`
+	Writes    writeFlags    `embed:"" group:"Writes (which also heed --rows, --duration and --seed)"`
 	Site      siteFlags     `embed:"" group:"Where (by default, a cluster of its own)"`
 }
 
@@ -41,13 +42,18 @@ type workloadFlags struct {
 }
 
 type pipelineFlags struct {
-	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli; or regions, cli.stage and cli.stage.nofleet, which are not played otherwise."`
+	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli; or regions, cli.stage and cli.stage.nofleet, which are not played otherwise. For writes, the names of its rows, or their beginnings, such as put."`
 	Deaths  float64  `default:"2" help:"Percentage of the instances to kill every two to four seconds."`
 	Slowest int      `placeholder:"N" help:"List so many of Mayfly's slowest operations of each kind, with their request ids."`
 }
 
+type writeFlags struct {
+	Ways     []string `default:"gateways,agents" enum:"gateways,agents" help:"The ways into Mayfly to time."`
+	TaskRate float64  `default:"100" help:"Tasks that begin each second in the row task."`
+}
+
 type siteFlags struct {
-	Bin     string   `placeholder:"DIR" help:"Start the cluster with the programs in this folder, such as another commit's bin/."`
+	Product string   `type:"existingdir" placeholder:"DIR" help:"Take gateways, members, agents and the function from another build's bin/. The stand-ins and the clients stay this build's."`
 	Up      []string `sep:"none" placeholder:"FLAGS" help:"More flags for its own cluster, as in --up='--gateways 4 --profile brief'."`
 	Scratch string   `placeholder:"DIR" help:"Where its own cluster keeps its state, in a new folder."`
 	// Keep gains the logs of a run that passed. It is off because they fill the disk. Turn it on to study a run. Nothing was measured, and no
@@ -73,6 +79,7 @@ func (*Command) Help() string {
 	var help strings.Builder
 	help.WriteString("Scenarios:\n\n")
 	fmt.Fprintf(&help, "  %-15s %s\n", pipelinesScenario, pipelinesAbout)
+	fmt.Fprintf(&help, "  %-15s %s\n", writesScenario, writesAbout)
 	fmt.Fprintf(&help, "  %-15s %s\n", samtoolsScenario, samtoolsAbout)
 	for _, s := range scenarios() {
 		fmt.Fprintf(&help, "  %-15s %s\n", s.name, s.about)

@@ -47,7 +47,7 @@ func pipelineRows() []row {
 		{name: "scatter.x10", pattern: pipeline.ScatterGather, shape: tenRanges},
 		{name: "shared.x1", pattern: pipeline.SharedFile, shape: oneStream},
 		{name: "shared.x10", pattern: pipeline.SharedFile, shape: tenRanges},
-		{name: "cli", pattern: pipeline.Handover, shape: asTheCLI()},
+		{name: "cli", pattern: pipeline.Handover, shape: load.AsTheCLI()},
 	}
 }
 
@@ -55,8 +55,8 @@ func pipelineRows() []row {
 func furtherRows() []row {
 	return []row{
 		{name: "regions", pattern: pipeline.Regions, readRate: regionsReadRate},
-		{name: "cli.stage", pattern: pipeline.Staging, shape: asTheCLI()},
-		{name: "cli.stage.nofleet", pattern: pipeline.Staging, shape: asTheCLI(), noFleet: true},
+		{name: "cli.stage", pattern: pipeline.Staging, shape: load.AsTheCLI()},
+		{name: "cli.stage.nofleet", pattern: pipeline.Staging, shape: load.AsTheCLI(), noFleet: true},
 	}
 }
 

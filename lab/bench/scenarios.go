@@ -14,8 +14,6 @@ import (
 const (
 	mb = 1_000_000
 	gb = 1000 * mb
-	// cliPart is the AWS CLI's and boto3's size of a part, and of a range.
-	cliPart = 8 << 20
 )
 
 // scenario is a workload, the cluster that it is meant for, and what happens to it.
@@ -73,10 +71,6 @@ func inStreams(counts ...int) (shapes []load.Shape) {
 	return shapes
 }
 
-func asTheCLI() load.Shape {
-	return load.Shape{Name: "cli", Head: true, Streams: 10, RangeSize: cliPart}
-}
-
 // peak is the target load at one twenty-fifth. Its mix gives the two smaller classes about the
 // samples for a p99 in the time that the largest needs to be read 30 times.
 func peak(name, about string, change func(*scenario)) scenario {
@@ -113,7 +107,7 @@ func peakScenarios() []scenario {
 	return []scenario{
 		peak("peak", "smooth traffic on a grown fleet: 1 GB/s read and 0.24 GB/s written, 10 MB to 2 GB", func(*scenario) {}),
 		peak("peak-parts", "peak written in parts of 8 MiB, and also read as the AWS CLI does", func(s *scenario) {
-			s.plan.PartSize, s.plan.Shapes = cliPart, append(s.plan.Shapes, asTheCLI())
+			s.plan.PartSize, s.plan.Shapes = load.CLIPart, append(s.plan.Shapes, load.AsTheCLI())
 		}),
 		peak("peak-storm", "peak while 8 % of the instances are killed", func(s *scenario) {
 			s.stages = through("storm", fault{Fault: hit(labapi.RoleInstance, labapi.Kill), share: 0.08, spread: true})
@@ -132,24 +126,24 @@ func peakScenarios() []scenario {
 		}),
 		peak("cold-ranges", "the same for 10 to 64 MB, read as the AWS CLI does and in ten ranges", func(s *scenario) {
 			s.plan.Mix = []load.Class{{Size: 10 * mb, Share: 25}, {Size: 30 * mb, Share: 35}, {Size: 64 * mb, Share: 40}}
-			s.plan.Shapes = append(inStreams(10), asTheCLI())
+			s.plan.Shapes = append(inStreams(10), load.AsTheCLI())
 			s.onlyInTheBucket()
 		}),
 		peak("cold-long", "one client reads 2 GB from the bucket: in one stream, in ten, and as the AWS CLI does", func(s *scenario) {
 			s.only(2 * gb)
 			s.cluster = append(s.cluster, "--gateways=4", "--max-instances=0")
-			spread := asTheCLI()
+			spread := load.AsTheCLI()
 			spread.Name = "spread"
 			spread.Spread = true
-			s.plan.Shapes = append(s.plan.Shapes, asTheCLI(), spread)
+			s.plan.Shapes = append(s.plan.Shapes, load.AsTheCLI(), spread)
 			s.plan.Hot = 2 * gb
 			s.plan.WriteRate = 0
-			s.plan.PartSize = cliPart
+			s.plan.PartSize = load.CLIPart
 			s.stages, s.headline = []stage{steady("cold", 1).by(1)}, []string{"moved_per_byte_read", "gateway_peak_mb"}
 		}),
 		peak("overflow", "the simulated peak in parts and ranges, with a working set twice the fleet's memory", func(s *scenario) {
 			s.cluster = append(s.cluster, "--instance-memory=96MiB") // room for 9 GB of objects
-			s.plan.PartSize, s.plan.Shapes = cliPart, []load.Shape{asTheCLI()}
+			s.plan.PartSize, s.plan.Shapes = load.CLIPart, []load.Shape{load.AsTheCLI()}
 			s.plan.Hot = 18 * gb
 			s.plan.Lag = 8 * time.Second
 		}),
@@ -184,8 +178,8 @@ func shapeScenarios() []scenario {
 			s.plan.Burst = 400
 		}),
 		peak("aws-cli", "HEAD, then ten 8 MiB ranges at a time, of multipart objects", func(s *scenario) {
-			reading(s, 100*mb, 1*gb, 5*gb, asTheCLI())
-			s.plan.PartSize = cliPart
+			reading(s, 100*mb, 1*gb, 5*gb, load.AsTheCLI())
+			s.plan.PartSize = load.CLIPart
 			s.plan.WriteRate = 240 * mb
 		}),
 		peak("regions", "as samtools: an open-ended range, abandoned after 250 kB", func(s *scenario) {

@@ -71,12 +71,11 @@ func (s *site) start(ctx context.Context, f siteFlags, upFlags []string, progres
 		return err
 	}
 	upFlags = slices.Concat(upFlags, strings.Fields(strings.Join(f.Up, " "))) // the last of a flag wins
-	fmt.Fprintf(progress, "mayfly up --dir %s %s\n", dir, strings.Join(upFlags, " "))
-	if f.Bin != "" {
-		s.own, err = harness.StartFrom(ctx, f.Bin, dir, upFlags...)
-	} else {
-		s.own, err = harness.Start(ctx, dir, upFlags...)
+	if f.Product != "" {
+		upFlags = append(upFlags, "--product="+f.Product)
 	}
+	fmt.Fprintf(progress, "mayfly up --dir %s %s\n", dir, strings.Join(upFlags, " "))
+	s.own, err = harness.Start(ctx, dir, upFlags...)
 	if err != nil {
 		return errors.Join(err, s.remove(dir))
 	}

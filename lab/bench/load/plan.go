@@ -84,6 +84,17 @@ type Shape struct {
 	Pace float64
 }
 
+// The AWS CLI's and boto3's size of a part or a range, and how many they move at a time.
+const (
+	CLIPart        = 8 << 20
+	CLIPartsAtOnce = 10
+)
+
+// AsTheCLI is how the AWS CLI reads: a HEAD, and then ranges.
+func AsTheCLI() Shape {
+	return Shape{Name: "cli", Head: true, Streams: CLIPartsAtOnce, RangeSize: CLIPart}
+}
+
 func (s Shape) bytesOf(size int64) int64 { return min(size, cmp.Or(s.Region, size)) }
 
 // Phase is a stretch of steady load.

@@ -40,7 +40,7 @@ type Store interface {
 // ErrSlowDown is how a Store says that it was asked to slow down.
 var ErrSlowDown = errors.New("slow down")
 
-// ErrNoSuchKey is how a Store's Get says that the key holds nothing.
+// ErrNoSuchKey is how a Store's Get or Head says that the key holds nothing.
 var ErrNoSuchKey = errors.New("no such key")
 
 var errOverrun = fmt.Errorf("not sent: %d operations were in flight", maxInFlight)

@@ -8,8 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
+	"mayfly/lab/bench/host"
 	"mayfly/lab/bench/slowmotion"
 )
 
@@ -43,14 +42,7 @@ func (c *Command) planCores() (plan corePlan, err error) {
 // parseCores reads a list such as 0-7,12. An empty one means all that this process may use.
 func parseCores(list string) (cores []int, err error) {
 	if list == "" {
-		var allowed unix.CPUSet
-		err := unix.SchedGetaffinity(0, &allowed)
-		for core := 0; len(cores) < allowed.Count(); core++ {
-			if allowed.IsSet(core) {
-				cores = append(cores, core)
-			}
-		}
-		return cores, err
+		return host.Allowed(), nil
 	}
 	for span := range strings.SplitSeq(list, ",") {
 		from, to, _ := strings.Cut(span, "-")

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
 
+	"mayfly/lab/bench/host"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 )
@@ -80,9 +81,8 @@ type watcher struct {
 
 // look is the cluster and the host at one time.
 type look struct {
-	stats  labapi.Stats
-	cores  map[int64]procfs.CPUStat
-	freeGB float64
+	stats labapi.Stats
+	host.State
 }
 
 func (s stage) watch(ctx context.Context, setup Setup, up *harness.Cluster, start time.Time) (usage, error) {
@@ -112,7 +112,7 @@ func (s stage) watch(ctx context.Context, setup Setup, up *harness.Cluster, star
 		}
 		if now := w.looks[step]; step%5 == 0 {
 			fmt.Fprintf(os.Stderr, "%s: %d of %d s, %d instances, %.0f GB in the bucket, %.0f GB of memory free\n",
-				setup.WayIn, int(step), int(steps), now.stats.Instances.Alive, float64(now.stats.Backing.StoredBytes)/1e9, now.freeGB)
+				setup.WayIn, int(step), int(steps), now.stats.Instances.Alive, float64(now.stats.Backing.StoredBytes)/1e9, now.FreeGB)
 		}
 	}
 	return w.sum(links[0], links[1]), nil
@@ -137,19 +137,11 @@ func (w *watcher) look(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	proc, err := procfs.NewDefaultFS()
+	machine, err := host.Look()
 	if err != nil {
 		return err
 	}
-	host, err := proc.Stat()
-	if err != nil {
-		return err
-	}
-	memory, err := proc.Meminfo()
-	if err != nil {
-		return err
-	}
-	w.looks = append(w.looks, look{stats, host.CPU, float64(*memory.MemAvailableBytes) / 1e9})
+	w.looks = append(w.looks, look{stats, machine})
 
 	processes, err := w.up.API.Processes(ctx)
 	if err != nil {
@@ -225,33 +217,20 @@ func (w *watcher) sum(linksBefore, linksAfter map[string]link) usage {
 	}
 	for i := range w.setup.Gateways {
 		name, cores := gatewayName(i), w.cores.gateways[i]
-		busy, _ := coreUse(first, last, cores)
+		busy := last.Since(first.State, cores).Busy
 		u.Gateways = append(u.Gateways, gatewayUsage{linksAfter[name].minus(linksBefore[name]), len(cores), busy, byName[name]})
 	}
 	for i := range w.Machines {
 		passed := linksAfter[machineName(i)].minus(linksBefore[machineName(i)])
 		u.MachineDrops += passed.In.Drops + passed.Out.Drops
 	}
-	u.Host = hostUsage{Cores: len(w.cores.others), LeastFreeGB: first.freeGB}
-	u.Host.Busy, _ = coreUse(first, last, w.cores.others)
-	_, u.Host.Stolen = coreUse(first, last, w.cores.all)
+	u.Host = hostUsage{Cores: len(w.cores.others), LeastFreeGB: first.FreeGB}
+	u.Host.Busy = last.Since(first.State, w.cores.others).Busy
+	u.Host.Stolen = last.Since(first.State, w.cores.all).Stolen
 	for i, now := range w.looks[1:] {
-		busy, _ := coreUse(w.looks[i], now, w.cores.others)
+		busy := now.Since(w.looks[i].State, w.cores.others).Busy
 		u.Host.BusiestSecond = max(u.Host.BusiestSecond, busy)
-		u.Host.LeastFreeGB = min(u.Host.LeastFreeGB, now.freeGB)
+		u.Host.LeastFreeGB = min(u.Host.LeastFreeGB, now.FreeGB)
 	}
 	return u
-}
-
-// coreUse returns the shares of some cores' time in which they worked, and in which a hypervisor withheld them.
-func coreUse(from, to look, cores []int) (busy, stolen float64) {
-	var idle float64
-	for _, core := range cores {
-		a, b := from.cores[int64(core)], to.cores[int64(core)]
-		busy += b.User + b.Nice + b.System + b.IRQ + b.SoftIRQ - (a.User + a.Nice + a.System + a.IRQ + a.SoftIRQ)
-		idle += b.Idle + b.Iowait - (a.Idle + a.Iowait)
-		stolen += b.Steal - a.Steal
-	}
-	all := busy + idle + stolen
-	return busy / all, stolen / all
 }

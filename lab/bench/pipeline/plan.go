@@ -237,7 +237,7 @@ func (d *drafter) staging() []Stage {
 	writers := make(Stage, d.between(16, 48))
 	for i := range writers {
 		staged := d.file(d.stagedSize(), CLI)
-		if staged.Size < cliPart {
+		if staged.Size < load.CLIPart {
 			staged.Upload = SinglePut
 		}
 		writers[i].Output = &staged

@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	cliPart, cliPartsAtOnce = 8 << 20, 10
-	htslibPart              = 5 << 20
+	htslibPart = 5 << 20
 
 	operationTimeout = 3 * time.Minute
 	cleaners         = 32
@@ -169,22 +168,30 @@ func (p *Player) objectOf(file File) load.Object {
 	return load.Object{Key: fmt.Sprintf("%02x/%016x", byte(seed), seed), Size: file.Size, Content: payload.Content(seed)}
 }
 
-func (p *Player) write(ctx context.Context, endpoint int, object load.Object, upload Upload) (err error) {
+func (p *Player) write(ctx context.Context, endpoint int, object load.Object, upload Upload) error {
+	if err := upload.Write(ctx, p.store, endpoint, object); err != nil {
+		return err
+	}
+	p.written.Add(object.Size)
+	return nil
+}
+
+// Write uploads an object in this way.
+func (u Upload) Write(ctx context.Context, store Store, endpoint int, object load.Object) (err error) {
 	body := object.Content.Section(0, object.Size)
-	switch upload {
+	switch u {
 	case CLI:
-		err = p.store.PutParts(ctx, endpoint, object.Key, body, cliPart, cliPartsAtOnce)
+		err = store.PutParts(ctx, endpoint, object.Key, body, load.CLIPart, load.CLIPartsAtOnce)
 	case Htslib:
-		err = p.store.PutParts(ctx, endpoint, object.Key, body, htslibPart, 1)
+		err = store.PutParts(ctx, endpoint, object.Key, body, htslibPart, 1)
 	case SinglePut:
-		err = p.store.Put(ctx, endpoint, object.Key, body, 0)
+		err = store.Put(ctx, endpoint, object.Key, body, 0)
 	default:
 		err = errors.New("there is no such way of writing")
 	}
 	if err != nil {
 		return fmt.Errorf("%s through endpoint %d: %w", object.Key, endpoint, err)
 	}
-	p.written.Add(object.Size)
 	return nil
 }
 

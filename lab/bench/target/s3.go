@@ -27,8 +27,6 @@ import (
 	"mayfly/lab/cluster/flowcap"
 )
 
-const parallelParts = 10 // as in the AWS CLI
-
 // Service says where an S3 service is, and how to sign for it.
 type Service struct {
 	Endpoints                    []string
@@ -89,18 +87,22 @@ func (s *S3) Endpoints() int { return len(s.clients) }
 // Put implements load.Store.
 func (s *S3) Put(ctx context.Context, endpoint int, key string, body *io.SectionReader, partSize int64) error {
 	if partSize > 0 && body.Size() > partSize {
-		return s.PutParts(ctx, endpoint, key, body, partSize, parallelParts)
+		return s.PutParts(ctx, endpoint, key, body, partSize, load.CLIPartsAtOnce)
 	}
 	_, err := s.clients[endpoint].PutObject(ctx, &s3.PutObjectInput{Bucket: s.bucket, Key: &key, Body: body})
-	return markSlowDown(err)
+	return markRefusal(err)
 }
 
 // PutParts implements pipeline.Store.
 func (s *S3) PutParts(ctx context.Context, endpoint int, key string, body *io.SectionReader, partSize int64, atOnce int) error {
-	return markSlowDown(s.putParts(ctx, s.clients[endpoint], &key, body, partSize, atOnce))
+	return markRefusal(s.putParts(ctx, s.clients[endpoint], &key, body, partSize, atOnce))
 }
 
-func markSlowDown(err error) error {
+// markRefusal wraps the errors that package load has names for.
+func markRefusal(err error) error {
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusNotFound {
+		return fmt.Errorf("%w: %w", load.ErrNoSuchKey, err)
+	}
 	if refusal, ok := errors.AsType[smithy.APIError](err); ok && refusal.ErrorCode() == "SlowDown" {
 		return fmt.Errorf("%w: %w", load.ErrSlowDown, err)
 	}
@@ -145,11 +147,8 @@ func (s *S3) Get(ctx context.Context, endpoint int, key, byteRange string) (io.R
 		request.Range = &byteRange
 	}
 	object, err := s.clients[endpoint].GetObject(ctx, request)
-	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusNotFound {
-		return nil, 0, fmt.Errorf("%w: %w", load.ErrNoSuchKey, err)
-	}
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, markRefusal(err)
 	}
 	id, _ := awsmiddleware.GetRequestIDMetadata(object.ResultMetadata)
 	return identifiedBody{object.Body, id}, aws.ToInt64(object.ContentLength), nil
@@ -167,9 +166,21 @@ func (b identifiedBody) RequestID() string { return b.id }
 func (s *S3) Head(ctx context.Context, endpoint int, key string) (int64, error) {
 	object, err := s.clients[endpoint].HeadObject(ctx, &s3.HeadObjectInput{Bucket: s.bucket, Key: &key})
 	if err != nil {
-		return 0, err
+		return 0, markRefusal(err)
 	}
 	return aws.ToInt64(object.ContentLength), nil
+}
+
+// List implements writes.Store.
+func (s *S3) List(ctx context.Context, endpoint int, folder string) (keys []string, _ error) {
+	page, err := s.clients[endpoint].ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: &folder, Delimiter: aws.String("/")})
+	if err != nil {
+		return nil, err
+	}
+	for _, object := range page.Contents {
+		keys = append(keys, aws.ToString(object.Key))
+	}
+	return keys, nil
 }
 
 // Delete implements load.Store.

@@ -29,3 +29,6 @@ func (u PerGB) Hour(gbPerSecond, gatewayGbit float64) []Item {
 		item("storage, catalog and agents' cores", usualStoredGB*s3GBHour+catalogMembers*catalogMemberHour+gbPerSecond*u.AgentCoreSeconds*coreHour),
 	}
 }
+
+// RequestFees prices so many requests to a bucket, in dollars.
+func RequestFees(puts, gets, lists float64) float64 { return (puts+lists)*s3Write + gets*s3Read }

@@ -1,0 +1,62 @@
+// Package host says how busy the machine was during a benchmark, so that a figure which measures
+// the machine is not taken for one of the store.
+package host
+
+import (
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// State is the machine at one time.
+type State struct {
+	FreeGB float64
+	cores  map[int64]procfs.CPUStat
+}
+
+// Look reads the machine's state.
+func Look() (State, error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return State{}, err
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return State{}, err
+	}
+	memory, err := proc.Meminfo()
+	if err != nil {
+		return State{}, err
+	}
+	return State{FreeGB: float64(*memory.MemAvailableBytes) / 1e9, cores: stat.CPU}, nil
+}
+
+// Use is the shares of some cores' time in which any process worked, and in which a hypervisor withheld them.
+type Use struct {
+	Cores        int
+	Busy, Stolen float64
+}
+
+// Since returns the use of the given cores between an earlier state and this one.
+func (s State) Since(earlier State, cores []int) Use {
+	var busy, idle, stolen float64
+	for _, core := range cores {
+		a, b := earlier.cores[int64(core)], s.cores[int64(core)]
+		busy += b.User + b.Nice + b.System + b.IRQ + b.SoftIRQ - (a.User + a.Nice + a.System + a.IRQ + a.SoftIRQ)
+		idle += b.Idle + b.Iowait - (a.Idle + a.Iowait)
+		stolen += b.Steal - a.Steal
+	}
+	all := max(busy+idle+stolen, 0.01) // the kernel counts in hundredths of a second
+	return Use{Cores: len(cores), Busy: busy / all, Stolen: stolen / all}
+}
+
+// Allowed returns the cores that this process may use.
+func Allowed() (cores []int) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // fails only on a machine of over 1,024 cores
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}

@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"mayfly/lab/bench/host"
+	"mayfly/lab/bench/target"
+	"mayfly/lab/bench/writes"
+)
+
+const (
+	writesScenario = "writes"
+	writesAbout    = "PUTs of each size, deletes, uploads in parts, linked writes, the hand-off and a workflow's task, with the bucket's fees"
+
+	writesDuration = 3 * time.Second
+	linkedBucket   = "linked"
+	// trailingRequests is how long the bucket's requests are still counted after a row's last answer,
+	// since a store may leave some of a write's requests until then.
+	trailingRequests = 250 * time.Millisecond
+)
+
+// runWrites plays the rows against the bare bucket, and then through each way into Mayfly.
+func (c *Command) runWrites(ctx context.Context, out, progress io.Writer) error {
+	rows, err := c.chosenWriteRows()
+	if err != nil {
+		return err
+	}
+	before, err := host.Look()
+	if err != nil {
+		return err
+	}
+	result := writes.Report{Rows: rows}
+	for _, way := range slices.Concat([]string{writes.Bare}, c.Writes.Ways) {
+		run, err := c.playWrites(ctx, way, rows, progress)
+		if err != nil {
+			return fmt.Errorf("%s: %w", way, err)
+		}
+		result.Runs = append(result.Runs, run)
+	}
+	after, err := host.Look()
+	if err != nil {
+		return err
+	}
+	result.Host = after.Since(before, host.Allowed())
+
+	asJSON := func(w io.Writer) error { return writeJSON(w, result) }
+	if c.JSON {
+		err = asJSON(out)
+	} else {
+		err = result.Print(out)
+	}
+	return errors.Join(err, saveFile(c.Out, writesScenario+".json", asJSON), result.Verdict())
+}
+
+func (c *Command) chosenWriteRows() ([]writes.Row, error) {
+	if !(c.Writes.TaskRate > 0) || c.Workload.Duration < 0 {
+		return nil, errors.New("--task-rate and --duration must be above 0")
+	}
+	all := writes.Rows(c.Writes.TaskRate)
+	if !c.Site.startsCluster() { // only a cluster of its own is known to have a linked bucket
+		all = slices.DeleteFunc(all, func(row writes.Row) bool { return row.Linked })
+	}
+	if len(c.Pipelines.Rows) == 0 {
+		return all, nil
+	}
+	named := func(row writes.Row, name string) bool { return strings.HasPrefix(row.Name+".", name+".") }
+	for _, name := range c.Pipelines.Rows {
+		if !slices.ContainsFunc(all, func(row writes.Row) bool { return named(row, name) }) {
+			return nil, fmt.Errorf("there is no row %q here: see docs/testing/benchmarks.md", name)
+		}
+	}
+	return slices.DeleteFunc(all, func(row writes.Row) bool {
+		return !slices.ContainsFunc(c.Pipelines.Rows, func(name string) bool { return named(row, name) })
+	}), nil
+}
+
+// playWrites plays every row in one way. Each way gets a new cluster, unless the flags name a site.
+func (c *Command) playWrites(ctx context.Context, way string, rows []writes.Row, progress io.Writer) (run writes.Run, err error) {
+	where := c.Site
+	where.Up = slices.Concat([]string{"--profile=aws --gateways=2 --gateway-cache=0 --instance-memory=256MiB --min-instances=64 --max-instances=64"}, where.Up)
+	where.Up = append(where.Up, "--linked-bucket="+linkedBucket)
+	switch way {
+	case writes.Bare:
+		where.Up = append(where.Up, "--gateways=1 --min-instances=0 --max-instances=0") // the least that a cluster can have; it stays idle
+	case writes.Agents:
+		where.Up = slices.Insert(where.Up, 0, "--agents=2")
+	}
+	where.NoAgents = way != writes.Agents
+	site, err := where.open(ctx, nil, progress)
+	if err != nil {
+		return run, err
+	}
+	defer func() { err = errors.Join(err, site.close()) }()
+	service := site.mayflyService()
+	switch {
+	case way == writes.Bare && site.Backing.Endpoint == "":
+		return run, errors.New("it needs --direct-endpoint")
+	case way == writes.Bare:
+		service = site.backingService()
+	case way == writes.Agents && !site.throughAgents:
+		return run, errors.New("there are none here: give --ways gateways")
+	}
+	if err := site.awaitFleet(ctx); err != nil {
+		return run, err
+	}
+
+	run = writes.Run{Way: way, Results: map[string]writes.Result{}}
+	for i, row := range rows {
+		// The first row is also played briefly beforehand, to open connections.
+		if i == 0 && !row.Alone {
+			if _, err := site.playWriteRow(ctx, service, row, c.Workload.Seed, time.Second/2); err != nil {
+				return run, fmt.Errorf("warming up: %w", err)
+			}
+		}
+		result, err := site.playWriteRow(ctx, service, row, c.Workload.Seed+uint64(i), cmp.Or(c.Workload.Duration, writesDuration))
+		if err != nil {
+			return run, fmt.Errorf("%s: %w", row.Name, err)
+		}
+		fmt.Fprintf(progress, "%s: %s took %.0f ms at the median\n", way, row.Name, result.P50)
+		run.Results[row.Name] = result
+	}
+	return run, nil
+}
+
+// awaitFleet returns once the cluster has its floor of instances.
+func (s *site) awaitFleet(ctx context.Context) error {
+	floor, _ := strconv.ParseInt(s.Flags["min-instances"], 10, 64) // 0 if it is not known
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for floor > 0 {
+		if stats, err := s.api().Stats(ctx); err != nil || stats.Instances.Alive >= floor {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil
+}
+
+func (s *site) playWriteRow(ctx context.Context, service target.Service, row writes.Row, seed uint64, duration time.Duration) (_ writes.Result, err error) {
+	bucket := s.bucket
+	if row.Linked {
+		bucket = linkedBucket
+	}
+	store, err := target.OpenS3(ctx, service, bucket)
+	if err != nil {
+		return writes.Result{}, err
+	}
+	defer store.Close()
+	player := writes.NewPlayer(row, store, seed, duration)
+	if s.own == nil {
+		defer func() { err = errors.Join(err, player.Clean(context.WithoutCancel(ctx))) }()
+	}
+	if err := player.Prepare(ctx); err != nil {
+		return writes.Result{}, err
+	}
+	before := s.stats(ctx)
+	samples := player.Play(ctx)
+	time.Sleep(trailingRequests)
+	result := writes.Summarize(samples, before, s.stats(ctx))
+	if err := player.Check(ctx); err != nil {
+		return result, fmt.Errorf("reading back: %w", err)
+	}
+	return result, ctx.Err()
+}
