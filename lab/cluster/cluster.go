@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/lab/cluster/counters"
 	"mayfly/lab/cluster/flowcap"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/partition"
@@ -42,6 +43,9 @@ type cluster struct {
 	ledger  *ledger.Ledger
 	panel   *fakes3.Panel
 	control fakelambda.Client
+
+	switches     *ledger.Switches
+	switchesPath string
 
 	nodes       []*node
 	description labapi.Cluster
@@ -91,6 +95,9 @@ func (c *cluster) prepare() (api net.Listener, err error) {
 		return nil, err
 	}
 	if c.ledger, err = ledger.New(); err != nil {
+		return nil, err
+	}
+	if c.switches, c.switchesPath, err = counters.New[ledger.Switches]("mayfly-switches"); err != nil {
 		return nil, err
 	}
 	if c.panel, err = fakes3.OpenPanel(c.home.path(panelFile)); err != nil {
@@ -161,7 +168,9 @@ func (c *cluster) withRole(role labapi.Role) (nodes []*node) {
 // targets is the table of what can happen to whom.
 func (c *cluster) targets() map[labapi.Role]target {
 	faults := &activeFaults{gateways: c.withRole(labapi.RoleGateway), members: c.withRole(labapi.RoleCatalog), setBacking: c.panel.SetFaults}
-	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Wipe, labapi.Rollback, labapi.Skew, labapi.WrongBucket}
+	faults.delayInvocations = func(delay time.Duration) { c.switches.ExtraDelay.Store(int64(delay)) }
+	onProcess := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Slow}
+	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Slow, labapi.Wipe, labapi.Rollback, labapi.Skew, labapi.WrongBucket}
 	onBacking := []labapi.Action{labapi.Kill, labapi.Pause}
 	onGateways := []labapi.Action{labapi.Drain}
 	var onMembers []labapi.Action
@@ -188,9 +197,9 @@ func (c *cluster) targets() map[labapi.Role]target {
 	return map[labapi.Role]target{
 		labapi.RoleInstance:  fleet,
 		labapi.RoleGateway:   &nodeTarget{nodes: faults.gateways, faults: faults, actions: slices.Concat(onStore, onGateways)},
-		labapi.RoleAgent:     &nodeTarget{nodes: c.withRole(labapi.RoleAgent), actions: []labapi.Action{labapi.Kill, labapi.Pause}},
+		labapi.RoleAgent:     &nodeTarget{nodes: c.withRole(labapi.RoleAgent), actions: onProcess},
 		labapi.RoleCatalog:   &nodeTarget{nodes: faults.members, faults: faults, actions: slices.Concat(onStore, onMembers)},
-		labapi.RoleScheduler: &nodeTarget{nodes: schedulers, resumed: fleet.flush, actions: []labapi.Action{labapi.Kill, labapi.Pause}},
+		labapi.RoleScheduler: &nodeTarget{nodes: schedulers, faults: faults, resumed: fleet.flush, actions: onProcess},
 		labapi.RoleBacking:   &nodeTarget{nodes: c.withRole(labapi.RoleBacking), faults: faults, actions: onBacking},
 	}
 }

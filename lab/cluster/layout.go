@@ -126,7 +126,8 @@ func (l *layout) addScheduler() {
 	l.add(labapi.RoleScheduler, "scheduler", answers(l.web, url(control)+"/stats"),
 		append(l.flags.pass("profile", "seed", "time-scale", "instance-memory"), l.flags.SchedulerFlag...),
 		filepath.Join(l.bin, "mayfly-lab"), "scheduler", "--listen", lambda.String(), "--control-listen", control.String(),
-		"--program", filepath.Join(l.product, "mayfly-sandbox"), "--ledger", l.ledger.Path(), "--kill-rate", l.description.Flags["churn"])
+		"--program", filepath.Join(l.product, "mayfly-sandbox"), "--ledger", l.ledger.Path(), "--switches", l.switchesPath,
+		"--kill-rate", l.description.Flags["churn"])
 }
 
 func (l *layout) addCatalog() {

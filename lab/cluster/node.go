@@ -33,6 +33,8 @@ type node struct {
 	log  *os.File
 	disk *disk // only catalog members have one that faults act on
 
+	slowdown slowdown
+
 	ready   probe
 	family  *process.Family
 	crashed func(error) // told of an ending that the lab did not cause

@@ -39,6 +39,12 @@ func (t *nodeTarget) admit(fault labapi.Fault) error {
 		return refuse("factor and total_mb_s must be above 0")
 	case fault.Action == labapi.Throttle && fault.Factor == 0 && fault.TotalMBPerS == 0:
 		return refuse("throttle needs a factor or a total_mb_s above 0")
+	case fault.Action == labapi.Slow && fault.Role == labapi.RoleScheduler:
+		if fault.DelayMS <= 0 || fault.DelayMS > longestFault {
+			return refuse("a slow scheduler needs a delay_ms above 0, and at most %d", longestFault)
+		}
+	case fault.Action == labapi.Slow && (fault.Factor == 0 || fault.Factor > 1):
+		return refuse("a slow %s needs a factor above 0, and at most 1", fault.Role)
 	case fault.ByS < -longestFault || fault.ByS > longestFault:
 		return refuse("by_s must be within %d of 0", longestFault)
 	case fault.Rate < 0 || fault.Rate > 1:
@@ -93,6 +99,11 @@ func (t *nodeTarget) hit(fault labapi.Fault, victims []string) (undo, error) {
 		return restarting(nodes), nil
 	case labapi.Pause:
 		return t.pause(nodes), nil
+	case labapi.Slow:
+		if fault.Role == labapi.RoleScheduler {
+			return t.faults.add(&condition{fault, nodes})
+		}
+		return slow(nodes, fault.Factor), nil
 	case labapi.Skew:
 		return func() error { return setClocks(nodes, 0) }, setClocks(nodes, time.Duration(fault.ByS)*time.Second)
 	default:
@@ -155,18 +166,32 @@ func (t *nodeTarget) pause(nodes []*node) undo {
 	}
 }
 
+func slow(nodes []*node, share float64) undo {
+	var undos []func()
+	for _, n := range nodes {
+		undos = append(undos, n.slowdown.add(n, share))
+	}
+	return func() error {
+		for _, undoOne := range undos {
+			undoOne()
+		}
+		return nil
+	}
+}
+
 // condition is a fault that lies around processes rather than in them, and so
-// lasts through their restarts: a cut, a throttle or a rate of accidents.
+// lasts through their restarts: a cut, a throttle, a delay or a rate of accidents.
 type condition struct {
 	fault labapi.Fault
 	nodes []*node
 }
 
-// activeFaults keeps the network and the object server in line with the conditions in force.
+// activeFaults keeps the network and the stand-ins in line with the conditions in force.
 type activeFaults struct {
 	gateways, members []*node
 	isolate           func(partition.Cut) error
 	setBacking        func(fakes3.Faults) error
+	delayInvocations  func(time.Duration)
 	conditions        []*condition
 }
 
@@ -179,6 +204,10 @@ func (w *activeFaults) add(c *condition) (undo, error) {
 }
 
 func (w *activeFaults) apply(changed labapi.Role) error {
+	if changed == labapi.RoleScheduler {
+		w.delayInvocations(longestDelay(w.conditions))
+		return nil
+	}
 	faults := combine(w.conditions)
 	if changed == labapi.RoleBacking {
 		return w.setBacking(faults)
@@ -230,6 +259,15 @@ func endpointsOf(gateways []*node) (endpoints []netip.AddrPort) {
 		endpoints = append(endpoints, n.s3)
 	}
 	return endpoints
+}
+
+func longestDelay(conditions []*condition) (delay time.Duration) {
+	for _, c := range conditions {
+		if c.fault.Role == labapi.RoleScheduler {
+			delay = max(delay, time.Duration(c.fault.DelayMS*float64(time.Millisecond)))
+		}
+	}
+	return delay
 }
 
 // sparesOwnBucket is false if a fault of a linked bucket overlaps one of the whole server.

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/base/bytesize"
+	"mayfly/lab/cluster/counters"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/fakelambda/ledger"
 )
@@ -37,6 +38,7 @@ type Command struct {
 	ControlListen string `default:"127.0.0.1:9301" help:"Address of the API for faults and counters."`
 	Program       string `help:"The program that every function runs (default: mayfly-sandbox, beside this one)."`
 	Ledger        string `help:"Shared counters that outlive this process (default: its own)."`
+	Switches      string `hidden:"" help:"Shared memory through which mayfly up sets conditions (default: none are set)."`
 
 	Profile   string  `default:"aws" enum:"aws,brief,rough" help:"How slow the platform is: brief, aws or rough."`
 	TimeScale float64 `default:"1" help:"Speeds up idle reclaim and random kills and duplicates."`
@@ -68,6 +70,10 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	switches, err := c.openSwitches()
+	if err != nil {
+		return err
+	}
 	var listeners [3]net.Listener
 	for i, address := range []string{"127.0.0.1:0", c.Listen, c.ControlListen} {
 		if listeners[i], err = net.Listen("tcp", address); err != nil {
@@ -84,7 +90,7 @@ func (c *Command) Run(ctx context.Context) error {
 	model := newPlatform(c)
 	account := newAccount(c, defaults)
 	host := newHost(ctx, c.Program, toRuntime.Addr().(*net.TCPAddr), book, model.bandwidth())
-	fleet := newFleet(account, model, host, book, logger)
+	fleet := newFleet(account, model, host, book, switches, logger)
 	group.Go(func() error { return serve(ctx, toRuntime, runtimeAPI(host)) })
 	group.Go(func() error { return serve(ctx, toLambda, lambdaAPI(account, fleet)) })
 	group.Go(func() error { return serve(ctx, toControl, controlAPI(fleet, book)) })
@@ -136,6 +142,13 @@ func (c *Command) claimLedger() (book *ledger.Ledger, err error) {
 		return nil, err
 	}
 	return book, book.Claim()
+}
+
+func (c *Command) openSwitches() (*ledger.Switches, error) {
+	if c.Switches == "" {
+		return new(ledger.Switches), nil
+	}
+	return counters.Open[ledger.Switches](c.Switches)
 }
 
 func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {

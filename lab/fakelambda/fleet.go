@@ -30,6 +30,7 @@ type fleet struct {
 	platform *platform
 	host     *host
 	totals   *ledger.Totals
+	switches *ledger.Switches
 	logger   *slog.Logger
 
 	mu      sync.Mutex
@@ -37,9 +38,9 @@ type fleet struct {
 	copies  map[string][]*member // by function name
 }
 
-func newFleet(account *account, platform *platform, host *host, book *ledger.Ledger, logger *slog.Logger) *fleet {
+func newFleet(account *account, platform *platform, host *host, book *ledger.Ledger, switches *ledger.Switches, logger *slog.Logger) *fleet {
 	return &fleet{
-		account: account, platform: platform, host: host, totals: &book.Totals, logger: logger,
+		account: account, platform: platform, host: host, totals: &book.Totals, switches: switches, logger: logger,
 		members: map[string]*member{}, copies: map[string][]*member{},
 	}
 }
@@ -47,7 +48,7 @@ func newFleet(account *account, platform *platform, host *host, book *ledger.Led
 // invoke runs an admitted call on a warm copy of the function, or else on a new one.
 func (f *fleet) invoke(function, id string, payload []byte) (result, error) {
 	f.totals.Invocations.Add(1)
-	time.Sleep(f.platform.warmDelay())
+	time.Sleep(f.platform.warmDelay() + time.Duration(f.switches.ExtraDelay.Load()))
 	config := f.account.current(function)
 	for m := f.takeIdle(function, config); m != nil; m = f.takeIdle(function, config) {
 		if m.wasReset {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Open maps the file at path as a T, creating it zeroed if it is missing. T must hold only
@@ -29,6 +31,18 @@ func Open[T any](path string) (*T, error) {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
 	return (*T)(unsafe.Pointer(unsafe.SliceData(memory))), nil
+}
+
+// New makes a zeroed T that has no disk behind it. This user's other processes can Open its path for as
+// long as this one lives.
+func New[T any](name string) (shared *T, path string, err error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, "", fmt.Errorf("create %s: %w", name, err)
+	}
+	path = fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), fd)
+	shared, err = Open[T](path)
+	return shared, path, err
 }
 
 // Close unmaps what Open returned; nothing may touch it afterwards. A process that keeps

@@ -152,6 +152,8 @@ const (
 	// CutClients loses what clients and agents send to a gateway, and LoseHangUps only their FINs and resets.
 	CutClients  Action = "cut_clients"
 	LoseHangUps Action = "lose_hang_ups"
+	// Slow has a node run for only a Factor of each half second, or every invocation take DelayMS longer.
+	Slow Action = "slow"
 	// Refused has the object server answer the victim with 403.
 	Refused Action = "refused"
 	// Drain sends a gateway SIGTERM, and waits for it to end.
@@ -195,9 +197,11 @@ type Fault struct {
 	// ForS undoes each hit after so many seconds; with 0 it lasts until DELETE /faults.
 	ForS float64 `json:"for_s,omitempty"`
 
-	// Factor and TotalMBPerS are the arguments of Throttle.
+	// Factor and TotalMBPerS are the arguments of Throttle. Factor is also that of a Slow node.
 	Factor      float64 `json:"factor,omitempty"`
 	TotalMBPerS float64 `json:"total_mb_s,omitempty"`
+	// DelayMS is the argument of a Slow scheduler.
+	DelayMS float64 `json:"delay_ms,omitempty"`
 	// OwnOnly spares a linked bucket the cap of TotalMBPerS.
 	OwnOnly bool `json:"own_only,omitempty"`
 	// LinkedOnly spares the store's own bucket a Cut of the object server, or its misbehaviour.
