@@ -118,7 +118,7 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: A gateway cannot use its users file, so it still accepts keys that may have been revoked.
+          summary: A gateway cannot use its users file. It grants nothing new, and refuses all keys after five minutes if it cannot read the file at all.
 
       - alert: MayflyAccessLogLosingLines
         expr: sum(increase(mayfly_access_log_lost_lines_total[10m])) > 0

@@ -1320,3 +1320,8 @@ A second reader accepts it. What it guards is how memory is handed out, which do
 `TestTheHeadKeepsProgramsOfDifferentFormatsApart` and the upgrade tests expect 7 where they expected 6, and the first also refuses a head of format 6.
 `TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning` skipped every release but the first. It now runs with all of them, pausing the later ones through the upgrade, since they would
 answer the challenge. It keeps its demand, and adds one: the old gateways, whose sweeps are sped up, delete nothing of the new store. Second reading: pending.
+## A broken users file
+
+`TestABrokenUsersFileChangesNothing` pinned that a key which a broken file no longer has goes on working. `TestAUsersFileThatIsBeingWrittenChangesNothing` keeps its assertions for a file
+that is seen broken once, at every length of a half-written file. `TestABrokenUsersFileGrantsNothingAndStillRevokes` has all its thirteen texts and more, and also asserts that each is reported.
+The recorder's trial of P78 wrote `[{`, which has no key left. It now writes the whole list with a last comma, and waits until that has taken effect. Second reading: pending.

@@ -43,6 +43,8 @@ func (g *gateway) ready() error {
 		return errors.New("waiting for the backing bucket's first answer")
 	case loss != nil && loss.alone:
 		return fmt.Errorf("this gateway cannot use the backing bucket, although another can: %w", loss.cause)
+	case g.s3.UsersUnknown():
+		return errors.New("the users file has been unreadable for minutes, so no key is accepted")
 	case len(g.roster.Members()) == 0:
 		return errors.New("joining the cluster")
 	}

@@ -64,6 +64,9 @@ func (c *call) recordSession(s *session.Session, from User) {
 }
 
 func (c *call) findCaller(accessKey, token string) (caller, error) {
+	if c.keys.unknown {
+		return caller{}, errUnavailable()
+	}
 	if token == "" || c.config.Sessions.Secret == "" {
 		user, known := c.keys.users[accessKey]
 		if !known {

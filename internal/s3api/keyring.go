@@ -20,6 +20,8 @@ type keyring struct {
 	accounts map[string]bool
 	roles    map[string]grantor // by name
 	grantors map[fingerprint]grantor
+	// unknown marks an empty keyring that stands for a file which cannot be read.
+	unknown bool
 }
 
 // grantor is a key, or one of a key's roles.

@@ -141,6 +141,7 @@ type Server struct {
 	config     Config
 	store      *store.Store
 	keyring    atomic.Pointer[keyring]
+	usersFile  usersFile
 	usersError atomic.Pointer[error]
 	routes     []route
 	vocabulary vocabulary
@@ -199,6 +200,7 @@ func New(config Config) (*Server, error) {
 		passing:     semaphore.NewWeighted(cmp.Or(config.MemoryLimit, 2e9) / memoryPerPlace),
 	}
 	s.keyring.Store(keys)
+	s.usersFile = usersFile{sound: config.Users, lastRead: time.Now()}
 	s.usersError.Store(new(error))
 	s.webRefusals.Interval = time.Second
 	return s, nil

@@ -23,6 +23,11 @@ const usersCheck = 2 * time.Second
 const (
 	usersReadLimit = 5 * time.Second
 	maxHungReads   = 1000
+	// usersSettle is how long a file may be broken before it revokes. One that is being written looks broken too.
+	usersSettle = 3 * time.Second
+	// usersUnreadLimit is how long keys are accepted while the file cannot be read at all. It leaves
+	// an operator time to answer the alert, and bounds the life of a key that was removed meanwhile.
+	usersUnreadLimit = 5 * time.Minute
 )
 
 var (
@@ -86,24 +91,63 @@ func parseUsers(text []byte) (users []User, _ *keyring, _ error) {
 	return users, keys, err
 }
 
-// WatchUsers follows the users file until ctx ends. While the file is missing or broken, as it is
-// when half written, the users stay as they were. An empty list revokes them all.
+// usersFile is what following the file has shown so far. Only WatchUsers touches it.
+type usersFile struct {
+	sound       []User    // of the last version without a fault
+	inForce     []byte    // the text of that version, or nil if the keyring has been narrowed since
+	faultySince time.Time // zero while the file is sound
+	lastRead    time.Time
+}
+
+// WatchUsers follows the users file until ctx ends. An empty list revokes all keys.
 func (s *Server) WatchUsers(ctx context.Context, path string) error {
-	var loaded []byte
 	reads := make(chan struct{}, maxHungReads)
 	for {
 		text, err := readInTime(path, reads)
-		if err == nil && (loaded == nil || !bytes.Equal(text, loaded)) {
-			err = s.replaceUsers(text)
-		}
-		if err == nil {
-			loaded = text
-		}
-		s.usersError.Store(&err)
+		s.followUsers(text, err, time.Now())
 		if !sleep.For(ctx, usersCheck) {
 			return nil
 		}
 	}
+}
+
+// followUsers takes in one reading of the file.
+func (s *Server) followUsers(text []byte, readErr error, now time.Time) {
+	f := &s.usersFile
+	fault := readErr
+	if readErr == nil {
+		f.lastRead = now
+		fault = s.replaceUsers(text)
+	}
+	s.usersError.Store(&fault)
+	switch {
+	case fault == nil:
+		f.faultySince = time.Time{}
+	case f.faultySince.IsZero():
+		f.faultySince = now
+	case readErr == nil && now.Sub(f.faultySince) >= usersSettle:
+		keys, _ := newKeyring(stillListed(f.sound, strictjson.UTF8(text))) // less than a sound list is sound
+		s.keyring.Store(keys)
+		f.inForce = nil
+	case now.Sub(f.lastRead) >= usersUnreadLimit:
+		s.keyring.Store(&keyring{unknown: true})
+		f.inForce = nil
+	}
+}
+
+func (s *Server) replaceUsers(text []byte) error {
+	if s.usersFile.inForce != nil && bytes.Equal(text, s.usersFile.inForce) {
+		return nil
+	}
+	users, keys, err := parseUsers(text)
+	if err != nil {
+		return err
+	}
+	s.keyring.Store(keys)
+	s.usersFile.sound = users
+	s.usersFile.inForce = text
+	s.config.Logger.Info("read the users file", "keys", len(users))
+	return nil
 }
 
 // readInTime gives up on a read that hangs, as one does on a dead network disk. Such a read cannot
@@ -133,12 +177,5 @@ func readInTime(path string, reads chan struct{}) ([]byte, error) {
 // UsersError says why the users file could not be used when it was last read, or is nil.
 func (s *Server) UsersError() error { return *s.usersError.Load() }
 
-func (s *Server) replaceUsers(text []byte) error {
-	users, keys, err := parseUsers(text)
-	if err != nil {
-		return err
-	}
-	s.keyring.Store(keys)
-	s.config.Logger.Info("read the users file", "keys", len(users))
-	return nil
-}
+// UsersUnknown reports whether the users file has been unreadable for so long that no key is accepted.
+func (s *Server) UsersUnknown() bool { return s.keyring.Load().unknown }

@@ -28,24 +28,114 @@ func adaWithRole(fields string) string {
 	return `[{` + adaFields + `, "roles": [{"name": "any"` + fields + `}]}]`
 }
 
-func TestABrokenUsersFileChangesNothing(t *testing.T) {
+// settle has a gateway read a users file, and read the same again when it no longer passes for half written.
+func (c client) settle(text string) {
+	c.server.FollowUsers([]byte(text), nil, time.Now())
+	c.server.FollowUsers([]byte(text), nil, time.Now().Add(5*time.Second))
+}
+
+func TestAUsersFileThatIsBeingWrittenChangesNothing(t *testing.T) {
 	_, ada := withBucket(t)
-	for _, text := range []string{
-		``, `null`, `[{` + adaFields, `[{` + adaFields + `}] leftovers`, `[{` + adaFields + `, "role": []}]`,
-		`[{` + adaFields + `, "buckets": null}]`, `[{` + adaFields + `, "read_only": null}]`, `[{` + adaFields + `, "roles": null}]`,
-		adaWithRole(`, "policy": null`), adaWithRole(`, "policy": {"Statement": []}`), adaWithRole(`}, {"name": "any"`),
-		adaWithRole(`, "issuer": "https://id.example", "audience": "a"`),
-		adaWithRole(`, "issuer": "http://id.example", "audience": "a", "subject": "*"`),
-	} {
-		ada.reload(text)
+	whole := `[{` + adaFields + `}, ` + bobEntry + `]`
+	for end := range len(whole) {
+		ada.reload(whole[:end])
 		ada.as("bob").do("GET /", "").is("200")
 		if ada.server.UsersError() == nil {
-			t.Errorf("%s is not reported", text)
+			t.Errorf("%s is not reported", whole[:end])
 		}
+		ada.reload(whole)
 	}
 	ada.reload(`[]`)
 	must(t, ada.server.UsersError())
 	ada.do("GET /", "").is("403 InvalidAccessKeyId")
+}
+
+func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
+	const eve = `{"name": "eve", "access_key": "eve", "secret_key": "eve-secret"}`
+	_, ada := withBucket(t)
+	for _, text := range []string{
+		`[{` + adaFields, `[{` + adaFields + `}] leftovers`, `[{` + adaFields + `, "role": []}]`, `[{` + adaFields + `},]`,
+		`[{` + adaFields + `, "buckets": null}]`, `[{` + adaFields + `, "read_only": null}]`, `[{` + adaFields + `, "roles": null}]`,
+		adaWithRole(`, "policy": null`), adaWithRole(`, "policy": {"Statement": []}`), adaWithRole(`}, {"name": "any"`),
+		adaWithRole(`, "issuer": "https://id.example", "audience": "a"`),
+		adaWithRole(`, "issuer": "http://id.example", "audience": "a", "subject": "*"`),
+		`[` + eve + ` {` + adaFields + `}]`, `[` + eve + `, ` + adaFields + `}]`, `{"users": [{` + adaFields + `}, ` + eve + `]}`,
+		`[{` + adaFields + `, "comment": "bob", "was": "bob-secret"}]`,
+		`[{` + adaFields + "},\n// " + bobEntry + "\n]", `[{` + adaFields + "},\n# " + bobEntry + "\n]", `[/* ` + bobEntry + `, */ {` + adaFields + `}]`,
+		`[{` + adaFields + `}, {"name": "bob", "access_key": "bob", "secret_key": "rotated"},]`,
+		"\ufeff[{" + adaFields + "},\r\n]",
+	} {
+		ada.reload(`[{` + adaFields + `}, ` + bobEntry + `]`)
+		ada.as("bob").do("GET /", "").is("200")
+		ada.settle(text)
+		t.Log(text)
+		ada.do("PUT /bkt/k", "").is("200")
+		ada.as("bob").do("GET /", "").is("403 InvalidAccessKeyId")
+		ada.as("eve").do("GET /", "").is("403 InvalidAccessKeyId")
+		if ada.server.UsersError() == nil {
+			t.Errorf("%s is not reported", text)
+		}
+	}
+	for _, text := range []string{``, `null`} {
+		ada.reload(`[{` + adaFields + `}]`)
+		ada.settle(text)
+		ada.do("GET /", "").is("403 InvalidAccessKeyId")
+	}
+}
+
+func TestABrokenUsersFileNarrowsRightsAndNeverWidensThem(t *testing.T) {
+	_, ada := withBucket(t, issuesKeys)
+	ada.do("PUT /other", "").is("200")
+	for _, c := range []struct{ was, now, request, want string }{
+		{``, `, "read_only": true`, "PUT /bkt/k", denied},
+		{``, `, "read_only": true`, "GET /bkt", "200"},
+		{`, "read_only": true`, ``, "PUT /bkt/k", denied},
+		{`, "read_only": true`, `}, "read_only": true`, "PUT /bkt/k", denied},
+		{`, "buckets": ["bkt"]`, ``, "GET /other", denied},
+		{`, "buckets": ["bkt"]`, `, "buckets": ["bkt", "other"]`, "GET /other", denied},
+		{`, "buckets": ["bkt", "other"]`, `, "buckets": ["bkt"]`, "GET /other", denied},
+		{`, "buckets": ["bkt", "other"]`, `, "buckets": ["bkt"]`, "GET /bkt", "200"},
+		{`, "buckets": ["other"]`, `, "buckets": ["bkt"]`, "GET /other", "403 InvalidAccessKeyId"},
+		{``, `, "buckets": ["bkt"]`, "GET /other", "403 InvalidAccessKeyId"},
+	} {
+		ada.reload(`[{` + adaFields + c.was + `}]`)
+		ada.settle(`[{` + adaFields + c.now + `},]`)
+		ada.do(c.request, "").is(c.want)
+	}
+
+	ada.reload(adaWithRole(`, "policy": ` + runOnly))
+	issued := ada.assume("")
+	ada.settle(adaWithRole(`, "policy":`+"\n"+runOnly) + ",")
+	issued.do("PUT /bkt/run/k", "").is("200")
+	ada.settle(`[{` + adaFields + `},]`)
+	issued.do("PUT /bkt/run/k", "").is("403 InvalidAccessKeyId")
+}
+
+func TestKeysOutlastAnUnreadableUsersFileForMinutesOnly(t *testing.T) {
+	_, ada := withBucket(t)
+	text := `[{` + adaFields + `}]`
+	ada.reload(text)
+	for _, after := range []time.Duration{0, 4 * time.Minute} {
+		ada.server.FollowUsers(nil, os.ErrPermission, time.Now().Add(after))
+		ada.do("GET /", "").is("200")
+	}
+	ada.server.FollowUsers(nil, os.ErrPermission, time.Now().Add(5*time.Minute))
+	ada.do("GET /", "").is("503 ServiceUnavailable")
+	if !ada.server.UsersUnknown() {
+		t.Error("the gateway would stay ready")
+	}
+	ada.reload(text)
+	ada.do("GET /", "").is("200")
+}
+
+func TestAUsersFileSavedOnWindowsReadsTheSame(t *testing.T) {
+	_, ada := withBucket(t)
+	text := "[{" + adaFields + "}]\r\n"
+	for _, saved := range []string{"\ufeff" + text, "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00"} {
+		ada.reload(saved)
+		must(t, ada.server.UsersError())
+		ada.do("GET /", "").is("200")
+	}
 }
 
 func TestIssuedKeysFollowTheirEntryInTheUsersFile(t *testing.T) {

@@ -535,8 +535,9 @@ def access(c):
     path = c.dir + "/users.json"
     users, issued = json.load(open(path)), [c.client(u, issue(key=c.alt)) for u in c.urls]
     write = lambda text: (open(path + ".new", "w").write(text), os.rename(path + ".new", path))
-    write("[{")
-    demand("P78 a broken users file is reported, and changes nothing", within(10, lambda: "users-file-broken" in c.tool("status", "--json")[1]) and {status(s3.list_buckets) for s3 in guests + issued} == {200})
+    write(json.dumps(users)[:-1] + ",]")
+    time.sleep(8)
+    demand("P78 a broken users file is reported, and the keys that it has go on working", within(10, lambda: "users-file-broken" in c.tool("status", "--json")[1]) and {status(s3.list_buckets) for s3 in guests + issued} == {200})
     write(json.dumps([u for u in users if u["access_key"] != c.alt[0]]))
     demand("P76, P77 a revoked key ends with those that it issued", within(6, lambda: {status(s3.list_buckets) for s3 in guests + issued} == {403}))
     admin = c.info["dashboard"]

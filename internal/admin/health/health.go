@@ -138,7 +138,7 @@ func Judge(o Observations) []Problem {
 	l.addIf(o.Catalog.Fullness >= nearlyFull && !full, CatalogNearlyFull, "The catalog is %.0f %% full", 100*o.Catalog.Fullness)
 	l.addIf(o.GarbageTrouble != "" && !noBucket && !noCatalog, GarbageStays, "Deleted bytes stay in the bucket and are billed, because the collector keeps failing: %s", o.GarbageTrouble)
 	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
-	l.addIf(o.UsersError != "", UsersFileBroken, "No key can be revoked, because the users file cannot be used: %s", o.UsersError)
+	l.addIf(o.UsersError != "", UsersFileBroken, "The users file cannot be used, so it grants nothing new: %s", o.UsersError)
 
 	f := o.Functions
 	l.addIf(f.failing(f.Missing), FunctionsMissing, "Functions are missing, so reads come from the bucket: %s", f.Missing.Cause)

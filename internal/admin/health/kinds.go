@@ -111,7 +111,7 @@ func (k Kind) advice() (Severity, string) {
 	case GatewaysDisagree:
 		return Warning, "Restart the gateways with the same --max-instances. Until then they look for stripes in different shards, and reads come from the bucket."
 	case UsersFileBroken:
-		return Warning, "Mend the file that --users-file names. Until then the gateway keeps the users that it had, and would not start again."
+		return Warning, "Mend the file that --users-file names. Until then the gateway accepts only keys that the file still has, and would not start again. If the file cannot be read at all, it accepts none after five minutes."
 	case HistoryAtRisk:
 		return Critical, "Do not restart catalog members. Run `mayfly fsck --repair`."
 	case SweepStopped:

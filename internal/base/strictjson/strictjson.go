@@ -8,11 +8,14 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Unmarshal refuses a field that is unknown, repeated or null, and text after the value.
 // Its error names the place.
 func Unmarshal(text []byte, into any) error {
+	text = UTF8(text)
 	if err := json.Unmarshal(text, into, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
@@ -26,4 +29,10 @@ func Unmarshal(text []byte, into any) error {
 			return fmt.Errorf("null within %q: give a value, or leave the field out", d.StackPointer())
 		}
 	}
+}
+
+// UTF8 undoes what editors on Windows do to a file: a byte order mark, or UTF-16 behind one.
+func UTF8(text []byte) []byte {
+	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // it replaces what it cannot decode
+	return text
 }

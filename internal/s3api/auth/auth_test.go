@@ -2,6 +2,9 @@ package auth_test
 
 import (
 	"bufio"
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
@@ -128,6 +131,27 @@ func TestSignatures(t *testing.T) {
 		_, id, err := verify(strings.Replace(c.head, c.from, c.to, 1), c.at)
 		if code(err) != c.want || (id.AccessKey == exampleKey) != (c.want == "") {
 			t.Errorf("%s: signed by %q, error %q; want error %q", c.name, id.AccessKey, code(err), c.want)
+		}
+	}
+}
+
+func TestAVersion2URLCannotListBeyondItsPrefix(t *testing.T) {
+	for _, c := range []struct{ target, signed, want string }{
+		{"/bkt/?prefix=public/", "/bkt/", "InvalidRequest"},
+		{"/bkt/?prefix=secret/", "/bkt/", "InvalidRequest"},
+		{"/bkt?list-type=2", "/bkt/", "InvalidRequest"},
+		{"/bkt/?versions", "/bkt/?versions", "InvalidRequest"},
+		{"/bkt/?uploads", "/bkt/?uploads", "InvalidRequest"},
+		{"/?prefix=b", "/", "InvalidRequest"},
+		{"/bkt/?location", "/bkt/?location", ""},
+		{"/bkt/key?uploadId=1", "/bkt/key?uploadId=1", ""},
+	} {
+		mac := hmac.New(sha1.New, []byte(exampleSecret))
+		mac.Write([]byte("GET\n\n\n1175139620\n" + c.signed))
+		query := url.Values{"AWSAccessKeyId": {exampleKey}, "Expires": {"1175139620"}, "Signature": {base64.StdEncoding.EncodeToString(mac.Sum(nil))}}
+		_, _, err := verify("GET "+c.target+"&"+query.Encode()+" HTTP/1.1\nHost: s3.test\n", signedV2At)
+		if code(err) != c.want {
+			t.Errorf("%s: error %q, want %q", c.target, code(err), c.want)
 		}
 	}
 }

@@ -46,10 +46,29 @@ func (v *Verifier) presignedV2(r Request, now time.Time) (Identity, error) {
 	if now.Unix() >= end {
 		return Identity{}, s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
 	}
+	if isListing(r) {
+		return Identity{}, s3err.APIError{Code: "InvalidRequest", HTTPStatusCode: http.StatusBadRequest,
+			Description: "Signature Version 2 does not cover a listing's prefix, so whoever holds this URL could list everything. Presign it with Version 4."}
+	}
 	if err := hoist(r); err != nil { // before the check, which covers them as headers
 		return Identity{}, err
 	}
 	return v.checkV2(r, r.Query.Get("AWSAccessKeyId"), expires, r.Query.Get("Signature"))
+}
+
+// isListing reports whether a request lists buckets, objects, versions or uploads. One without
+// a prefix counts too: nothing shows whether it had one when it was signed.
+func isListing(r Request) bool {
+	key := strings.TrimPrefix(r.URL.Path, "/")
+	if r.HostBucket == "" {
+		_, key, _ = strings.Cut(key, "/")
+	}
+	for name := range r.Query {
+		if signedInV2(name) && !hasValueInV2(name) && name != "versions" && name != "uploads" {
+			return false // it asks for one of the bucket's settings
+		}
+	}
+	return r.Method == http.MethodGet && key == ""
 }
 
 func (v *Verifier) checkV2(r Request, accessKey, date, signature string) (Identity, error) {

@@ -1,0 +1,108 @@
+package s3api
+
+// A users file with a slip in it grants nothing, since what looks like a whole entry may have
+// lost a limit to that slip. But it must still revoke: the edit that broke it may well have
+// been the removal of a key. So while the file is broken, the users are those of its last sound
+// version, less whatever can be seen to have been taken away since.
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// entryToken matches a string, a comment or a brace. JSON has no comments, but a key that
+// somebody has commented out is meant to be gone.
+var entryToken = regexp.MustCompile(`"(?:[^"\\\n]|\\.)*"|(?:\B//|\B#)[^\n]*|\B/\*(?s:.*?)\*/|[{}]`)
+
+// splitEntries returns the outermost pairs of braces, without their comments.
+// The last may lack its end.
+func splitEntries(text []byte) (entries [][]byte) {
+	text = entryToken.ReplaceAllFunc(text, func(token []byte) []byte {
+		if token[0] == '/' || token[0] == '#' {
+			return nil
+		}
+		return token
+	})
+	var start, depth int
+	for _, span := range entryToken.FindAllIndex(text, -1) {
+		switch text[span[0]] {
+		case '{':
+			depth++
+		case '}':
+			depth = max(depth-1, 0)
+			if depth == 0 {
+				entries = append(entries, text[start:span[1]])
+				start = span[1]
+			}
+		}
+		if text[span[0]] == '{' && depth == 1 {
+			entries = append(entries, text[start:span[0]]) // fields that have lost their opening brace
+			start = span[0]
+		}
+	}
+	return append(entries, text[start:])
+}
+
+// stillListed returns those of the users that a broken file still has, each with no right
+// that it did not have before, and none that its entry is seen to have lost.
+func stillListed(users []User, text []byte) (kept []User) {
+	readable := map[string][]User{} // by access key
+	var unreadable []byte
+	for _, entry := range splitEntries(text) {
+		var u User
+		err := json.Unmarshal(entry, &u, jsontext.AllowDuplicateNames(true))
+		if err == nil && u.Name != "" && u.AccessKey != "" && u.SecretKey != "" {
+			readable[u.AccessKey] = append(readable[u.AccessKey], u)
+		} else {
+			unreadable = append(unreadable, entry...)
+		}
+	}
+	for _, u := range users {
+		entries := readable[u.AccessKey]
+		stays := len(entries) > 0 || hasString(unreadable, u.AccessKey) && hasString(unreadable, u.SecretKey)
+		for _, entry := range entries {
+			var anythingLeft bool
+			u, anythingLeft = narrow(u, entry)
+			stays = stays && anythingLeft
+		}
+		if stays {
+			kept = append(kept, u)
+		}
+	}
+	return kept
+}
+
+func hasString(text []byte, s string) bool {
+	quoted, _ := jsontext.AppendQuote(nil, s) // s came out of JSON, so it is valid
+	return bytes.Contains(text, quoted)
+}
+
+// narrow returns the rights that two versions of a key's entry both give, and whether there are any.
+func narrow(was, now User) (User, bool) {
+	// A list of buckets also reaches other accounts' buckets, so a first list is not simply narrower.
+	firstList := was.Buckets == nil && now.Buckets != nil
+	if was.Name != now.Name || was.SecretKey != now.SecretKey || firstList {
+		return was, false
+	}
+	was.ReadOnly = was.ReadOnly || now.ReadOnly
+	if now.Buckets != nil {
+		was.Buckets = slices.DeleteFunc(slices.Clone(was.Buckets), func(b string) bool { return !slices.Contains(now.Buckets, b) })
+	}
+	if was.Roles != nil || now.Roles != nil {
+		was.Roles = slices.DeleteFunc(append([]Role{}, was.Roles...), func(r Role) bool { return !slices.ContainsFunc(now.Roles, r.equal) })
+	}
+	return was, was.Buckets == nil || len(was.Buckets) > 0
+}
+
+// equal disregards how the policies are laid out.
+func (r Role) equal(other Role) bool {
+	spell := func(r Role) []byte {
+		text, _ := json.Marshal(r) // it compacts the policy
+		return text
+	}
+	return bytes.Equal(spell(r), spell(other))
+}
