@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: The bucket does not answer. Writes are refused, and only what is in memory can be read.
 
+      - alert: MayflyBucketExpires
+        expr: max(mayfly_problem{problem="bucket-expires"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A lifecycle rule of the bucket would delete or archive stored data. Writes are refused until it is removed.
+
       - alert: MayflyBucketVersioned
         expr: max(mayfly_problem{problem="bucket-versioned"}) > 0
         for: 5m

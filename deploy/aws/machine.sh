@@ -50,7 +50,7 @@ configure_gateway() {
 		MAYFLY_LINK_LISTEN=$address:9500
 	END
 	fetch_users
-	[ -z "$TLS" ] || secret "$TLS" | save tls.pem
+	secret "$TLS" | save tls.pem
 	cat >/etc/systemd/system/mayfly-watch.service <<-END
 		[Service]
 		ExecStart=/usr/local/bin/mayfly-machine watch
@@ -64,7 +64,7 @@ configure_gateway() {
 
 # admin calls this machine's own gateway, whose certificate is for another name than its address.
 admin() {
-	curl -fsS -m 5 --insecure --config - "http${TLS:+s}://$address:9090$1" <<<"user = admin:${MAYFLY_ADMIN_PASSWORD:-}"
+	curl -fsS -m 5 --insecure --config - "https://$address:9090$1" <<<"user = admin:${MAYFLY_ADMIN_PASSWORD:-}"
 }
 
 gateway_serves() {

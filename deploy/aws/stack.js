@@ -23,15 +23,18 @@ export class MayflyStack extends Stack {
     if (options.linkedBuckets.some((link) => link.secret_key)) {
       throw new Error("a linked bucket's secret_key would be readable in the template: let the gateways' role use the bucket instead");
     }
+    if (!/^arn:[\w-]+:secretsmanager:[\w:/+=.@-]+$/.test(options.tlsSecret ?? '')) {
+      throw new Error('set tlsSecret to the full ARN of a secret that holds a certificate for dnsName and its key: data, keys and the '
+        + 'admin password must not travel in the clear. docs/guide/stack.md shows how to make one');
+    }
     super(scope, options.name, { env: { region: options.zones[0].slice(0, -1) }, tags: { 'mayfly:fleet': options.name } });
     this.options = options;
     this.functionArns = `arn:${this.partition}:lambda:${this.region}:${this.account}:function:${options.name}-*`;
 
     this.network = new Network(this, options);
-    // Three options are off by default, because each names something that only the operator has. No gain was measured, since
+    // Two options are off by default, because each names something that only the operator has. No gain was measured, since
     // the stack has never run on AWS. See journal/their-account.md.
     //   kmsKey gains a key that you can audit and disable. Set it if S3's own keys are not enough for your auditors.
-    //   tlsSecret gains HTTPS for clients and operators. Set it unless you trust everything in the VPC.
     //   linkedBuckets gains plain files at the same endpoint. Set it for inputs and results (journal/linked-buckets.md).
     this.key = options.kmsKey && kms.Key.fromKeyArn(this, 'Key', options.kmsKey);
     this.bucket = new s3.Bucket(this, 'Bucket', {
@@ -44,8 +47,18 @@ export class MayflyStack extends Stack {
     this.nodeLog = new logs.LogGroup(this, 'NodeLog', { retention: logs.RetentionDays.ONE_MONTH });
     this.settings = { 'backing-bucket': this.bucket.bucketName, region: this.region, 'internal-tls': true, 'log-format': 'json' };
 
-    const members = this.addCatalog();
-    this.addScaling(this.addGateways(members));
+    const [memberRole, gatewayRole] = ['MemberRole', 'GatewayRole'].map((id) => this.nodeRole(id));
+    // Whoever else changes the bucket, as a restore in place does, loses writes that the nodes have acknowledged.
+    this.bucket.addToResourcePolicy(new iam.PolicyStatement({
+      effect: iam.Effect.DENY,
+      principals: [new iam.AnyPrincipal()],
+      actions: ['s3:PutObject', 's3:DeleteObject', 's3:DeleteObjectVersion', 's3:ReplicateObject', 's3:ReplicateDelete'],
+      resources: [this.bucket.arnForObjects('*')],
+      conditions: { ArnNotEquals: { 'aws:PrincipalArn': [memberRole.roleArn, gatewayRole.roleArn] } },
+    }));
+
+    const members = this.addCatalog(memberRole);
+    this.addScaling(this.addGateways(gatewayRole, members));
     this.addFunctionRights();
 
     this.output('BucketName', this.bucket.bucketName);
@@ -56,8 +69,7 @@ export class MayflyStack extends Stack {
 
   // Each member is a group of one machine, which takes over the member's network interface. So its
   // address never changes, and two processes can never have its name at once.
-  addCatalog() {
-    const role = this.nodeRole('MemberRole');
+  addCatalog(role) {
     const members = this.network.catalogSubnets.map((subnet, i) => ({ name: 'abc'[i], subnet, address: tenthAddress(subnet) }));
     const peers = members.map((member) => `${member.name}=${member.address}:2380`).join(',');
     let previous = this.network.vpc;
@@ -80,9 +92,8 @@ export class MayflyStack extends Stack {
     return members;
   }
 
-  addGateways(members) {
+  addGateways(role, members) {
     const { dnsName, linkedBuckets, name, tlsSecret } = this.options;
-    const role = this.nodeRole('GatewayRole');
     allow(role, ['lambda:InvokeFunction'], [this.functionArns]);
     allow(role, ['cloudwatch:PutMetricData'], ['*'], { StringEquals: { 'cloudwatch:namespace': 'Mayfly' } });
     for (const link of linkedBuckets.filter((link) => !link.endpoint)) {
@@ -98,13 +109,13 @@ export class MayflyStack extends Stack {
     const users = this.randomSecret('Users', {
       secretStringTemplate: JSON.stringify({ name: 'pipelines', access_key: 'pipelines' }), generateStringKey: 'secret_key',
     });
-    allow(role, ['secretsmanager:GetSecretValue'], [password.secretArn, users.secretArn, ...(tlsSecret ? [tlsSecret] : [])]);
+    allow(role, ['secretsmanager:GetSecretValue'], [password.secretArn, users.secretArn, tlsSecret]);
 
     const settings = {
       ...this.settings,
       etcd: members.map((member) => `${member.address}:2379`),
       'function-prefix': name, 'max-instances': this.options.maxInstances, 'drain-delay': drainDelay, 'users-file': '/etc/mayfly/users.json',
-      ...(tlsSecret && { 'tls-cert': '/etc/mayfly/tls.pem', 'tls-key': '/etc/mayfly/tls.pem' }),
+      'tls-cert': '/etc/mayfly/tls.pem', 'tls-key': '/etc/mayfly/tls.pem',
       ...(linkedBuckets.length > 0 && { 'linked-buckets': '/etc/mayfly/linked.json' }),
       ...this.options.gatewaySettings,
     };
@@ -114,7 +125,7 @@ export class MayflyStack extends Stack {
       logs: { '/var/log/mayfly.log': this.nodeLog, '/var/log/mayfly-gateway/access.jsonl': accessLog },
       files: { 'cluster.json': settings, 'linked.json': linkedBuckets },
       variables: {
-        CLUSTER_SECRET: this.clusterSecret.secretArn, ADMIN_PASSWORD: password.secretArn, USERS: users.secretArn, TLS: tlsSecret ?? '',
+        CLUSTER_SECRET: this.clusterSecret.secretArn, ADMIN_PASSWORD: password.secretArn, USERS: users.secretArn, TLS: tlsSecret,
         ZONE: zone.hostedZoneId, DNS_NAME: dnsName,
       },
       launch: { securityGroupIds: [this.network.gateways.securityGroupId] },
@@ -130,7 +141,7 @@ export class MayflyStack extends Stack {
     // Without this, every update would shrink the group to its least size.
     group.cfnOptions.updatePolicy.autoScalingScheduledAction = { ignoreUnmodifiedGroupSizeProperties: true };
 
-    this.output('Endpoint', `${tlsSecret ? 'https' : 'http'}://${dnsName}:9000`);
+    this.output('Endpoint', `https://${dnsName}:9000`);
     this.output('UsersSecret', users.secretArn);
     this.output('AdminPasswordSecret', password.secretArn);
     this.output('GatewayRoleArn', role.roleArn);
@@ -194,7 +205,7 @@ export class MayflyStack extends Stack {
   nodeRole(id) {
     const role = new iam.Role(this, id, { assumedBy: new iam.ServicePrincipal('ec2.amazonaws.com') });
     // The rights to see versions are for `mayfly fsck`, which has to run on a node to reach the catalog.
-    allow(role, ['s3:ListBucket', 's3:GetBucketVersioning', 's3:ListBucketVersions'], [this.bucket.bucketArn]);
+    allow(role, ['s3:ListBucket', 's3:GetLifecycleConfiguration', 's3:GetBucketVersioning', 's3:ListBucketVersions'], [this.bucket.bucketArn]);
     allow(role, ['s3:GetObject', 's3:PutObject', 's3:DeleteObject'], [this.bucket.arnForObjects('*')]);
     allow(role, ['secretsmanager:GetSecretValue'], [this.clusterSecret.secretArn]);
     // An object stays under the key that it was written with, whatever kmsKey is now. So the role

@@ -40,6 +40,7 @@ type S3 struct {
 	client    *s3.Client
 	presigner *s3.PresignClient
 	versioned atomic.Bool // the latest write got a version id
+	lifecycle lifecycleEvidence
 }
 
 // NewS3 returns a client for the bucket, without contacting it.
@@ -102,6 +103,8 @@ func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum 
 	if err != nil {
 		return classify("put", key, err)
 	}
+	b.lifecycle.puts.Add(1)
+	b.lifecycle.note(key, out.Expiration)
 	b.versioned.Store(out.VersionId != nil && *out.VersionId != "null")
 	applied := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
 	noteEncryption(ctx, applied)
@@ -123,6 +126,7 @@ func (b *S3) get(ctx context.Context, in *s3.GetObjectInput) (data []byte, etag 
 		return nil, "", classify("get", *in.Key, err)
 	}
 	defer out.Body.Close()
+	b.lifecycle.note(*in.Key, out.Expiration)
 	data, err = io.ReadAll(out.Body)
 	if err != nil {
 		return nil, "", classify("get", *in.Key, err)
@@ -217,10 +221,7 @@ func classify(verb, key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	var code string
-	if api, ok := errors.AsType[smithy.APIError](err); ok {
-		code = api.ErrorCode()
-	}
+	code := codeOf(err)
 	status := statusOf(err)
 	switch {
 	case code == "NoSuchKey":
@@ -235,6 +236,14 @@ func classify(verb, key string, err error) error {
 		err = fmt.Errorf("%w: %d %s", ErrRejected, status, code)
 	}
 	return fmt.Errorf("%s %s: %w", verb, key, err)
+}
+
+// codeOf returns S3's code for an error of the SDK, or "".
+func codeOf(err error) string {
+	if api, ok := errors.AsType[smithy.APIError](err); ok {
+		return api.ErrorCode()
+	}
+	return ""
 }
 
 // statusOf returns the HTTP status behind an error of the SDK, or 0.

@@ -73,6 +73,7 @@ type gateway struct {
 	way         *identity.Way // without the wrappers that bucket has
 	bucket      *backing.Vetted
 	bucketWatch *bucketWatch
+	lifecycle   *backing.Lifecycle
 	witness     backing.Bucket // see commitlog.Config
 	clock       *backing.Clock
 	bucketTurns *backing.InTurn
@@ -157,6 +158,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 		return err
 	}
 	g.clock = backing.ClockOf(bucket)
+	g.lifecycle = backing.LifecycleOf(bucket)
 	g.way = identity.NewWay(bucket, identity.At(g.config.Bucket), g.noteStranger)
 	watched := backing.WithWatching(backing.WithMetrics(g.way.Bucket, g.registry))
 	g.witness = watched.Also(bucket)
@@ -256,7 +258,8 @@ func (g *gateway) buildFront() error {
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
-		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
+		AllowWrite: g.lifecycle.AllowWrite,
+		Agents:     g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.OfferEncryption(ctx, g.bucket) },
 		MayHaveLost:       g.mayHaveLost,
 		HasEncryption: func(ctx context.Context, segment string, e object.Encryption) (bool, error) {

@@ -120,6 +120,9 @@ func (g *gateway) observations() health.Observations {
 	if err := g.ready(); err != nil && !g.draining.Load() {
 		o.NotReady = err.Error()
 	}
+	if err := g.lifecycle.Err(); err != nil {
+		o.LifecycleRule = err.Error()
+	}
 	if err := g.s3.UsersError(); err != nil {
 		o.UsersError = err.Error()
 	}

@@ -73,8 +73,10 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return nil
 	}
+	g.lifecycle.Read(ctx, g.bucket)
 	admit()
 	g.bucket.Pass()
+	go g.lifecycle.Watch(ctx, g.bucket)
 	return g.watchStore(ctx, inBucket)
 }
 

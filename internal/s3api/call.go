@@ -121,6 +121,9 @@ func (c *call) run() error {
 		return routeErr
 	}
 	if route.changes() {
+		if err := c.checkWritable(); err != nil {
+			return err
+		}
 		c.ctx = store.WithWaiting(c.ctx, c.checkWaiting)
 		c.ctx = c.withOrigin()
 	}

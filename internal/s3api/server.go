@@ -20,6 +20,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -71,8 +72,10 @@ type Config struct {
 	Clock  *backing.Clock // nil for this machine's alone
 	// MemoryLimit is that of the whole process, and 2 GB if zero. It bounds the requests that are passed on to linked buckets.
 	MemoryLimit int64
-	Users       []User
-	Region      string
+	// AllowWrite is asked before each change to one of the store's own buckets. Its error is shown to the client. It is required.
+	AllowWrite func() error
+	Users      []User
+	Region     string
 	// Domains are the names under which BUCKET.DOMAIN addresses a bucket.
 	// "localhost" always is one.
 	Domains []string
@@ -170,6 +173,9 @@ type Server struct {
 func New(config Config) (*Server, error) {
 	if len(config.Users) == 0 {
 		return nil, errNoUsers
+	}
+	if config.AllowWrite == nil {
+		return nil, errors.New("s3api: Config.AllowWrite is required")
 	}
 	keys, err := newKeyring(config.Users)
 	if err != nil {

@@ -57,6 +57,9 @@ func (c *call) checkWaiting() error {
 	if err := c.checkRights(); err != nil {
 		return err
 	}
+	if err := c.checkWritable(); err != nil { // the answers to this write's own segments may have shown a rule
+		return err
+	}
 	conn := c.conn()
 	if c.header(protocol.AskHeader) != "" {
 		return c.askAgent(conn)
@@ -65,6 +68,17 @@ func (c *call) checkWaiting() error {
 		return err
 	}
 	return network.AwaitAcknowledgement(conn.socket(), c.config.StallLimit/3)
+}
+
+// checkWritable refuses a change that the store's bucket would not keep.
+func (c *call) checkWritable() error {
+	if c.link != nil {
+		return nil
+	}
+	if err := c.config.AllowWrite(); err != nil {
+		return apiError(http.StatusServiceUnavailable, "ServiceUnavailable", "Writes are refused, because "+err.Error()+".")
+	}
+	return nil
 }
 
 // sendProbe sends something for the client's TCP to acknowledge.

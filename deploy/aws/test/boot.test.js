@@ -10,7 +10,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { Cloud } from './cloud.js';
-import { nameOf, synth } from './synth.js';
+import { nameOf, synth, tlsSecret } from './synth.js';
 
 const here = fileURLToPath(new URL('.', import.meta.url));
 const bin = process.env.MAYFLY_TEST_BIN ?? `${here}/../../../bin`;
@@ -23,9 +23,8 @@ const env = {
 };
 const shell = async (command) => (await promisify(execFile)('bash', ['-ec', command], { cwd: dir, env })).stdout;
 
-const tlsSecret = 'arn:aws:secretsmanager:us-east-1:123456789012:secret:certificate-AbCdEf';
 const { named, statements, outputs } = synth({
-  cidr: `${net}.0.0/16`, maxInstances: 16, tlsSecret, gatewaySettings: { 'memory-limit': '1GB', 'instance-memory': '128MiB' },
+  cidr: `${net}.0.0/16`, maxInstances: 16, gatewaySettings: { 'memory-limit': '1GB', 'instance-memory': '128MiB' },
   linkedBuckets: [{ bucket: 'references', endpoint: env.MAYFLY_BACKING_ENDPOINT, readers: ['pipelines'] }],
 });
 

@@ -8,7 +8,9 @@ import { MayflyStack } from '../stack.js';
 // The context also has CDK check each template against CloudFormation's schemas.
 const { context } = JSON.parse(readFileSync(new URL('../cdk.json', import.meta.url)));
 
-// synth takes the options of cdk.json, with changes. In what it returns, every reference has been
+export const tlsSecret = 'arn:aws:secretsmanager:us-east-1:123456789012:secret:certificate-AbCdEf';
+
+// synth takes the options of cdk.json, with a certificate and any changes. In what it returns, every reference has been
 // replaced by the lower-case name of what it refers to, such as "bucket" or "bucket.arn".
 export function synth(changes = {}) {
   const dist = mkdtempSync(`${tmpdir()}/mayfly-stack-`);
@@ -18,7 +20,7 @@ export function synth(changes = {}) {
       writeFileSync(`${dist}/${platform}/mayfly`, platform);
     }
     const app = new App({ context, outdir: `${dist}/out` });
-    const stack = new MayflyStack(app, { ...context.mayfly, dist, ...changes });
+    const stack = new MayflyStack(app, { ...context.mayfly, dist, tlsSecret, ...changes });
     const template = resolve(Template.fromStack(stack).toJSON());
     const resources = Object.entries(template.Resources).map(([id, resource]) => ({ id: nameOf(id), ...resource, ...resource.Properties }));
     const all = (type) => resources.filter((resource) => resource.Type === `AWS::${type}`);

@@ -4,7 +4,7 @@ import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { nameOf, synth } from './synth.js';
 
-const { all, named, statements, tags } = synth();
+const { all, named, outputs, statements, tags } = synth();
 const read = (path) => readFileSync(new URL(path, import.meta.url), 'utf8');
 const members = ['a', 'b', 'c'].map((name) => named(`member${name}group`));
 const gateways = named('gatewaysgroup');
@@ -47,6 +47,21 @@ test('the bucket is private, keeps no versions, expires nothing, and outlives th
   assert.deepEqual(Object.values(bucket.PublicAccessBlockConfiguration), [true, true, true, true]);
   assert.equal(bucket.DeletionPolicy, 'Retain');
   assert.equal(bucket.UpdateReplacePolicy, 'Retain');
+});
+
+test('only the nodes may write or delete in the bucket', () => {
+  const denial = named('bucketpolicy').PolicyDocument.Statement.find((s) => [s.Action].flat().includes('s3:PutObject'));
+  assert.deepEqual([denial.Effect, denial.Principal, denial.Resource], ['Deny', { AWS: '*' }, 'bucket.arn/*']);
+  assert.ok(denial.Action.includes('s3:DeleteObject'));
+  assert.deepEqual(denial.Condition, { ArnNotEquals: { 'aws:PrincipalArn': ['memberrole.arn', 'gatewayrole.arn'] } });
+});
+
+test('no stack speaks plain HTTP', () => {
+  assert.match(outputs.Endpoint.Value, /^https:/);
+  assert.match(named('gatewaystemplate').LaunchTemplateData.UserData, /"internal-tls":true.*"tls-cert":"/);
+  for (const tlsSecret of [undefined, JSON.parse(read('../cdk.json')).context.mayfly.tlsSecret, 'a-name']) {
+    assert.throws(() => synth({ tlsSecret }), /set tlsSecret/);
+  }
 });
 
 test('machines have encrypted disks, and hand out credentials only for a token', () => {

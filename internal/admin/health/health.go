@@ -39,6 +39,7 @@ type Observations struct {
 	BucketError      string
 	OthersHaveBucket bool
 	BucketVersioned  bool
+	LifecycleRule    string // what a rule of the bucket would do to the store
 	Catalog          Catalog
 	Functions        Functions
 	UsersError       string // why it cannot use its users file
@@ -125,6 +126,7 @@ func Judge(o Observations) []Problem {
 	full := o.Catalog.Fullness >= 1
 
 	l.addIf(noBucket, BucketUnreachable, "The bucket cannot be used, so writes are refused: %s", o.BucketError)
+	l.addIf(o.LifecycleRule != "", BucketExpires, "Writes are refused, because %s", o.LifecycleRule)
 	l.addIf(noCatalog, CatalogUnreachable, "No catalog member answers for a majority, so all requests are refused")
 	l.addIf(full, CatalogFull, "The catalog is full, so new objects are refused")
 	l.addIf(o.NotReadyFor >= notReadyGrace && !noCatalog, GatewayNotReady, "A gateway is not ready: %s", o.NotReady)

@@ -27,6 +27,7 @@ type Kind string
 // The kinds that a gateway finds by itself.
 const (
 	BucketUnreachable    Kind = "bucket-unreachable"
+	BucketExpires        Kind = "bucket-expires"
 	BucketVersioned      Kind = "bucket-versioned"
 	LinkedBucketUnusable Kind = "linked-bucket-unusable"
 	CatalogUnreachable   Kind = "catalog-unreachable"
@@ -50,7 +51,7 @@ const (
 // Watched lists those kinds.
 func Watched() []Kind {
 	return []Kind{
-		BucketUnreachable, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
+		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked,
 		GatewayNotReady, UsersFileBroken, HistoryAtRisk, SweepStopped, GarbageStays, RequestsFailing, Recovering,
 	}
@@ -82,6 +83,8 @@ func (k Kind) advice() (Severity, string) {
 	switch k {
 	case BucketUnreachable:
 		return Critical, "Mend the route to the bucket or the credentials. Do not restart nodes meanwhile: they need the bucket to come back."
+	case BucketExpires:
+		return Critical, "Remove that rule now, before it acts, and then run `mayfly fsck`. Writes resume by themselves. To expire objects, set a rule on a bucket of Mayfly's instead."
 	case BucketVersioned:
 		return Warning, "Suspend versioning, and add a lifecycle rule that expires noncurrent versions only. `mayfly fsck` counts the bytes."
 	case LinkedBucketUnusable:

@@ -1,0 +1,99 @@
+package backing_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+)
+
+func TestOnlyRulesThatWouldTakeTheStoresObjectsStopWrites(t *testing.T) {
+	const on, expire = "<Status>Enabled</Status>", "<Expiration><Days>30</Days></Expiration>"
+	to := func(class string) string {
+		return "<Transition><Days>0</Days><StorageClass>" + class + "</StorageClass></Transition>"
+	}
+	under := func(prefix string) string { return "<Filter><Prefix>" + prefix + "</Prefix></Filter>" }
+	for rule, harmful := range map[string]bool{
+		on + expire:                                 true,
+		on + "<Filter/>" + expire:                   true,
+		on + "<Prefix>l</Prefix>" + expire:          true,
+		on + under("log/0") + expire:                true,
+		on + under("a") + expire:                    true,
+		on + under("3f/") + expire:                  true,
+		on + to("GLACIER"):                          true,
+		on + to("STANDARD_IA") + to("DEEP_ARCHIVE"): true,
+		on + "<Expiration><Date>2031-01-01T00:00:00Z</Date></Expiration>":                                              true,
+		on + "<Filter><And><Prefix>0</Prefix><ObjectSizeGreaterThan>9</ObjectSizeGreaterThan></And></Filter>" + expire: true,
+
+		"<Status>Disabled</Status>" + expire:                                     false,
+		on + under("logs/") + expire:                                             false,
+		on + under("access/") + expire:                                           false,
+		on + "<Prefix>tmp</Prefix>" + expire:                                     false,
+		on + to("GLACIER_IR"):                                                    false,
+		on + to("INTELLIGENT_TIERING"):                                           false,
+		on + "<Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter>" + expire: false,
+		on + "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>":                          false,
+		on + "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>":                 false,
+		on + "<AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>": false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+				fmt.Fprintf(w, "<LifecycleConfiguration><Rule><ID>tidy</ID>%s</Rule></LifecycleConfiguration>", rule)
+			})
+			l := backing.LifecycleOf(b)
+			l.Read(t.Context(), b)
+			if err := l.AllowWrite(); (err != nil) != harmful || harmful && !strings.Contains(err.Error(), "tidy") {
+				t.Errorf("%s: %v", rule, err)
+			}
+		})
+	}
+}
+
+func TestWithoutTheRightToReadRulesTheHeaderStopsWritesUntilItGoes(t *testing.T) {
+	for _, prefix := range []string{"", "log/", "3f/"} {
+		synctest.Test(t, func(t *testing.T) {
+			var ruled atomic.Bool
+			b := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				switch {
+				case r.URL.Query().Has("lifecycle"):
+					w.WriteHeader(http.StatusForbidden)
+				case r.URL.Query().Has("list-type"):
+					fmt.Fprint(w, "<ListBucketResult><Contents><Key>log/1</Key></Contents></ListBucketResult>")
+				case ruled.Load() && strings.HasPrefix(r.URL.Path, "/bucket/"+prefix):
+					w.Header().Set("x-amz-expiration", `expiry-date="Fri, 23 Dec 2033 00:00:00 GMT", rule-id="tidy"`)
+				}
+			})
+			l := backing.LifecycleOf(b)
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go l.Watch(ctx, b)
+			expect := func(refused bool, when string) {
+				t.Helper()
+				if err := l.AllowWrite(); (err != nil) != refused {
+					t.Errorf("a rule for %q, %s: %v", prefix, when, err)
+				}
+			}
+			expect(false, "before it is set")
+			ruled.Store(true)
+			if prefix == "3f/" {
+				_ = b.Put(ctx, "3f/segment", []byte("x"))
+			}
+			time.Sleep(12 * time.Second)
+			for range 60 {
+				expect(true, "while it stands")
+				time.Sleep(time.Second)
+			}
+			ruled.Store(false)
+			time.Sleep(5 * time.Second)
+			expect(false, "after it has gone")
+		})
+	}
+}
