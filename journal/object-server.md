@@ -36,3 +36,11 @@ Other loads: 5,000 reads a second of 10 kB, p50 57 and p99 84 to 142 ms, for abo
 
 Not there: CopyObject, listing of uploads and parts, signed trailers, and the 409 that S3 may give a conditional
 write. A cut server still completes TCP handshakes, because the kernel does that; it then answers nothing.
+
+## Current clients
+
+The server checked a signature by signing the request again with the Go SDK. That signer never signs an empty `Content-Length`, `User-Agent`, `Expect` or `Transfer-Encoding`,
+so pyarrow and the Common Runtime got `SignatureDoesNotMatch`. It now builds the canonical request itself. It also hung boto3, because net/http sends no `100 Continue` for an empty body.
+
+A copy had to be given a speed, and AWS documents none. At the speed of the disk it would be kinder than S3, where tools copy in parallel parts for a reason. It moves at one connection's
+90 MB/s after the usual wait. That is an assumption, and Mayfly's CopyObject moves no bytes, so a comparison of large copies rests on it.

@@ -1325,3 +1325,8 @@ answer the challenge. It keeps its demand, and adds one: the old gateways, whose
 `TestABrokenUsersFileChangesNothing` pinned that a key which a broken file no longer has goes on working. `TestAUsersFileThatIsBeingWrittenChangesNothing` keeps its assertions for a file
 that is seen broken once, at every length of a half-written file. `TestABrokenUsersFileGrantsNothingAndStillRevokes` has all its thirteen texts and more, and also asserts that each is reported.
 The recorder's trial of P78 wrote `[{`, which has no key left. It now writes the whole list with a last comma, and waits until that has taken effect. Second reading: pending.
+
+## A bucket's replication can be read
+
+`TestWhatIsUnsupportedChangesNothing` expected 501 for `GET ?replication`, which now gets S3's 404 for "none". It sends `PUT ?replication` in its place, and
+`TestAFeatureThatIsAbsentSaysSoAsOnS3` pins the new answer and who may have it. Second reading: pending.

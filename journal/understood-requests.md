@@ -22,6 +22,29 @@ Going through every header turned up more of the kind: only the first line of a 
 nothing, an unknown element of DeleteObjects was skipped, a body with `aws-chunked` framing that was not announced was stored
 with its framing, and any CRC in a presigned URL was dropped. Only the CRC of an empty body, which SDKs put there unasked, still is.
 
+## A header that clients learn
+
+The AWS CLI 2.36 began to send `x-amz-object-annotation-directive: EXCLUDE` with every copy, and got 501. The tests drove only Debian's 2.9. The SDK in go.mod
+had known the header all along, so the list was behind something that we already had. `s3api/vocabulary.go` now sorts each header of each operation that we serve as honoured,
+harmless or refused, and `TestAllThatTheSDKKnowsIsSorted` reads the SDK's own sample requests. Sorting them turned up more needless refusals: `x-amz-mfa`,
+bucket keys, `x-amz-bucket-namespace: global`, a legal hold that is `OFF`, and an empty ACL or storage class.
+
+That leaves the header that no SDK has yet, on a request that changes something.
+
+| option | outcome |
+| --- | --- |
+| Ignore it, as S3 and its imitations do | No client ever breaks. But had we done so before they were sorted, `x-amz-write-offset-bytes` would have replaced an object by its new end, `x-amz-if-match-size` would have deleted the wrong version, and `x-amz-object-lock-event-hold` would have protected nothing. |
+| Ignore it unless its name has a dangerous word | Catches those three only with hindsight: nobody would have listed "offset". |
+| Refuse it | Loses nothing, and breaks everybody when a client sends it unasked. |
+| **Refuse it unless its form shows that it asks for nothing** | Chosen. Those forms are a `-directive`, the value `false` or `off`, and `x-amz-sdk-*`. It would have let the CLI's header pass, and none of the three. |
+
+The dangerous headers of today's model are all sent only when a user asks, and that user gets a 501 that names the header. The risk that remains is a header of a new form
+that a client sends unasked, as it once did the checksums. Current clients in `test/clients` and the SDK's test are there to meet it first.
+
+Other storage classes stay refused, though ignoring one loses no data: a copy onto itself that is made to save money would report success and save none.
+
+Reads of features that a bucket here cannot have (`s3api/absent.go`) answered 501, except for six. They now all say "none" as S3 does. The error codes come from S3's documentation and from memory, and were not compared with S3.
+
 ## A DeleteBucket that was refused had already aborted the uploads
 
 The gateway aborted the uploads and then committed the delete. An object that arrived in between saved the bucket, but not them.
@@ -49,3 +72,6 @@ One ambiguity of Version 2 cannot be closed. If the signer lets a stranger choos
 
 Go's `CrossOriginProtection` lets every GET through, and a GET starts a profile. The admin port now refuses other sites on every method,
 except for a link to the dashboard itself. The lab's servers have no pages, so they refuse whatever a page sends.
+
+An agent that signs for local callers refused any `Referer`, and Hadoop's S3A sends one with every request. Dropping the check would have left an old browser with a changed `User-Agent` free
+to read through the agent, and trusting a `User-Agent` of Hadoop's would rest on a header that Firefox lets a page set. So only S3A's own `https://audit.example.org/` passes: a page can name only its own site.

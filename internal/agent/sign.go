@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -137,10 +138,8 @@ func (s *signer) vouch(from *http.Request, r *request) error {
 // cannot remove these headers. One whose own name was made to resolve to loopback
 // still sends that name as the Host.
 func checkNotFromWeb(r *http.Request) error {
-	for _, name := range []string{"Origin", "Referer", "Sec-Fetch-Site"} {
-		if _, present := r.Header[name]; present {
-			return errors.New("this agent signs for local programs, and not for web pages")
-		}
+	if r.Header["Origin"] != nil || r.Header["Sec-Fetch-Site"] != nil || slices.ContainsFunc(r.Header["Referer"], namesPage) {
+		return errors.New("this agent signs for local programs, and not for web pages")
 	}
 	if strings.HasPrefix(r.UserAgent(), "Mozilla/") {
 		return errors.New("this agent signs for local programs, and not for browsers")
@@ -151,3 +150,7 @@ func checkNotFromWeb(r *http.Request) error {
 	}
 	return nil
 }
+
+// namesPage reports whether a Referer could be a browser's. Hadoop's S3A, and so Spark, describes each request in one
+// under a reserved domain. A page can only give an address of its own site, and nobody can have a site there.
+func namesPage(referer string) bool { return !strings.HasPrefix(referer, "https://audit.example.org/") }

@@ -188,6 +188,19 @@ func TestATrustingAgentSignsForLocalProgramsAndNotForWebPages(t *testing.T) {
 	}
 }
 
+func TestATrustingAgentSignsForHadoop(t *testing.T) {
+	s := newSite(t, options{gateways: 1, trust: true})
+	const audit = "Referer: https://audit.example.org/hadoop/1/op_create/1-00000007/?op=op_create&p1=part-0&pr=spark"
+	s.do("PUT /bkt/part-0", []byte("rows"), "As: cloud", audit).is(200)
+	s.do("GET /bkt/part-0", nil, "As: cloud", audit).is(200).holds([]byte("rows"))
+	for _, header := range []string{"Origin: https://evil.example", "Sec-Fetch-Site: cross-site", "User-Agent: Mozilla/5.0", "Host: evil.example"} {
+		s.do("GET /bkt/part-0", nil, "As: nobody", audit, header).is(403)
+	}
+	for _, page := range []string{"https://audit.example.org.evil.example/", "https://audit.example.org@evil.example/", "http://audit.example.org/"} {
+		s.do("GET /bkt/part-0", nil, "As: nobody", "Referer: "+page).is(403)
+	}
+}
+
 func TestTrustIsRefusedOffLoopback(t *testing.T) {
 	for _, listen := range []string{":9600", "0.0.0.0:9600", "10.0.0.1:9600", "[::]:9600"} {
 		config := agent.Config{Gateway: []*url.URL{{Scheme: "http", Host: "gateway:9000"}}, Listen: listen, TrustLocal: true, MemoryLimit: 256e6}

@@ -120,12 +120,6 @@ func (c *call) getBucketLocation() error {
 	return c.replyXML("LocationConstraint", c.config.Region)
 }
 
-func (c *call) getVersioning() error { return c.replyXML("VersioningConfiguration", "") }
-
-func (c *call) getRequestPayment() error {
-	return c.replyXML("RequestPaymentConfiguration", struct{ Payer string }{"BucketOwner"})
-}
-
 type bucketListing struct {
 	Owner   *account
 	Buckets struct {

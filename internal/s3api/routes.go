@@ -52,7 +52,7 @@ func routes() []route {
 		quickLister = need{permission: acl.Read, mayCache: true}
 		reader      = need{permission: acl.Read, ofObject: true, mayCache: true}
 	)
-	return []route{
+	return append([]route{
 		{"GetObject", get, onObject, "", reader, (*call).getObject},
 		{"HeadObject", head, onObject, "", reader, (*call).headObject},
 		{"GetObjectAttributes", get, onObject, "attributes", reader, (*call).getObjectAttributes},
@@ -89,34 +89,7 @@ func routes() []route {
 		{"GetBucketLifecycleConfiguration", get, onBucket, "lifecycle", owner, (*call).getLifecycle},
 		{"PutBucketLifecycleConfiguration", put, onBucket, "lifecycle", owner, (*call).putLifecycle},
 		{"DeleteBucketLifecycle", del, onBucket, "lifecycle", owner, (*call).deleteLifecycle},
-
-		// Features that cannot be turned on. Clients ask, and "off" is the truth.
-		{"GetBucketVersioning", get, onBucket, "versioning", owner, (*call).getVersioning},
-		{"GetBucketRequestPayment", get, onBucket, "requestPayment", owner, (*call).getRequestPayment},
-		{"GetBucketPolicy", get, onBucket, "policy", owner, neverSet(s3err.ErrNoSuchBucketPolicy)},
-		{"GetBucketCors", get, onBucket, "cors", owner, neverSet(s3err.ErrNoSuchCORSConfiguration)},
-		{"GetBucketWebsite", get, onBucket, "website", owner, neverSet(s3err.ErrNoSuchWebsiteConfiguration)},
-		{"GetObjectLockConfiguration", get, onBucket, "object-lock", owner, neverSet(s3err.ErrObjectLockConfigurationNotFound)},
-	}
-}
-
-func neverSet(code s3err.ErrorCode) func(*call) error {
-	return func(c *call) error { return s3err.GetBucketErr(code, c.bucketName) }
-}
-
-// isSubresource knows all of S3's, and not only ours, so that a refusal can name the
-// operation. One that it does not know is refused as an unknown parameter.
-func isSubresource(parameter string) bool {
-	switch parameter {
-	case "abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption",
-		"intelligent-tiering", "inventory", "legal-hold", "lifecycle", "location", "logging", "metadataConfiguration",
-		"metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics", "notification", "object-lock",
-		"ownershipControls", "policy", "policyStatus", "publicAccessBlock", "renameObject", "replication",
-		"requestPayment", "restore", "retention", "select", "session", "tagging", "torrent", "uploadId", "uploads",
-		"versioning", "versions", "website":
-		return true
-	}
-	return false
+	}, routesOfAbsentFeatures()...)
 }
 
 func (c *call) findRoute() (route, error) {

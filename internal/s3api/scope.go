@@ -178,7 +178,9 @@ func actionOf(operation string) string {
 	case "GetObject", "GetObjectAttributes", "PutObject", "DeleteObject", "AbortMultipartUpload",
 		"GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging", "GetObjectAcl", "PutObjectAcl",
 		"CreateBucket", "DeleteBucket", "GetBucketLocation", "GetBucketTagging", "PutBucketTagging", "GetBucketAcl",
-		"GetBucketVersioning", "GetBucketRequestPayment", "GetBucketPolicy", "GetBucketCors", "GetBucketWebsite":
+		"GetBucketVersioning", "GetBucketRequestPayment", "GetBucketPolicy", "GetBucketCors", "GetBucketWebsite",
+		"GetBucketAbac", "GetBucketLogging", "GetBucketOwnershipControls", "GetBucketPolicyStatus", "GetBucketMetadataTableConfiguration",
+		"GetObjectLegalHold", "GetObjectRetention", "ListObjectAnnotations":
 		return operation
 	case "HeadObject":
 		return "GetObject"
@@ -196,8 +198,17 @@ func actionOf(operation string) string {
 		return "ListAllMyBuckets"
 	case "DeleteBucketTagging":
 		return "PutBucketTagging"
-	case "GetBucketLifecycleConfiguration":
-		return "GetLifecycleConfiguration"
+	case "GetBucketLifecycleConfiguration", "GetBucketAccelerateConfiguration", "GetBucketAnalyticsConfiguration",
+		"GetBucketIntelligentTieringConfiguration", "GetBucketInventoryConfiguration", "GetBucketMetricsConfiguration":
+		return strings.Replace(operation, "Bucket", "", 1)
+	case "GetBucketEncryption", "GetBucketReplication":
+		return strings.Replace(operation, "Bucket", "", 1) + "Configuration"
+	case "GetBucketNotificationConfiguration":
+		return "GetBucketNotification"
+	case "GetBucketMetadataConfiguration":
+		return "GetBucketMetadataTableConfiguration"
+	case "GetPublicAccessBlock":
+		return "GetBucketPublicAccessBlock"
 	case "GetObjectLockConfiguration":
 		return "GetBucketObjectLockConfiguration"
 	}

@@ -12,101 +12,26 @@ import (
 
 // S3 and its imitations add features as query parameters and headers. If one that we do
 // not know were ignored, "PUT /key?append" would replace the object, and "DELETE
-// /bucket?quota" would delete the bucket. So each operation lists what it understands,
-// and anything else that could change its meaning is refused before it has any effect:
+// /bucket?quota" would delete the bucket. vocabulary.go sorts those of today's S3. Any
+// other is refused before the request has an effect, if it could change the meaning:
 //
-//   - A query parameter must be listed. The exceptions are those that S3 leaves to
-//     clients (x-*), and name=value on a download, which is how caches are bypassed.
-//   - On a request that changes something, a header must be listed if it is S3's
-//     (x-amz-*), another store's, a condition or a range. Other headers belong to
-//     proxies and HTTP libraries, and are ignored.
-//   - A read changes nothing and its answer says what it is, so only a condition that
-//     should have made it fail must be listed.
+//   - A query parameter could. The exceptions are those that S3 leaves to clients (x-*),
+//     and name=value on a download, which is how caches are bypassed.
+//   - On a request that changes something, a header could if it is S3's (x-amz-*), another
+//     store's, a condition or a range, unless its form shows that it asks for nothing.
+//     Other headers belong to proxies and HTTP libraries.
+//   - A read changes nothing and its answer says what it is, so there only a condition
+//     that should have made it fail could.
 //
 // See journal/understood-requests.md.
-
-// names is a set of lower-case names. One that ends in "*" stands for all that start so.
-type names []string
-
-func (n names) has(name string) bool {
-	return slices.ContainsFunc(n, func(listed string) bool {
-		prefix, open := strings.CutSuffix(listed, "*")
-		return name == listed || open && strings.HasPrefix(name, prefix)
-	})
-}
-
-func namesIn(lists ...string) names { return strings.Fields(strings.Join(lists, " ")) }
-
-// vocabulary is the names that requests may use.
-type vocabulary struct {
-	parameters map[string]names // by operation, and in their exact case
-	headers    map[string]names // by operation
-	common     names            // headers that any operation may have
-	meaningful names            // headers that a change may not ignore
-	repeatable names            // headers whose lines are joined
-}
-
-func newVocabulary() vocabulary {
-	const (
-		grants = "x-amz-acl x-amz-grant-read x-amz-grant-write x-amz-grant-read-acp x-amz-grant-write-acp x-amz-grant-full-control"
-		// Some clients repeat a new object's attributes on each request of its upload, and
-		// some build them from the headers of a HEAD. S3 ignores both.
-		attributes = grants + " x-amz-meta-* x-amz-tagging x-amz-storage-class x-amz-website-redirect-location" +
-			" x-amz-metadata-directive x-amz-tagging-directive x-amz-tagging-count x-amz-expiration"
-		source = "x-amz-copy-source x-amz-source-expected-bucket-owner x-amz-copy-source-if-match x-amz-copy-source-if-none-match" +
-			" x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
-		encryption = "x-amz-server-side-encryption x-amz-server-side-encryption-aws-kms-key-id"
-		ifWrite    = "if-match if-none-match"
-		ifRead     = "if-match if-unmodified-since"
-		listing    = "prefix delimiter encoding-type"
-	)
-	return vocabulary{
-		parameters: map[string]names{
-			"GetObject":            namesIn("partNumber response-*"),
-			"HeadObject":           namesIn("partNumber response-*"),
-			"UploadPart":           namesIn("partNumber"),
-			"UploadPartCopy":       namesIn("partNumber"),
-			"ListParts":            namesIn("max-parts part-number-marker encoding-type"),
-			"ListMultipartUploads": namesIn(listing, "max-uploads key-marker upload-id-marker"),
-			"ListObjects":          namesIn(listing, "max-keys marker list-type continuation-token start-after fetch-owner"),
-			"ListObjectVersions":   namesIn(listing, "max-keys key-marker version-id-marker"),
-			"ListBuckets":          namesIn("prefix max-buckets continuation-token bucket-region"),
-		},
-		headers: map[string]names{
-			"GetObject":                       namesIn(ifRead),
-			"HeadObject":                      namesIn(ifRead),
-			"GetObjectAttributes":             namesIn(ifRead),
-			"PutObject":                       namesIn(attributes, encryption, ifWrite),
-			"CopyObject":                      namesIn(attributes, encryption, ifWrite, source, "x-amz-object-annotation-directive"),
-			"DeleteObject":                    namesIn("if-match x-amz-if-match-last-modified-time x-amz-if-match-size"),
-			"CreateMultipartUpload":           namesIn(attributes, encryption),
-			"UploadPart":                      namesIn(attributes),
-			"UploadPartCopy":                  namesIn(attributes, source, "x-amz-copy-source-range"),
-			"CompleteMultipartUpload":         namesIn(attributes, ifWrite, "x-amz-mp-object-size"),
-			"AbortMultipartUpload":            namesIn(attributes),
-			"PutObjectAcl":                    namesIn(grants),
-			"PutBucketAcl":                    namesIn(grants),
-			"CreateBucket":                    namesIn(grants, "x-amz-bucket-object-lock-enabled x-amz-object-ownership x-amz-storage-class"),
-			"PutBucketLifecycleConfiguration": namesIn("x-amz-transition-default-minimum-object-size"),
-		},
-		common: namesIn(
-			// The signature, the body's framing and checksum, and the owner, which all operations check.
-			"x-amz-date x-amz-algorithm x-amz-credential x-amz-expires x-amz-signedheaders x-amz-signature x-amz-security-token",
-			"x-amz-content-sha256 x-amz-decoded-content-length x-amz-trailer x-amz-checksum-* x-amz-expected-bucket-owner",
-			// What clients and proxies say about themselves.
-			"x-amz-user-agent x-amz-sdk-* x-amz-api-version x-amz-te x-amz-cf-id",
-			// Consent to charges and overrides that never arise here.
-			"x-amz-request-payer x-amz-bypass-governance-retention"),
-		meaningful: namesIn("x-amz-* if if-* range content-range x-http-method* x-method-override",
-			"x-goog-if-* x-goog-copy-* x-ms-* x-oss-* x-cos-* x-obs-* x-emc-* x-minio-* x-rgw-*"),
-		repeatable: namesIn("x-amz-meta-* x-amz-user-agent if-match if-none-match"),
-	}
-}
 
 // refuseUnknown refuses a request that asks for something that we would silently not do.
 func (c *call) refuseUnknown(r route) error {
 	for name, values := range c.r.Header {
-		if err := c.checkHeader(r, strings.ToLower(name), values); err != nil {
+		lower := strings.ToLower(name)
+		if len(values) == 1 && isLeftBlank(lower, values[0]) {
+			delete(c.r.Header, name)
+		} else if err := c.checkHeader(r, lower, values); err != nil {
 			return err
 		}
 	}
@@ -122,26 +47,43 @@ func (c *call) checkHeader(r route, name string, values []string) error {
 	if c.link != nil && r.changes() && len(values) == 1 && c.linkedWords.judged.has(name) {
 		return nil
 	}
-	if err := refuseFeature(name, values[0]); err != nil {
-		return err
-	}
 	words := &c.vocabulary
-	if strings.Contains(name, "server-side-encryption") && strings.HasPrefix(name, "x-amz-") && !words.headers[c.served.Operation].has(name) {
-		return errNotImplemented("the header " + name + " on " + c.served.Operation) // on a read as well
-	}
+	treated, feature := words.treatmentOf(c.served.Operation, name)
 	matters := name == "if-match" || name == "if-unmodified-since" || r.changes() && words.meaningful.has(name)
 	switch {
+	case treated == refused && !switchesOff(name, values[0]):
+		return errNotImplemented(feature + ", which " + name + " asks for")
 	case !matters:
 		return nil
-	case !words.common.has(name) && !words.headers[c.served.Operation].has(name):
+	case treated == unsorted && !switchesOff(name, values[0]) && !isDirective(name):
 		return errNotImplemented("the header " + name + " on " + c.served.Operation)
 	case len(values) > 1 && !words.repeatable.has(name):
 		// A signature covers the lines joined by commas, and we would read only the first.
 		return errInvalidArgument(name, values[1], "The header may be given only once")
 	case r.changes() && unreadableCondition(name, values[0]):
 		return errInvalidArgument(name, values[0], "The condition cannot be read")
+	case treated == honoured:
+		return checkChoice(name, values[0])
 	}
 	return nil
+}
+
+// isLeftBlank reports whether a header is a setting that its client has no value for, as s3fs sends x-amz-acl.
+// An empty key or condition is not among them: it is more likely a script's mistake, and going on could do harm.
+func isLeftBlank(name, value string) bool {
+	return value == "" && (name == "x-amz-acl" || name == "x-amz-storage-class" || strings.HasPrefix(name, "x-amz-grant-"))
+}
+
+// switchesOff reports whether a header declines a feature. Every switch in S3's model is off unless it is given.
+func switchesOff(name, value string) bool {
+	isSwitch := strings.HasPrefix(name, "x-amz-") && !strings.Contains(name, "-if-")
+	return isSwitch && (strings.EqualFold(value, "false") || strings.EqualFold(value, "off"))
+}
+
+// isDirective reports whether a header says what a copy does with some property of its source.
+// If we do not know the property, no object has it, and a new value would come in a header of its own.
+func isDirective(name string) bool {
+	return strings.HasPrefix(name, "x-amz-") && strings.HasSuffix(name, "-directive")
 }
 
 // unreadableCondition reports whether a header is a condition that would ask nothing.
@@ -150,16 +92,13 @@ func unreadableCondition(name, value string) bool {
 	return isCondition && (value == "" || strings.HasSuffix(name, "-since") && parseTime(value).IsZero())
 }
 
-// refuseFeature names the features that clients ask for most, on reads as well.
-func refuseFeature(header, value string) error {
+// checkChoice refuses the other values of a header of which we honour only one.
+func checkChoice(header, value string) error {
 	switch {
-	case !strings.HasPrefix(header, "x-amz-"):
-		return nil
-	case strings.HasPrefix(header, "x-amz-object-lock-"),
-		header == "x-amz-bucket-object-lock-enabled" && !strings.EqualFold(value, "false"):
-		return errNotImplemented("Object Lock")
 	case header == "x-amz-object-ownership" && value != "BucketOwnerPreferred":
 		return errNotImplemented("ownership controls")
+	case header == "x-amz-bucket-namespace" && value != "global":
+		return errNotImplemented("an account's own namespace of buckets")
 	case header == "x-amz-storage-class":
 		return checkStorageClass(value)
 	}

@@ -31,6 +31,14 @@ func TestWhatIsNotUnderstoodChangesNothing(t *testing.T) {
 		{"PUT /bkt/k", "If-Match: ", "NEW", invalid},
 		{"PUT /bkt/k", "x-amz-if-match-size: 1", "NEW", unknown},
 		{"PUT /bkt/k", "x-amz-next-years-feature: on", "NEW", unknown},
+		{"PUT /bkt/k", "x-amz-next-years-feature: ", "NEW", unknown},
+		{"PUT /bkt/k", "x-amz-if-next-years-condition: false", "NEW", unknown},
+		{"PUT /bkt/k", "x-amz-object-lock-event-hold: ON", "NEW", unknown},
+		{"PUT /bkt/k", "x-amz-server-side-encryption-customer-key: ", "NEW", unknown},
+		{"PUT /bkt/k", "x-amz-server-side-encryption-context: e30=", "NEW", unknown},
+		{"DELETE " + upload, "x-amz-if-match-initiated-time: " + longAgo, "", unknown},
+		{"PUT /new", "x-amz-bucket-namespace: account-regional", "", unknown},
+		{"PUT /new?metadataAnnotationTable", "", "", unknown},
 		{"PUT /bkt/k", "x-amz-rename-source: bkt/source", "", unknown},
 		{"PUT /bkt/k", "x-amz-copy-source-range: bytes=0-1", "", unknown},
 		{"PUT /bkt/k", "x-goog-if-generation-match: 0", "NEW", unknown},
@@ -97,6 +105,20 @@ func TestWhatClientsAddForThemselvesIsIgnored(t *testing.T) {
 	c.do("GET /bkt/k?x-id=GetObject&nocache=123", "", "x-amz-te: append-md5").is("200").holds("bytes")
 	c.do("GET /bkt?list-type=2&marker=", "", "If-None-Match: *", "x-amz-optional-object-attributes: RestoreStatus").is("200").says("Key: k")
 	c.do("DELETE /bkt/k?versionId=null", "", "x-amz-bypass-governance-retention: true").is("204")
+}
+
+func TestAHeaderThatAsksForNothingIsIgnored(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("PUT /new", "", "x-amz-bucket-namespace: global", "x-amz-bucket-object-lock-enabled: false").is("200")
+	for _, header := range []string{
+		"x-amz-acl: ", "x-amz-storage-class: ", "x-amz-grant-read: ", "x-amz-object-lock-legal-hold: OFF",
+		"x-amz-server-side-encryption-bucket-key-enabled: true", "x-amz-next-years-feature: false", "x-amz-next-years-directive: EXCLUDE",
+	} {
+		c.do("PUT /bkt/k", header, header).is("200")
+		c.do("PUT /bkt/copy", "", "x-amz-copy-source: bkt/k", header).is("200")
+		c.do("GET /bkt/copy", "").is("200").holds(header)
+	}
+	c.do("DELETE /bkt/k", "", "x-amz-mfa: device 123456").is("204")
 }
 
 // The AWS CLI 2.36 sends this with every CopyObject. No object here has annotations, so both values ask for the same.

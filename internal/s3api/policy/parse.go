@@ -10,7 +10,7 @@ import (
 )
 
 // knownActions are those that a pattern must match one of, so that a misspelt Deny is refused
-// and does not just match nothing. The last group belongs to features that are always refused
+// and does not just match nothing. The last group belongs to features that no bucket has
 // here. Policies that were written for S3 often name them.
 const knownActions = `
 	GetObject GetObjectVersion PutObject DeleteObject DeleteObjectVersion AbortMultipartUpload ListMultipartUploadParts
@@ -23,7 +23,10 @@ const knownActions = `
 	PutBucketPolicy DeleteBucketPolicy GetBucketPolicyStatus PutBucketVersioning PutBucketCORS RestoreObject
 	GetEncryptionConfiguration PutEncryptionConfiguration GetBucketPublicAccessBlock PutBucketPublicAccessBlock
 	GetBucketOwnershipControls PutBucketOwnershipControls GetBucketNotification PutBucketNotification
-	GetObjectRetention PutObjectRetention GetObjectLegalHold PutObjectLegalHold BypassGovernanceRetention`
+	GetObjectRetention PutObjectRetention GetObjectLegalHold PutObjectLegalHold BypassGovernanceRetention
+	GetBucketAbac GetBucketLogging GetBucketMetadataTableConfiguration GetAccelerateConfiguration GetReplicationConfiguration
+	GetAnalyticsConfiguration GetIntelligentTieringConfiguration GetInventoryConfiguration GetMetricsConfiguration
+	ListObjectAnnotations GetObjectAnnotation PutObjectAnnotation DeleteObjectAnnotation`
 
 type documentJSON struct {
 	Version   string
