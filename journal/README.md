@@ -58,6 +58,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [no-outside-etcd](no-outside-etcd.md) | Why can the catalog no longer be an etcd of your own? |
 | [store-identity](store-identity.md) | What stops a node with the wrong bucket, or a second catalog? |
 | [lost-history](lost-history.md) | What if the bucket loses an entry of the log, or part of a checkpoint? |
+| [members-note](members-note.md) | How do members know a bucket that was emptied or put back? |
 | [salvage](salvage.md) | How does losing one entry cost only the writes in it? |
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |

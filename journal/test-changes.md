@@ -1330,3 +1330,9 @@ The recorder's trial of P78 wrote `[{`, which has no key left. It now writes the
 
 `TestWhatIsUnsupportedChangesNothing` expected 501 for `GET ?replication`, which now gets S3's 404 for "none". It sends `PUT ?replication` in its place, and
 `TestAFeatureThatIsAbsentSaysSoAsOnS3` pins the new answer and who may have it. Second reading: pending.
+
+## The members' note
+
+`TestAStoreThatHasLostItsEpochsRefusesWritesUntilItIsRestarted` is now `…UntilItIsRestored`. Restarted members used to give a bucket without an id a new one, which is the bug that the note ends.
+The test now runs `mayfly restore` before they restart, and demands all that it did. `TestMembersOpenNoNewStoreInABucketThatWasEmptied` pins the refusal.
+`TestARunningGatewayLeavesACatalogThatHasChangedItsBucket` wipes the members where it killed them, since with their notes they no longer open the other store. What it demands of the gateway is the same. Second reading: pending.

@@ -109,7 +109,7 @@ func TestEveryNodeWithTheWrongBucketExitsAndChangesNothing(t *testing.T) {
 	expectNoCrashes(t, c)
 }
 
-// All members restart with another bucket, and so open an empty store at the addresses that gateways know.
+// All members restart with empty disks and another bucket, and so open an empty store at the addresses that gateways know.
 func TestARunningGatewayLeavesACatalogThatHasChangedItsBucket(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t)
@@ -119,7 +119,7 @@ func TestARunningGatewayLeavesACatalogThatHasChangedItsBucket(t *testing.T) {
 	_, err := backing(c).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("staging")})
 	must(t, err)
 	strays := []stray{strayLike(t, c, "catalog-0"), strayLike(t, c, "catalog-1")}
-	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
 	for _, s := range strays {
 		member := exec.Command(s.args[0], append(s.args[1:], "--backing-bucket=staging")...)
 		member.Env = s.env

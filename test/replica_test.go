@@ -49,7 +49,7 @@ func TestANodeWithAReplicaOfTheBucketExits(t *testing.T) {
 	expectNoCrashes(t, c)
 }
 
-func TestAStoreThatHasLostItsEpochsRefusesWritesUntilItIsRestarted(t *testing.T) {
+func TestAStoreThatHasLostItsEpochsRefusesWritesUntilItIsRestored(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t)
 	e := gateway(c, 0)
@@ -64,6 +64,7 @@ func TestAStoreThatHasLostItsEpochsRefusesWritesUntilItIsRestarted(t *testing.T)
 
 	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
+	restoreOnPurpose(t, c)
 	must(t, c.API.Heal(t.Context()))
 	e.eventuallyHolds(t, "key", data)
 	labtest.Eventually(t, patience, func() error { return e.put(t.Context(), "new", nil) })

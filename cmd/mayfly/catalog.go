@@ -24,7 +24,7 @@ import (
 
 type catalogCommand struct {
 	Name            string            `required:"" help:"This member's name in --members. Never run two processes with one name."`
-	Dir             string            `required:"" help:"Scratch directory for the database. It is emptied at every start." placeholder:"DIR"`
+	Dir             string            `required:"" help:"Directory for the database, which is discarded at every start, and for a note of how far the store has got, which is kept." placeholder:"DIR"`
 	Members         map[string]string `required:"" mapsep:"," help:"Names and peer addresses of all three members (or of the only one), the same on each." placeholder:"NAME=HOST:PORT,..."`
 	PeerListen      string            `default:"127.0.0.1:2380" help:"Address for the other members, and for GET /status."`
 	ClientListen    string            `default:"127.0.0.1:2379" help:"Address for gateways."`
@@ -92,7 +92,15 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			if err != nil {
 				return err
 			}
-			return adviseOnLoss(commitlog.Recover(ctx, catalogToApplyTo(etcd, store, clock), backing.WithRetry(bucket), epoch))
+			notes, err := m.Notes(ctx)
+			if err != nil {
+				return err
+			}
+			var noted []commitlog.Noted
+			for _, n := range notes {
+				noted = append(noted, commitlog.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
+			}
+			return adviseOnLoss(commitlog.Recover(ctx, catalogToApplyTo(etcd, store, clock), backing.WithRetry(bucket), epoch, noted...))
 		},
 	})
 	if err != nil {

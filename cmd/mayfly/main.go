@@ -39,6 +39,7 @@ type commands struct {
 	Provision provisionCommand `cmd:"" group:"Operate a cluster" help:"Create, update or delete the functions on Lambda."`
 	Fsck      fsckCommand      `cmd:"" group:"Operate a cluster" help:"Compare the catalog with the bucket, for missing and leaked data, and prove that it can be rebuilt."`
 	Salvage   salvageCommand   `cmd:"" group:"Operate a cluster" help:"Go on with what is left, after the bucket has lost part of the log or a checkpoint."`
+	Restore   restoreCommand   `cmd:"" group:"Operate a cluster" help:"Accept a bucket that was put back to an earlier state, or emptied, on purpose."`
 	Version   versionCommand   `cmd:"" group:"Operate a cluster" help:"Print the version."`
 
 	Config    kong.ConfigFlag `help:"JSON file of flag names and values. Flags win over the environment, and that over the file." placeholder:"FILE" env:"-"`

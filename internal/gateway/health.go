@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/s3api"
 )
 
@@ -36,7 +37,7 @@ func (g *gateway) ready() error {
 	case wentBack != nil:
 		return fmt.Errorf("%w: put the later objects back and restart the members, or accept the loss; then restart this gateway", wentBack)
 	case obstacle != nil:
-		return errors.New("the catalog cannot be rebuilt (see mayfly salvage --help): " + *obstacle)
+		return fmt.Errorf("the catalog cannot be rebuilt (%s): %s", wayPast(*obstacle), *obstacle)
 	case !g.catalogServes.Load():
 		return errors.New("the catalog is unreachable, is being rebuilt, or is not yet known to belong to the bucket")
 	case !g.bucket.Passed():
@@ -84,8 +85,15 @@ func (g *gateway) noteObstacle(ctx context.Context, probed error) {
 	}
 	before := g.obstacle.Swap(&reason)
 	if before == nil {
-		g.logger.Error("the catalog cannot be rebuilt: see mayfly salvage --help", "error", reason)
+		g.logger.Error("the catalog cannot be rebuilt: "+wayPast(reason), "error", reason)
 	}
+}
+
+func wayPast(obstacle string) string {
+	if commitlog.IsLacksNoted(obstacle) {
+		return "see mayfly restore --help"
+	}
+	return "see mayfly salvage --help"
 }
 
 // watchCatalog keeps catalogState fresh. While the catalog does not answer, the last findings stand.

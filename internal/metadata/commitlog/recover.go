@@ -32,12 +32,12 @@ var ErrIncomplete = errors.New("the bucket does not hold the store's whole histo
 // work at once, and any may crash. After an error, call it again.
 //
 // After ErrIncomplete the catalog stays unready, until the missing objects are
-// put back or the operator accepts the loss (see Salvage).
-func Recover(ctx context.Context, c *catalog.Catalog, bucket backing.Bucket, epoch uint64) error {
+// put back or the operator accepts the loss (see Salvage). So it is if the log lacks a noted entry.
+func Recover(ctx context.Context, c *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes ...Noted) error {
 	if epoch == 0 {
 		return errors.New("catalog epochs count from 1")
 	}
-	r := recovery{catalog: c, bucket: insistent{bucket}, epoch: epoch, last: math.MaxUint64}
+	r := recovery{catalog: c, bucket: insistent{bucket}, epoch: epoch, last: math.MaxUint64, notes: notes}
 	return r.run(ctx)
 }
 
@@ -81,6 +81,7 @@ type recovery struct {
 	catalog *catalog.Catalog
 	bucket  backing.Bucket
 	epoch   uint64
+	notes   []Noted
 	last    uint64 // the entry after which to stop, if the log goes further
 	trial   bool   // the catalog will not serve, and nothing is written to the bucket
 }
@@ -144,6 +145,9 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		loss := cmp.Or(err, known.contradicts(head.Position, entries))
 		if loss == nil && ended {
 			loss = checkEnd(ctx, r.bucket, head.Number+uint64(len(entries))+1)
+		}
+		if loss == nil {
+			loss = checkNoted(r.notes, head.Position, entries, ended)
 		}
 		if loss == nil && ended && unbarred {
 			loss = endWithBarrier(ctx, r.bucket, head.Position, entries)

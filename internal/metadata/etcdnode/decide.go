@@ -46,6 +46,8 @@ type Status struct {
 	Led bool `json:"led"`
 	// BucketTrouble says why it cannot use the bucket, if it cannot.
 	BucketTrouble string `json:"bucket_trouble,omitempty"`
+	// Note is the last that it has seen of the store's history, if it has.
+	Note *Note `json:"note,omitempty"`
 	// Record is set if it is a founder of its epoch.
 	Record *EpochRecord `json:"charter,omitempty"`
 }

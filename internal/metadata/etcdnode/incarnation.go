@@ -126,6 +126,7 @@ func (l *incarnation) run(ctx context.Context) error {
 	})
 	duties.Go(func() { l.reclaimSpace(ctx, s) })
 	duties.Go(func() { l.sweep(ctx, s) })
+	duties.Go(func() { l.keepNote(ctx, s) })
 	duties.Go(func() { s.discardAfterStandstills(ctx) })
 	if appender := l.member.cfg.Appender; appender != nil {
 		duties.Go(func() { l.admit(ctx, s, appender) })

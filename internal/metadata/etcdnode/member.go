@@ -2,8 +2,8 @@
 // never votes or answers on a disk that it did not fill itself.
 //
 // Raft is safe only if a voter remembers what it acknowledged, and no process
-// can tell whether its disk is the one it left. So a member empties its
-// directory at start, and every etcd identity lives and dies with one process:
+// can tell whether its disk is the one it left. So a member discards its
+// database at start, and every etcd identity lives and dies with one process:
 //
 //   - If the others have a leader, it removes its dead identity, joins as a
 //     learner under a new one, and is promoted once it has caught up.
@@ -58,7 +58,7 @@ const (
 // Config describes one member.
 type Config struct {
 	Name string
-	// Dir is scratch space. Nothing in it outlives the process.
+	// Dir is scratch space. Only the note of the store's history (note.go) outlives the process.
 	Dir string
 	// Members maps each of the 1 or 3 names to the peer address that others dial.
 	Members map[string]string
@@ -113,6 +113,8 @@ type Member struct {
 	silent        sync.Map               // whether each other member, by name, failed its last poll
 	inOtherWords  sync.Map               // the last process of each other member that noteOtherWords has named
 	proofs        proofs
+	note          atomic.Pointer[Note]
+	heardNotes    sync.Map                  // the *Note of each other member, by name
 	probingDisk   atomic.Pointer[time.Time] // since when, if it is
 }
 
@@ -167,6 +169,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 		return err
 	}
 	defer unlock()
+	m.loadNote()
 
 	server := m.peerServer()
 	defer server.Close()
@@ -190,6 +193,7 @@ func (m *Member) Status() Status {
 	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load(), Store: *m.store.Load()}
 	s.Format = identity.StoreFormat
 	s.Setup = m.cfg.setup()
+	s.Note = m.note.Load()
 	s.BucketTrouble = *m.bucketTrouble.Load()
 	if l := m.incarnation.Load(); l != nil && !l.over() {
 		s.Epoch = l.epoch
@@ -242,6 +246,9 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 		return nil, err
 	}
 	if err := holdsTheirStore(epochs, founders); err != nil {
+		return nil, err
+	}
+	if err := m.checkNotedStore(epochs); err != nil {
 		return nil, err
 	}
 	if err := m.checkServers(ctx, epochs.Last.Store); err != nil {

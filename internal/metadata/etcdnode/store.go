@@ -54,7 +54,9 @@ func (m *Member) checkServers(ctx context.Context, id string) error {
 // fellows returns the status of the other members that serve the same store. It ends
 // the process if this member is the one that was given the wrong bucket.
 func (m *Member) fellows(ctx context.Context) []Status {
-	return m.proven(ctx, m.ofSameStore(ctx, m.poll(ctx)))
+	fellows := m.proven(ctx, m.ofSameStore(ctx, m.poll(ctx)))
+	m.hearNotes(fellows)
+	return fellows
 }
 
 func (m *Member) ofSameStore(ctx context.Context, others []Status) []Status {

@@ -25,7 +25,9 @@ const (
 	openedSuffix = ".opened"
 	// challengePrefix sorts before the epoch records, so that one listing shows the newest of both.
 	challengePrefix = epochPrefix + "-challenge-"
-	// guardKey sorts before both. The first release takes the first object for the newest record, and writes none of
+	// restorePrefix sorts before them too.
+	restorePrefix = epochPrefix + "-restore-"
+	// guardKey sorts before all. The first release takes the first object for the newest record, and writes none of
 	// its own if that is no JSON. See journal/bugs/first-release-lifts-the-fence.md.
 	guardKey = epochPrefix + "!guard"
 
@@ -62,6 +64,8 @@ type Epochs struct {
 	Opened uint64
 	// Challenges are the keys that would-be founders have left for a live catalog to delete.
 	Challenges []string
+	// Restores name the times that the operator has accepted the bucket as it was. See RecordRestore.
+	Restores []string
 
 	lastKey string
 	records []string // the keys of all records and their copies, the newest first
@@ -77,6 +81,10 @@ func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error
 	for _, entry := range page.Entries {
 		if strings.HasPrefix(entry.Key, challengePrefix) {
 			e.Challenges = append(e.Challenges, entry.Key)
+			continue
+		}
+		if name, ok := strings.CutPrefix(entry.Key, restorePrefix); ok {
+			e.Restores = append(e.Restores, name)
 			continue
 		}
 		name, opened := strings.CutSuffix(strings.TrimPrefix(entry.Key, epochPrefix), openedSuffix)
@@ -216,6 +224,11 @@ func placeGuard(ctx context.Context, bucket backing.Bucket) error {
 func Challenge(ctx context.Context, bucket backing.Bucket) (key string, err error) {
 	key = challengePrefix + rand.Text()
 	return key, bucket.Create(ctx, key, []byte("A catalog that is alive deletes this object.\n"))
+}
+
+// RecordRestore makes the members accept the bucket as it is, whatever they have noted of a later state.
+func RecordRestore(ctx context.Context, bucket backing.Bucket) error {
+	return bucket.Put(ctx, restorePrefix+rand.Text(), []byte("The operator has accepted this bucket as it was, and given up any later state.\n"))
 }
 
 func create(ctx context.Context, bucket backing.Bucket, key string, record EpochRecord) error {

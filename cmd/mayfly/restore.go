@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/identity"
+)
+
+type restoreCommand struct {
+	AcceptLoss bool `help:"Give up every change that this bucket lacks. Without it the command only says what the bucket holds."`
+
+	Bucket backing.Flags `embed:""`
+}
+
+func (*restoreCommand) Help() string {
+	return `Each catalog member notes on its disk how far the store has got. If the bucket
+then lacks that history, because it was emptied or put back to an earlier state,
+the members wait, and gateways answer 503. If that was a mistake, put the right
+bucket back, and nothing is lost.
+
+If you meant it, this command records so in the bucket, and the members serve the
+bucket as it is. Later writes are gone, and keys that were deleted later are back.
+An empty bucket becomes a new store. The command copies nothing itself:
+
+  1. Stop every gateway and member.
+  2. Copy the backup into an empty bucket, and let the copy end.
+  3. mayfly restore --backing-bucket restored --accept-loss
+  4. Start the members and the gateways on that bucket.
+
+Members that are already waiting go on by themselves. Restart the gateways.`
+}
+
+func (c *restoreCommand) Run(ctx context.Context, out io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	nw, err := network.New(network.Config{})
+	if err != nil {
+		return err
+	}
+	bare, err := c.Bucket.Open(ctx, nw.Dial)
+	if err != nil {
+		return err
+	}
+	bucket := backing.WithRetry(bare)
+	store, err := identity.InBucket(ctx, bucket, identity.At(c.Bucket))
+	if err != nil {
+		return err
+	}
+	if !c.AcceptLoss {
+		return errors.New("nothing was changed: pass --accept-loss to have the members serve " + store.String() + " as it is")
+	}
+	if err := identity.RecordRestore(ctx, bucket); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "The members will serve %v as it is. Restart any gateway that ran before the restore.\n", store)
+	return err
+}

@@ -1,0 +1,38 @@
+package commitlog
+
+import (
+	"fmt"
+	"strings"
+
+	"mayfly/internal/metadata/catalog"
+)
+
+// Noted is a member's word that the log was applied up to an entry. It is like a mark, but outlasts a restore of the bucket.
+type Noted struct {
+	Member string
+	Number uint64
+	Hash   catalog.Hash
+}
+
+const lacksNoted = "the bucket has gone back to an earlier state"
+
+// ErrLacksNoted is the ErrIncomplete of a bucket that looks whole, but lacks what a member has noted.
+var ErrLacksNoted = fmt.Errorf("%w: %s", ErrIncomplete, lacksNoted)
+
+// IsLacksNoted reports whether a catalog's obstacle is ErrLacksNoted.
+func IsLacksNoted(obstacle string) bool { return strings.Contains(obstacle, lacksNoted) }
+
+// checkNoted fails if entries, applied from a position, pass a noted entry with another hash, or end the log before it.
+// A note that the checkpoint has left behind cannot be compared, and passes.
+func checkNoted(notes []Noted, from catalog.Position, entries []catalog.Entry, ended bool) error {
+	last := from.Number + uint64(len(entries))
+	for _, n := range notes {
+		if ended && last < n.Number {
+			return fmt.Errorf("%w: its log ends at entry %d, but member %s has seen entry %d", ErrLacksNoted, last, n.Member, n.Number)
+		}
+		if n.Number == from.Number && n.Hash != from.Hash || (mark{number: n.Number, hash: n.Hash}).contradicts(from, entries) != nil {
+			return fmt.Errorf("%w, and on from there: its entry %d is not the one that member %s has seen", ErrLacksNoted, n.Number, n.Member)
+		}
+	}
+	return nil
+}

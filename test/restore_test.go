@@ -1,0 +1,208 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
+)
+
+// notedStore has two keys, and members that have noted both. All its nodes have been killed.
+type notedStore struct {
+	t       *testing.T
+	c       *harness.Cluster
+	e       endpoint
+	dir     string
+	notes   []string // the members' files
+	earlier []string // the bucket's keys before the second write
+}
+
+func newNotedStore(t *testing.T) notedStore {
+	t.Parallel()
+	s := notedStore{t: t, dir: t.TempDir()}
+	s.c = labtest.StartIn(t, s.dir, "--max-instances=0")
+	s.e = gateway(s.c, 0)
+	s.e.makeBucket(t)
+	for i := range 3 {
+		args := strayLike(t, s.c, fmt.Sprint("catalog-", i)).args
+		s.notes = append(s.notes, filepath.Join(flagValue(args, "--dir"), "history"))
+	}
+	must(t, s.e.put(t.Context(), "earlier", []byte("earlier")))
+	s.awaitNotes()
+	s.earlier = storedKeys(t, s.c, s.c.Backing.Bucket, "")
+	must(t, s.e.put(t.Context(), "later", []byte("later")))
+	s.awaitNotes()
+	s.killAll()
+	return s
+}
+
+func flagValue(args []string, name string) string {
+	for i, arg := range args {
+		if value, joined := strings.CutPrefix(arg, name+"="); joined {
+			return value
+		} else if arg == name {
+			return args[i+1]
+		}
+	}
+	return ""
+}
+
+func (s notedStore) awaitNotes() {
+	last := slices.Max(storedKeys(s.t, s.c, s.c.Backing.Bucket, "log/"))
+	want := fmt.Sprintf(`"entry":%s,`, strings.TrimLeft(strings.TrimPrefix(last, "log/"), "0"))
+	for _, file := range s.notes {
+		s.awaitText(file, want)
+	}
+}
+
+func (s notedStore) awaitText(file, want string) {
+	s.t.Helper()
+	labtest.Eventually(s.t, patience, func() error {
+		text, err := os.ReadFile(file)
+		if err == nil && !strings.Contains(string(text), want) {
+			err = fmt.Errorf("%s lacks %s", file, want)
+		}
+		return err
+	})
+}
+
+func (s notedStore) killAll() {
+	inject(s.t, s.c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
+	inject(s.t, s.c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
+}
+
+// putBack leaves the bucket only these keys, and returns a function that undoes that.
+func (s notedStore) putBack(kept []string) (undo func()) {
+	taken := map[string][]byte{}
+	for _, key := range storedKeys(s.t, s.c, s.c.Backing.Bucket, "") {
+		if !slices.Contains(kept, key) {
+			object, err := backing(s.c).GetObject(s.t.Context(), &s3.GetObjectInput{Bucket: &s.c.Backing.Bucket, Key: &key})
+			must(s.t, err)
+			taken[key], err = io.ReadAll(object.Body)
+			must(s.t, errors.Join(err, object.Body.Close()))
+			lose(s.t, s.c, key)
+		}
+	}
+	return func() {
+		for key, data := range taken {
+			plant(s.t, s.c, s.c.Backing.Bucket, key, data)
+		}
+	}
+}
+
+func (s notedStore) expectRefusals() {
+	s.t.Helper()
+	for _, err := range []error{s.e.holds(s.t.Context(), "later", nil), s.e.put(s.t.Context(), "new", nil)} {
+		if httpStatus(err) != http.StatusServiceUnavailable {
+			s.t.Errorf("a bucket that lacks an acknowledged write gives %v", err)
+		}
+	}
+}
+
+func (s notedStore) awaitObjection() {
+	s.t.Helper()
+	labtest.Eventually(s.t, patience, func() error {
+		_, reason := fetch(strings.TrimSuffix(s.c.Metrics[0], "metrics") + "readyz")
+		if !strings.Contains(reason, "has seen entry") || !strings.Contains(reason, "mayfly restore") {
+			return errors.New(reason)
+		}
+		return nil
+	})
+}
+
+func restoreOnPurpose(t *testing.T, c *harness.Cluster) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "restore", "--accept-loss",
+		"--backing-endpoint", c.Backing.Endpoint, "--backing-bucket", c.Backing.Bucket)
+	command.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+c.Backing.AccessKey, "AWS_SECRET_ACCESS_KEY="+c.Backing.SecretKey)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("restore: %v: %s", err, output)
+	}
+}
+
+func TestOneMembersNoteStopsARebuildFromABucketThatWasPutBack(t *testing.T) {
+	s := newNotedStore(t)
+	must(t, os.Remove(s.notes[0]))
+	must(t, os.Truncate(s.notes[1], 40))
+	undo := s.putBack(s.earlier)
+	must(t, s.c.API.Heal(t.Context()))
+	s.awaitObjection()
+	s.expectRefusals()
+	undo()
+	s.e.eventuallyHolds(t, "later", []byte("later"))
+	expectNoCrashes(t, s.c)
+}
+
+func TestMembersOpenNoNewStoreInABucketThatWasEmptied(t *testing.T) {
+	s := newNotedStore(t)
+	must(t, os.Remove(s.notes[0]))
+	undo := s.putBack(nil)
+	must(t, s.c.API.Heal(t.Context()))
+	s.awaitText(filepath.Join(s.dir, "logs", "catalog-0.log"), "mayfly restore")
+	s.expectRefusals()
+	if keys := storedKeys(t, s.c, s.c.Backing.Bucket, "epochs/"); len(keys) > 0 {
+		t.Errorf("the members have written %v", keys)
+	}
+	s.killAll()
+	undo()
+	must(t, s.c.API.Heal(t.Context()))
+	s.e.eventuallyHolds(t, "later", []byte("later"))
+}
+
+// Salvage is the other way to give the notes up. Either must also void a note that comes back on an old disk.
+func TestABucketThatWasPutBackOnPurposeIsServed(t *testing.T) {
+	for name, accept := range map[string]func(notedStore){
+		"restore": func(s notedStore) { restoreOnPurpose(s.t, s.c) },
+		"salvage": func(s notedStore) { must(s.t, direct(s.t, s.c, s.c.Etcd, new(any), "salvage", "--accept-loss")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newNotedStore(t)
+			old, err := os.ReadFile(s.notes[0])
+			must(t, err)
+			s.putBack(s.earlier)
+			must(t, s.c.API.Heal(t.Context()))
+			s.awaitObjection()
+			accept(s)
+			s.e.eventuallyHolds(t, "earlier", []byte("earlier"))
+			expectGone(t, s.e, "later")
+
+			s.killAll()
+			must(t, os.WriteFile(s.notes[0], old, 0o600))
+			must(t, s.c.API.Heal(t.Context()))
+			s.e.eventuallyHolds(t, "earlier", []byte("earlier"))
+			must(t, s.e.put(t.Context(), "new", nil))
+			s.awaitNotes()
+			expectNoCrashes(t, s.c)
+		})
+	}
+}
+
+func TestAMemberThatComesTooLateKeepsItsNoteAndExits(t *testing.T) {
+	s := newNotedStore(t)
+	note, err := os.ReadFile(s.notes[2])
+	must(t, err)
+	for _, file := range s.notes {
+		must(t, os.Remove(file))
+	}
+	s.putBack(s.earlier)
+	must(t, s.c.API.Heal(t.Context()))
+	s.e.eventuallyHolds(t, "earlier", []byte("earlier"))
+
+	member := strayLike(t, s.c, "catalog-2")
+	inject(t, s.c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Names: []string{"catalog-2"}})
+	must(t, os.WriteFile(s.notes[2], note, 0o600))
+	member.expectExit(t, nil, "has seen store", "mayfly restore")
+	s.awaitText(s.notes[2], string(note))
+}
