@@ -14,6 +14,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"mayfly/internal/s3api"
 )
 
 // signatureV2 returns the parameters with which "ada" presigns a request.
@@ -124,4 +126,11 @@ func TestAURLAndAHeaderCannotNameDifferentSources(t *testing.T) {
 	c.bare(line, "", "X-Amz-Copy-Source: bkt/readme").is("403 SignatureDoesNotMatch")
 	c.bare(line, "", "X-Amz-Copy-Source: ").is("403 SignatureDoesNotMatch")
 	c.bare(line, "", "X-Amz-Copy-Source: bkt/payroll").is("200")
+}
+
+func TestNoOperationCanBeAddedToAVersion2URL(t *testing.T) {
+	_, c := withBucket(t)
+	for _, subresource := range s3api.ServedSubresources() {
+		c.bare("GET /bkt/k?"+signatureV2("GET", "", "", "/bkt/k")+"&"+subresource, "").is("403 SignatureDoesNotMatch")
+	}
 }

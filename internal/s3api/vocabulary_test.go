@@ -92,3 +92,13 @@ func TestAllThatTheSDKKnowsIsSorted(t *testing.T) {
 		t.Errorf("only %d headers were found in the SDK", headers)
 	}
 }
+
+// ServedSubresources is for the tests outside this package.
+func ServedSubresources() (all []string) {
+	for _, r := range routes() {
+		if r.subresource != "" {
+			all = append(all, r.subresource)
+		}
+	}
+	return all
+}

@@ -181,10 +181,11 @@ func hasValueInV2(name string) bool {
 // any other can be added to a presigned URL by whoever holds it.
 func signedInV2(name string) bool {
 	switch name {
-	case "accelerate", "acl", "analytics", "attributes", "cors", "delete", "encryption", "inventory", "lifecycle",
-		"location", "logging", "metrics", "notification", "object-lock", "ownershipControls", "partNumber", "policy",
-		"publicAccessBlock", "replication", "requestPayment", "restore", "select", "select-type", "tagging", "torrent",
-		"uploadId", "uploads", "versionId", "versioning", "versions", "website":
+	case "abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption",
+		"intelligent-tiering", "inventory", "legal-hold", "lifecycle", "location", "logging", "metadataConfiguration",
+		"metadataTable", "metrics", "notification", "object-lock", "ownershipControls", "partNumber", "policy", "policyStatus",
+		"publicAccessBlock", "replication", "requestPayment", "restore", "retention", "select", "select-type", "tagging",
+		"torrent", "uploadId", "uploads", "versionId", "versioning", "versions", "website":
 		return true
 	}
 	return strings.HasPrefix(name, "response-")
