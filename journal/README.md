@@ -90,6 +90,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [strangers](strangers.md) | How does an agent know a gateway, and what may a ticket or a caller with no key hold? |
 | [s3-front-end](s3-front-end.md) | Why is the S3 front end our own? |
 | [linked-buckets](linked-buckets.md) | How is an existing bucket read from memory, and never stale? |
+| [links-only-on-s3](links-only-on-s3.md) | Why is only S3 linked for writing, or for objects that change? |
 | [s3-conformance](s3-conformance.md) | Whose S3 is it faithful to? |
 | [understood-requests](understood-requests.md) | What happens to a request that is only half understood? |
 | [expiring-keys](expiring-keys.md) | How does any gateway know a key that another issued, and how is it limited and revoked? |
@@ -143,15 +144,10 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [last-member-with-a-wrong-list-stays](bugs/last-member-with-a-wrong-list-stays.md) | Of three members that are given another number of servers, the last does not exit |
 | [lease-lost-in-a-pause](bugs/lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
 | [linked-large-put-loses-a-race](bugs/linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
-| [linked-lost-complete-keeps-a-key-unremembered](bugs/linked-lost-complete-keeps-a-key-unremembered.md) | After a Complete had lost its answer, its linked key was never remembered under an immutable prefix |
-| [linked-lost-complete-locks-for-minutes](bugs/linked-lost-complete-locks-for-minutes.md) | On a server other than S3, a Complete that is never answered locks its key for almost six minutes |
 | [linked-name-outlasts-an-upgrade](bugs/linked-name-outlasts-an-upgrade.md) | A link that is dropped in the very upgrade from 11bfd11 keeps its name |
 | [linked-overwrite-breaks-download](bugs/linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-read-stalls-across-an-overwrite](bugs/linked-read-stalls-across-an-overwrite.md) | A linked read that loses a race with an overwrite can stall for over 3 s |
-| [linked-server-applies-a-change-late](bugs/linked-server-applies-a-change-late.md) | On versitygw, a failed change can undo a later one if the server's disk stalls, or it waits behind a direct writer's large version |
-| [linked-sidecar-etag-before-bytes](bugs/linked-sidecar-etag-before-bytes.md) | With versitygw's `--sidecar`, a linked read can give the old bytes under the new ETag |
 | [linked-wait-adds-to-an-election](bugs/linked-wait-adds-to-an-election.md) | A linked change behind a holder that has just been cut off can stall for over 3 s |
-| [linked-write-held-for-minutes](bugs/linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
 | [many-stalled-reads-hold-up-others](bugs/many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
 | [move-keeps-a-claim-of-encryption](bugs/move-keeps-a-claim-of-encryption.md) | After a move to a bucket that encrypts otherwise, objects claimed their old encryption |
 | [not-modified-since-a-time-of-the-clients-own](bugs/not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
@@ -318,6 +314,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-lock-outlasts-restarts](bugs/linked-lock-outlasts-restarts.md) | Restarting the gateways began a linked lock's 45 s anew |
 | [linked-lock-outlives-its-change](bugs/linked-lock-outlives-its-change.md) | After one member's pause, a linked key was refused for 45 s, though no write of it had failed |
 | [linked-lost-by-one-gateway](bugs/linked-lost-by-one-gateway.md) | A gateway that alone had lost a linked bucket kept getting agents' writes |
+| [linked-lost-complete-keeps-a-key-unremembered](bugs/linked-lost-complete-keeps-a-key-unremembered.md) | After a Complete had lost its answer, its linked key was never remembered under an immutable prefix |
+| [linked-lost-complete-locks-for-minutes](bugs/linked-lost-complete-locks-for-minutes.md) | On a server other than S3, a Complete that is never answered locks its key for almost six minutes |
 | [linked-malformed-tags](bugs/linked-malformed-tags.md) | On versitygw, a malformed document of tags removed a linked object's tags |
 | [linked-missing-bucket](bugs/linked-missing-bucket.md) | A linked bucket that was missing gave NoSuchKey for its objects |
 | [linked-move-behind-one-address](bugs/linked-move-behind-one-address.md) | When a link was given another tenant's credentials in a rolling restart, writes through the old gateways stayed behind |
@@ -341,6 +339,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-repeat-with-checksum-etags](bugs/linked-repeat-with-checksum-etags.md) | With versitygw's `--data-integrity-etag`, the repeat of a successful Complete got NoSuchUpload |
 | [linked-resets-drop-the-condition](bugs/linked-resets-drop-the-condition.md) | Two broken connections cost a linked PUT its condition |
 | [linked-s3cmd-mv](bugs/linked-s3cmd-mv.md) | `s3cmd mv` into a linked bucket reported a failure |
+| [linked-server-applies-a-change-late](bugs/linked-server-applies-a-change-late.md) | On versitygw, a failed change can undo a later one if the server's disk stalls, or it waits behind a direct writer's large version |
+| [linked-sidecar-etag-before-bytes](bugs/linked-sidecar-etag-before-bytes.md) | With versitygw's `--sidecar`, a linked read can give the old bytes under the new ETag |
 | [linked-silent-batch](bugs/linked-silent-batch.md) | A batch of deletes in a slow linked bucket was silent for over 30 s |
 | [linked-slash-passes-a-policy](bugs/linked-slash-passes-a-policy.md) | On versitygw, a slash at the end of a key got round a policy on its tags |
 | [linked-slow-file-clock](bugs/linked-slow-file-clock.md) | If a linked server's files were dated by a clock that was behind its own, memory could keep a replaced version |
@@ -354,6 +354,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-upload-id-is-a-path](bugs/linked-upload-id-is-a-path.md) | An upload's id reached files outside a linked bucket |
 | [linked-versions-of-one-second](bugs/linked-versions-of-one-second.md) | A linked read mixed two versions of one second, or stayed stale |
 | [linked-wait-and-election-add-up](bugs/linked-wait-and-election-add-up.md) | A change of a locked linked key stalled for a little over 3 s across an election |
+| [linked-write-drops-its-guards](bugs/linked-write-drops-its-guards.md) | A linked write dropped its condition or its short signature if the server objected |
+| [linked-write-held-for-minutes](bugs/linked-write-held-for-minutes.md) | On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change |
 | [linked-young-read-differs](bugs/linked-young-read-differs.md) | A read of a linked object under two seconds old got other answers than a later one |
 | [listing-keeps-its-turn](bugs/listing-keeps-its-turn.md) | After six listings of buckets that had been made anew, a gateway refused all listings |
 | [listing-renames-a-key](bugs/listing-renames-a-key.md) | A listing renamed a key with a control character, and its next page skipped others |

@@ -1336,3 +1336,29 @@ The recorder's trial of P78 wrote `[{`, which has no key left. It now writes the
 `TestAStoreThatHasLostItsEpochsRefusesWritesUntilItIsRestarted` is now `…UntilItIsRestored`. Restarted members used to give a bucket without an id a new one, which is the bug that the note ends.
 The test now runs `mayfly restore` before they restart, and demands all that it did. `TestMembersOpenNoNewStoreInABucketThatWasEmptied` pins the refusal.
 `TestARunningGatewayLeavesACatalogThatHasChangedItsBucket` wipes the members where it killed them, since with their notes they no longer open the other store. What it demands of the gateway is the same. Second reading: pending.
+## Only S3 is linked for writing
+
+[Other servers](links-only-on-s3.md) are now read-only, under immutable prefixes. Three tests say so: `TestALinkThatAsksForMoreThanItsServerAllowsIsRefusedWithTheWayOut`, `TestAnotherServerIsOnlyReadAndOnlyUnderItsImmutablePrefixes`,
+which demands that no refused request reaches the server, and `TestAThirdPartyServerIsLinkedOnlyForReadingWhatNeverChanges` on versitygw. They replace every test of a write, an overwrite or a move there, and are stricter, since none of those can begin:
+
+- in `internal/linked`: `join_test.go`, `queue_test.go`, `snapshot_test.go`, `TestALostCompleteLocksItsKeyForAMinuteAtMostOnAServerThatMayJoinInSilence`, and the versitygw case of `TestACompleteThatMayBeAtWorkKeepsItsLockWithoutItsClient`;
+- in `internal/s3api`: `linked_{address,witness,label,marker,note,plain,files}_test.go` but for the tests moved below, the three tests of moves in `linked_name_test.go`, and `AShortListOfPartsIsSentWithoutItsPadding`, `ACompleteCanBeRepeatedWhereETagsAreChecksums`,
+  `ALinkedCompleteIsRefusedAChecksumThatItsBucketWouldIgnore`, `ALinkedObjectIsNotCopiedToAnotherSpellingOfItsOwnFile`, `TheDeleteOfAFolderThatHasNoHeadIsSent`, `APutOverAFolderGetsTheBucketsOwnRefusal`, and the two that end in `CannotReviveAKey…`;
+- in `test`: `linkedjoin_test.go`, `TestARotatedKeyJoinsALinkAndAnotherTenantsMovesIt`, and the file that is rewritten in place.
+
+| old | new | why it is as strict |
+| --- | --- | --- |
+| `ABucketThatKnowsNoConditionsIsStillWrittenTo`, `AProxyWhoseClockIsBehindStopsNoWrite` | `ALinkedChangeFailsRatherThanDropItsCondition`, `…ItsExpiry` | They pinned the bug. The same mocks must now see every kind of change fail, and leave no trace. |
+| `LinkedBucketsOnAThirdPartyServer` | `LinkedWritesThroughAFaultyNetwork` | The same relays, faults and limits, before the lab's server. The relay takes TLS off. |
+| `AKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork`, `AKeyIsRememberedLongAfterItsCompleteHasLostItsAnswer` | the first | Its note is now left by a real Complete that takes an hour. It demands no stale read meanwhile, and that the key is remembered afterwards. |
+| `ASlowClientAndASlowCompleteAreWaitedFor` | the same | Its minute-long Complete sends spaces, as S3's does. Silence is `ACompleteThatS3NeverBeginsToAnswerIsGivenUpLikeAnyChange`. |
+| `AFileThatIsDatedByASlowClockIsNotTakenForSettled`, `ACopyOfAYoungObjectGetsTheTagsThatFollowItsBytes` | the same | They are under an immutable prefix of another server, where the old code skipped the wait. No `Server` header counts. |
+| `ConditionsOnAFileWithoutAnETagAreJudgedAsInAnOwnBucket` | `AStarInQuotesOrInAListIsJudgedAsInAnOwnBucket` | The same conditions, on an ordinary object. |
+| `EveryBodyReachesALinkedBucketWithAChecksum` | the same | A framed body must have the label `aws-chunked`, as S3 documents, and no other may. |
+| the recorder's `moves` and `spellings` | the same | Without the move and the writes. `spellings` now also tries to leave the prefix. `record.py --versitygw` links no bucket. |
+
+Four tests only changed their file. The rigs set `is_s3`, and mocks that gave an object no ETag give one, since a change of such an object is now refused.
+
+The outside reproductions that link versitygw or a relay for writing (`linked.py`, `linked-read-stays-stale`, `failed-linked-complete-is-logged-as-a-success`, `expired-link-credentials-on-a-head`) now meet the refusal at the start. With `is_s3` added to their links, and nothing else changed, all 28 hold.
+
+Second reading: pending.

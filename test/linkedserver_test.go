@@ -3,7 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
-	"crypto/x509"
+	"crypto/tls"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -22,6 +22,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"mayfly/internal/linked"
 	"mayfly/lab/cluster/harness"
@@ -42,9 +43,13 @@ type relay struct {
 
 const heldSize = 60_000
 
-func newRelay(t *testing.T, server string) *relay {
+// newRelay takes TLS off, if it is given a configuration.
+func newRelay(t *testing.T, server string, secure *tls.Config) *relay {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
 	t.Cleanup(func() { listener.Close() })
 	r := &relay{address: listener.Addr().String(), deliver: make(chan struct{}), landed: make(chan struct{})}
 	go func() {
@@ -65,7 +70,7 @@ func (r *relay) serve(near net.Conn, server string) {
 	answered := make(chan struct{})
 	go func() {
 		_, _ = io.Copy(near, far)
-		_ = near.(*net.TCPConn).CloseWrite()
+		_ = near.(interface{ CloseWrite() error }).CloseWrite()
 		close(answered)
 	}()
 	source, _, _ := net.SplitHostPort(near.RemoteAddr().String())
@@ -100,15 +105,15 @@ func (r *relay) holdRest(near, far net.Conn, held chan struct{}, least int) {
 	_, _ = rest.WriteTo(far)
 }
 
-// serverSite is a cluster with two buckets on versitygw, which are named for how they are reached: via-http and via-https.
+// serverSite is a cluster with two linked buckets behind relays, which are named for how they are reached: via-http and via-https.
 type serverSite struct {
 	*harness.Cluster
-	disk   string
+	server endpoint // reached directly
 	relays map[string]*relay
 }
 
 func startServerSite(t *testing.T) serverSite {
-	s := serverSite{disk: t.TempDir(), relays: map[string]*relay{}}
+	s := serverSite{relays: map[string]*relay{}}
 	files, place := t.TempDir(), newSite(t)
 	write := func(name string, content []byte) string {
 		must(t, os.WriteFile(filepath.Join(files, name), content, 0o700))
@@ -116,19 +121,17 @@ func startServerSite(t *testing.T) serverSite {
 	}
 	donor := httptest.NewTLSServer(nil) // its certificate is good for 127.0.0.1
 	donor.Close()
-	secret, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
-	must(t, err)
 	cert := write("cert", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}))
-	key := write("key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}))
 
+	place.start(9200, "mayfly-lab", "objectserver --listen IP:9200 --dir data --panel panel --bucket via-http,via-https --profile brief")
+	s.server = place.client(9200)
 	var links []linked.Link
-	for scheme, flags := range map[string]string{"http": "", "https": "--cert " + cert + " --key " + key} {
-		port := 9200 + len(links)
+	for scheme, secure := range map[string]*tls.Config{"http": nil, "https": {Certificates: donor.TLS.Certificates}} {
 		name := "via-" + scheme
-		must(t, os.Mkdir(filepath.Join(s.disk, name), 0o700))
-		place.start(port, versitygw(t), fmt.Sprintf("--port IP:%d --quiet --keep-alive %s posix %s", port, flags, s.disk))
-		s.relays[name] = newRelay(t, fmt.Sprint(place.ip, ":", port))
-		links = append(links, linked.Link{Bucket: name, Endpoint: scheme + "://" + s.relays[name].address, AccessKey: siteKey, SecretKey: siteSecret, Users: []string{"main"}})
+		s.relays[name] = newRelay(t, fmt.Sprint(place.ip, ":9200"), secure)
+		links = append(links, linked.Link{
+			Bucket: name, Endpoint: scheme + "://" + s.relays[name].address, AccessKey: siteKey, SecretKey: siteSecret, Users: []string{"main"}, IsS3: true,
+		})
 	}
 	listed, err := json.Marshal(links)
 	must(t, err)
@@ -179,25 +182,24 @@ func (s serverSite) await(t *testing.T, limit time.Duration, way, line, body str
 
 func (s serverSite) mustHold(t *testing.T, path, want string) {
 	t.Helper()
-	if got, err := os.ReadFile(filepath.Join(s.disk, path)); string(got) != want {
+	name, key, _ := strings.Cut(path, "/")
+	answer, err := s.server.GetObject(t.Context(), &s3.GetObjectInput{Bucket: &name, Key: &key})
+	must(t, err)
+	defer answer.Body.Close()
+	if got, err := io.ReadAll(answer.Body); string(got) != want {
 		t.Errorf("%s has %d bytes, %.20q (%v), and should have %.20q", path, len(got), got, err, want)
 	}
 }
 
-// The lab's own server keeps no files, and refuses a short body. This one is as some customers' are.
-func TestLinkedBucketsOnAThirdPartyServer(t *testing.T) {
+func TestLinkedWritesThroughAFaultyNetwork(t *testing.T) {
 	t.Parallel()
 	s := startServerSite(t)
 	for name := range s.relays {
 		t.Run(name+": an upload's id is no path", func(t *testing.T) { s.uploadIDs(t, name) })
 		t.Run(name+": a body that is cut short is no object", func(t *testing.T) { s.shortBody(t, name) })
-		t.Run(name+": a file that is rewritten in its second is not stale", func(t *testing.T) { s.rewrittenInPlace(t, name) })
 		t.Run(name+": racing writers all succeed", func(t *testing.T) { s.racingWriters(t, name) })
-		t.Run(name+": a Complete that made nothing is no success", func(t *testing.T) { s.idleCompletes(t, name) })
 	}
-	overtake := s.beginSlowJoins(t) // their gateway dies, and their locks lapse, in the next test
 	t.Run("a dead gateway's write undoes no later one", s.lateWrites)
-	t.Run("a dead gateway's Complete undoes no later delete", overtake)
 	t.Run("agents avoid a gateway that has lost a link", s.linkLostByOne)
 	t.Run("a rebuilt catalog holds changes back", s.rebuild)
 	t.Run("that ends though the gateways restart", s.lapseWithoutGateways)
@@ -221,16 +223,6 @@ func (s serverSite) shortBody(t *testing.T, name string) {
 	s.send(t.Context(), s.S3[0], "PUT /"+name+"/short", body, mb)
 	time.Sleep(time.Second)
 	s.mustHold(t, name+"/short", "whole")
-}
-
-func (s serverSite) rewrittenInPlace(t *testing.T, name string) {
-	before, after := strings.Repeat("a", 100_000), strings.Repeat("b", 100_000)
-	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1050 * time.Millisecond)))
-	must(t, s.try(t, s.S3[0], "PUT /"+name+"/file", before, http.StatusOK, ""))
-	must(t, s.try(t, s.S3[0], "GET /"+name+"/file", "", http.StatusOK, before))
-	must(t, os.WriteFile(filepath.Join(s.disk, name, "file"), []byte(after), 0o600))
-	time.Sleep(3 * time.Second)
-	must(t, s.try(t, s.S3[0], "GET /"+name+"/file", "", http.StatusOK, after))
 }
 
 func (s serverSite) racingWriters(t *testing.T, name string) {

@@ -1,12 +1,10 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -22,7 +20,7 @@ func TestALinkedNameIsReservedOnEveryGateway(t *testing.T) {
 	s.startBucket("mayfly", bucket)
 	s.startCluster() // its gateway has no link
 	links := filepath.Join(t.TempDir(), "links.json")
-	link := `[{"bucket": %q, "endpoint": %q, "access_key": %q, "secret_key": %q, "users": ["a"]}]`
+	link := `[{"bucket": %q, "endpoint": %q, "access_key": %q, "secret_key": %q, "readers": ["a"], "immutable_prefixes": [""]}]`
 	must(t, os.WriteFile(links, fmt.Appendf(nil, link, bucket, s.url(9200), siteKey, siteSecret), 0o600))
 	kill := s.start(9091, "mayfly", s.gatewayArguments(1)+" --linked-buckets "+links)
 	must(t, s.client(9200).put(t.Context(), "k", []byte("linked")))
@@ -40,43 +38,37 @@ func TestALinkedNameIsReservedOnEveryGateway(t *testing.T) {
 	labtest.Eventually(t, patience, create)
 }
 
-// One address leads each key to a versitygw of its own. Two share a folder, and the third has a copy with its dates.
-func TestARotatedKeyJoinsALinkAndAnotherTenantsMovesIt(t *testing.T) {
+func TestAThirdPartyServerIsLinkedOnlyForReadingWhatNeverChanges(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	s.startBucket("mayfly")
+	s.startBucket("mayfly", bucket)
 	s.startCluster() // its gateway has no link
-	ports := map[string]int{"first": 9201, "rotated": 9202, "tenant": 9203}
-	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-		_, credential, _ := strings.Cut(r.In.Header.Get("Authorization"), "Credential=")
-		key, _, _ := strings.Cut(credential, "/")
-		r.Out.URL.Scheme, r.Out.URL.Host = "http", fmt.Sprint(s.ip, ":", ports[key])
-	}})
-	t.Cleanup(front.Close)
-	startWith := func(i int, key, folder string) endpoint {
-		s.start(ports[key], versitygw(t), fmt.Sprintf("--port IP:%d --access %s --secret secret --quiet posix %s", ports[key], key, folder))
+	withLink := func(rights string) string {
 		links := filepath.Join(t.TempDir(), "links.json")
-		link := `[{"bucket": %q, "endpoint": %q, "access_key": %q, "secret_key": "secret", "users": ["a"]}]`
-		must(t, os.WriteFile(links, fmt.Appendf(nil, link, bucket, front.URL, key), 0o600))
-		s.start(9090+i, "mayfly", s.gatewayArguments(i)+" --linked-buckets "+links)
-		s.awaitGateway(i)
-		return s.client(9000 + i)
+		link := `[{"bucket": %q, "endpoint": %q, "access_key": %q, "secret_key": %q, %s}]`
+		must(t, os.WriteFile(links, fmt.Appendf(nil, link, bucket, s.url(9200), siteKey, siteSecret, rights), 0o600))
+		return s.gatewayArguments(1) + " --linked-buckets " + links
 	}
-	folder, copied := t.TempDir(), t.TempDir()
-	must(t, os.Mkdir(filepath.Join(folder, bucket), 0o700))
-	first := startWith(1, "first", folder)
-	labtest.Eventually(t, patience, func() error { return first.put(t.Context(), "k", []byte("old")) })
+	for rights, wayOut := range map[string]string{`"users": ["a"], "immutable_prefixes": ["ref/"]`: `"readers"`, `"readers": ["a"]`: `"immutable_prefixes"`} {
+		if said, err := s.command("mayfly", withLink(rights)).CombinedOutput(); err == nil || !strings.Contains(string(said), wayOut) {
+			t.Errorf("with %s the gateway gives %v, and says %s", rights, err, said)
+		}
+	}
 
-	rotated := startWith(2, "rotated", folder)
-	rotated.eventuallyHolds(t, "k", []byte("old"))
-	first.eventuallyHolds(t, "k", []byte("old"))
-	rotated.eventuallyHolds(t, "k", []byte("old"))
-
-	must(t, exec.Command("cp", "-a", folder+"/.", copied).Run())
-	startWith(3, "tenant", copied).eventuallyHolds(t, "k", []byte("old"))
-	for _, old := range []endpoint{first, rotated} {
-		if err := old.put(t.Context(), "k", []byte("new")); httpStatus(err) != http.StatusServiceUnavailable {
-			t.Errorf("a write to the former tenant's bucket gives %v", err)
+	s.start(9091, "mayfly", withLink(`"readers": ["a"], "immutable_prefixes": ["ref/"]`))
+	data := bytes.Repeat([]byte("ACGT"), mb)
+	for _, key := range []string{"ref/k", "loose"} {
+		must(t, s.client(9200).put(t.Context(), key, data))
+	}
+	way := s.client(9001)
+	way.eventuallyHolds(t, "ref/k", data)
+	for call, err := range map[string]error{
+		"a read of another key":   way.holds(t.Context(), "loose", data),
+		"a read by way of a path": way.holds(t.Context(), "ref/../loose", data),
+		"a write":                 way.put(t.Context(), "new", data),
+	} {
+		if httpStatus(err) != http.StatusForbidden {
+			t.Errorf("%s gives %v", call, err)
 		}
 	}
 }

@@ -20,14 +20,11 @@ import (
 // askOrigin asks a gateway where a linked object is.
 const askOrigin rpc.Method[stripe.ContentID, string] = "LinkedOrigin"
 
-// askSight asks a gateway whether it sees the same in a linked bucket.
-const askSight rpc.Method[linked.Sight, bool] = "LinkedSight"
-
 // buildLinks makes the clients for the linked buckets, if there are any.
 func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	config := linked.Config{
 		Region: g.config.Bucket.Region, Dial: g.network.Dial, AskOthers: g.askOthersForOrigin, Logger: g.logger,
-		Spool: g.spool, AskWitnesses: g.askWitnesses,
+		Spool: g.spool,
 		Join: func(ctx context.Context, names []string, effect string, canGetOn func() bool) (linked.Hold, error) {
 			return keylock.Join(ctx, g.etcd, names, effect, canGetOn)
 		},
@@ -58,9 +55,6 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 		return fmt.Errorf("linked bucket %q: %w", name, linked.ErrOwnBucket)
 	}
 	askReach.Handle(g.peerServer, g.tellReach)
-	askSight.Handle(g.peerServer, func(ctx context.Context, sight *linked.Sight) (*bool, error) {
-		return new(g.linked.Sees(ctx, *sight)), nil
-	})
 	askOrigin.Handle(g.peerServer, func(_ context.Context, content *stripe.ContentID) (*string, error) {
 		return new(g.linked.Origin(*content)), nil
 	})
@@ -70,16 +64,6 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 // askOthersForOrigin returns the first answer of a gateway that knows, or "".
 func (g *gateway) askOthersForOrigin(ctx context.Context, content stripe.ContentID) string {
 	return askAll(ctx, g, askOrigin, content)
-}
-
-// askWitnesses first waits for the roster, which a gateway that has just started may lack.
-func (g *gateway) askWitnesses(ctx context.Context, sight linked.Sight) bool {
-	for len(g.roster.Members()) == 0 {
-		if !sleep.For(ctx, comparePeriod) {
-			return false
-		}
-	}
-	return askAll(ctx, g, askSight, sight)
 }
 
 // watchLinks opens each linked bucket for use as soon as it has been checked, and waits out outages

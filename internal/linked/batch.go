@@ -21,7 +21,7 @@ const (
 )
 
 // DeleteMany returns a Refusal or nil for each deletion, or object.ErrBusy for one that was not begun by the
-// deadline. It sends each by itself, because not every server honours conditions in a batch. They share one
+// deadline. It sends each by itself, with a condition of its own. They share one
 // lock, and one question to the client. If one fails, those that are under way are still waited for.
 func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, client Client, deadline time.Time) ([]error, error) {
 	outcomes := make([]error, len(deletions))
@@ -61,9 +61,6 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	}
 	b.leaveOut(stuck, changes, outcomes)
 	defer func() { hold.Release(b.namesInDoubt(changes...)) }()
-	if err := b.CheckPlace(sending); err != nil {
-		return nil, err
-	}
 	declared, err := b.declared(sending)
 	if err != nil {
 		return nil, err
@@ -77,12 +74,7 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 			outcomes[i] = object.ErrBusy
 		default:
 			changes[i].hold.Store(&hold)
-			if b.keepsFiles.Load() {
-				outcomes[i] = changes[i].endEarlier(sending)
-			}
-			if outcomes[i] == nil {
-				_, outcomes[i] = changes[i].run(sending)
-			}
+			_, outcomes[i] = changes[i].run(sending)
 			if statusOf(outcomes[i]) == 0 {
 				return outcomes[i]
 			}

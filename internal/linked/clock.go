@@ -15,8 +15,6 @@ const readingLife = 10 * time.Second
 // clock follows a bucket's time by the dates of its answers. It is never ahead of the bucket, and up to a second behind.
 type clock struct {
 	last atomic.Pointer[clockReading]
-	// expired is when a signature last ended under a body that could not be sent again.
-	expired atomic.Pointer[time.Time]
 }
 
 type clockReading struct{ theirs, ours time.Time }
@@ -37,13 +35,6 @@ func (c *clock) now() time.Time {
 		return time.Now()
 	}
 	return last.theirs.Add(time.Since(last.ours))
-}
-
-// expiredLately suggests a proxy that takes a whole upload before it shows the signature to the bucket.
-// A slow upload would never get through it with a signature that ends soon.
-func (c *clock) expiredLately() bool {
-	when := c.expired.Load()
-	return when != nil && time.Since(*when) < maxSkew
 }
 
 // dateFor is the date to sign a request with. One that is to expire is dated so far back that it will soon be too

@@ -33,7 +33,7 @@ func (c pausingConn) Write(p []byte) (int, error) {
 
 func TestAGatewayThatIsPausedJustBeforeItsLastWriteTakesThatBack(t *testing.T) {
 	var stored, lapsed atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(withETag(func(_ http.ResponseWriter, r *http.Request) {
 		if _, err := io.Copy(io.Discard, r.Body); err == nil && r.Method == http.MethodPut {
 			stored.Add(1)
 		}

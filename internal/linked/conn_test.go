@@ -22,7 +22,7 @@ import (
 // The other tests of links are in package s3api, and use plain HTTP.
 func TestConnectionsAreGuardedBeneathTLS(t *testing.T) {
 	var deletes atomic.Int64
-	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewTLSServer(withETag(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodDelete {
 			deletes.Add(1)
 		}
@@ -56,7 +56,7 @@ func (c queueingConn) Write(p []byte) (int, error) {
 func TestAChangeThatIsAbandonedWhileItWaitsForTheCoresIsNotCompleted(t *testing.T) {
 	const size = 30_000
 	var stored, abandoned atomic.Bool
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(withETag(func(_ http.ResponseWriter, r *http.Request) {
 		if n, _ := io.Copy(io.Discard, r.Body); n == size {
 			stored.Store(true)
 		}
@@ -79,7 +79,7 @@ func TestAChangeThatIsAbandonedWhileItWaitsForTheCoresIsNotCompleted(t *testing.
 
 func TestABodyThatFailsIsBrokenOffWithoutTLSsFarewell(t *testing.T) {
 	begun, ended := make(chan struct{}), make(chan error, 1)
-	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewTLSServer(withETag(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
 			conn, _, _ := http.NewResponseController(w).Hijack()
 			defer conn.Close()
@@ -118,7 +118,7 @@ func (c resetConn) Write(p []byte) (int, error) {
 func TestARefusalIsHeardThoughTheBucketHangsUpOnTheBody(t *testing.T) {
 	reset, failed := context.WithCancel(t.Context())
 	defer failed()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(withETag(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
 			conn, _, _ := http.NewResponseController(w).Hijack()
 			defer conn.Close()
@@ -143,10 +143,18 @@ func TestARefusalIsHeardThoughTheBucketHangsUpOnTheBody(t *testing.T) {
 	}
 }
 
+// withETag has a bucket show an object under every key, for a change's condition to name.
+func withETag(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"1"`)
+		serve(w, r)
+	}
+}
+
 // linkTo returns an open link to the bucket "refs" at an endpoint.
 func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, string) (net.Conn, error), trust *tls.Config) *Bucket {
 	set, err := New(t.Context(), Config{
-		Links:  []Link{{Bucket: "refs", Endpoint: endpoint, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}},
+		Links:  []Link{{Bucket: "refs", Endpoint: endpoint, AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}, IsS3: true}},
 		Region: "us-east-1", Dial: dial, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		Note:        func(context.Context, string) (string, error) { return "", nil },
 		SetNote:     func(context.Context, string, string) error { return nil },
@@ -180,4 +188,18 @@ func patientClient() Client { return clientThat(func() bool { return false }) }
 
 func bodyOf(from io.Reader, size int64) Body {
 	return Body{Reader: from, Size: size, Vouch: func() (string, error) { return "", nil }, Digest: func() string { return "" }}
+}
+
+// Otherwise a link without an endpoint, which counts as AWS's own, could lead anywhere.
+func TestALinkTakesNoEndpointFromTheEnvironment(t *testing.T) {
+	for _, name := range []string{"AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"} {
+		t.Setenv(name, "http://127.0.0.1:1")
+	}
+	set, err := New(t.Context(), Config{Region: "eu-west-1", Links: []Link{{Bucket: "refs", Users: []string{"ada"}, IsS3: true}}}) // it contacts nobody
+	if err != nil {
+		t.Fatal(err)
+	}
+	if root := set.Find("refs").root.String(); root != "https://refs.s3.eu-west-1.amazonaws.com" {
+		t.Errorf("the link leads to %s", root)
+	}
 }

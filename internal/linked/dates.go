@@ -6,8 +6,7 @@ package linked
 // was told the first one's date, and sends it in If-Unmodified-Since, would get the second. So a read that
 // finds a version whose second is still running waits for that to end, and asks again:
 //
-//   - If the key now has a later date, no version can have the first one's again, and that is served if its ETag is proven (label.go).
-//     If not, the read begins once more, with the later version.
+//   - If the key now has a later date, no version can have the first one's again, and that is served.
 //   - Otherwise the new answer is served. It is of the last version that will ever have its date.
 //
 // See journal/bugs/linked-unmodified-since.md.
@@ -30,39 +29,18 @@ const (
 
 // AskDated is Ask for a GET or a HEAD of an object, whose date a client will be told.
 func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error) {
-	answer, err := b.askForBytes(ctx, r)
-	for _, limit := range []int64{smallObject, b.hashable()} { // a larger object is hashed only once its key has proved busy
-		if err != nil || !b.Unsealed(r.Key, answer.Header) {
-			return answer, err
-		}
-		var settled bool
-		answer, settled, err = b.askAfterSecond(ctx, r, answer, limit)
-		if settled {
-			return answer, err
-		}
-	}
-	if err == nil && b.Unsealed(r.Key, answer.Header) {
-		answer.Body.Close()
-		return nil, errRestless
-	}
-	return answer, err
-}
-
-// askAfterSecond waits for the second of an answer to end. Unless that settles the read, it returns the next answer to go on with.
-func (b *Bucket) askAfterSecond(ctx context.Context, r Request, first *http.Response, limit int64) (_ *http.Response, settled bool, err error) {
-	first, proven, err := b.checkLabel(ctx, r, first, limit)
-	if err != nil {
-		return nil, true, err
+	first, err := b.Ask(ctx, r)
+	if err != nil || !b.Unsealed(r.Key, first.Header) {
+		return first, err
 	}
 	sleep.For(ctx, b.restOfSecond(first.Header))
 	second, err := b.Ask(ctx, r)
-	movedOn := err == nil && dateOf(second.Header).After(dateOf(first.Header))
-	if movedOn && proven {
+	if err == nil && dateOf(second.Header).After(dateOf(first.Header)) {
 		second.Body.Close()
-		return first, true, nil
+		return first, nil
 	}
 	first.Body.Close()
-	return second, !movedOn, err
+	return second, err
 }
 
 // DateOfWritten returns a date for the version that a request has just written, which no later version has. That is the

@@ -51,12 +51,6 @@ func TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas(t *testing.T)
 
 // The file is rewritten in place half a second after it was first seen, which changes none of its marks.
 func TestAFileThatIsDatedByASlowClockIsNotTakenForSettled(t *testing.T) {
-	for _, server := range []string{"VERSITYGW", "nginx", ""} {
-		t.Run(server, func(t *testing.T) { readFromASlowClock(t, server) })
-	}
-}
-
-func readFromASlowClock(t *testing.T, server string) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now().UTC()
 		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
@@ -68,9 +62,15 @@ func readFromASlowClock(t *testing.T, server string) {
 			if time.Since(start) >= time.Second/2 {
 				text = "later"
 			}
-			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nServer: %s\r\nDate: %s\r\nLast-Modified: %s\r\nETag: same\r\nContent-Length: 5\r\nConnection: close\r\n\r\n%s",
-				server, time.Now().UTC().Format(http.TimeFormat), start.Add(-time.Minute).Format(http.TimeFormat), text)
+			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: same\r\nContent-Length: 5\r\nConnection: close\r\n\r\n%s",
+				time.Now().UTC().Format(http.TimeFormat), start.Add(-time.Minute).Format(http.TimeFormat), text)
 		}), nil)
+		b.onS3 = false
+		b.ImmutablePrefixes = []string{""}
+		keepNotes(b)
+		if err := b.declare(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 		b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
 		found, err := b.Lookup(t.Context(), "k")
 		if err != nil {

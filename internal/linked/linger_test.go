@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
@@ -25,7 +24,7 @@ const mostRenewal = 11 * time.Second
 
 // renewalOf makes a change on a server that leaves it to serve, and answers all else. The client hangs up after a while.
 // It returns for how long the change's lock was renewed.
-func renewalOf(t *testing.T, server string, serve func(net.Conn), clientWaits time.Duration, change func(context.Context, *Bucket, Client) error) (time.Duration, error) {
+func renewalOf(t *testing.T, serve func(net.Conn), clientWaits time.Duration, change func(context.Context, *Bucket, Client) error) (time.Duration, error) {
 	b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
 		defer conn.Close()
 		r, err := http.ReadRequest(bufio.NewReader(conn))
@@ -37,7 +36,7 @@ func renewalOf(t *testing.T, server string, serve func(net.Conn), clientWaits ti
 			serve(conn)
 			return
 		}
-		fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nServer: %s\r\nContent-Length: 4\r\nConnection: close\r\n\r\n<a/>", server)
+		fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 4\r\nConnection: close\r\n\r\n<a/>")
 	}), nil)
 	start := time.Now()
 	var renewed atomic.Int64
@@ -70,7 +69,7 @@ func TestAnUnansweredChangeLocksItsKeyForAMinuteAtMostAfterItsClientHasLeft(t *t
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				if renewed, _ := renewalOf(t, "AmazonS3", neverAnswer, time.Second, change); renewed > time.Second+mostRenewal {
+				if renewed, _ := renewalOf(t, neverAnswer, time.Second, change); renewed > time.Second+mostRenewal {
 					t.Errorf("the lock was renewed for %v", renewed)
 				}
 			})
@@ -80,7 +79,7 @@ func TestAnUnansweredChangeLocksItsKeyForAMinuteAtMostAfterItsClientHasLeft(t *t
 
 func TestTheRivalsOfAChangeWhoseClientHasJustLeftStillWaitForItsAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		renewed, err := renewalOf(t, "AmazonS3", func(conn net.Conn) {
+		renewed, err := renewalOf(t, func(conn net.Conn) {
 			time.Sleep(4 * time.Second)
 			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 		}, time.Second, putAndBatch["put"])
@@ -92,7 +91,7 @@ func TestTheRivalsOfAChangeWhoseClientHasJustLeftStillWaitForItsAnswer(t *testin
 
 func TestACompleteThatS3NeverBeginsToAnswerIsGivenUpLikeAnyChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		renewed, err := renewalOf(t, "AmazonS3", neverAnswer, time.Hour, complete)
+		renewed, err := renewalOf(t, neverAnswer, time.Hour, complete)
 		if !errors.Is(err, object.ErrBusy) || renewed > 30*time.Second {
 			t.Errorf("got %v after %v", err, renewed)
 		}
@@ -102,35 +101,16 @@ func TestACompleteThatS3NeverBeginsToAnswerIsGivenUpLikeAnyChange(t *testing.T) 
 // Or its object could appear after a later change.
 func TestACompleteThatMayBeAtWorkKeepsItsLockWithoutItsClient(t *testing.T) {
 	const joinTakes = 2 * time.Minute
-	for server, space := range map[string]string{"AmazonS3": " ", "VERSITYGW": ""} {
-		t.Run(server, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				renewed, err := renewalOf(t, server, func(conn net.Conn) {
-					answer := bufio.NewWriter(conn)
-					defer answer.Flush()
-					answer.WriteString("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n")
-					for start := time.Now(); time.Since(start) < joinTakes && sleep.For(t.Context(), 10*time.Second); {
-						if space != "" {
-							answer.WriteString(space)
-							answer.Flush()
-						}
-					}
-					answer.WriteString("<a/>")
-				}, time.Second, complete)
-				if err != nil || renewed < joinTakes-time.Second {
-					t.Errorf("got %v, and the lock was renewed for %v", err, renewed)
-				}
-			})
-		})
-	}
-}
-
-func TestALostCompleteLocksItsKeyForAMinuteAtMostOnAServerThatMayJoinInSilence(t *testing.T) {
-	var late error
 	synctest.Test(t, func(t *testing.T) {
-		if renewed, _ := renewalOf(t, "VERSITYGW", neverAnswer, time.Second, complete); renewed > time.Second+mostRenewal {
-			late = fmt.Errorf("the lock was renewed for %v", renewed)
+		renewed, err := renewalOf(t, func(conn net.Conn) {
+			fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n")
+			for start := time.Now(); time.Since(start) < joinTakes && sleep.For(t.Context(), 10*time.Second); {
+				fmt.Fprint(conn, " ")
+			}
+			fmt.Fprint(conn, "<a/>")
+		}, time.Second, complete)
+		if err != nil || renewed < joinTakes-time.Second {
+			t.Errorf("got %v, and the lock was renewed for %v", err, renewed)
 		}
 	})
-	knownissue.Expect(t, "bugs/linked-lost-complete-locks-for-minutes.md", late)
 }

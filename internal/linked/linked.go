@@ -2,6 +2,7 @@
 // the truth: Mayfly keeps no record of what it holds.
 //
 // It guarantees that:
+//   - only S3 itself is written to, or read where objects may change (server.go);
 //   - a read is never stale. Each one asks the bucket what its key holds now, and fails if the
 //     bucket does not answer. Only a key under an immutable prefix is spared that (object.go);
 //   - a read never mixes versions. Memory holds an object under an id that is derived from all
@@ -11,7 +12,7 @@
 //     for all of it, so a wrong body never becomes an object (upload.go);
 //   - a change that failed undoes no later one (order.go), and nothing more of it is sent once it has been given up (conn.go);
 //   - no key or parameter reaches outside its bucket, or changes an immutable object, however it is spelt (paths.go);
-//   - no object is changed unless a client asked for it, and nothing else but for a passing mark (mark.go). The collector has no way into this package;
+//   - no object is changed unless a client asked for it. The collector has no way into this package;
 //   - a bucket is used only once it is known not to be Mayfly's own (vet.go);
 //   - no answer that is passed on tells a client of the link's credentials (send.go).
 //
@@ -56,10 +57,9 @@ type Link struct {
 	Bucket   string `json:"bucket"`
 	Endpoint string `json:"endpoint,omitempty"` // empty means AWS itself
 	Region   string `json:"region,omitempty"`   // empty means the gateway's
-	// Moves counts how often the link has been pointed at other data. See moves.go.
-	Moves uint `json:"moves,omitempty"`
-	// ManyAddresses says that only Moves tells of a move, whatever addresses the gateways have. See address.go.
-	ManyAddresses bool `json:"many_addresses,omitempty"`
+	// IsS3 is the operator's word that the endpoint leads to Amazon S3, where the gateway cannot verify that. It allows
+	// users, and objects that change. It is off by default because on any other server those can lose data. See server.go.
+	IsS3 bool `json:"is_s3,omitempty"`
 
 	// Without a key, credentials are found as every AWS program finds them, in Profile if it is given.
 	AccessKey string `json:"access_key,omitempty"`
@@ -94,8 +94,6 @@ func (l Link) check() error {
 		return errors.New("give an access_key and a secret_key, or a profile, or none of them")
 	case len(l.Users)+len(l.Readers) == 0:
 		return errors.New("it has no users and no readers")
-	case l.Moves > maxMoves:
-		return fmt.Errorf("its moves are over %d", maxMoves)
 	}
 	return nil
 }
@@ -122,8 +120,6 @@ type Config struct {
 	Pace func(ctx context.Context, bytes int64)
 	// AskOthers returns what Set.Origin returns on any other gateway.
 	AskOthers func(ctx context.Context, content stripe.ContentID) string
-	// AskWitnesses reports whether Set.Sees is true on any gateway.
-	AskWitnesses func(ctx context.Context, s Sight) bool
 	// InMemory reports whether a stripe can be read without the bucket.
 	InMemory func(ctx context.Context, s stripe.Stripe) bool
 	// Join is keylock.Join.
@@ -150,6 +146,7 @@ type Set struct {
 type Bucket struct {
 	Link
 	set         *Set
+	onS3        bool    // see server.go
 	root        url.URL // of the bucket itself
 	credentials aws.CredentialsProvider
 	signer      *v4.Signer
@@ -159,19 +156,10 @@ type Bucket struct {
 	spares      chan struct{}               // has a value for each spare GET
 	batches     *semaphore.Weighted         // of keys. See batch.go
 	remembered  *lru.Cache[string, *Object] // by key, and only under immutable prefixes
-	// earlierMisses are those of changes whose bodies could not be sent again, by key. The client's next try goes on from there.
-	earlierMisses *lru.Cache[string, misses]
 
 	declaration atomic.Pointer[declaration] // see prefixes.go
-	moved       atomic.Bool                 // see moves.go
-
-	// See address.go.
-	own         atomic.Pointer[address] // set once, before the link is opened
-	apart       atomic.Bool
-	comparisons *rate.Limiter
 
 	// See young.go.
-	keepsFiles atomic.Bool
 	knownSince *lru.Cache[string, time.Time] // by date and key
 
 	// See turn.go.
@@ -207,6 +195,10 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	if s.Find(l.Bucket) != nil {
 		return nil, errors.New("it is listed twice")
 	}
+	onS3, err := l.checkServer()
+	if err != nil {
+		return nil, err
+	}
 	l.Region = cmp.Or(l.Region, s.config.Region)
 	place := s3.EndpointParameters{Bucket: &l.Bucket, Region: &l.Region}
 	if l.Endpoint != "" {
@@ -217,7 +209,7 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := s.bucketAt(l, endpoint.URI)
+	b := s.bucketAt(l, endpoint.URI, onS3)
 	if l.AccessKey != "" {
 		return b, nil
 	}
@@ -226,17 +218,15 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	return b, err
 }
 
-func (s *Set) bucketAt(l Link, root url.URL) *Bucket {
+func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 	remembered, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
-	earlierMisses, _ := lru.New[string, misses](keysWithMisses)
 	b := &Bucket{
-		Link: l, set: s, root: root, transport: newTransport(s.config.Dial), remembered: remembered, earlierMisses: earlierMisses,
+		Link: l, set: s, root: root, transport: newTransport(s.config.Dial), remembered: remembered, onS3: onS3,
 		vetted: make(chan struct{}), failed: make(chan struct{}, 1), spares: make(chan struct{}, maxSpares),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
-		batches:     semaphore.NewWeighted(lockedAtOnce),
-		comparisons: rate.NewLimiter(rate.Every(comparisonGap), firstComparisons),
+		batches: semaphore.NewWeighted(lockedAtOnce),
 	}
 	b.declaration.Store(new(declaration))
 	b.heard.Store(new(time.Time))

@@ -1,7 +1,6 @@
 package linked
 
 import (
-	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -11,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,6 +50,7 @@ type Object struct {
 // may return what the key held earlier, but never that it was absent.
 func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 	var lastsUnder *declaration
+	var complete string // the note of one that may be at work. It is read first, since that may end during the HEAD
 	if b.covers(key) {
 		now, err := b.declared(ctx)
 		if err != nil {
@@ -58,10 +59,14 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		if known, ok := b.remembered.Get(key); ok && known.under.ID == now.ID {
 			return known, nil
 		}
-		if b.mayRemember(ctx, now, key) {
+		if b.lastsUnder(now, key) {
 			lastsUnder = now
+			if complete, err = b.set.config.Note(ctx, b.completeNote(key)); err != nil {
+				return nil, err
+			}
 		}
 	}
+	asked := time.Now()
 	answer, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
 	if statusOf(err) == http.StatusNotFound {
 		return nil, object.ErrNoSuchKey
@@ -74,7 +79,8 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		return nil, b.unavailable(errors.New("it gives no size"))
 	}
 	found := b.describe(key, answer.Header, answer.ContentLength)
-	if lastsUnder != nil && !found.Young {
+	settled := !found.Young && asked.After(b.settlesAt(found.origin))
+	if lastsUnder != nil && settled && !mayBeReplaced(complete, found.Version.ETag) {
 		found.under = lastsUnder
 		b.remembered.Add(found.Version.Key, found)
 	}
@@ -94,7 +100,7 @@ func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 	if size > 0 {
 		v.Blobs = []stripe.Blob{stripe.LinkedBlob(v.Content, size, o.Shape)}
 	}
-	return &Object{Version: v, Header: h, Origin: encoded, Young: b.isYoung(key, h), MaybeYoung: b.doubtTime(o) > 0, origin: o}
+	return &Object{Version: v, Header: h, Origin: encoded, Young: b.isYoung(key, h), MaybeYoung: time.Now().Before(b.settlesAt(o)), origin: o}
 }
 
 // checksumOf picks the first by name, so that every gateway derives the same id if there are several.
@@ -109,10 +115,7 @@ func checksumOf(h http.Header) (sum object.Checksum) {
 	return sum
 }
 
-// NoETag stands for the ETag of a file that has none. It is stored, in notes of what an upload copied.
-const NoETag = "(none)"
-
-// ETag returns that of the key which a change is for, or NoETag, or "" if the bucket shows no object.
+// ETag returns that of the key which a change is for, or "" if the bucket shows no object.
 func (b *Bucket) ETag(ctx context.Context, change Request) (string, error) {
 	if err := b.admitChange(ctx, change); err != nil {
 		return "", err
@@ -125,7 +128,7 @@ func (b *Bucket) ETag(ctx context.Context, change Request) (string, error) {
 		return "", err
 	}
 	defer answer.Body.Close()
-	return cmp.Or(answer.Header.Get("ETag"), NoETag), nil
+	return answer.Header.Get("ETag"), nil
 }
 
 // Tags returns an object's tags as they are now.
@@ -145,7 +148,7 @@ func (b *Bucket) Tags(ctx context.Context, key string) (map[string]string, error
 // If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
 func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
 	var upload struct{ ChecksumAlgorithm string }
-	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(object.MaxParts - 1)}} // see hasParts
+	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(object.MaxParts - 1)}} // no parts are wanted
 	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: query}, &upload)
 	if statusOf(err) != 0 {
 		return "", nil

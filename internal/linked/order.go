@@ -12,8 +12,10 @@ package linked
 //     until 30 s after anything can have been sent, and other changes of that key get SlowDown.
 //  2. A signature that ends within those 30 s. A request that has not begun by then never will. One
 //     that has begun, and whose sender is silent, is ended by S3 after 20 s.
-//  3. A condition (pin.go): the key must still have the ETag that it had, or still be absent. That is for a server
-//     which waits longer than the lock lasts. It cannot see that a key has changed, and has changed back.
+//  3. A condition (pin.go): the key must still have the ETag that it had, or still be absent. That is a second
+//     guard, and the only one against programs that write directly. It cannot see that a key has changed, and has changed back.
+//
+// None of the three is ever left out. If the bucket objects to one, the change fails.
 //
 // The condition is ours, so the client must not hear that it failed. The change is then sent again under
 // the lock, from a copy of its body. See journal/bugs/linked-late-write.md.
@@ -62,25 +64,13 @@ type change struct {
 	// latest is its latest request.
 	latest atomic.Pointer[exchange]
 	// spent is how long it took until the body was first asked for.
-	spent time.Duration
-	limit *limit
-	// unconditional is set once the bucket has said that it does not know conditions.
-	unconditional bool
-	inDoubt       bool // a request may yet take effect
-	// tooOld counts the tries whose signature had ended. Once is bad luck, and twice is the server's way.
-	tooOld int
-	misses misses
+	spent   time.Duration
+	limit   *limit
+	inDoubt bool // a request may yet take effect
+	tooOld  bool // a try's signature had ended
 
-	// These are for a server that keeps files. See pin.go and join.go.
-	before       marks  // of what the key held when its turn came
-	plainFile    marks  // of a file that the last try's If-Match took for absent
-	notedJoin    string // this Complete's note, once it has been made
-	repeatedJoin string // the note that an earlier try at it had left
-	foundParts   bool   // see receipt.go
-	// See snapshot.go.
-	replacedSize    int64 // of the file that this try's condition names
-	replacesVersion bool  // that file has a version id
-	notedSnapshot   string
+	// note is a Complete's, once it has been made in place of earlierNote. See prefixes.go.
+	note, earlierNote string
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -98,9 +88,6 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	defer detach()
 
 	c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}
-	if err := c.dropPadding(); err != nil {
-		return nil, err
-	}
 	c.enter = sync.OnceValues(func() (string, error) {
 		defer detach()
 		trailer, err := body.Vouch()
@@ -118,16 +105,14 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	})
 	defer c.unlock()
 	answer, err := c.run(sending)
-	if c.hold.Load() != nil {
-		c.forgetJoin(sending, err)
-	}
-	if err == nil && r.aborts() && b.keepsFiles.Load() {
-		c.voidReceipt(sending)
-	}
+	c.forgetComplete(sending, err)
 	return answer, err
 }
 
 func (b *Bucket) admitChange(ctx context.Context, r Request) error {
+	if !b.onS3 {
+		return errReadOnly
+	}
 	if b.frozen(r.Key) {
 		return errFrozen
 	}
@@ -168,13 +153,11 @@ func (b *Bucket) ending(r Request, method string) string {
 }
 
 // effect is the same only for changes that leave the same behind. So a client's second try need not wait for
-// its first to lapse. A Complete has none: versitygw acknowledges a second one while the first is still at work.
+// its first to lapse. A Complete has none, since its repeat could be answered while the first is still at work.
 func (c *change) effect() string {
 	r := c.request
 	switch {
 	case r.completes():
-		return ""
-	case c.keepsFiles.Load() && c.replacesVersion && c.replacedSize >= largeFile: // it would meet the other's snapshot
 		return ""
 	case r.replaces() && r.Method == http.MethodDelete:
 		return deletes
@@ -209,58 +192,18 @@ func (c *change) lock(ctx context.Context) error {
 }
 
 // mayBeJoining reports whether the bucket may be at work on a Complete, which can take longer than a lock takes to lapse.
-// S3 begins its answer before it joins the parts, and other servers may say nothing.
+// S3 begins its answer before it joins the parts.
 func (c *change) mayBeJoining() bool {
 	x := c.latest.Load()
-	return c.request.completes() && (c.keepsFiles.Load() || x != nil && x.answering.Load())
+	return c.request.completes() && x != nil && x.answering.Load()
 }
 
-// prepareKey is Client.Check with what a change of a key needs before it, most of all on a server that keeps files.
+// prepareKey is Client.Check with what a change of a key needs before it.
 func (c *change) prepareKey(ctx context.Context) error {
-	if err := c.CheckPlace(ctx); err != nil {
-		return err
-	}
 	if err := c.checkDeclared(ctx, c.request.Key); err != nil {
 		return err
 	}
-	var err error
-	if c.keepsFiles.Load() {
-		err = c.prepareFile(ctx)
-	} else if c.request.completes() {
-		err = c.noteOwnJoin(ctx)
-	}
-	if err == nil {
-		err = c.client.Check()
-	}
-	if err != nil {
-		c.forgetJoin(ctx, err)
-	}
-	return err
-}
-
-func (c *change) prepareFile(ctx context.Context) error {
-	err := c.endEarlier(ctx)
-	if err == nil {
-		err = c.judgePresence(ctx)
-	}
-	if err == nil && c.request.completes() {
-		err = c.noteJoin(ctx)
-	}
-	if err == nil && c.request.completes() {
-		err = c.leaveReceipt(ctx)
-	}
-	return err
-}
-
-// endEarlier fails unless no change that has outlasted its lock can take effect. It is for a server that keeps files.
-func (c *change) endEarlier(ctx context.Context) error {
-	if err := c.checkSnapshot(ctx); err != nil {
-		return err
-	}
-	if err := c.checkQueue(ctx); err != nil {
-		return err
-	}
-	return c.endJoin(ctx)
+	return c.client.Check()
 }
 
 func (c *change) unlock() {
@@ -287,22 +230,12 @@ func (c *change) mustStop() bool {
 func (c *change) run(ctx context.Context) (*http.Response, error) {
 	c.kept = keep(c.set.config.Spool, cmp.Or(c.set.config.MaxKept, maxKept), c.body, c.request.replaces())
 	defer c.kept.close()
-	sharesMisses := !c.wantsAbsence() // that condition never gives way, and its misses must cost no other change its own
-	if sharesMisses {
-		c.misses, _ = c.earlierMisses.Peek(c.request.Key)
-	}
 	for range maxSends {
 		answer, err := c.try(ctx)
-		if err == nil && c.request.replaces() {
-			c.earlierMisses.Remove(c.request.Key)
-		}
 		if err != errOvertaken {
 			return answer, err
 		}
 		if err := c.kept.rewind(); err != nil {
-			if sharesMisses {
-				c.earlierMisses.Add(strings.Clone(c.request.Key), c.misses)
-			}
 			return nil, err
 		}
 		if !c.kept.whole() { // the rest has yet to come, so it is too early for the lock
@@ -331,7 +264,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		return nil, err
 	}
 	c.spent = cmp.Or(c.spent, time.Since(c.client.Since))
-	r.expires = c.tooOld < 2 && (c.kept.whole() || !c.clock.expiredLately()) // a proxy may date the answers wrongly
+	r.expires = true
 	body := c.body
 	body.Reader = &excusing{Reader: c.kept, limit: c.limit}
 	body.Vouch = sync.OnceValues(func() (string, error) {
@@ -339,41 +272,18 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		if err != nil {
 			return "", err
 		}
-		return trailer, c.noteSnapshot(ctx, pinned)
+		return trailer, c.noteComplete(ctx, r.Header)
 	})
-	patience := slowStall
-	if r.completes() && c.keepsFiles.Load() {
-		patience = joinStall
-	}
-	x := c.newChange(ctx, c.mustStop, patience)
+	x := c.newChange(ctx, c.mustStop)
 	c.latest.Store(x)
 	answer, err := x.change(r, body)
 	c.inDoubt = x.inDoubt()
-	if !c.inDoubt || x.refusal.Code == "InternalError" { // the server says so itself, as when its disk is full
-		c.forgetSnapshot(ctx)
-	}
-	switch status := statusOf(err); {
-	case pinned && status == http.StatusNotImplemented:
-		c.unconditional = true
+	switch {
+	case x.refusal.Code == "RequestTimeTooSkewed" && !c.tooOld: // once is bad luck, and twice is a fault of the link
+		c.tooOld = true
 		return nil, errOvertaken
-	case r.expires && x.refusal.Code == "RequestTimeTooSkewed":
-		c.tooOld++
-		if !c.kept.whole() {
-			c.clock.expired.Store(new(time.Now()))
-		}
+	case pinned && (x.cutOff() || c.lostRace(err)):
 		return nil, errOvertaken
-	case err != nil && c.mayHaveMissedFile(x):
-		return nil, c.judgeMissedFile(ctx, err)
-	case pinned && x.cutOff(): // a broken connection is no reason to give up a condition
-		return nil, errOvertaken
-	case pinned && failsCondition(err) && c.wantsAbsence() && c.exists(ctx): // it is the client's own that has failed
-	case pinned && failsCondition(err):
-		c.misses.count++
-		return nil, errOvertaken
-	case err == nil && c.notedJoin != "" && c.keepsFiles.Load():
-		if err := c.confirmJoined(ctx, answer); err != nil {
-			return nil, err
-		}
 	}
 	return answer, err
 }

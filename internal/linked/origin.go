@@ -187,9 +187,8 @@ func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, firs
 	header := http.Header{"Range": {"bytes=" + bytes}}
 	if o.ETag != "" {
 		header.Set("If-Match", o.ETag)
-		askForProof(header, o.ETag)
 	}
-	answer, err := b.askForBytes(ctx, Request{Method: http.MethodGet, Key: o.Key, Query: query, Header: header})
+	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Query: query, Header: header})
 	if statusOf(err) != 0 {
 		return nil, fmt.Errorf("%w: %v", object.ErrChanged, err)
 	}

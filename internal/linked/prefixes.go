@@ -4,23 +4,32 @@ package linked
 //
 // A gateway that starts declares its prefixes in the catalog, in place of any others. A key is changed only if neither
 // its gateway's file nor that declaration freezes it. An object is remembered only if both do, and only while the same
-// declaration stands. See journal/bugs/linked-prefixes-differ-in-a-rollout.md.
+// declaration stands. A change that was admitted before the declaration may still be on its way, so nothing is remembered
+// for handoverTime. Only a Complete can take longer. So one that would replace an object leaves a note of that object's
+// ETag until its outcome is known, and a version with that ETag is not remembered.
+// See journal/bugs/linked-prefixes-differ-in-a-rollout.md.
 
 import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
-// handoverTime outlasts a change that was admitted before a declaration, and its lock. Any that may take longer has a note by then.
-const handoverTime = joinStall + time.Minute
+const (
+	// handoverTime is ample for a change that was admitted before a declaration, and for its lock.
+	handoverTime = 6 * time.Minute
+	// forgetTime outlasts an election.
+	forgetTime = 5 * time.Second
+)
 
 var errFrozen = Refusal{http.StatusForbidden, "AccessDenied", "The key is under an immutable prefix, which cannot be changed through Mayfly."}
 
@@ -94,14 +103,51 @@ func (b *Bucket) lastsUnder(d *declaration, key string) bool {
 	return b.covers(key) && d.link().covers(key) && (!d.replaces || time.Since(d.seen) > handoverTime)
 }
 
-// mayRemember is lastsUnder, unless a join or a snapshot may still be at work on the key. Those can outlast
-// any lock, and a join may be older than the first declaration.
-func (b *Bucket) mayRemember(ctx context.Context, d *declaration, key string) bool {
-	noted := func(name string) bool {
-		text, err := b.set.config.Note(ctx, name)
-		return err != nil || text != ""
+// completeNote names the note of a key's latest Complete. That is noteStart, the ETags of its If-Match, and a
+// random text, so that the late removal of one try's note leaves that of the next.
+func (b *Bucket) completeNote(key string) string { return "joining\x00" + b.keyName(Request{Key: key}) }
+
+const noteStart = "if-match "
+
+// mayBeReplaced reports whether the Complete of a note could still replace a version. An earlier release's note does not say.
+func mayBeReplaced(note, etag string) bool {
+	return note != "" && (!strings.HasPrefix(note, noteStart) || strings.Contains(note, etag))
+}
+
+// noteComplete comes under the key's lock, before a Complete is sent with those conditions.
+func (c *change) noteComplete(ctx context.Context, conditions http.Header) error {
+	if !c.request.completes() || conditions.Get("If-None-Match") == object.Any {
+		return nil
 	}
-	return b.lastsUnder(d, key) && !noted(b.joinNoteOf(Request{Key: key})) && !(d.replaces && noted(b.snapshotNote(key)))
+	name := c.completeNote(c.request.Key)
+	old, err := c.set.config.Note(ctx, name)
+	if err != nil {
+		return err
+	}
+	if c.note == "" {
+		c.earlierNote = old
+	}
+	c.note = noteStart + strings.Join(conditions.Values("If-Match"), ",") + " " + rand.Text()
+	err = c.set.config.ReplaceNote(ctx, name, old, c.note)
+	if errors.Is(err, object.ErrPreconditionFailed) { // this change has lost its lock, as in a pause
+		return fmt.Errorf("%w: another Complete of this key is under way", object.ErrBusy)
+	}
+	return err
+}
+
+// forgetComplete removes the note of a Complete whose outcome is known. One that has failed puts the earlier note back.
+// One that has succeeded need not, since it has broken the condition of any earlier Complete.
+func (c *change) forgetComplete(ctx context.Context, outcome error) {
+	if c.note == "" || c.inDoubt {
+		return
+	}
+	var left string
+	if outcome != nil {
+		left = c.earlierNote
+	}
+	ctx, cancel := context.WithTimeout(ctx, forgetTime)
+	defer cancel()
+	_ = c.set.config.ReplaceNote(ctx, c.completeNote(c.request.Key), c.note, left) // a note that stays costs reads a HEAD, at worst
 }
 
 // lasting goes by the declaration that was read last. Lookup reads it for each key that this gateway's file covers.

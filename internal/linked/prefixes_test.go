@@ -8,49 +8,86 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
-// A Complete was admitted before the prefix was declared, and makes its object much later.
-func TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork(t *testing.T) {
-	for server, takes := range map[string]time.Duration{"AmazonS3": joinStall, "VERSITYGW": time.Hour} {
-		t.Run(server, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				start := time.Now()
-				joined := func() bool { return time.Since(start) >= takes }
-				b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
-					defer conn.Close()
-					if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
-						fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nServer: %s\r\nETag: %v\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", server, joined())
-					}
-				}), nil)
-				b.ImmutablePrefixes = []string{"ref/"}
-				b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
-				b.set.config.Note = func(_ context.Context, name string) (string, error) {
-					switch {
-					case strings.HasPrefix(name, "snapshot"):
-					case !strings.HasPrefix(name, "joining"):
-						return `{"id": "1", "prefixes": ["ref/"], "replaces": true}`, nil
-					case server == "VERSITYGW" && !joined():
-						return "upload/ref/k", nil
-					}
-					return "", nil
-				}
-				for ; time.Since(start) <= takes; time.Sleep(time.Minute) {
-					found, err := b.Lookup(t.Context(), "ref/k")
-					if err != nil || found.Version.ETag != fmt.Sprint(joined()) {
-						t.Fatalf("after %v: a stale object, or %v", time.Since(start), err)
-					}
-				}
-			})
-		})
+// keepNotes gives a link a catalog's notes.
+func keepNotes(b *Bucket) {
+	var mu sync.Mutex
+	notes := map[string]string{}
+	b.set.config.Note = func(_ context.Context, name string) (string, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		return notes[name], nil
 	}
+	b.set.config.ReplaceNote = func(_ context.Context, name, old, text string) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if notes[name] != old && notes[name] != text {
+			return object.ErrPreconditionFailed
+		}
+		notes[name] = text
+		if text == "" {
+			delete(notes, name)
+		}
+		return nil
+	}
+	b.set.config.SetNote = func(ctx context.Context, name, text string) error {
+		return b.set.config.ReplaceNote(ctx, name, "", text)
+	}
+}
+
+// A Complete was admitted before the prefix was declared. Its answer is lost, and it makes its object much later.
+func TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork(t *testing.T) {
+	const takes = time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		joined := func() bool { return time.Since(start) >= takes }
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			r, err := http.ReadRequest(bufio.NewReader(conn))
+			if err != nil {
+				return
+			}
+			_, _ = io.Copy(io.Discard, r.Body)
+			status, document := "200 OK", "<a/>"
+			switch upload := r.URL.Query().Get("uploadId"); {
+			case upload == "1" && r.Method == http.MethodPost:
+				status = "502 Bad Gateway"
+			case upload != "": // S3 may not know an upload that it is joining
+				status, document = "404 Not Found", "<Error><Code>NoSuchUpload</Code></Error>"
+			}
+			fmt.Fprintf(conn, "HTTP/1.1 %s\r\nETag: %v\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", status, joined(), len(document), document)
+		}), nil)
+		keepNotes(b)
+		b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+		declared := b.declare(t.Context())
+		lost := complete(t.Context(), b, patientClient())
+		another := Request{Method: http.MethodPost, Key: "k", Query: url.Values{"uploadId": {"unknown"}}}
+		if _, refused := b.Change(t.Context(), another, bodyOf(strings.NewReader("parts"), 5), patientClient()); lost == nil || refused == nil {
+			t.Fatal("a Complete was acknowledged")
+		}
+		b.ImmutablePrefixes = []string{"k"}
+		if err := errors.Join(declared, b.declare(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		for ; time.Since(start) < takes+time.Minute; time.Sleep(time.Minute) {
+			if found, err := b.Lookup(t.Context(), "k"); err != nil || found.Version.ETag != fmt.Sprint(joined()) {
+				t.Fatalf("after %v: a stale object, or %v", time.Since(start), err)
+			}
+		}
+		if !b.remembered.Contains("k") {
+			t.Error("each read of the key still needs the bucket, though the Complete has made its object")
+		}
+	})
 }
 
 func TestAKeyIsNotRememberedWhileACompleteFromBeforeItsPrefixIsAtWork(t *testing.T) {
@@ -66,7 +103,7 @@ func TestAKeyIsNotRememberedWhileACompleteFromBeforeItsPrefixIsAtWork(t *testing
 					return
 				}
 				_, _ = io.Copy(io.Discard, r.Body)
-				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nServer: AmazonS3\r\nETag: %v\r\nConnection: close\r\n", joined())
+				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nETag: %v\r\nConnection: close\r\n", joined())
 				if r.Method != http.MethodPost {
 					fmt.Fprint(conn, "Content-Length: 0\r\n\r\n")
 					return
@@ -98,42 +135,4 @@ func TestAKeyIsNotRememberedWhileACompleteFromBeforeItsPrefixIsAtWork(t *testing
 			}
 		})
 	}
-}
-
-func TestAKeyIsRememberedLongAfterItsCompleteHasLostItsAnswer(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
-			defer conn.Close()
-			r, err := http.ReadRequest(bufio.NewReader(conn))
-			if err != nil {
-				return
-			}
-			_, _ = io.Copy(io.Discard, r.Body)
-			status := "200 OK"
-			if r.Method == http.MethodPost {
-				status = "502 Bad Gateway"
-			} else if r.URL.Query().Has("uploadId") {
-				status = "404 Not Found"
-			}
-			fmt.Fprintf(conn, "HTTP/1.1 %s\r\nServer: AmazonS3\r\nETag: joined\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", status)
-		}), nil)
-		keepNotes(b)
-		b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
-		if complete(t.Context(), b, patientClient()) == nil {
-			t.Fatal("the Complete was acknowledged")
-		}
-		b.ImmutablePrefixes = []string{"k"}
-		declared := b.declare(t.Context())
-		time.Sleep(24 * time.Hour)
-		_, err := b.Lookup(t.Context(), "k")
-		_, otherErr := b.Lookup(t.Context(), "k2")
-		if err := errors.Join(declared, err, otherErr); err != nil || !b.remembered.Contains("k2") {
-			t.Fatalf("not even another key is remembered, or %v", err)
-		}
-		if !b.remembered.Contains("k") {
-			failure = errors.New("each read of the key still needs the bucket")
-		}
-	})
-	knownissue.Expect(t, "bugs/linked-lost-complete-keeps-a-key-unremembered.md", failure)
 }

@@ -39,8 +39,6 @@ const (
 	// completionStall applies once the answer to a POST has begun. A bucket that is joining
 	// the parts of an upload sends only a space now and then.
 	completionStall = 25 * time.Second
-	// joinStall takes the place of slowStall for a Complete on a server that may keep files, and join them in silence.
-	joinStall = 5 * time.Minute
 
 	complaintGap = 10 * time.Second
 	maxErrorBody = 16 << 10
@@ -110,10 +108,13 @@ func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
 	} else if statusOf(why) == 0 {
 		return nil, why
 	}
-	if statusOf(err) != http.StatusNotFound && statusOf(why) != statusOf(err) { // the link may have been let in again
-		return b.ask(ctx, r)
+	switch {
+	case statusOf(err) == http.StatusNotFound:
+		return nil, err
+	case statusOf(why) == statusOf(err):
+		return nil, why
 	}
-	return nil, err
+	return b.ask(ctx, r) // the link may have been let in again
 }
 
 // headBeforeChange is head, but for a 404, which the change itself will explain.
@@ -161,8 +162,7 @@ type exchange struct {
 	end       context.CancelCauseFunc
 	stall     time.Duration
 	watchdog  *time.Timer
-	abandoned func() bool   // see Client.Abandoned
-	patience  time.Duration // of a change, with a bucket that answers other requests
+	abandoned func() bool // see Client.Abandoned
 	// progress counts a change's steps, and its answer.
 	progress atomic.Int64
 
@@ -184,8 +184,8 @@ func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange
 }
 
 // newChange returns an exchange that waits for a slow bucket, but not for a silent one.
-func (b *Bucket) newChange(ctx context.Context, abandoned func() bool, patience time.Duration) *exchange {
-	x := &exchange{Bucket: b, stall: changeStall, abandoned: abandoned, patience: patience}
+func (b *Bucket) newChange(ctx context.Context, abandoned func() bool) *exchange {
+	x := &exchange{Bucket: b, stall: changeStall, abandoned: abandoned}
 	x.ctx, x.end = context.WithCancelCause(ctx)
 	x.watchdog = time.AfterFunc(changeStall, x.outwait)
 	x.watchdog.Stop() // until there is something to send
@@ -200,7 +200,7 @@ func (x *exchange) giveUp() {
 // outwait deals with a change that shows no progress. Sockets hold megabytes of a body, so a slow
 // bucket may be taking it all the while. To give up then would waste what the bucket has taken.
 func (x *exchange) outwait() {
-	deadline := time.Now().Add(x.patience - changeStall)
+	deadline := time.Now().Add(slowStall - changeStall)
 	for seen := x.progress.Load(); x.progress.Load() == seen && x.ctx.Err() == nil; sleep.For(x.ctx, changeStall) {
 		if time.Now().After(deadline) {
 			x.end(errSlow)
@@ -240,9 +240,6 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 	x.noteProgress()
 	x.answering.Store(true)
 	x.heard.Store(new(time.Now()))
-	if mayKeepFiles(answer) {
-		x.keepsFiles.Store(true)
-	}
 	x.clock.note(answer.Header)
 	body := watchedBody{body: answer.Body, exchange: x, stall: readStall}
 	if r.Method == http.MethodPost {

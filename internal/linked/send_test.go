@@ -53,7 +53,7 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 						takes = never
 					}
 					if sleep.For(t.Context(), takes) {
-						_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+						_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 					}
 				}
 				b := linkTo(t, "http://bucket", pipeTo(serve), nil)
@@ -69,7 +69,7 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 	}
 }
 
-// S3 gives up on a body of which nothing comes for 20 s, and some servers say nothing while they join parts.
+// S3 gives up on a body of which nothing comes for 20 s, and sends only a space now and then while it joins parts.
 func TestASlowClientAndASlowCompleteAreWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		serve := func(conn net.Conn) {
@@ -82,10 +82,11 @@ func TestASlowClientAndASlowCompleteAreWaitedFor(t *testing.T) {
 			if r == nil || err != io.EOF {
 				return
 			}
-			if r.Method == http.MethodPost {
-				time.Sleep(time.Minute)
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nConnection: close\r\n\r\n")
+			for start := time.Now(); r.Method == http.MethodPost && time.Since(start) < time.Minute; _, _ = io.WriteString(conn, " ") {
+				time.Sleep(20 * time.Second)
 			}
-			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 4\r\nConnection: close\r\n\r\n<a/>")
+			_, _ = io.WriteString(conn, "<a/>")
 		}
 		b := linkTo(t, "http://bucket", pipeTo(serve), nil)
 		from, client := io.Pipe()
@@ -139,7 +140,7 @@ func hangingBucket(t *testing.T, headTakes time.Duration) (b *Bucket, changes *a
 			changes.Add(1)
 			<-t.Context().Done()
 		}
-		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 	}), nil)
 	b.set.config.Join = func(context.Context, []string, string, func() bool) (Hold, error) { return slowLine{}, nil }
 	return b, changes

@@ -31,15 +31,15 @@ const (
 // ReadAtOnce streams some of an object's bytes from one GET, however young it is.
 // It fails with object.ErrChanged if that may not be the version that was found.
 func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length int64) (io.ReadCloser, error) {
-	body, err := b.readLabelled(ctx, found, first, length)
+	answer, err := b.readRange(ctx, found.origin, nil, first, length)
 	if err != nil {
 		return nil, err
 	}
 	if err := b.Confirm(ctx, found); err != nil {
-		body.Close()
+		answer.Body.Close()
 		return nil, err
 	}
-	return b.resuming(ctx, found.origin, body, first, length), nil
+	return b.resuming(ctx, found.origin, answer.Body, first, length), nil
 }
 
 // Confirm fails with object.ErrChanged unless the key still holds the version that was found, with the same attributes.

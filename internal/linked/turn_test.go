@@ -62,7 +62,7 @@ func newTurnRig(t *testing.T, wait, changeTakes time.Duration) *turnRig {
 			return
 		}
 		if !rig.cut.Load() {
-			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 		}
 		_, _ = io.Copy(io.Discard, conn)
 	}), nil)

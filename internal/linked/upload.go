@@ -5,8 +5,8 @@ package linked
 // The problem: a body is known to be right only once all of it has arrived, and a gateway has no
 // room to hold gigabytes until then. So a body is passed on as it comes, except for its last bytes,
 // which are held back until the caller has vouched for the whole. If the caller does not, the
-// connection is broken, and S3 discards a body that is shorter than its Content-Length. Not every
-// server does, so each body also carries a hash or a checksum that a part of it would not match.
+// connection is broken, and S3 discards a body that is shorter than its Content-Length. Each body
+// also carries a hash or a checksum, so that the bucket can tell one that was damaged on its way.
 
 import (
 	"bytes"
@@ -45,10 +45,6 @@ type Body struct {
 	Vouch func() (trailer string, err error)
 	// Digest is called after Vouch, and returns a hash of the bytes.
 	Digest func() string
-	// Document is all of the body, if that is XML.
-	Document []byte
-	// Makes, which only a Complete has, reports whether its parts, if they have those sizes, make an ETag that is a checksum.
-	Makes func(etag string, sizes []int64) bool
 }
 
 // change sends a request once, and takes the whole of its answer.
@@ -133,9 +129,7 @@ func (x *exchange) sendInSteps(r Request, body Body) (*http.Response, error) {
 	if body.Trailer != "" {
 		bodyHash = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
 		length = body.announceChunks(r.Header)
-		if strings.Contains(x.root.Hostname(), ".amazonaws.com") { // other servers need no label, and versitygw would store it
-			r.Header.Set("Content-Encoding", strings.TrimSuffix("aws-chunked,"+r.Header.Get("Content-Encoding"), ","))
-		}
+		r.Header.Set("Content-Encoding", strings.TrimSuffix("aws-chunked,"+r.Header.Get("Content-Encoding"), ","))
 	}
 
 	from, to := io.Pipe()

@@ -92,9 +92,6 @@ func (b *Bucket) Reaches(ctx context.Context) bool {
 // Vet opens the bucket for use if it does not hold storeID under key. A bucket that refuses
 // to say might be the store's own, and stays closed. Vet must not be called concurrently.
 func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
-	if b.moved.Load() {
-		return errMoved
-	}
 	record, err := b.readRecord(ctx, key)
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", key, err)
@@ -103,24 +100,8 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 		return ErrOwnBucket
 	}
 	b.vettedBy.Store(&key)
-	switch {
-	case !b.isOpen():
-		return b.open(ctx)
-	case b.apart.Load():
-		return b.declareAddress(ctx)
-	}
-	return nil
-}
-
-func (b *Bucket) open(ctx context.Context) error {
-	if err := b.identify(ctx); err != nil {
-		return fmt.Errorf("finding its credentials: %w", err)
-	}
-	if err := b.declareMoves(ctx); err != nil {
-		return fmt.Errorf("declaring its moves: %w", err)
-	}
-	if err := b.declareAddress(ctx); err != nil {
-		return fmt.Errorf("declaring its address: %w", err)
+	if b.isOpen() {
+		return nil
 	}
 	if err := b.declare(ctx); err != nil {
 		return fmt.Errorf("declaring its immutable prefixes: %w", err)
@@ -168,6 +149,9 @@ func (b *Bucket) readRecord(ctx context.Context, key string) ([]byte, error) {
 // admit holds a request back until the link is open, and refuses one that might lead elsewhere.
 func (b *Bucket) admit(ctx context.Context, r Request) error {
 	if err := r.checkPaths(); err != nil {
+		return err
+	}
+	if err := b.checkReach(r); err != nil {
 		return err
 	}
 	select {

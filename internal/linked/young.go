@@ -2,12 +2,12 @@ package linked
 
 // This file deals with objects that have only just been written.
 //
-// Dates come in whole seconds, and an ETag is not always that of the bytes that come with it. versitygw reads
-// it before it opens the file, and keeps it when a program rewrites the file in place. So while an object's
-// second lasts, other bytes may appear under all the same marks. Until it has passed, by the bucket's own
-// clock, no range counts as part of that version. A read takes its bytes from one GET, and nothing keeps them.
+// Dates come in whole seconds. So while an object's second lasts, another version may appear under all the same
+// marks: on S3 one with the same MD5, and on a server that keeps files, any file that is still being written. Until the second
+// has passed, by the bucket's own clock, no range counts as part of that version. A read takes its bytes from one GET,
+// and nothing keeps them. Only S3 is spared that under an immutable prefix, since it shows an object whole or not at all.
 //
-// The files of such a server may be dated by another clock, an NFS server's for one, which may be behind. But
+// Another server's files may be dated by another clock, an NFS server's for one, which may be behind. But
 // whatever a clock says, a file's second has passed once this gateway has known of its date for that long.
 
 import (
@@ -34,14 +34,6 @@ const (
 // TagCount is the header that an object with tags has.
 const TagCount = "X-Amz-Tagging-Count"
 
-// mayKeepFiles is true unless the server is known not to, since a proxy may have changed its name. It
-// does not go by errors that a proxy may have made.
-func mayKeepFiles(answer *http.Response) bool {
-	name := answer.Header.Get("Server")
-	fromServer := answer.StatusCode/100 == 2 || answer.StatusCode == http.StatusNotFound
-	return fromServer && name != "AmazonS3" && name != "Mayfly"
-}
-
 // isYoung reports whether other bytes might yet get the marks that an answer has. A file that was put
 // in the server's folder by other means has no ETag, and its date alone is too little.
 func (b *Bucket) isYoung(key string, h http.Header) bool {
@@ -56,26 +48,26 @@ func (b *Bucket) justWritten(key string, h http.Header) bool {
 		now = time.Now()
 	}
 	modified := dateOf(h) // without one, waiting would not help
-	return now.Sub(modified) < settleTime && modified.Sub(now) < maxSkew && !b.lasting(key)
+	return now.Sub(modified) < settleTime && modified.Sub(now) < maxSkew && !(b.onS3 && b.lasting(key))
 }
 
-// doubtTime is for how much longer a file might be young, if it was dated by a clock that is up to maxSkew behind.
-func (b *Bucket) doubtTime(o origin) time.Duration {
+// settlesAt is until when a file might be young, if it was dated by a clock that is up to maxSkew behind. It is zero if there is no such doubt.
+func (b *Bucket) settlesAt(o origin) time.Time {
 	modified, _ := http.ParseTime(o.Modified)
-	if !b.keepsFiles.Load() || b.lasting(o.Key) || b.clock.now().Sub(modified) > maxSkew {
-		return 0
+	if b.onS3 || b.clock.now().Sub(modified) > maxSkew {
+		return time.Time{}
 	}
 	known, found, _ := b.knownSince.PeekOrAdd(o.Modified+o.Key, time.Now())
 	if !found {
 		known = time.Now()
 	}
-	return time.Until(known.Add(time.Second + publishTime))
+	return known.Add(time.Second + publishTime)
 }
 
 // readSettled is readRange for bytes that will be kept, or joined to others. It waits while the object is young.
 func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {
 	if query == nil {
-		sleep.For(ctx, b.doubtTime(o))
+		sleep.For(ctx, time.Until(b.settlesAt(o)))
 	}
 	for deadline := time.Now().Add(2 * settleTime); o.ETag != "" && time.Now().Before(deadline); sleep.For(ctx, settleGap) {
 		answer, err := b.readRange(ctx, o, query, first, length)
@@ -93,7 +85,7 @@ func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, fi
 // ConfirmUntagged fails with object.ErrChanged if a young version that was found without tags soon gets some, since versitygw
 // sets them after it has shown the file. If the key is deleted, or a later version has tags, this one may have had some unseen.
 func (b *Bucket) ConfirmUntagged(ctx context.Context, found *Object) error {
-	watches := b.keepsFiles.Load() && found.Header.Get(TagCount) == "" && b.justWritten(found.Version.Key, found.Header)
+	watches := !b.onS3 && found.Header.Get(TagCount) == "" && b.justWritten(found.Version.Key, found.Header)
 	for gap := publishTime / 64; watches && gap < publishTime; gap *= 2 {
 		sleep.For(ctx, gap)
 		now, err := b.Lookup(ctx, found.Version.Key)

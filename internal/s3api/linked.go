@@ -109,11 +109,10 @@ var errLinkIsGone = fmt.Errorf("%w: this gateway links a name that a bucket has 
 
 // checkLinkedName is for a gateway that was taken for replaced while it was paused or cut off. Its link's name may
 // have been freed and reused since. See journal/bugs/linked-name-is-reused-beside-an-absent-gateway.md.
-// The name may also have moved to another place.
 func (c *call) checkLinkedName(name string) error {
 	_, err := c.store.Bucket(c.ctx, name)
 	if errors.Is(err, object.ErrNoSuchBucket) {
-		return c.config.Linked.Find(name).CheckPlace(c.ctx)
+		return nil
 	}
 	return cmp.Or(err, errLinkIsGone)
 }

@@ -1,7 +1,6 @@
 package s3api_test
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -43,39 +42,6 @@ func TestTheDateOfALinkedCopyIsNotThatOfALaterVersion(t *testing.T) {
 	replaced.Store(true)
 	c.do("GET /refs/k", "", "If-Unmodified-Since: "+told.Format(http.TimeFormat)).is("412 PreconditionFailed")
 	c.do("GET /refs/k", "", "If-Modified-Since: "+told.Format(http.TimeFormat)).is("200").holds("later")
-}
-
-// The bucket is as versitygw, which looks only at a checksum of the upload's own algorithm.
-func TestALinkedCompleteIsRefusedAChecksumThatItsBucketWouldIgnore(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	var completes atomic.Int64
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		_, _ = io.Copy(io.Discard, r.Body)
-		id := r.URL.Query().Get("uploadId")
-		switch {
-		case id == "":
-			return false
-		case r.Method == http.MethodPost:
-			completes.Add(1)
-			fmt.Fprint(w, "<CompleteMultipartUploadResult><ChecksumType>FULL_OBJECT</ChecksumType></CompleteMultipartUploadResult>")
-		case id == "ended":
-			refuse(w, http.StatusNotFound, "NoSuchUpload")
-		default:
-			fmt.Fprintf(w, "<ListPartsResult><ChecksumAlgorithm>%s</ChecksumAlgorithm></ListPartsResult>", id)
-		}
-		return true
-	})
-	list := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etagOf("part") + "</ETag></Part></CompleteMultipartUpload>"
-	checksum := "X-Amz-Checksum-Crc32: " + crc32Of("other")
-	c.do("POST /refs/k?uploadId=null", list, checksum).is("400 InvalidRequest")
-	c.do("POST /refs/k?uploadId=CRC32C", list, checksum).is("400 InvalidRequest")
-	if n := completes.Load(); n != 0 {
-		t.Errorf("%d Completes reached the bucket", n)
-	}
-	c.do("POST /refs/k?uploadId=null", list).is("200")
-	c.do("POST /refs/k?uploadId=CRC32", list, checksum).is("200") // it is for the bucket to judge
-	c.do("POST /refs/k?uploadId=ended", list, checksum).is("200") // and so is a repeat
 }
 
 func TestALinkedListingNamesNoAccountOfItsBucket(t *testing.T) {

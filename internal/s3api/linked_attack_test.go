@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
-	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -91,11 +88,12 @@ func TestABatchOfDeletesStopsOnceItIsNoLongerWanted(t *testing.T) {
 			deletes.Add(1)
 			revoke()
 		}
+		w.Header().Set("ETag", `"1"`)
 		w.WriteHeader(http.StatusNoContent)
 		return true
 	})
 	c.do("POST /refs?delete", "<Delete>"+strings.Repeat("<Object><Key>k</Key></Object>", 200)+"</Delete>").is("503 ServiceUnavailable")
-	if n := deletes.Load(); n > 32 {
+	if n := deletes.Load(); n == 0 || n > 32 {
 		t.Errorf("%d deletes were sent", n)
 	}
 }
@@ -225,33 +223,6 @@ func TestACopyWhoseLinkedSourceIsReplacedStartsAgain(t *testing.T) {
 		c.do("PUT "+to, "", "X-Amz-Copy-Source: /refs/k").is("200")
 		owner.do("GET "+to, "").holds("new")
 	}
-}
-
-// The bucket takes a key for a path, as versitygw does. A move that was acknowledged would delete the only file.
-func TestALinkedObjectIsNotCopiedToAnotherSpellingOfItsOwnFile(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.do("PUT /refs/out/x", "only").is("200")
-	upload := c.do("POST /refs/out//x?uploads", "").all("UploadId")
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		w.Header().Set("Server", "VERSITYGW")
-		if r.Method != http.MethodHead || !strings.EqualFold(path.Clean(r.URL.Path), "/refs/out/x") {
-			return false
-		}
-		maps.Copy(w.Header(), c.direct.do("HEAD /refs/out/x", "").header)
-		w.Header().Set("Server", "VERSITYGW")
-		w.Header().Set("Date", time.Now().Add(5*time.Second).UTC().Format(http.TimeFormat))
-		return true
-	})
-	c.do("HEAD /refs/absent", "").is("404")
-	for _, target := range []string{"out//x", "out/./x", "out/t/../x", "out/X", "out//x?partNumber=1&uploadId=" + upload} {
-		c.do("PUT /refs/"+target, "", "X-Amz-Copy-Source: /refs/out/x", "X-Amz-Metadata-Directive: REPLACE").is("400 InvalidRequest")
-	}
-	c.do("PUT /refs/out%5Cx", "", "X-Amz-Copy-Source: /refs/out/x").is("200") // this server has two files for those
-	c.direct.do("GET /refs/out%5Cx", "").holds("only")
-
-	c.direct.do("PUT /refs/out/X", "only").is("200") // and now for these, though both show the same
-	c.do("PUT /refs/out/X", "", "X-Amz-Copy-Source: /refs/out/x").is("200")
 }
 
 // On Linux, `a\b` is one folder, and so a single ".." leaves it.

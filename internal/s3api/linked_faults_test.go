@@ -44,7 +44,6 @@ func TestNoValueThatAServerMightTakeForAPathIsPassedOn(t *testing.T) {
 	c.do("GET /refs?prefix=..", "").is("200")
 }
 
-// A proxy may turn a broken connection into one that ends politely, and versitygw then stores what it has.
 func TestEveryBodyReachesALinkedBucketWithAChecksum(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
@@ -53,8 +52,8 @@ func TestEveryBodyReachesALinkedBucketWithAChecksum(t *testing.T) {
 		if r.Method == http.MethodPut && r.Header.Get("X-Amz-Trailer")+r.Header.Get("X-Amz-Checksum-Crc32") == "" {
 			t.Errorf("PUT %s has no checksum", r.URL)
 		}
-		if label := r.Header.Get("Content-Encoding"); label != "" {
-			t.Errorf("PUT %s is labelled %s, which versitygw would store", r.URL, label)
+		if framed := r.Header.Get("X-Amz-Trailer") != ""; framed != (r.Header.Get("Content-Encoding") == "aws-chunked") {
+			t.Errorf("PUT %s is framed (%v), and labelled %q", r.URL, framed, r.Header.Get("Content-Encoding"))
 		}
 		return false
 	})

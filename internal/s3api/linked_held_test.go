@@ -115,24 +115,6 @@ func TestADenialIsNotPassedOnWhenTheLinkHasJustBeenLetInAgain(t *testing.T) {
 	c.do("GET /refs", "").is("200")
 }
 
-// versitygw shows a new file a moment before it has its tags.
-func TestACopyOfAYoungObjectGetsTheTagsThatFollowItsBytes(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.direct.do("PUT /refs/k", "x").is("200")
-	c.fresh.Store(true)
-	var requests atomic.Int64
-	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
-		w.Header().Set("Server", "VERSITYGW")
-		if requests.Add(1) == 5 {
-			c.direct.do("PUT /refs/k?tagging", "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>").is("200")
-		}
-		return false
-	})
-	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
-	c.do("GET /bkt/copy?tagging", "").says("Value: b")
-}
-
 func TestAPassingDenialOfAHeadDecidesNothing(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)

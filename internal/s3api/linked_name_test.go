@@ -8,7 +8,6 @@ import (
 
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 )
 
@@ -92,79 +91,15 @@ func TestALinkOpensThoughTheCatalogIsFull(t *testing.T) {
 	}).do("GET /refs", "").is("200")
 }
 
-func TestAGatewayServesNoLinkThatHasMoved(t *testing.T) {
-	t.Parallel()
-	var config, elsewhere linked.Config
-	old := newLinkRig(t, func(c *linked.Config) { config = *c })
-	newLinkRig(t, func(c *linked.Config) { elsewhere = *c })
-	old.direct.do("PUT /refs/fixed/k", "remembered").is("200")
-	old.do("HEAD /refs/fixed/k", "").is("200")
-	moved := config
-	moved.Links = elsewhere.Links
-	moved.Links[0].Moves = 2
-	restarted := old.startWithPrefixes(t, moved, "fixed/")
-	for _, line := range []string{"PUT /refs/k", "DELETE /refs/k", "GET /refs/k", "GET /refs/fixed/k", "GET /refs", "POST /refs/k?uploads"} {
-		old.do(line, "").is("503 ServiceUnavailable")
-	}
-	old.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /refs/fixed/k").is("503 ServiceUnavailable")
-
-	outdated, err := linked.New(t.Context(), config)
-	must(t, err)
-	for _, links := range []*linked.Set{old.links, outdated} {
-		if err := links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"); !errors.Is(err, object.ErrUnavailable) {
-			t.Errorf("the link's check says %v", err)
-		}
-	}
-	restarted.do("PUT /refs/k", "new").is("200")
-}
-
-func TestAChangeThatWaitedForItsLockIsRefusedOnceItsLinkHasMoved(t *testing.T) {
-	t.Parallel()
-	for line, body := range map[string]string{"PUT /refs/k": "new", "POST /refs?delete": "<Delete><Object><Key>k</Key></Object></Delete>"} {
-		old := newLinkRig(t, func(c *linked.Config) {
-			moved := *c
-			moved.Links = []linked.Link{c.Links[0]}
-			moved.Links[0].Moves = 1
-			links, err := linked.New(t.Context(), moved)
-			must(t, err)
-			c.Join = func(ctx context.Context, names []string, effect string, canGetOn func() bool) (linked.Hold, error) {
-				if err := links.Find("refs").Vet(ctx, "epochs/1", "STORE-ID"); err != nil {
-					t.Error(err)
-				}
-				return moved.Join(ctx, names, effect, canGetOn)
-			}
-		})
-		old.direct.do("PUT /refs/k", "first").is("200")
-		old.do(line, body).is("503 ServiceUnavailable")
-		old.direct.do("GET /refs/k", "").holds("first")
-	}
-}
-
 func TestGatewaysMayReachOneBucketByDifferentAddresses(t *testing.T) {
 	t.Parallel()
 	var config linked.Config
-	first := newLinkRig(t, func(c *linked.Config) {
-		c.Links[0].Moves = 1
-		config = *c
-	})
+	first := newLinkRig(t, func(c *linked.Config) { config = *c })
 	config.Links = []linked.Link{config.Links[0]}
 	config.Links[0].Endpoint = first.direct.url
 	second := first.startWithPrefixes(t, config, "fixed/")
 	first.do("PUT /refs/k", "new").is("200")
 	second.do("HEAD /refs/k", "").has("ETag: " + etagOf("new"))
-}
-
-// The operator has not counted this move.
-func TestAWriteIsNotUndoneByTheRolloutOfAnotherEndpoint(t *testing.T) {
-	t.Parallel()
-	var config, elsewhere linked.Config
-	old := newLinkRig(t, func(c *linked.Config) { config = *c })
-	newLinkRig(t, func(c *linked.Config) { elsewhere = *c })
-	config.Links = elsewhere.Links
-	restarted := old.startWithPrefixes(t, config, "fixed/")
-	if old.do("PUT /refs/k", "new").status == 200 && restarted.do("GET /refs/k", "").status == 404 {
-		t.Error("the acknowledged write is not at the new endpoint")
-	}
 }
 
 // The restarted gateway removes the old declaration, and an election fails the commit of its own. It tries again.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/xml"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,7 +18,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
 	"mayfly/internal/linked/keylock"
@@ -247,21 +245,6 @@ func TestRacingWritersOfALinkedKeyNeverHearOfOurCondition(t *testing.T) {
 	writers.Wait()
 }
 
-func TestABucketThatKnowsNoConditionsIsStillWrittenTo(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		conditional := r.Header.Get("If-Match")+r.Header.Get("If-None-Match") != ""
-		if conditional {
-			refuse(w, http.StatusNotImplemented, "NotImplemented")
-		}
-		return conditional
-	})
-	c.do("PUT /refs/k", "x").is("200")
-	c.do("DELETE /refs/k", "").is("204")
-	c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
-}
-
 func TestACompleteThatFailsAfterTheBucketsStatusIsAFailure(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
@@ -332,6 +315,7 @@ func TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit(t *testing.T) {
 		c.StallLimit = 4 * time.Second
 	})
 	rig.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("ETag", `"1"`)
 		if r.Method == http.MethodDelete {
 			time.Sleep(2100 * time.Millisecond)
 		}
@@ -356,45 +340,4 @@ func TestAnAttemptThatItsClientHasRepeatedChangesNoLinkedKey(t *testing.T) {
 	must(t, err)
 	read(t, "a PUT that was signed before the DELETE", response).is("503 ServiceUnavailable")
 	c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
-}
-
-// The rig's bucket stands for a server that accepted the signature in time, and has waited for the last byte since.
-func TestAPutThatOutlastsItsLockCannotReviveAKeyThatIsAbsentAgain(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	deliver := c.holdBack("PUT")
-	c.do("PUT /refs/k", "result").is("503 ServiceUnavailable")
-	c.locks.lapse()
-	c.do("DELETE /refs/k", "").is("204")
-	deliver()
-	var revived error
-	if c.do("HEAD /refs/k", "").status != http.StatusNotFound {
-		revived = errors.New("the deleted key is back")
-	}
-	knownissue.Expect(t, "bugs/linked-write-held-for-minutes.md", revived)
-}
-
-// versitygw looks at a Complete's signature before a long list of parts has come, and then waits for the rest for ever.
-func TestALongCompleteThatOutlastsItsLockCannotReviveAKey(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
-		w.Header().Set("Server", "VERSITYGW")
-		return false
-	})
-	for parts, remains := range map[int]string{1: "200", 100: "404 NoSuchUpload"} {
-		upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
-		list := "<CompleteMultipartUpload>"
-		for i := range parts {
-			list += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", i+1, etagOf("part"))
-		}
-		for i := range parts {
-			c.do(fmt.Sprint("PUT ", upload, "&partNumber=", i+1), "part").is("200")
-		}
-		c.holdBack("POST")
-		c.do("POST "+upload, list+"</CompleteMultipartUpload>").is("503 ServiceUnavailable")
-		c.locks.lapse()
-		c.do("DELETE /refs/k", "").is("204")
-		c.direct.do("GET "+upload, "").is(remains) // a short list's signature has ended, so its client may still repeat it
-	}
 }

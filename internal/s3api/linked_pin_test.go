@@ -9,24 +9,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"mayfly/internal/base/knownissue"
 )
-
-func TestTheDeleteOfAFolderThatHasNoHeadIsSent(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	var sent atomic.Bool
-	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
-		sent.CompareAndSwap(false, r.Method == http.MethodDelete)
-		return false
-	})
-	c.do("DELETE /refs/run1/", "").is("204")
-	if !sent.Load() {
-		t.Error("the delete was acknowledged, and never sent")
-	}
-}
 
 func TestALinkedDeleteWhoseSizeOrDateDiffersGets412(t *testing.T) {
 	t.Parallel()
@@ -39,23 +24,6 @@ func TestALinkedDeleteWhoseSizeOrDateDiffersGets412(t *testing.T) {
 	c.do("DELETE /refs/a", "", "X-Amz-If-Match-Size: 5", "X-Amz-If-Match-Last-Modified-Time: "+date).is("204")
 }
 
-func TestAPutOverAFolderGetsTheBucketsOwnRefusal(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		switch {
-		case r.Method != http.MethodPut:
-			return false
-		case r.Header.Get("If-None-Match") != "":
-			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
-		default:
-			refuse(w, http.StatusConflict, "ExistingObjectIsDirectory")
-		}
-		return true
-	})
-	c.do("PUT /refs/d", "x").is("409 ExistingObjectIsDirectory")
-}
-
 func TestALockedKeyFailsNoOtherOfItsBatch(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
@@ -64,20 +32,6 @@ func TestALockedKeyFailsNoOtherOfItsBatch(t *testing.T) {
 	c.do("PUT /refs/k", "x").is("503 ServiceUnavailable")
 	c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object><Object><Key>other</Key></Object></Delete>").is("200").says("Key: other k", "Code: SlowDown")
 	c.direct.do("HEAD /refs/other", "").is("404")
-}
-
-func TestAProxyWhoseClockIsBehindStopsNoWrite(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
-		tooOld := time.Since(signed) > 14*time.Minute // the server is a minute ahead of what the answers say
-		if tooOld {
-			refuse(w, http.StatusForbidden, "RequestTimeTooSkewed")
-		}
-		return tooOld
-	})
-	c.do("PUT /refs/k", "x").is("200")
 }
 
 // putAndLose sends 65 MiB, which a rival's PUT overtakes.
@@ -124,4 +78,44 @@ func TestBrokenConnectionsDoNotCostAPutItsCondition(t *testing.T) {
 		return false
 	})
 	c.do("PUT /refs/k", strings.Repeat("x", 32<<20)).is("200") // more than sockets hold
+}
+
+func TestBrokenConnectionsDoNotCostAPutOfAnAbsentKeyItsCondition(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var sent atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.Header.Get("If-None-Match") == "" {
+			t.Errorf("try %d does not require that the key is absent", sent.Load()+1)
+		}
+		if r.Method == http.MethodPut && sent.Add(1) <= 2 {
+			panic(http.ErrAbortHandler)
+		}
+		return false
+	})
+	c.do("PUT /refs/k", strings.Repeat("x", 32<<20)).is("200") // more than sockets hold
+}
+
+func TestALargePutThatWantsItsKeyAbsentAndLosesARaceGets412(t *testing.T) {
+	t.Parallel()
+	putAndLose(newLinkRig(t, keeping64MiB), "If-None-Match: *").is("412 PreconditionFailed")
+}
+
+func TestAStarInQuotesOrInAListIsJudgedAsInAnOwnBucket(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.Header.Get("If-Match"), "*") {
+			t.Error("a change was sent that any later version would let pass")
+		}
+		return false
+	})
+	for _, key := range []string{"/bkt/k", "/refs/k"} {
+		c.do("PUT "+key, "first", `If-None-Match: "*"`).is("200")
+		for _, condition := range []string{`If-None-Match: "*"`, `If-None-Match: "x", *`, "If-Match: " + etagOf("other")} {
+			c.do("PUT "+key, "new", condition).is("412 PreconditionFailed")
+		}
+		c.do("PUT "+key, "new", `If-Match: "*"`).is("200")
+		c.do("DELETE "+key, "", `If-Match: "x", "*"`).is("204")
+	}
 }

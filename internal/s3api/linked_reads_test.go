@@ -248,3 +248,22 @@ func TestATicketIsNotHonouredByALinkOfTheSameNameToAnotherServer(t *testing.T) {
 	elsewhere := rig.site.gateway(servesAgents, func(c *s3api.Config) { c.Linked = newLinkRig(t).links })
 	elsewhere.do("POST "+protocol.RenewPath, issued).is("503 ServiceUnavailable")
 }
+
+func TestTheConditionsOfALinkedGetObjectAttributesAreJudgedThoughTheServerIgnoresThem(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "text").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Query().Has("attributes") {
+			w.Header().Set("Last-Modified", c.direct.do("HEAD /refs/k", "").header.Get("Last-Modified"))
+			w.Header().Set("Date", time.Now().Add(5*time.Second).UTC().Format(http.TimeFormat))
+			io.WriteString(w, "<GetObjectAttributesResponse><ObjectSize>4</ObjectSize></GetObjectAttributesResponse>")
+		}
+		return r.URL.Query().Has("attributes")
+	})
+	for condition, want := range map[string]string{
+		"If-Match: " + etagOf("text"): "200", "If-Match: " + etagOf("other"): "412 PreconditionFailed", "If-None-Match: " + etagOf("text"): "304",
+	} {
+		c.do("GET /refs/k?attributes", "", "X-Amz-Object-Attributes: ObjectSize", condition).is(want)
+	}
+}

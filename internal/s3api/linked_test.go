@@ -111,7 +111,7 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 	config := linked.Config{
 		Links: []linked.Link{{
 			Bucket: "refs", Endpoint: front.URL, AccessKey: "link", SecretKey: "link-secret",
-			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"},
+			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"}, IsS3: true,
 		}},
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		InMemory: func(_ context.Context, s stripe.Stripe) bool { return rig.warm.Load() && s.ID.Index != 1 },
@@ -242,7 +242,8 @@ func TestAWrongBodyNeverReachesALinkedBucketWhole(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
 	var whole atomic.Int64
-	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool { // a bucket that checks nothing
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { // a bucket that checks nothing
+		w.Header().Set("ETag", `"1"`)
 		if _, err := io.Copy(io.Discard, r.Body); err == nil && r.Method == http.MethodPut {
 			whole.Add(1)
 		}

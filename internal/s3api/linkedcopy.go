@@ -35,18 +35,13 @@ func (c *call) copyToLinked(r route) error {
 		return err
 	}
 	defer reading.Close()
-	if reading.Bucket.Name == c.bucketName {
-		if err := c.link.CheckDistinct(c.ctx, reading.Version.Key, c.key); err != nil {
-			return err
-		}
-	}
 	promise := payload.Promise{Size: wanted.length}
 	root := "CopyObjectResult"
 	if r.name == "UploadPart" {
 		root = "CopyPartResult"
 		promise.Algorithm, err = c.algorithmOfLinkedUpload()
 		if err == nil && c.isOwnKey(reading) {
-			err = c.noteSource(cmp.Or(reading.Version.ETag, linked.NoETag))
+			err = c.noteSource(reading.Version.ETag)
 		}
 	} else {
 		promise.Algorithm, err = c.describeCopy(request.Header, reading)
@@ -87,7 +82,7 @@ func (c *call) isOwnKey(source *store.Reading) bool {
 }
 
 // whileUnchanged has a copy onto itself look at its key once more, under the lock. If-Match does not cover
-// tags, metadata, or a file without an ETag.
+// tags or metadata.
 func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.Client {
 	check := client.Check
 	client.Check = func() error {
@@ -110,30 +105,11 @@ func (c *call) linkedUpload() string { return c.bucketName + "/" + c.query.Get("
 func (c *call) requireSource(complete linked.Request) (linked.Client, error) {
 	client := c.linkedClient()
 	etag, err := c.store.LinkedSource(c.ctx, c.linkedUpload())
-	switch {
-	case err != nil || etag == "":
+	if err != nil || etag == "" {
 		return client, err
-	case etag == linked.NoETag:
-		return c.whileWithoutETag(client, complete), nil
 	}
 	complete.Header.Set("If-Match", quoted(etag))
 	return client, c.writeCondition().Check(&object.Version{Digest: object.Digest{ETag: etag}})
-}
-
-// whileWithoutETag requires, under the lock, what no condition can say. Any write through the server gives the key an ETag.
-func (c *call) whileWithoutETag(client linked.Client, complete linked.Request) linked.Client {
-	check := client.Check
-	client.Check = func() error {
-		etag, err := c.link.ETag(c.ctx, complete)
-		if err != nil {
-			return err
-		}
-		if etag != linked.NoETag {
-			return object.ErrPreconditionFailed
-		}
-		return check()
-	}
-	return client
 }
 
 // atStart names the note of what an upload's key held when the upload began.
@@ -199,7 +175,7 @@ func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
 		return "", nil
 	}
 	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
-	algorithm, _ := payload.ParseAlgorithm(name) // versitygw spells none as "null"
+	algorithm, _ := payload.ParseAlgorithm(name) // an unknown one is left to the bucket
 	return algorithm, err
 }
 
@@ -223,9 +199,7 @@ func (c *call) describeCopy(h http.Header, source *store.Reading) (payload.Algor
 		if err := c.writeCondition().Check(&source.Version); err != nil {
 			return "", err
 		}
-		if source.Version.ETag != "" {
-			h.Set("If-Match", quoted(source.Version.ETag))
-		}
+		h.Set("If-Match", quoted(source.Version.ETag))
 	}
 	if !replacesMetadata {
 		setAttributes(h, source.Version.Attributes)

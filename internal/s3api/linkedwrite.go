@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"mayfly/internal/cluster/network"
@@ -125,7 +124,7 @@ func (c *call) passDocument(r route) error {
 	}
 	hash := sha256.Sum256(text)
 	body := linked.Body{
-		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]), Document: text,
+		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]),
 		Vouch: func() (string, error) { return "", nil }, Digest: func() string { return string(hash[:]) },
 	}
 	switch r.name {
@@ -150,10 +149,6 @@ func (c *call) completeLinked(request linked.Request, body linked.Body) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkVerifiable(request); err != nil {
-		return err
-	}
-	body.Makes = func(etag string, sizes []int64) bool { return makesChecksumETag(body.Document, etag, sizes) }
 	stop := c.keepAlive()
 	answer, err := c.link.Change(c.ctx, request, body, client)
 	stop()
@@ -164,45 +159,6 @@ func (c *call) completeLinked(request linked.Request, body linked.Body) error {
 	document, _ := io.ReadAll(answer.Body) // it is in memory
 	c.returnHeaders(answer.Header, c.linkedWords.returned)
 	return c.send(answer.StatusCode, bytes.TrimSpace(document))
-}
-
-// checkVerifiable refuses a Complete's checksum if its upload has another algorithm, or says that it has none, since
-// versitygw would ignore it. A bucket that does not say is left to judge, also of an upload that has ended.
-func (c *call) checkVerifiable(complete linked.Request) error {
-	sent, _, err := payload.ChecksumHeader(complete.Header)
-	if err != nil || sent == "" {
-		return err
-	}
-	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
-	if err != nil || name == "" || strings.EqualFold(name, string(sent)) {
-		return err
-	}
-	return errInvalidRequest(fmt.Sprintf("The upload was not created with the checksum algorithm %s, so the linked bucket would not verify this checksum.", sent))
-}
-
-// makesChecksumETag is linked.Body.Makes for a list of parts. Such an ETag is an algorithm, a dash and the
-// object's checksum. A part's own ETag has its CRC64NVME, and the list has any other.
-func makesChecksumETag(list []byte, etag string, sizes []int64) bool {
-	name, value, _ := strings.Cut(unquoted(etag), "-")
-	algorithm, _ := payload.ParseAlgorithm(name)
-	parts, err := parseChosenParts(list)
-	if err != nil || algorithm == "" || len(parts) != len(sizes) {
-		return false
-	}
-	pieces := make([]payload.Piece, len(parts))
-	for i, part := range parts {
-		sum, inETag := strings.CutPrefix(part.ETag, name+"-")
-		if !inETag {
-			sum = part.Checksum
-		}
-		pieces[i] = payload.Piece{Checksum: sum, Size: sizes[i]}
-	}
-	join := algorithm.Compose
-	if algorithm.IsCRC() && !strings.Contains(value, "-") {
-		join = algorithm.Concatenate
-	}
-	made, err := join(pieces)
-	return err == nil && made == value
 }
 
 func contentMD5(text []byte) string {

@@ -1,6 +1,6 @@
 # On a server other than S3, a Complete that is never answered locks its key for almost six minutes
 
-**State:** open. No answer is wrong. **Found by:** review of [a key that was refused for too long](linked-lock-outlasts-its-minute.md).
+**State:** fixed. It ended with its cause: [only S3 is linked for writing, or for objects that change](../links-only-on-s3.md). The tests named below are gone. **Found by:** review of [a key that was refused for too long](linked-lock-outlasts-its-minute.md).
 
 **How it showed.** In a test, the server takes a Complete and says nothing, while it answers other requests. The key's other changes wait 15 s and get SlowDown for five minutes, and are refused for 45 s more, even if the Complete's client left at once. The promise is 60 s.
 On any server, an answer that begins and then stops is given 25 s before those 45 s, so a key can be refused for 74 s after the last sign of work.

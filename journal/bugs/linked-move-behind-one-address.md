@@ -1,6 +1,6 @@
 # When a link was given another tenant's credentials in a rolling restart, writes through the old gateways stayed behind
 
-**State:** fixed. No fix is possible for a host name that is pointed at a copy. **Found by:** a tester's reading.
+**State:** fixed. It ended with its cause: [only S3 is linked for writing, or for objects that change](../links-only-on-s3.md). The tests named below are gone. **Found by:** a tester's reading.
 
 **How it showed.** A server gives each tenant a bucket of the same name, and one gateway is restarted with another tenant's credentials. A PUT through the other gateway is acknowledged, and the first does not find it.
 

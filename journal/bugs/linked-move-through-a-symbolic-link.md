@@ -1,6 +1,6 @@
 # On versitygw, a move of a linked object into a folder that is a symbolic link to its own lost it
 
-**State:** fixed. No fix is possible for a client that sends no copy. **Found by:** a tester.
+**State:** fixed. It ended with its cause: [only S3 is linked for writing, or for objects that change](../links-only-on-s3.md). The tests named below are gone. **Found by:** a tester.
 
 **How it showed.** With no fault, and `latest` a link to `run42`, `aws s3 mv s3://b/run42/x s3://b/latest/x` succeeded, and the file was gone under both names. So it was with s3cmd and rclone.
 

@@ -1,6 +1,6 @@
 # On versitygw, a failed change can undo a later one if the server's disk stalls, or it waits behind a direct writer's large version
 
-**State:** open. **Found by:** a tester, and review.
+**State:** fixed. It ended with its cause: [only S3 is linked for writing, or for objects that change](../links-only-on-s3.md). The tests named below are gone. **Found by:** a tester, and review.
 
 **How it showed.** In the tests below, with a model of the server. A PUT gets 503, a DELETE of its key is acknowledged, and then the PUT lands.
 

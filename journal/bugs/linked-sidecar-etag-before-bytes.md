@@ -1,6 +1,6 @@
 # With versitygw's `--sidecar`, a linked read can give the old bytes under the new ETag
 
-**State:** open. It is mended for a GET of a whole object of up to 256 KiB. **Found by:** a tester.
+**State:** fixed. It ended with its cause: [only S3 is linked for writing, or for objects that change](../links-only-on-s3.md). The tests named below are gone. **Found by:** a tester.
 
 **How it showed.** With no fault, clients appended to a key by GET and PUT with `If-Match`. 3 of 55 acknowledged appends were lost. Of 55 overwrites, 15 showed a HEAD with the new ETag and the old size. Without `--sidecar` there was none.
 

@@ -1,6 +1,6 @@
 # On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change
 
-**State:** open. **Found by:** review of ced245f.
+**State:** fixed. It ended with its cause: [only S3 is linked for writing, or for objects that change](../links-only-on-s3.md). The tests named below are gone. **Found by:** review of ced245f.
 
 **How it showed.** A PUT of an absent key has sent all but its last byte to versitygw, and something between the two machines has taken that byte and holds it for more than 45 s. The client repeats the PUT and deletes the key.
 The byte arrives, and the key is back. The same happens if the key is given its old bytes again. A [paused or cut gateway](linked-last-byte-outlives-a-pause.md) no longer suffices, unless it is stopped twice within one write.

@@ -134,6 +134,8 @@ func (c *Command) checkNumbers() error {
 		return errors.New("--flow-gbit must not be negative")
 	case c.LinkedBucket == "" && len(c.ImmutablePrefix) > 0:
 		return errors.New("--immutable-prefix needs --linked-bucket")
+	case c.Versitygw != "" && c.LinkedBucket != "" && len(c.ImmutablePrefix) == 0:
+		return errors.New("a bucket on versitygw can only be linked for reading, so --linked-bucket needs --immutable-prefix")
 	case c.LinkedBucket == backingBucket:
 		return fmt.Errorf("--linked-bucket %s: %w", backingBucket, linked.ErrOwnBucket)
 	case c.Seed != nil && *c.Seed < 0:

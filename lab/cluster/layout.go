@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
@@ -109,13 +110,28 @@ func (l *layout) link() {
 		return
 	}
 	server := l.description.Backing
-	_, err := os.Stat(l.home.path(linksFile))
-	mayHaveOtherPorts := err == nil && l.flags.Product == "" // than in an earlier run. An older product lacks the field
-	l.note(l.home.write(linksFile, []linked.Link{{
+	link := linked.Link{
 		Bucket: l.flags.LinkedBucket, Endpoint: server.Endpoint, AccessKey: server.AccessKey, SecretKey: server.SecretKey,
-		Users: []string{"main"}, ImmutablePrefixes: l.flags.ImmutablePrefix, ManyAddresses: mayHaveOtherPorts,
-	}}))
+		ImmutablePrefixes: l.flags.ImmutablePrefix,
+	}
+	if l.flags.Versitygw == "" {
+		link.Users = []string{"main"}
+		link.IsS3 = l.productKnows(`json:"is_s3`)
+	} else {
+		link.Readers = []string{"main"}
+	}
+	l.note(l.home.write(linksFile, []linked.Link{link}))
 	l.linkFlags = []string{"--linked-buckets", l.home.path(linksFile)}
+}
+
+// productKnows reports whether the store's program holds a text, such as a field's tag. An older build refuses a field that it lacks.
+func (l *layout) productKnows(text string) bool {
+	if l.flags.Product == "" {
+		return true
+	}
+	program, err := os.ReadFile(filepath.Join(l.product, "mayfly"))
+	l.note(err)
+	return bytes.Contains(program, []byte(text))
 }
 
 func (l *layout) addScheduler() {

@@ -198,7 +198,8 @@ func TestTheCheckerCatches(t *testing.T) {
 			"c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}", `detach()
 			ctx = sending
 			client = Client{Since: client.Since, Waiting: func() error { return nil }, Admit: func([]string) error { return nil }, Check: func() error { return nil }, Abandoned: func() bool { return false }}
-			c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit), unconditional: true}`},
+			if r.replaces() && r.Header.Get("If-None-Match") == "" { r.Header.Set("If-None-Match", " ") } // pin takes it for a condition, and the bucket for none
+			c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}`},
 			"--only=gateway-pause --retries --linked --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"a scope that is ignored", bug{"internal/s3api/scope.go",
 			"if !c.inScope(r) {", "if !c.inScope(r) && false {"},

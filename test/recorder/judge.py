@@ -377,7 +377,7 @@ def main():
         broken["P34 a crash"].append(f"{notes['stats']['nodes']} {drains} {panics}")
     acknowledged = collections.Counter(r["bucket"] for r in records if r["kind"] == "put" and "etag" in r and r["way"] != "bucket")
     print(f"acknowledged PUTs: {dict(acknowledged)}; {sum(k.startswith('kept/') for _, k in ops)} keys were written once")
-    if min(acknowledged["own"], acknowledged["lnk"]) < 50:
+    if min(acknowledged[b] for b in notes["buckets"]) < 50:
         broken["the run proves too little"].append(str(acknowledged))
     if notes["fsck"][0]:
         broken["P92 fsck"].append(notes["fsck"][1])

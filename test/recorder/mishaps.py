@@ -362,7 +362,7 @@ def moves(c):
 
     def link(n, server=None, **more):
         s.gateways[n].terminate(), s.gateways[n].wait()
-        links = [dict(bucket="data", endpoint="http://" + server.at, users=[json.load(open(c.dir + "/users.json"))[0]["name"]], **more)] if server else []
+        links = [dict(bucket="data", endpoint="http://" + server.at, users=[json.load(open(c.dir + "/users.json"))[0]["name"]], is_s3=True, **more)] if server else []
         with open(os.open(path := f"{c.dir}/links-{len(c.further)}.json", os.O_WRONLY | os.O_CREAT, 0o600), "w") as f:
             json.dump(links, f)
         s.gateways[n] = s.gateway(n, *["--linked-buckets", path] * bool(server))
@@ -376,42 +376,29 @@ def moves(c):
     code = put(0, "ref/a", b"second")
     demand("P130 other prefixes make no read stale", set(got := reads("ref/a")) <= {503, md5(b"second" if code == 200 else ref)}, (code, got))
 
-    s.gateways[2].send_signal(signal.SIGSTOP), link(0, new, moves=1)
-    code = put(0, "k", b"new")
-    s.gateways[2].send_signal(signal.SIGCONT)
-    demand("P130 after a move, no gateway serves the former place", (got := (code, reads("k"), [put(n, "behind", b"x") for n in (1, 2)])) == (200, [md5(b"new"), 503, 503], [503, 503]), got)
-    s.stop(s.members), s.start(), s.serves(), link(1, old)
-    demand("P130 nor after a rebuild, or a restart with the old file", (got := reads("k")) == [md5(b"new"), 503, 503] and read(old.s3, "data", "behind") == 404, got)
-
     link(0), link(1)
     demand("P130 the name is not freed while a gateway links it", (got := status(s.gateways[0].s3.create_bucket, Bucket="data")) in (409, 503), got)
     link(2)
     demand("P130 and is once none does", within(20, lambda: status(s.gateways[0].s3.create_bucket, Bucket="data") == 200))
-    put(0, "k", b"own"), link(2, new, moves=1)
+    put(0, "k", b"own"), link(2, new)
     demand("P57, P130 it is then never served as a link", (got := reads("k"))[:2] == [md5(b"own")] * 2 and got[2] in (0, 503), got)
 
 
-@trial("--max-instances", "0")
+@trial("--max-instances", "0", "--immutable-prefix", "a/")
 def spellings(c):
     """For `-- --versitygw PROGRAM`, which takes keys for paths."""
-    wrong = []
-    for s3 in c.ways[0], c.ways[3]:
-        for other in "a//b", "/a/b", "./a/b", "a/./b", "a/x/../b", "a/b/.", "a/b/", "a/b/x/..", "a///b", "../lnk/a/b", "a\\b", "a/b//", "A/B", "a/b\x00", "a%2Fb":
-            for source, target in ("a/b", other), (other, "a/b"):
-                c.s3.put_object(Bucket="lnk", Key="a/b", Body=b"kept")
-                if status(s3.copy_object, Bucket="lnk", Key=target, CopySource=dict(Bucket="lnk", Key=source), MetadataDirective="REPLACE") == 200:
-                    status(s3.delete_object, Bucket="lnk", Key=source)
-                    read(s3, "lnk", target) == md5(b"kept") or wrong.append((source, target))
-    demand("P131 no move between two spellings loses its file", not wrong, wrong)
-    upload = c.s3.create_multipart_upload(Bucket="lnk", Key="u")["UploadId"]
-    c.s3.upload_part(Bucket="lnk", Key="u", UploadId=upload, PartNumber=1, Body=b"part")
+    [c.backing.put_object(Bucket="lnk", Key=key, Body=b"kept") for key in ("a/b", "loose")]
+    demand("P114 an immutable object is read", within(20, lambda: read(c.s3, "lnk", "a/b") == md5(b"kept")))
+    upload = c.backing.create_multipart_upload(Bucket="lnk", Key="u")["UploadId"]
+    c.backing.upload_part(Bucket="lnk", Key="u", UploadId=upload, PartNumber=1, Body=b"part")
     folder = f".sgwtmp/multipart/{hashlib.sha256(b'u').hexdigest()}/{upload}"
-    reached = [(key, got) for key in [way + folder + "/1" for way in ("", "/", "./", "x/../", "../lnk/", ".//")] + ["../mayfly/whole/end", "x/../../mayfly/whole/end", "..\\mayfly\\whole\\end"]
+    targets = folder + "/1", "loose", "../mayfly/whole/end", "..\\mayfly\\whole\\end"
+    reached = [(key, got) for key in [way + target for target in targets for way in ("", "/", "./", "a/../", "a/x/../../", "a\\..\\", "../lnk/", ".//")]
                for got in [status(call, Bucket="lnk", Key=key) for call in (c.s3.get_object, c.s3.head_object, c.s3.put_object, c.s3.delete_object)] +
                [status(c.s3.copy_object, Bucket="own", Key="k", CopySource=dict(Bucket="lnk", Key=key)), status(c.s3.list_objects_v2, Bucket="lnk", Prefix=key[:-1])] if got < 400]
     reached += [(id, got) for id in ("..", ".", f"../{folder.split('/')[2]}/{upload}", "../../../../mayfly", "%2e%2e") for call in (c.s3.list_parts, c.s3.abort_multipart_upload)
-                if (got := status(call, Bucket="lnk", Key="other", UploadId=id)) < 400]
-    demand("P131 no key, prefix or upload id reaches the server's own files", not reached and len(c.s3.list_parts(Bucket="lnk", Key="u", UploadId=upload)["Parts"]) == 1, reached)
+                if (got := status(call, Bucket="lnk", Key="a/other", UploadId=id)) < 400]
+    demand("P131 no key, prefix or upload id leaves the immutable prefix", not reached and len(c.backing.list_parts(Bucket="lnk", Key="u", UploadId=upload)["Parts"]) == 1, reached)
 
 
 if __name__ == "__main__":

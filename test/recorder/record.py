@@ -16,7 +16,6 @@ KEYS = ["hot/a", "hot/b c", "hot/d+é", "hot/e/f"]
 OPEN = dict(Bucket="own", Key="open")  # an upload that stays open for the whole run
 WIDE = [(kind, "own", k) for k in ("tagged", "bucket-tags") for kind in ("tag", "tags")]
 WIDE += [(kind, "own", "fleeting") for kind in ("create", "remove", "exists", "exists")] + [(kind, "own", "open") for kind in ("part", "parts")]
-LINKED_TAGS = [(kind, "lnk", "tagged") for kind in ("tag", "tags")]  # the lab's object server has no tags
 LINGERERS = 57, 58, 59
 local, resolve = threading.local(), socket.getaddrinfo
 
@@ -117,7 +116,7 @@ class Client:
         self.s3.upload_fileobj(io.BytesIO(self.content(9 * MIB)), b, k)
 
     def source(self, b, k):
-        sb = b if self.way == "bucket" or self.rng.random() < .6 else self.rng.choice(["own", "lnk"])
+        sb = b if self.way == "bucket" or self.rng.random() < .6 else self.rng.choice(self.args.buckets)
         self.r["source"] = source = self.rng.choice(self.kept) if self.kept and self.rng.random() < .2 else (sb, self.rng.choice(KEYS))
         return source
 
@@ -311,8 +310,8 @@ class Client:
             time.sleep(1)
         while not stop.is_set():
             if self.args.wide and not cli and self.way != "bucket" and self.rng.random() < .2:
-                self.one(*self.rng.choice(WIDE + LINKED_TAGS * self.args.versitygw + [("spoilt", b, self.rng.choice(KEYS)) for b in ("own", "lnk") if self.number % 2]))  # the others would repeat it
-            b = "lnk" if self.way == "bucket" else self.rng.choice(["own", "own", "lnk"])
+                self.one(*self.rng.choice(WIDE + [("spoilt", b, self.rng.choice(KEYS)) for b in self.args.buckets if self.number % 2]))  # the others would repeat it
+            b = "lnk" if self.way == "bucket" else self.rng.choice(["own", *self.args.buckets])
             kind = "cli" if cli else self.rng.choices(list(mix), mix.values())[0]
             self.one(kind, *self.target(kind, b))
             time.sleep(self.rng.random() * (1.5 if cli else .04))
@@ -415,14 +414,15 @@ def main():
         parser.error("at most 60 clients, or 57 with --wide")
     if args.wide and args.upgrade_from:
         parser.error("--wide needs this build's lab")
-    server = ["--md5-etags"]
-    if args.versitygw:
+    server, args.buckets = ["--md5-etags", "--linked-bucket", "lnk"], ["own", "lnk"]
+    if args.versitygw:  # which cannot be linked for writing
+        args.buckets = ["own"]
         server = ["--versitygw", subprocess.check_output(["go", "tool", "-C", "test/testdata/versitygw", "-n", "versitygw"], text=True).strip()]
     os.makedirs(args.out)
-    rng, faults, notes = random.Random(args.seed), [], dict(argv=sys.argv[1:], began=time.time(), zero=now())
+    rng, faults, notes = random.Random(args.seed), [], dict(argv=sys.argv[1:], buckets=args.buckets, began=time.time(), zero=now())
 
     def start(program):
-        return subprocess.Popen([program, "up", "--dir", args.out + "/up", "--port", "0", "--gateways", "3", "--agents", "2", "--linked-bucket", "lnk", "--seed", str(args.seed),
+        return subprocess.Popen([program, "up", "--dir", args.out + "/up", "--port", "0", "--gateways", "3", "--agents", "2", "--seed", str(args.seed),
                                  "--instance-memory", "128MiB", "--max-instances", "32", "--time-scale", "30", *server, *args.up],
                                 stdout=open(args.out + "/up.log", "a"), stderr=subprocess.STDOUT)
 
@@ -452,12 +452,13 @@ def main():
         first = probe(ways[0][1])
         first.create_bucket(Bucket="own")
         if args.wide:
-            [first.put_object(Bucket=b, Key="tagged", Body=b"x" * 9000) for b in ("own", "lnk")]
+            [first.put_object(Bucket=b, Key="tagged", Body=b"x" * 9000) for b in args.buckets]
             info["upload"] = first.create_multipart_upload(**OPEN)["UploadId"]
         first.close()
         backing = info["backing"]
-        boto3.client("s3", "us-east-1", endpoint_url=backing["endpoint"], aws_access_key_id=backing["access_key"],
-                     aws_secret_access_key=backing["secret_key"]).put_object(Bucket="lnk", Key="probe", Body=b"x" * 9000)
+        if "lnk" in args.buckets:
+            boto3.client("s3", "us-east-1", endpoint_url=backing["endpoint"], aws_access_key_id=backing["access_key"],
+                         aws_secret_access_key=backing["secret_key"]).put_object(Bucket="lnk", Key="probe", Body=b"x" * 9000)
         if args.objects:
             with multiprocessing.Pool(10) as pool:
                 pool.starmap(fill, [(info, range(i, args.objects, 10)) for i in range(10)])
@@ -469,7 +470,7 @@ def main():
         dns = ("dns", info["s3"][0].split(":")[0] + "://localhost:1")
         cycle = ways + ways[3:] + [dns, dns]
         plan = [(n, *cycle[n % len(cycle)], False) for n in range(args.clients)]
-        plan += [(60, "bucket", info["backing"]["endpoint"], False), (61, *ways[1], True), (62, *ways[3], True)]
+        plan += [(60, "bucket", info["backing"]["endpoint"], False)] * ("lnk" in args.buckets) + [(61, *ways[1], True), (62, *ways[3], True)]
         plan += [(n, *way, False) for n, way in zip(LINGERERS, (ways[0], ways[2], ways[4])) if args.wide]
         workers = [multiprocessing.Process(target=worker, args=(info, args, plan[i::6], stop, f"w{i}")) for i in range(6)]
         [w.start() for w in workers]
@@ -482,7 +483,7 @@ def main():
                 while now() < end:
                     with contextlib.suppress(Exception):
                         s3.put_object(Bucket="own", Key="probe", Body=b"x" * 9000)
-                        for b in "own", "lnk":
+                        for b in args.buckets:
                             s3.get_object(Bucket=b, Key="probe")["Body"].read()
                         break
                     time.sleep(.1)
@@ -585,8 +586,8 @@ def main():
             for _ in range(2):
                 for way, url in ways:
                     reader = Client(info, args, 63, way, url, lambda r: out.write(json.dumps(r) + "\n"))
-                    [reader.one("get", b, k, plain=True) for b in ("own", "lnk") for k in KEYS]
-                    [reader.one(*call) for call in WIDE + LINKED_TAGS * args.versitygw if args.wide and call[0] in ("tags", "exists", "parts")]
+                    [reader.one("get", b, k, plain=True) for b in args.buckets for k in KEYS]
+                    [reader.one(*call) for call in WIDE if args.wide and call[0] in ("tags", "exists", "parts")]
                 if not _:
                     episode("everything", ("gateway", "wipe", dict(count=-1)), ("catalog", "wipe", dict(count=-1)), ("instance", "kill", dict(count=-1)), seconds=1)
             if args.wide:

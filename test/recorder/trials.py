@@ -762,7 +762,7 @@ def settings(c):
     demand("P97 the environment wins over the file", "/env" in str(said := another("--config", file({"linked-buckets": "/file"}), MAYFLY_LINKED_BUCKETS="/env")), said)
     demand("P97 and a flag over that", "/flag" in str(said := another("--linked-buckets=/flag", MAYFLY_LINKED_BUCKETS="/env")), said)
     for name in "mayfly", "own":
-        link = dict(c.info["backing"], bucket=name, users=["main"])
+        link = dict(c.info["backing"], bucket=name, users=["main"], is_s3=True)
         demand(f"P57 the bucket {name} cannot be linked", re.search(f"link.*\\b{name}\\b|\\b{name}\\b.*link", str(said := another("--linked-buckets", file([link])))[8:]) and not c.differing(wanted), said)
 
     download, digest = c.s3.get_object(Bucket="own", Key="big")["Body"], hashlib.md5()

@@ -25,7 +25,7 @@ const shell = async (command) => (await promisify(execFile)('bash', ['-ec', comm
 
 const { named, statements, outputs } = synth({
   cidr: `${net}.0.0/16`, maxInstances: 16, gatewaySettings: { 'memory-limit': '1GB', 'instance-memory': '128MiB' },
-  linkedBuckets: [{ bucket: 'references', endpoint: env.MAYFLY_BACKING_ENDPOINT, readers: ['pipelines'] }],
+  linkedBuckets: [{ bucket: 'references', endpoint: env.MAYFLY_BACKING_ENDPOINT, readers: ['pipelines'], is_s3: true }],
 });
 
 // background runs a script until the test ends, and shows its log if the test fails.
