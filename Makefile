@@ -11,7 +11,7 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: large-catalog planted dist image build up bench peak test tools lint unit simulate stack s3server e2e clean
+.PHONY: large-catalog planted dist image build up bench peak crowd test tools lint unit simulate stack s3server e2e clean
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -27,12 +27,16 @@ bench: build ## start a cluster, measure it against the plain object store, prin
 	$(if $(PRODUCT),$(MAKE) -C $(PRODUCT) build BIN=bin)
 	$(BIN)/mayfly bench --out results $(if $(PRODUCT),--product $(PRODUCT)/bin) $(BENCH)
 
-# For example: make peak PEAK='--gateways 8 --way-in dns'.
+# For example: make peak PEAK='--reads 0 --fault slow-gateway'.
 peak: SLOW = 4
 peak: ## play a share of Larkspur's peak in slow motion, with every node behind a link of its own
 	$(MAKE) build SLOW=$(SLOW) BIN=$(BIN)/slow$(SLOW)
 	$(if $(PRODUCT),$(MAKE) -C $(PRODUCT) build SLOW=$(SLOW) BIN=bin/slow$(SLOW))
 	$(BIN)/slow$(SLOW)/mayfly-lab peak $(if $(PRODUCT),--product $(PRODUCT)/bin/slow$(SLOW)) $(PEAK)
+
+crowd: SLOW = 32
+crowd: ## have 400 machines read one file at once, through the whole peak's gateways
+	$(MAKE) peak SLOW=$(SLOW) PEAK='--crowd --machines 400 --gateways 24 --share 0.1 $(PEAK)'
 
 # One after another, even under -j: they would starve each other on a small machine.
 # Only the simulation has company, because no delay can fail it.

@@ -16,8 +16,6 @@ import (
 	"strings"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"mayfly/internal/base/bytesize"
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/target"
@@ -201,7 +199,7 @@ func (s *site) inject(ctx context.Context, f fault, length time.Duration) (int, 
 		f.Count = int(math.Ceil(f.share * float64(stats.Instances.Alive)))
 	}
 	if f.leader {
-		name, err := s.catalogLeader(ctx)
+		name, err := target.CatalogLeader(ctx, s.Etcd)
 		if err != nil {
 			return 0, err
 		}
@@ -212,18 +210,4 @@ func (s *site) inject(ctx context.Context, f fault, length time.Duration) (int, 
 		err = errors.New("it had no victim")
 	}
 	return len(victims), err
-}
-
-func (s *site) catalogLeader(ctx context.Context) (string, error) {
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: s.Etcd, Context: ctx})
-	if err != nil {
-		return "", err
-	}
-	defer etcd.Close()
-	for i, endpoint := range s.Etcd {
-		if status, err := etcd.Status(ctx, endpoint); err == nil && status.Leader == status.Header.MemberId {
-			return fmt.Sprintf("catalog-%d", i), nil
-		}
-	}
-	return "", errors.New("no member of the catalog says that it leads")
 }

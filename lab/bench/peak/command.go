@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,31 +26,38 @@ const (
 	bareBucket    = "bucket"
 )
 
-// mostMachines is how many addresses a kind of machine has.
-const mostMachines = 250
+// mostMachines is how many agents a lab cluster can have.
+const mostMachines = 400
+
+const linkedBucket = "linked"
+
+// sentAtThePeak is the bytes a second that leave the gateways at the whole peak, if each byte read
+// is sent once, and each byte written goes to the bucket and, with four tenths of parity, to instances.
+const sentAtThePeak = traffic.ReadRate + 2.4*traffic.WriteRate
 
 // Setup is what the traffic is played against.
 type Setup struct {
 	WayIn    string  `default:"agents" enum:"agents,dns,bucket" help:"agents: one on each machine. dns: each task takes a gateway at random. bucket: play only the bare bucket, afresh."`
-	Gateways int     `default:"4" help:"How many gateways."`
+	Gateways int     `default:"5" help:"How many gateways."`
 	Gbit     float64 `default:"25" help:"Each gateway's link, in Gbit/s each way. It has 8 cores and 16 GB for each 25."`
 	Cache    string  `default:"0" help:"Each gateway's cache."`
 	// TLS gains a peak with the cost of encryption in it. It is off because that cost would blur the comparison with the stand-in for S3, which
 	// has none. Turn it on to size real gateways. journal/encryption-cost.md has the cost; there is no gain to measure.
-	TLS   bool    `name:"tls" help:"Encrypt every link, but those to the stand-ins for S3 and Lambda, which cannot."`
-	Storm float64 `default:"8" placeholder:"PERCENT" help:"Percentage of the instances to kill, evenly over the duration."`
-	// KillGateway gains the tail that a gateway's death causes. It is off so that a run shows steady traffic. Turn it on after a change to agents
-	// or ownership. It is no gain in speed; see journal/the-full-peak.md for runs with a death.
-	KillGateway bool     `help:"Kill one gateway for good, half way through the duration."`
+	TLS         bool     `name:"tls" help:"Encrypt every link, but those to the stand-ins for S3 and Lambda, which cannot."`
+	Storm       float64  `default:"8" placeholder:"PERCENT" help:"Percentage of the instances to kill, evenly over the duration."`
+	Fault       string   `default:"none" enum:"none,gateway-death,slow-gateway,slow-leader,slow-invocations" help:"gateway-death: one dies for good, half way through the duration. slow-gateway, slow-leader: it runs for a tenth of the time. slow-invocations: each takes 800 ms more. The slow faults begin with the load, and make the warm-up 10 s at least."`
+	Overload    float64  `placeholder:"TIMES" help:"Set --share so that the traffic needs so many times the gateways' links. SlowDown is then counted, and is no failure. Try it with --gateways 2."`
+	UpFlag      []string `sep:"none" placeholder:"FLAG" help:"A further flag for mayfly up, such as --witnessed. Repeatable."`
 	GatewayFlag []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway. Repeatable."`
 	AgentFlag   []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
-	Product     string   `type:"existingdir" placeholder:"DIR" help:"Take the store's programs from another build's folder. It must have the same SLOW."`
+	Product     string   `type:"existingdir" placeholder:"DIR" help:"Take gateways, members, agents and the function from another build's folder. It must have the same SLOW."`
 }
 
 // Command is `mayfly-lab peak`.
 type Command struct {
 	traffic.Settings
 	Setup
+	Reads   int    `default:"1000" help:"Play one seed after another, from --seed on, until each p99 of small reads rests on so many. With 0, play one seed."`
 	Cores   string `placeholder:"LIST" help:"The cores to use, such as 0-15 (default: all). The gateways take the last ones."`
 	Out     string `default:"results" type:"path" help:"Folder for the records. The bare bucket is played only if its records for this traffic are not there yet."`
 	Scratch string `placeholder:"DIR" help:"Where the bucket's bytes are kept during the run (default: the system's folder for temporary files)."`
@@ -60,8 +68,8 @@ type Command struct {
 
 // Run plays the traffic and prints the report. It fails if an operation did.
 func (c *Command) Run(ctx context.Context) error {
-	if c.Gateways < 1 || max(c.Gateways, c.Machines) > mostMachines {
-		return fmt.Errorf("--gateways and --machines must be from 1 to %d", mostMachines)
+	if err := c.settle(); err != nil {
+		return err
 	}
 	cores, err := c.planCores()
 	if err != nil {
@@ -78,24 +86,67 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	stage := stage{Command: c, cores: cores, machines: machines}
+	var runs, buckets pool
+	for ; ; c.Seed++ {
+		run, bucket, err := stage.playSeed(ctx)
+		if err != nil {
+			return err
+		}
+		runs = append(runs, run)
+		buckets = append(buckets, bucket)
+		if c.Crowd || runs.fewestSmallReads() >= c.Reads || (pool{run}).fewestSmallReads() == 0 {
+			return report(os.Stdout, runs, buckets, c.Slowest)
+		}
+	}
+}
 
-	name := fmt.Sprintf("peak-share%v-machines%d-seed%d-%v+%v-slow%d", c.Share, c.Machines, c.Seed, c.Warmup, c.Duration, slowmotion.Factor)
-	bucketFile := filepath.Join(c.Out, name+"-bucket.json")
-	bucket, err := merge(bucketFile)
-	if errors.Is(err, os.ErrNotExist) || c.WayIn == bareBucket {
-		bucket, err = stage.record(ctx, Setup{WayIn: bareBucket}, bucketFile)
+// settle checks the flags, and applies those that set others.
+func (c *Command) settle() error {
+	switch {
+	case c.Gateways < 1 || max(c.Gateways, c.Machines) > mostMachines:
+		return fmt.Errorf("--gateways and --machines must be from 1 to %d", mostMachines)
+	case !(c.Gbit > 0) || !(c.Overload >= 0):
+		return errors.New("--gbit must be above 0, and --overload must not be negative")
+	case c.Crowd && (c.Fault != noFault || c.Overload > 0):
+		return errors.New("--crowd goes with no --fault and no --overload")
+	case c.Fault == slowLeader && c.TLS:
+		return errors.New("--fault slow-leader cannot find the leader under --tls")
 	}
-	if err != nil {
-		return err
+	if c.Crowd {
+		c.Storm = 0
 	}
-	if c.WayIn == bareBucket {
-		return report(os.Stdout, bucket, bucket, c.Slowest)
+	if c.isSlowed() {
+		c.Warmup = max(c.Warmup, timeToAdapt)
 	}
-	mayfly, err := stage.record(ctx, c.Setup, filepath.Join(c.Out, fmt.Sprintf("%s-%s-%d.json", name, c.WayIn, slowmotion.RealNow().UnixMilli())))
-	if err != nil {
-		return err
+	if c.Overload > 0 {
+		share := c.Overload * float64(c.Gateways) * c.Gbit * 1e9 / 8 / sentAtThePeak
+		c.Share = math.Round(share*1e4) / 1e4
 	}
-	return report(os.Stdout, mayfly, bucket, c.Slowest)
+	return nil
+}
+
+// playSeed plays the current seed. It plays the bare bucket too, unless an earlier run has left its records.
+func (s stage) playSeed(ctx context.Context) (run, bucket result, err error) {
+	name := fmt.Sprintf("peak-share%v-machines%d-seed%d-%v+%v-slow%d", s.Share, s.Machines, s.Seed, s.Warmup, s.Duration, slowmotion.Factor)
+	if s.Crowd {
+		name = fmt.Sprintf("crowd-machines%d-slow%d", s.Machines, slowmotion.Factor)
+	}
+	bucketFile := filepath.Join(s.Out, name+"-bucket.json")
+	bucket, err = readResult(bucketFile)
+	if errors.Is(err, os.ErrNotExist) || s.WayIn == bareBucket {
+		bucket, err = s.record(ctx, forTheBucket(s.Settings), Setup{WayIn: bareBucket, Fault: noFault}, bucketFile)
+	}
+	if err != nil || s.WayIn == bareBucket {
+		return bucket, bucket, err
+	}
+	run, err = s.record(ctx, s.Settings, s.Setup, filepath.Join(s.Out, fmt.Sprintf("%s-%s-%d.json", name, s.WayIn, slowmotion.RealNow().UnixMilli())))
+	return run, bucket, err
+}
+
+// forTheBucket leaves out the ages, which mean nothing to the bare bucket. So one run of it serves for any --old.
+func forTheBucket(settings traffic.Settings) traffic.Settings {
+	settings.Old = 0
+	return settings
 }
 
 // enterNamespaces starts this command again in the same process, in new network and mount

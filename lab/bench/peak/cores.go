@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -15,7 +14,8 @@ import (
 // coresPerGbit gives a gateway 8 cores for each 25 Gbit/s.
 const coresPerGbit = 8.0 / 25
 
-// corePlan gives each gateway cores of its own, and everything else the others.
+// corePlan gives the gateways cores of their own, and everything else the others. If a gateway is
+// due only a fraction of a core, so many share one, which flatters one that is busier than the rest.
 type corePlan struct {
 	all, others []int
 	gateways    [][]int
@@ -26,16 +26,19 @@ func (c *Command) planCores() (plan corePlan, err error) {
 		return plan, err
 	}
 	each := c.Gbit * coresPerGbit / slowmotion.Factor
-	if each < 1 || math.Abs(each-math.Round(each)) > 1e-9 {
-		return plan, fmt.Errorf("a gateway of %v Gbit/s, slowed %d times, would have %.2f cores, which is not a whole number", c.Gbit, slowmotion.Factor, each)
+	if whole := max(each, 1/each); math.Abs(whole-math.Round(whole)) > 1e-9 {
+		return plan, fmt.Errorf("a gateway of %v Gbit/s, slowed %d times, would have %.2f cores, which is neither a whole number nor one over such a number", c.Gbit, slowmotion.Factor, each)
 	}
-	whole := int(math.Round(each))
-	left := len(plan.all) - whole*c.Gateways
+	cores, sharers := max(1, int(math.Round(each))), max(1, int(math.Round(1/each)))
+	needed := cores * ((c.Gateways-1)/sharers + 1)
+	left := len(plan.all) - needed
 	if left < 1 {
-		return plan, fmt.Errorf("the gateways alone need %d of the %d cores: build with a larger SLOW", whole*c.Gateways, len(plan.all))
+		return plan, fmt.Errorf("the gateways alone need %d of the %d cores: build with a larger SLOW", needed, len(plan.all))
 	}
 	plan.others = plan.all[:left]
-	plan.gateways = slices.Collect(slices.Chunk(plan.all[left:], whole))
+	for i := range c.Gateways {
+		plan.gateways = append(plan.gateways, plan.all[left+i/sharers*cores:][:cores])
+	}
 	return plan, nil
 }
 

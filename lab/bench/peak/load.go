@@ -21,7 +21,8 @@ type LoadCommand struct {
 	Machine int      `required:"" help:"This machine's number, from 0."`
 	Peers   []string `required:"" placeholder:"HOST:PORT" help:"Every machine's address, in order. A writer tells its readers there that a file is ready. There is no login, so use a private network."`
 	Start   int64    `required:"" placeholder:"UNIX-SECONDS" help:"When all machines begin, on the real clock."`
-	Out     string   `required:"" placeholder:"FILE" help:"Where to write the records, for peak-report."`
+	Out     string   `required:"" xor:"job" placeholder:"FILE" help:"Where to write the records, for peak-report."`
+	Stock   bool     `required:"" xor:"job" help:"Only write what the readers of old files will read. Restart every gateway and agent before the run itself."`
 
 	Endpoint  []string `required:"" placeholder:"URL" help:"This machine's agent, or every gateway, or the bare bucket. Each task takes one at random."`
 	Bucket    string   `default:"peak" help:"The bucket to use; it is created if need be."`
@@ -36,25 +37,31 @@ func (c *LoadCommand) Run(ctx context.Context) error {
 	if len(c.Peers) != c.Machines || c.Machine < 0 || c.Machine >= c.Machines {
 		return fmt.Errorf("--machines is %d, so --peers must list as many, and --machine must be below that", c.Machines)
 	}
+	player := traffic.Player{Settings: c.Settings, Machine: c.Machine, Peers: c.Peers, Start: slowmotion.FromReal(time.Unix(c.Start, 0))}
+	trust, err := trusting(c.CA)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", c.Peers[c.Machine])
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	trust, err := trusting(c.CA)
-	if err != nil {
+	service := target.Service{Endpoints: c.Endpoint, Region: c.Region, AccessKey: c.AccessKey, SecretKey: c.SecretKey, TLS: trust}
+	if player.Own, err = target.OpenS3(ctx, service, c.Bucket); err != nil {
 		return err
 	}
-	store, err := target.OpenS3(ctx, target.Service{Endpoints: c.Endpoint, Region: c.Region, AccessKey: c.AccessKey, SecretKey: c.SecretKey, TLS: trust}, c.Bucket)
-	if err != nil {
-		return err
+	if c.Crowd {
+		if player.Linked, err = target.OpenS3(ctx, service, linkedBucket); err != nil {
+			return err
+		}
 	}
-	defer store.Close()
-	start := slowmotion.FromReal(time.Unix(c.Start, 0))
-	if time.Until(start) < 0 {
+	if c.Stock {
+		return player.Stock(ctx)
+	}
+	if time.Until(player.Start) < 0 {
 		return errors.New("--start had passed by the time this machine was ready")
 	}
-	player := traffic.Player{Settings: c.Settings, Machine: c.Machine, Peers: c.Peers, Start: start, Store: store}
 	records, err := player.Play(ctx, listener)
 	if err != nil {
 		return err

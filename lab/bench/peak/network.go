@@ -25,7 +25,7 @@ const (
 	mtu = 9001
 )
 
-// The third byte of an address in 10.0.0.0/16 says what kind of machine has it.
+// Each kind of machine has a block of 1,024 addresses in 10.0.0.0/16.
 const (
 	hubNet = iota
 	gatewayNet
@@ -33,7 +33,8 @@ const (
 )
 
 func address(net, host int) netip.Addr {
-	return netip.AddrFrom4([4]byte{10, 0, byte(net), byte(host + 1)})
+	number := net<<10 + host + 1
+	return netip.AddrFrom4([4]byte{10, 0, byte(number >> 8), byte(number)})
 }
 
 func gatewayName(i int) string { return fmt.Sprintf("gateway-%d", i) }
@@ -70,7 +71,9 @@ func (c *Command) buildNetwork(cores corePlan) (cluster.Machines, error) {
 	for i := range c.Machines {
 		add(machineName(i), address(pipelineNet, i), machineGbit, cores.others)
 	}
-	if output, err := exec.Command("sh", "-ec", strings.Join(script, "\n")).CombinedOutput(); err != nil {
+	shell := exec.Command("sh", "-e")
+	shell.Stdin = strings.NewReader(strings.Join(script, "\n")) // with 400 machines it is too long for an argument
+	if output, err := shell.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building the network: %w: %s", err, output)
 	}
 	return machines, nil

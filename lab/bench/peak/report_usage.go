@@ -3,68 +3,122 @@ package peak
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"mayfly/lab/bench/daysim/bill"
 	"mayfly/lab/bench/peak/traffic"
 	"mayfly/lab/cluster/labapi"
 )
 
-// printUsage says what the cluster used. A GB is one that a client read or wrote.
-func printUsage(w io.Writer, run result) {
-	u := run.Usage
-	if run.Setup.WayIn != bareBucket {
-		printFleet(w, run)
-		printGateways(w, run)
-	}
-	fmt.Fprintf(w, "\nThe host: the %d cores beside the gateways' were %.0f %% busy, and %.0f %% in their busiest second. Its hypervisor withheld %.1f %% of all cores.\n",
-		u.Host.Cores, 100*u.Host.Busy, 100*u.Host.BusiestSecond, 100*u.Host.Stolen)
-	fmt.Fprintf(w, "At least %.0f GB of memory were free. The object server was late with %d of %d PUTs. The pipelines' links dropped %.0f packets. %d nodes crashed.\n",
-		u.Host.LeastFreeGB, u.After.Backing.Overruns-u.Before.Backing.Overruns, u.After.Backing.PutRequests-u.Before.Backing.PutRequests,
-		u.MachineDrops, u.After.Nodes.Crashes)
+// The goals at the whole peak.
+const (
+	dollarsGoal, dollarsGoalWithCaches = 85, 70
+	requestDollarsGoal                 = 32
+	// coreSecondsGoal is for gateways, instances and agents together, for each GB.
+	coreSecondsGoal = 4
+)
+
+// peakGBPerSecond is what clients read and write at the whole peak.
+const peakGBPerSecond = (traffic.ReadRate + traffic.WriteRate) / 1e9
+
+// grown returns how much one of the stand-ins' counters grew in all the runs.
+func grown[N int64 | float64](runs pool, counter func(labapi.Stats) N) float64 {
+	return runs.total(func(r result) float64 { return float64(counter(r.Usage.After) - counter(r.Usage.Before)) })
 }
 
-func printFleet(w io.Writer, run result) {
-	u := run.Usage
-	read, written := run.movedGB()
-	perGB := func(total float64) float64 { return total / (read + written) }
-	before, after := u.Before, u.After
-	memory, bucket := u.Counters["mayfly_fetched_bytes_total/memory"], u.Counters["mayfly_fetched_bytes_total/bucket"]
-	fmt.Fprintf(w, "From memory: %.1f %% of the bytes that gateways fetched (goal 85). The bucket sent %.1f %% as many bytes as were read, recovery included.\n",
-		100*memory/(memory+bucket), 100*float64(after.Backing.GetBytes-before.Backing.GetBytes)/1e9/read)
-	fmt.Fprintf(w, "Instances: %d at first, %d killed, %d at the end.\n", before.Instances.Alive, after.Instances.Killed-before.Instances.Killed, after.Instances.Alive)
+// perGB divides by all that clients read or wrote.
+func (p pool) perGB(total float64) float64 {
+	return total / (p.total(result.readGB) + p.total(result.writtenGB))
+}
 
-	used := bill.PerGB{
-		InstanceGBSeconds: perGB(after.Instances.BilledGBSeconds - before.Instances.BilledGBSeconds),
-		Calls:             perGB(float64(after.Instances.Invocations - before.Instances.Invocations)),
-		RefusedCalls:      perGB(u.Counters["mayfly_busy_invocations_total"] + u.Counters["mayfly_limited_invocations_total"]),
-		Puts:              perGB(float64(after.Backing.PutRequests - before.Backing.PutRequests)),
-		Gets:              perGB(float64(after.Backing.GetRequests - before.Backing.GetRequests)),
-		Lists:             perGB(float64(after.Backing.ListRequests - before.Backing.ListRequests)),
-		AgentCoreSeconds:  perGB(u.CoreSeconds[labapi.RoleAgent]),
+func (p pool) coreSecondsPerGB(role labapi.Role) float64 {
+	return p.perGB(p.total(func(r result) float64 { return r.Usage.CoreSeconds[role] }))
+}
+
+func (p pool) used() bill.PerGB {
+	return bill.PerGB{
+		InstanceGBSeconds: p.perGB(grown(p, func(s labapi.Stats) float64 { return s.Instances.BilledGBSeconds })),
+		Calls:             p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Instances.Invocations })),
+		RefusedCalls: p.perGB(p.total(func(r result) float64 {
+			return r.Usage.Counters["mayfly_busy_invocations_total"] + r.Usage.Counters["mayfly_limited_invocations_total"]
+		})),
+		Puts:             p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Backing.PutRequests })),
+		Gets:             p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Backing.GetRequests })),
+		Lists:            p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Backing.ListRequests })),
+		AgentCoreSeconds: p.coreSecondsPerGB(labapi.RoleAgent),
 	}
-	fmt.Fprintf(w, "For each GB read or written: %.1f GB-seconds, %.0f invocations and %.0f refused, %.1f PUTs, %.1f GETs and %.2f LISTs.\n",
+}
+
+// gatewayGbit is the gateways' links at the whole peak.
+func (r result) gatewayGbit() float64 {
+	return float64(r.Setup.Gateways) * r.Setup.Gbit / r.Traffic.Share
+}
+
+func printBill(w io.Writer, runs pool) {
+	used := runs.used()
+	fmt.Fprintf(w, "\nFor each GB read or written: %.1f GB-seconds, %.0f invocations and %.0f refused, %.1f PUTs, %.1f GETs and %.2f LISTs.\n",
 		used.InstanceGBSeconds, used.Calls, used.RefusedCalls, used.Puts, used.Gets, used.Lists)
-	fmt.Fprint(w, "Core-seconds for each GB:")
-	for _, role := range []labapi.Role{labapi.RoleGateway, labapi.RoleAgent, labapi.RoleInstance, labapi.RoleCatalog, labapi.RoleScheduler, labapi.RoleBacking} {
-		fmt.Fprintf(w, "  %s %.2f", role, perGB(u.CoreSeconds[role]))
-	}
-
-	gbit := float64(run.Setup.Gateways) * run.Setup.Gbit / run.Traffic.Share
-	fmt.Fprintf(w, "\n\nthe full peak, with %.0f Gbit/s of gateways\tdollars an hour\n", gbit)
-	var total float64
-	for _, item := range used.Hour((traffic.ReadRate+traffic.WriteRate)/1e9, gbit) {
+	fmt.Fprintf(w, "Core-seconds for each GB: catalog %.2f, scheduler %.2f, object server %.2f.\n",
+		runs.coreSecondsPerGB(labapi.RoleCatalog), runs.coreSecondsPerGB(labapi.RoleScheduler), runs.coreSecondsPerGB(labapi.RoleBacking))
+	fmt.Fprintf(w, "\nthe whole peak, with %.0f Gbit/s of gateways\tdollars an hour\n", runs[0].gatewayGbit())
+	for _, item := range used.Hour(peakGBPerSecond, runs[0].gatewayGbit()) {
 		fmt.Fprintf(w, "%s\t%.1f\n", item.Name, item.PeakHour)
-		total += item.PeakHour
 	}
-	fmt.Fprintf(w, "all\t%.1f\n", total)
 }
 
-func printGateways(w io.Writer, run result) {
-	seconds := run.Traffic.Duration.Seconds()
-	capacity := run.Setup.Gbit * 1e9 / 8 * seconds
-	fmt.Fprintln(w, "\ngateway\tlink in, %\tlink out, %\tdrops in\tdrops out\tits use of its cores, %\tanyone's, %")
-	for i, g := range run.Usage.Gateways {
-		fmt.Fprintf(w, "%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\n", i, 100*g.Link.In.Bytes/capacity, 100*g.Link.Out.Bytes/capacity,
-			g.Link.In.Drops, g.Link.Out.Drops, 100*g.CoreSeconds/(seconds*float64(run.Slow*g.Cores)), 100*g.Busy)
+// printCosts says where the bytes came from, and what the whole peak would cost.
+func printCosts(w io.Writer, runs pool) {
+	oldFiles := map[string]int64{}
+	for _, r := range runs.counted(func(r traffic.Record) bool { return r.Old && r.Error == "" }) {
+		oldFiles[r.Key] = r.Size
+	}
+	var oldBytes int64
+	for _, size := range oldFiles {
+		oldBytes += size
+	}
+	fmt.Fprintf(w, "GB: read %.0f, old files %.0f; sent by instances %.0f, by the bucket %.1f.\n", runs.total(result.readGB), float64(oldBytes)/1e9,
+		grown(runs, func(s labapi.Stats) int64 { return s.Instances.BytesOut })/1e9, grown(runs, func(s labapi.Stats) int64 { return s.Backing.GetBytes })/1e9)
+
+	used := runs.used()
+	var dollars float64
+	for _, item := range used.Hour(peakGBPerSecond, runs[0].gatewayGbit()) {
+		dollars += item.PeakHour
+	}
+	goal := float64(dollarsGoal)
+	if runs[0].Setup.hasCache() {
+		goal = dollarsGoalWithCaches
+	}
+	requests := bill.RequestFees(used.Puts, used.Gets, used.Lists) * peakGBPerSecond * time.Hour.Seconds()
+	fmt.Fprintf(w, "$ an hour: %.0f (%v %s); the bucket's requests %.0f (%d %s).\n", dollars, goal, atMost(dollars, goal), requests, requestDollarsGoal, atMost(requests, requestDollarsGoal))
+
+	gateways, instances := runs.coreSecondsPerGB(labapi.RoleGateway), runs.coreSecondsPerGB(labapi.RoleInstance)
+	all := gateways + instances + used.AgentCoreSeconds
+	fmt.Fprintf(w, "Core-s a GB: %.1f (%d %s); gateways %.1f, instances %.1f, agents %.1f.\n", all, coreSecondsGoal, atMost(all, coreSecondsGoal), gateways, instances, used.AgentCoreSeconds)
+}
+
+// printHost gives the worst of the runs, to show whether the lab itself was the limit.
+func printHost(w io.Writer, runs pool) {
+	worst := runs[0].Usage.Host
+	for _, run := range runs {
+		h := run.Usage.Host
+		worst.BusiestSecond = max(worst.BusiestSecond, h.BusiestSecond)
+		worst.Stolen = max(worst.Stolen, h.Stolen)
+		worst.LeastFreeGB = min(worst.LeastFreeGB, h.LeastFreeGB)
+	}
+	late := sorted(runs.counted(func(traffic.Record) bool { return true }), func(r traffic.Record) time.Duration { return r.Late })
+	fmt.Fprintf(w, "Host at worst: %.0f%% busy, %.1f%% withheld, %.0f GB free, %.0f late PUTs, load %.1f ms late, %.0f drops, %.0f crashes.\n",
+		100*worst.BusiestSecond, 100*worst.Stolen, worst.LeastFreeGB, grown(runs, func(s labapi.Stats) int64 { return s.Backing.Overruns }), late.ms(0.99),
+		runs.total(func(r result) float64 { return r.Usage.MachineDrops }), grown(runs, func(s labapi.Stats) int64 { return s.Nodes.Crashes }))
+}
+
+func printGateways(w io.Writer, runs pool) {
+	fmt.Fprintln(w, "\nseed\tgateway\tlink in, %\tlink out, %\tdrops in\tdrops out\tits use of its cores, %\tanyone's, %")
+	for _, run := range runs {
+		seconds := run.Traffic.Duration.Seconds()
+		capacity := run.Setup.Gbit * 1e9 / 8 * seconds
+		for i, g := range run.Usage.Gateways {
+			fmt.Fprintf(w, "%d\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\n", run.Traffic.Seed, i, 100*g.Link.In.Bytes/capacity, 100*g.Link.Out.Bytes/capacity,
+				g.Link.In.Drops, g.Link.Out.Drops, 100*g.CoreSeconds/(seconds*run.Setup.Gbit*coresPerGbit), 100*g.Busy)
+		}
 	}
 }

@@ -3,8 +3,11 @@ package peak
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
+	"reflect"
 	"slices"
+	"time"
 
 	"mayfly/lab/bench/peak/traffic"
 )
@@ -19,6 +22,8 @@ type result struct {
 	// Setup and Usage are known only if the run was on one machine.
 	Setup *Setup `json:",omitempty"`
 	Usage *usage `json:",omitempty"`
+	// Timeline takes the place of Usage for a crowd.
+	Timeline []moment `json:",omitempty"`
 }
 
 func (r result) save(file string) error {
@@ -29,49 +34,124 @@ func (r result) save(file string) error {
 	return os.WriteFile(file, text, 0o644)
 }
 
-// merge reads the files of one run. It fails unless they hold every machine's records once.
-func merge(files ...string) (whole result, err error) {
-	for i, file := range files {
-		text, err := os.ReadFile(file)
+func readResult(file string) (r result, err error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return r, err
+	}
+	if err := json.Unmarshal(text, &r); err != nil {
+		return r, fmt.Errorf("%s: %w", file, err)
+	}
+	return r, nil
+}
+
+// pool is runs that differ only in their seeds.
+type pool []result
+
+// readPool merges the files of each seed. It fails unless they hold every machine's records once.
+func readPool(files []string) (runs pool, err error) {
+	for _, file := range files {
+		part, err := readResult(file)
 		if err != nil {
-			return whole, err
+			return nil, err
 		}
-		var part result
-		if err := json.Unmarshal(text, &part); err != nil {
-			return whole, fmt.Errorf("%s: %w", file, err)
+		if len(runs) > 0 && !runs[0].poolsWith(part) {
+			return nil, fmt.Errorf("%s and %s differ in more than their seeds", files[0], file)
 		}
-		if i == 0 {
-			whole = part
+		i := slices.IndexFunc(runs, func(r result) bool { return r.Traffic == part.Traffic })
+		if i < 0 {
+			runs = append(runs, part)
 			continue
 		}
-		if part.Traffic != whole.Traffic || part.Slow != whole.Slow {
-			return whole, fmt.Errorf("%s and %s are of different runs", files[0], file)
+		runs[i].Played = append(runs[i].Played, part.Played...)
+		runs[i].Records = append(runs[i].Records, part.Records...)
+	}
+	for _, r := range runs {
+		slices.Sort(r.Played)
+		if len(r.Played) != r.Traffic.Machines || len(slices.Compact(slices.Clone(r.Played))) != r.Traffic.Machines {
+			return nil, fmt.Errorf("the run of seed %d had %d machines, but its records are of %v", r.Traffic.Seed, r.Traffic.Machines, r.Played)
 		}
-		whole.Played = append(whole.Played, part.Played...)
-		whole.Records = append(whole.Records, part.Records...)
 	}
-	slices.Sort(whole.Played)
-	if len(whole.Played) != whole.Traffic.Machines || len(slices.Compact(slices.Clone(whole.Played))) != whole.Traffic.Machines {
-		return whole, fmt.Errorf("the run had %d machines, but these records are of %v", whole.Traffic.Machines, whole.Played)
+	return runs, nil
+}
+
+func (r result) poolsWith(other result) bool {
+	other.Traffic.Seed = r.Traffic.Seed
+	return r.Traffic == other.Traffic && r.Slow == other.Slow && reflect.DeepEqual(r.Setup, other.Setup)
+}
+
+// total adds up a figure over the runs.
+func (p pool) total(of func(result) float64) (sum float64) {
+	for _, r := range p {
+		sum += of(r)
 	}
-	return whole, nil
+	return sum
 }
 
 // counted returns the operations that were due after the warm-up and before the end, and that keep accepts.
-func (r result) counted(keep func(traffic.Record) bool) (records []traffic.Record) {
-	for _, record := range r.Records {
-		if r.Traffic.Warmup <= record.Due && record.Due < r.Traffic.End() && keep(record) {
-			records = append(records, record)
+func (p pool) counted(keep func(traffic.Record) bool) (records []traffic.Record) {
+	for _, r := range p {
+		for _, record := range r.Records {
+			if r.Traffic.Warmup <= record.Due && record.Due < r.Traffic.End() && keep(record) {
+				records = append(records, record)
+			}
 		}
 	}
 	return records
 }
 
-// movedGB returns what was read and written between the warm-up and the end. An operation that
-// straddles either counts in proportion.
-func (r result) movedGB() (read, written float64) {
+// waits are those of the counted operations that succeeded, and that keep accepts.
+func (p pool) waits(keep func(traffic.Record) bool) times {
+	records := p.counted(func(r traffic.Record) bool { return r.Error == "" && keep(r) })
+	return sorted(records, func(r traffic.Record) time.Duration { return r.Wait })
+}
+
+// fewestSmallReads returns how many small reads there are in the way that has fewest.
+func (p pool) fewestSmallReads() int {
+	fewest := math.MaxInt
+	for _, way := range traffic.ReadWays() {
+		fewest = min(fewest, len(p.waits(ofKind(traffic.Classes()[0], way))))
+	}
+	return fewest
+}
+
+// handOffs returns the runs with only the reads that followed their file's upload at once, each with
+// the upload's wait added to its own. That is the time from the first byte written to the last byte read.
+func (p pool) handOffs() (runs pool) {
+	for _, run := range p {
+		uploads := map[string]time.Duration{}
+		for _, r := range run.Records {
+			if !isRead(r) {
+				uploads[r.Key] = r.Wait
+			}
+		}
+		var handOffs []traffic.Record
+		for _, r := range run.Records {
+			if isRead(r) && !r.Old && r.Lag == 0 {
+				r.Wait += uploads[r.Key]
+				handOffs = append(handOffs, r)
+			}
+		}
+		run.Records = handOffs
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+func (r result) readGB() float64 {
+	read, _ := r.movedGB(r.Traffic.Warmup, r.Traffic.End())
+	return read
+}
+
+func (r result) writtenGB() float64 {
+	_, written := r.movedGB(r.Traffic.Warmup, r.Traffic.End())
+	return written
+}
+
+// movedGB returns what was read and written between two times. An operation that straddles either counts in proportion.
+func (r result) movedGB(from, to time.Duration) (read, written float64) {
 	for _, record := range r.Records {
-		inside := min(record.Due+record.Wait, r.Traffic.End()) - max(record.Due, r.Traffic.Warmup)
+		inside := min(record.Due+record.Wait, to) - max(record.Due, from)
 		if inside <= 0 || record.Error != "" {
 			continue
 		}

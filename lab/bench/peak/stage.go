@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/lab/bench/peak/traffic"
 	"mayfly/lab/bench/slowmotion"
 	"mayfly/lab/cluster"
 	"mayfly/lab/cluster/harness"
@@ -32,8 +33,9 @@ const (
 
 const (
 	// loadStartup is how long the load generators get to start and to create the bucket.
-	loadStartup = 1500 * time.Millisecond
-	loadPort    = 9900
+	loadStartup    = 1500 * time.Millisecond
+	loadPort       = 9900
+	gatewayScratch = "gateway-scratch"
 )
 
 // stage is the network of one command, on which clusters are started and measured one at a time.
@@ -43,8 +45,16 @@ type stage struct {
 	machines cluster.Machines
 }
 
+// trial is one cluster on the stage, and the traffic that is played against it.
+type trial struct {
+	stage   stage
+	traffic traffic.Settings
+	setup   Setup
+	up      *harness.Cluster
+}
+
 // record starts a cluster, plays the traffic against it, and saves the result in file.
-func (s stage) record(ctx context.Context, setup Setup, file string) (r result, err error) {
+func (s stage) record(ctx context.Context, settings traffic.Settings, setup Setup, file string) (r result, err error) {
 	dir, err := os.MkdirTemp(s.Scratch, "mayfly-peak-")
 	if err != nil {
 		return r, err
@@ -54,17 +64,31 @@ func (s stage) record(ctx context.Context, setup Setup, file string) (r result, 
 	if err != nil {
 		return r, err
 	}
-	fmt.Fprintf(os.Stderr, "%s: starting\n", setup.WayIn)
-	up, err := harness.Start(ctx, dir, flags...)
-	if err != nil {
+	t := trial{stage: s, traffic: settings, setup: setup}
+	t.say("starting")
+	if err := os.Mkdir(filepath.Join(dir, gatewayScratch), 0o700); err != nil {
 		return r, err
 	}
-	defer func() { err = errors.Join(err, up.Stop()) }()
-	if r, err = s.play(ctx, setup, up); err != nil {
+	if t.up, err = harness.Start(ctx, dir, flags...); err != nil {
 		return r, err
 	}
-	fmt.Fprintf(os.Stderr, "%s: the records are in %s\n", setup.WayIn, file)
+	defer func() { err = errors.Join(err, t.up.Stop()) }()
+	if settings.Old > 0 {
+		if err := t.stockOldFiles(ctx); err != nil {
+			return r, fmt.Errorf("making the old files: %w", err)
+		}
+	}
+	t.say("playing")
+	if r, err = t.play(ctx); err != nil {
+		return r, err
+	}
+	t.say("the records are in %s", file)
 	return r, r.save(file)
+}
+
+// say shows progress, with the real time.
+func (t trial) say(format string, arguments ...any) {
+	fmt.Fprintf(os.Stderr, "%s %s, seed %d: %s\n", slowmotion.RealNow().Format(time.TimeOnly), t.setup.WayIn, t.traffic.Seed, fmt.Sprintf(format, arguments...))
 }
 
 func (s stage) keepLogs(dir string, setup Setup) error {
@@ -89,6 +113,9 @@ func (s stage) upFlags(setup Setup, dir string) ([]string, error) {
 		// The network is private to this run.
 		"--catalog-flag=--allow-plain-links", "--gateway-flag=--allow-plain-links", "--gateway-flag=--admin-password=mayfly-lab-peak",
 	}
+	if s.Crowd {
+		flags = append(flags, "--linked-bucket="+linkedBucket)
+	}
 	if setup.WayIn == bareBucket {
 		return append(flags, "--gateways=1", "--max-instances=0"), nil // the least that a cluster can have; it stays idle
 	}
@@ -100,7 +127,7 @@ func (s stage) upFlags(setup Setup, dir string) ([]string, error) {
 		fmt.Sprint("--gateway-flag=--recovery-reads=", s.scaled(peakRecoveryReads)),
 		fmt.Sprint("--gateway-flag=--network-gbit=", setup.Gbit),
 		fmt.Sprintf("--gateway-flag=--memory-limit=%.0fGB", setup.Gbit*gatewayGBPerGbit),
-		"--gateway-flag=--scratch-dir="+dir)
+		"--gateway-flag=--scratch-dir="+filepath.Join(dir, gatewayScratch))
 	if setup.WayIn == throughAgents {
 		flags = append(flags, fmt.Sprint("--agents=", s.Machines))
 	}
@@ -113,79 +140,100 @@ func (s stage) upFlags(setup Setup, dir string) ([]string, error) {
 	for _, flag := range setup.AgentFlag {
 		flags = append(flags, "--agent-flag="+flag)
 	}
-	return flags, nil
+	return append(flags, setup.UpFlag...), nil
+}
+
+// nextStart returns a time on the real clock by which the load generators will be ready.
+func nextStart() time.Time {
+	return slowmotion.RealNow().Add(loadStartup*slowmotion.Factor + time.Second).Truncate(time.Second)
 }
 
 // play runs the load generators, the faults and the watcher side by side.
-func (s stage) play(ctx context.Context, setup Setup, up *harness.Cluster) (result, error) {
-	realStart := slowmotion.RealNow().Add(loadStartup*slowmotion.Factor + time.Second).Truncate(time.Second)
+func (t trial) play(ctx context.Context) (result, error) {
+	realStart := nextStart()
 	start := slowmotion.FromReal(realStart)
 	tasks, ctx := errgroup.WithContext(ctx)
-	files := make([]string, s.Machines)
-	for i := range files {
-		files[i] = filepath.Join(up.Dir, fmt.Sprintf("records-%d.json", i))
-		tasks.Go(func() error { return s.runLoad(ctx, setup, up.Cluster, i, realStart, files[i]) })
-	}
-	if victims := s.scaled(peakInstances * setup.Storm / 100); victims > 0 {
-		storm := labapi.Fault{Role: labapi.RoleInstance, Action: labapi.Kill, Count: victims, OverS: s.Duration.Seconds()}
-		tasks.Go(func() error { return injectAt(ctx, start.Add(s.Warmup), up.API, storm) })
-	}
-	if setup.KillGateway {
-		death := labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill}
-		tasks.Go(func() error { return injectAt(ctx, start.Add(s.Warmup+s.Duration/2), up.API, death) })
-	}
-	var used usage
+	recordsOf := func(machine int) string { return filepath.Join(t.up.Dir, fmt.Sprintf("records-%d.json", machine)) }
+	loadEnded := make(chan struct{})
+	tasks.Go(func() error {
+		defer close(loadEnded)
+		return t.runLoads(ctx, realStart, func(machine int) string { return "--out=" + recordsOf(machine) })
+	})
+	tasks.Go(func() error { return t.storm(ctx, start) })
+	tasks.Go(func() error { return t.injectFault(ctx, start) })
+	var used *usage
+	var timeline []look
 	tasks.Go(func() (err error) {
-		used, err = s.watch(ctx, setup, up, start)
+		if t.traffic.Crowd {
+			timeline, err = t.follow(ctx, start, loadEnded)
+		} else {
+			used, err = t.watch(ctx, start)
+		}
 		return err
 	})
 	if err := tasks.Wait(); err != nil {
 		return result{}, err
 	}
-	r, err := merge(files...)
-	r.Setup = &setup
-	r.Usage = &used
-	return r, err
+	files := make([]string, t.traffic.Machines)
+	for i := range files {
+		files[i] = recordsOf(i)
+	}
+	runs, err := readPool(files)
+	if err != nil {
+		return result{}, err
+	}
+	r := runs[0]
+	r.Setup = &t.setup
+	r.Usage = used
+	r.Timeline = t.moments(timeline)
+	return r, nil
 }
 
-func (s stage) runLoad(ctx context.Context, setup Setup, up labapi.Cluster, machine int, realStart time.Time, file string) error {
+// runLoads runs peak-load on every machine, with the flag that job returns for it.
+func (t trial) runLoads(ctx context.Context, realStart time.Time, job func(machine int) string) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
+	s := t.traffic
 	peers := make([]string, s.Machines)
 	for i := range peers {
-		peers[i] = fmt.Sprintf("%v:%d", s.machines[machineName(i)].Address, loadPort)
+		peers[i] = fmt.Sprintf("%v:%d", t.stage.machines[machineName(i)].Address, loadPort)
 	}
-	service := labapi.Backing{Endpoint: strings.Join(up.S3, ","), AccessKey: up.AccessKey, SecretKey: up.SecretKey}
-	switch setup.WayIn {
-	case throughAgents:
-		service.Endpoint = up.Agents[machine]
-	case bareBucket:
-		service = up.Backing
-	}
-	argv := slices.Concat(s.machines[machineName(machine)].Enter, []string{
+	common := []string{
 		self, "peak-load", fmt.Sprint("--share=", s.Share), fmt.Sprint("--machines=", s.Machines), fmt.Sprint("--seed=", s.Seed),
-		fmt.Sprint("--warmup=", s.Warmup), fmt.Sprint("--duration=", s.Duration), fmt.Sprint("--machine=", machine),
-		"--peers=" + strings.Join(peers, ","), fmt.Sprint("--start=", realStart.Unix()), "--out=" + file,
-		"--endpoint=" + service.Endpoint, "--region=" + up.Region, "--ca=" + up.CA,
-	})
-	load := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	load.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+service.AccessKey, "AWS_SECRET_ACCESS_KEY="+service.SecretKey)
-	load.Stderr = os.Stderr
-	load.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := load.Run(); err != nil {
-		return fmt.Errorf("the load of machine %d: %w", machine, err)
+		fmt.Sprint("--warmup=", s.Warmup), fmt.Sprint("--duration=", s.Duration), fmt.Sprint("--old=", s.Old), fmt.Sprint("--crowd=", s.Crowd),
+		"--peers=" + strings.Join(peers, ","), fmt.Sprint("--start=", realStart.Unix()), "--region=" + t.up.Region, "--ca=" + t.up.CA,
 	}
-	return nil
+	loads, ctx := errgroup.WithContext(ctx)
+	for machine := range s.Machines {
+		service := t.serviceOf(machine)
+		own := []string{fmt.Sprint("--machine=", machine), "--endpoint=" + service.Endpoint, job(machine)}
+		argv := slices.Concat(t.stage.machines[machineName(machine)].Enter, common, own)
+		load := exec.CommandContext(ctx, argv[0], argv[1:]...)
+		load.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+service.AccessKey, "AWS_SECRET_ACCESS_KEY="+service.SecretKey)
+		load.Stderr = os.Stderr
+		load.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		loads.Go(func() error {
+			if err := load.Run(); err != nil {
+				return fmt.Errorf("the load of machine %d: %w", machine, err)
+			}
+			return nil
+		})
+	}
+	return loads.Wait()
 }
 
-func injectAt(ctx context.Context, when time.Time, api labapi.Client, fault labapi.Fault) error {
-	if err := sleepUntil(ctx, when); err != nil {
-		return err
+// serviceOf returns where a machine's tasks send their requests.
+func (t trial) serviceOf(machine int) labapi.Backing {
+	service := labapi.Backing{Endpoint: strings.Join(t.up.S3, ","), AccessKey: t.up.AccessKey, SecretKey: t.up.SecretKey}
+	switch t.setup.WayIn {
+	case throughAgents:
+		service.Endpoint = t.up.Agents[machine]
+	case bareBucket:
+		service = t.up.Backing
 	}
-	_, err := api.Inject(ctx, fault)
-	return err
+	return service
 }
 
 func sleepUntil(ctx context.Context, when time.Time) error {

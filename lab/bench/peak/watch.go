@@ -3,7 +3,6 @@ package peak
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -15,7 +14,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"mayfly/lab/bench/host"
-	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 )
 
@@ -36,16 +34,14 @@ type usage struct {
 
 type gatewayUsage struct {
 	Link link
-	// Cores is how many it had. Busy is the share of them that any process used, and CoreSeconds what it used itself.
-	Cores             int
+	// Busy is the share of its cores that any process used, and CoreSeconds what it used itself.
 	Busy, CoreSeconds float64
 }
 
 // hostUsage describes the cores that the gateways leave, whoever used them.
 type hostUsage struct {
-	Cores                       int
-	Busy, BusiestSecond, Stolen float64
-	LeastFreeGB                 float64
+	BusiestSecond, Stolen float64
+	LeastFreeGB           float64
 }
 
 // growth follows counters whose owners may die. One that is first seen after the beginning began at zero.
@@ -69,10 +65,8 @@ type gatewayCounter struct {
 
 // watcher looks at a cluster once a second.
 type watcher struct {
-	stage
-	setup Setup
-	up    *harness.Cluster
-	web   *http.Client
+	trial
+	web *http.Client
 
 	processors growth[labapi.Process]
 	counters   growth[gatewayCounter]
@@ -81,38 +75,51 @@ type watcher struct {
 
 // look is the cluster and the host at one time.
 type look struct {
+	at    time.Duration
 	stats labapi.Stats
 	host.State
 }
 
-func (s stage) watch(ctx context.Context, setup Setup, up *harness.Cluster, start time.Time) (usage, error) {
-	trust, err := trusting(up.CA)
+func (t trial) lookAround(ctx context.Context, start time.Time) (l look, err error) {
+	l.at = time.Since(start)
+	if l.stats, err = t.up.API.Stats(ctx); err != nil {
+		return l, err
+	}
+	l.State, err = host.Look()
+	return l, err
+}
+
+// client returns one that trusts the cluster's certificates.
+func (t trial) client() (*http.Client, error) {
+	trust, err := trusting(t.up.CA)
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: trust}, Timeout: time.Second}, err
+}
+
+func (t trial) watch(ctx context.Context, start time.Time) (*usage, error) {
+	web, err := t.client()
 	if err != nil {
-		return usage{}, err
+		return nil, err
 	}
-	w := &watcher{
-		stage: s, setup: setup, up: up, processors: newGrowth[labapi.Process](), counters: newGrowth[gatewayCounter](),
-		web: &http.Client{Transport: &http.Transport{TLSClientConfig: trust}, Timeout: time.Second},
-	}
+	w := &watcher{trial: t, web: web, processors: newGrowth[labapi.Process](), counters: newGrowth[gatewayCounter]()}
 	var links []map[string]link
-	steps := max(1, s.Duration/time.Second)
+	steps := max(1, t.traffic.Duration/time.Second)
 	for step := range steps + 1 {
-		if err := sleepUntil(ctx, start.Add(s.Warmup+s.Duration*step/steps)); err != nil {
-			return usage{}, err
+		if err := sleepUntil(ctx, start.Add(t.traffic.Warmup+t.traffic.Duration*step/steps)); err != nil {
+			return nil, err
+		}
+		if err := w.look(ctx, start); err != nil {
+			return nil, err
 		}
 		if step == 0 || step == steps {
 			now, err := w.readLinks()
 			if err != nil {
-				return usage{}, err
+				return nil, err
 			}
 			links = append(links, now)
 		}
-		if err := w.look(ctx); err != nil {
-			return usage{}, err
-		}
 		if now := w.looks[step]; step%5 == 0 {
-			fmt.Fprintf(os.Stderr, "%s: %d of %d s, %d instances, %.0f GB in the bucket, %.0f GB of memory free\n",
-				setup.WayIn, int(step), int(steps), now.stats.Instances.Alive, float64(now.stats.Backing.StoredBytes)/1e9, now.FreeGB)
+			t.say("%d of %d s, %d instances, %.0f GB in the bucket, %.0f GB of memory free",
+				int(step), int(steps), now.stats.Instances.Alive, float64(now.stats.Backing.StoredBytes)/1e9, now.FreeGB)
 		}
 	}
 	return w.sum(links[0], links[1]), nil
@@ -120,7 +127,7 @@ func (s stage) watch(ctx context.Context, setup Setup, up *harness.Cluster, star
 
 func (w *watcher) readLinks() (links map[string]link, err error) {
 	links = map[string]link{}
-	for name, machine := range w.machines {
+	for name, machine := range w.stage.machines {
 		if machine.Enter == nil {
 			continue // it is in the hub
 		}
@@ -131,17 +138,13 @@ func (w *watcher) readLinks() (links map[string]link, err error) {
 	return links, nil
 }
 
-func (w *watcher) look(ctx context.Context) error {
+func (w *watcher) look(ctx context.Context, start time.Time) error {
 	beginning := len(w.looks) == 0
-	stats, err := w.up.API.Stats(ctx)
+	now, err := w.lookAround(ctx, start)
 	if err != nil {
 		return err
 	}
-	machine, err := host.Look()
-	if err != nil {
-		return err
-	}
-	w.looks = append(w.looks, look{stats, machine})
+	w.looks = append(w.looks, now)
 
 	processes, err := w.up.API.Processes(ctx)
 	if err != nil {
@@ -204,9 +207,9 @@ func (w *watcher) scrape(gateway int, beginning bool) error {
 	return os.WriteFile(filepath.Join(w.up.Dir, "logs", gatewayName(gateway)+".metrics"), text, 0o600)
 }
 
-func (w *watcher) sum(linksBefore, linksAfter map[string]link) usage {
+func (w *watcher) sum(linksBefore, linksAfter map[string]link) *usage {
 	first, last := w.looks[0], w.looks[len(w.looks)-1]
-	u := usage{Before: first.stats, After: last.stats, Counters: map[string]float64{}, CoreSeconds: map[labapi.Role]float64{}}
+	u := &usage{Before: first.stats, After: last.stats, Counters: map[string]float64{}, CoreSeconds: map[labapi.Role]float64{}}
 	for counter := range w.counters.last {
 		u.Counters[counter.name] += w.counters.of(counter)
 	}
@@ -216,19 +219,18 @@ func (w *watcher) sum(linksBefore, linksAfter map[string]link) usage {
 		byName[p.Name] += w.processors.of(p)
 	}
 	for i := range w.setup.Gateways {
-		name, cores := gatewayName(i), w.cores.gateways[i]
+		name, cores := gatewayName(i), w.stage.cores.gateways[i]
 		busy := last.Since(first.State, cores).Busy
-		u.Gateways = append(u.Gateways, gatewayUsage{linksAfter[name].minus(linksBefore[name]), len(cores), busy, byName[name]})
+		u.Gateways = append(u.Gateways, gatewayUsage{linksAfter[name].minus(linksBefore[name]), busy, byName[name]})
 	}
-	for i := range w.Machines {
+	for i := range w.traffic.Machines {
 		passed := linksAfter[machineName(i)].minus(linksBefore[machineName(i)])
 		u.MachineDrops += passed.In.Drops + passed.Out.Drops
 	}
-	u.Host = hostUsage{Cores: len(w.cores.others), LeastFreeGB: first.FreeGB}
-	u.Host.Busy = last.Since(first.State, w.cores.others).Busy
-	u.Host.Stolen = last.Since(first.State, w.cores.all).Stolen
+	u.Host = hostUsage{LeastFreeGB: first.FreeGB}
+	u.Host.Stolen = last.Since(first.State, w.stage.cores.all).Stolen
 	for i, now := range w.looks[1:] {
-		busy := now.Since(w.looks[i].State, w.cores.others).Busy
+		busy := now.Since(w.looks[i].State, w.stage.cores.others).Busy
 		u.Host.BusiestSecond = max(u.Host.BusiestSecond, busy)
 		u.Host.LeastFreeGB = min(u.Host.LeastFreeGB, now.FreeGB)
 	}

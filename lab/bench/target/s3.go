@@ -63,11 +63,15 @@ func OpenS3(ctx context.Context, service Service, bucket string) (*S3, error) {
 			ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)))
 	}
-	_, err := s.clients[0].CreateBucket(ctx, &s3.CreateBucketInput{Bucket: s.bucket})
-	if err != nil {
-		if _, headErr := s.clients[0].HeadBucket(ctx, &s3.HeadBucketInput{Bucket: s.bucket}); headErr != nil {
-			return nil, err
-		}
+	exists := func() bool {
+		_, err := s.clients[0].HeadBucket(ctx, &s3.HeadBucketInput{Bucket: s.bucket})
+		return err == nil
+	}
+	if exists() {
+		return s, nil
+	}
+	if _, err := s.clients[0].CreateBucket(ctx, &s3.CreateBucketInput{Bucket: s.bucket}); err != nil && !exists() {
+		return nil, err
 	}
 	return s, nil
 }

@@ -2,6 +2,10 @@
 //
 // Every machine draws the same plan. Uploads begin at fixed times however slow the store is, and
 // a file's reads are due at fixed delays after its upload ends. Every byte read is checked.
+//
+// Some files are old. Such a file is uploaded like any other, so the writes keep their rate, but
+// nobody reads it within the run. Its readers read one of the same size that was written before the
+// run: its stock. Whoever plays the traffic must empty every gateway and agent between the two.
 package traffic
 
 import (
@@ -31,7 +35,8 @@ const (
 	// allAtOnce is the share of files whose readers all start at the same instant.
 	allAtOnce = 0.5
 	// coolDown keeps the load on while the last counted operations run.
-	coolDown = 2 * time.Second
+	coolDown   = 2 * time.Second
+	longestLag = 5 * time.Second
 )
 
 // Class is a range of file sizes, within which the logarithm of the size is uniform.
@@ -43,7 +48,7 @@ type Class struct {
 
 // Classes returns the size classes, smallest first.
 func Classes() []Class {
-	return []Class{{"10 to 64 MB", 10e6, 64e6, 0.25}, {"64 to 512 MB", 64e6, 512e6, 0.5}, {"512 MB to 2 GB", 512e6, 2e9, 0.25}}
+	return []Class{{"small", 10e6, 64e6, 0.25}, {"medium", 64e6, 512e6, 0.5}, {"large", 512e6, 2e9, 0.25}}
 }
 
 // Holds reports whether a size is of the class.
@@ -54,9 +59,9 @@ type Way string
 
 // The three ways of reading, and the one of writing.
 const (
-	OneStream Way = "one stream"
-	TenRanges Way = "ten ranges"
-	CLI       Way = "AWS CLI"
+	OneStream Way = "x1"
+	TenRanges Way = "x10"
+	CLI       Way = "cli"
 	Upload    Way = "upload"
 )
 
@@ -65,17 +70,22 @@ func ReadWays() []Way { return []Way{OneStream, TenRanges, CLI} }
 
 // Settings are all that a plan depends on. They are flags of the commands.
 type Settings struct {
-	Share    float64       `default:"0.2" help:"Share of the peak, which is 25 GB/s read and 6 GB/s written."`
+	Share    float64       `default:"0.2083" help:"Share of the peak, which is 25 GB/s read and 6 GB/s written."`
 	Machines int           `default:"20" help:"Pipelines' machines. With under 16, some readers of one file share a machine."`
 	Seed     uint64        `default:"1" help:"Seeds the traffic and the faults."`
-	Warmup   time.Duration `default:"5s" help:"Time under load before operations count."`
-	Duration time.Duration `default:"20s" help:"Time in which operations count."`
+	Warmup   time.Duration `default:"3s" help:"Time under load before operations count."`
+	Duration time.Duration `default:"15s" help:"Time in which operations count."`
+	Old      float64       `default:"50" placeholder:"PERCENT" help:"Percentage of the files that have left every gateway and agent when their first reader comes."`
+	Crowd    bool          `help:"In place of the peak's traffic, have all machines read one 100 MB file at once: fresh and old, own and linked. Then have eight tasks on one machine do so."`
 }
 
 // Validate is called by the parser of flags.
 func (s Settings) Validate() error {
 	if !(s.Share > 0) || s.Machines < 1 || s.Warmup < 0 || s.Duration <= 0 {
 		return errors.New("--share, --machines and --duration must be above 0, and --warmup must not be negative")
+	}
+	if !(0 <= s.Old && s.Old <= 100) {
+		return errors.New("--old must be from 0 to 100")
 	}
 	return nil
 }
@@ -89,6 +99,18 @@ type File struct {
 	Writer int
 	Start  time.Duration
 	Reads  []Read
+	// Old has the readers read the file's stock.
+	Old bool
+	// Linked puts it in the linked bucket.
+	Linked bool
+}
+
+// input returns what the file's readers read.
+func (f File) input() load.Object {
+	if !f.Old {
+		return f.Object
+	}
+	return load.Object{Key: f.Key + "-stock", Size: f.Size, Content: ^f.Content}
 }
 
 // Read is one task's read of a whole file.
@@ -111,6 +133,9 @@ func (f File) together(r Read) (count int) {
 
 // Plan returns the files in the order of their uploads.
 func (s Settings) Plan() []File {
+	if s.Crowd {
+		return s.crowds()
+	}
 	dice := rand.New(rand.NewPCG(s.Seed, 0))
 	var files []File
 	edges := []time.Duration{0, s.Warmup, s.End(), s.End() + coolDown}
@@ -130,7 +155,27 @@ func (s Settings) Plan() []File {
 			f.Reads[r].Machine = machines[r%len(machines)]
 		}
 	}
+	s.age(files)
 	return files
+}
+
+// age makes the given percentage of each class's files old, spread evenly over the run. It has dice
+// of its own, so that all else in the plan is the same for any percentage. It skips the files whose
+// reads are all due in the warm-up, since a stock takes time and memory.
+func (s Settings) age(files []File) {
+	dice := rand.New(rand.NewPCG(s.Seed, 1))
+	for _, class := range Classes() {
+		owed := 100 * dice.Float64()
+		for i := range files {
+			if !class.Holds(files[i].Size) || files[i].Start < s.Warmup-longestLag {
+				continue
+			}
+			if owed += s.Old; owed >= 100 {
+				files[i].Old = true
+				owed -= 100
+			}
+		}
+	}
 }
 
 // draw returns one class's files for a span of time. A short run has only a few large files, so
@@ -187,6 +232,6 @@ func drawLag(dice *rand.Rand) time.Duration {
 	case chance < 0.85:
 		return time.Duration(dice.Int64N(int64(2 * time.Second)))
 	default:
-		return 2*time.Second + time.Duration(dice.Int64N(int64(3*time.Second)))
+		return 2*time.Second + time.Duration(dice.Int64N(int64(longestLag-2*time.Second)))
 	}
 }

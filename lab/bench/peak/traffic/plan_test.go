@@ -73,3 +73,33 @@ func TestReadersAreSpreadAndOftenSimultaneous(t *testing.T) {
 		}
 	}
 }
+
+func TestAgesChangeNothingElseInThePlan(t *testing.T) {
+	for _, percent := range []float64{0, 30, 50, 100} {
+		s := fifth(1)
+		s.Old = percent
+		files := s.Plan()
+		for _, class := range Classes() {
+			var all, old float64
+			for i, f := range files {
+				if !class.Holds(f.Size) {
+					continue
+				}
+				all++
+				if f.Old {
+					old++
+				}
+				if (f.input() == f.Object) == f.Old || f.input().Size != f.Size {
+					t.Errorf("the readers of %+v read %+v", f, f.input())
+				}
+				files[i].Old = false
+			}
+			if math.Abs(old-all*percent/100) >= 1 {
+				t.Errorf("with --old %v, %v of %v %s files are old", percent, old, all, class.Name)
+			}
+		}
+		if !reflect.DeepEqual(files, fifth(1).Plan()) {
+			t.Errorf("--old %v changed more than the ages", percent)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -17,11 +18,11 @@ import (
 )
 
 const (
-	// The AWS CLI's defaults, for uploads and downloads alike.
-	partSize    = 8 << 20
-	partsAtOnce = 10
 	// operationLimit is how long a read or an upload may take before it has failed.
 	operationLimit = 2 * time.Minute
+	// stockSpeed is how many times faster than the run's uploads the stock is written. With no reads
+	// beside it, that loads the gateways less than the run does.
+	stockSpeed = 2
 )
 
 // Record is one read or upload.
@@ -32,12 +33,19 @@ type Record struct {
 	Machine int
 	// Together is how many reads of the file were due at this instant.
 	Together int
+	// Old and Linked describe the file. Lag is how long after the upload a read was due.
+	Old, Linked bool          `json:",omitempty"`
+	Lag         time.Duration `json:",omitempty"`
+	// Received is what came in over the machine's link during a crowd's read, for anyone.
+	Received int64 `json:",omitempty"`
 	// Due counts from the start of the run, and Wait from Due to the last byte. Late is the
 	// part of Wait that passed before the load generator began the operation.
 	Due, Wait, Late time.Duration
 	// Request is the id of the GET that ended last.
 	Request string `json:",omitempty"`
 	Error   string `json:",omitempty"`
+	// Refused says that the error was a 503 SlowDown.
+	Refused bool `json:",omitempty"`
 }
 
 // Player plays one machine's part.
@@ -51,21 +59,58 @@ type Player struct {
 	// Peers are the addresses at which the machines listen, this one included.
 	Peers []string
 	Start time.Time
-	// Store is reached through an endpoint drawn for each task.
-	Store load.Store
+	// Own and Linked are the two buckets, each reached through an endpoint drawn for each task. Only a crowd needs Linked.
+	Own, Linked load.Store
 
-	files  []File
-	reader *load.Reader
-	web    *http.Client
+	files   []File
+	web     *http.Client
+	readers map[load.Store]*load.Reader
 
 	mu      sync.Mutex
 	records []Record
 }
 
+func (p *Player) storeOf(f File) load.Store {
+	if f.Linked {
+		return p.Linked
+	}
+	return p.Own
+}
+
+func (p *Player) put(ctx context.Context, f File, object load.Object) error {
+	store := p.storeOf(f)
+	return store.Put(ctx, rand.IntN(store.Endpoints()), object.Key, object.Content.Section(0, object.Size), load.CLIPart)
+}
+
+// Stock writes this machine's part of what the old files' readers will read, from Start on.
+func (p *Player) Stock(ctx context.Context) error {
+	writers, ctx := errgroup.WithContext(ctx)
+	for _, f := range p.Plan() {
+		if !f.Old || f.Writer != p.Machine {
+			continue
+		}
+		writers.Go(func() error {
+			due := p.Start.Add(time.Duration(float64(f.Start-max(0, p.Warmup-longestLag)) * p.Old / 100 / stockSpeed))
+			if err := await(ctx, time.After(time.Until(due))); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(ctx, operationLimit)
+			defer cancel()
+			if err := p.put(ctx, f, f.input()); err != nil || !f.Linked {
+				return err
+			}
+			// A linked file is hot only once it has been read.
+			_, err := load.NewReader(p.Linked).Read(ctx, 0, f.input(), TenRanges.shape())
+			return err
+		})
+	}
+	return writers.Wait()
+}
+
 // Play returns once this machine's uploads and reads are over. It hears its peers on listener.
 func (p *Player) Play(ctx context.Context, listener net.Listener) ([]Record, error) {
 	p.files = p.Plan()
-	p.reader = load.NewReader(p.Store)
+	p.readers = map[load.Store]*load.Reader{p.Own: load.NewReader(p.Own), p.Linked: load.NewReader(p.Linked)}
 	p.web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 	// An upload and then a read may each take their whole limit. Beyond that, a peer has died.
 	ctx, cancel := context.WithDeadline(ctx, p.Start.Add(p.End()+3*operationLimit))
@@ -73,9 +118,12 @@ func (p *Player) Play(ctx context.Context, listener net.Listener) ([]Record, err
 	tasks, ctx := errgroup.WithContext(ctx)
 
 	mux := http.NewServeMux()
+	if p.Crowd && p.Machine == crowdWriter {
+		tasks.Go(func() error { return p.callCrowds(ctx) })
+	}
 	for i, f := range p.files {
-		if f.Writer == p.Machine {
-			tasks.Go(func() error { return p.write(ctx, i) })
+		if !p.Crowd && f.Writer == p.Machine {
+			tasks.Go(func() error { return p.write(ctx, i, p.Start.Add(f.Start)) })
 		}
 		for r, read := range f.Reads {
 			if read.Machine == p.Machine {
@@ -105,28 +153,33 @@ func await[T any](ctx context.Context, event <-chan T) error {
 	}
 }
 
-// write uploads a file, has it read, and deletes it. It fails only if the run cannot go on.
-func (p *Player) write(ctx context.Context, file int) error {
+// write uploads a file when it is due, and has it read. It fails only if the run cannot go on.
+func (p *Player) write(ctx context.Context, file int, due time.Time) error {
 	f := p.files[file]
-	due := p.Start.Add(f.Start)
 	if err := await(ctx, time.After(time.Until(due))); err != nil {
 		return err
 	}
-	endpoint := rand.IntN(p.Store.Endpoints())
-	written := p.measure(ctx, Record{Way: Upload, Key: f.Key, Size: f.Size}, due, func(ctx context.Context) (string, error) {
-		return "", p.Store.Put(ctx, endpoint, f.Key, f.Content.Section(0, f.Size), partSize)
+	written := p.measure(ctx, Record{Way: Upload, Key: f.Key, Size: f.Size, Linked: f.Linked}, due, func(ctx context.Context, _ *Record) error {
+		return p.put(ctx, f, f.Object)
 	})
+	return p.haveRead(ctx, file, written || f.Old)
+}
+
+// haveRead tells a file's readers whether their input exists, waits for them, and deletes it.
+func (p *Player) haveRead(ctx context.Context, file int, exists bool) error {
+	f := p.files[file]
 	var readers errgroup.Group
 	for r, read := range f.Reads {
 		readers.Go(func() error {
-			return p.notify(ctx, "http://"+p.Peers[read.Machine]+noticePath(file, r)+"?written="+strconv.FormatBool(written))
+			return p.notify(ctx, "http://"+p.Peers[read.Machine]+noticePath(file, r)+"?written="+strconv.FormatBool(exists))
 		})
 	}
 	if err := readers.Wait(); err != nil {
 		return err
 	}
-	if err := p.Store.Delete(ctx, endpoint, f.Key); err != nil {
-		slog.Warn("a file was left behind", "key", f.Key, "error", err)
+	store := p.storeOf(f)
+	if err := store.Delete(ctx, rand.IntN(store.Endpoints()), f.input().Key); err != nil {
+		slog.Warn("a file was left behind", "key", f.input().Key, "error", err)
 	}
 	return nil
 }
@@ -152,16 +205,22 @@ func (p *Player) onNotice(ctx context.Context, f File, read Read, done chan<- st
 	return func(_ http.ResponseWriter, notice *http.Request) {
 		defer close(done)
 		due := time.Now().Add(read.Lag)
-		if notice.FormValue("written") != "true" || due.Sub(p.Start) > p.End()+coolDown {
+		if notice.FormValue("written") != "true" || !p.Crowd && due.Sub(p.Start) > p.End()+coolDown {
 			return
 		}
 		if await(ctx, time.After(time.Until(due))) != nil {
 			return
 		}
-		record := Record{Way: read.Way, Key: f.Key, Size: f.Size, Together: f.together(read)}
-		p.measure(ctx, record, due, func(ctx context.Context) (string, error) {
-			trace, err := p.reader.Read(ctx, rand.IntN(p.Store.Endpoints()), f.Object, read.Way.shape())
-			return trace.Last.ID, err
+		record := Record{Way: read.Way, Key: f.Key, Size: f.Size, Together: f.together(read), Old: f.Old, Linked: f.Linked, Lag: read.Lag}
+		p.measure(ctx, record, due, func(ctx context.Context, r *Record) error {
+			if p.Crowd {
+				before := received()
+				defer func() { r.Received = received() - before }()
+			}
+			store := p.storeOf(f)
+			trace, err := p.readers[store].Read(ctx, rand.IntN(store.Endpoints()), f.input(), read.Way.shape())
+			r.Request = trace.Last.ID
+			return err
 		})
 	}
 }
@@ -171,24 +230,24 @@ func (w Way) shape() load.Shape {
 	case TenRanges:
 		return load.Shape{Streams: 10}
 	case CLI:
-		return load.Shape{Head: true, Streams: partsAtOnce, RangeSize: partSize}
+		return load.AsTheCLI()
 	default:
 		return load.Shape{Streams: 1}
 	}
 }
 
 // measure runs an operation, completes its record, and reports whether it succeeded.
-func (p *Player) measure(ctx context.Context, r Record, due time.Time, operation func(context.Context) (requestID string, err error)) bool {
+func (p *Player) measure(ctx context.Context, r Record, due time.Time, operation func(context.Context, *Record) error) bool {
 	ctx, cancel := context.WithTimeout(ctx, operationLimit)
 	defer cancel()
 	r.Machine = p.Machine
 	r.Due = due.Sub(p.Start)
 	r.Late = time.Since(due)
-	id, err := operation(ctx)
+	err := operation(ctx, &r)
 	r.Wait = time.Since(due)
-	r.Request = id
 	if err != nil {
 		r.Error = err.Error()
+		r.Refused = errors.Is(err, load.ErrSlowDown)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
