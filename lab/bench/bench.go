@@ -48,6 +48,8 @@ func (c *Command) run(ctx context.Context, out, progress io.Writer) error {
 		return c.runPipelines(ctx, out, progress)
 	case writesScenario:
 		return c.runWrites(ctx, out, progress)
+	case neighboursScenario:
+		return c.runNeighbours(ctx, out, progress)
 	case samtoolsScenario:
 		return c.runSamtools(ctx, out, progress)
 	}

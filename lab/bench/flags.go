@@ -42,7 +42,7 @@ type workloadFlags struct {
 }
 
 type pipelineFlags struct {
-	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli; or regions, cli.stage and cli.stage.nofleet, which are not played otherwise. For writes, the names of its rows, or their beginnings, such as put."`
+	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli; or regions, cli.stage and cli.stage.nofleet, which are not played otherwise. For writes and neighbours, the names of their rows, or their beginnings, such as put."`
 	Deaths  float64  `default:"2" help:"Percentage of the instances to kill every two to four seconds."`
 	Slowest int      `placeholder:"N" help:"List so many of Mayfly's slowest operations of each kind, with their request ids."`
 }
@@ -80,6 +80,7 @@ func (*Command) Help() string {
 	help.WriteString("Scenarios:\n\n")
 	fmt.Fprintf(&help, "  %-15s %s\n", pipelinesScenario, pipelinesAbout)
 	fmt.Fprintf(&help, "  %-15s %s\n", writesScenario, writesAbout)
+	fmt.Fprintf(&help, "  %-15s %s\n", neighboursScenario, neighboursAbout)
 	fmt.Fprintf(&help, "  %-15s %s\n", samtoolsScenario, samtoolsAbout)
 	for _, s := range scenarios() {
 		fmt.Fprintf(&help, "  %-15s %s\n", s.name, s.about)
@@ -114,6 +115,22 @@ func (c *Command) scenario() (scenario, error) {
 		s.stages = slices.Insert(s.stages, 0, warmup)
 	}
 	return s, s.planOf(s.stages).Validate()
+}
+
+// chooseRows returns the rows that --rows names, whole or up to a dot, or all if it names none.
+func chooseRows[Row any](all []Row, names []string, nameOf func(Row) string) ([]Row, error) {
+	if len(names) == 0 {
+		return all, nil
+	}
+	named := func(row Row, name string) bool { return strings.HasPrefix(nameOf(row)+".", name+".") }
+	for _, name := range names {
+		if !slices.ContainsFunc(all, func(row Row) bool { return named(row, name) }) {
+			return nil, fmt.Errorf("there is no row %q here: see docs/testing/benchmarks.md", name)
+		}
+	}
+	return slices.DeleteFunc(all, func(row Row) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return named(row, name) })
+	}), nil
 }
 
 // rivals returns what to compare with, given the scenario's own choice.

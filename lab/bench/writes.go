@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"mayfly/lab/bench/host"
@@ -68,18 +66,7 @@ func (c *Command) chosenWriteRows() ([]writes.Row, error) {
 	if !c.Site.startsCluster() { // only a cluster of its own is known to have a linked bucket
 		all = slices.DeleteFunc(all, func(row writes.Row) bool { return row.Linked })
 	}
-	if len(c.Pipelines.Rows) == 0 {
-		return all, nil
-	}
-	named := func(row writes.Row, name string) bool { return strings.HasPrefix(row.Name+".", name+".") }
-	for _, name := range c.Pipelines.Rows {
-		if !slices.ContainsFunc(all, func(row writes.Row) bool { return named(row, name) }) {
-			return nil, fmt.Errorf("there is no row %q here: see docs/testing/benchmarks.md", name)
-		}
-	}
-	return slices.DeleteFunc(all, func(row writes.Row) bool {
-		return !slices.ContainsFunc(c.Pipelines.Rows, func(name string) bool { return named(row, name) })
-	}), nil
+	return chooseRows(all, c.Pipelines.Rows, func(row writes.Row) string { return row.Name })
 }
 
 // playWrites plays every row in one way. Each way gets a new cluster, unless the flags name a site.
@@ -108,9 +95,6 @@ func (c *Command) playWrites(ctx context.Context, way string, rows []writes.Row,
 	case way == writes.Agents && !site.throughAgents:
 		return run, errors.New("there are none here: give --ways gateways")
 	}
-	if err := site.awaitFleet(ctx); err != nil {
-		return run, err
-	}
 
 	run = writes.Run{Way: way, Results: map[string]writes.Result{}}
 	for i, row := range rows {
@@ -128,20 +112,6 @@ func (c *Command) playWrites(ctx context.Context, way string, rows []writes.Row,
 		run.Results[row.Name] = result
 	}
 	return run, nil
-}
-
-// awaitFleet returns once the cluster has its floor of instances.
-func (s *site) awaitFleet(ctx context.Context) error {
-	floor, _ := strconv.ParseInt(s.Flags["min-instances"], 10, 64) // 0 if it is not known
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	for floor > 0 {
-		if stats, err := s.api().Stats(ctx); err != nil || stats.Instances.Alive >= floor {
-			return err
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	return nil
 }
 
 func (s *site) playWriteRow(ctx context.Context, service target.Service, row writes.Row, seed uint64, duration time.Duration) (_ writes.Result, err error) {

@@ -25,6 +25,11 @@ type Object struct {
 	Content payload.Content
 }
 
+// NewObject makes up an object. Keys are spread over 256 prefixes, so that a plain bucket is measured at its best.
+func NewObject(seed uint64, size int64) Object {
+	return Object{Key: fmt.Sprintf("%02x/%016x", byte(seed), seed), Size: size, Content: payload.Content(seed)}
+}
+
 // Request is one GET of a read.
 type Request struct {
 	// ID is the store's x-amz-request-id, if it gave one.

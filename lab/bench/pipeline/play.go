@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/lab/bench/load"
-	"mayfly/lab/bench/payload"
 )
 
 const (
@@ -162,11 +161,7 @@ func (p *Player) perform(ctx context.Context, op Operation) error {
 	return op.Err
 }
 
-// objectOf spreads keys over 256 prefixes, so that a plain bucket is measured at its best.
-func (p *Player) objectOf(file File) load.Object {
-	seed := file.Seed ^ p.salt
-	return load.Object{Key: fmt.Sprintf("%02x/%016x", byte(seed), seed), Size: file.Size, Content: payload.Content(seed)}
-}
+func (p *Player) objectOf(file File) load.Object { return load.NewObject(file.Seed^p.salt, file.Size) }
 
 func (p *Player) write(ctx context.Context, endpoint int, object load.Object, upload Upload) error {
 	if err := upload.Write(ctx, p.store, endpoint, object); err != nil {

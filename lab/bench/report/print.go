@@ -117,3 +117,11 @@ func (p Phase) row(name string) Row {
 	}
 	return Row{}
 }
+
+// Verdict is the word for a goal that was met, or missed.
+func Verdict(met bool) string {
+	if met {
+		return "met"
+	}
+	return "MISS"
+}

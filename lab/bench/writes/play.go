@@ -2,7 +2,6 @@ package writes
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/lab/bench/load"
-	"mayfly/lab/bench/payload"
 	"mayfly/lab/bench/pipeline"
 )
 
@@ -60,11 +58,9 @@ func NewPlayer(row Row, store Store, seed uint64, duration time.Duration) *Playe
 	dice := rand.New(rand.NewPCG(seed, 0))
 	count := row.count(duration)
 	for i := range count {
-		// Keys and bytes differ from run to run, and are spread over 256 prefixes so that a plain bucket is at its best.
-		content := rand.Uint64()
 		p.operations = append(p.operations, &operation{
 			number: i, start: time.Duration(dice.Int64N(int64(duration))), endpoint: dice.IntN(1<<16) % store.Endpoints(),
-			object: load.Object{Key: fmt.Sprintf("%02x/%016x", byte(content), content), Size: row.size(i, count), Content: payload.Content(content)},
+			object: load.NewObject(rand.Uint64(), row.size(i, count)), // keys and bytes differ from run to run
 		})
 	}
 	return p
