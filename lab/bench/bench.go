@@ -76,10 +76,6 @@ func (c *Command) runLoad(ctx context.Context, out, progress io.Writer) (err err
 		}
 	}
 
-	if site.throughAgents {
-		s.plan.Failover = false // no endpoint is doomed, and hiding the gateway's death is the agents' job
-	}
-
 	// Rivals go first, so that none of them runs beside Mayfly's garbage collection.
 	r := result{Scenario: s.name, Cluster: site.Flags, Plan: s.planOf(s.stages)}
 	for _, rival := range s.rivals {

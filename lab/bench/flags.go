@@ -187,7 +187,6 @@ func (s scenario) planOf(stages []stage) load.Plan {
 func (s scenario) forRivals() scenario {
 	stages := s.stages
 	s.stages = nil
-	s.plan.Failover = false
 	for _, stage := range stages {
 		if len(stage.faults) == 0 {
 			s.stages = append(s.stages, stage)

@@ -106,16 +106,8 @@ func peakScenarios() []scenario {
 	through := func(name string, f fault) []stage { return []stage{steady(report.Calm, 1), steady(name, 1, f)} }
 	return []scenario{
 		peak("peak", "smooth traffic on a grown fleet: 1 GB/s read and 0.24 GB/s written, 10 MB to 2 GB", func(*scenario) {}),
-		peak("peak-parts", "peak written in parts of 8 MiB, and also read as the AWS CLI does", func(s *scenario) {
-			s.plan.PartSize, s.plan.Shapes = load.CLIPart, append(s.plan.Shapes, load.AsTheCLI())
-		}),
 		peak("peak-storm", "peak while 8 % of the instances are killed", func(s *scenario) {
 			s.stages = through("storm", fault{Fault: hit(labapi.RoleInstance, labapi.Kill), share: 0.08, spread: true})
-		}),
-		peak("gateway-killed", "peak on the other gateways, once one is killed", func(s *scenario) {
-			s.cluster = append(s.cluster, "--gateways=3")
-			s.plan.Failover = true
-			s.stages = through("killed", fault{Fault: labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Names: []string{"gateway-0"}}})
 		}),
 		peak("leader-killed", "peak once the catalog's leader is killed", func(s *scenario) {
 			s.stages = through("killed", fault{Fault: hit(labapi.RoleCatalog, labapi.Kill), leader: true})
@@ -173,15 +165,6 @@ func shapeScenarios() []scenario {
 		s.stages, s.headline = []stage{steady("steady", 1)}, append(s.headline, "moved_per_byte_read")
 	}
 	return []scenario{
-		peak("reference", "400 readers of one 100 MB reference at once, every 20 s", func(s *scenario) {
-			reading(s, 100*mb, 2*gb, 100*mb, load.Shape{Name: "x1"})
-			s.plan.Burst = 400
-		}),
-		peak("aws-cli", "HEAD, then ten 8 MiB ranges at a time, of multipart objects", func(s *scenario) {
-			reading(s, 100*mb, 1*gb, 5*gb, load.AsTheCLI())
-			s.plan.PartSize = load.CLIPart
-			s.plan.WriteRate = 240 * mb
-		}),
 		peak("regions", "as samtools: an open-ended range, abandoned after 250 kB", func(s *scenario) {
 			reading(s, 1*gb, 12.5*mb, 4*gb, load.Shape{Name: report.Region, Region: 250_000})
 		}),

@@ -21,8 +21,6 @@ type Plan struct {
 	Shapes []Shape
 	// ReadRate and WriteRate are in bytes a second.
 	ReadRate, WriteRate float64
-	// Burst, above 1, makes reads arrive so many at once, at even intervals.
-	Burst int
 	// Lookups is how many HEADs a second are made beside the load. Their loop is open in every phase.
 	Lookups float64
 	// PartSize, if set, makes writes multipart.
@@ -43,9 +41,6 @@ type Plan struct {
 	Once bool
 	// Retire is the fate of an object that was pushed out.
 	Retire Retirement
-	// Failover says that endpoint 0 is doomed. Its operations are recorded apart, and are sent
-	// on to another endpoint if they fail, as a load balancer would.
-	Failover bool
 
 	Phases []Phase
 }
@@ -173,18 +168,8 @@ type arrival struct {
 func (p Plan) schedule(phase int) (arrivals []arrival) {
 	dice, length := rand.New(rand.NewPCG(p.Seed, uint64(phase))), p.Phases[phase].Length
 	for _, flow := range p.flows(p.Phases[phase]) {
-		burst := 1
-		if !flow.write {
-			burst = max(p.Burst, 1)
-		}
-		count := int(flow.perSecond*length.Seconds()/float64(burst) + dice.Float64())
-		for i := range count {
-			moment := dice.Float64()
-			if burst > 1 {
-				moment = float64(i) / float64(count)
-			}
-			next := arrival{flow.kind, time.Duration(moment * float64(length)), dice.Float64()}
-			arrivals = append(arrivals, slices.Repeat([]arrival{next}, burst)...)
+		for range int(flow.perSecond*length.Seconds() + dice.Float64()) {
+			arrivals = append(arrivals, arrival{flow.kind, time.Duration(dice.Float64() * float64(length)), dice.Float64()})
 		}
 	}
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })

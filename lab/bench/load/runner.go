@@ -51,8 +51,6 @@ type Sample struct {
 	Write bool
 	Size  int64
 	Shape string
-	// Doomed marks an operation first sent to a plan's doomed endpoint.
-	Doomed bool
 	// Due counts from the start of the first phase; the rest count from Due.
 	Due, Began, FirstByte, Wait time.Duration
 	Err                         error
@@ -194,16 +192,14 @@ func (r *Runner) perform(ctx context.Context, phase int, op arrival, due time.Ti
 	case r.inFlight.Add(1) > maxInFlight:
 		sample.Err = errOverrun
 	case op.write:
-		r.send(&sample, -1, func(endpoint int) error { return r.write(ctx, op.class, endpoint) })
+		sample.Err = r.write(ctx, op.class, r.nextEndpoint(-1))
 	default:
 		o := r.shelves[op.class].pick(op.luck)
-		r.send(&sample, o.endpoint, func(endpoint int) error {
-			trace, err := r.reader.Read(ctx, endpoint, Object{Key: o.key, Size: o.size, Content: o.content}, op.shape)
-			if err == nil {
-				sample.FirstByte = trace.FirstByte.Sub(due)
-			}
-			return err
-		})
+		var trace Trace
+		trace, sample.Err = r.reader.Read(ctx, r.nextEndpoint(o.endpoint), Object{Key: o.key, Size: o.size, Content: o.content}, op.shape)
+		if sample.Err == nil {
+			sample.FirstByte = trace.FirstByte.Sub(due)
+		}
 		r.release(ctx, op.class, o)
 	}
 	sample.Wait = time.Since(due)
@@ -214,16 +210,7 @@ func (r *Runner) perform(ctx context.Context, phase int, op arrival, due time.Ti
 	r.samples = append(r.samples, sample)
 }
 
-// send makes an attempt through any endpoint but the one to avoid.
-func (r *Runner) send(sample *Sample, avoid int, attempt func(endpoint int) error) {
-	endpoint := r.nextEndpoint(avoid)
-	sample.Doomed = r.plan.Failover && endpoint == 0
-	sample.Err = attempt(endpoint)
-	if sample.Doomed && sample.Err != nil && !errors.Is(sample.Err, payload.ErrWrongBytes) {
-		sample.Err = attempt(r.nextEndpoint(0))
-	}
-}
-
+// nextEndpoint takes the endpoints in turn, but for the one to avoid, which may be -1.
 func (r *Runner) nextEndpoint(avoid int) int {
 	n, turn := r.store.Endpoints(), int(r.turn.Add(1))
 	if avoid < 0 || n == 1 {
@@ -277,11 +264,7 @@ func (r *Runner) release(ctx context.Context, class int, o *object) {
 func (r *Runner) delete(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, opTimeout)
 	defer cancel()
-	avoid := -1
-	if r.plan.Failover {
-		avoid = 0
-	}
-	if err := r.store.Delete(ctx, r.nextEndpoint(avoid), key); err != nil {
+	if err := r.store.Delete(ctx, r.nextEndpoint(-1), key); err != nil {
 		return err
 	}
 	r.mu.Lock()

@@ -95,7 +95,7 @@ func (c *Command) Run(ctx context.Context) error {
 		runs = append(runs, run)
 		buckets = append(buckets, bucket)
 		if c.Crowd || runs.fewestSmallReads() >= c.Reads || (pool{run}).fewestSmallReads() == 0 {
-			return report(os.Stdout, runs, buckets, c.Slowest)
+			return printReport(os.Stdout, runs, buckets, c.Slowest)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"mayfly/lab/bench/peak/traffic"
+	"mayfly/lab/bench/report"
 )
 
 const (
@@ -74,11 +75,11 @@ func (c *ReportCommand) Run() error {
 	if len(buckets) != len(runs) {
 		return fmt.Errorf("%s has the bare bucket's records, played with --old 0, for only %d of the %d seeds", c.Bucket, len(buckets), len(runs))
 	}
-	return report(os.Stdout, runs, buckets, c.Slowest)
+	return printReport(os.Stdout, runs, buckets, c.Slowest)
 }
 
-// report prints the details, and last a summary of under 2,000 characters.
-func report(out io.Writer, runs, buckets pool, slowest int) error {
+// printReport prints the details, and last a summary of under 2,000 characters.
+func printReport(out io.Writer, runs, buckets pool, slowest int) error {
 	first := runs[0]
 	w := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
 	printFirstFailures(w, slices.Concat(runs, buckets))
@@ -177,13 +178,10 @@ func ofKind(class traffic.Class, way traffic.Way) func(traffic.Record) bool {
 }
 
 func atMost(value, goal float64) string {
-	switch {
-	case math.IsNaN(value) || math.IsNaN(goal):
+	if math.IsNaN(value) || math.IsNaN(goal) {
 		return "none"
-	case value <= goal:
-		return "met"
 	}
-	return "MISS"
+	return report.Verdict(value <= goal)
 }
 
 func printReads(w io.Writer, runs, buckets pool) {

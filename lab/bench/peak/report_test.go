@@ -87,7 +87,7 @@ func TestTheSummaryFitsInTwoThousandCharacters(t *testing.T) {
 		buckets = append(buckets, played(seed, 1000*ms, 20_000*ms))
 	}
 	var out strings.Builder
-	if err := report(&out, runs, buckets, 3); err != nil {
+	if err := printReport(&out, runs, buckets, 3); err != nil {
 		t.Fatal(err)
 	}
 	if _, summary, _ := strings.Cut(out.String(), "=="); len(summary) > 1950 || strings.Count(summary, " 1.67 ") != 9 {
@@ -99,15 +99,15 @@ func TestARefusalIsAFailureExceptUnderOverload(t *testing.T) {
 	run, bucket := played(1, ms, ms), played(1, ms, ms)
 	run.Records[0].Error = "SlowDown"
 	run.Records[0].Refused = true
-	if report(io.Discard, pool{run}, pool{bucket}, 0) == nil {
+	if printReport(io.Discard, pool{run}, pool{bucket}, 0) == nil {
 		t.Error("a refusal passed at the usual load")
 	}
 	run.Setup.Overload = 1.5
-	if err := report(io.Discard, pool{run}, pool{bucket}, 0); err != nil {
+	if err := printReport(io.Discard, pool{run}, pool{bucket}, 0); err != nil {
 		t.Errorf("a refusal under overload: %v", err)
 	}
 	run.Records[1].Error = "wrong bytes"
-	if report(io.Discard, pool{run}, pool{bucket}, 0) == nil {
+	if printReport(io.Discard, pool{run}, pool{bucket}, 0) == nil {
 		t.Error("wrong bytes passed under overload")
 	}
 }

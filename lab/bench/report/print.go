@@ -62,7 +62,7 @@ func PrintRatios(w io.Writer, subject Run, rivals []Run, headline []string) {
 			}
 		}
 		for _, row := range phase.Rows {
-			if row.Count > 0 && !strings.HasSuffix(row.Name, ".doomed") {
+			if row.Count > 0 {
 				fmt.Fprintln(w, compare(subject, phase, row, rivals))
 			}
 		}

@@ -183,9 +183,6 @@ func RowName(s load.Sample) string {
 	if s.Write {
 		name = "write." + size
 	}
-	if s.Doomed {
-		name += ".doomed"
-	}
 	return name
 }
 

@@ -30,7 +30,7 @@ func timeline(rec Recording) (points []Point) {
 		from, to := rec.Ticks[i-1], rec.Ticks[i]
 		var reads []load.Sample
 		for _, s := range rec.Samples {
-			if due := s.Due.Seconds(); !s.Write && !s.Doomed && due >= from.At && due < to.At {
+			if due := s.Due.Seconds(); !s.Write && due >= from.At && due < to.At {
 				reads = append(reads, s)
 			}
 		}
