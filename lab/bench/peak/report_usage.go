@@ -76,7 +76,7 @@ func printCosts(w io.Writer, runs pool) {
 	for _, size := range oldFiles {
 		oldBytes += size
 	}
-	fmt.Fprintf(w, "GB: read %.0f, old files %.0f; sent by instances %.0f, by the bucket %.1f.\n", runs.total(result.readGB), float64(oldBytes)/1e9,
+	fmt.Fprintf(w, "GB: read %.1f, old files %.1f; sent by instances %.1f, by the bucket %.1f.\n", runs.total(result.readGB), float64(oldBytes)/1e9,
 		grown(runs, func(s labapi.Stats) int64 { return s.Instances.BytesOut })/1e9, grown(runs, func(s labapi.Stats) int64 { return s.Backing.GetBytes })/1e9)
 
 	used := runs.used()

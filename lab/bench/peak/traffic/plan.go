@@ -74,7 +74,7 @@ type Settings struct {
 	Machines int           `default:"20" help:"Pipelines' machines. With under 16, some readers of one file share a machine."`
 	Seed     uint64        `default:"1" help:"Seeds the traffic and the faults."`
 	Warmup   time.Duration `default:"3s" help:"Time under load before operations count."`
-	Duration time.Duration `default:"15s" help:"Time in which operations count."`
+	Duration time.Duration `default:"18s" help:"Time in which operations count."`
 	Old      float64       `default:"50" placeholder:"PERCENT" help:"Percentage of the files that have left every gateway and agent when their first reader comes."`
 	Crowd    bool          `help:"In place of the peak's traffic, have all machines read one 100 MB file at once: fresh and old, own and linked. Then have eight tasks on one machine do so."`
 }
