@@ -135,6 +135,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 
 | entry | what happens |
 | --- | --- |
+| [commit-behind-an-election-is-not-found](bugs/commit-behind-an-election-is-not-found.md) | Just after an election, a write that had taken effect could get 503 |
 | [complete-overtakes-a-confirmation](bugs/complete-overtakes-a-confirmation.md) | Completing an upload right behind its last part can take four trips to the bucket, and not one |
 | [full-cores-fail-requests](bugs/full-cores-fail-requests.md) | On overloaded cores, requests can fail with no node at fault |
 | [full-cores-stall-requests](bugs/full-cores-stall-requests.md) | On full cores, requests stall for longer than the promised 3 s |

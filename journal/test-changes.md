@@ -1360,5 +1360,13 @@ which demands that no refused request reaches the server, and `TestAThirdPartySe
 Four tests only changed their file. The rigs set `is_s3`, and mocks that gave an object no ETag give one, since a change of such an object is now refused.
 
 The outside reproductions that link versitygw or a relay for writing (`linked.py`, `linked-read-stays-stale`, `failed-linked-complete-is-logged-as-a-success`, `expired-link-credentials-on-a-head`) now meet the refusal at the start. With `is_s3` added to their links, and nothing else changed, all 28 hold.
+## Tests meet a write's real checks
+
+A nil `commitlog.Config.Witness` skipped the reading back of an entry and the look for earlier bytes, and the tests' tier skipped the leader's look. Nothing can skip them now, so every test on `storetest`, and the whole simulation, waits for them.
+
+- `TestAPartAndItsCompletionEachWaitForTheBucketOnce` is now two rows of `TestEachWriteWaitsForSoManyTripsToTheBucket`, which pins the exact count of every kind of write. Its twin is `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit`.
+- `TestACommitWaitsForOneTripToTheBucket` is `TestACommitWaitsForItsTripsToTheBucketAlone`. It and `TestASlowRequestDelaysTheCommitsBehindItLittle` keep their load, and their limits gain the reading back, which they never timed.
+- `TestUploadSeeds` keeps its seeds, faults and judge. A write now makes more calls and so meets more faults: 500 seeds acknowledged 3,157 parts, where they had 3,967. So it runs a third more seeds, and its guard against wild runs wants a third of the parts acknowledged, not half.
+- `TestTheLogTakesFewRequestsOfABucketAtItsRateLimit` throttles every fifth create, as it did when creates were nearly all of its calls. The two tests of ten thousand parts store their segments.
 
 Second reading: pending.

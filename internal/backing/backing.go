@@ -53,6 +53,8 @@ type Bucket interface {
 	// GetRange streams length > 0 bytes from offset, or fewer if the object
 	// ends first. A broken stream gives an error, never a clean EOF.
 	GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
+	// Head returns an object's size. Its answer has no body, so it does not queue behind uploads at a slow bucket.
+	Head(ctx context.Context, key string) (size int64, _ error)
 	// List returns, in byte order, a page of the keys under prefix that are
 	// greater than after.
 	List(ctx context.Context, prefix, after string) (Page, error)

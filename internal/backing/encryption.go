@@ -28,7 +28,7 @@ type (
 )
 
 // RequireEncryption returns a context in which a write asks the bucket for e, and succeeds only
-// if the bucket confirms it. GetRange takes an object that is stored otherwise for a missing one.
+// if the bucket confirms it. GetRange and Head take an object that is stored otherwise for a missing one.
 // The zero Encryption requires nothing.
 func RequireEncryption(ctx context.Context, e object.Encryption) context.Context {
 	return context.WithValue(ctx, requiredKey{}, e)

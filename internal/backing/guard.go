@@ -80,7 +80,7 @@ func Trip(b Bucket) (longest time.Duration) {
 type guarded struct {
 	Bucket
 	lookout *lookout
-	heads   *window // see Has
+	heads   *window // see head.go
 }
 
 // send makes a request, and returns its answer once a look that began at since or later has passed.

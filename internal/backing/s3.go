@@ -153,6 +153,22 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 	return out.Body, nil
 }
 
+// Head implements Bucket.
+func (b *S3) Head(ctx context.Context, key string) (int64, error) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &key})
+	switch status := statusOf(err); { // the answer has no body, and so no error's code
+	case status == http.StatusNotFound:
+		return 0, fmt.Errorf("head %s: %w", key, ErrNotFound)
+	case status == http.StatusServiceUnavailable:
+		return 0, fmt.Errorf("head %s: %w", key, ErrThrottled)
+	case err != nil:
+		return 0, classify("head", key, err)
+	case lacksEncryption(ctx, encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)):
+		return 0, fmt.Errorf("head %s: %w", key, errStoredOtherwise)
+	}
+	return aws.ToInt64(out.ContentLength), nil
+}
+
 // List implements Bucket.
 func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 	in := &s3.ListObjectsV2Input{Bucket: b.bucket, Prefix: &prefix}

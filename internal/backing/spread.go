@@ -51,6 +51,10 @@ func (s spread) GetRange(ctx context.Context, key string, offset, length int64) 
 	return s[s.index(key)].GetRange(ctx, key, offset, length)
 }
 
+func (s spread) Head(ctx context.Context, key string) (int64, error) {
+	return s[s.index(key)].Head(ctx, key)
+}
+
 func (s spread) Presign(ctx context.Context, key string, ttl time.Duration) (string, error) {
 	return s[s.index(key)].Presign(ctx, key, ttl)
 }

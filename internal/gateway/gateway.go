@@ -74,7 +74,7 @@ type gateway struct {
 	bucket      *backing.Vetted
 	bucketWatch *bucketWatch
 	lifecycle   *backing.Lifecycle
-	witness     backing.Bucket // see commitlog.Config
+	unguarded   backing.Bucket // see commitlog.Config
 	clock       *backing.Clock
 	bucketTurns *backing.InTurn
 	etcd        *etcdclient.Client
@@ -161,7 +161,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.lifecycle = backing.LifecycleOf(bucket)
 	g.way = identity.NewWay(bucket, identity.At(g.config.Bucket), g.noteStranger)
 	watched := backing.WithWatching(backing.WithMetrics(g.way.Bucket, g.registry))
-	g.witness = watched.Also(bucket)
+	g.unguarded = watched.Also(bucket)
 	g.bucketTurns = backing.WithTurns(backing.WithHedging(watched))
 	g.bucket = backing.WithVetting(backing.WithRetry(g.bucketTurns), bucket)
 	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, strayServer: g.strayServer, othersCan: g.othersReachBucket, logger: g.logger}
@@ -221,7 +221,7 @@ func (g *gateway) buildStore() {
 	g.catalog = catalog.New(etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix))
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
-		Catalog: g.catalog, Bucket: g.bucket, Witness: g.witness, Trip: g.way.Trip,
+		Catalog: g.catalog, Bucket: g.bucket, Unguarded: g.unguarded, Trip: g.way.Trip,
 		Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
 		Leads:   g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
 	})

@@ -9,13 +9,14 @@ import (
 	"strings"
 	"testing"
 
-	"mayfly/internal/metadata/catalog"
-
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
 
@@ -76,9 +77,15 @@ func TestMultipartUpload(t *testing.T) {
 }
 
 // bottomless takes any blob without reading it.
-type bottomless struct{ store.Tier }
+type bottomless struct {
+	store.Tier
+	bucket *backingtest.Fake
+}
 
-func (bottomless) Write(context.Context, stripe.Blob, string, io.Reader) error { return nil }
+func (b bottomless) Write(_ context.Context, blob stripe.Blob, _ string, _ io.Reader) error {
+	storetest.StoreZeros(b.bucket, blob)
+	return nil
+}
 
 func TestAnUploadOfTenThousandParts(t *testing.T) {
 	completeTenThousand(t, "SHA256").has("x-amz-checksum-sha256: " + checksum("SHA256", "9999"))
@@ -90,7 +97,7 @@ func TestAnUploadOfTenThousandParts(t *testing.T) {
 // have to hash 52 GB.
 func completeTenThousand(t *testing.T, algorithm payload.Algorithm) answer {
 	s, c := withBucket(t)
-	s.tier.Tier = bottomless{s.tier.Tier}
+	s.tier.Tier = bottomless{s.tier.Tier, s.bucket}
 	upload := c.begin("x-amz-checksum-algorithm: " + string(algorithm))
 	_, id, _ := strings.Cut(upload, "=")
 	b, err := s.store.Bucket(t.Context(), "bkt")

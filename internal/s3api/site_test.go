@@ -19,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/s3api"
@@ -29,12 +30,13 @@ import (
 
 // site is one store in memory, with seams for watching and breaking it.
 type site struct {
-	log   *commitlog.Log
-	t     testing.TB
-	store *store.Store
-	other *store.Store // on the same catalog, as another gateway is
-	kv    *countingKV
-	tier  *hookedTier
+	log    *commitlog.Log
+	t      testing.TB
+	store  *store.Store
+	other  *store.Store // on the same catalog, as another gateway is
+	kv     *countingKV
+	tier   *hookedTier
+	bucket *backingtest.Fake
 }
 
 type countingKV struct {
@@ -89,7 +91,7 @@ func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, leng
 
 func newSite(t testing.TB) *site {
 	rig := storetest.New(t)
-	s := &site{t: t, log: rig.CommitLog, other: rig.Store, kv: &countingKV{KV: rig.KV}, tier: &hookedTier{Tier: storetest.Tier{Bucket: rig.Backing}}}
+	s := &site{t: t, log: rig.CommitLog, other: rig.Store, bucket: rig.Backing, kv: &countingKV{KV: rig.KV}, tier: &hookedTier{Tier: storetest.Tier{Bucket: rig.Backing}}}
 	s.store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: rig.CommitLog, Tier: s.tier})
 	return s
 }

@@ -122,6 +122,7 @@ func TestTenThousandParts(t *testing.T) {
 		var ops []catalog.Op
 		for n := 1; n <= object.MaxParts; n++ { // uneven, with the longest checksum
 			blob := storetest.Tier{}.NewBlob(content, int64(object.MinPartSize+n))
+			storetest.StoreZeros(f.Backing, blob)
 			sum := object.Checksum{Algorithm: "SHA256", Value: fmt.Sprintf("%042dA=", n)}
 			parts = append(parts, object.Part{Number: n, Size: blob.Size, Blob: blob, Digest: object.Digest{ETag: fmt.Sprint(n), Checksum: sum}})
 			ops = append(ops, catalog.PutPart{Bucket: f.b, Key: "k", ID: u.id, Part: parts[n-1]})

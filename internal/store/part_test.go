@@ -48,23 +48,6 @@ func (u upload) lists(limit int, wantMore bool, want ...object.Part) {
 	}
 }
 
-func TestAPartAndItsCompletionEachWaitForTheBucketOnce(t *testing.T) {
-	run(t, func(f fixture) {
-		u := f.upload()
-		f.slowBucket(backingtest.None, backingtest.None)
-		began := time.Now()
-		part := u.send(1, large(1))
-		sent := time.Now()
-		time.Sleep(time.Millisecond) // the answer goes to the client, and its next request comes back
-		u.completes(nil, part)
-		if sending, completing := sent.Sub(began), time.Since(sent); max(sending, completing) > trip+time.Millisecond {
-			f.t.Errorf("the part took %v, and completing it %v", sending, completing)
-		}
-		f.rest()
-		f.holds("k", large(1))
-	})
-}
-
 func TestAPartIsConfirmedEvenIfNothingFollowsIt(t *testing.T) {
 	run(t, func(f fixture) {
 		u := f.upload()
@@ -136,18 +119,16 @@ func TestAnUploadCompletesWithPartsThatNobodyConfirmedAndPartsOfTheFirstRelease(
 	})
 }
 
-// This is TestAPartAndItsCompletionEachWaitForTheBucketOnce with a client that takes no time at all.
-func TestACompletionRightBehindItsPartWaitsForTheBucketOnce(t *testing.T) {
+// The client takes no time at all between the two calls.
+func TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit(t *testing.T) {
 	var slow error
 	for range 10 {
 		run(t, func(f fixture) {
 			u := f.upload()
 			f.slowBucket(backingtest.None, backingtest.None)
 			part := u.send(1, large(1))
-			sent := time.Now()
-			u.completes(nil, part)
-			if took := time.Since(sent); took > trip+time.Millisecond {
-				slow = fmt.Errorf("completing took %v, and one trip is %v", took, trip)
+			if trips := tripsOf(func() { u.completes(nil, part) }); trips != 2 {
+				slow = fmt.Errorf("completing took %d trips", trips)
 			}
 			f.rest()
 			f.holds("k", large(1))

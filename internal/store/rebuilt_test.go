@@ -54,7 +54,7 @@ func (f fixture) withRestarts() (fixture, *restarting) {
 	f.t.Cleanup(func() { m.stop() })
 	c := catalog.New(m)
 	c.Expect(f.Catalog.Store())
-	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: f.Backing, Witness: f.Backing, Members: m})
+	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: f.Backing, Members: m})
 	s := store.New(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: f.Backing}})
 	return fixture{&storetest.Rig{Store: s, Backing: f.Backing, Catalog: c, CommitLog: log}, f.t, f.b}, m
 }

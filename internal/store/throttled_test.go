@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 func TestTheLogTakesFewRequestsOfABucketAtItsRateLimit(t *testing.T) {
 	run(t, func(f fixture) {
 		const writes = 400 // in 4 s
+		var creates atomic.Int64
 		f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
-			if c.N%5 == 0 && c.Op == "create" {
+			if c.Op == "create" && creates.Add(1)%5 == 0 {
 				return backingtest.Throttle
 			}
 			return backingtest.None

@@ -24,7 +24,7 @@ func IntentOf(objectSize, length int64, skim bool) Intent {
 // MemoryTier is the real Tier. It gives the tier's errors the store's meanings.
 type MemoryTier struct {
 	*datapath.Tier
-	// Confirm, if set, has the last word on whether a blob's segments are in the right bucket.
+	// Confirm has the last word on whether a blob's segments are in the right bucket.
 	Confirm func(ctx context.Context, segments []string) error
 }
 
@@ -37,9 +37,6 @@ func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, 
 }
 
 func (m MemoryTier) confirm(ctx context.Context, blob stripe.Blob) error {
-	if m.Confirm == nil {
-		return nil
-	}
 	err := m.Confirm(ctx, blob.SegmentKeys())
 	if errors.Is(err, backing.ErrThrottled) {
 		return fmt.Errorf("%w: %w", object.ErrBusy, err)

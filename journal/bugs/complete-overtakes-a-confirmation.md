@@ -9,7 +9,7 @@
 **What was tried.** Nothing was built, as this is a matter of speed. A gateway could send its own pending confirmations with the Complete, but that does not help a Complete that goes to another gateway.
 For that, the part's answer must wait until the leader has queued the confirmation, which needs a new kind of answer from the leader, and adds a round trip to every part.
 
-**Test.** `TestACompletionRightBehindItsPartWaitsForTheBucketOnce` in `internal/store` has no delay, and is expected to fail.
+**Test.** `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit` in `internal/store` has no delay, and is expected to fail.
 
 **What a user can do.** Nothing is needed. The upload is completed a few trips later.
 

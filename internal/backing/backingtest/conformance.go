@@ -70,14 +70,18 @@ func (s suite) putReplaces() {
 		s.must(s.bucket.Put(s.Context(), s.prefix+"key", body...))
 		got, err := s.bucket.Get(s.Context(), s.prefix+"key")
 		s.expect(got, err, want)
+		if size, err := s.bucket.Head(s.Context(), s.prefix+"key"); size != int64(len(want)) || err != nil {
+			s.Errorf("Head gives %d, %v; want %d", size, err, len(want))
+		}
 	}
 }
 
 func (s suite) missingKey() {
 	_, getErr := s.bucket.Get(s.Context(), s.prefix+"absent")
 	_, rangeErr := s.bucket.GetRange(s.Context(), s.prefix+"absent", 0, 1)
-	if !errors.Is(getErr, backing.ErrNotFound) || !errors.Is(rangeErr, backing.ErrNotFound) {
-		s.Errorf("Get: %v; GetRange: %v; want ErrNotFound", getErr, rangeErr)
+	_, headErr := s.bucket.Head(s.Context(), s.prefix+"absent")
+	if !errors.Is(getErr, backing.ErrNotFound) || !errors.Is(rangeErr, backing.ErrNotFound) || !errors.Is(headErr, backing.ErrNotFound) {
+		s.Errorf("Get: %v; GetRange: %v; Head: %v; want ErrNotFound", getErr, rangeErr, headErr)
 	}
 	s.must(s.bucket.Delete(s.Context(), s.prefix+"absent"))
 }

@@ -26,7 +26,7 @@ var ErrInjected = errors.New("injected bucket fault")
 // Call is one request, as a hook sees it.
 type Call struct {
 	N   int    // counts from 1 since the hook was set
-	Op  string // "put", "create", "get", "list" or "delete"
+	Op  string // "put", "create", "get", "head", "list" or "delete"
 	Key string // the key, a listing's prefix, or a deletion's first key
 }
 
@@ -142,6 +142,16 @@ func (f *Fake) Put(ctx context.Context, key string, body ...[]byte) error {
 	})
 }
 
+// zeros is shared by the objects of PutZeros, and never written to.
+var zeros = sync.OnceValue(func() []byte { return make([]byte, 16<<20) })
+
+// PutZeros stores an object of up to 16 MiB, unseen by the hook. It takes no memory of its own.
+func (f *Fake) PutZeros(key string, size int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.objects[key] = stored{zeros()[:size], time.Now()}
+}
+
 // Create implements backing.Bucket.
 func (f *Fake) Create(ctx context.Context, key string, body ...[]byte) error {
 	return f.call(ctx, "create", key, func() error {
@@ -153,9 +163,9 @@ func (f *Fake) Create(ctx context.Context, key string, body ...[]byte) error {
 	})
 }
 
-func (f *Fake) read(ctx context.Context, key string) ([]byte, error) {
+func (f *Fake) read(ctx context.Context, op, key string) ([]byte, error) {
 	var object stored
-	err := f.call(ctx, "get", key, func() error {
+	err := f.call(ctx, op, key, func() error {
 		var found bool
 		object, found = f.objects[key]
 		if !found {
@@ -171,13 +181,19 @@ func (f *Fake) read(ctx context.Context, key string) ([]byte, error) {
 
 // Get implements backing.Bucket.
 func (f *Fake) Get(ctx context.Context, key string) ([]byte, error) {
-	data, err := f.read(ctx, key)
+	data, err := f.read(ctx, "get", key)
 	return slices.Clone(data), err
+}
+
+// Head implements backing.Bucket.
+func (f *Fake) Head(ctx context.Context, key string) (int64, error) {
+	data, err := f.read(ctx, "head", key)
+	return int64(len(data)), err
 }
 
 // GetRange implements backing.Bucket.
 func (f *Fake) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	data, err := f.read(ctx, key)
+	data, err := f.read(ctx, "get", key)
 	if err != nil {
 		return nil, err
 	}
@@ -224,7 +240,7 @@ func (f *Fake) Delete(ctx context.Context, keys ...string) error {
 // Serve makes presigned URLs work until the test ends. They never expire.
 func (f *Fake) Serve(t testing.TB) *Fake {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch data, err := f.read(r.Context(), r.FormValue("key")); {
+		switch data, err := f.read(r.Context(), "get", r.FormValue("key")); {
 		case errors.Is(err, backing.ErrNotFound):
 			http.NotFound(w, r)
 		case err != nil:

@@ -382,9 +382,24 @@ func (a *appender) collectReceipts(ctx context.Context) error {
 	for i, r := range requests {
 		ids[i] = r.ID
 	}
-	results, err := a.catalog.Receipts(ctx, ids)
+	results, err := a.readReceipts(ctx, ids)
 	a.putBack(settle(requests, results))
 	return err
+}
+
+// readReceipts also takes note of a head at which those commands had been applied. The last leader may
+// have applied them since this one read the head, and their senders look for them only up to the head they are told.
+func (a *appender) readReceipts(ctx context.Context, ids []catalog.CommandID) (map[catalog.CommandID]catalog.Result, error) {
+	results, err := a.catalog.Receipts(ctx, ids)
+	if len(results) == 0 {
+		return nil, err
+	}
+	head, err := a.catalog.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a.marker.note(markAt(head.Position))
+	return results, nil
 }
 
 func closed(c <-chan struct{}) bool {

@@ -35,7 +35,7 @@ func (f *flight) noteEntry(applied catalog.Applied) {
 	}
 }
 
-// confirm returns nil if the witness holds the commands, where a rebuild would reach them. All were sent after entry sentAfter.
+// confirm returns nil if the bucket holds the commands, where a rebuild would reach them. All were sent after entry sentAfter.
 func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome catalog.Outcome, sentAfter uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit) // longer than one read, whose own error says more
 	defer cancel()
@@ -118,7 +118,7 @@ func (l *Log) entryOrCopy(ctx context.Context, number uint64) (_ *catalog.Entry,
 // readShared reads an object once for all the commits that are answered together.
 func (l *Log) readShared(ctx context.Context, key string, number uint64) (stored, error) {
 	read, err := outlast(ctx, &l.readings, key, requestLimit, func(ctx context.Context) (any, error) {
-		return readStored(ctx, l.witness(), key, number)
+		return readStored(ctx, l.cfg.Unguarded, key, number)
 	})
 	if err != nil {
 		return stored{}, err

@@ -61,9 +61,9 @@ const (
 type Config struct {
 	Catalog *catalog.Catalog
 	Bucket  backing.Bucket
-	// Witness, if set, is where a client's commit must be found before it is acknowledged: Bucket without its
-	// guard, whose look would cost a trip and prove less than the command's own id does. See confirm.go.
-	Witness backing.Bucket
+	// Unguarded is Bucket without its guard, if it has one. Entries are read back through it, since the guard's look would
+	// cost a trip, and prove less than a command's own id does. See confirm.go.
+	Unguarded backing.Bucket
 	// Trip, if set, says how long the bucket has lately taken to answer. A commit has that much longer.
 	Trip func() time.Duration
 	// Members run the appender.
@@ -105,6 +105,7 @@ type Log struct {
 // New returns a Log. Commits need no call of Run, but their spare marks do.
 func New(cfg Config) *Log {
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, defaultCheckpointEvery)
+	cfg.Unguarded = cmp.Or(cfg.Unguarded, cfg.Bucket)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.OnRelease == nil {
 		cfg.OnRelease = func([]stripe.Blob) {}
@@ -167,7 +168,7 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []c
 		return nil, err
 	}
 	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Commands: commands})
-	if err != nil || fence == nil || l.cfg.Witness == nil {
+	if err != nil || fence == nil {
 		return outcome.Results, err
 	}
 	err = l.confirm(ctx, commands, outcome, fence.Wanted)

@@ -331,7 +331,7 @@ func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog
 		go host.Lead(ctx, c)
 		return host
 	})
-	log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Witness: bucket, Members: switching{rebuild}})
+	log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Members: switching{rebuild}})
 	return gateway, store.New(store.Config{Catalog: gateway, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
 }
 

@@ -35,9 +35,9 @@ const (
 
 // Lacking returns those blobs of one content that the bucket does not hold whole. A client's commit that
 // names the bytes of an earlier one asks first: a bucket that is put back may lose them before its log shows a gap.
-// Callers with the same blobs share one look, and its result. Without a witness it looks for nothing.
+// Callers with the same blobs share one look, and its result.
 func (l *Log) Lacking(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
-	if l.cfg.Witness == nil || len(blobs) == 0 {
+	if len(blobs) == 0 {
 		return nil, nil
 	}
 	name := slices.Clone(blobs[0].Content[:])
@@ -78,7 +78,7 @@ func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blo
 	defer turns.Release(listings)
 	ctx, end := context.WithTimeout(ctx, longestLook*time.Duration(1+size/bytesPerRound))
 	defer end()
-	gone, err := lacking(ctx, insistent{l.cfg.Witness}, blobs, int(listings))
+	gone, err := lacking(ctx, insistent{l.cfg.Unguarded}, blobs, int(listings))
 	if errors.Is(err, backing.ErrThrottled) || err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrBusy, err)
 	}

@@ -7,7 +7,6 @@ package commitlog
 // A gap ends with the checkpoint that repairs it. See journal/bugs/acknowledged-beyond-a-gap.md.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,7 +141,7 @@ func (l *Log) follow(ctx context.Context, first, last uint64, lastMissing func(c
 	missing, err := lastMissing(ctx, first, last)
 	whole := missing == 0
 	if err == nil && !whole {
-		whole, err = covered(ctx, insistent{l.witness()}, missing)
+		whole, err = covered(ctx, insistent{l.cfg.Unguarded}, missing)
 	}
 	switch {
 	case err != nil:
@@ -154,8 +153,6 @@ func (l *Log) follow(ctx context.Context, first, last uint64, lastMissing func(c
 	l.trail.reach(first, last)
 	return nil
 }
-
-func (l *Log) witness() backing.Bucket { return cmp.Or(l.cfg.Witness, l.cfg.Bucket) }
 
 // lastUnread returns the highest number from first to last that has neither a sound entry nor a sound copy, or 0.
 // It may pass over those that a checkpoint covers.
@@ -178,7 +175,7 @@ func (l *Log) lastUnread(ctx context.Context, first, last uint64) (uint64, error
 	}
 	// At a slow bucket a write cannot wait for an entry, then for its copy, and only then for the checkpoint.
 	late := time.AfterFunc(lateStep, func() {
-		newest, err := newestKey(ctx, l.witness())
+		newest, err := newestKey(ctx, l.cfg.Unguarded)
 		for number := first; err == nil && number <= last && newest >= numbered(manifestPrefix, number); number++ {
 			giveUp[number-first](errCovered)
 		}
@@ -197,7 +194,7 @@ func (l *Log) lastUnlisted(ctx context.Context, first, last uint64) (uint64, err
 		for i := 0; i < width && last >= first; i++ {
 			from, to := last-min(last-first, entriesPerListing-1), last
 			listings.Go(func() (err error) {
-				missing[i], err = lastUnlistedIn(ctx, insistent{l.witness()}, from, to)
+				missing[i], err = lastUnlistedIn(ctx, insistent{l.cfg.Unguarded}, from, to)
 				return err
 			})
 			last = from - 1

@@ -33,7 +33,7 @@ func newWitnessing(t *testing.T) witnessing {
 	var leading sync.WaitGroup
 	leading.Go(func() { host.Lead(t.Context(), c) })
 	t.Cleanup(leading.Wait)
-	cfg := commitlog.Config{Catalog: c, Bucket: bucket, Witness: bucket, Members: host, Leads: func() bool { return false }}
+	cfg := commitlog.Config{Catalog: c, Bucket: bucket, Members: host, Leads: func() bool { return false }}
 	return witnessing{commitlog.New(cfg), t, bucket, c}
 }
 

@@ -42,7 +42,7 @@ func newWriter(t *testing.T) *writer {
 	w.host.Admit(c.Store())
 	go w.host.Lead(t.Context(), c)
 	time.Sleep(time.Second)
-	w.log = commitlog.New(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Witness: w.gateway.Bare, Trip: w.gateway.Trip, Members: w})
+	w.log = commitlog.New(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Unguarded: w.gateway.Bare, Trip: w.gateway.Trip, Members: w})
 	return w
 }
 

@@ -166,7 +166,10 @@ func (t tokens) find(ctx context.Context, bucket backing.Bucket) error {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, key := range t.Segments {
-		group.Go(func() error { return findSegment(ctx, bucket, key) })
+		group.Go(func() error {
+			_, err := bucket.Head(ctx, key)
+			return err
+		})
 	}
 	return group.Wait()
 }
@@ -179,14 +182,6 @@ func LookForSegments(ctx context.Context, bucket backing.Bucket) error {
 		group.Go(func() error { return backing.AnswersFor(ctx, server, key) })
 	}
 	return group.Wait()
-}
-
-func findSegment(ctx context.Context, bucket backing.Bucket, key string) error {
-	has, err := backing.Has(ctx, bucket, key)
-	if err == nil && !has {
-		return backing.ErrNotFound
-	}
-	return err
 }
 
 func onEach(servers []backing.Bucket, do func(place int, server backing.Bucket) error) error {

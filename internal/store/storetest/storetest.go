@@ -15,12 +15,15 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
@@ -86,7 +89,14 @@ func Body(data []byte) store.Body {
 	}}
 }
 
-// Tier keeps all of a blob's columns in the bucket under the key of its first segment. So a small blob is stored as it really is.
+// StoreZeros gives a bucket every segment of a blob, without taking the memory for them.
+func StoreZeros(bucket *backingtest.Fake, blob stripe.Blob) {
+	for _, segment := range blob.Segments() {
+		bucket.PutZeros(segment.Key, segment.Size)
+	}
+}
+
+// Tier stores a blob's segments as the real one does, and has no memory. The same bucket stands for the leader's.
 type Tier struct{ Bucket backing.Bucket }
 
 // NewBlob implements store.Tier.
@@ -105,28 +115,66 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ string, body io.Rea
 	if _, err := io.ReadFull(body, data); err != nil {
 		return err
 	}
-	if err := t.Bucket.Put(ctx, blob.SegmentKeys()[0], deal(blob, data)...); err != nil {
-		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	columns := deal(blob, data)
+	var puts errgroup.Group
+	for _, segment := range blob.Segments() {
+		body := columns[:segment.To-segment.From]
+		columns = columns[len(body):]
+		puts.Go(func() error { return t.Bucket.Put(ctx, segment.Key, body...) })
 	}
-	return nil
+	if err := puts.Wait(); err != nil {
+		return unavailable(err)
+	}
+	return t.confirm(ctx, blob)
+}
+
+func (t Tier) confirm(ctx context.Context, blob stripe.Blob) error {
+	return unavailable(identity.Confirm(ctx, t.Bucket, blob.SegmentKeys(), func(ctx context.Context, question []byte) ([]byte, error) {
+		return identity.Testify(ctx, t.Bucket, question)
+	}))
+}
+
+func unavailable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 }
 
 // Durable implements store.Tier.
 func (t Tier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
-	_, err := t.Bucket.Get(ctx, blob.SegmentKeys()[0])
-	if err != nil && !errors.Is(err, backing.ErrNotFound) {
-		return false, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	_, err := t.read(ctx, blob)
+	if errors.Is(err, backing.ErrNotFound) {
+		return false, nil
 	}
-	return err == nil, nil
+	if err == nil {
+		err = t.confirm(ctx, blob)
+	}
+	return err == nil, err
+}
+
+// read returns a blob's segments laid end to end.
+func (t Tier) read(ctx context.Context, blob stripe.Blob) ([]byte, error) {
+	keys := blob.SegmentKeys()
+	segments := make([][]byte, len(keys))
+	var gets errgroup.Group
+	for i, key := range keys {
+		gets.Go(func() (err error) {
+			segments[i], err = t.Bucket.Get(ctx, key)
+			return err
+		})
+	}
+	err := gets.Wait()
+	return slices.Concat(segments...), unavailable(err)
 }
 
 // Open implements store.Tier.
 func (t Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
 	parts := make([][]byte, len(blobs))
 	for i, blob := range blobs {
-		stored, err := t.Bucket.Get(ctx, blob.SegmentKeys()[0])
+		stored, err := t.read(ctx, blob)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+			return nil, err
 		}
 		parts[i] = gather(blob, stored)
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -46,6 +47,22 @@ func (b remoteBucket) Delete(ctx context.Context, keys ...string) error {
 
 func (b remoteBucket) Get(ctx context.Context, key string) ([]byte, error) {
 	return viaBucket(ctx, b, "get", key, func(ctx context.Context) ([]byte, error) { return b.Bucket.Get(ctx, key) })
+}
+
+// Head insists, as a guarded bucket's does.
+func (b remoteBucket) Head(ctx context.Context, key string) (int64, error) {
+	const missing = -1
+	size, err := backing.Insist(ctx, 250*time.Millisecond, func(ctx context.Context) (int64, error) {
+		size, err := viaBucket(ctx, b, "head", key, func(ctx context.Context) (int64, error) { return b.Bucket.Head(ctx, key) })
+		if errors.Is(err, backing.ErrNotFound) {
+			return missing, nil
+		}
+		return size, err
+	})
+	if size == missing {
+		return 0, backing.ErrNotFound
+	}
+	return size, err
 }
 
 func (b remoteBucket) List(ctx context.Context, prefix, after string) (backing.Page, error) {

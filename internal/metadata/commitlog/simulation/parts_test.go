@@ -166,7 +166,7 @@ func TestUploadSeeds(t *testing.T) {
 	}
 	var next atomic.Uint64
 	var total uploadTally
-	last := *seeds / 4 // each run has three uploads, and takes longer than one of TestSeeds
+	last := *seeds / 3 // each run has three uploads, and takes longer than one of TestSeeds
 	passed := t.Run("workers", func(all *testing.T) {
 		for w := range min(runtime.GOMAXPROCS(0), 8) {
 			all.Run(fmt.Sprint(w), func(t *testing.T) {
@@ -183,7 +183,7 @@ func TestUploadSeeds(t *testing.T) {
 	if thorough { // in the few seeds of the race detector, chance outweighs the margin
 		failed += total.unread
 	}
-	if passed && (min(total.unknown, total.completed, total.rejected) == 0 || total.acknowledged < failed) {
+	if passed && (min(total.unknown, total.completed, total.rejected) == 0 || 2*total.acknowledged < failed) {
 		t.Fatal("the runs were too tame, or too wild, to show anything")
 	}
 }

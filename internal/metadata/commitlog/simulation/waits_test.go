@@ -18,6 +18,9 @@ import (
 // These tests time commits on the fake clock: a bucket request takes 30 to 80 ms,
 // a catalog write 2 to 8, and computing nothing.
 
+// A gateway reads its client's entry back, which takes a second trip. A read that is late is sent again.
+const slowestTrip, hedgedRead = 80 * time.Millisecond, 250 * time.Millisecond
+
 type waits struct {
 	sorted []time.Duration
 	failed int
@@ -58,7 +61,7 @@ func load(t *testing.T, tuning settings, perSecond, seconds, first int, disturb 
 	return w
 }
 
-func TestACommitWaitsForOneTripToTheBucket(t *testing.T) {
+func TestACommitWaitsForItsTripsToTheBucketAlone(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{5, 50, 1000} {
 		seconds := max(3, 1000/rate)
@@ -66,7 +69,7 @@ func TestACommitWaitsForOneTripToTheBucket(t *testing.T) {
 		piped := load(t, settings{}, rate, seconds, 0, func(*world) {})
 		t.Logf("%4d a second, one entry at a time: %v", rate, serial)
 		t.Logf("%4d a second, pipelined:           %v", rate, piped)
-		if piped.failed > 0 || piped.quantile(.99) > 120*time.Millisecond {
+		if piped.failed > 0 || piped.quantile(.99) > 120*time.Millisecond+slowestTrip {
 			t.Errorf("at %d a second: %v", rate, piped)
 		}
 	}
@@ -101,7 +104,7 @@ func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 			})
 			price := float64(creates.Load()) / float64(entries)
 			t.Logf("%v slow, %4d a second: %v; %.1f PUTs a second, %.2f for each entry", slow, rate, w, float64(creates.Load())/float64(seconds), price)
-			if w.failed > 0 || w.quantile(.99) > 180*time.Millisecond || price > 1.08 {
+			if w.failed > 0 || w.quantile(.99) > 180*time.Millisecond+hedgedRead || price > 1.08 {
 				t.Errorf("%v slow, %d a second: too slow or too dear", slow, rate)
 			}
 		}

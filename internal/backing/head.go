@@ -1,0 +1,78 @@
+package backing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// These are round numbers that were not measured.
+const (
+	// The HEADs share the readers' rate limit. Their window is narrower and opens more slowly, since a write may be slowed, and a read must not fail.
+	fewestHeads, mostHeads = 6, 1024
+	headAgainAfter         = 250 * time.Millisecond
+	// refusalKept bounds for how long one object can put a node in doubt.
+	refusalKept = time.Minute
+)
+
+// refusal is a key whose HEAD a server has refused.
+type refusal struct {
+	key string
+	at  time.Time
+}
+
+// Head tries until ctx ends, and then fails with ErrThrottled if the rate limit was in its way.
+// Only the answer that the key is missing waits for a look, so ask only for a key that no other store can have.
+func (g guarded) Head(ctx context.Context, key string) (int64, error) {
+	var answer headAnswer
+	err := sendInTurn(ctx, g.heads, "", func() (err error) {
+		answer, err = g.insistOnHead(ctx, key)
+		if errors.Is(answer.err, ErrThrottled) {
+			return ErrThrottled
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, ErrRejected):
+		g.lookout.refused.Store(&refusal{key, time.Now()})
+	case err == nil:
+		g.heads.leaveServed("", true)
+		if answer.err != nil {
+			return 0, g.vouch(ctx, time.Now(), answer.err)
+		}
+	case ctx.Err() != nil && g.heads.throttledLately():
+		return 0, fmt.Errorf("head %s: %w", key, ErrThrottled)
+	}
+	return answer.size, err
+}
+
+// AnswersFor returns nil if one of a guarded bucket's Servers answers a HEAD, if only by asking it to slow down. It waits in no line.
+// A key that was lately refused takes the place of key, since S3 tells a role that may list, and not read, which keys are absent.
+func AnswersFor(ctx context.Context, server Bucket, key string) error {
+	g, ok := server.(guarded)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	if last := g.lookout.refused.Load(); last != nil && time.Since(last.at) < refusalKept {
+		key = last.key
+	}
+	_, err := g.insistOnHead(ctx, key)
+	return err
+}
+
+// headAnswer is a size, ErrNotFound or ErrThrottled.
+type headAnswer struct {
+	size int64
+	err  error
+}
+
+func (g guarded) insistOnHead(ctx context.Context, key string) (headAnswer, error) {
+	return Insist(ctx, headAgainAfter, func(ctx context.Context) (headAnswer, error) {
+		size, err := g.Bucket.Head(ctx, key)
+		if !isAnswer(err) {
+			return headAnswer{}, err
+		}
+		return headAnswer{size, err}, nil
+	})
+}

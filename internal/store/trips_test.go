@@ -1,0 +1,62 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/object"
+)
+
+// tripsOf returns for how many requests in a row a write waits at a slowBucket. A trip that is begun counts whole.
+func tripsOf(write func()) int {
+	began := time.Now()
+	write()
+	return int((time.Since(began) + trip - time.Nanosecond) / trip)
+}
+
+// Each case prepares a write, and returns it.
+func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		trips   int
+		prepare func(f fixture) func()
+	}{
+		{"a tiny PUT", 2, func(f fixture) func() { return func() { f.write("k", []byte("x")) } }},
+		{"a delete", 2, func(f fixture) func() { return func() { f.remove("k") } }},
+		{"a PUT", 4, func(f fixture) func() { return func() { f.write("k", large(1)) } }},
+		{"a PUT of several segments", 4, func(f fixture) func() { return func() { f.write("k", fullPart(1)) } }},
+		{"the start of an upload", 2, func(f fixture) func() { return func() { f.upload() } }},
+		{"a part", 2, func(f fixture) func() {
+			u := f.upload()
+			return func() { u.send(1, fullPart(1)) }
+		}},
+		{"a Complete just behind its part", 2, func(f fixture) func() {
+			u := f.upload()
+			part := u.send(1, large(1))
+			time.Sleep(time.Millisecond) // the answer goes to the client, and its next request comes back
+			return func() { u.completes(nil, part) }
+		}},
+		{"a Complete of an older part", 3, func(f fixture) func() {
+			u := f.upload()
+			part := u.send(1, large(1))
+			time.Sleep(time.Second)
+			return func() { u.completes(nil, part) }
+		}},
+		{"a copy", 3, func(f fixture) func() {
+			f.write("source", large(1))
+			return func() {
+				_, err := f.Copy(f.t.Context(), f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
+				f.want(err, nil)
+			}
+		}},
+	} {
+		run(t, func(f fixture) {
+			f.slowBucket(backingtest.None, backingtest.None)
+			if got := tripsOf(c.prepare(f)); got != c.trips {
+				t.Errorf("%s takes %d trips, want %d", c.name, got, c.trips)
+			}
+			f.rest()
+		})
+	}
+}
