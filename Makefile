@@ -49,6 +49,7 @@ test: ## install what the tests need, then run them all
 
 tools: ## install the real S3 clients that the tests drive, where missing
 	.ci/install-tools
+	.ci/current-clients >/dev/null
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"

@@ -75,7 +75,7 @@ func (x *exchange) copyPart() error {
 
 func (x *exchange) openSource() (source *disk.Reading, ontoItself bool, err error) {
 	escaped, version, _ := strings.Cut(x.r.Header.Get(sourceHeader), "?versionId=")
-	path, err := url.PathUnescape(escaped)
+	path, err := url.QueryUnescape(escaped) // as on S3, a plus is a space
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || key == "" || version != "" && version != "null" {
 		return nil, false, invalidArgument("The source must be BUCKET/KEY, and objects here have one version.")

@@ -200,7 +200,10 @@ func (x *exchange) describe(o disk.Object, length int64) {
 	header.Set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
 	header.Set("Accept-Ranges", "bytes")
 	for name, value := range o.Headers {
-		header.Set(name, value)
+		if strings.HasPrefix(name, "X-Amz-Meta-") {
+			name = strings.ToLower(name) // as S3 spells it, and boto3 keeps it
+		}
+		header[name] = []string{value}
 	}
 	header.Del(tagsHeader)
 	if count := len(tagsOf(o)); count > 0 {

@@ -45,6 +45,7 @@ type desk struct {
 	cluster *harness.Cluster
 	dir     string
 	bucket  string
+	env     []string // added to that of its scripts
 }
 
 func newDesk(t *testing.T, cluster *harness.Cluster, bucket string) *desk {
@@ -80,10 +81,11 @@ func (d *desk) shell(script string) string {
 	cmd.Dir = d.dir
 	cmd.Env = []string{ // and nothing of the developer's own
 		"PATH=/usr/bin:/bin", "HOME=" + d.dir, "TMPDIR=" + d.dir, "LANG=C.UTF-8", "PROJECT=" + project, "BUCKET=" + d.bucket,
-		"AWS_ACCESS_KEY_ID=" + c.AccessKey, "AWS_SECRET_ACCESS_KEY=" + c.SecretKey, "AWS_DEFAULT_REGION=" + c.Region,
+		"AWS_ACCESS_KEY_ID=" + c.AccessKey, "AWS_SECRET_ACCESS_KEY=" + c.SecretKey, "AWS_DEFAULT_REGION=" + c.Region, "AWS_REGION=" + c.Region,
 		"AWS_ENDPOINT_URL=" + c.S3[0], "OTHER=" + c.S3[1], "AWS_EC2_METADATA_DISABLED=true", "AWS_PAGER=",
 		"HTS_S3_HOST=" + strings.TrimPrefix(c.S3[0], "http://"), "HTS_S3_ADDRESS_STYLE=path",
 	}
+	cmd.Env = append(cmd.Env, d.env...)
 	var trace bytes.Buffer
 	cmd.Stderr = &trace
 	output, err := cmd.Output()
