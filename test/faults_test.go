@@ -47,6 +47,7 @@ func TestSenselessFaultsAreRefused(t *testing.T) {
 		`{"role": "gateway", "action": "kill", "names": ["catalog-0"]}`, `{"role": "instance", "action": "kill", "names": ["nobody"]}`,
 		`{"role": "gateway", "action": "kill", "for_s": -1}`, `{"role": "gateway", "action": "kill", "count": -2}`,
 		`{"role": "gateway", "action": "slow"}`, `{"role": "catalog", "action": "slow", "factor": 2}`, `{"role": "scheduler", "action": "slow", "factor": 0.1}`,
+		`{"role": "zone", "action": "pause"}`, `{"role": "zone", "action": "kill", "names": ["zone-1"]}`,
 	} {
 		response, err := http.Post(c.Lab+"/faults", "application/json", strings.NewReader(body))
 		must(t, err)

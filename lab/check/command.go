@@ -108,6 +108,8 @@ func (*Command) Help() string {
     mayfly check --linked --expiring-keys --parts --up=--agents=3
     mayfly check --stream --only gateway-kill --up=--agents=2 --up=--gateway-flag=--network-gbit=2
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
+    mayfly check --only '.-slow$' --up=--agents=3 --up=--gateways=3
+    mayfly check --only '^zone-' --up=--zones=3 --up=--agents=3 --up=--gateways=3
     mayfly check --clocks
     mayfly check --days 3 --time-scale 2880
     mayfly check --slips

@@ -49,22 +49,27 @@ func answer(w http.ResponseWriter, body any, err error) {
 }
 
 func (c *cluster) stats() labapi.Stats {
-	return labapi.Stats{
+	stats := labapi.Stats{
 		Instances: c.ledger.Stats(),
 		Backing:   c.panel.Stats(),
 		Nodes:     labapi.NodeStats{Crashes: c.crashes.Load()},
 	}
+	if c.border != nil {
+		stats.Zones = &labapi.ZoneStats{CrossingBytes: c.switches.Zones.Crossed.Load()}
+	}
+	return stats
 }
 
 func (c *cluster) processes() []labapi.Process {
 	processes := []labapi.Process{}
 	for _, n := range c.nodes {
 		if p := n.current.Load(); p != nil {
-			processes = append(processes, labapi.Process{Role: n.role, Name: n.name, PID: p.PID})
+			processes = append(processes, labapi.Process{Role: n.role, Name: n.name, PID: p.PID, Zone: n.zone.String()})
 		}
 	}
 	for _, instance := range c.ledger.Instances() {
-		processes = append(processes, labapi.Process{Role: labapi.RoleInstance, Name: instance.Name, PID: instance.PID})
+		zone := c.switches.Zones.OfName(instance.Function)
+		processes = append(processes, labapi.Process{Role: labapi.RoleInstance, Name: instance.Name, PID: instance.PID, Zone: zone.String()})
 	}
 	return processes
 }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/lab/cluster/border"
 	"mayfly/lab/cluster/counters"
 	"mayfly/lab/cluster/flowcap"
 	"mayfly/lab/cluster/labapi"
@@ -46,6 +47,7 @@ type cluster struct {
 
 	switches     *ledger.Switches
 	switchesPath string
+	border       *border.Border // nil with one zone
 
 	nodes       []*node
 	description labapi.Cluster
@@ -100,6 +102,11 @@ func (c *cluster) prepare() (api net.Listener, err error) {
 	if c.switches, c.switchesPath, err = counters.New[ledger.Switches]("mayfly-switches"); err != nil {
 		return nil, err
 	}
+	c.switches.Zones.SetCount(c.flags.Zones)
+	if c.flags.Zones > 1 {
+		// Other machines reach this process where they reach the scheduler.
+		c.border = border.New(&c.switches.Zones, c.flags.Machines["scheduler"].Address, c.flags.FlowGbit)
+	}
 	if c.panel, err = fakes3.OpenPanel(c.home.path(panelFile)); err != nil {
 		return nil, err
 	}
@@ -121,6 +128,9 @@ func (c *cluster) release() {
 	c.ports.release()
 	if c.network != nil {
 		c.network.Close()
+	}
+	if c.border != nil {
+		c.border.Close()
 	}
 }
 
@@ -196,6 +206,7 @@ func (c *cluster) targets() map[labapi.Role]target {
 	fleet := &fleet{scheduler: schedulers[0], control: c.control, ledger: c.ledger, depth: map[instanceFault]int{}}
 	return map[labapi.Role]target{
 		labapi.RoleInstance:  fleet,
+		labapi.RoleZone:      &zoneTarget{zones: &c.switches.Zones, nodes: c.nodes, fleet: fleet},
 		labapi.RoleGateway:   &nodeTarget{nodes: faults.gateways, faults: faults, actions: slices.Concat(onStore, onGateways)},
 		labapi.RoleAgent:     &nodeTarget{nodes: c.withRole(labapi.RoleAgent), actions: onProcess},
 		labapi.RoleCatalog:   &nodeTarget{nodes: faults.members, faults: faults, actions: slices.Concat(onStore, onMembers)},

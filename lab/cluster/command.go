@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/linked"
+	"mayfly/lab/cluster/zones"
 	"mayfly/lab/fakelambda"
 )
 
@@ -37,6 +38,7 @@ type Command struct {
 	Dir      string `required:"" placeholder:"DIR" help:"Where all state is kept. Started again on it, the cluster serves the same objects."`
 	Port     int    `default:"9000" help:"First port to use; 0 takes free ports."`
 	Gateways int    `default:"2" help:"S3 endpoints; any of them serves any key."`
+	Zones    int    `default:"1" help:"Zones, a round trip of 1 ms apart. The gateway, member or agent with the number i is in zone i mod N."`
 	// Agents gain reads that outlive a gateway and spread over all of them. There are none by default, because each is a process with a port of
 	// its own. Add some to try the way in that pipelines should use. journal/agent.md has the figures.
 	Agents       int  `default:"0" help:"Agents that act for the first user: further S3 endpoints, which forward to the gateways."`
@@ -120,6 +122,8 @@ func (c *Command) checkNumbers() error {
 		return fmt.Errorf("--port must be from 0 to %d", math.MaxUint16-portSpan)
 	case c.Gateways < 1 || c.Gateways > maxGateways:
 		return fmt.Errorf("--gateways must be from 1 to %d", maxGateways)
+	case c.Zones < 1 || c.Zones > zones.Most:
+		return fmt.Errorf("--zones must be from 1 to %d", zones.Most)
 	case c.Agents < 0 || c.Agents > maxAgents:
 		return fmt.Errorf("--agents must be from 0 to %d", maxAgents)
 	case c.MinInstances < 0:
@@ -170,6 +174,7 @@ func (c *Command) values() map[string]string {
 	return map[string]string{
 		"port":                strconv.Itoa(c.Port),
 		"gateways":            strconv.Itoa(c.Gateways),
+		"zones":               strconv.Itoa(c.Zones),
 		"agents":              strconv.Itoa(c.Agents),
 		"max-instances":       strconv.Itoa(*c.MaxInstances),
 		"min-instances":       strconv.Itoa(c.MinInstances),

@@ -16,6 +16,7 @@ import (
 	"mayfly/internal/agent"
 	"mayfly/internal/linked"
 	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/zones"
 )
 
 const (
@@ -235,8 +236,28 @@ func (l *layout) add(role labapi.Role, name string, ready probe, lastFlags []str
 		argv:   slices.Concat(l.flags.Machines[name].Enter, []string{program}, arguments, lastFlags),
 		family: l.family, crashed: l.nodeCrashed, downs: 1,
 	}
+	n.zone = l.zoneOf(name)
+	if l.border != nil && n.zone != zones.None {
+		n.enterZone = func() error { return l.border.Enter(n.zone) }
+	}
 	l.nodes = append(l.nodes, n)
 	return n
+}
+
+func (l *layout) zoneOf(name string) zones.Zone {
+	if name == "backing" || name == "scheduler" {
+		return zones.None
+	}
+	return l.switches.Zones.OfName(name)
+}
+
+// place notes that an address is in its node's zone. The port 0 stands for all ports.
+func (l *layout) place(name string, ip netip.Addr, port uint16) netip.AddrPort {
+	address := netip.AddrPortFrom(ip, port)
+	if ip.Is4() {
+		l.switches.Zones.Place(address, l.zoneOf(name))
+	}
+	return address
 }
 
 // environment is ours with the cluster's secrets, less whatever could send a
@@ -261,20 +282,20 @@ func (l *layout) environment() []string {
 // host returns a node's own address.
 func (l *layout) host(name string, number int) netip.Addr {
 	if machine, placed := l.flags.Machines[name]; placed {
-		return machine.Address
+		return l.place(name, machine.Address, 0).Addr()
 	}
-	return l.subnet.host(number)
+	return l.place(name, l.subnet.host(number), 0).Addr()
 }
 
 // public returns where a node listens for clients.
 func (l *layout) public(name string, offset int) (address netip.AddrPort) {
 	if machine, placed := l.flags.Machines[name]; placed {
-		return netip.AddrPortFrom(machine.Address, uint16(firstMachinePort+offset))
+		return l.place(name, machine.Address, uint16(firstMachinePort+offset))
 	}
 	if l.err == nil {
 		address, l.err = l.ports.public(offset)
 	}
-	return address
+	return l.place(name, address.Addr(), address.Port())
 }
 
 // internal returns where a node listens, and where the others must dial it.

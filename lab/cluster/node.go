@@ -14,6 +14,7 @@ import (
 
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/process"
+	"mayfly/lab/cluster/zones"
 )
 
 // restartDelay keeps a node that crashes as it starts from spinning.
@@ -24,6 +25,7 @@ const restartDelay = time.Second
 type node struct {
 	role labapi.Role
 	name string
+	zone zones.Zone
 	ip   netip.Addr     // only gateways and catalog members have their own
 	s3   netip.AddrPort // where a gateway's clients reach it
 	argv []string
@@ -33,7 +35,8 @@ type node struct {
 	log  *os.File
 	disk *disk // only catalog members have one that faults act on
 
-	slowdown slowdown
+	slowdown  slowdown
+	enterZone func() error // nil unless there are borders, and it is in a zone
 
 	ready   probe
 	family  *process.Family
@@ -83,7 +86,7 @@ func (n *node) up() error {
 	if n.downs > 0 {
 		return nil
 	}
-	p, err := n.family.Start(slices.Concat(n.argv, n.once), n.env, n.log)
+	p, err := n.family.Start(slices.Concat(n.argv, n.once), n.env, n.log, n.enterZone)
 	n.once = nil
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.name, err)
@@ -97,7 +100,7 @@ func (n *node) up() error {
 // unless the program exits by itself, and its last line names the store's bucket.
 func (n *node) expectRefusal(flag string) error {
 	const limit = 10 * time.Second
-	p, err := n.family.Start(append(slices.Clone(n.argv), flag), n.env, n.log)
+	p, err := n.family.Start(append(slices.Clone(n.argv), flag), n.env, n.log, n.enterZone)
 	if err != nil {
 		return err
 	}

@@ -89,7 +89,11 @@ func (c *Command) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	model := newPlatform(c)
 	account := newAccount(c, defaults)
-	host := newHost(ctx, c.Program, toRuntime.Addr().(*net.TCPAddr), book, model.bandwidth())
+	var cardSwitches string
+	if switches.Zones.Count() > 1 {
+		cardSwitches = c.Switches
+	}
+	host := newHost(ctx, c.Program, toRuntime.Addr().(*net.TCPAddr), book, model.bandwidth(), cardSwitches)
 	fleet := newFleet(account, model, host, book, switches, logger)
 	group.Go(func() error { return serve(ctx, toRuntime, runtimeAPI(host)) })
 	group.Go(func() error { return serve(ctx, toLambda, lambdaAPI(account, fleet)) })

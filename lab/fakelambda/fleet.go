@@ -47,6 +47,9 @@ func newFleet(account *account, platform *platform, host *host, book *ledger.Led
 
 // invoke runs an admitted call on a warm copy of the function, or else on a new one.
 func (f *fleet) invoke(function, id string, payload []byte) (result, error) {
+	if f.inDeadZone(function) {
+		return result{}, errZoneDown
+	}
 	f.totals.Invocations.Add(1)
 	time.Sleep(f.platform.warmDelay() + time.Duration(f.switches.ExtraDelay.Load()))
 	config := f.account.current(function)
@@ -117,11 +120,23 @@ func (f *fleet) run(m *member, id string, payload []byte) (outcome result, final
 }
 
 func (f *fleet) start(function string, config *configuration, busy bool) (*member, error) {
-	in, err := f.host.start(function, config)
+	in, err := f.host.start(function, config, f.switches.Zones.OfName(function))
 	if err != nil {
 		f.logger.Error("cannot start an instance", "error", err)
 		return nil, err
 	}
+	m := f.enlist(in, busy)
+	// This comes after the enlisting, so either the kill of its zone finds the instance or we see that kill.
+	if f.inDeadZone(function) {
+		f.end(m, killed)
+		return nil, errZoneDown
+	}
+	return m, nil
+}
+
+// enlist lets invocations land on an instance, until it has ended.
+func (f *fleet) enlist(in *instance, busy bool) *member {
+	function, config := in.function, in.config
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
@@ -140,7 +155,7 @@ func (f *fleet) start(function string, config *configuration, busy bool) (*membe
 		f.remove(m)
 		close(in.exited)
 	}()
-	return m, nil
+	return m
 }
 
 // duplicate starts a second warm copy, which is as empty as any new one.
@@ -166,7 +181,7 @@ func (f *fleet) end(m *member, why cause) {
 	if !f.remove(m) {
 		return
 	}
-	silent := m.silent
+	silent := m.silent || f.switches.Zones.IsCut(m.zone)
 	m.withRow(func(row *ledger.Row) { silent = silent || row.Cut.Load() || row.Forgets.Load() > 0 })
 	if silent {
 		if err := f.host.muffle(m.instance); err != nil {

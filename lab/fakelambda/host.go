@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"sync"
 
+	"mayfly/lab/cluster/zones"
 	"mayfly/lab/fakelambda/ledger"
 	"mayfly/lab/fakelambda/sandbox"
 )
@@ -24,6 +25,7 @@ type host struct {
 	runtimeAddress *net.TCPAddr
 	ledger         *ledger.Ledger
 	bandwidth      int64
+	switchesPath   string // empty if instances have no border to mind
 	silence        silence
 
 	closing  <-chan struct{}
@@ -32,9 +34,9 @@ type host struct {
 	tokens   sync.Map // of string to *instance
 }
 
-func newHost(ctx context.Context, program string, runtimeAddress *net.TCPAddr, book *ledger.Ledger, bandwidth int64) *host {
+func newHost(ctx context.Context, program string, runtimeAddress *net.TCPAddr, book *ledger.Ledger, bandwidth int64, switchesPath string) *host {
 	h := &host{
-		program: program, runtimeAddress: runtimeAddress, ledger: book, bandwidth: bandwidth,
+		program: program, runtimeAddress: runtimeAddress, ledger: book, bandwidth: bandwidth, switchesPath: switchesPath,
 		closing: ctx.Done(), starts: make(chan func()), freeRows: make(chan int, ledger.Rows),
 	}
 	for row := range ledger.Rows {
@@ -60,7 +62,7 @@ func (h *host) runStarts() {
 }
 
 // start boots an instance of a function. Its owner must call bury.
-func (h *host) start(function string, config *configuration) (*instance, error) {
+func (h *host) start(function string, config *configuration, zone zones.Zone) (*instance, error) {
 	var row int
 	select {
 	case row = <-h.freeRows:
@@ -69,7 +71,7 @@ func (h *host) start(function string, config *configuration) (*instance, error) 
 	}
 	serial := h.ledger.Totals.Started.Add(1)
 	in := &instance{
-		name: ledger.InstanceName(function, serial), function: function, config: config, token: rand.Text(),
+		name: ledger.InstanceName(function, serial), function: function, zone: zone, config: config, token: rand.Text(),
 		rowIndex: row, row: &h.ledger.Rows[row], totals: &h.ledger.Totals,
 		inbox: make(chan *invocation, 1), exited: make(chan struct{}),
 	}
@@ -116,7 +118,7 @@ func (h *host) environment(in *instance) []string {
 		"AWS_REGION=us-east-1",
 		"TZ=:UTC",
 		fmt.Sprintf("GOMAXPROCS=%d", (in.config.memoryMiB+mibPerCore-1)/mibPerCore),
-		sandbox.Settings{LedgerPath: h.ledger.Path(), Row: in.rowIndex, Bandwidth: h.bandwidth}.Variable(),
+		sandbox.Settings{LedgerPath: h.ledger.Path(), Row: in.rowIndex, Bandwidth: h.bandwidth, Zone: in.zone, SwitchesPath: h.switchesPath}.Variable(),
 	}
 	for name, value := range in.config.environment {
 		variables = append(variables, name+"="+value)

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"mayfly/lab/cluster/zones"
 	"mayfly/lab/fakelambda/ledger"
 )
 
@@ -50,6 +51,7 @@ const (
 // stopped whenever it waits for an invocation or is paused, and at no other time.
 type instance struct {
 	name, function, token string
+	zone                  zones.Zone
 	config                *configuration
 	process               atomic.Pointer[process] // replaced, under the lock, when the copy is reset
 	rowIndex              int

@@ -70,12 +70,18 @@ func invokeHandler(account *account, fleet *fleet) lambdaHandler {
 			return refusal
 		}
 		name, id := functionName(r), rand.Text()
+		if !fleet.awaitZones(r, name) {
+			return nil
+		}
 		if refusal := account.admit(name); refusal != nil {
 			return refusal
 		}
 		// The request's context is ignored: cancelling a call stops nothing.
 		result, err := fleet.invoke(name, id, payload)
 		account.release(name)
+		if !fleet.awaitZones(r, name) {
+			return nil
+		}
 		if err != nil {
 			return &apiError{http.StatusInternalServerError, "ServiceException", err.Error(), ""}
 		}

@@ -48,8 +48,11 @@ type Injector struct {
 func (in *Injector) api() labapi.Client { return labapi.Client{URL: in.Cluster.Lab} }
 
 func (in *Injector) inject(ctx context.Context, episode string, fault labapi.Fault) error {
+	residents, err := in.residents(ctx, fault)
+	if err != nil {
+		return err
+	}
 	record := history.Fault{Fault: fault, Episode: episode, Asked: in.Recorder.Now(), Undoing: never, Undone: never}
-	var err error
 	record.Victims, err = in.api().Inject(ctx, fault)
 	record.Began = in.Recorder.Now()
 	if _, refused := errors.AsType[*labapi.Refusal](err); fault.Role == labapi.RoleInstance && (refused || err == nil && len(record.Victims) == 0) {
@@ -62,7 +65,7 @@ func (in *Injector) inject(ctx context.Context, episode string, fault labapi.Fau
 	if fault.ForS > 0 || lastsForGood {
 		record.Undoing, record.Undone = record.Asked+seconds(fault.ForS), record.Began+seconds(fault.OverS+fault.ForS)
 	}
-	in.Recorder.Update(func(h *history.History) { h.Faults = append(h.Faults, record) })
+	in.Recorder.Update(func(h *history.History) { h.Faults = append(append(h.Faults, record), shares(record, residents)...) })
 	return nil
 }
 

@@ -61,7 +61,7 @@ func Every() []string {
 }
 
 func (in *Injector) chosen(only *regexp.Regexp) (all, short []episode) {
-	all = slices.Concat(agentEpisodes(len(in.Cluster.Agents)), episodes())
+	all = slices.Concat(agentEpisodes(len(in.Cluster.Agents)), episodes(), slowEpisodes(len(in.Cluster.Agents)), zoneEpisodes(in.Cluster))
 	all = slices.DeleteFunc(all, func(e episode) bool {
 		if only == nil {
 			return e.aimed

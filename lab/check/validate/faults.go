@@ -36,6 +36,7 @@ type activeFaults struct {
 	struck      map[string]spans // as victim, until the undoing
 	paused      map[string]spans
 	throttled   spans
+	slowNode    spans // or slow invocations
 	slowClients spans
 	conflicts   spans // the bucket answers some conditional writes with 409
 	skewed      spans // a gateway's clock is so wrong that it refuses every signature
@@ -63,7 +64,14 @@ func newActiveFaults(h *history.History) *activeFaults {
 		victim: map[string]spans{}, struck: map[string]spans{}, paused: map[string]spans{},
 		writeAtRisk: map[string]spans{}, withoutBucket: map[string]spans{},
 	}
-	faults := slices.DeleteFunc(slices.Clone(h.Faults), excusesNothing)
+	var faults []history.Fault
+	for _, f := range h.Faults {
+		if f.Action == labapi.Slow {
+			w.addSlow(f)
+		} else if !excusesNothing(f) {
+			faults = append(faults, f)
+		}
+	}
 	for i, f := range faults {
 		recovered := f.Undone + recoveryLimit
 		switch f.Role {
@@ -91,6 +99,14 @@ func newActiveFaults(h *history.History) *activeFaults {
 	}
 	w.nextAfterSkew = nextAfter(w.skewed, h.Ops)
 	return w
+}
+
+// addSlow makes no victim: a slow node must still answer every request.
+func (w *activeFaults) addSlow(f history.Fault) {
+	w.slowNode = w.slowNode.with(f.Asked, f.Undone)
+	if f.Role != labapi.RoleAgent {
+		w.disturbed = w.disturbed.with(f.Asked, f.Undone)
+	}
 }
 
 // nextAfter returns the requests whose client's previous one touched a span.
@@ -228,6 +244,7 @@ const (
 	NoMajority  Row = "no catalog majority"
 	NoBucket    Row = "bucket unreachable or failing"
 	SlowBucket  Row = "bucket slow"
+	SlowNode    Row = "a slow node, or slow invocations"
 	OneNode     Row = "another gateway, or one member"
 	BehindAgent Row = "one node, through an agent"
 	MemoryFault Row = "instances or scheduler"
@@ -237,7 +254,7 @@ const (
 
 // Rows lists them, strongest first.
 func Rows() []Row {
-	return []Row{NoFault, SlowClients, MemoryFault, BehindAgent, OneNode, SlowBucket, NoBucket, NoMajority, NoGateway, Victim}
+	return []Row{NoFault, SlowClients, MemoryFault, BehindAgent, OneNode, SlowNode, SlowBucket, NoBucket, NoMajority, NoGateway, Victim}
 }
 
 func (w *activeFaults) row(op *history.Op) Row {
@@ -252,6 +269,8 @@ func (w *activeFaults) row(op *history.Op) Row {
 		return NoBucket
 	case w.throttled.touch(op):
 		return SlowBucket
+	case w.slowNode.touch(op):
+		return SlowNode
 	case op.Agent && w.nodeFault.touch(op):
 		return BehindAgent
 	case w.nodeFault.touch(op):

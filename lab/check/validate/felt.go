@@ -27,7 +27,7 @@ func unfelt(h *history.History, demanded []string) []string {
 func mustBeFelt(f history.Fault, demanded bool) bool {
 	switch f.Role {
 	case labapi.RoleAgent:
-		return true
+		return f.Action != labapi.Slow
 	case labapi.RoleGateway:
 		return demanded || slices.Contains([]labapi.Action{labapi.Kill, labapi.Drain, labapi.CutClients, labapi.CutIn, labapi.CutOut}, f.Action)
 	case labapi.RoleCatalog:

@@ -48,6 +48,7 @@ func (v *Verdict) checkTable(h *history.History) {
 	for _, phase := range h.Phases {
 		t.checkPhase(h, phase)
 	}
+	v.checkPassedBy(h)
 }
 
 func (t table) checkAnswer(op *history.Op, row Row) {

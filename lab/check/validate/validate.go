@@ -31,6 +31,7 @@ const (
 	RuleReadsSucceed  Rule = "reads succeed"
 	RuleWritesSucceed Rule = "writes succeed"
 	RuleStall         Rule = "one node's fault stalls a request 3 s at most"
+	RulePassedBy      Rule = "through agents, after 10 s, nobody waits for a slow node"
 	RuleSlowClients   Rule = "slow clients stall another client's request 3 s at most"
 	RuleRefusal       Rule = "an outage is answered with 503"
 	RuleExcuse        Rule = "a faulty gateway fails only with 503 or a broken connection"

@@ -64,6 +64,22 @@ type Stats struct {
 	Instances InstanceStats `json:"instances"`
 	Backing   BackingStats  `json:"backing"`
 	Nodes     NodeStats     `json:"nodes"`
+	// Zones is nil if there is only one.
+	Zones *ZoneStats `json:"zones,omitempty"`
+}
+
+// ZoneStats describes the borders between zones.
+type ZoneStats struct {
+	// CrossingBytes is all that passed between nodes of two zones, both ways, instances and agents included.
+	CrossingBytes int64 `json:"crossing_bytes"`
+}
+
+// CrossingBytes is 0 if there is only one zone.
+func (s Stats) CrossingBytes() int64 {
+	if s.Zones == nil {
+		return 0
+	}
+	return s.Zones.CrossingBytes
 }
 
 // NodeStats describes gateways, catalog members and the stand-ins themselves.
@@ -125,6 +141,8 @@ const (
 	RoleCatalog   Role = "catalog"
 	RoleBacking   Role = "backing"
 	RoleScheduler Role = "scheduler"
+	// RoleZone is for faults alone. Its victims are named zone-0, zone-1 and so on.
+	RoleZone Role = "zone"
 )
 
 // Process is one live process of the cluster.
@@ -132,6 +150,8 @@ type Process struct {
 	Role Role   `json:"role"`
 	Name string `json:"name"`
 	PID  int    `json:"pid"`
+	// Zone is empty for the stand-ins, which are in none.
+	Zone string `json:"zone,omitempty"`
 }
 
 // Action is what a fault does to its victims; docs/testing/lab.md describes each.

@@ -69,7 +69,8 @@ func (r *Relays) relay(client *net.TCPConn, target netip.AddrPort) {
 	if !open() {
 		return
 	}
-	server, err := net.DialTCP("tcp4", nil, net.TCPAddrFromAddrPort(target))
+	// From the client's own IP, by which the scheduler knows a caller's zone.
+	server, err := net.DialTCP("tcp4", net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), net.TCPAddrFromAddrPort(target))
 	if err != nil {
 		return
 	}

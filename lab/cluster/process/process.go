@@ -49,8 +49,9 @@ type Process struct {
 	status  syscall.WaitStatus
 }
 
-// Start runs argv with env, sending its output to log.
-func (f *Family) Start(argv, env []string, log *os.File) (*Process, error) {
+// Start runs argv with env, sending its output to log. Unless prepare is nil, it is first called
+// on the thread that starts the child, which inherits what it changes there.
+func (f *Family) Start(argv, env []string, log *os.File, prepare func() error) (*Process, error) {
 	null, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -60,9 +61,15 @@ func (f *Family) Start(argv, env []string, log *os.File) (*Process, error) {
 	p := &Process{stopped: make(chan struct{}, 1), exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
-		// The kernel sends Pdeathsig when the starting thread ends, so keep it.
+		// The kernel sends Pdeathsig when the starting thread ends, so keep it. It ends with
+		// this goroutine, so nothing else runs on a thread that prepare has changed.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if prepare != nil {
+			if err := prepare(); err != nil {
+				started <- err
+				return
+			}
+		}
 		err := f.spawn(p, argv, &os.ProcAttr{
 			Env:   env,
 			Files: []*os.File{null, log, log},

@@ -51,6 +51,20 @@ func (s *SocketSweep) Visit(pid int, change func(socket int) (settled bool, err 
 	return nil
 }
 
+// WithSocket calls use with a descriptor of our own for one of a descendant's.
+func WithSocket(pid, number int, use func(socket int)) error {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(process)
+	_, err = borrow(process, number, func(socket int) (bool, error) {
+		use(socket)
+		return true, nil
+	})
+	return err
+}
+
 func borrow(process, number int, change func(socket int) (bool, error)) (settled bool, err error) {
 	socket, err := unix.PidfdGetfd(process, number, 0)
 	if err != nil {

@@ -3,6 +3,7 @@
 //
 // All sockets dialled through one Card share its bandwidth, each way. The card counts their
 // bytes, dials only during an invocation, and obeys the scheduler's cut, corrupt and forget switches.
+// It is also the border for the flows that leave its zone: it delays, counts and cuts them.
 package sandbox
 
 import (
@@ -18,6 +19,7 @@ import (
 
 	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/lab/cluster/counters"
+	"mayfly/lab/cluster/zones"
 	"mayfly/lab/fakelambda/ledger"
 )
 
@@ -26,7 +28,7 @@ const cutPoll = 5 * time.Millisecond
 
 const (
 	settingsVariable = "MAYFLY_LAB_CARD"
-	settingsFormat   = "%d %d %q"
+	settingsFormat   = "%d %d %q %d %q"
 )
 
 // ErrNotInvoked is the error of a dial outside an invocation.
@@ -37,11 +39,14 @@ type Settings struct {
 	LedgerPath string
 	Row        int
 	Bandwidth  int64 // bytes a second, each way; 0 is no cap
+	Zone       zones.Zone
+	// SwitchesPath is empty if there is only one zone.
+	SwitchesPath string
 }
 
 // Variable encodes the settings as an entry of the instance's environment.
 func (s Settings) Variable() string {
-	return settingsVariable + "=" + fmt.Sprintf(settingsFormat, s.Row, s.Bandwidth, s.LedgerPath)
+	return settingsVariable + "=" + fmt.Sprintf(settingsFormat, s.Row, s.Bandwidth, s.LedgerPath, int(s.Zone), s.SwitchesPath)
 }
 
 // Card is one instance's network card.
@@ -49,12 +54,14 @@ type Card struct {
 	row     *ledger.Row
 	totals  *ledger.Totals
 	in, out *bucket // nil without a cap
+	zone    zones.Zone
+	zones   *zones.Map // nil if there is only one
 }
 
 // Open returns the card that the scheduler described in this process's environment.
 func Open() (*Card, error) {
 	var s Settings
-	if _, err := fmt.Sscanf(os.Getenv(settingsVariable), settingsFormat, &s.Row, &s.Bandwidth, &s.LedgerPath); err != nil {
+	if _, err := fmt.Sscanf(os.Getenv(settingsVariable), settingsFormat, &s.Row, &s.Bandwidth, &s.LedgerPath, &s.Zone, &s.SwitchesPath); err != nil {
 		return nil, fmt.Errorf("not started by the stand-in scheduler: %s: %w", settingsVariable, err)
 	}
 	page, err := counters.Open[ledger.Page](s.LedgerPath)
@@ -64,6 +71,13 @@ func Open() (*Card, error) {
 	card := newCard(&page.Rows[s.Row], &page.Totals, s.Bandwidth)
 	if card.out != nil {
 		card.in.sleep, card.out.sleep = newSleep(), newSleep()
+	}
+	if s.SwitchesPath != "" {
+		switches, err := counters.Open[ledger.Switches](s.SwitchesPath)
+		if err != nil {
+			return nil, err
+		}
+		card.zone, card.zones = s.Zone, &switches.Zones
 	}
 	return card, nil
 }
@@ -81,7 +95,8 @@ func (c *Card) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if !c.row.Running.Load() {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: ErrNotInvoked}
 	}
-	if err := await(c.row.Cut.Load, ctx.Err); err != nil {
+	flow := &conn{card: c, crossing: c.crossingTo(address)}
+	if err := await(flow.cut, ctx.Err); err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
 	// No keep-alive: this kernel would go on probing for an instance that is frozen.
@@ -89,12 +104,17 @@ func (c *Card) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if c.out != nil {
 		dialer.Control = limitUnsent
 	}
-	forgets := c.row.Forgets.Load()
+	flow.forgets = c.row.Forgets.Load()
 	socket, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: nonblock.Wrap(socket, nil), card: c, forgets: forgets}, nil
+	flow.Conn = nonblock.Wrap(socket, nil)
+	if flow.crossing != nil {
+		time.Sleep(zones.RoundTrip) // for the handshake
+		flow.crossing.socket, err = socket.(syscall.Conn).SyscallConn()
+	}
+	return flow, err
 }
 
 // limitUnsent stops the kernel from queueing megabytes for a slow reader, which it would later

@@ -23,9 +23,10 @@ const sendBuffer = 64 << 10
 // stream is whole when the cut is undone. A forgotten flow is cut for good.
 type conn struct {
 	net.Conn
-	card    *Card
-	forgets int64       // the card's count when it was dialled
-	counted atomic.Bool // as forgotten
+	card     *Card
+	forgets  int64       // the card's count when it was dialled
+	counted  atomic.Bool // as forgotten
+	crossing *crossing   // nil unless it leads to another zone
 
 	closed                      atomic.Bool
 	readDeadline, writeDeadline atomic.Int64 // Unix nanoseconds; 0 is none
@@ -47,7 +48,7 @@ func (c *conn) forgotten() bool {
 	return true
 }
 
-func (c *conn) blocked() bool { return c.forgotten() || c.card.row.Cut.Load() }
+func (c *conn) blocked() bool { return c.forgotten() || c.cut() }
 
 func (c *conn) Read(p []byte) (int, error) {
 	if c.card.in != nil {
@@ -61,6 +62,7 @@ func (c *conn) Read(p []byte) (int, error) {
 			c.card.in.take(n)
 		}
 		c.card.totals.BytesIn.Add(int64(n))
+		c.countIfCrossing(int64(n))
 	}
 	return n, err
 }
@@ -75,7 +77,7 @@ func (c *conn) receive(p []byte) (int, error) {
 			c.held = c.held[n:]
 			return n, nil
 		}
-		n, err := c.Conn.Read(p)
+		n, err := c.readSocket(p)
 		if !c.blocked() {
 			return n, err
 		}
@@ -100,6 +102,7 @@ func (c *conn) WriteBuffers(buffers *net.Buffers) (written int64, err error) {
 		var n int64
 		n, err = c.send(buffers)
 		c.card.totals.BytesOut.Add(n)
+		c.countIfCrossing(n)
 		written += n
 	}
 	return written, err
@@ -177,7 +180,7 @@ func (c *conn) Close() error {
 	}
 	err := c.Conn.SetDeadline(time.Now()) // releases calls that wait in the kernel
 	go func() {
-		await(c.card.row.Cut.Load, func() error { return nil })
+		await(c.cut, func() error { return nil })
 		if c.forgotten() {
 			c.awaitPeersClose()
 		}
