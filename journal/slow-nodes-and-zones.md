@@ -75,3 +75,4 @@ of it. That `status` names the slow node is not judged yet.
 `zone-kill` and `zone-cut` take the leader's zone for 10 s, and passed. In the other zones no read failed, the longest
 stall was 2.35 s, and all served 1.3 s after the undoing. Five writes through agents got 503, because the lost gateway
 had them. The judge still excuses that, as under one gateway's fault, until agents repeat writes.
+A second run, with `--seed=8 --rate=150 --retries` and six gateways, passed too, with 2.55 s and 2.0 s.

@@ -75,7 +75,10 @@ func (in *Injector) chosen(only *regexp.Regexp) (all, short []episode) {
 // serves again. If only is not nil, it picks episodes by name.
 func (in *Injector) Tour(ctx context.Context, only *regexp.Regexp) error {
 	random := rand.New(rand.NewPCG(in.Seed, 0))
-	_, short := in.chosen(only)
+	all, short := in.chosen(only)
+	if len(all) == 0 {
+		return fmt.Errorf("--only %q picks no episode: some exist only with --up=--agents=2, or --up=--zones=3", only)
+	}
 	sleep(ctx, 5*time.Second) // a rollback needs a past
 	// Faults in a row on two members would excuse an outage, so one takes them all.
 	cast := scene{hold: 1500 * time.Millisecond, gateway: random.IntN(len(in.Cluster.S3)), member: in.leader(ctx)}

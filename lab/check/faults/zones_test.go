@@ -3,6 +3,7 @@ package faults
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"mayfly/lab/check/history"
@@ -31,5 +32,12 @@ func TestAZonesFaultIsRecordedForEachNodeAlone(t *testing.T) {
 	}
 	if want := []string{"gateway cut", "gateway-0", "gateway cut", "gateway-3", "catalog cut", "catalog-0"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestATourOfNoEpisodeFails(t *testing.T) {
+	err := new(Injector).Tour(t.Context(), regexp.MustCompile("^zone-"))
+	if err == nil || !strings.Contains(err.Error(), "--zones=3") {
+		t.Errorf("got %v, want an error that names the missing flag", err)
 	}
 }
