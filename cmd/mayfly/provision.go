@@ -31,7 +31,7 @@ type provisionCommand struct {
 }
 
 func (*provisionCommand) Help() string {
-	return `Makes one function for each instance, with a reserved concurrency of 1. It changes only what differs, so it is safe to interrupt and repeat.
+	return `Makes one function for each instance, with a reserved concurrency of 1. It changes only what differs, so it is safe to interrupt and repeat. It succeeds once Lambda says that all can run, and makes anew those that Lambda has failed.
 
 It tags each function mayfly:fleet=PREFIX. With --delete it deletes only functions that have that tag, and needs neither --zip nor --role.
 

@@ -128,7 +128,13 @@ export class MayflyStack extends Stack {
         CLUSTER_SECRET: this.clusterSecret.secretArn, ADMIN_PASSWORD: password.secretArn, USERS: users.secretArn, TLS: tlsSecret,
         ZONE: zone.hostedZoneId, DNS_NAME: dnsName,
       },
-      launch: { securityGroupIds: [this.network.gateways.securityGroupId] },
+      launch: {
+        networkInterfaces: [{
+          deviceIndex: 0, groups: [this.network.gateways.securityGroupId],
+          // The newest machines forget an idle flow after 350 s, and a sleeping instance's socket is idle for longer.
+          connectionTrackingSpecification: { tcpEstablishedTimeout: 24 * 60 * 60 },
+        }],
+      },
       group: {
         minSize: '2', maxSize: '32', vpcZoneIdentifier: [this.network.machineSubnet.subnetId],
         lifecycleHookSpecificationList: [{

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/url"
 	"regexp"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/config"
 
@@ -30,6 +31,9 @@ var accountID = regexp.MustCompile(`^[0-9]{12}$`)
 func (f Flags) Open(ctx context.Context, dial func(ctx context.Context, network, address string) (net.Conn, error)) (Bucket, error) {
 	if f.BackingOwner != "" && !accountID.MatchString(f.BackingOwner) {
 		return nil, fmt.Errorf("--backing-owner %q is not an AWS account id, which has 12 digits", f.BackingOwner)
+	}
+	if strings.HasSuffix(f.BackingBucket, "--x-s3") || strings.HasSuffix(f.BackingBucket, "--xa-s3") { // the latter is an access point of one
+		return nil, fmt.Errorf("%s is a directory bucket, which cannot list keys in order as the commit log needs: use a general purpose bucket", f.BackingBucket)
 	}
 	found, err := awsconfig.Load(ctx, config.WithRegion(f.Region))
 	if err != nil {

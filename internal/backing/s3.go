@@ -181,7 +181,12 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 	}
 	page := Page{More: aws.ToBool(out.IsTruncated)}
 	for _, o := range out.Contents {
-		page.Entries = append(page.Entries, Entry{aws.ToString(o.Key), aws.ToInt64(o.Size), aws.ToTime(o.LastModified)})
+		key := aws.ToString(o.Key)
+		if key <= after { // callers go on from a page's last key, and would miss others
+			return Page{}, fmt.Errorf("list %s: %w: it gave %q after %q, and must list in order, as a directory bucket does not", prefix, ErrRejected, key, after)
+		}
+		after = key
+		page.Entries = append(page.Entries, Entry{key, aws.ToInt64(o.Size), aws.ToTime(o.LastModified)})
 	}
 	return page, nil
 }

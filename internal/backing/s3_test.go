@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -189,6 +190,24 @@ func TestAListingGoesOnPastEmptyPages(t *testing.T) {
 			pages["b"] = fmt.Sprintf(empty, leadsNowhere)
 			if page, err := bucket.List(t.Context(), "log/", ""); err == nil {
 				t.Errorf("with the token %q: %+v", leadsNowhere, page)
+			}
+		}
+	})
+}
+
+func TestADirectoryBucketIsRefused(t *testing.T) {
+	_, err := backing.Flags{BackingBucket: "store--use1-az4--x-s3", BackingEndpoint: []string{"http://127.0.0.1:1"}}.Open(t.Context(), nil)
+	if err == nil || !strings.Contains(err.Error(), "is a directory bucket") {
+		t.Errorf("by its name: %v", err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var keys []string
+		bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s</Key></Contents><Contents><Key>%s</Key></Contents></ListBucketResult>", keys[0], keys[1])
+		})
+		for _, keys = range [][]string{{"log/3", "log/2"}, {"log/1", "log/2"}} { // out of order, and not after the start
+			if page, err := bucket.List(t.Context(), "log/", "log/1"); !errors.Is(err, backing.ErrRejected) {
+				t.Errorf("%v: %+v, %v", keys, page, err)
 			}
 		}
 	})

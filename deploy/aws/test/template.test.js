@@ -73,6 +73,12 @@ test('machines have encrypted disks, and hand out credentials only for a token',
   }
 });
 
+test('gateways remember the idle flows of sleeping instances', () => {
+  const [card] = named('gatewaystemplate').LaunchTemplateData.NetworkInterfaces;
+  assert.ok(card.ConnectionTrackingSpecification.TcpEstablishedTimeout >= 3600);
+  assert.match(nameOf(card.Groups[0]), /gateways/);
+});
+
 test('members keep their addresses in three zones, and are replaced one after another', () => {
   assert.equal(new Set(members.flatMap((m) => m.AvailabilityZones)).size, 3);
   for (const [i, member] of members.entries()) {

@@ -38,9 +38,9 @@ var (
 	// ErrRateLimited means that the account as a whole makes too many calls. The
 	// platform works, and so may the instance.
 	ErrRateLimited = errors.New("account is over its limit of invocations")
-	// ErrInactive means that the function went unused for so long that the platform
-	// needs minutes to restore it. The call that was refused has started that.
-	ErrInactive = errors.New("function is inactive")
+	// ErrInactive means that this one function cannot run now: it is new, has failed, or went unused
+	// for so long that the platform needs minutes to restore it. The refused call has started that.
+	ErrInactive = errors.New("function is not active")
 	// ErrMissing means that the instance does not hold the chunk.
 	ErrMissing = errors.New("instance lacks the chunk")
 	// ErrThrottled means that the bucket told the instance to slow down.
@@ -54,6 +54,13 @@ const (
 	helloTimeout = 5 * time.Second
 	// maxUnproven bounds the sockets that have yet to prove themselves. The oldest makes room, or silent strangers would keep instances out.
 	maxUnproven = 2048
+)
+
+// The newest EC2 machines forget a flow that is idle for 350 s, so an idle socket is probed well within that.
+// A frozen instance may not answer, so the socket outlasts as many probes as Linux allows, which take four hours.
+const (
+	probeInterval    = 2 * time.Minute
+	unansweredProbes = 127
 )
 
 // Config is what a Hub needs.
@@ -152,8 +159,10 @@ func (h *Hub) Serve(ctx context.Context, l net.Listener) error {
 // identify reads a socket's hello, and returns nil unless it is a current
 // instance's.
 func (h *Hub) identify(conn net.Conn) *remote {
-	if tcp, ok := underlying(conn).(interface{ SetKeepAlive(bool) error }); ok {
-		tcp.SetKeepAlive(false) // a frozen instance would not answer
+	if tcp, ok := underlying(conn).(interface {
+		SetKeepAliveConfig(net.KeepAliveConfig) error
+	}); ok {
+		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval, Count: unansweredProbes})
 	}
 	conn.SetDeadline(time.Now().Add(helloTimeout))
 	header, meta, err := wire.ReadFrame(conn, wire.MaxHello)

@@ -107,8 +107,8 @@ func refusal(response *http.Response, answer []byte) error {
 	case types.ThrottleReasonFunctionInvocationRateLimitExceeded, types.ThrottleReasonConcurrentInvocationLimitExceeded:
 		return ErrRateLimited
 	}
-	if strings.HasPrefix(response.Header.Get("X-Amzn-Errortype"), "ResourceNotReadyException") {
-		return ErrInactive
+	if response.StatusCode == http.StatusConflict || strings.HasPrefix(response.Header.Get("X-Amzn-Errortype"), "ResourceNotReadyException") {
+		return fmt.Errorf("%w: %.200s", ErrInactive, answer)
 	}
 	if response.StatusCode == http.StatusNotFound {
 		return fmt.Errorf("%w: %.200s", errNoFunction, answer)

@@ -53,12 +53,13 @@ func TestWhatThePlatformsAnswersMean(t *testing.T) {
 	notReady := answer(502, "", `{}`)
 	notReady.Header.Set("X-Amzn-Errortype", "ResourceNotReadyException")
 	for response, want := range map[*http.Response]error{
-		answer(200, "", `{"Boot":1}`):                                                     nil,
-		answer(200, "Unhandled", `{"errorType":"Runtime.ExitError"}`):                     link.ErrExited,
-		answer(429, "", `{"Reason":"ReservedFunctionConcurrentInvocationLimitExceeded"}`): link.ErrBusy,
-		answer(429, "", `{"Reason":"CallerRateLimitExceeded"}`):                           link.ErrPlatform,
-		answer(429, "", `{"Reason":"ReservedFunctionInvocationRateLimitExceeded"}`):       link.ErrTooSoon,
-		answer(429, "", `{"Reason":"FunctionInvocationRateLimitExceeded"}`):               link.ErrRateLimited,
+		answer(200, "", `{"Boot":1}`):                                                              nil,
+		answer(200, "Unhandled", `{"errorType":"Runtime.ExitError"}`):                              link.ErrExited,
+		answer(429, "", `{"Reason":"ReservedFunctionConcurrentInvocationLimitExceeded"}`):          link.ErrBusy,
+		answer(429, "", `{"Reason":"CallerRateLimitExceeded"}`):                                    link.ErrPlatform,
+		answer(429, "", `{"Reason":"ReservedFunctionInvocationRateLimitExceeded"}`):                link.ErrTooSoon,
+		answer(429, "", `{"Reason":"FunctionInvocationRateLimitExceeded"}`):                        link.ErrRateLimited,
+		answer(409, "", `{"message":"The function is currently in the following state: Pending"}`): link.ErrInactive,
 		notReady:              link.ErrInactive,
 		answer(500, "", `{}`): link.ErrPlatform,
 	} {

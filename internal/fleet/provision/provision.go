@@ -2,7 +2,8 @@
 // Lambda's control plane.
 //
 // It reads before it writes and changes only what differs, so it may be
-// interrupted and repeated. It paces itself below the API's rate limit.
+// interrupted and repeated. It paces itself below the API's rate limit. It
+// succeeds only once Lambda says that every function can run.
 //
 // It marks each function with FleetTag, and deletes none that lacks the mark.
 package provision
@@ -15,6 +16,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -22,6 +24,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+
+	"mayfly/internal/base/sleep"
 )
 
 // parallelFunctions, settleLimit and settlePause are round numbers that were not measured.
@@ -78,9 +82,28 @@ func New(api *lambda.Client, spec Spec, callsPerSecond float64) *Provisioner {
 }
 
 // Apply provisions the named functions, and stops at the first failure. It
-// calls done, concurrently, as each one is finished.
+// calls done, concurrently, as each one's changes have been accepted.
+//
+// Lambda carries out a change after it has accepted it, and may fail then. So a second
+// pass awaits the outcomes, by which time most are known.
 func (p *Provisioner) Apply(ctx context.Context, names []string, done func(Outcome)) error {
-	return forEach(ctx, names, p.function, done)
+	var mu sync.Mutex
+	var unsettled []string
+	err := forEach(ctx, names, func(ctx context.Context, name *string) (Outcome, error) {
+		outcome, settled, err := p.function(ctx, name)
+		mu.Lock()
+		defer mu.Unlock()
+		if !settled {
+			unsettled = append(unsettled, *name)
+		}
+		return outcome, err
+	}, done)
+	if err != nil {
+		return err
+	}
+	return forEach(ctx, unsettled, func(ctx context.Context, name *string) (Outcome, error) {
+		return Unchanged, p.awaitReady(ctx, name)
+	}, func(Outcome) {})
 }
 
 func forEach(ctx context.Context, names []string, do func(context.Context, *string) (Outcome, error), done func(Outcome)) error {
@@ -99,29 +122,78 @@ func forEach(ctx context.Context, names []string, do func(context.Context, *stri
 	return group.Wait()
 }
 
-func (p *Provisioner) function(ctx context.Context, name *string) (Outcome, error) {
-	outcome := Unchanged
+// function makes the changes that one function needs, and reports whether it is known to be ready.
+func (p *Provisioner) function(ctx context.Context, name *string) (outcome Outcome, settled bool, err error) {
+	outcome = Unchanged
 	found, err := p.get(ctx, name)
-	if is[*types.ResourceNotFoundException](err) {
+	switch {
+	case is[*types.ResourceNotFoundException](err):
 		outcome = Created
+		err = nil
+	case err != nil:
+	case !p.mayChange(found):
+		err = fmt.Errorf("it has neither the tag %s=%s nor this role, so it may be someone else's: choose another --function-prefix", FleetTag, p.spec.Prefix)
+	case found.Configuration.State == types.StateFailed && !p.owns(found):
+		err = fmt.Errorf("its state is Failed, and it lacks the tag %s: delete it, and run this again", FleetTag)
+	case found.Configuration.State == types.StateFailed: // Lambda has no other way out of that state
+		outcome = Created
+		err = change(ctx, p, p.api.DeleteFunction, &lambda.DeleteFunctionInput{FunctionName: name})
+	}
+	if err == nil && outcome == Created {
 		found = &lambda.GetFunctionOutput{}
 		err = p.create(ctx, name)
 	}
 	if err != nil {
-		return "", err
-	}
-	if outcome != Created && !p.mayChange(found) {
-		return "", fmt.Errorf("it has neither the tag %s=%s nor this role, so it may be someone else's: choose another --function-prefix", FleetTag, p.spec.Prefix)
+		return "", false, err
 	}
 	for _, change := range p.changes(found) {
 		if err := change(ctx, name); err != nil {
-			return "", err
+			return "", false, err
 		}
 		if outcome == Unchanged {
 			outcome = Updated
 		}
 	}
-	return outcome, nil
+	return outcome, outcome == Unchanged && !isSettling(found.Configuration) && failure(found.Configuration) == nil, nil
+}
+
+func (p *Provisioner) awaitReady(ctx context.Context, name *string) error {
+	for start := time.Now(); ; {
+		found, err := p.get(ctx, name)
+		if err != nil {
+			return err
+		}
+		switch c := found.Configuration; {
+		case failure(c) != nil:
+			return failure(c)
+		case !isSettling(c) && aws.ToString(c.CodeSha256) != p.checksum: // a later update has hidden the failure
+			return errors.New("it still has other code: run this again")
+		case !isSettling(c):
+			return nil
+		case time.Since(start) > settleLimit:
+			return fmt.Errorf("it is not ready after %v: run this again", settleLimit)
+		}
+		if !sleep.For(ctx, settlePause) {
+			return ctx.Err()
+		}
+	}
+}
+
+func isSettling(c *types.FunctionConfiguration) bool {
+	return c.State == types.StatePending || c.LastUpdateStatus == types.LastUpdateStatusInProgress
+}
+
+// failure says why a function cannot run as it should. One that is merely idle comes back when it is called.
+func failure(c *types.FunctionConfiguration) error {
+	const advice = "Mend the cause, and run this again"
+	idle := c.State == types.StateInactive && c.StateReasonCode == types.StateReasonCodeIdle
+	switch {
+	case !idle && !slices.Contains([]types.State{"", types.StatePending, types.StateActive}, c.State):
+		return fmt.Errorf("its state is %s (%s: %s). %s", c.State, c.StateReasonCode, aws.ToString(c.StateReason), advice)
+	case c.LastUpdateStatus == types.LastUpdateStatusFailed:
+		return fmt.Errorf("its update failed (%s: %s). %s", c.LastUpdateStatusReasonCode, aws.ToString(c.LastUpdateStatusReason), advice)
+	}
+	return nil
 }
 
 func (p *Provisioner) get(ctx context.Context, name *string) (*lambda.GetFunctionOutput, error) {
@@ -171,7 +243,8 @@ func (p *Provisioner) changes(found *lambda.GetFunctionOutput) (changes []func(c
 	if c.VpcConfig != nil {
 		vpc = *c.VpcConfig
 	}
-	if aws.ToString(c.Role) != p.spec.Role || aws.ToInt32(c.MemorySize) != p.spec.MemoryMiB || aws.ToInt32(c.Timeout) != longestInvocation ||
+	if failure(c) != nil || // an update makes Lambda try again
+		aws.ToString(c.Role) != p.spec.Role || aws.ToInt32(c.MemorySize) != p.spec.MemoryMiB || aws.ToInt32(c.Timeout) != longestInvocation ||
 		!sameSet(vpc.SubnetIds, p.spec.Subnets) || !sameSet(vpc.SecurityGroupIds, p.spec.SecurityGroups) {
 		changes = append(changes, p.updateConfiguration)
 	}
@@ -236,9 +309,7 @@ func change[In, Out any](ctx context.Context, p *Provisioner, op operation[In, O
 		if !is[*types.ResourceConflictException](err) || time.Since(start) > settleLimit {
 			return err
 		}
-		select {
-		case <-time.After(settlePause):
-		case <-ctx.Done():
+		if !sleep.For(ctx, settlePause) {
 			return ctx.Err()
 		}
 	}
