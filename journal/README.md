@@ -59,7 +59,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [store-identity](store-identity.md) | What stops a node with the wrong bucket, or a second catalog? |
 | [lost-history](lost-history.md) | What if the bucket loses an entry of the log, or part of a checkpoint? |
 | [members-note](members-note.md) | How do members know a bucket that was emptied or put back? |
-| [salvage](salvage.md) | How does losing one entry cost only the writes in it? |
+| [salvage](salvage.md) | What may be served after an entry is lost? |
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
@@ -159,10 +159,6 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [repair-lists-every-object](bugs/repair-lists-every-object.md) | After the loss of an entry with its copy, writes waited for a look at every recent object in turn |
 | [restart-after-the-return-from-a-copy](bugs/restart-after-the-return-from-a-copy.md) | If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator |
 | [restart-ends-a-pin](bugs/restart-ends-a-pin.md) | A restart of the gateways ended every pin |
-| [restore-under-running-members](bugs/restore-under-running-members.md) | A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version |
-| [salvage-carries-out-a-refused-complete](bugs/salvage-carries-out-a-refused-complete.md) | Salvage carried out a Complete that had been refused just behind a checkpoint, and so lost an object or its part |
-| [salvage-guesses-in-an-older-log](bugs/salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can make a copy that had been refused |
-| [salvage-mixes-two-histories](bugs/salvage-mixes-two-histories.md) | Where a restore has mixed the logs of two histories, salvage can give a key the wrong one's version, or undo a delete |
 | [slow-clock-behind-a-proxy](bugs/slow-clock-behind-a-proxy.md) | A client whose clock is behind can be refused a key that another machine has just written |
 | [slow-listings-fail-completes](bugs/slow-listings-fail-completes.md) | While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try |
 | [time-of-effect-is-unknown](bugs/time-of-effect-is-unknown.md) | Where nothing shows when a write took effect, a condition with the client's own time can be misjudged |
@@ -417,6 +413,10 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [restore-undoes-an-eviction](bugs/restore-undoes-an-eviction.md) | A restore that was under way brought an evicted object back |
 | [resumed-member-is-flooded](bugs/resumed-member-is-flooded.md) | A member that had been paused was flooded with the same entries, and writes stalled if another was paused meanwhile |
 | [rights-outlast-their-removal](bugs/rights-outlast-their-removal.md) | A removed guest, and an expired or narrowed key, could still change things |
+| [restore-under-running-members](bugs/restore-under-running-members.md) | A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version |
+| [salvage-carries-out-a-refused-complete](bugs/salvage-carries-out-a-refused-complete.md) | Salvage carried out a Complete that had been refused just behind a checkpoint, and so lost an object or its part |
+| [salvage-guesses-in-an-older-log](bugs/salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can make a copy that had been refused |
+| [salvage-mixes-two-histories](bugs/salvage-mixes-two-histories.md) | Where a restore has mixed the logs of two histories, salvage can give a key the wrong one's version, or undo a delete |
 | [salvage-admits-a-former-owner](bugs/salvage-admits-a-former-owner.md) | After a salvage, a gateway that had run on let a bucket's former owner list it |
 | [salvage-carries-out-what-never-happened](bugs/salvage-carries-out-what-never-happened.md) | Salvage carried out a copy that had got 412, and gave another bytes that it never had |
 | [salvage-copies-a-replaced-version](bugs/salvage-copies-a-replaced-version.md) | Salvage could carry out a copy with bytes that its key never had |

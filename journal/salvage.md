@@ -1,5 +1,27 @@
 # Salvage: what a lost entry may cost
 
+## Format 7: salvage never guesses
+
+The sections after this one describe the salvage of formats 2 to 6, which judged the commands after a loss by whatever evidence they held. Each review found a history that it judged wrongly, and three stayed open:
+[two mixed histories](bugs/salvage-mixes-two-histories.md), [a refused copy](bugs/salvage-guesses-in-an-older-log.md) and [a refused Complete](bugs/salvage-carries-out-a-refused-complete.md).
+No rule could end them, since two histories with different outcomes leave the very same bucket. So the answer needs a third state beside "applied" and "left out".
+
+**The rule.** The log is applied up to its first gap, as a rebuild would. Nothing later is judged. Each key that a later command would change gets a placeholder that refuses reads, and each version that it may have held is kept under
+`.salvaged/KEY/`. If the checkpoint is not exact (a part or the manifest is lost), or two histories show anywhere, no entry at all is applied. Forecasts are no longer written, which also spares copies and conditional writes their reads.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Apply plain PUTs after the gap? | No. | Most are certain, but proving it takes the fences, the origins, the horizon and the bucket's incarnation: the old judge. This is the price: a loss early in a long tail puts many keys in doubt. A log of outcomes will make them certain for nothing. |
+| Apply only up to the last mark? | No, up to the gap. | A sketch did. It puts the last 250 ms in doubt and proves nothing, since a sync brings the other history's marks with its entries. |
+| How is a doubt stored? | As a version with the ETag `in-doubt`. | A record of its own would need a case in every op, listing and count. |
+| Its size? | One byte. | The sketch had none. A client that trusts a listing takes such an object for an empty file, and never gets the error. The sketch also gave it the stamp 0, with which an expiry would have deleted its successor. |
+| A key whose last command is a delete, with no candidate's bytes left? | Absent. | A placeholder: there is nothing to pick, and a pipeline's clean-up would leave thousands. |
+| Where do candidates go? | Into the key's bucket, but never from another owner's. | The sketch followed every copy. A guest who could read one version of the source would have got all of them. |
+| When is a bucket ownerless? | If its record is missing, or a command names another incarnation. | The sketch disowned it for any CreateBucket or SetBucket, which clients send all the time. |
+| Open uploads? | They end. | A candidate may have their parts, and an Abort would release those. The client gets `NoSuchUpload`. |
+
+The sketch also compared the marks with a guessed manifest, whose hash is unknown, and so reported a foreign entry that was not there.
+
 ## The problem
 
 A review of 662a557 lost one entry, accepted the loss, and found objects destroyed whose own entries had all survived. Salvage reported only

@@ -1370,3 +1370,23 @@ A nil `commitlog.Config.Witness` skipped the reading back of an entry and the lo
 - `TestTheLogTakesFewRequestsOfABucketAtItsRateLimit` throttles every fifth create, as it did when creates were nearly all of its calls. The two tests of ten thousand parts store their segments.
 
 Second reading: pending.
+
+## Salvage never guesses
+
+Salvage used to carry out the commands after a loss, and its tests demanded the first outcome or a line in the report. It now puts their keys in doubt. One check, `expectNoGuess`, replaces the old ones: a key is right, or
+refuses reads and has the right version among its candidates. That is stricter, since a wrong version with a line in the report used to pass. A key that no later entry names must not be in doubt, and no key or candidate may lack a segment.
+The random histories have the same seeds, lengths and losses. All these tests are in `internal/metadata/commitlog`.
+
+| old | now |
+| --- | --- |
+| the three expected failures: `TestSalvageOfAnOlderLogMakesNoCopyThatWasRefused`, `…CompletesNoTinyUploadThatHadEndedWithoutAForecast`, `…AppliesNoEntryOfAnotherHistory` | The first two are cases of `TestSalvageOfShortHistories`, and the third is a plain test. |
+| `TestSalvageKeepsTheBytesOfAMoveWhoseCopyIsLost`, `…CarriesOutNothingThatMayNeverHaveHappened`, `…CarriesOutAMoveWhoseBytesOutlivedTheLoss`, `…CarriesOutAMoveThatNoLostEntryTouched`, `…CopiesNoVersionThatALostEntryBackedUpAndReplaced`, `…JudgesConditionsOnLostVersionsAsTheyWereJudged`, `…KeepsNoVersionThatWasCollectedInPart`, `…CarriesOutNoCompleteOfATinyUploadThatHadEnded`, `…LeavesNoUploadOpenWhoseObjectHasBeenCollected`, `…CarriesOutNoCompleteOfAnUploadThatHadExpired` | Their histories are cases of `TestSalvageOfShortHistories`, each with and without forecasts. |
+| `TestSalvageKeepsTheMarkedEntriesBeforeOneOfAnotherHistory`, the two `…SetsAside…`, `…KeepsTheVersionThatAMarkedEntryOfAnotherHistoryReplaces`, `…KeepsWhatIsReplacedBeforeAGapIfTwoHistoriesShowBehindIt` | Cases of `TestSalvageAppliesNoEntryOfAnotherHistory`. |
+| `TestSalvageOfAnOlderLogNamesAnOwnerWhoMayBeAStranger`, `…OfAnOlderLogGivesNoBucketToAStranger` | `TestSalvageGivesNoBucketToAStrangerWhateverElseIsLost` has that history, now without forecasts. |
+| `TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost` | The bucket must be ownerless in every case. Its demand that an open upload survives is gone, since uploads end. |
+| `TestAStoresMovesOutliveTheLossOfAnUnrelatedEntry`, which showed that a store sends forecasts | `TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` in `test` goes through real nodes. |
+| `TestSalvageLosesOnlyTheLostEntry`, `…OfACheckpoint`, `…TrustsTheRightCheckpointWithoutItsManifests`, `TestAFailedSalvageCanBeRepeated`, `TestASalvagedCheckpointCanItselfBeSalvaged` | Their exact counts now include the candidates. |
+| `TestNoReplayAppliesAWriteThatWasOvertaken` | The same of a rebuild. After a salvage the overtaken write is only a candidate, and its key is not served. |
+| `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce`, an expected failure of what is a limit | `TestAWriteThatIsAcknowledgedBeyondAGapIsNeverLostInSilence`, with the same gap: the rebuild refuses, and salvage keeps the write. |
+
+Second reading: pending.

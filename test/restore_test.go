@@ -13,7 +13,9 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -205,4 +207,53 @@ func TestAMemberThatComesTooLateKeepsItsNoteAndExits(t *testing.T) {
 	must(t, os.WriteFile(s.notes[2], note, 0o600))
 	member.expectExit(t, nil, "has seen store", "mayfly restore")
 	s.awaitText(s.notes[2], string(note))
+}
+
+func TestAKeyInDoubtIsRefusedUntilItsOwnerPicks(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), labtest.Start(t, "--max-instances=0")
+	e := gateway(c, 0)
+	e.makeBucket(t)
+	first, second := randomBytes(mb), randomBytes(mb)
+	must(t, e.put(ctx, "sure", first))
+	must(t, e.put(ctx, "k", first))
+	_, err := e.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: new("backup"), CopySource: new(bucket + "/k")})
+	must(t, err)
+	lost := slices.Max(storedKeys(t, c, c.Backing.Bucket, "log/"))
+	must(t, e.put(ctx, "k", second))
+	must(t, e.put(ctx, "unwanted", nil))
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
+	lose(t, c, lost, strings.Replace(lost, "log/", "log-copies/", 1))
+	must(t, c.API.Heal(ctx))
+	var report commitlog.Salvaged
+	labtest.Eventually(t, patience, func() error { return direct(t, c, c.Etcd, &report, "salvage", "--accept-loss") })
+	if got := fmt.Sprint(report.Doubts); got != "[{pipeline k [.salvaged/k/1 .salvaged/k/2]} {pipeline unwanted [.salvaged/unwanted/1]}]" {
+		t.Fatalf("the doubts are %s", got)
+	}
+	e.eventuallyHolds(t, "sure", first)
+	must(t, e.holds(ctx, ".salvaged/k/1", first))
+
+	_, copying := e.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
+	_, creating := e.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), IfNoneMatch: new("*")})
+	_, deleting := e.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("k"), IfMatch: new(`"in-doubt"`)})
+	_, tagging := e.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: new(bucket), Key: new("k"), Tagging: &types.Tagging{TagSet: []types.Tag{}}})
+	for i, err := range []error{e.holds(ctx, "k", nil), copying, creating, deleting, tagging} {
+		if httpStatus(err) != http.StatusForbidden || !strings.Contains(err.Error(), ".salvaged/") {
+			t.Errorf("request %d for a key in doubt gives %v", i, err)
+		}
+	}
+	if _, err := e.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: new("k")}); httpStatus(err) != http.StatusForbidden {
+		t.Errorf("a HEAD gives %v", err)
+	}
+
+	_, err = e.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: new("k"), CopySource: new(bucket + "/.salvaged/k/2")})
+	must(t, err)
+	for _, key := range []string{".salvaged/k/1", ".salvaged/k/2", "unwanted"} {
+		_, err := e.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: &key})
+		must(t, err)
+		expectGone(t, e, key)
+	}
+	must(t, e.holds(ctx, "k", second))
+	must(t, direct(t, c, c.Etcd, new(fsckFindings), "fsck"))
+	expectNoCrashes(t, c)
 }

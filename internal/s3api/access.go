@@ -130,7 +130,7 @@ func (c *call) resolve(b object.Bucket, key string, p acl.Permission) (*store.Re
 		return c.resolveLinked(link, key)
 	}
 	reading, err := c.store.Get(c.ctx, b.BucketRef, key)
-	if errors.Is(err, object.ErrNoSuchKey) && !c.may(b, b.ACL, acl.Read) {
+	if (errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrInDoubt)) && !c.may(b, b.ACL, acl.Read) {
 		return nil, errAccessDenied()
 	}
 	if err == nil && !c.may(reading.Bucket, reading.Version.ACL, p) {

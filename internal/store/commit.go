@@ -50,7 +50,7 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 	fence := catalog.Fence{Origin: &requestOf(ctx).origin}
 	for try := 0; len(ops) > 0 && try < maxOvertaken; try++ {
 		// The order matters: the position is read first, and the client is asked afterwards.
-		commands, position, err := s.catalog.Forecast(ctx, ops)
+		commands, position, err := s.catalog.Draft(ctx, ops)
 		if err != nil {
 			return nil, err
 		}

@@ -23,7 +23,7 @@ func (s *Store) AdmitLinked(ctx context.Context, names []string) error {
 	if err := s.checkDate(ctx, ops...); err != nil {
 		return err
 	}
-	commands, position, err := s.catalog.Forecast(ctx, ops)
+	commands, position, err := s.catalog.Draft(ctx, ops)
 	if err != nil {
 		return err
 	}

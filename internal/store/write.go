@@ -37,8 +37,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	if err := s.checkDate(ctx, catalog.Put{Bucket: b, Version: object.Version{Key: key}}); err != nil {
 		return object.Version{}, err
 	}
-	// The commit is judged afresh. This look spares an upload that is bound to fail, and salvage
-	// takes it as proof that the condition held when the write began.
+	// The commit is judged afresh. This look spares an upload that is bound to fail.
 	found, err := s.catalog.Lookup(ctx, b, key)
 	if err == nil {
 		err = c.Check(found.Version)

@@ -6,7 +6,7 @@
 
 **Cause.** A gateway believed any head that said ready.
 
-**Fix.** The head says at which entry its rebuild ended, with a random number that tells it from other rebuilds, and so does the answer to a commit. A gateway that has seen a later entry in another catalog refuses everything until it is restarted (`catalog/memory.go`). New writes through other gateways do not change that. [The guide](../../docs/guide/catalog.md#when-the-bucket-is-put-back-to-an-earlier-state) gives both ways out. If every gateway is restarted as well, no fix is possible: the bucket is all the state there is, and it is exactly that of a whole store. A note on the nodes' disks could not be relied on, since any of them may come back empty or older.
+**Fix.** The head says at which entry its rebuild ended, with a random number that tells it from other rebuilds, and so does the answer to a commit. A gateway that has seen a later entry in another catalog refuses everything until it is restarted (`catalog/memory.go`). New writes through other gateways do not change that. [The guide](../../docs/guide/catalog.md#restoring-from-a-backup) gives both ways out. If every gateway is restarted as well, no fix is possible: the bucket is all the state there is, and it is exactly that of a whole store. A note on the nodes' disks could not be relied on, since any of them may come back empty or older.
 
 **Test.** `TestAGatewayNeverServesAnEarlierStateThanItHasSeen` in `internal/metadata/commitlog`, which fails without the fix.
 

@@ -1,6 +1,6 @@
 # Salvage carried out a Complete that had been refused just behind a checkpoint
 
-**State:** open for uploads of up to 4 KiB, and otherwise fixed. **Found by:** a tester, who also wrote the fix.
+**State:** fixed in format 7: [salvage judges nothing after a loss](../salvage.md#format-7-salvage-never-guesses), so the key is in doubt. The rest of this entry is about the salvage before that. **Found by:** a tester, who also wrote the fix.
 
 **How it showed.** A gateway had read an upload's parts, and waited 3 s for a listing. Meanwhile the upload was aborted, or completed through another gateway, or a part was sent again, and then a checkpoint was written.
 The log refused the slow Complete. Later an entry of another key was lost with its copy. Salvage applied that Complete, and reported only a `Doubt`.

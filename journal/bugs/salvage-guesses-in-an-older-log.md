@@ -1,6 +1,6 @@
 # In an earlier release's log, salvage can make a copy that had been refused
 
-**State:** open, and no fix is possible. The twin for buckets is fixed. **Found by:** review of the fixes.
+**State:** fixed in format 7: [salvage judges nothing after a loss](../salvage.md#format-7-salvage-never-guesses), so the key is in doubt. The rest of this entry is about the salvage before that. **Found by:** review of the fixes.
 
 **How it showed.** It takes an entry that is lost together with its copy, in a log from before format 4.
 If that entry created a bucket, and another user's refused CreateBucket of the name survived, salvage [gave that user the bucket](salvage-gives-a-bucket-to-a-stranger.md).

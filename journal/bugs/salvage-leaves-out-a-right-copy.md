@@ -1,6 +1,6 @@
 # Salvage left out copies and conditional requests that were right
 
-**State:** fixed. No fix is possible for a request that raced with the lost entry, or that an earlier release logged. **Found by:** a tester.
+**State:** fixed in format 7: [salvage judges nothing after a loss](../salvage.md#format-7-salvage-never-guesses), so the key is in doubt. The rest of this entry is about the salvage before that. **Found by:** a tester.
 
 **How it showed.** An entry that held an unrelated write was lost, with its copy. After salvage, later moves had not reached their new names. Their bytes were under `salvaged-…`, and each was reported.
 

@@ -1,6 +1,6 @@
 # Where a restore has mixed the logs of two histories, salvage can give a key the wrong one's version, or undo a delete
 
-**State:** open. **Found by:** a tester, in [the fix for one foreign entry](salvage-drops-the-log-before-a-foreign-entry.md).
+**State:** fixed in format 7: [salvage judges nothing after a loss](../salvage.md#format-7-salvage-never-guesses), so the key is in doubt. The rest of this entry is about the salvage before that. **Found by:** a tester, in [the fix for one foreign entry](salvage-drops-the-log-before-a-foreign-entry.md).
 
 **How it showed.** An older backup was restored and written to, and a newer one was then synced over it. The sync passed over about ten entries of equal size. The rebuild refused, and the operator ran `salvage --accept-loss`.
 Five sound PUTs between two foreign entries were discarded, and a delete there was undone. Without `--delete` the abandoned history's marks stayed too, so its entries were applied over the backup's keys, and one replaced version was discarded.

@@ -18,6 +18,16 @@ func (o undated[O]) apply(s *state) error {
 	return o.Op.apply(s)
 }
 
+func (o undated[O]) dated() Op { return o.Op }
+
+// current returns the op that has taken the place of an undated one, and any other as it is.
+func current(op Op) Op {
+	if former, ok := op.(interface{ dated() Op }); ok {
+		return former.dated()
+	}
+	return op
+}
+
 // deleteIdleBucket is a DeleteBucket that open uploads refuse. Its sender aborted them
 // first, and they stayed aborted even if an object arrived and the bucket was kept.
 type deleteIdleBucket DeleteBucket
@@ -55,4 +65,27 @@ func (o scanningHorizon) apply(s *state) error {
 		}
 	}
 	return nil
+}
+
+// Forecast is how a command's sender expected it to be judged. Logs of formats 4 to 6 have them, and nothing heeds them.
+type Forecast struct {
+	Entry   uint64
+	Refusal object.Refusal
+	Copy    uint64
+}
+
+// forecastFollows stands before a command's fence, and no kind may be given its number.
+const forecastFollows = 125
+
+func codeOptionalForecast(c *coder, f **Forecast) {
+	if c.reading && len(c.buf) > 0 && c.buf[0] == forecastFollows {
+		*f = new(Forecast)
+	}
+	if *f == nil {
+		return
+	}
+	c.value(forecastFollows)
+	number(c, &(*f).Entry)
+	number(c, &(*f).Refusal)
+	number(c, &(*f).Copy)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // The log holds a write that was overtaken just as it holds one that took effect. Only
-// its fence tells them apart, so a rebuild and a salvage must both judge the fence.
+// its fence tells them apart, so a rebuild must judge the fence, and a salvage must leave the key in doubt.
 func TestNoReplayAppliesAWriteThatWasOvertaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
@@ -34,7 +34,14 @@ func TestNoReplayAppliesAWriteThatWasOvertaken(t *testing.T) {
 		must(t, err)
 		bucket := without(t, r, lost)
 		salvaged := acceptLoss(t, bucket, expectRefusal(t, bucket, lost), lost)
-		if got := fmt.Sprint(keysOf(t, whole, "b"), keysOf(t, salvaged, "b")); got != "[after lost] [after]" {
+		var served []string
+		must(t, salvaged.Versions(t.Context(), "b", "", func(v object.Version) error {
+			if !v.InDoubt() {
+				served = append(served, v.Key)
+			}
+			return nil
+		}))
+		if got := fmt.Sprint(keysOf(t, whole, "b"), served); got != "[after lost] [.salvaged/after/1 .salvaged/deleted/1]" {
 			t.Error(got)
 		}
 	})

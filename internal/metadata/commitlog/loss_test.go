@@ -226,6 +226,7 @@ func acceptLoss(t *testing.T, bucket *backingtest.Fake, stuck *catalog.Catalog, 
 	if err != nil || len(salvaged.Lost) != 1 || !strings.Contains(salvaged.Lost[0], naming) {
 		t.Fatalf("without %s: %+v, %v", naming, salvaged, err)
 	}
+	must(t, salvaged.GiveBuckets(t.Context(), toHeir))
 	if salvaged.Accept(t.Context(), func() error { return errors.New("it serves again") }) == nil {
 		t.Fatal("the loss was accepted beside a catalog that serves")
 	}
@@ -264,7 +265,7 @@ func TestSalvageLosesOnlyTheLostEntry(t *testing.T) {
 
 		bucket := without(t, r, lost)
 		s := acceptLoss(t, bucket, expectRefusal(t, bucket, lost), lost)
-		if got := fmt.Sprint(keysOf(t, s, "b"), keysOf(t, s, "newer"), s.Head.Objects); got != "[after before] [after] 3" {
+		if got := fmt.Sprint(keysOf(t, s, "b"), keysOf(t, s, "newer"), s.Head.Objects); got != "[.salvaged/after/1 after before] [.salvaged/after/1 after] 5" {
 			t.Error(got)
 		}
 	})
@@ -275,7 +276,7 @@ func TestSalvageOfACheckpoint(t *testing.T) {
 		r := checkpointed(t)
 		bucket := without(t, r, "checkpoints/")
 		s := acceptLoss(t, bucket, expectRefusal(t, bucket, "manifest"), "manifest")
-		if keys := keysOf(t, s, "b"); len(keys) != 20_010 || s.Head.Objects != 20_010 {
+		if keys := keysOf(t, s, "b"); len(keys) != 20_020 || s.Head.Objects != 20_020 { // the last ten have a candidate each
 			t.Errorf("without the manifest: %d keys, counted as %d", len(keys), s.Head.Objects)
 		}
 
@@ -337,7 +338,7 @@ func TestSalvageTrustsTheRightCheckpointWithoutItsManifests(t *testing.T) {
 				t.Fatalf("the bucket does not hold %s", what)
 			}
 			salvaged, err := commitlog.Salvage(t.Context(), bucket)
-			if err != nil || salvaged.Objects != now.Head.Objects || len(salvaged.Lost) != 1 {
+			if err != nil || len(salvaged.Doubts) != 10 || salvaged.Objects != now.Head.Objects+10 || len(salvaged.Lost) != 1 {
 				t.Errorf("beside %s: %d of %d objects are left, without %v: %v", what, salvaged.Objects, now.Head.Objects, salvaged.Lost, err)
 			}
 		}
@@ -354,7 +355,7 @@ func TestSalvageKeepsTheObjectsOfABucketWhoseRecordIsLost(t *testing.T) {
 		if salvaged.Accept(t.Context(), func() error { return nil }) == nil {
 			t.Fatal("the loss was accepted, although nobody could reach the bucket")
 		}
-		must(t, salvaged.GiveBucketsTo(t.Context(), "heir"))
+		must(t, salvaged.GiveBuckets(t.Context(), toHeir))
 		must(t, salvaged.Accept(t.Context(), func() error { return nil }))
 		values, _ := contents(t, rebuilt(t, bucket))
 		if values["b/"] != "heir" || len(values) < 10_000 {

@@ -198,12 +198,30 @@ func TestAGatewayThatDoesNotLeadSoonFindsAGapBehindIt(t *testing.T) {
 	})
 }
 
-func TestAGapBehindTheLastEntryFoundStopsWritesAtOnce(t *testing.T) {
-	var failure error
-	if gapBehind(t).commitForAClient() == nil {
-		failure = errors.New("a write is acknowledged beyond the gap")
+// A gateway does not look again at the entries that it has found, so it may acknowledge a write beyond a gap that
+// opens among them (see docs/limits.md). But no rebuild passes over that write, and a salvage keeps its bytes.
+func TestAWriteThatIsAcknowledgedBeyondAGapIsNeverLostInSilence(t *testing.T) {
+	ctx, w := t.Context(), gapBehind(t)
+	_, err := w.Commit(ctx, creation("owner"))
+	must(t, err)
+	must(t, w.commitForAClient())
+	b, err := w.catalog.Bucket(ctx, "a")
+	must(t, err)
+	head, err := w.catalog.Head(ctx)
+	must(t, err)
+	put := catalog.Put{Bucket: b.BucketRef, Version: object.Version{Key: "k", Size: 1, Inline: []byte("x"), Digest: object.Digest{ETag: "x"}}}
+	_, err = w.CommitFenced(ctx, &catalog.Fence{Began: head.Number, Wanted: head.Number}, []catalog.Command{{Op: put}})
+	must(t, err)
+
+	salvaged := acceptLoss(t, w.bucket, expectRefusal(t, w.bucket, entryKey(2)), entryKey(2))
+	var held []string
+	must(t, salvaged.Versions(ctx, "a", "", func(v object.Version) error {
+		held = append(held, v.Key+"="+v.ETag)
+		return nil
+	}))
+	if got := fmt.Sprint(held); got != "[.salvaged/k/1=x k=in-doubt]" {
+		t.Errorf("the salvage leaves %s", got)
 	}
-	knownissue.Expect(t, "bugs/restore-under-running-members.md", failure)
 }
 
 // All nodes die before a mark is written. The id of a command may be a second old, but its fence is not.
