@@ -98,6 +98,28 @@ no traffic at all makes none, since it must cost nothing. When traffic returns, 
 slot and not against the platform, so the pool starts the return of all its slots at once. No test plays those 14 days on a
 real cluster.
 
+## A second reading of the documentation
+
+Five more differences turned up. None of the fixes has run on AWS.
+
+**Functions' states** (Lambda's guide, "Lambda function states"). Lambda accepts a function and may fail it later, so `provision` exited with 0 for a fleet that could not run. It now reads
+each function that it changed once more. That is a second pass, because waiting in the first would hold a worker for the minutes that a subnet's first function takes. It costs a fourth call for each
+function. The guide says that a failed function must be deleted and made anew, so the next run does that. The first version looked at a function while it was still pending, and would then have repeated
+a refused update for ten minutes if it failed; it now waits for the outcome first. A call to a pending or failed function gets 409, which passed for an outage of the whole platform.
+
+**Idle flows** (EC2's `ConnectionTrackingConfiguration`: 350 s on Nitro v6). An instance sleeps for longer, and keep-alives were off because a frozen one may not answer them. With Go's default, which
+gives up after 150 s, they would have closed every socket. A probe now goes out every two minutes, and only 127 unanswered ones end a socket. We do not know whether a probe that gets no answer keeps the
+entry alive, so the stack also sets the timeout to a day. The lab does not forget idle flows: its network card is above the kernel, and cannot see the probes.
+
+**An instance's start is billed.** The lab now bills its cold start of 80 to 250 ms and the program's own start, but not the wait for this machine to fork. By calculation that is 0.25 GB-seconds for
+a start, as much as serving 12 MB. It matters only where a fleet grows for little work. `mayfly bench pipelines --against none --rows scatter.x1 --duration 20s --read-rate 60MB` starts 89 instances to
+move 2 GB, and was billed 53 GB-seconds for each GB before and 76 after, in one run each on three busy cores. The starts explain 10 of the 23; the second run was also slower. The simulated day does not bill starts.
+
+**A directory bucket** is refused by its name, which always ends in `--x-s3`. A probe at each start would also catch other servers that list out of order, but costs five requests and misses
+one that is in order by chance. Instead every listing is checked as it is used.
+
+**Code storage** is 300 GB. Only the guide was wrong.
+
 ## The goal
 
 Under `rough` no request may fail, 85 % of bytes must come from memory, and each read p99 of the pipelines may be 1.5 times

@@ -1390,3 +1390,7 @@ The random histories have the same seeds, lengths and losses. All these tests ar
 | `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce`, an expected failure of what is a limit | `TestAWriteThatIsAcknowledgedBeyondAGapIsNeverLostInSilence`, with the same gap: the rebuild refuses, and salvage keeps the write. |
 
 Second reading: pending.
+## The lab's functions have states, and their starts are billed
+
+`TestAFunctionUnusedForTwoWeeksTakesMinutesToComeBack` expects 409 in place of 502 while the function is pending, at the same moments. `TestAWSProfileDelaysCallsAndDoesNotBillTheDelay`
+bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: pending.

@@ -95,6 +95,29 @@ func (s site) startScheduler(flags string) (kill func()) {
 	return s.start(9300, "mayfly-lab", "scheduler --listen IP:9300 --control-listen IP:9301 --profile brief --instance-memory 64MiB "+flags)
 }
 
+func TestProvisionFailsUnlessItsFunctionsCanRun(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.startScheduler("--prefix= --full-subnet=full --time-scale=4")
+	apply := "provision --lambda-endpoint http://IP:9300 --max-instances 2 --role ours --security-groups sg --zip " + functionZip(t, "")
+	for _, step := range []struct {
+		subnet, want string
+		succeeds     bool
+	}{
+		{"full", "its state is Failed (SubnetOutOfIPAddresses", false},
+		{"full", "its state is Failed (SubnetOutOfIPAddresses", false},
+		{"roomy", "2 functions created", true},
+		{"full", "its update failed (SubnetOutOfIPAddresses", false},
+		{"roomy", "2 updated", true},
+		{"roomy", "2 unchanged", true},
+	} {
+		output, err := s.command("mayfly", apply+" --subnets "+step.subnet).CombinedOutput()
+		if !strings.Contains(string(output), step.want) || (err == nil) != step.succeeds {
+			t.Fatalf("in the subnet %s: %v: %s; want %q", step.subnet, err, output, step.want)
+		}
+	}
+}
+
 func TestProvisionTagsItsFunctionsAndDeletesNoOthers(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

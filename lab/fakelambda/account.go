@@ -23,18 +23,21 @@ type configuration struct {
 	environment map[string]string
 	codeSHA256  string
 	role        string // only reported back
+	vpc         vpc
 }
 
 // function is a name that can be invoked. The account's lock guards it.
 type function struct {
-	config   *configuration
-	reserved int // concurrency, or unreserved
-	inFlight int
-	invokes  *rate.Limiter // nil unless this function's own rate is limited
-	lastCall time.Time     // or when it was created
-	activeAt time.Time     // it refuses calls until then, having been inactive
-	tags     map[string]string
-	deleted  bool // its record stays, for the calls that are still running
+	config               *configuration
+	reserved             int // concurrency, or unreserved
+	inFlight             int
+	invokes              *rate.Limiter // nil unless this function's own rate is limited
+	lastCall             time.Time     // or when it was created
+	activeAt             time.Time     // it is pending until then, being new or having been inactive
+	updatedAt            time.Time     // an update is in progress until then
+	failed, updateFailed bool          // how its creation and its last update end
+	tags                 map[string]string
+	deleted              bool // its record stays, for the calls that are still running
 }
 
 // account holds the functions and their quotas, and decides which calls are admitted.
@@ -45,6 +48,7 @@ type account struct {
 	quota             int
 	limitFunctionRate bool
 	burstOfOne        bool // a function's calls must be evenly spaced
+	fullSubnet        string
 	timeScale         float64
 	opened            time.Time
 	invokes           *rate.Limiter
@@ -58,7 +62,7 @@ func newAccount(c *Command, defaults configuration) *account {
 	return &account{
 		prefix: c.Prefix, defaults: &defaults, defaultReserved: max(c.ReservedConcurrency, unreserved),
 		quota: c.AccountConcurrency, limitFunctionRate: c.LimitFunctionRate || c.Profile != "brief",
-		burstOfOne: c.Profile == "rough", timeScale: c.TimeScale, opened: time.Now(),
+		burstOfOne: c.Profile == "rough", fullSubnet: c.FullSubnet, timeScale: c.TimeScale, opened: time.Now(),
 		invokes:   perSecond(invokesPerUnit * c.AccountConcurrency),
 		functions: map[string]*function{},
 	}
@@ -104,11 +108,13 @@ func (a *account) with(name string, do func(*function) *apiError) *apiError {
 // admit takes a unit of concurrency for one invocation; release gives it back.
 func (a *account) admit(name string) *apiError {
 	return a.with(name, func(fn *function) *apiError {
-		active := a.noteCall(fn)
+		state := a.noteCall(fn)
 		switch {
 		case !a.invokes.Allow():
 			return throttled("FunctionInvocationRateLimitExceeded")
-		case !active:
+		case state == pending, state == failed:
+			return errInState(state)
+		case state == inactive:
 			return &apiError{http.StatusBadGateway, "ResourceNotReadyException", "Resources for the function are being restored.", ""}
 		case fn.reserved != unreserved && fn.inFlight >= fn.reserved:
 			return throttled("ReservedFunctionConcurrentInvocationLimitExceeded")
@@ -121,16 +127,6 @@ func (a *account) admit(name string) *apiError {
 		a.inFlight++
 		return nil
 	})
-}
-
-// noteCall reports whether a function is active. A call to an inactive one starts its return.
-func (a *account) noteCall(fn *function) bool {
-	now := time.Now()
-	if now.Sub(fn.lastCall).Seconds()*a.timeScale >= inactiveAfter.Seconds() {
-		fn.activeAt = now.Add(time.Duration(float64(reactivation) / a.timeScale))
-	}
-	fn.lastCall = now
-	return !now.Before(fn.activeAt)
 }
 
 func (a *account) release(name string) {
@@ -157,6 +153,7 @@ func (a *account) create(name string, config *configuration, tags map[string]str
 		return &apiError{http.StatusConflict, "ResourceConflictException", "Function already exist: " + name, ""}
 	}
 	fn := &function{config: config, reserved: unreserved, lastCall: time.Now(), tags: tags}
+	fn.activeAt, fn.failed = a.settle(config)
 	if deleted := a.functions[name]; deleted != nil {
 		fn.inFlight = deleted.inFlight
 	}

@@ -1,8 +1,8 @@
 // Package fakelambda stands in for AWS Lambda, and means to be no kinder than it.
 //
 // Callers speak the Invoke API and instances the Runtime API. Each instance is a real process
-// that runs one invocation at a time, is stopped between invocations, is billed from delivery to
-// response, and is reclaimed, killed or duplicated without warning. No instance outlives its
+// that runs one invocation at a time, is stopped between invocations, is billed for its start and from
+// each delivery to its response, and is reclaimed, killed or duplicated without warning. No instance outlives its
 // scheduler. docs/testing/lab.md lists what is modelled and what is not.
 package fakelambda
 
@@ -51,6 +51,8 @@ type Command struct {
 	InstanceMemory      bytesize.Size `default:"1536MiB" help:"Memory of those functions."`
 	ReservedConcurrency int           `default:"1" help:"Their reserved concurrency; -1 for none."`
 	Timeout             time.Duration `default:"900s" help:"Their longest invocation."`
+
+	FullSubnet string `placeholder:"ID" help:"A subnet without free addresses. Creating a function in it, or moving one there, is accepted and then fails."`
 
 	AccountConcurrency int `default:"5100" help:"The account's concurrency quota. Invoke takes 10 calls a second per unit."`
 	// LimitFunctionRate gains Lambda's limit on each function in the brief profile, which lacks it by definition. Turn it on to see whether a

@@ -28,6 +28,7 @@ type settings struct {
 	FunctionName, Role           string
 	MemorySize, Timeout          *int64
 	Environment                  *environment
+	VpcConfig                    *vpc
 	Code                         struct{ ZipFile []byte }
 	ZipFile                      []byte
 	ReservedConcurrentExecutions int
@@ -36,6 +37,8 @@ type settings struct {
 }
 
 type environment struct{ Variables map[string]string }
+
+type vpc struct{ SubnetIds, SecurityGroupIds []string }
 
 type concurrency struct{ ReservedConcurrentExecutions int }
 
@@ -73,13 +76,21 @@ func (p controlPlane) create(_ string, s settings) (any, *apiError) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	return describe(s.FunctionName, config), p.account.create(s.FunctionName, config, s.Tags)
+	if refusal := p.account.create(s.FunctionName, config, s.Tags); refusal != nil {
+		return nil, refusal
+	}
+	var reply any
+	refusal = p.account.with(s.FunctionName, func(fn *function) *apiError {
+		reply = p.describe(s.FunctionName, fn)
+		return nil
+	})
+	return reply, refusal
 }
 
 func (p controlPlane) get(name string, _ settings) (any, *apiError) {
 	reply := map[string]any{}
 	return reply, p.account.with(name, func(fn *function) *apiError {
-		reply["Configuration"] = describe(name, fn.config)
+		reply["Configuration"] = p.describe(name, fn)
 		reply["Tags"] = maps.Clone(fn.tags)
 		if fn.reserved != unreserved {
 			reply["Concurrency"] = concurrency{fn.reserved}
@@ -93,7 +104,8 @@ func (p controlPlane) update(name string, s settings) (reply any, refusal *apiEr
 	refusal = p.account.with(name, func(fn *function) *apiError {
 		config, refusal := s.revise(*fn.config)
 		if refusal == nil {
-			fn.config, reply = config, describe(name, config)
+			refusal = p.account.update(fn, config)
+			reply = p.describe(name, fn)
 		}
 		return refusal
 	})
@@ -151,6 +163,9 @@ func (s settings) revise(config configuration) (*configuration, *apiError) {
 	if s.Environment != nil {
 		config.environment = s.Environment.Variables
 	}
+	if s.VpcConfig != nil {
+		config.vpc = *s.VpcConfig
+	}
 	if s.ZipFile != nil {
 		sum := sha256.Sum256(s.ZipFile)
 		config.codeSHA256 = base64.StdEncoding.EncodeToString(sum[:])
@@ -158,11 +173,14 @@ func (s settings) revise(config configuration) (*configuration, *apiError) {
 	return &config, nil
 }
 
-func describe(name string, config *configuration) any {
-	return map[string]any{
+func (p controlPlane) describe(name string, fn *function) any {
+	config := fn.config
+	reply := map[string]any{
 		"FunctionName": name, "FunctionArn": arn(name), "Version": "$LATEST",
-		"Role": config.role, "State": "Active", "LastUpdateStatus": "Successful",
+		"Role": config.role, "VpcConfig": config.vpc,
 		"MemorySize": config.memoryMiB, "Timeout": int64(config.timeout.Seconds()),
 		"Environment": environment{config.environment}, "CodeSha256": config.codeSHA256,
 	}
+	p.account.describeState(fn, reply)
+	return reply
 }

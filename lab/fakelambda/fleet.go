@@ -54,21 +54,24 @@ func (f *fleet) invoke(function, id string, payload []byte) (result, error) {
 	time.Sleep(f.platform.warmDelay() + time.Duration(f.switches.ExtraDelay.Load()))
 	config := f.account.current(function)
 	for m := f.takeIdle(function, config); m != nil; m = f.takeIdle(function, config) {
+		var startedAt time.Time
 		if m.wasReset {
+			startedAt = time.Now()
 			time.Sleep(f.platform.coldDelay())
 		}
 		// A copy that died before it saw the call is the platform's problem, not the caller's.
-		if outcome, final := f.run(m, id, payload); final {
+		if outcome, final := f.run(m, id, payload, startedAt); final {
 			return outcome, nil
 		}
 	}
-	time.Sleep(f.platform.coldDelay())
+	delay := f.platform.coldDelay()
+	time.Sleep(delay)
 	m, err := f.start(function, config, true)
 	if err != nil {
 		return result{}, err
 	}
 	f.totals.ColdStarts.Add(1)
-	outcome, _ := f.run(m, id, payload)
+	outcome, _ := f.run(m, id, payload, time.Now().Add(-delay)) // the wait for this machine to fork is not the function's
 	return outcome, nil
 }
 
@@ -94,8 +97,9 @@ func (f *fleet) takeIdle(function string, config *configuration) *member {
 }
 
 // run hands a call to a busy member and waits. It reports false if another copy could still take it.
-func (f *fleet) run(m *member, id string, payload []byte) (outcome result, final bool) {
-	call := &invocation{id: id, payload: payload, deadline: time.Now().Add(m.config.timeout), done: make(chan result, 1)}
+// If the copy was started for this call, startedAt says when.
+func (f *fleet) run(m *member, id string, payload []byte, startedAt time.Time) (outcome result, final bool) {
+	call := &invocation{id: id, payload: payload, deadline: time.Now().Add(m.config.timeout), done: make(chan result, 1), billedFrom: startedAt}
 	timeout := time.AfterFunc(m.config.timeout, func() { f.end(m, timedOut) })
 	m.inbox <- call
 	select {

@@ -20,8 +20,9 @@ type invocation struct {
 	done     chan result // holds one
 
 	// Guarded by the instance's lock.
-	delivered time.Time
-	billedMS  int64
+	delivered  time.Time
+	billedFrom time.Time // its delivery, or the start of an instance that it had to wait for
+	billedMS   int64
 }
 
 // result is what the caller gets.
@@ -99,6 +100,9 @@ func (in *instance) deliver(call *invocation) *invocation {
 	in.waiting = false
 	in.row.Running.Store(true)
 	call.delivered = time.Now()
+	if call.billedFrom.IsZero() {
+		call.billedFrom = call.delivered
+	}
 	in.stopOrContinue()
 	return call
 }
@@ -128,7 +132,7 @@ func (in *instance) accrue() {
 // charge bills the running invocation up to now, rounded up. The caller holds the lock.
 func (in *instance) charge() {
 	if call := in.running; call != nil {
-		total := int64((time.Since(call.delivered) + time.Millisecond - 1) / time.Millisecond)
+		total := int64((time.Since(call.billedFrom) + time.Millisecond - 1) / time.Millisecond)
 		in.totals.BilledMiBMilliseconds.Add((total - call.billedMS) * in.config.memoryMiB)
 		call.billedMS = total
 	}

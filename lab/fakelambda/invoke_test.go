@@ -111,7 +111,7 @@ func TestAFunctionUnusedForTwoWeeksTakesMinutesToComeBack(t *testing.T) {
 		time.Sleep(inactiveAfter)
 		equal(t, "too late", refusal(a), "ResourceNotReadyException")
 		time.Sleep(reactivation - time.Second)
-		equal(t, "on its way back", refusal(a), "ResourceNotReadyException")
+		equal(t, "on its way back", refusal(a), "ResourceConflictException")
 		time.Sleep(time.Second)
 		equal(t, "back", refusal(a), "")
 	})
@@ -122,9 +122,12 @@ func TestAWSProfileDelaysCallsAndDoesNotBillTheDelay(t *testing.T) {
 	s := start(t, "--profile=aws", "--instance-memory=1GiB", "--reserved-concurrency=-1")
 	var waits []time.Duration
 	var total time.Duration
+	begun := time.Now()
 	for i := range 5 {
 		within(t, "cold start", s.timed(fmt.Sprint("mayfly-", i), order{}), coldLeast, never)
 	}
+	starts := s.Stats().BilledGBSeconds
+	within(t, "bill of the starts", starts, 5*coldLeast.Seconds(), time.Since(begun).Seconds())
 	for range 200 {
 		wait := s.timed("mayfly-0", order{})
 		waits, total = append(waits, wait), total+wait
@@ -132,7 +135,7 @@ func TestAWSProfileDelaysCallsAndDoesNotBillTheDelay(t *testing.T) {
 	slices.Sort(waits)
 	within(t, "median", waits[100], 12*time.Millisecond, never)
 	within(t, "p95", waits[190], 28*time.Millisecond, never)
-	within(t, "bill", s.Stats().BilledGBSeconds, 205*0.001, total.Seconds()-200*0.012)
+	within(t, "bill", s.Stats().BilledGBSeconds-starts, 200*0.001, total.Seconds()-200*0.012)
 	equal(t, "cold starts", s.Stats().ColdStarts, 5)
 	equal(t, "invocations", s.Stats().Invocations, 205)
 }

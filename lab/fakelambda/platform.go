@@ -21,6 +21,8 @@ const (
 	// say how long it then takes to come back, beyond "minutes".
 	inactiveAfter = 14 * 24 * time.Hour
 	reactivation  = 3 * time.Minute
+	// settling is how long it takes to create or update a function in a VPC. On AWS the first in a subnet takes minutes.
+	settling = 2 * time.Second
 	// moment is how long the calls of the rough profile share half the variance of their delay.
 	moment = 50 * time.Millisecond
 

@@ -88,21 +88,21 @@ func New(api *lambda.Client, spec Spec, callsPerSecond float64) *Provisioner {
 // pass awaits the outcomes, by which time most are known.
 func (p *Provisioner) Apply(ctx context.Context, names []string, done func(Outcome)) error {
 	var mu sync.Mutex
-	var unsettled []string
+	var changed []string
 	err := forEach(ctx, names, func(ctx context.Context, name *string) (Outcome, error) {
-		outcome, settled, err := p.function(ctx, name)
+		outcome, err := p.function(ctx, name)
 		mu.Lock()
 		defer mu.Unlock()
-		if !settled {
-			unsettled = append(unsettled, *name)
+		if outcome != Unchanged {
+			changed = append(changed, *name)
 		}
 		return outcome, err
 	}, done)
 	if err != nil {
 		return err
 	}
-	return forEach(ctx, unsettled, func(ctx context.Context, name *string) (Outcome, error) {
-		return Unchanged, p.awaitReady(ctx, name)
+	return forEach(ctx, changed, func(ctx context.Context, name *string) (Outcome, error) {
+		return Unchanged, p.checkReady(ctx, name)
 	}, func(Outcome) {})
 }
 
@@ -122,10 +122,10 @@ func forEach(ctx context.Context, names []string, do func(context.Context, *stri
 	return group.Wait()
 }
 
-// function makes the changes that one function needs, and reports whether it is known to be ready.
-func (p *Provisioner) function(ctx context.Context, name *string) (outcome Outcome, settled bool, err error) {
-	outcome = Unchanged
-	found, err := p.get(ctx, name)
+// function makes the changes that one function needs. One that needs none is ready.
+func (p *Provisioner) function(ctx context.Context, name *string) (Outcome, error) {
+	outcome := Unchanged
+	found, err := p.getSettled(ctx, name)
 	switch {
 	case is[*types.ResourceNotFoundException](err):
 		outcome = Created
@@ -144,43 +144,44 @@ func (p *Provisioner) function(ctx context.Context, name *string) (outcome Outco
 		err = p.create(ctx, name)
 	}
 	if err != nil {
-		return "", false, err
+		return "", err
 	}
 	for _, change := range p.changes(found) {
 		if err := change(ctx, name); err != nil {
-			return "", false, err
+			return "", err
 		}
 		if outcome == Unchanged {
 			outcome = Updated
 		}
 	}
-	return outcome, outcome == Unchanged && !isSettling(found.Configuration) && failure(found.Configuration) == nil, nil
+	return outcome, nil
 }
 
-func (p *Provisioner) awaitReady(ctx context.Context, name *string) error {
-	for start := time.Now(); ; {
+func (p *Provisioner) checkReady(ctx context.Context, name *string) error {
+	found, err := p.getSettled(ctx, name)
+	switch {
+	case err != nil:
+		return err
+	case failure(found.Configuration) != nil:
+		return failure(found.Configuration)
+	case aws.ToString(found.Configuration.CodeSha256) != p.checksum: // a later update has hidden the failure
+		return errors.New("it still has other code: run this again")
+	}
+	return nil
+}
+
+// getSettled is get, once Lambda has carried out or failed all earlier changes.
+func (p *Provisioner) getSettled(ctx context.Context, name *string) (*lambda.GetFunctionOutput, error) {
+	for start := time.Now(); time.Since(start) < settleLimit; {
 		found, err := p.get(ctx, name)
-		if err != nil {
-			return err
-		}
-		switch c := found.Configuration; {
-		case failure(c) != nil:
-			return failure(c)
-		case !isSettling(c) && aws.ToString(c.CodeSha256) != p.checksum: // a later update has hidden the failure
-			return errors.New("it still has other code: run this again")
-		case !isSettling(c):
-			return nil
-		case time.Since(start) > settleLimit:
-			return fmt.Errorf("it is not ready after %v: run this again", settleLimit)
+		if err != nil || found.Configuration.State != types.StatePending && found.Configuration.LastUpdateStatus != types.LastUpdateStatusInProgress {
+			return found, err
 		}
 		if !sleep.For(ctx, settlePause) {
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
-}
-
-func isSettling(c *types.FunctionConfiguration) bool {
-	return c.State == types.StatePending || c.LastUpdateStatus == types.LastUpdateStatusInProgress
+	return nil, fmt.Errorf("it is not ready after %v: run this again", settleLimit)
 }
 
 // failure says why a function cannot run as it should. One that is merely idle comes back when it is called.
@@ -188,7 +189,7 @@ func failure(c *types.FunctionConfiguration) error {
 	const advice = "Mend the cause, and run this again"
 	idle := c.State == types.StateInactive && c.StateReasonCode == types.StateReasonCodeIdle
 	switch {
-	case !idle && !slices.Contains([]types.State{"", types.StatePending, types.StateActive}, c.State):
+	case c.State != types.StateActive && !idle:
 		return fmt.Errorf("its state is %s (%s: %s). %s", c.State, c.StateReasonCode, aws.ToString(c.StateReason), advice)
 	case c.LastUpdateStatus == types.LastUpdateStatusFailed:
 		return fmt.Errorf("its update failed (%s: %s). %s", c.LastUpdateStatusReasonCode, aws.ToString(c.LastUpdateStatusReason), advice)
