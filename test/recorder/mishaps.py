@@ -401,5 +401,139 @@ def spellings(c):
     demand("P131 no key, prefix or upload id leaves the immutable prefix", not reached and len(c.backing.list_parts(Bucket="lnk", Key="u", UploadId=upload)["Parts"]) == 1, reached)
 
 
+@trial(*QUIET)
+def notes(c):
+    """The whole site stops, and comes back on another bucket, or with other disks."""
+    s, empty = Store(c, 2, "--time-scale", "60"), Server(c)
+    files = [m.args[m.args.index("--dir") + 1] + "/history" for m in s.members]
+    take_notes = lambda: [open(f, "rb").read() for f in files]
+
+    def restart(server, notes=None):
+        s.stop(s.members + s.gateways)
+        for file, note in zip(files, notes or []):
+            with open(file, "wb") as f:
+                f.write(note or b"")
+            note is None and os.remove(file)
+        [way.lead(server) for way in (s.way, *s.ways)]
+        s.members = [Node(c, *m.args[1:]) for m in s.members]
+        s.gateways = [Node(c, *g.args[1:]) for g in s.gateways]
+        for g in s.gateways:
+            g.s3, g.admin = c.client("http://" + g.args[g.args.index("--s3-listen") + 1], c.key), "http://" + g.args[g.args.index("--admin-listen") + 1]
+
+    def refuses(what):
+        said = within(30, lambda: any("mayfly restore" in open(m.log).read() for m in s.members))
+        got = each(lambda ask: ask(), [ask for g in s.gateways for ask in (lambda g=g: read(g.s3, "own", "deleted"), lambda g=g: status(g.s3.create_bucket, Bucket="another"))])
+        demand(f"P140 {what} is not served, and a member names the way out", said and set(got) <= {0, 503}, (said, got))
+    earlier = s.put("replaced") | s.put("deleted") | {"new": 404}
+    time.sleep(2)
+    backup, old = s.server.save(), take_notes()
+    s.gateways[0].s3.delete_object(Bucket="own", Key="deleted")
+    later = s.put("replaced") | s.put("new", size=9) | {"deleted": 404}
+    time.sleep(2)
+    new, put_back = take_notes(), Server(c).restore(backup)
+    damaged = [re.sub(rb'"entry":', b'"entry":9', note) for note in new]
+    only = lambda rest: [new[n] if n == keeper else rest[n] for keeper in [c.rng.randrange(3)] for n in range(3)]
+    restart(empty, only([None] * 3)), refuses("with one note, an emptied bucket")
+    demand("P140 and nothing is written to it", not empty.keys(), empty.keys())
+    restart(put_back, only(old)), refuses("with one new note and two old ones, a bucket that was put back")
+    restart(put_back), refuses("after another restart, it still")
+    restart(put_back, only(damaged)), refuses("with one note and two damaged ones, it")
+    s.stop([m for m, f in zip(s.members, files) if open(f, "rb").read() in new]), time.sleep(8), refuses("while the member with the note is dead, it")
+    for what, kept in ("old notes", old), ("damaged notes", [damaged[0], b"", new[2][:40]]):
+        restart(s.server, kept)
+        demand(f"P141 the right bucket is served whole with {what}", s.serves(40) and not s.differing(later), s.differing(later))
+    time.sleep(2)
+    new = take_notes()
+    restart(put_back), refuses("the bucket that was put back")
+    restore = lambda *flags: Node(c, "restore", "--backing-endpoint", s.way.url, "--backing-bucket", "mayfly", *flags).wait(60)
+    demand("P142 restore does nothing without --accept-loss", restore() == 1 and not put_back.keys("epochs/-restore"))
+    demand("P142 with it, waiting members serve the backup", restore("--accept-loss") == 0 and s.serves(40) and not s.differing(earlier), s.differing(earlier))
+    restored = earlier | s.put("after")
+    time.sleep(2)
+    newest = take_notes()
+    restart(put_back, new)
+    demand("P141 disks from before the restore raise no alarm", s.serves(40) and not s.differing(restored), s.differing(restored))
+    restart(Server(c).restore(backup), newest), refuses("the same backup, put back a second time,")
+    restart(s.server, newest), refuses("the history that was given up")
+    restart(empty, newest), refuses("an emptied bucket")
+    demand("P142 restore makes a new store of it", restore("--accept-loss") == 0 and within(40, lambda: status(s.gateways[0].s3.create_bucket, Bucket="own") == 200))
+
+
+@trial(*QUIET)
+def expiry(c):
+    """The store's bucket gets lifecycle rules. A proxy tells them, and marks the objects that they select, as S3 does."""
+    s, state = Store(c, 2), dict(rule=None, readable=True)
+
+    def handle(request, body):
+        rule, key = state["rule"], urllib.parse.unquote(request.path.partition("?")[0]).removeprefix("/mayfly").lstrip("/")
+        if "?lifecycle" in request.path:
+            code, text = (403, "<Error><Code>AccessDenied</Code></Error>") if not state["readable"] else (404, "<Error><Code>NoSuchLifecycleConfiguration</Code></Error>") if not rule else \
+                (200, f"<LifecycleConfiguration><Rule><ID>r</ID><Status>Enabled</Status>{rule[0]}</Rule></LifecycleConfiguration>")
+            return code, [], text.encode()
+        code, headers, answer = exchange(f"http://{s.server.at}{request.path}", request.command, body or None, dict(request.headers))
+        size = len(body) or int(headers.get("Content-Range", "/" + headers.get("Content-Length", "0")).split("/")[1])
+        marks = [("x-amz-expiration", 'expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="r"')] * bool(rule and key and code < 300 and rule[1](key, size))
+        return code, [h for h in headers.items() if h[0] not in ("Transfer-Encoding", "Connection")] + marks, answer
+    proxy = serve(handle)
+    proxy.socket.listen(512)
+    proxy.at = f"127.0.0.1:{proxy.server_port}"
+    [way.lead(proxy) for way in (s.way, *s.ways)]
+    s.serves()
+    wanted, expire, never = s.put("kept", size=200_000) | s.put("tiny", size=9), "<Expiration><Days>30</Days></Expiration>", lambda key, size: False
+    under = lambda prefix: (f"<Filter><Prefix>{prefix}</Prefix></Filter>{expire}", lambda key, size: key.startswith(prefix))
+    large = f"<Filter><ObjectSizeGreaterThan>131072</ObjectSizeGreaterThan></Filter>{expire}", lambda key, size: size > 131072
+    move = lambda to: (f"<Filter/><Transition><Days>30</Days><StorageClass>{to}</StorageClass></Transition>", never)
+    writes = lambda sizes=(9, 200_000): {status(g.s3.put_object, Bucket="own", Key="w", Body=bytes(size)) for g in s.gateways for size in sizes}
+    for what, rule, readable in [("everything", under(""), True), ("Glacier", move("GLACIER"), True), ("everything", under(""), False), ("log/", under("log/"), False),
+                                 ("large objects", large, False), ("epochs/", under("epochs/"), False)]:
+        what += "" if readable else ", which it may not read,"
+        state.update(rule=rule, readable=readable)
+        demand(f"P143 a later rule for {what} stops writes", within(25, lambda: writes() == {503}), writes())
+        demand("P143 but no read, and is reported", not s.differing(wanted) and within(10, s.problems), s.problems())
+        if rule[1]("log/", 0) and rule[1]("", 0):
+            s.stop(s.members + s.gateways), s.start()
+            demand("P143 after a restart too", (got := writes()) == {503} and not s.differing(wanted), (got, s.differing(wanted)))
+        state.update(rule=None)
+        demand("P143 writes return once it is gone", within(25, lambda: writes() == {200}), writes())
+    for rule in [under("backups/"), move("STANDARD_IA"), ("<Filter/><AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>"
+                 "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration><Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>", never)]:
+        state.update(rule=rule, readable=True), time.sleep(12)
+        demand("P143 a harmless rule is allowed", writes() == {200}, rule[0])
+
+
+@trial("--max-instances", "0")
+def slips(c):
+    """One edit of the users file removes a key, and leaves a slip. Then a holder of Version 2 URLs tries to list."""
+    path, goes = c.dir + "/users.json", ("goes", "goes-secret-0123456789")
+    users = json.load(open(path))
+    entry = dict(name=users[0]["name"], access_key=goes[0], secret_key=goes[1])
+    rest = json.dumps(users, indent=1)
+
+    def write(text):
+        with open(os.open(path + ".new", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as f:
+            f.write(text if isinstance(text, bytes) else text.encode())
+        os.rename(path + ".new", path)
+    leavers = [c.client(url, goes) for url in c.info["s3"]]
+    puts = lambda clients: {status(s3.put_object, Bucket="own", Key="k") for s3 in clients}
+    for what, text in {"an unknown field": rest.replace('"name"', '"note": "x", "name"', 1), "a last comma, in UTF-16": (rest[:-1] + ",]").encode("utf-16"), "a lost quote": rest.replace('"name"', 'name"', 1),
+                       "a lost brace, with CRLF": rest.replace("}", "", 1).replace("\n", "\r\n"), "a comment": rest[:-1] + f"// ,{json.dumps(entry)}\n]",
+                       "a comment, and a lost quote": rest.replace('"name"', 'name"', 1)[:-1] + f"/* ,{json.dumps(entry, indent=1)} */]",
+                       "a second list": rest + "[]", "a note of who left": rest.replace('"name"', '"removed": "goes", "name"', 1)}.items():
+        write(json.dumps(users + [entry]))
+        before = within(10, lambda: puts(leavers) == {200})
+        write(text)
+        demand(f"P78 with {what}, the key stops and the others go on", before and within(10, lambda: puts(leavers) == {403}) and puts(c.ways) == {200}, (before, puts(leavers), puts(c.ways)))
+    write(rest)
+    v2 = boto3.session.Session().client("s3", "us-east-1", endpoint_url=c.urls[0], aws_access_key_id=c.key[0], aws_secret_access_key=c.key[1], config=botocore.config.Config(signature_version="s3"))
+    for bucket in "own", "lnk":
+        c.s3.put_object(Bucket=bucket, Key="hidden-name"), c.s3.put_object(Bucket=bucket, Key="open/k"), c.s3.create_multipart_upload(Bucket=bucket, Key="hidden-name")
+        sign = lambda call, **more: v2.generate_presigned_url(call, dict(Bucket=bucket, **more))
+        urls = [sign(call, Prefix="open/") for call in ("list_objects", "list_objects_v2", "list_object_versions", "list_multipart_uploads")] + [sign("get_object", Key=key) for key in ("open/k", "/")] + \
+            [sign("get_bucket_" + setting) for setting in "acl location tagging versioning lifecycle cors policy logging website notification request_payment replication accelerate_configuration".split()]
+        shown = [url for signed in urls for more in ("", "&list-type=2", "&uploads", "&versions", "&prefix=", "&encryption")
+                 if b"hidden-name" in c.http("GET", url := re.sub("prefix=open[^&]*&", "", signed) + more)[1]]
+        demand(f"P144 no Version 2 URL lists {bucket}, and one for an object works", not shown and c.http("GET", urls[4])[0] == 200, shown)
+
+
 if __name__ == "__main__":
     main()
