@@ -46,3 +46,6 @@ So the note stays. It used to keep its key from being remembered for ever [if th
 
 The first try at that ignored the note once ListParts said NoSuchUpload. It was wrong: S3 does not say whether it lists an upload that it is joining.
 The note now holds the Complete's `If-Match`. A version with another ETag cannot be replaced by it, whatever S3 is doing. And a Complete that requires its key to be absent, as most do, needs no note, which spares it two commits.
+
+A second reader found a stale read in that. A later Complete with another `If-Match` replaced the note, and if its answer was lost too, the first one's version was remembered.
+Such a note now names no version, and so covers all (`TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork`).

@@ -109,7 +109,7 @@ func (b *Bucket) completeNote(key string) string { return "joining\x00" + b.keyN
 
 const noteStart = "if-match "
 
-// mayBeReplaced reports whether the Complete of a note could still replace a version. An earlier release's note does not say.
+// mayBeReplaced reports whether the Complete of a note could still replace a version. A note that names no version covers all.
 func mayBeReplaced(note, etag string) bool {
 	return note != "" && (!strings.HasPrefix(note, noteStart) || strings.Contains(note, etag))
 }
@@ -127,7 +127,11 @@ func (c *change) noteComplete(ctx context.Context, conditions http.Header) error
 	if c.note == "" {
 		c.earlierNote = old
 	}
-	c.note = noteStart + strings.Join(conditions.Values("If-Match"), ",") + " " + rand.Text()
+	named := noteStart + strings.Join(conditions.Values("If-Match"), ",") + " "
+	if c.earlierNote != "" && !strings.HasPrefix(c.earlierNote, named) {
+		named = "any " // the earlier Complete may still replace another version, and this note takes the place of its note
+	}
+	c.note = named + rand.Text()
 	err = c.set.config.ReplaceNote(ctx, name, old, c.note)
 	if errors.Is(err, object.ErrPreconditionFailed) { // this change has lost its lock, as in a pause
 		return fmt.Errorf("%w: another Complete of this key is under way", object.ErrBusy)
