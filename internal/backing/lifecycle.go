@@ -135,10 +135,23 @@ func (b *S3) recheckExpiry(ctx context.Context) {
 	}
 }
 
+// sample asks about the first object in a folder.
+func (b *S3) sample(ctx context.Context, folder string) {
+	page, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: b.bucket, Prefix: &folder, MaxKeys: aws.Int32(1)})
+	if err != nil || len(page.Contents) == 0 {
+		return
+	}
+	key := page.Contents[0].Key
+	if out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: key}); err == nil {
+		b.lifecycle.note(aws.ToString(key), out.Expiration)
+	}
+}
+
 // Lifecycle watches a bucket for rules that would take the store's objects away.
 type Lifecycle struct {
 	servers []*S3
 	asked   atomic.Bool // since the last probe
+	samples atomic.Uint64
 }
 
 // LifecycleOf takes a bucket as Flags.Open returned it.
@@ -160,12 +173,13 @@ func (l *Lifecycle) AllowWrite() error {
 	return l.Err()
 }
 
-// Read reads the rules of every server. Where it may not, it reads an entry of the log
-// through b, since the log is the one thing of value that a gateway never writes itself.
+// Read reads the rules of every server. Where it may not, it looks at what a gateway may never write
+// itself: an entry of the log, through b, and an object of each of the store's folders in turn.
 func (l *Lifecycle) Read(ctx context.Context, b Bucket) {
 	for i, server := range l.servers {
 		if !server.readRules(ctx) && i == 0 {
 			_ = readAnEntry(ctx, b) // only the answer's header matters
+			server.sample(ctx, storeFolders[l.samples.Add(1)%uint64(len(storeFolders))])
 		}
 		server.recheckExpiry(ctx)
 	}

@@ -97,3 +97,30 @@ func TestWithoutTheRightToReadRulesTheHeaderStopsWritesUntilItGoes(t *testing.T)
 		})
 	}
 }
+
+// Members write some folders, and a gateway gets no answer about those unless it asks.
+func TestWithoutTheRightToReadRulesARuleForAnyFolderIsFound(t *testing.T) {
+	for _, folder := range []string{"checkpoints/", "checkpoint-parts/", "epochs/"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				switch query := r.URL.Query(); {
+				case query.Has("lifecycle"):
+					w.WriteHeader(http.StatusForbidden)
+				case query.Has("list-type"):
+					fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s1</Key></Contents></ListBucketResult>", query.Get("prefix"))
+				case strings.HasPrefix(r.URL.Path, "/bucket/"+folder):
+					w.Header().Set("x-amz-expiration", `expiry-date="Fri, 23 Dec 2033 00:00:00 GMT", rule-id="tidy"`)
+				}
+			})
+			l := backing.LifecycleOf(b)
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go l.Watch(ctx, b)
+			time.Sleep(3 * time.Minute)
+			if l.Err() == nil {
+				t.Errorf("a rule for %s goes unnoticed", folder)
+			}
+		})
+	}
+}

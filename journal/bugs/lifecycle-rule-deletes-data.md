@@ -16,6 +16,8 @@ works and reads outlast a restart.
 
 The verdict ends when the object that carried the header is seen without it. A first draft let it expire after 10 s instead, which would have made `status` flap under a rule for one prefix.
 
+**A gap in the first fix.** Without that right, a rule for `epochs/` alone went unnoticed on real processes, since no gateway reads there. Gateways now ask about one object of each folder in turn (`TestWithoutTheRightToReadRulesARuleForAnyFolderIsFound`).
+
 **Left.** Without the right to read the rules, a rule that only archives is not seen. Nor is the opt-in archive tier of `INTELLIGENT_TIERING`, which is no lifecycle rule.
 
 **Tests.** `TestOnlyRulesThatWouldTakeTheStoresObjectsStopWrites`, `TestWithoutTheRightToReadRulesTheHeaderStopsWritesUntilItGoes`, `TestALifecycleRuleOnTheStoresBucketStopsWritesAndNotReads`.

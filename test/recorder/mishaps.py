@@ -488,7 +488,7 @@ def expiry(c):
                                  ("large objects", large, False), ("epochs/", under("epochs/"), False)]:
         what += "" if readable else ", which it may not read,"
         state.update(rule=rule, readable=readable)
-        demand(f"P143 a later rule for {what} stops writes", within(25, lambda: writes() == {503}), writes())
+        demand(f"P143 a later rule for {what} stops writes", within(180 if "epochs/" in what else 25, lambda: writes() == {503}), writes())
         demand("P143 but no read, and is reported", not s.differing(wanted) and within(10, s.problems), s.problems())
         if rule[1]("log/", 0) and rule[1]("", 0):
             s.stop(s.members + s.gateways), s.start()
