@@ -80,9 +80,17 @@ func TestACommitWaitsForItsTripsToTheBucketAlone(t *testing.T) {
 func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 	t.Parallel()
 	if !thorough {
-		t.Skip("times 60,000 commits, so it runs without the race detector only")
+		t.Skip("times 96,000 commits, so it runs without the race detector only")
 	}
-	for _, slow := range []float64{0, 0.01} {
+	for _, c := range []struct {
+		slow  float64
+		calls string
+		limit time.Duration
+	}{
+		{0, "bucket", 180*time.Millisecond + slowestTrip},
+		{0.01, "bucket create", 180*time.Millisecond + slowestTrip},
+		{0.01, "bucket", 180*time.Millisecond + hedgedRead},
+	} {
 		for _, rate := range []int{5, 50, 150, 1000} {
 			var creates atomic.Int64
 			var entries uint64
@@ -92,7 +100,7 @@ func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 					if strings.HasPrefix(call, "bucket create log/") {
 						creates.Add(1)
 					}
-					if strings.HasPrefix(call, "bucket") && dice.Float64() < slow {
+					if strings.HasPrefix(call, c.calls) && dice.Float64() < c.slow {
 						time.Sleep(between(dice, 200*time.Millisecond, time.Second))
 					}
 					return none
@@ -103,9 +111,9 @@ func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 				entries = head.Number
 			})
 			price := float64(creates.Load()) / float64(entries)
-			t.Logf("%v slow, %4d a second: %v; %.1f PUTs a second, %.2f for each entry", slow, rate, w, float64(creates.Load())/float64(seconds), price)
-			if w.failed > 0 || w.quantile(.99) > 180*time.Millisecond+hedgedRead || price > 1.08 {
-				t.Errorf("%v slow, %d a second: too slow or too dear", slow, rate)
+			t.Logf("%v of %q slow, %4d a second: %v; %.1f PUTs a second, %.2f for each entry", c.slow, c.calls, rate, w, float64(creates.Load())/float64(seconds), price)
+			if w.failed > 0 || w.quantile(.99) > c.limit || price > 1.08 {
+				t.Errorf("%v of %q slow, %d a second: too slow or too dear", c.slow, c.calls, rate)
 			}
 		}
 	}
