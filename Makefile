@@ -90,8 +90,13 @@ large-catalog: build ## every fault of the members at 100,000 objects, held to t
 planted: ## build the store with one bug at a time, and see each caught (about 12 minutes on 32 cores, and 30 or more on under 16)
 	go test -count 1 -tags planted -timeout 90m -v ./test/planted
 
-dist: dist/linux-amd64 dist/linux-arm64 ## static programs and the function's zip, for real deployments
-	cd dist && sha256sum */* > SHA256SUMS
+dist: dist/mayfly-linux-amd64.tar.gz dist/mayfly-linux-arm64.tar.gz ## static programs and the function's zip, loose and in an archive
+	cd dist && sha256sum */* *.tar.gz > SHA256SUMS
+
+# It has no times or owners, so the same programs give the same archive.
+dist/mayfly-linux-amd64.tar.gz dist/mayfly-linux-arm64.tar.gz: dist/mayfly-%.tar.gz: dist/%
+	tar -czf $@ --sort=name --mtime=2000-01-01Z --owner=0 --group=0 --numeric-owner --mode=go-w,a+rX \
+		--transform='s,^dist/$*,mayfly-$*,;s,^LICENSE,mayfly-$*/&,' dist/$* LICENSE
 
 # The zip depends only on the program's code, so `mayfly provision` leaves the
 # functions, and what they hold, alone unless that has changed. The lab's programs

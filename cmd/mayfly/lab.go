@@ -23,5 +23,5 @@ func (c *labCommand) Run(parsed *kong.Context) error {
 	lab := filepath.Join(filepath.Dir(self), "mayfly-lab")
 	name := parsed.Selected().Name
 	err = syscall.Exec(lab, append([]string{lab, name}, c.Args...), os.Environ())
-	return fmt.Errorf("%s needs %s, which `make build` builds: %w", name, lab, err)
+	return fmt.Errorf("%s needs %s, which `make build` builds and `go install ./lab/cmd/...` installs: %w", name, lab, err)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"mayfly/internal/base/version"
 	"mayfly/lab/bench"
 	"mayfly/lab/bench/daysim"
 	"mayfly/lab/bench/fullcatalog"
@@ -25,6 +26,8 @@ import (
 // commands lists the subcommands. Each has Run(ctx context.Context) error, and
 // ctx ends on SIGINT or SIGTERM.
 type commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
 	Up           cluster.Command     `cmd:"" help:"Run a whole cluster on this machine, in the foreground."`
 	FullCatalog  fullcatalog.Command `cmd:"" help:"Measure a catalog of millions of objects against an empty one."`
 	Objectserver fakes3.Command      `cmd:"" help:"Run the stand-in for S3."`
@@ -51,6 +54,7 @@ func run(args []string) error {
 	parser, err := kong.New(&commands{},
 		kong.Name("mayfly"),
 		kong.Description("Mayfly's lab: a local cluster, stand-ins for AWS, load and faults."),
+		kong.Vars{"version": "mayfly-lab " + version.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	if err != nil {
 		return err
