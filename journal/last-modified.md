@@ -47,6 +47,37 @@ Conditions that name a version by its date [have been mended since](bugs/conditi
   `If-Unmodified-Since` is refused with 501.
 - A client that quotes its own clock, and not a date that it was given, could get a stale 304 if the writer's clock was behind. [The bucket's clock is now a second witness](bugs/one-wrong-clock.md).
 
+## A time of the client's own
+
+A version is dated before its commit. A client that downloads the version before in between, and later quotes the time of that download, sends a time
+after the new version's date. Formats 4 to 6 tried to know when each write took effect: the applier read its clocks, marks held times for a rebuild, and
+gateways told the members which clock to believe. Each patch bred another, and two bugs stayed open
+([one](bugs/not-modified-since-a-time-of-the-clients-own.md), [two](bugs/time-of-effect-is-unknown.md)), because two histories can leave the same evidence.
+So the store now says when it cannot know (`object.Condition.Judge`), and all that is deleted.
+
+| option | outcome |
+| --- | --- |
+| Only an ETag gets a 304, and every copy by date gets 501 | Built as a trial. Caches that quote `Last-Modified` download everything again. By reading, it fails versitygw's four tests of conditional reads, which quote their own clock. |
+| Believe only the version's own date | Fails the same four tests. They ask about a key's first version, where no stale answer is possible. |
+| Believe a later time if the key was absent at the commit | Wrong: the version before may be deleted while the write is held up. |
+| The same, unless any key of its slot was ever deleted | After some thousand deletes no object is judged as on S3. |
+| **The same, unless the key may have been deleted since the write was dated** | Chosen. The record has the flag `First`. |
+
+**A deleted key.** Each of the 4,096 slots names its last four deleted keys, with their entries. A version is `First` if its key is not named, and the slot has forgotten no
+deletion since the entry after which the version was dated. So a gateway reads the log's position first and its clock second (`store.commitAll`). A key that was deleted before that, and has been forgotten,
+counts as new: no download of it can be later than the new date. A new key is doubted needlessly only if four keys of its slot are deleted during its commit. By calculation, that is one write
+in 10,000 at 10,000 deletes a second and commits of 0.1 s. It costs no read, since the slot was read already, and a delete now always writes it.
+
+**The refusal is 501, not 412.** A 412 says that the object has changed, which may be false, and SDKs would repeat a 503 in vain.
+
+**Earlier formats** have no flag, so their objects count as replacements. The time that formats 4 to 6 noted could have cleared most of them, but it is what the two bugs got wrong.
+
+**A copy by date** is judged by its gateway, and the log is told to copy the version with that stamp. So no command's outcome depends on the flag, and old logs replay as they did.
+
+**A linked bucket** does not say what an object replaced, and S3 dates an upload in parts by its beginning. So no linked version is `First`.
+
+**A time over 15 minutes ahead** cannot be that of a download, since such a clock's signatures are refused. It is judged by the dates alone.
+
 ## Testing it with wrong clocks
 
 The store may not know that it is in the lab, so it has no flag for a wrong clock. Linux has no wall clock for one process, and

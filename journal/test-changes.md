@@ -1368,6 +1368,21 @@ A nil `commitlog.Config.Witness` skipped the reading back of an entry and the lo
 - `TestACommitWaitsForOneTripToTheBucket` is `TestACommitWaitsForItsTripsToTheBucketAlone`. It and `TestASlowRequestDelaysTheCommitsBehindItLittle` keep their load, and their limits gain the reading back, which they never timed.
 - `TestUploadSeeds` keeps its seeds, faults and judge. A write now makes more calls and so meets more faults: 500 seeds acknowledged 3,157 parts, where they had 3,967. So it runs a third more seeds, and its guard against wild runs wants a third of the parts acknowledged, not half.
 - `TestTheLogTakesFewRequestsOfABucketAtItsRateLimit` throttles every fifth create, as it did when creates were nearly all of its calls. The two tests of ten thousand parts store their segments.
+## No time of effect is kept
+
+The store no longer notes when a late write took effect. [It refuses, or sends the object, for any time after a replacement's date](last-modified.md#a-time-of-the-clients-own).
+
+| old | new | why it is as strict |
+| --- | --- | --- |
+| `catalog/delays_test.go` (six tests), `backing`'s `TestAMemberGoesByTheClockThatAllGatewaysAgreeWith`, and in `store/delays_test.go` the nine tests of marks, clocks, upgrades, leaders and proofs | `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile`, `TestAVersionThatReplacedNothingIsJudgedByItsDateAlone` | They pinned how well the time was guessed. No clock or mark has a part now. The new ones demand, live and after a rebuild, that no time in between passes and that no false 412 is given |
+| `TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween` | the first of those | The same writes and more. A time in between is in doubt, where it counted as modified |
+| `TestACopyTakesNoLateWriteForTheVersionThatWasDownloaded`, `TestACopyByDateIsNotRefusedBecauseItsSourceIsTaggedMeanwhile` | the same names, in `store/dates_test.go` | The same races. The first now demands the refusal for both conditions, and the second has a source that replaced nothing |
+| `TestACopyJudgesAVersionThatSharesItsSecondByALaterTime` | `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | That copy is now refused. The table pins every answer for reads and both kinds of copy |
+| `TestAWriteInTheSecondOfADownloadIsModifiedSince` (expected to fail) | none | It is [a limit](../docs/limits.md#a-date-has-whole-seconds). The table pins the 304 for a version's own date |
+| `TestADelayHasFormatFour` | `TestAVersionOfFormatFourIsReadWithoutTheTimeAtItsEnd` | Such records are only read now, and every field is compared |
+| `TestARepeatedCommandNeverRevivesAKey` | the same | A delete now always writes its slot, which its undated version had spared. Exactly that one record more may be left |
+| `TestAReaderSeesAllThatTheWriterWasTold` | the same | It leaves out the new field `First`, which no writer is told |
+| `TestADateIdentifiesNoLinkedVersionOfItsOwnSecond` | the same | A date one second later got 304. It must now get the object, and 501 in `If-Unmodified-Since` |
 
 Second reading: pending.
 

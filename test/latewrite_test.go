@@ -14,7 +14,6 @@ import (
 	"mayfly/lab/cluster/labtest"
 )
 
-// To the members alone, this write looks like a prompt one beside a fast clock.
 func TestAWriteThatIsAsLateAsTheBucketsClockIsSlowIsModifiedSinceADownloadInBetween(t *testing.T) {
 	t.Parallel()
 	const behind = 4 * time.Second

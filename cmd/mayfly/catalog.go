@@ -71,7 +71,6 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	vetted := backing.WithVetting(backing.WithRetry(throttling), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
-	clock := backing.ClockOf(opened)
 	var m *etcdnode.Member
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Throttled: throttling.Lately, Logger: logger, Others: commitlog.RemoteOthers{
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
@@ -79,8 +78,8 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	m, err = etcdnode.New(etcdnode.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), Reserve: etcdnode.ReserveFor(int64(c.Quota)),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
-		Network: nw, Bucket: bucket, Servers: way.Bucket, Clock: clock, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
-		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, clock, logger), Sweep: keylock.Sweep,
+		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
+		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
 		Examine: func(ctx context.Context) error {
 			if err := vetted.Examine(ctx, logger); err != nil || len(c.Bucket.BackingEndpoint) == 0 { // AWS is one server
 				return err
@@ -100,7 +99,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			for _, n := range notes {
 				noted = append(noted, commitlog.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
 			}
-			return adviseOnLoss(commitlog.Recover(ctx, catalogToApplyTo(etcd, store, clock), backing.WithRetry(bucket), epoch, noted...))
+			return adviseOnLoss(commitlog.Recover(ctx, catalogIn(etcd, store), backing.WithRetry(bucket), epoch, noted...))
 		},
 	})
 	if err != nil {
@@ -119,7 +118,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 // appender connects the commit log's part of this process to the member.
-func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, clock *backing.Clock, logger *slog.Logger) *etcdnode.Appender {
+func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, logger *slog.Logger) *etcdnode.Appender {
 	server := rpc.NewServer(c.Network.ClusterSecret)
 	host.Register(server)
 	return &etcdnode.Appender{
@@ -133,17 +132,11 @@ func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, 
 			return err
 		},
 		Lead: func(ctx context.Context, etcd *clientv3.Client, store identity.Store) {
-			host.Lead(ctx, catalogToApplyTo(etcd, store, clock))
+			host.Lead(ctx, catalogIn(etcd, store))
 		},
 		Commit: host.Serve,
 		Peers:  server,
 	}
-}
-
-func catalogToApplyTo(etcd *clientv3.Client, store identity.Store, clock *backing.Clock) *catalog.Catalog {
-	c := catalogIn(etcd, store)
-	c.SetClock(clock)
-	return c
 }
 
 func catalogIn(etcd *clientv3.Client, store identity.Store) *catalog.Catalog {

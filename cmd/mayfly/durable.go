@@ -76,7 +76,7 @@ func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Buc
 	if err != nil {
 		return nil, nil, err
 	}
-	etcd, err := f.Etcd.Connect(nw, nil)
+	etcd, err := f.Etcd.Connect(nw)
 	return etcd, bucket, err
 }
 

@@ -28,8 +28,6 @@ type Clock struct {
 	leaderDate, leaderHeard time.Time
 	// Likewise for the fastest clock by which a client has lately signed.
 	clientDate, clientHeard time.Time
-	// gateways is known only to a member of the catalog.
-	gateways map[string]gatewayClock
 }
 
 // ClockOf takes a bucket as Flags.Open returned it.

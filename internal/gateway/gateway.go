@@ -166,7 +166,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.bucket = backing.WithVetting(backing.WithRetry(g.bucketTurns), bucket)
 	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, strayServer: g.strayServer, othersCan: g.othersReachBucket, logger: g.logger}
 
-	g.etcd, err = links.Connect(g.network, g.dateOfAWrite)
+	g.etcd, err = links.Connect(g.network)
 	if err != nil {
 		return err
 	}

@@ -96,14 +96,6 @@ func (g *gateway) learnTime(ctx context.Context) {
 	}
 }
 
-// dateOfAWrite is zero until this gateway may write, since its clock has then heard all its witnesses.
-func (g *gateway) dateOfAWrite() time.Time {
-	if !g.bucket.Passed() {
-		return time.Time{}
-	}
-	return g.clock.Date()
-}
-
 // awaitProof waits until the catalog has seen what this gateway writes, on every server.
 // It fails if the catalog does not, or if the bucket rejects this gateway.
 func (g *gateway) awaitProof(ctx context.Context) error {

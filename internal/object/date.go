@@ -2,6 +2,7 @@ package object
 
 import (
 	"cmp"
+	"errors"
 	"time"
 )
 
@@ -53,43 +54,41 @@ func (v *Version) modifiedSince(since time.Time) bool {
 	if v.DatedAt(since) {
 		return v.SharesSecond()
 	}
-	return v.Modified.Unix() > since.Unix() || v.delayedAt(since)
+	return v.Modified.Unix() > since.Unix()
 }
 
-// delayedAt reports whether v was dated before a second, and may not have taken effect by its start.
-// A client that quotes such a time has it from its own clock, and may hold the version before.
-func (v *Version) delayedAt(date time.Time) bool {
-	return v.Modified.Unix() < date.Unix() && date.Unix() <= v.DelayedUntil.Unix()
-}
+// ErrDateInDoubt means that the store cannot know whether a key has changed since a time. Nothing was done.
+var ErrDateInDoubt = errors.New("the key may have held an earlier version at that time")
 
-// Restated returns c in terms that do not rest on DelayedUntil, which the log cannot use. It is
-// for a key that has just been found to hold v, or nil, and holds v or a later version when c is judged.
-func (c Condition) Restated(v *Version, now time.Time) Condition {
-	// A refusal needs no care: it is right even for a later version, since it was true of v.
-	if takenEffectSince(c.ModifiedSince, v, now) {
-		c.ModifiedSince = beforeAnyVersion
+// fastestClient is the furthest that a client's clock can be ahead while its signatures are accepted.
+const fastestClient = 15 * time.Minute
+
+// Judge is Check for a condition that a client has set, which may hold a time from the client's own clock.
+//
+// A version is dated before its commit, and nothing records how long that took. So at any time after
+// its date, a client may still have downloaded the version before:
+//
+//	12:00:05  the new version is dated
+//	12:00:07  a client downloads the old one, and notes the time
+//	12:00:09  the commit takes effect
+//
+// By the dates alone, the key is not modified since 12:00:07. Judge returns ErrDateInDoubt instead,
+// unless the rest of the condition fails anyway. There is no doubt about a version's own date or an
+// earlier one, about a version that is First, or about a time that no client's clock has reached.
+//
+// See journal/last-modified.md.
+func (c Condition) Judge(v *Version, now time.Time) error {
+	inDoubt := func(since time.Time) bool {
+		return v != nil && !v.First && since.Unix() > v.Modified.Unix() && since.Sub(now) <= fastestClient
 	}
-
-	switch since := c.UnmodifiedSince; {
-	case len(c.Match) > 0, since.IsZero():
-	case takenEffectSince(since, v, now):
-		c.UnmodifiedSince = beforeAnyVersion
-	case since.After(now), v.Modified.Unix() >= since.Unix():
-		// The dates alone decide.
-	case v.SharesSecond():
-		c.Stamp = cmp.Or(c.Stamp, v.Stamp) // no date names v alone
-	default:
-		c.UnmodifiedSince = v.Modified // a later version may be dated before since, but not before this
+	var doubt error
+	if len(c.Match) == 0 && inDoubt(c.UnmodifiedSince) {
+		c.UnmodifiedSince = time.Time{}
+		doubt = ErrDateInDoubt
 	}
-	return c
-}
-
-var beforeAnyVersion = time.Unix(1, 0)
-
-// takenEffectSince reports whether v, and whatever follows it, is newer than a time although its date may not say so.
-func takenEffectSince(since time.Time, v *Version, now time.Time) bool {
-	if v == nil {
-		return !since.IsZero() && !since.After(now)
+	if len(c.NoneMatch) == 0 && inDoubt(c.ModifiedSince) {
+		c.ModifiedSince = time.Time{}
+		doubt = ErrDateInDoubt
 	}
-	return v.delayedAt(since)
+	return cmp.Or(c.Check(v), doubt)
 }

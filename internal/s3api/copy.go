@@ -76,9 +76,6 @@ func (c *call) copySource() (source, error) {
 		return source{}, errLinkedVersions()
 	}
 	from := source{bucket: c.bucket, key: key, condition: readCondition(c.r.Header, copySourceHeader+"-")}
-	if c.config.Linked.Find(name) != nil {
-		from.condition.ModifiedSince = beforeLinkedSecond(from.condition.ModifiedSince)
-	}
 	if name != c.bucketName {
 		from.bucket, err = c.freshBucket(name)
 		if errors.Is(err, object.ErrNoSuchBucket) {
@@ -102,7 +99,10 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 		reading.Close()
 		return nil, errAccessDenied()
 	}
-	if err := from.condition.Check(&reading.Version); err != nil {
+	if c.config.Linked.Find(from.bucket.Name) != nil {
+		from.condition = forLinked(from.condition, reading.Version)
+	}
+	if err := from.condition.Judge(&reading.Version, c.config.Clock.Later()); err != nil {
 		c.store.RedateIfRefused(c.ctx, err, from.bucket.BucketRef, from.key, from.condition)
 		reading.Close()
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -195,14 +196,22 @@ func identifies(validator string, v object.Version) bool {
 
 func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	asked := readCondition(c.r.Header, "")
-	if err := (object.Condition{Match: asked.Match, UnmodifiedSince: asked.UnmodifiedSince}).Check(&v); err != nil {
+	now := c.config.Clock.Later()
+	err = object.Condition{Match: asked.Match, UnmodifiedSince: asked.UnmodifiedSince}.Judge(&v, now)
+	switch {
+	case errors.Is(err, object.ErrDateInDoubt):
+		return false, err
+	case err != nil && asked.Match != nil:
+		return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
+	case err != nil:
 		c.store.RedateIfRefused(c.ctx, err, c.bucket.BucketRef, c.key, asked)
-		if asked.Match != nil {
-			return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
-		}
 		return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfUnmodifiedSince)
 	}
-	if (object.Condition{NoneMatch: asked.NoneMatch, ModifiedSince: asked.ModifiedSince}).Check(&v) == nil {
+	if c.link != nil {
+		asked = forLinked(asked, v)
+	}
+	changed := object.Condition{NoneMatch: asked.NoneMatch, ModifiedSince: asked.ModifiedSince}.Judge(&v, now)
+	if !errors.Is(changed, object.ErrPreconditionFailed) { // in doubt, the client gets the object
 		return false, nil
 	}
 	c.set("ETag", quoted(v.ETag))
@@ -210,6 +219,14 @@ func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	c.set("Cache-Control", v.Headers["Cache-Control"])
 	c.set("Expires", v.Headers["Expires"])
 	return true, c.reply(http.StatusNotModified)
+}
+
+// forLinked counts a linked version as modified since its own date, because its bucket does not say whether that second saw another.
+func forLinked(asked object.Condition, v object.Version) object.Condition {
+	if v.DatedAt(asked.ModifiedSince) {
+		asked.ModifiedSince = time.Time{}
+	}
+	return asked
 }
 
 func overrideOf(header string) string { return "response-" + strings.ToLower(header) }

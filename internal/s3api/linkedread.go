@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/linked"
@@ -26,7 +25,6 @@ func (c *call) readLinked(r route) error {
 	if !parseTime(c.header("If-Range")).IsZero() { // the bucket does not say whether that second saw two versions
 		c.r.Header.Del("Range")
 	}
-	c.backdateModifiedSince()
 	if c.query.Has("partNumber") { // only the bucket knows where the parts begin
 		return c.passObject(r)
 	}
@@ -42,21 +40,6 @@ func (c *call) readLinked(r route) error {
 		}
 	}
 	return c.passObject(r)
-}
-
-func (c *call) backdateModifiedSince() {
-	if since := parseTime(c.header("If-Modified-Since")); !since.IsZero() {
-		c.r.Header.Set("If-Modified-Since", httpTime(beforeLinkedSecond(since)))
-	}
-}
-
-// beforeLinkedSecond is what "modified since" must be taken to mean in a linked bucket, where any
-// version may have replaced another of the same second.
-func beforeLinkedSecond(since time.Time) time.Time {
-	if since.IsZero() {
-		return since
-	}
-	return since.Add(-time.Second)
 }
 
 // passObject passes on a GET or a HEAD of an object. Its conditions are judged here, as for any other read.
@@ -167,7 +150,6 @@ func (c *call) passAttributes(r route) error {
 	if err != nil {
 		return err
 	}
-	c.backdateModifiedSince()
 	conditional := dropConditions(request.Header)
 	answer, err := c.link.AskDated(c.ctx, request)
 	if err != nil {

@@ -57,6 +57,9 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 		if err := checkWaiting(ctx); err != nil {
 			return nil, err
 		}
+		for i := range commands {
+			commands[i].Date(position, s.now())
+		}
 		fence.Wanted = position
 		if try == 0 {
 			fence.Began = position
@@ -96,6 +99,6 @@ func (s *Store) commit(ctx context.Context, op catalog.Op) error {
 // commitVersion commits an op that makes v, and gives v the date that the catalog settled on.
 func (s *Store) commitVersion(ctx context.Context, op catalog.Op, v *object.Version) error {
 	result, err := s.commitOne(ctx, op)
-	v.Modified = cmp.Or(result.Modified, v.Modified)
+	v.Modified = cmp.Or(result.Modified, s.now()) // a repeated Complete has none
 	return err
 }

@@ -8,39 +8,32 @@ import (
 	"mayfly/internal/object"
 )
 
-// commitCopy dates and commits a copy. A restated condition may name its source by the stamp, which
-// a change of tags moves too. So a refusal of that stands only if the next look finds the same.
+// commitCopy commits a copy. The log cannot tell a date that is in doubt, so a condition by date is judged
+// here, and the log is told to copy the very version that passed. If that has changed, the next one is judged.
 func (s *Store) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result, error) {
-	from := op.Source
-	refusedStamp := uint64(0)
+	asked := op.Source.FromIf
+	if asked.ModifiedSince.IsZero() && asked.UnmodifiedSince.IsZero() {
+		return s.commitOne(ctx, op)
+	}
+	var tried uint64
 	for range maxOvertaken {
-		restated, err := s.restateIfByDate(ctx, from)
+		source, err := s.Head(ctx, op.Source.From, op.Source.FromKey)
+		if err == nil {
+			err = asked.Judge(&source, s.now())
+		}
 		if err != nil {
 			return catalog.Result{}, err
 		}
-		op.Source.FromIf = restated
-		op.Time = s.now()
-		result, err := s.commitOne(ctx, op)
-		stands := restated.Stamp == from.FromIf.Stamp || restated.Stamp == refusedStamp
-		if stands || !errors.Is(err, object.ErrPreconditionFailed) {
+		if source.Stamp == tried { // so it was the target's condition that failed
+			return catalog.Result{}, object.ErrPreconditionFailed
+		}
+		tried = source.Stamp
+		op.Source.FromIf = object.Condition{Stamp: source.Stamp}
+		if result, err := s.commitOne(ctx, op); !errors.Is(err, object.ErrPreconditionFailed) {
 			return result, err
 		}
-		refusedStamp = restated.Stamp
 	}
 	return catalog.Result{}, object.ErrOvertaken
-}
-
-// restateIfByDate returns what a copy asks of its source, in terms that the log can judge.
-func (s *Store) restateIfByDate(ctx context.Context, from object.Copy) (object.Condition, error) {
-	if from.FromIf.ModifiedSince.IsZero() && from.FromIf.UnmodifiedSince.IsZero() {
-		return from.FromIf, nil
-	}
-	now := s.now()
-	found, err := s.catalog.Lookup(ctx, from.From, from.FromKey)
-	if _, refused := errors.AsType[object.Refusal](err); err != nil && !refused {
-		return object.Condition{}, err
-	}
-	return from.FromIf.Restated(found.Version, now), nil
 }
 
 // RedateIfRefused is given the outcome of a condition. If that refused the key's version only for sharing

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 )
 
@@ -73,68 +76,144 @@ func TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce(t *testing.T) {
 	})
 }
 
-func TestAWriteThatTakesEffectLongAfterItsDateIsModifiedSinceADownloadInBetween(t *testing.T) {
-	for _, replace := range []write{putting("k", 3), copyingToK} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t)
-			time.Sleep(time.Minute)
-			s.NotesDelays.Store(true)
-			downloaded := time.Now().Add(2 * time.Second)
-			s.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
-				time.Sleep(time.Until(downloaded) + 1)
-				return backingtest.None
-			})
-			must(t, replace(t.Context(), s))
-			v, err := s.Head(t.Context(), s.full, "k")
-			must(t, err)
-			for since, want := range map[time.Time]bool{downloaded: true, v.Modified: false, downloaded.Add(time.Second): false} {
-				if modified := (object.Condition{ModifiedSince: since}).Check(&v) == nil; modified != want {
-					t.Errorf("dated %v, and modified since %v: %v", v.Modified, since, modified)
-				}
+// holdBucket makes every request to the bucket wait until a time.
+func holdBucket(s *scene, until time.Time) {
+	s.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
+		time.Sleep(time.Until(until))
+		return backingtest.None
+	})
+}
+
+// demandJudged checks both conditions by date on a key's version, in the live catalog and in one that is rebuilt.
+// The outcomes are those of If-Unmodified-Since.
+func demandJudged(t *testing.T, s *scene, key string, outcomes map[time.Time]error) {
+	t.Helper()
+	rebuilt := catalog.New(memkv.New())
+	must(t, commitlog.Recover(t.Context(), rebuilt, s.Backing, 2))
+	opposite := map[error]error{nil: object.ErrPreconditionFailed, object.ErrPreconditionFailed: nil, object.ErrDateInDoubt: object.ErrDateInDoubt}
+	for _, c := range []*catalog.Catalog{s.Catalog, rebuilt} {
+		found, err := c.Lookup(t.Context(), s.full, key)
+		must(t, err)
+		for since, want := range outcomes {
+			unmodified := object.Condition{UnmodifiedSince: since}.Judge(found.Version, time.Now())
+			modified := object.Condition{ModifiedSince: since}.Judge(found.Version, time.Now())
+			if unmodified != want || modified != opposite[want] {
+				t.Errorf("dated %v: unmodified since %v gets %v, and modified since gets %v", found.Version.Modified, since, unmodified, modified)
 			}
-			page, err := s.List(t.Context(), s.full, object.Query{Limit: 10})
-			if err != nil || len(page.Items) != 2 {
-				t.Errorf("the listing has %v: %v", page.Items, err)
-			}
-		})
+		}
 	}
+}
+
+func completingK(ctx context.Context, s *scene) error {
+	digest := func(object.Upload, []object.Part) (object.Digest, error) { return object.Digest{ETag: "whole"}, nil }
+	_, err := s.Complete(ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
+	return err
+}
+
+func writesOfK() map[string]write {
+	return map[string]write{"put": putting("k", 3), "copy": copyingToK, "complete": completingK}
 }
 
 // The longer pause outlasts the gateway's patience, so the write fails, and takes effect later all the same.
 func TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile(t *testing.T) {
-	completing := func(ctx context.Context, s *scene) error {
-		digest := func(object.Upload, []object.Part) (object.Digest, error) { return object.Digest{ETag: "whole"}, nil }
-		_, err := s.Complete(ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
-		return err
-	}
-	for name, replace := range map[string]write{"put": putting("k", 3), "copy": copyingToK, "complete": completing} {
+	for name, replace := range writesOfK() {
 		for _, pause := range []time.Duration{4 * time.Second, 8 * time.Second} {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
 				time.Sleep(time.Minute)
-				s.NotesDelays.Store(true)
 				before := dateOf(t, s)
-				downloaded, resumed := time.Now().Add(3*time.Second), time.Now().Add(pause)
-				s.Backing.SetHook(func(backingtest.Call) backingtest.Fault {
-					time.Sleep(time.Until(resumed))
-					return backingtest.None
-				})
+				downloaded := time.Now().Add(3 * time.Second)
+				holdBucket(s, time.Now().Add(pause))
 				err := replace(t.Context(), s)
 				time.Sleep(time.Minute)
-				v, _ := s.Head(t.Context(), s.full, "k")
-				if !v.Modified.After(before.Add(time.Second)) || (err != nil) != (pause > 6*time.Second) {
-					t.Fatalf("%s, paused for %v: the write got %v, and the key is dated %v", name, pause, err, v.Modified)
+				own := dateOf(t, s)
+				if !own.After(before.Add(time.Second)) || (err != nil) != (pause > 6*time.Second) {
+					t.Fatalf("%s, paused for %v: the write got %v, and the key is dated %v", name, pause, err, own)
 				}
-				for since, want := range map[time.Time]bool{downloaded: true, v.Modified: false, resumed.Add(time.Second): false} {
-					modified := (object.Condition{ModifiedSince: since}).Check(&v) == nil
-					unmodified := (object.Condition{UnmodifiedSince: since}).Check(&v) == nil
-					if modified != want || unmodified == want {
-						t.Errorf("%s, paused for %v: dated %v, and since %v modified: %v, unmodified: %v", name, pause, v.Modified, since, modified, unmodified)
-					}
-				}
+				demandJudged(t, s, "k", map[time.Time]error{
+					before: object.ErrPreconditionFailed, own: nil, downloaded: object.ErrDateInDoubt, time.Now().Add(time.Hour): nil,
+				})
 			})
 		}
 	}
+}
+
+func TestAVersionThatReplacedNothingIsJudgedByItsDateAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		time.Sleep(time.Minute)
+		must(t, deleting("fresh")(t.Context(), s)) // of an absent key, which changes nothing
+		holdBucket(s, time.Now().Add(4*time.Second))
+		dated := time.Now()
+		must(t, putting("fresh", 3)(t.Context(), s))
+		must(t, s.SetObject(t.Context(), s.full, "fresh", object.Condition{}, object.Settings{ACL: new("public-read")}))
+		time.Sleep(time.Minute)
+		demandJudged(t, s, "fresh", map[time.Time]error{
+			dated.Add(-time.Second): object.ErrPreconditionFailed, dated: nil, dated.Add(time.Second): nil, time.Now(): nil,
+		})
+	})
+}
+
+func TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething(t *testing.T) {
+	for _, again := range writesOfK() {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			time.Sleep(time.Minute)
+			must(t, deleting("k")(t.Context(), s))
+			must(t, again(t.Context(), s))
+			own := dateOf(t, s)
+			time.Sleep(time.Minute)
+			demandJudged(t, s, "k", map[time.Time]error{own: nil, own.Add(time.Second): object.ErrDateInDoubt})
+		})
+	}
+}
+
+// The copy is sent either after the late write, or while that is held up and so just ahead of it in the log.
+func TestACopyTakesNoLateWriteForTheVersionThatWasDownloaded(t *testing.T) {
+	for _, sent := range []time.Duration{3 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			time.Sleep(time.Minute)
+			downloaded := time.Now().Add(2 * time.Second)
+			holdBucket(s, time.Now().Add(4*time.Second))
+			written := make(chan error)
+			go func() { written <- putting("k", 3)(t.Context(), s) }()
+			time.Sleep(sent)
+			for _, asked := range []object.Condition{{UnmodifiedSince: downloaded}, {ModifiedSince: downloaded}} {
+				_, err := s.Copy(t.Context(), s.full, "target", object.Condition{}, object.Copy{From: s.full, FromKey: "k", FromIf: asked})
+				if err != object.ErrDateInDoubt {
+					t.Errorf("a copy that was sent after %v got %v", sent, err)
+				}
+			}
+			must(t, <-written)
+			must(t, byDate(t, s)["copy"](dateOf(t, s)))
+		})
+	}
+}
+
+func TestACopyByDateIsNotRefusedBecauseItsSourceIsTaggedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		time.Sleep(time.Minute)
+		holdBucket(s, time.Now().Add(200*time.Millisecond))
+		tagged := make(chan error)
+		go func() {
+			tagged <- s.SetObject(t.Context(), s.full, "k", object.Condition{}, object.Settings{ACL: new("public-read")})
+		}()
+		time.Sleep(50 * time.Millisecond)
+		must(t, byDate(t, s)["copy"](time.Now()))
+		must(t, <-tagged)
+	})
+}
+
+func TestACopyByDateIsRefusedByItsTargetsCondition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		from := object.Copy{From: s.full, FromKey: "k", FromIf: object.Condition{UnmodifiedSince: dateOf(t, s)}}
+		if _, err := s.Copy(t.Context(), s.full, "source", object.Condition{NoneMatch: []string{object.Any}}, from); err != object.ErrPreconditionFailed {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func copyingToK(ctx context.Context, s *scene) error {

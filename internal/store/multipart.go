@@ -78,7 +78,7 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	}
 	content, _ := object.UploadContent(id)
 	v := object.Version{
-		Key: key, Modified: s.now(), Attributes: u.Attributes, Parts: parts,
+		Key: key, Attributes: u.Attributes, Parts: parts,
 		Content: content, Blobs: catalog.BlobsOf(parts...), Inline: parts[0].Inline,
 	}
 	for _, p := range parts {

@@ -118,7 +118,9 @@ func TestAReaderSeesAllThatTheWriterWasTold(t *testing.T) {
 			f.want(err, nil)
 			read, err := f.Head(f.t.Context(), f.b, "k")
 			f.want(err, nil)
-			if wrote.Stamp = read.Stamp; !reflect.DeepEqual(read, wrote) {
+			wrote.Stamp = read.Stamp // the catalog decides these two, and no answer to a write shows them
+			wrote.First = read.First
+			if !reflect.DeepEqual(read, wrote) {
 				f.t.Fatalf("read %+v, wrote %+v", read, wrote)
 			}
 			if inline := len(data) <= object.MaxInline; inline != (len(read.Blobs) == 0) {

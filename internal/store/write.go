@@ -58,7 +58,7 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	}
 
 	v := object.Version{
-		Key: key, Size: part.Size, Modified: part.Modified, Digest: part.Digest, Attributes: a,
+		Key: key, Size: part.Size, Digest: part.Digest, Attributes: a,
 		Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
 	}
 	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: began}, &v)

@@ -1,6 +1,6 @@
 # In a copied bucket, untouched objects counted as modified
 
-**State:** fixed. **Found by:** review of [the fix for old objects that counted as late](old-objects-count-as-late.md).
+**State:** fixed, and the fix below has since been [replaced](../last-modified.md#a-time-of-the-clients-own). **Found by:** review of [the fix for old objects that counted as late](old-objects-count-as-late.md).
 
 **How it showed.** A store was rebuilt from a copy of its bucket. Each version since the last checkpoint, which in a small store is every one, counted as modified since any time up to the copy.
 `If-Unmodified-Since` with a time of the client's own got 412, and a copy with `x-amz-copy-source-if-modified-since` was made.

@@ -1,6 +1,6 @@
 # A write that took effect long after its date was "not modified" since a download in between
 
-**State:** fixed. **Found by:** review of ced245f.
+**State:** fixed, and the fix below has since been [replaced](../last-modified.md#a-time-of-the-clients-own). **Found by:** review of ced245f.
 
 **How it showed.** A write is dated 12:00:05, and an election holds up its commit until 12:00:08. A client downloads the version before at 12:00:07, and quotes that time in `If-Modified-Since`. It got 304 for good.
 

@@ -1,6 +1,6 @@
 # A write that was as late as a clock was slow got a stale 304
 
-**State:** fixed. **Found by:** review of [the fix for old objects that counted as late](old-objects-count-as-late.md), and then a tester.
+**State:** fixed, and the fix below has since been [replaced](../last-modified.md#a-time-of-the-clients-own). **Found by:** review of [the fix for old objects that counted as late](old-objects-count-as-late.md), and then a tester.
 
 **How it showed.** With the members' clocks or the bucket's 4 s slow, a write was held up for 4.5 s. A client that downloaded the version before meanwhile, and quoted that time, got 304 for good.
 With the members' clocks 5 s fast and a write held up for 3.5 s, `If-Unmodified-Since` got 412 for a time 2 s after the PUT was answered.

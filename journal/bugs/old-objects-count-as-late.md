@@ -1,6 +1,6 @@
 # After an upgrade, or beside one fast clock, untouched objects counted as modified
 
-**State:** fixed. **Found by:** a tester, in [the fix for late writes](delayed-write-is-not-modified.md). It was never released.
+**State:** fixed, and the fix below has since been [replaced](../last-modified.md#a-time-of-the-clients-own). **Found by:** a tester, in [the fix for late writes](delayed-write-is-not-modified.md). It was never released.
 
 **How it showed.** After an upgrade, each object written since the last checkpoint counted as modified since any time up to the upgrade. `If-Unmodified-Since` got 412, and a copy with `x-amz-copy-source-if-modified-since` overwrote its destination.
 With the bucket's clock 300 s ahead, the same held for every new object and the 300 s after it.

@@ -1,6 +1,6 @@
 # Where nothing shows when a write took effect, a condition with the client's own time can be misjudged
 
-**State:** open. No fix is left to try. **Found by:** review of [the fix for old objects that counted as late](old-objects-count-as-late.md).
+**State:** fixed. The time is still unknown, but [no answer rests on it any more](../last-modified.md#a-time-of-the-clients-own). The rest of this entry is from before. **Found by:** review of [the fix for old objects that counted as late](old-objects-count-as-late.md).
 
 **How it showed.** In two tests, and in a cluster whose nodes were all killed just after a PUT. Two more cases are fixed: [a copied bucket](copied-bucket-makes-versions-late.md), and [a write that is as late as a clock is slow](late-write-beside-a-slow-clock.md). These remain:
 

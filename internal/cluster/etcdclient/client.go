@@ -51,8 +51,6 @@ type Config struct {
 	// AnyStore lets calls go to an etcd of any store, or of none yet. It is for a
 	// member that joins, which has made its own checks and reads no records.
 	AnyStore bool
-	// Date, if set, is told to every member with each probe, unless it is zero.
-	Date func() time.Time
 }
 
 // Client is an etcd client without the Auth interface. Its Maintenance calls
@@ -149,7 +147,7 @@ func (cfg Config) endpoint(text string) (endpoint, error) {
 	if err != nil || u.Port() == "" {
 		return endpoint{}, errors.New("want host:port, or an http or https URL with a port")
 	}
-	e := endpoint{address: u.Host, dial: cfg.Dial, tls: cfg.TLS, date: cfg.Date, answered: new(atomic.Pointer[time.Time])}
+	e := endpoint{address: u.Host, dial: cfg.Dial, tls: cfg.TLS, answered: new(atomic.Pointer[time.Time])}
 	e.answered.Store(new(time.Now()))
 	switch u.Scheme {
 	case "":

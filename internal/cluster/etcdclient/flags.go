@@ -3,7 +3,6 @@ package etcdclient
 import (
 	"context"
 	"net"
-	"time"
 
 	"mayfly/internal/cluster/network"
 )
@@ -13,16 +12,14 @@ type Flags struct {
 	Etcd []string `required:"" help:"Client URLs of the catalog members." placeholder:"URL"`
 }
 
-// Connect returns a client that dials through n. date is as in Config.
-func (f Flags) Connect(n *network.Network, date func() time.Time) (*Client, error) {
+// Connect returns a client that dials through n.
+func (f Flags) Connect(n *network.Network) (*Client, error) {
 	for _, endpoint := range f.Etcd {
 		if err := n.CheckLink(endpoint); err != nil {
 			return nil, err
 		}
 	}
-	cfg := Through(n, f.Etcd)
-	cfg.Date = date
-	return New(cfg)
+	return New(Through(n, f.Etcd))
 }
 
 // Through returns the Config of a client that dials through n, with the cluster's own certificates.

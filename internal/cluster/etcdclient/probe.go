@@ -37,7 +37,6 @@ type endpoint struct {
 	address string
 	dial    func(ctx context.Context, address string) (net.Conn, error)
 	tls     *tls.Config
-	date    func() time.Time // may be nil
 	// answered is when the member last passed a probe, or else when the client was made.
 	answered *atomic.Pointer[time.Time]
 }
@@ -62,7 +61,7 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 	kv := pb.NewKVClient(conn)
 	for ctx.Err() == nil {
 		asked := time.Now()
-		callCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(e.withDate(ctx)), probeTimeout)
+		callCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeTimeout)
 		resp, err := kv.Range(callCtx, &pb.RangeRequest{Key: []byte(identity.CatalogKey)})
 		cancel()
 		switch {

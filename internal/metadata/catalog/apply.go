@@ -41,7 +41,6 @@ func (c *Catalog) Apply(ctx context.Context, from Head, entries []Entry) (Applie
 		done:  Applied{Head: from, Results: map[CommandID]Result{}}, pending: map[CommandID]Result{},
 	}
 	a.head = from
-	a.clock = c.clock
 	err := a.entries(entries)
 	return a.done, err
 }
@@ -65,20 +64,13 @@ func (a *applier) entries(entries []Entry) error {
 			return err
 		}
 	}
-	if err := a.flush(); err != nil || len(a.writes) == 0 {
-		return err
-	}
-	return a.flush() // what noteSlowBatch has left
+	return a.flush()
 }
 
 func (a *applier) entry(e Entry) error {
 	if e.Number != a.head.Number+1 {
 		return fmt.Errorf("log entry %d cannot follow %d", e.Number, a.head.Number)
 	}
-	a.marked = e.Marked
-	a.applied = e.Applied
-	a.sealed = e.Sealed
-	a.prompt = e.Prompt
 	if e.Previous == a.head.Hash {
 		for _, command := range e.Commands {
 			if len(a.writes)+len(a.clears) > flushWrites || a.size > mayPrecede(command.Op) {
@@ -171,7 +163,6 @@ func (a *applier) flush() error {
 	a.clears = nil
 	a.released = nil
 	a.size = 0
-	a.noteSlowBatch()
 	return nil
 }
 

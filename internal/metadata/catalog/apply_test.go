@@ -154,8 +154,8 @@ func TestARepeatedCommandNeverRevivesAKey(t *testing.T) {
 	if err != nil || applied.Head.Objects != 0 || !applied.Results[put.ID].Expired {
 		t.Fatalf("%d objects, and the last repeat gave %+v: %v", applied.Head.Objects, applied.Results[put.ID], err)
 	}
-	if left := everything(kv); len(left) != 2 {
-		t.Fatalf("more than the head and the bucket are left: %q", left)
+	if left := everything(kv); len(left) != 3 || left[2].Key[0] != 't' {
+		t.Fatalf("more than the head, the bucket and the key's slot of deletions are left: %q", left)
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package catalog is the index of the commit log: what each key holds now.
 //
 // Its contents are a deterministic function of the log, so it can be thrown
-// away and rebuilt. (The one exception, in delays.go, decides no command.) It guarantees that
+// away and rebuilt. It guarantees that
 //
 //   - entries are applied once and in order, by anyone, under a
 //     compare-and-swap on the head;
@@ -75,7 +75,6 @@ var ErrNotReady = fmt.Errorf("%w: the catalog is being rebuilt from the bucket",
 // Catalog reads and changes the catalog in one KV. It caches nothing that decides an answer.
 type Catalog struct {
 	kv     KV
-	clock  Clock // may be nil
 	store  atomic.Uint64
 	opened atomic.Uint64 // see NoteOpened
 

@@ -27,6 +27,8 @@ const (
 	fifthFormat = 5
 	// headFormat is the first byte of the head. It rises with identity.StoreFormat.
 	headFormat = 7
+	// seventhFormat is the first byte of whatever holds something that format 6 lacked.
+	seventhFormat = 7
 )
 
 var errMalformed = errors.New("malformed record")

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"mayfly/internal/object"
@@ -27,44 +28,124 @@ import (
 // chosen by a hash of the key. A slot holds the latest date of all its keys. That can
 // mark a version needlessly, which costs a reader a download and never a wrong answer.
 //
+// The catalog also decides whether a version is First (see object.Condition.Judge). That the key
+// is absent does not prove it: its last version may have been deleted while this write was on its
+// way. So a slot names its last few deleted keys, each with its entry, and a command says after
+// which entry it was dated. No command's outcome depends on First.
+//
 // See journal/last-modified.md.
 
-// deletedSlots is part of the format. See journal/last-modified.md.
-const deletedSlots = 4096
+// These are part of the format. See journal/last-modified.md.
+const (
+	deletedSlots = 4096
+	namesPerSlot = 4
+)
 
-// deletedKey names the slot that remembers the date of a key's last deleted version.
+// datedAfterFollows stands first in a command that has DatedAfter, and no kind may be given its number.
+const datedAfterFollows = 123
+
+func codeDatedAfter(c *coder, entry *uint64) {
+	if c.reading && len(c.buf) > 0 && c.buf[0] == datedAfterFollows || !c.reading && *entry != 0 {
+		c.value(datedAfterFollows)
+		number(c, entry)
+	}
+}
+
+// Date proposes now as the date of the version that the command makes, if it makes one.
+// The sender must have seen the given entry applied before it read the clock.
+func (c *Command) Date(applied uint64, now time.Time) {
+	switch o := c.Op.(type) {
+	case Put:
+		o.Version.Modified = now
+		c.Op = o
+	case Complete:
+		o.Version.Modified = now
+		c.Op = o
+	case Copy:
+		o.Time = now
+		c.Op = o
+	default:
+		return
+	}
+	c.DatedAfter = applied
+}
+
+// deletedKey names the slot that remembers a key's deletions.
 func deletedKey(bucket, key string) string {
 	slot := crc32.ChecksumIEEE([]byte(versionKey(bucket, key))) % deletedSlots
 	return deletedKeys + string([]byte{byte(slot >> 8), byte(slot)})
 }
 
+// deletions is the record of a slot.
+type deletions struct {
+	latest time.Time  // of the dates of all versions that were deleted
+	recent []deletion // the oldest first
+}
+
+type deletion struct {
+	name  [8]byte // a hash of the key
+	entry uint64
+}
+
+func deletedName(bucket, key string) [8]byte {
+	hash := hashOf([]byte(versionKey(bucket, key)))
+	return [8]byte(hash[:])
+}
+
+func codeDeletions(c *coder, d *deletions) {
+	named := len(d.recent) > 0
+	c.otherFormat(seventhFormat, &named)
+	c.time(&d.latest)
+	if named {
+		list(c, &d.recent, func(c *coder, d *deletion) {
+			c.fixed(d.name[:])
+			number(c, &d.entry)
+		})
+	}
+}
+
+// mayInclude reports whether a key is among those named, or may have been deleted after an entry and been forgotten since.
+func (d deletions) mayInclude(name [8]byte, after uint64) bool {
+	forgetsTooSoon := len(d.recent) == namesPerSlot && d.recent[0].entry > after
+	return forgetsTooSoon || slices.ContainsFunc(d.recent, func(d deletion) bool { return d.name == name })
+}
+
 // date settles the date of next, which replaces old, or remembers old's if next is nil.
 func (s *state) date(bucket, key string, old, next *object.Version) {
-	slot := deletedKey(bucket, key)
 	after := object.DateAfter
 	if s.third {
 		after = object.DistinctDateAfter
 	}
 	switch {
 	case next == nil:
-		if old.Modified.Unix() > s.lastDeleted(slot).Unix() {
-			s.put(slot, encode(old.Modified, (*coder).time))
-		}
+		s.noteDeletion(bucket, key, old.Modified)
 		return
 	case old == nil:
-		next.Modified = after(s.lastDeleted(slot), next.Modified)
+		deleted := s.deletions(bucket, key)
+		next.Modified = after(deleted.latest, next.Modified)
+		next.First = s.datedAfter != 0 && !deleted.mayInclude(deletedName(bucket, key), s.datedAfter)
 	default:
 		next.Modified = after(old.Modified, next.Modified)
+		next.First = false // a copy has its source's
 	}
 	s.dated = next.Modified
-	s.noteDelay(versionKey(bucket, key), next)
 }
 
-func (s *state) lastDeleted(slot string) time.Time {
-	if date := load(s, slot, (*coder).time); date != nil {
-		return *date
+func (s *state) deletions(bucket, key string) deletions {
+	if d := load(s, deletedKey(bucket, key), codeDeletions); d != nil {
+		return *d
 	}
-	return time.Time{}
+	return deletions{}
+}
+
+func (s *state) noteDeletion(bucket, key string, date time.Time) {
+	d := s.deletions(bucket, key)
+	if date.Unix() > d.latest.Unix() {
+		d.latest = date
+	}
+	d.recent = append(d.recent, deletion{name: deletedName(bucket, key), entry: s.head.Number + 1})
+	d.recent = d.recent[max(0, len(d.recent)-namesPerSlot):]
+	s.put(deletedKey(bucket, key), encode(d, codeDeletions))
 }
 
 // dateReplaced dates a Put that counts as replaced at once. Its writer may quote that date, so the
@@ -87,7 +168,6 @@ func (s *state) holds(c object.Condition, v *object.Version) error {
 	if v == nil {
 		return c.Check(nil)
 	}
-	v = new(undelayed(*v))
 	if s.third {
 		return c.Check(v)
 	}
@@ -127,5 +207,5 @@ func (o Redate) apply(s *state) error {
 	}
 	v.Key = o.Key
 	v.Modified = object.NextSecond(v.Modified)
-	return s.storeVersion(o.Bucket.Name, *v)
+	return s.store(VersionRecord(o.Bucket.Name, *v))
 }

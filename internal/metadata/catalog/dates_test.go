@@ -85,3 +85,54 @@ func TestNoEarlierDateOfAKeyPassesForItsCurrentOne(t *testing.T) {
 		}
 	}
 }
+
+// 20,000 other deletes push the key's name out of its slot.
+func TestAVersionIsFirstUnlessItsKeyMayHaveBeenDeletedSinceItWasDated(t *testing.T) {
+	log := newChain()
+	c, head := readyCatalog(t, memkv.New())
+	now := time.Unix(1_800_000_000, 0)
+	apply := func(commands ...catalog.Command) {
+		log.add(commands...)
+		applied, err := c.Apply(t.Context(), head, log.entries[head.Number:])
+		must(t, err)
+		head = applied.Head
+	}
+	put := func(key string) catalog.Command {
+		command := log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: key}})
+		command.Date(head.Number, now)
+		return command
+	}
+	remove := func(key string) catalog.Command { return log.command(catalog.Delete{Bucket: bucket, Key: key}) }
+	demandFirst := func(key string, want bool) {
+		t.Helper()
+		found, err := c.Lookup(t.Context(), bucket, key)
+		must(t, err)
+		if found.Version.First != want {
+			t.Errorf("%q is First: %v", key, !want)
+		}
+	}
+
+	apply(log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "of an earlier format", Modified: now}}))
+	demandFirst("of an earlier format", false)
+	apply(put("k"))
+	demandFirst("k", true)
+
+	heldUp := put("k")
+	apply(remove("k"))
+	for round := range 40 {
+		var others []catalog.Command
+		for i := range 500 {
+			key := fmt.Sprint("other/", round, "/", i)
+			others = append(others, put(key), remove(key))
+		}
+		apply(others...)
+	}
+	apply(heldUp)
+	demandFirst("k", false)
+
+	for i := range 100 {
+		key := fmt.Sprint("new/", i)
+		apply(put(key))
+		demandFirst(key, true)
+	}
+}

@@ -233,6 +233,7 @@ func (s *state) perform(c Command) error { return s.unlessOvertaken(c, c.Op.appl
 func (s *state) unlessOvertaken(c Command, apply func(*state) error) error {
 	s.third = c.hasOrigin()
 	s.notesACL = c.NotesACL
+	s.datedAfter = c.DatedAfter
 	if c.Fence == nil {
 		return apply(s)
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -21,14 +22,14 @@ func TestForecastsHaveFormatFour(t *testing.T) {
 	}
 }
 
-func TestADelayHasFormatFour(t *testing.T) {
-	until := time.UnixMilli(1_800_000_000_000).UTC()
-	record := encode(object.Version{DelayedUntil: until}, codeVersion)
-	if record[0] != 4 {
-		t.Errorf("the record has format %d", record[0])
-	}
-	if _, err := decode(record, skimVersion); err != nil {
-		t.Error(err)
+func TestAVersionOfFormatFourIsReadWithoutTheTimeAtItsEnd(t *testing.T) {
+	want := object.Version{Size: 3, Modified: time.UnixMilli(1_800_000_000_000).UTC(), Inline: []byte("old")}
+	record := append(encode(want, codeVersion), encode(want.Modified.Add(time.Minute), (*coder).time)[1:]...)
+	record[0] = 4
+	for _, code := range []func(*coder, *object.Version){codeVersion, skimVersion} {
+		if got, err := decode(record, code); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v", got, err)
+		}
 	}
 }
 

@@ -82,7 +82,7 @@ const (
 	partKeys     = "p" // content, number
 	receiptKeys  = "r" // entry last seen by the sender, command id
 	shareKeys    = "s" // content; present only while it has more than one version
-	deletedKeys  = "t" // slot; the latest date of the deleted versions that hash to it
+	deletedKeys  = "t" // slot; the deletions of the keys that hash to it
 	uploadKeys   = "u" // bucket / key NUL upload id
 	attemptKeys  = "v" // slot; the latest attempts at calls; see origin.go
 	beganKeys    = "w" // span of entries, hash of a subject; see fence.go

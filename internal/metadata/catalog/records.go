@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -104,11 +105,12 @@ func codeDigest(c *coder, d *object.Digest) {
 
 // codeVersion is for a record. An op has only codeWritten.
 func codeVersion(c *coder, v *object.Version) {
-	delayed := !v.DelayedUntil.IsZero()
-	c.otherFormat(fourthFormat, &delayed)
+	endsInTime := false // when a late version took effect, which formats 4 to 6 noted
+	c.otherFormat(fourthFormat, &endsInTime)
+	c.otherFormat(seventhFormat, &v.First)
 	codeWritten(c, v)
-	if delayed {
-		c.time(&v.DelayedUntil)
+	if endsInTime {
+		c.time(new(time.Time))
 	}
 }
 
@@ -120,18 +122,19 @@ func codeWritten(c *coder, v *object.Version) {
 // skimVersion reads a version but for its parts, which are most of the work.
 func skimVersion(c *coder, v *object.Version) {
 	codeUpToParts(c, v)
-	skipRest(c)
+	skipRest(c, v)
 }
 
 // summariseVersion reads what a listing shows of a version.
 func summariseVersion(c *coder, v *object.Version) {
 	codeUpToAttributes(c, v)
-	skipRest(c)
+	skipRest(c, v)
 }
 
 // skipRest ends the reading of a version's record, whichever format it has.
-func skipRest(c *coder) {
+func skipRest(c *coder, v *object.Version) {
 	c.otherFormat(fourthFormat, new(bool))
+	c.otherFormat(seventhFormat, &v.First)
 	c.buf = nil
 }
 

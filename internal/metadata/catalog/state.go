@@ -43,13 +43,13 @@ type state struct {
 	clears []Range
 	size   int
 
-	undated  bool          // the current op is of a kind that leaves dates alone
-	third    bool          // the current command has a fence of format 3
-	notesACL bool          // the current command has NotesACL
-	copied   *Copied       // by the current op
-	dated    time.Time     // the version that the current op made
-	released []stripe.Blob // by the pending writes
-	delays
+	undated    bool          // the current op is of a kind that leaves dates alone
+	third      bool          // the current command has a fence of format 3
+	notesACL   bool          // the current command has NotesACL
+	datedAfter uint64        // of the current command
+	copied     *Copied       // by the current op
+	dated      time.Time     // the version that the current op made
+	released   []stripe.Blob // by the pending writes
 }
 
 func newState(ctx context.Context, kv KV) *state {

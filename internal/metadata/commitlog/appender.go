@@ -261,7 +261,6 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 		f.entry.Commands = append(f.entry.Commands, r.Command)
 	}
 	data := f.entry.Seal()
-	f.entry.Sealed = time.Now()
 	p.flights = append(p.flights, f)
 	go func() {
 		defer close(f.landed)
@@ -306,11 +305,7 @@ func (a *appender) land(ctx context.Context, from catalog.Head, flights []*fligh
 
 func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
 	applied, err := a.catalog.Apply(ctx, from, entries)
-	due := markAt(applied.Head.Position)
-	if now := a.catalog.CertainTime(); !now.IsZero() {
-		due.applied = now.UnixMilli()
-	}
-	a.marker.note(due)
+	a.marker.note(markAt(applied.Head.Position))
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
 	room := catalog.MaxReleased - len(a.released)

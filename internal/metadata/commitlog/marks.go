@@ -6,9 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
-	"sort"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -55,40 +54,20 @@ const (
 type mark struct {
 	number uint64
 	hash   catalog.Hash
-	// applied, unless it is 0, is a time by which that had happened, in Unix milliseconds. Only the
-	// appender that did it knows. Unlike the object's own time, it survives a copy of the bucket.
-	applied int64
 }
 
 func markAt(p catalog.Position) mark { return mark{number: p.Number, hash: p.Hash} }
 
 // key holds all that the mark says. It counts down, so that a listing opens with the newest.
 func (m mark) key() string {
-	key := fmt.Sprintf("%s-%x", numbered(markPrefix, math.MaxUint64-m.number), m.hash)
-	if m.applied != 0 {
-		key += fmt.Sprintf("-%d", m.applied)
-	}
-	return key
+	return fmt.Sprintf("%s-%x", numbered(markPrefix, math.MaxUint64-m.number), m.hash)
 }
 
 // write stores the mark, and the note of it that a sync brings first (see whole.go).
 func (m mark) write(ctx context.Context, bucket backing.Bucket) error {
-	return m.writeBy(ctx, bucket, bucket.Put)
-}
-
-// writeOnce leaves a mark that exists its time, by which a rebuild dates the entries. It is not repeated after an error.
-func (m mark) writeOnce(ctx context.Context, bucket backing.Bucket) error {
-	return m.writeBy(ctx, bucket, bucket.Create)
-}
-
-func (m mark) writeBy(ctx context.Context, bucket backing.Bucket, store func(context.Context, string, ...[]byte) error) error {
 	var requests errgroup.Group
 	requests.Go(func() error { return bucket.Put(ctx, numbered(appliedPrefix, m.number)) })
-	err := store(ctx, m.key())
-	if errors.Is(err, backing.ErrExists) {
-		err = nil
-	}
-	return errors.Join(err, requests.Wait())
+	return errors.Join(bucket.Put(ctx, m.key()), requests.Wait())
 }
 
 // newestMark returns the zero mark if the bucket has none.
@@ -107,14 +86,17 @@ func newestMark(ctx context.Context, bucket backing.Bucket) (mark, error) {
 	}
 }
 
+// markSuffix is the time that marks of formats 5 and 6 could end in.
+var markSuffix = regexp.MustCompile(`^(-[1-9][0-9]*)?$`)
+
 func parseMark(key string) (m mark, ok bool) {
 	countdown, rest, ok := cutNumber(key, markPrefix)
-	digits, applied, _ := strings.Cut(strings.TrimPrefix(rest, "-"), "-")
+	digits, _, _ := strings.Cut(strings.TrimPrefix(rest, "-"), "-")
 	hash, _ := hex.DecodeString(digits)
-	m.applied, _ = strconv.ParseInt(applied, 10, 64)
 	m.number = math.MaxUint64 - countdown
 	copy(m.hash[:], hash)
-	return m, ok && m.key() == key
+	suffix, wellFormed := strings.CutPrefix(key, m.key())
+	return m, ok && wellFormed && markSuffix.MatchString(suffix)
 }
 
 // contradicts returns ErrIncomplete if entries, applied from a position, would reach the mark with
@@ -189,47 +171,14 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 	return applied, nil
 }
 
-// datedMark is a mark, and when it was written.
-type datedMark struct {
-	mark
-	written time.Time
-	// by is the time that it holds, or else that of the next mark to hold one, since entries are applied in order. It may be zero.
-	by time.Time
-}
-
-// listMarks returns all marks, the oldest first. Of two with one number, that which holds a time is first.
-// The notes under appliedPrefix would not do: before format 4 most marks had none.
-func listMarks(ctx context.Context, bucket backing.Bucket) (marks []datedMark, err error) {
-	var by time.Time
+func listMarks(ctx context.Context, bucket backing.Bucket) (marks []mark, err error) {
 	err = backing.Walk(ctx, bucket, markPrefix, "", func(e backing.Entry) error {
 		if m, ok := parseMark(e.Key); ok {
-			if m.applied != 0 {
-				by = time.UnixMilli(m.applied)
-			}
-			marks = append(marks, datedMark{m, e.Modified, by})
+			marks = append(marks, m)
 		}
 		return nil
 	})
-	slices.Reverse(marks)
 	return marks, err
-}
-
-// addTimesOfMarks tells each entry the time that the first mark to cover it holds. If that holds none,
-// it tells when that was written, and the next time that a mark does hold.
-//
-// The first release wrote no marks, so whichever covers its entries is as late as the upgrade. It wrote no fences
-// either, and this version makes no version without one.
-func addTimesOfMarks(marks []datedMark, entries []catalog.Entry) {
-	for i, e := range entries {
-		first := sort.Search(len(marks), func(m int) bool { return marks[m].number >= e.Number })
-		if first < len(marks) {
-			entries[i].Applied = marks[first].by
-			if marks[first].applied == 0 {
-				entries[i].Marked = marks[first].written
-			}
-		}
-		entries[i].Prompt = !slices.ContainsFunc(e.Commands, func(c catalog.Command) bool { return c.Fence != nil })
-	}
 }
 
 // listNumbers returns, in order, the numbers of the keys under prefix, starting at from > 0.
@@ -308,7 +257,7 @@ func (m *marker) run(ctx context.Context) {
 }
 
 func (m *marker) write(ctx context.Context) {
-	if err := m.newest().writeOnce(ctx, m.bucket); err != nil {
+	if err := m.newest().write(ctx, m.bucket); err != nil {
 		signal(m.news)
 	}
 }

@@ -88,7 +88,7 @@ func (p *Proof) compare(ctx context.Context, live, trial *catalog.Snapshot) erro
 	defer stop()
 	err := live.Records(ctx, func(want catalog.Pair) error {
 		got, _ := next()
-		if !catalog.SameRecord(got, want) {
+		if got.Key != want.Key || string(got.Value) != string(want.Value) {
 			return fmt.Errorf("%w, at or before the record %q", errDiffers, want.Key)
 		}
 		p.Records++

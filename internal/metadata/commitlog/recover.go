@@ -130,10 +130,6 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	if err != nil {
 		return err
 	}
-	marks, err := r.datedMarks(ctx)
-	if err != nil {
-		return err
-	}
 	for batch := firstReplayBatch; ; batch = min(4*batch, maxReplayBatch) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
 		run, err := fetch(ctx, r.bucket, head.Number+1, count, known.number)
@@ -163,7 +159,6 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		if loss != nil {
 			return loss
 		}
-		addTimesOfMarks(marks, entries)
 		applied, err := r.catalog.Apply(ctx, head, entries)
 		if err != nil {
 			return err
@@ -173,14 +168,6 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 			return r.open(ctx, head)
 		}
 	}
-}
-
-// datedMarks returns none if the catalog has no use for them.
-func (r recovery) datedMarks(ctx context.Context) ([]datedMark, error) {
-	if !r.catalog.NotesDelays() {
-		return nil, nil
-	}
-	return listMarks(ctx, r.bucket)
 }
 
 func (r recovery) open(ctx context.Context, head catalog.Head) error {

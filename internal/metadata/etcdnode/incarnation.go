@@ -97,7 +97,7 @@ func (l *incarnation) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s, err := startServer(ctx, l.member.serverConfig(id, l.logger), l.epoch, l.member.cfg.Reserve, l.member.cfg.Clock)
+	s, err := startServer(ctx, l.member.serverConfig(id, l.logger), l.epoch, l.member.cfg.Reserve)
 	if err != nil {
 		return err
 	}

@@ -75,8 +75,6 @@ type Config struct {
 	Bucket *handover.Watch
 	// Servers is Bucket without its wrappers, for backing.Servers. Nil stands for Bucket.
 	Servers backing.Bucket
-	// Clock, if set, hears the dates that gateways tell.
-	Clock *backing.Clock
 	// Store says where Bucket is. Its id is left empty.
 	Store identity.Store
 	// Secret is the cluster's, and may be empty.

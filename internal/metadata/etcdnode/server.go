@@ -27,7 +27,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
@@ -131,9 +130,9 @@ type server struct {
 // startServer returns early if ctx ends: etcd cannot be interrupted while it
 // asks a silent peer for the membership. Only a joiner asks, and a learner that
 // comes up late is stopped before anyone could promote it.
-func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, reserve int64, clock *backing.Clock) (*server, error) {
+func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, reserve int64) (*server, error) {
 	if cfg.NewCluster {
-		return newServer(cfg, epoch, reserve, clock)
+		return newServer(cfg, epoch, reserve)
 	}
 	type result struct {
 		server *server
@@ -141,7 +140,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, res
 	}
 	started := make(chan result)
 	go func() {
-		s, err := newServer(cfg, epoch, reserve, clock)
+		s, err := newServer(cfg, epoch, reserve)
 		select {
 		case started <- result{s, err}:
 		case <-ctx.Done():
@@ -158,7 +157,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, res
 	}
 }
 
-func newServer(cfg config.ServerConfig, epoch uint64, reserve int64, clock *backing.Clock) (*server, error) {
+func newServer(cfg config.ServerConfig, epoch uint64, reserve int64) (*server, error) {
 	etcd, err := etcdserver.NewServer(cfg)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(cfg.DataDir))
@@ -169,7 +168,7 @@ func newServer(cfg config.ServerConfig, epoch uint64, reserve int64, clock *back
 	}
 	etcd.Start()
 	options := []grpc.ServerOption{
-		grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit), etcdclient.HearDates(clock.NoteGateway),
+		grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit),
 	}
 	s := &server{
 		etcd:    etcd,

@@ -11,9 +11,7 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,21 +34,6 @@ type Rig struct {
 	Backing   *backingtest.Fake
 	Catalog   *catalog.Catalog
 	CommitLog *commitlog.Log
-	// NotesDelays starts the catalog's clock. Until then no version counts as late, even one that a test has dated by hand.
-	NotesDelays atomic.Bool
-}
-
-type clock struct{ runs *atomic.Bool }
-
-func (c clock) Earlier() time.Time { return c.Later() }
-
-func (clock) Agreed() time.Time { return time.Time{} }
-
-func (c clock) Later() time.Time {
-	if c.runs.Load() {
-		return time.Now()
-	}
-	return time.Time{}
 }
 
 // New returns an empty store that runs until the test ends.
@@ -58,7 +41,6 @@ func New(t testing.TB) *Rig {
 	t.Helper()
 	r := &Rig{KV: memkv.New(), Backing: backingtest.New()}
 	r.Catalog = catalog.New(r.KV)
-	r.Catalog.SetClock(clock{&r.NotesDelays})
 	if err := commitlog.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
