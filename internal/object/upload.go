@@ -32,6 +32,7 @@ type Part struct {
 
 	// SourceStamp is set if the part was copied from the upload's own key, and is the stamp that Complete must find there.
 	SourceStamp uint64
+	Copied      CopiedRange
 
 	// Unconfirmed means that the log does not say whether the bucket holds all of Blob.
 	Unconfirmed bool

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -257,15 +258,29 @@ func (c *call) readSourceRange() (*store.Reading, span, error) {
 	return reading, wanted, nil
 }
 
+// namesSource reports whether a copy says, by an ETag, which version of its source it means.
+func (c *call) namesSource() bool {
+	etags := readCondition(c.r.Header, copySourceHeader+"-").Match
+	return len(etags) > 0 && !slices.Contains(etags, object.Any)
+}
+
+// copiedRange is zero for a part that names its source or takes all of it, since its client then gets what it asked for.
+func (c *call) copiedRange(source *store.Reading, wanted span) object.CopiedRange {
+	if c.header(copySourceHeader+"-Range") == "" || c.namesSource() {
+		return object.CopiedRange{}
+	}
+	return object.NewCopiedRange(source.Bucket.Name, source.Version, wanted.offset, wanted.length, c.isOwnKey(source))
+}
+
 // requiredStamp is what Complete must find on the key if a part is copied from there, and otherwise 0.
 //
 // A client takes the size and the metadata before it opens the upload. So a source that is newer than the
 // upload would be cut to the old one's size. Unless the client names it, it gets a stamp that no version has.
 func (c *call) requiredStamp(u object.Upload, source *store.Reading) uint64 {
-	if source.Bucket.Name != c.bucketName || source.Version.Key != c.key {
+	if !c.isOwnKey(source) {
 		return 0
 	}
-	if u.Stamp == 0 || c.header(copySourceHeader+"-If-Match") != "" {
+	if u.Stamp == 0 || c.namesSource() {
 		return source.Version.Stamp
 	}
 	return min(source.Version.Stamp, u.Stamp)
@@ -285,6 +300,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	body, release := c.upload(payload.Promise{Size: wanted.length, Algorithm: payload.Algorithm(u.Checksum.Algorithm)}, u.Attributes, stream)
 	defer release()
 	body.SourceStamp = c.requiredStamp(u, reading)
+	body.Copied = c.copiedRange(reading, wanted)
 	stop := c.keepAlive()
 	part, err := c.store.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	stop()

@@ -43,6 +43,9 @@ func (c *call) copyToLinked(r route) error {
 		if err == nil && c.isOwnKey(reading) {
 			err = c.noteSource(reading.Version.ETag)
 		}
+		if err == nil {
+			err = c.noteCopiedRange(c.copiedRange(reading, wanted))
+		}
 	} else {
 		promise.Algorithm, err = c.describeCopy(request.Header, reading)
 	}
@@ -146,7 +149,7 @@ func (c *call) noteSource(etag string) error {
 	if err != nil {
 		return err
 	}
-	if first != "" && first != etag && c.header(copySourceHeader+"-If-Match") == "" {
+	if first != "" && first != etag && !c.namesSource() {
 		return object.ErrPreconditionFailed
 	}
 	return c.store.SetLinkedSource(c.ctx, c.linkedUpload(), etag)
@@ -156,7 +159,7 @@ func (c *call) noteSource(etag string) error {
 func (c *call) forgetSource() {
 	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
-	for _, note := range []string{c.linkedUpload(), atStart(c.linkedUpload())} {
+	for _, note := range []string{c.linkedUpload(), atStart(c.linkedUpload()), rangesOf(c.linkedUpload())} {
 		if etag, _ := c.store.LinkedSource(ctx, note); etag != "" {
 			_ = c.store.SetLinkedSource(ctx, note, "")
 		}

@@ -131,6 +131,9 @@ func (c *call) passDocument(r route) error {
 	case "CreateMultipartUpload":
 		return c.beginLinkedUpload(request, body)
 	case "CompleteMultipartUpload":
+		if err := c.checkCopiedRanges(text); err != nil {
+			return err
+		}
 		return c.completeLinked(request, body)
 	}
 	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())

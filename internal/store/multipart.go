@@ -81,9 +81,14 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 		Key: key, Attributes: u.Attributes, Parts: parts,
 		Content: content, Blobs: catalog.BlobsOf(parts...), Inline: parts[0].Inline,
 	}
+	var ranges []object.CopiedRange
 	for _, p := range parts {
 		v.Size += p.Size
+		ranges = append(ranges, p.Copied)
 		NoteSentAt(ctx, p.Modified) // its client has been told this part's ETag
+	}
+	if err := object.CheckCopiedRanges(ranges); err != nil {
+		return object.Version{}, err
 	}
 	v.Digest, err = finish(u, parts)
 	if err != nil {

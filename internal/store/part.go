@@ -81,7 +81,7 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	blob := stripe.NewPart(content, number, body.Size, s.tier.PartShape(number, body.Size))
 	op := catalog.PutPart{
 		Bucket: b, Key: key, ID: id, Began: began,
-		Part: object.Part{Number: number, Size: body.Size, Blob: blob},
+		Part: object.Part{Number: number, Size: body.Size, Blob: blob, Copied: body.Copied},
 	}
 	if err := s.checkDate(ctx, op); err != nil {
 		return object.Part{}, err
@@ -103,6 +103,7 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	}
 	op.Part.Number = number
 	op.Part.SourceStamp = body.SourceStamp
+	op.Part.Copied = body.Copied
 
 	announced, err := early.wait()
 	if err == nil && !announced {

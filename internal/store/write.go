@@ -27,6 +27,8 @@ type Body struct {
 	Encryption object.Encryption
 	// SourceStamp is for a part that is copied from its upload's own key. See object.Part.
 	SourceStamp uint64
+	// Copied is for a part too.
+	Copied object.CopiedRange
 	// Finish checks that Size bytes have been read, that the body ends there, and
 	// that it is what the client meant to send. It is called before the commit.
 	Finish func() (object.Digest, error)

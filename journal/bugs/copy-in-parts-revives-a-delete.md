@@ -1,6 +1,6 @@
 # A copy onto itself in parts revived a key that was deleted meanwhile
 
-**State:** fixed. No fix is possible for a write that comes before the copy's first request. **Found by:** review of ced245f.
+**State:** fixed. So is [a write that comes before the copy's first request](copy-in-parts-joins-versions.md), which this entry took for beyond repair. **Found by:** review of ced245f.
 
 **How it showed.** The AWS CLI changes or encrypts a large object by copying it onto itself in parts. A delete or a PUT that was acknowledged before the Complete was undone by it.
 

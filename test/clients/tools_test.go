@@ -13,6 +13,10 @@ func awscli(d *desk) {
 		diff -r in out
 		there s3 cp - s3://$BUCKET/piped <in/deep/er/reads.bam
 		here s3 cp s3://$BUCKET/piped - | cmp - in/deep/er/reads.bam
+		here s3 cp in/deep/er/reads.bam s3://$BUCKET/a/empty # a replacement, copied in parts at once
+		there s3 cp s3://$BUCKET/a/empty s3://$BUCKET/a/copy
+		here s3 cp s3://$BUCKET/a/copy s3://$BUCKET/a/copy --metadata checked=yes --metadata-directive REPLACE
+		there s3 cp s3://$BUCKET/a/copy - | cmp - in/deep/er/reads.bam
 		here s3 rm --recursive s3://$BUCKET/a
 		test "$(there s3api list-objects-v2 --bucket $BUCKET --page-size 2 --query 'length(Contents)')" = 5`)
 	d.holds("b/", files)

@@ -16,17 +16,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// notesACLMark stands first in a command that has NotesACL, and no kind may be given its number.
+// notesACLMark stands in a command that has NotesACL, and no kind may be given its number.
 const notesACLMark = 124
-
-func codeNotesACL(c *coder, notes *bool) {
-	if c.reading && len(c.buf) > 0 && c.buf[0] == notesACLMark {
-		*notes = true
-	}
-	if *notes {
-		c.value(notesACLMark)
-	}
-}
 
 // mayChangeACL reports whether op can leave a key with the same content and another ACL.
 func mayChangeACL(op Op) bool {

@@ -42,6 +42,8 @@ type coder struct {
 	failed  bool
 	// third is set within a command that has a fence of format 3, where a part has one more field.
 	third bool
+	// copiedRange is set within a command whose part has one.
+	copiedRange bool
 	// When reading, found is the record's format, and known the one that it is being read as.
 	found, known byte
 }
@@ -77,6 +79,17 @@ func (c *coder) otherFormat(other byte, flag *bool) {
 	case !c.reading && *flag:
 		c.buf[0] = other
 	}
+}
+
+// mark writes a byte if wanted is set, or takes it if it comes next. It reports whether the byte is there.
+func (c *coder) mark(mark byte, wanted bool) bool {
+	if c.reading {
+		wanted = len(c.buf) > 0 && c.buf[0] == mark
+	}
+	if wanted {
+		c.value(uint64(mark))
+	}
+	return wanted
 }
 
 // onlyFormat is for a record that has no other format.

@@ -41,15 +41,8 @@ const (
 	namesPerSlot = 4
 )
 
-// datedAfterFollows stands first in a command that has DatedAfter, and no kind may be given its number.
+// datedAfterFollows stands before a command's DatedAfter, and no kind may be given its number.
 const datedAfterFollows = 123
-
-func codeDatedAfter(c *coder, entry *uint64) {
-	if c.reading && len(c.buf) > 0 && c.buf[0] == datedAfterFollows || !c.reading && *entry != 0 {
-		c.value(datedAfterFollows)
-		number(c, entry)
-	}
-}
 
 // Date proposes now as the date of the version that the command makes, if it makes one.
 // The sender must have seen the given entry applied before it read the clock.

@@ -109,8 +109,24 @@ func (o PutPart) code(c *coder) Op {
 	if c.third {
 		number(c, &o.Part.SourceStamp)
 	}
+	if c.copiedRange {
+		codeCopiedRange(c, &o.Part.Copied)
+	}
 	number(c, &o.Began)
 	return o
+}
+
+// copiedRangeMark stands first in a command whose part has a copied range, and no kind may be given its number.
+const copiedRangeMark = 122
+
+func hasCopiedRange(op Op) bool {
+	switch o := op.(type) {
+	case PutPart:
+		return o.Part.Copied != object.CopiedRange{}
+	case AnnouncePart:
+		return hasCopiedRange(PutPart(o))
+	}
+	return false
 }
 
 func (o PutPart) touches() []string {

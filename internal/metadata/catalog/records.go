@@ -255,6 +255,15 @@ func codeUpload(c *coder, u *object.Upload) {
 // codePartRecord gives an unconfirmed part a format of its own, so that a program which
 // would take it for a durable part refuses it. So has one with a source, which is never announced.
 func codePartRecord(c *coder, p *object.Part) {
+	copied := p.Copied != object.CopiedRange{}
+	c.otherFormat(seventhFormat, &copied)
+	if copied {
+		codePart(c, p)
+		c.flag(&p.Unconfirmed)
+		number(c, &p.SourceStamp)
+		codeCopiedRange(c, &p.Copied)
+		return
+	}
 	c.otherFormat(unconfirmedPartFormat, &p.Unconfirmed)
 	hasSource := p.SourceStamp != 0
 	c.otherFormat(thirdFormat, &hasSource)
@@ -262,6 +271,13 @@ func codePartRecord(c *coder, p *object.Part) {
 	if hasSource {
 		number(c, &p.SourceStamp)
 	}
+}
+
+func codeCopiedRange(c *coder, r *object.CopiedRange) {
+	number(c, &r.Key)
+	number(c, &r.Version)
+	c.flag(&r.FromStart)
+	c.flag(&r.MayCut)
 }
 
 func codePart(c *coder, p *object.Part) {
