@@ -1409,3 +1409,12 @@ Second reading: pending.
 
 `TestAFunctionUnusedForTwoWeeksTakesMinutesToComeBack` expects 409 in place of 502 while the function is pending, at the same moments. `TestAWSProfileDelaysCallsAndDoesNotBillTheDelay`
 bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: pending.
+## Only a write claims an encryption
+
+| old | new | why it is as strict |
+| --- | --- | --- |
+| The six tests of `s3api/encryption_moved_test.go`, `TestASampleShowsThatACopyHasLostAnEncryption`, and `TestAfterAMoveOnlyAnEncryptionThatWasKeptIsClaimedInAnOutage` | `TestNoAnswerRepeatsAnEncryptionThatWasConfirmedEarlier` | They demanded no claim after certain moves and restores. It demands none from any read, plain copy or Complete. Reads ask the bucket nothing about claims |
+| `TestOnlyAnObjectThatIsThereLacksAnEncryption` | `TestAnObjectThatLacksARequiredEncryptionCountsAsMissing` | `HasEncryption` is gone. The rule of `GetRange` that it rested on stays pinned |
+| `TestOnlyTheBucketsOwnEncryptionIsAccepted`, `TestACopyClaimsOnlyWhatItsBytesHave`, `TestWhatAnAuditorSees`, the recorder's trial of P86 | the same | The exact claim is demanded of the write's answer, and none of the read's. A copy that asks for an encryption must now write its bytes |
+
+Second reading: pending.

@@ -5,7 +5,6 @@ import (
 	"crypto/md5"
 	"encoding/json"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,9 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"mayfly/internal/admin/audit"
-	"mayfly/internal/stripe"
 	"mayfly/lab/cluster/harness"
-	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
 )
 
@@ -46,15 +43,15 @@ func TestWhatAnAuditorSees(t *testing.T) {
 
 	c = labtest.StartIn(t, dir, "--profile=brief", "--churn=0", "--pretend-encryption=aws:kms,"+kmsKey)
 	awsCLI(t, c, 0, "cp", "--sse=aws:kms", "--sse-kms-key-id=1234abcd", file, "s3://"+bucket+"/kms")
-	expectEncryption(t, c, "old", "", large)
+	expectNoClaim(t, c, "old", large)
 	upload, err := gateway(c, 0).CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: new("open"), ServerSideEncryption: "aws:kms"})
 	must(t, err)
 	must(t, c.Stop())
 
 	c = labtest.StartIn(t, dir, "--profile=brief", "--churn=0", "--pretend-encryption=AES256")
 	awsCLI(t, c, 0, "cp", "--sse=AES256", file, "s3://"+bucket+"/aes")
-	expectEncryption(t, c, "aes", "AES256", large)
-	expectEncryption(t, c, "kms", "aws:kms"+kmsKey, large)
+	expectNoClaim(t, c, "aes", large)
+	expectNoClaim(t, c, "kms", large)
 	t.Run("a tiny object stays out of the log and the catalog", func(t *testing.T) { testTinyEncrypted(t, c) })
 	t.Run("a part that the bucket encrypted otherwise does not count", func(t *testing.T) {
 		part := randomBytes(100_000)
@@ -75,55 +72,13 @@ func TestWhatAnAuditorSees(t *testing.T) {
 	expectNoCrashes(t, c)
 }
 
-// Objects that are written again get the object server's encryption of the moment, as they do in a copy of the bucket.
-func TestAfterAMoveOnlyAnEncryptionThatWasKeptIsClaimedInAnOutage(t *testing.T) {
-	t.Parallel()
-	dir, data := t.TempDir(), randomBytes(100_000)
-	put := func(c *harness.Cluster, key string, asked types.ServerSideEncryption) {
-		_, err := gateway(c, 0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: &key, Body: bytes.NewReader(data), ServerSideEncryption: asked})
-		must(t, err)
-	}
-	c := labtest.StartIn(t, dir, "--pretend-encryption=AES256")
-	gateway(c, 0).makeBucket(t)
-	put(c, "old", "AES256")
-	must(t, c.Stop())
-
-	c = labtest.StartIn(t, dir, "--pretend-encryption=aws:kms")
-	for _, key := range storedKeys(t, c, c.Backing.Bucket, "") {
-		if _, isSegment := stripe.ParseSegmentKey(key); isSegment || strings.HasPrefix(key, "encryptions/") {
-			plant(t, c, c.Backing.Bucket, key, storedBytes(t, c, key))
-		}
-	}
-	put(c, "new", "aws:kms")
-	must(t, c.Stop())
-
-	c = labtest.StartIn(t, dir, "--pretend-encryption=aws:kms")
-	inject(t, c, labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Cut})
-	for key, want := range map[string]types.ServerSideEncryption{"old": "", "new": "aws:kms"} {
-		head, err := gateway(c, 1).HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: &key})
-		must(t, err)
-		if head.ServerSideEncryption != want {
-			t.Errorf("%s claims %q, want %q", key, head.ServerSideEncryption, want)
-		}
-	}
-}
-
-func storedBytes(t *testing.T, c *harness.Cluster, key string) []byte {
-	stored, err := backing(c).GetObject(t.Context(), &s3.GetObjectInput{Bucket: &c.Backing.Bucket, Key: &key})
-	must(t, err)
-	defer stored.Body.Close()
-	data, err := io.ReadAll(stored.Body)
-	must(t, err)
-	return data
-}
-
-// expectEncryption wants the algorithm and the key, end to end.
-func expectEncryption(t *testing.T, c *harness.Cluster, key, want string, data []byte) {
+// expectNoClaim reads an object, whose encryption the bucket has not just confirmed.
+func expectNoClaim(t *testing.T, c *harness.Cluster, key string, data []byte) {
 	t.Helper()
 	head, err := gateway(c, 1).HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: &key})
 	must(t, err)
-	if got := string(head.ServerSideEncryption) + aws.ToString(head.SSEKMSKeyId); got != want {
-		t.Errorf("%s claims %q, want %q", key, got, want)
+	if got := string(head.ServerSideEncryption) + aws.ToString(head.SSEKMSKeyId); got != "" {
+		t.Errorf("%s claims %q", key, got)
 	}
 	must(t, gateway(c, 1).holds(t.Context(), key, data))
 }
@@ -131,9 +86,12 @@ func expectEncryption(t *testing.T, c *harness.Cluster, key, want string, data [
 func testTinyEncrypted(t *testing.T, c *harness.Cluster) {
 	for _, asked := range []types.ServerSideEncryption{"", "AES256"} {
 		text := fmt.Sprintf("tiny %x.", randomBytes(16))
-		_, err := gateway(c, 0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("tiny"), Body: strings.NewReader(text), ServerSideEncryption: asked})
+		put, err := gateway(c, 0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("tiny"), Body: strings.NewReader(text), ServerSideEncryption: asked})
 		must(t, err)
-		expectEncryption(t, c, "tiny", string(asked), []byte(text))
+		if put.ServerSideEncryption != asked {
+			t.Errorf("asked for %q, and was told %q", asked, put.ServerSideEncryption)
+		}
+		expectNoClaim(t, c, "tiny", []byte(text))
 		onDisk := exec.Command("grep", "-rqF", text, c.Dir+"/catalog-0", c.Dir+"/catalog-1", c.Dir+"/catalog-2").Run() == nil
 		if onDisk != (asked == "") {
 			t.Errorf("with encryption %q, the bytes are on a member's disk: %v", asked, onDisk)

@@ -5,9 +5,7 @@ package backing
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -51,37 +49,13 @@ func encryptionOf(algorithm types.ServerSideEncryption, keyID *string) object.En
 
 // DefaultEncryption writes a few bytes, and returns what the bucket says that it applied to them.
 func DefaultEncryption(ctx context.Context, b Bucket) (object.Encryption, error) {
-	return encryptionSeenBy(ctx, func(ctx context.Context) error { return b.Put(ctx, reachKey, []byte("reached")) })
-}
-
-// encryptionSeenBy returns the encryption that the bucket names in its answer to a write, or to GetRange.
-func encryptionSeenBy(ctx context.Context, request func(context.Context) error) (object.Encryption, error) {
 	var answer atomic.Pointer[object.Encryption] // a hedged request has two attempts
 	answer.Store(&object.Encryption{})
-	err := request(context.WithValue(ctx, answerKey{}, &answer))
+	err := b.Put(context.WithValue(ctx, answerKey{}, &answer), reachKey, []byte("reached"))
 	return *answer.Load(), err
 }
 
-// HasEncryption reports whether the bucket holds an object, which is not empty, under e.
-func HasEncryption(ctx context.Context, b Bucket, key string, e object.Encryption) (bool, error) {
-	err := readFirstByte(RequireEncryption(ctx, e), b, key)
-	if errors.Is(err, errStoredOtherwise) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-func readFirstByte(ctx context.Context, b Bucket, key string) error {
-	first, err := b.GetRange(ctx, key, 0, 1)
-	if err != nil {
-		return err
-	}
-	defer first.Close()
-	_, err = io.Copy(io.Discard, first)
-	return err
-}
-
-// noteEncryption hands the bucket's answer to encryptionSeenBy, if that is who asked.
+// noteEncryption hands the bucket's answer to DefaultEncryption, if that is who asked.
 func noteEncryption(ctx context.Context, applied object.Encryption) {
 	if answer, asked := ctx.Value(answerKey{}).(*atomic.Pointer[object.Encryption]); asked {
 		answer.Store(&applied)

@@ -34,24 +34,22 @@ func TestARequiredEncryptionIsAskedForAndMustBeConfirmed(t *testing.T) {
 	})
 }
 
-func TestOnlyAnObjectThatIsThereLacksAnEncryption(t *testing.T) {
+func TestAnObjectThatLacksARequiredEncryptionCountsAsMissing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			switch path.Base(r.URL.Path) {
-			case "absent":
-				w.WriteHeader(http.StatusNotFound)
-				io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
-				return
-			case "encrypted":
+			if path.Base(r.URL.Path) == "encrypted" {
 				w.Header().Set(object.EncryptionHeader, "AES256")
 			}
 			w.WriteHeader(http.StatusPartialContent)
 			io.WriteString(w, "x")
 		})
-		for _, key := range []string{"encrypted", "plain", "absent"} {
-			has, err := backing.HasEncryption(t.Context(), bucket, key, object.Encryption{Algorithm: "AES256"})
-			if has != (key == "encrypted") || (err != nil) != (key == "absent") {
-				t.Errorf("%s: %v, %v", key, has, err)
+		for key, want := range map[string]error{"encrypted": nil, "plain": backing.ErrNotFound} {
+			body, err := bucket.GetRange(backing.RequireEncryption(t.Context(), object.Encryption{Algorithm: "AES256"}), key, 0, 1)
+			if err == nil {
+				body.Close()
+			}
+			if !errors.Is(err, want) {
+				t.Errorf("%s: %v", key, err)
 			}
 		}
 	})

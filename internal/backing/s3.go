@@ -145,7 +145,6 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 		return nil, classify("get", key, err)
 	}
 	stored := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
-	noteEncryption(ctx, stored)
 	if lacksEncryption(ctx, stored) {
 		out.Body.Close()
 		return nil, fmt.Errorf("get %s: %w", key, errStoredOtherwise)

@@ -63,8 +63,6 @@ type gateway struct {
 	catalogState atomic.Pointer[health.Catalog]
 	// admitted is closed once the gateway may join the cluster: see verifyStore.
 	admitted chan struct{}
-	// lostEncryptions is set just before that.
-	lostEncryptions atomic.Pointer[backing.LostEncryptions]
 	// stranger is set once the bucket's address has led to another store.
 	stranger atomic.Pointer[error]
 
@@ -260,11 +258,7 @@ func (g *gateway) buildFront() error {
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
 		AllowWrite: g.lifecycle.AllowWrite,
 		Agents:     g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
-		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.OfferEncryption(ctx, g.bucket) },
-		MayHaveLost:       g.mayHaveLost,
-		HasEncryption: func(ctx context.Context, segment string, e object.Encryption) (bool, error) {
-			return backing.HasEncryption(ctx, g.bucket, segment, e)
-		},
+		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})
 	return err
 }

@@ -12,7 +12,6 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/identity"
-	"mayfly/internal/object"
 )
 
 // These are round numbers that were not measured.
@@ -41,7 +40,6 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	}
 	g.learnTime(ctx)
 	admit := sync.OnceFunc(func() {
-		g.lostEncryptions.Store(new(inCatalog.Lost))
 		g.catalog.Expect(inCatalog.Tag())
 		g.storeTag.Store(inCatalog.Tag())
 		close(g.admitted)
@@ -78,12 +76,6 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	g.bucket.Pass()
 	go g.lifecycle.Watch(ctx, g.bucket)
 	return g.watchStore(ctx, inBucket)
-}
-
-// mayHaveLost is true until the catalog has said which encryptions a move has taken away.
-func (g *gateway) mayHaveLost(e object.Encryption) bool {
-	lost := g.lostEncryptions.Load()
-	return lost == nil || lost.Has(e)
 }
 
 // learnTime comes before the first write is dated, which may be before the first proof.

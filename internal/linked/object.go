@@ -46,6 +46,9 @@ type Object struct {
 	under  *declaration // if it is remembered
 }
 
+// Remembered reports whether the bucket's answer is kept, and so may be old.
+func (o *Object) Remembered() bool { return o.under != nil }
+
 // Lookup returns what a key held at some moment during the call. Under an immutable prefix it
 // may return what the key held earlier, but never that it was absent.
 func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {

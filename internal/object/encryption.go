@@ -14,7 +14,7 @@ type Encryption struct {
 	KeyID     string // the KMS key, as the bucket names it
 }
 
-// Encryption returns what the bucket confirmed for every segment of the object.
+// Encryption returns what the writer asked for. The bucket confirmed it for every segment then, but may not have kept it.
 func (a Attributes) Encryption() Encryption {
 	return Encryption{Algorithm: a.Headers[EncryptionHeader], KeyID: a.Headers[EncryptionKeyHeader]}
 }

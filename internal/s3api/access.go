@@ -139,7 +139,6 @@ func (c *call) resolve(b object.Bucket, key string, p acl.Permission) (*store.Re
 	}
 	if err == nil {
 		reading.Bucket.Lifecycle = soonestRule(reading.Bucket.Lifecycle, reading.Version)
-		reading.Version.Attributes = c.withoutFalseClaim(reading.Version)
 	}
 	return reading, err
 }

@@ -38,7 +38,6 @@ func (c *call) completeUpload() error {
 	if !asked.describes(v) { // another Complete came first
 		return object.ErrNoSuchUpload
 	}
-	c.setEncryption(c.withoutFalseClaim(v))
 	return c.replyXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket string
 		Key              keyText `xml:",omitempty"`

@@ -165,7 +165,7 @@ func (c *call) replaces(header string, invalid s3err.InvalidArgErrorCode) (bool,
 	return directive == "REPLACE", nil
 }
 
-// copyAfterLooking copies a source whose ACL, tags, checksum or encryption has to be seen first.
+// copyAfterLooking copies a source whose ACL, tags or checksum has to be seen first, or that is to be encrypted.
 // It copies the very version that it saw, or nothing.
 func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
 	reading, err := c.readSource(from)
@@ -174,14 +174,13 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	}
 	defer reading.Close()
 	seen := reading.Version
-	wanted := order.Attributes.Encryption()
 	var v object.Version
 	switch {
 	case c.config.Linked.Find(from.bucket.Name) != nil: // the store's bucket does not hold its bytes
 		return c.rewrite(reading, order, cmp.Or(algorithm, algorithmOf(seen)))
 	case algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject):
 		v, err = c.rewrite(reading, order, algorithm)
-	case wanted.Algorithm != "" && wanted != seen.Encryption():
+	case order.Attributes.Encryption().Algorithm != "": // only a write shows how bytes are encrypted
 		v, err = c.rewrite(reading, order, payload.Algorithm(seen.Checksum.Algorithm))
 	default:
 		order.FromIf = object.Condition{Stamp: seen.Stamp}

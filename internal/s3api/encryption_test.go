@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -37,7 +38,21 @@ func TestOnlyTheBucketsOwnEncryptionIsAccepted(t *testing.T) {
 	}
 	c.do("PUT /bkt/k", "lost", sse+"aws:kms", "x-amz-server-side-encryption-context: e30=").is("501 NotImplemented")
 	c.do("GET /bkt/k", "", "x-amz-server-side-encryption-customer-key: k").is("501 NotImplemented")
-	c.do("GET /bkt/k", "").holds("kept").has(sse+"aws:kms", sseKey+keyARN)
+	c.do("GET /bkt/k", "").holds("kept").has(sse, sseKey)
+}
+
+// The bucket may have been moved or restored since the write, in whole or in part.
+func TestNoAnswerRepeatsAnEncryptionThatWasConfirmedEarlier(t *testing.T) {
+	_, c := withBucket(t, bucketApplies("AES256", ""))
+	c.do("PUT /bkt/whole", "bytes", sse+"AES256").is("200").has(sse + "AES256")
+	upload := c.begin(sse + "AES256")
+	c.do("PUT "+upload+"&partNumber=1", "bytes").is("200").has(sse + "AES256")
+	c.do("POST "+upload, chosen(1, "bytes")).is("200").has(sse)
+	c.do("PUT /bkt/copy", "", "x-amz-copy-source: bkt/whole").is("200").has(sse)
+	for _, key := range []string{"whole", "k", "copy"} {
+		c.do("HEAD /bkt/"+key, "").is("200").has(sse)
+		c.do("GET /bkt/"+key, "").holds("bytes").has(sse)
+	}
 }
 
 func TestACopyClaimsOnlyWhatItsBytesHave(t *testing.T) {
@@ -47,19 +62,19 @@ func TestACopyClaimsOnlyWhatItsBytesHave(t *testing.T) {
 	c := s.gateway(bucketApplies("AES256", ""))
 	c.do("PUT /bkt/new", "bytes", sse+"AES256").is("200")
 	for _, step := range []struct {
-		from, header, algorithm, key string
-		segments                     int64
+		from, header, algorithm string
+		segments                int64
 	}{
-		{"plain", "Cache-Control: none", "", "", 0},
-		{"old", "Cache-Control: none", "aws:kms", keyARN, 0},
-		{"old", "x-amz-checksum-algorithm: SHA256", "", "", 0}, // written anew, and into the log
-		{"plain", sse + "AES256", "AES256", "", 1},
-		{"old", sse + "AES256", "AES256", "", 1},
-		{"new", sse + "AES256", "AES256", "", 0},
+		{"plain", "Cache-Control: none", "", 0},
+		{"old", "Cache-Control: none", "", 0},
+		{"old", "x-amz-checksum-algorithm: SHA256", "", 0}, // written anew, and into the log
+		{"plain", sse + "AES256", "AES256", 1},
+		{"old", sse + "AES256", "AES256", 1},
+		{"new", sse + "AES256", "AES256", 1},
 	} {
 		written := s.tier.writes.Load()
-		c.do("PUT /bkt/copy", "", "x-amz-copy-source: bkt/"+step.from, step.header).is("200")
-		c.do("GET /bkt/copy", "").holds("bytes").has(sse+step.algorithm, sseKey+step.key)
+		c.do("PUT /bkt/copy", "", "x-amz-copy-source: bkt/"+step.from, step.header).is("200").has(sse+step.algorithm, sseKey)
+		c.do("GET /bkt/copy", "").holds("bytes").has(sse, sseKey)
 		if n := s.tier.writes.Load() - written; n != step.segments {
 			t.Errorf("%+v wrote %d segments", step, n)
 		}
@@ -86,5 +101,19 @@ func TestEncryptingAnObjectInPlaceUndoesNoWrite(t *testing.T) {
 		s.tier.open.Store(nil)
 		must(t, old.Close())
 		c.do("GET /bkt/k", "").is(meanwhile.keyHolds).has(sse)
+	}
+}
+
+func TestARememberedLinkedObjectClaimsNoEncryption(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set(object.EncryptionHeader, "AES256")
+		return false
+	})
+	for key, claim := range map[string]string{"k": "AES256", "fixed/k": ""} {
+		c.direct.do("PUT /refs/"+key, "bytes").is("200")
+		c.do("HEAD /refs/"+key, "").is("200")
+		c.do("HEAD /refs/"+key, "").is("200").has(sse + claim)
 	}
 }

@@ -245,7 +245,6 @@ func (c *call) beginObject(v object.Version, part span) {
 	c.set("Last-Modified", httpTime(v.Modified))
 	c.set("Accept-Ranges", "bytes")
 	c.setExpiration(c.bucket.Lifecycle, v)
-	c.setEncryption(v.Attributes)
 	if len(v.Tags) > 0 {
 		c.set("x-amz-tagging-count", strconv.Itoa(len(v.Tags)))
 	}

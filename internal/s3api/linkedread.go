@@ -190,6 +190,11 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	if !c.isCopy() {
 		c.returnHeaders(found.Header, c.linkedWords.reported)
 	}
+	if found.Remembered() { // the bucket has not just confirmed its encryption
+		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool {
+			return strings.HasPrefix(http.CanonicalHeaderKey(name), object.EncryptionHeader)
+		})
+	}
 	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
 	if copiesTags && found.Header.Get(linked.TagCount) != "" {
 		v.Tags, err = link.Tags(c.ctx, key)

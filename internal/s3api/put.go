@@ -47,7 +47,6 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
-	c.noteWritten(v)
 	c.set("ETag", quoted(v.ETag))
 	c.set("x-amz-object-size", strconv.FormatInt(v.Size, 10))
 	c.setChecksum(v.Checksum)

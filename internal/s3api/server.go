@@ -61,8 +61,7 @@ const (
 	// fixedMemory is about what a gateway needs beside a crowd of 1,000 uploads that have no blocks for hashing.
 	fixedMemory      = 224 << 20
 	maxCachedBuckets = 10_000
-	maxVerdicts      = 50_000 // of about 200 bytes
-	maxCachedRules   = 20     // of one bucket
+	maxCachedRules   = 20 // of one bucket
 )
 
 // Config says what to serve, and to whom.
@@ -85,10 +84,6 @@ type Config struct {
 	TLS             *tls.Config // nil serves plain HTTP
 	// DefaultEncryption asks the backing bucket what it applies. If it is nil, no encryption is on offer.
 	DefaultEncryption func(context.Context) (object.Encryption, error)
-	// HasEncryption asks it whether a segment is stored under e. If it is nil, every claim is taken as it was recorded.
-	HasEncryption func(ctx context.Context, segment string, e object.Encryption) (bool, error)
-	// MayHaveLost, if set, reports whether a move of the store is known to have taken e from some object.
-	MayHaveLost func(e object.Encryption) bool
 	// StallLimit is how long a sender may make no progress; 30 s if zero. A reader may
 	// take ten times as long.
 	StallLimit time.Duration
@@ -160,7 +155,6 @@ type Server struct {
 	downloads  atomic.Int64 // GETs under way
 	demand     demand
 	encryption atomic.Pointer[seenEncryption]
-	verdicts   *lru.Cache[contentClaim, bool] // the bucket's
 
 	linkedWords linkedWords
 	passing     *semaphore.Weighted // requests being passed on to linked buckets
@@ -187,9 +181,7 @@ func New(config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	buckets, _ := lru.New[string, object.Bucket](maxCachedBuckets) // fails only for a size of 0
-	verdicts, _ := lru.New[contentClaim, bool](maxVerdicts)
 	s := &Server{
-		verdicts:   verdicts,
 		buckets:    buckets,
 		config:     config,
 		store:      config.Store,

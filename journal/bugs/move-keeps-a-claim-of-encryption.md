@@ -1,6 +1,6 @@
 # After a move to a bucket that encrypts otherwise, objects claimed their old encryption
 
-**State:** open only in an outage after a restore or a move that no sample shows, and for an object whose segments differ. The rest is fixed. **Found by:** review, and a tester.
+**State:** fixed, by [the last section](#how-it-ended). The sections before it describe what was replaced. **Found by:** review, and a tester.
 
 **How it showed.** A store was moved to a copy of its bucket that encrypted nothing, or used another KMS key. HEAD and GET went on naming the old encryption, which no segment had.
 
@@ -31,3 +31,17 @@ So do `TestAMovedObjectClaimsNothingWhileTheBucketIsDown` and `TestACopyOfAMoved
 An object whose encryption a sample shows to be lost costs that trip every time. Objects without a claim cost nothing.
 The samples are part of format 6. Each rebuild takes one more listing, and a read of each sample. A gateway that takes encrypted writes reads one about once a minute.
 If a lost encryption is used again after the move, each read of those new objects costs the trip too, and their true claim is left out while the bucket gives no answer within a second.
+
+## How it ended
+
+Every patch above tried to keep a recorded claim true without asking about all its bytes, and no sample can stand for those. Now only the answer to a write claims an encryption, since the bucket has confirmed it for each segment a moment before.
+The samples, the list of lost encryptions and the gateways' verdicts are deleted, and a read of an encrypted object no longer asks the bucket.
+
+| option | why not |
+| --- | --- |
+| Ask about the first segment at each read | 3 to 67 ms, as measured above, and still false if segments differ. |
+| Ask about every segment at each read | Hundreds of requests for a HEAD of 2 GB. |
+| Remember a confirmation for a minute | False for that minute after a restore, and the header would come and go. |
+
+Complete claims nothing, since its parts may be days old. A copy that asks for an encryption always writes the bytes, since its source's record proves nothing. A linked object under an immutable prefix claims nothing either,
+because its bucket's answer is remembered. `TestNoAnswerRepeatsAnEncryptionThatWasConfirmedEarlier` fails without the fix.

@@ -1,6 +1,6 @@
 # After a restore, an object claimed a KMS key that its segments no longer had
 
-**State:** fixed, but for [an outage of the bucket](move-keeps-a-claim-of-encryption.md). **Found by:** a tester.
+**State:** the fix below has been [replaced](move-keeps-a-claim-of-encryption.md#how-it-ended). Before that: fixed, but for [an outage of the bucket](move-keeps-a-claim-of-encryption.md). **Found by:** a tester.
 
 **How it showed.** The bucket's default key was changed after a backup. `aws s3 sync` put back the segments of a deleted object, under the new key. Once an older object had been read, HEAD named the old key for it.
 

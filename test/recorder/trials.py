@@ -733,9 +733,9 @@ def full(c):
 @trial("--time-scale", "60", "--min-instances", "16", "--pretend-encryption", "AES256", "--gateway-flag=--drain-delay=3s")
 def settings(c):
     wanted, tiny, big = c.fill(20), c.rng.randbytes(100), c.rng.randbytes(30 * MIB)
-    c.s3.put_object(Bucket="own", Key="tiny", Body=tiny, ServerSideEncryption="AES256"), c.s3.put_object(Bucket="own", Key="big", Body=big)
-    claims = [c.s3.head_object(Bucket="own", Key=k).get("ServerSideEncryption") for k in ("tiny", "big")], status(c.s3.put_object, Bucket="own", Key="k", ServerSideEncryption="aws:kms")
-    demand("P86 only a confirmed encryption is claimed", claims == (["AES256", None], 400), claims)
+    answers = [c.s3.put_object(Bucket="own", Key="tiny", Body=tiny, ServerSideEncryption="AES256"), c.s3.put_object(Bucket="own", Key="big", Body=big), c.s3.head_object(Bucket="own", Key="tiny")]
+    claims = [a.get("ServerSideEncryption") for a in answers], status(c.s3.put_object, Bucket="own", Key="k", ServerSideEncryption="aws:kms")
+    demand("P86 only a confirmed encryption is claimed", claims == (["AES256", None, None], 400), claims)
     demand("P117 an encrypted tiny object is not in the log", not any(tiny in c.backing.get_object(Bucket="mayfly", Key=o["Key"])["Body"].read() for o in listed(c.backing, "mayfly", Prefix="log/")))
     c.s3.put_object(Bucket="lnk", Key="k", Body=tiny, Metadata={"a": "b"}, ContentType="x/y")
     c.backing.put_object(Bucket="lnk", Key="direct", Body=tiny, Metadata={"a": "b"}, ContentType="x/y")

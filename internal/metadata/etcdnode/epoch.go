@@ -164,18 +164,12 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	if err := identity.NoteServers(ctx, cfg.Bucket, len(backing.Servers(cfg.Servers))); err != nil {
 		return err
 	}
-	// Every move of the store brings a new catalog. From that, even a gateway that starts in an outage of the bucket learns of it.
-	lost, err := backing.FindLostEncryptions(ctx, backing.WithRetry(cfg.Bucket))
-	if err != nil {
-		return err
-	}
 	record, err := identity.MarkOpened(ctx, cfg.Bucket, l.epoch)
 	if err != nil {
 		return err
 	}
 	store := cfg.Store
 	store.ID = record.Store
-	store.Lost = lost
 	return identity.Bind(ctx, etcd, store)
 }
 

@@ -38,8 +38,6 @@ type Store struct {
 	Bucket string `json:"bucket"`
 	// Endpoint is empty on AWS. Nodes may reach one bucket by different endpoints.
 	Endpoint string `json:"endpoint"`
-	// Lost is what the bucket's samples showed when the catalog opened. Only a catalog's own record has it.
-	Lost backing.LostEncryptions `json:"lost_encryptions,omitempty"`
 }
 
 // At returns the store that flags point to. Its id is not known yet.
