@@ -152,7 +152,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	server, err := s3api.New(s3api.Config{
 		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: o.stallLimit,
 		Users:  []s3api.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
-		Agents: agents, AllowWrite: func() error { return nil },
+		Agents: agents, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil },
 	})
 	must(s.t, err)
 	inner := s.serve(server.Serve)

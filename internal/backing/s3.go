@@ -17,6 +17,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"mayfly/internal/object"
 )
 
 // Config says how to reach a bucket.
@@ -40,6 +42,7 @@ type S3 struct {
 	client    *s3.Client
 	presigner *s3.PresignClient
 	versioned atomic.Bool // the latest write got a version id
+	sawKMS    atomic.Bool
 	lifecycle lifecycleEvidence
 }
 
@@ -101,13 +104,14 @@ func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum 
 	}
 	out, err := b.client.PutObject(ctx, in, unsigned)
 	if err != nil {
-		return classify("put", key, err)
+		return b.noteRefusal(classify("put", key, err))
 	}
 	b.lifecycle.puts.Add(1)
 	b.lifecycle.note(key, out.Expiration)
 	b.versioned.Store(out.VersionId != nil && *out.VersionId != "null")
 	applied := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
 	noteEncryption(ctx, applied)
+	b.noteKMS(applied)
 	if lacksEncryption(ctx, applied) {
 		return fmt.Errorf("put %s: %w", key, ErrNotEncrypted)
 	}
@@ -123,7 +127,7 @@ func (b *S3) Get(ctx context.Context, key string) ([]byte, error) {
 func (b *S3) get(ctx context.Context, in *s3.GetObjectInput) (data []byte, etag string, _ error) {
 	out, err := b.client.GetObject(ctx, in)
 	if err != nil {
-		return nil, "", classify("get", *in.Key, err)
+		return nil, "", b.noteRefusal(classify("get", *in.Key, err))
 	}
 	defer out.Body.Close()
 	b.lifecycle.note(*in.Key, out.Expiration)
@@ -142,9 +146,10 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 	span := fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key, Range: &span})
 	if err != nil {
-		return nil, classify("get", key, err)
+		return nil, b.noteRefusal(classify("get", key, err))
 	}
 	stored := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
+	b.noteKMS(stored)
 	if lacksEncryption(ctx, stored) {
 		out.Body.Close()
 		return nil, fmt.Errorf("get %s: %w", key, errStoredOtherwise)
@@ -252,6 +257,8 @@ func classify(verb, key string, err error) error {
 		err = ErrThrottled
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		err = ErrPastEnd
+	case refusesKey(err):
+		err = fmt.Errorf("%w: %d %s: %w", ErrRejected, status, code, object.ErrKeyRefused)
 	case slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusNotImplemented}, status):
 		err = fmt.Errorf("%w: %d %s", ErrRejected, status, code)
 	}

@@ -61,6 +61,7 @@ type gateway struct {
 	obstacle atomic.Pointer[string]
 	// catalogState is what the last look at the catalog found, apart from its members' silence.
 	catalogState atomic.Pointer[health.Catalog]
+	kms          *kmsUse
 	// admitted is closed once the gateway may join the cluster: see verifyStore.
 	admitted chan struct{}
 	// stranger is set once the bucket's address has led to another store.
@@ -162,6 +163,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.unguarded = watched.Also(bucket)
 	g.bucketTurns = backing.WithTurns(backing.WithHedging(watched))
 	g.bucket = backing.WithVetting(backing.WithRetry(g.bucketTurns), bucket)
+	g.kms = &kmsUse{bare: bucket, bucket: g.bucket}
 	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, strayServer: g.strayServer, othersCan: g.othersReachBucket, logger: g.logger}
 
 	g.etcd, err = links.Connect(g.network)
@@ -256,8 +258,8 @@ func (g *gateway) buildFront() error {
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
-		AllowWrite: g.lifecycle.AllowWrite,
-		Agents:     g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
+		AllowWrite: g.lifecycle.AllowWrite, KMS: g.kms,
+		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})
 	return err

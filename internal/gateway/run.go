@@ -66,6 +66,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
 	parts.Go(g.onceAdmitted(ctx, g.watchLinks))
 	parts.Go(g.onceAdmitted(ctx, g.keepDefending))
+	parts.Go(g.onceAdmitted(ctx, g.shareKMSUse))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })

@@ -1,6 +1,10 @@
 package object
 
-import "maps"
+import (
+	"errors"
+	"maps"
+	"strings"
+)
 
 // The headers in which S3 names an encryption. An object keeps them among its Headers.
 const (
@@ -12,6 +16,22 @@ const (
 type Encryption struct {
 	Algorithm string // AES256, aws:kms or aws:kms:dsse
 	KeyID     string // the KMS key, as the bucket names it
+}
+
+// UsesKMS reports whether the key is one that its owner can disable.
+func (e Encryption) UsesKMS() bool { return strings.HasPrefix(e.Algorithm, "aws:kms") }
+
+// ErrKeyRefused means that the bucket will not decrypt some bytes.
+var ErrKeyRefused = errors.New("the KMS key is disabled or deleted, or Mayfly may not use it")
+
+// RefusesKey reports whether an error of S3 means that. A failure or a rate limit of KMS does not.
+func RefusesKey(code, message string) bool {
+	switch code {
+	case "KMS.DisabledException", "KMS.KMSInvalidStateException", "KMS.InvalidStateException", "KMS.NotFoundException", "KMS.AccessDeniedException":
+		return true
+	}
+	// Such a message names the action, as in kms:Decrypt, or else the key.
+	return code == "AccessDenied" && (strings.Contains(message, "kms:") || strings.Contains(message, "master key"))
 }
 
 // Encryption returns what the writer asked for. The bucket confirmed it for every segment then, but may not have kept it.

@@ -31,7 +31,13 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	v, err := c.store.Complete(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"), asked.parts, c.writeCondition(), asked.digest)
+	finish := func(u object.Upload, parts []object.Part) (object.Digest, error) {
+		if err := c.checkPartsKMS(parts); err != nil {
+			return object.Digest{}, err
+		}
+		return asked.digest(u, parts)
+	}
+	v, err := c.store.Complete(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"), asked.parts, c.writeCondition(), finish)
 	if err != nil {
 		return err
 	}

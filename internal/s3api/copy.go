@@ -108,6 +108,10 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 		reading.Close()
 		return nil, err
 	}
+	if err := c.checkKMS(reading); err != nil {
+		reading.Close()
+		return nil, err
+	}
 	return reading, nil
 }
 
@@ -132,7 +136,7 @@ func (c *call) copyObject() error {
 	}
 	var v object.Version
 	if !mayRewrite && c.controls(from.bucket) && c.mayCopyTags(from) {
-		v, err = c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
+		v, err = c.copyUnseen(order)
 	} else {
 		v, err = c.copyAfterLooking(from, order, algorithm)
 	}
@@ -141,6 +145,20 @@ func (c *call) copyObject() error {
 	}
 	c.setEncryption(order.Attributes)
 	return c.replyXML("CopyObjectResult", copyResult{timestamp(v.Modified), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
+}
+
+// copyUnseen copies whichever version the source has at the commit. One that is newer than this look has just been stored.
+func (c *call) copyUnseen(order object.Copy) (object.Version, error) {
+	if c.config.KMS.InUse() {
+		source, err := c.store.Head(c.ctx, order.From, order.FromKey)
+		if err == nil {
+			err = c.checkOwnKMS(source, unknownAge)
+		}
+		if err != nil {
+			return object.Version{}, err
+		}
+	}
+	return c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
 }
 
 func (c *call) copyOrder(from source) (order object.Copy, err error) {

@@ -30,7 +30,7 @@ func (c *call) settleEncryption() (object.Encryption, error) {
 	switch {
 	case asked == object.Encryption{}:
 		return asked, nil
-	case asked.KeyID != "" && !strings.HasPrefix(asked.Algorithm, "aws:kms"):
+	case asked.KeyID != "" && !asked.UsesKMS():
 		return asked, errInvalidEncryption(asked, "Server Side Encryption with AWS KMS managed key requires HTTP header x-amz-server-side-encryption : aws:kms")
 	case asked.Algorithm != "AES256" && asked.Algorithm != "aws:kms" && asked.Algorithm != "aws:kms:dsse":
 		return asked, errInvalidEncryption(asked, "The encryption method specified is not supported")

@@ -41,6 +41,9 @@ func (c *call) getObject() error {
 	if done || err != nil {
 		return err
 	}
+	if err := c.checkKMS(reading); err != nil {
+		return err
+	}
 	planned, err := c.offerTicket(reading, part)
 	if err != nil {
 		return err

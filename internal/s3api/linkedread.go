@@ -187,6 +187,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)
 	v.Metadata, _ = metadataOf(found.Header)
+	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader)}) // for checkKMS
 	if !c.isCopy() {
 		c.returnHeaders(found.Header, c.linkedWords.reported)
 	}

@@ -39,6 +39,7 @@ import (
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/kmscheck"
 	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/session"
@@ -82,6 +83,7 @@ type Config struct {
 	// Without it such ACLs are refused, and those already stored are ignored.
 	AllowPublicACLs bool
 	TLS             *tls.Config // nil serves plain HTTP
+	KMS             KMS         // required
 	// DefaultEncryption asks the backing bucket what it applies. If it is nil, no encryption is on offer.
 	DefaultEncryption func(context.Context) (object.Encryption, error)
 	// StallLimit is how long a sender may make no progress; 30 s if zero. A reader may
@@ -136,25 +138,26 @@ func (s Served) IsRead() bool { return s.Operation == "GetObject" || s.Operation
 
 // Server is an S3 endpoint.
 type Server struct {
-	config     Config
-	store      *store.Store
-	keyring    atomic.Pointer[keyring]
-	usersFile  usersFile
-	usersError atomic.Pointer[error]
-	routes     []route
-	vocabulary vocabulary
-	buckets    *lru.Cache[string, object.Bucket] // each as it was last seen
-	documents  *semaphore.Weighted               // bytes of large XML bodies being held
-	replies    *semaphore.Weighted               // and of large answers
-	listings   *listingTurns
-	scans      sharedScans
-	dearBatch  sync.Mutex // only one at a time is served
-	hashing    payload.Headroom
-	hashPlaces payload.Headroom
-	md5s       md5lanes.Pool
-	downloads  atomic.Int64 // GETs under way
-	demand     demand
-	encryption atomic.Pointer[seenEncryption]
+	config            Config
+	store             *store.Store
+	keyring           atomic.Pointer[keyring]
+	usersFile         usersFile
+	usersError        atomic.Pointer[error]
+	routes            []route
+	vocabulary        vocabulary
+	buckets           *lru.Cache[string, object.Bucket] // each as it was last seen
+	documents         *semaphore.Weighted               // bytes of large XML bodies being held
+	replies           *semaphore.Weighted               // and of large answers
+	listings          *listingTurns
+	scans             sharedScans
+	dearBatch         sync.Mutex // only one at a time is served
+	hashing           payload.Headroom
+	hashPlaces        payload.Headroom
+	md5s              md5lanes.Pool
+	downloads         atomic.Int64 // GETs under way
+	demand            demand
+	encryption        atomic.Pointer[seenEncryption]
+	ownKMS, linkedKMS *kmscheck.Checker
 
 	linkedWords linkedWords
 	passing     *semaphore.Weighted // requests being passed on to linked buckets
@@ -168,8 +171,8 @@ func New(config Config) (*Server, error) {
 	if len(config.Users) == 0 {
 		return nil, errNoUsers
 	}
-	if config.AllowWrite == nil {
-		return nil, errors.New("s3api: Config.AllowWrite is required")
+	if config.AllowWrite == nil || config.KMS == nil {
+		return nil, errors.New("s3api: Config.AllowWrite and Config.KMS are required")
 	}
 	keys, err := newKeyring(config.Users)
 	if err != nil {
@@ -183,6 +186,8 @@ func New(config Config) (*Server, error) {
 	buckets, _ := lru.New[string, object.Bucket](maxCachedBuckets) // fails only for a size of 0
 	s := &Server{
 		buckets:    buckets,
+		ownKMS:     kmscheck.New(),
+		linkedKMS:  kmscheck.New(),
 		config:     config,
 		store:      config.Store,
 		routes:     routes(),

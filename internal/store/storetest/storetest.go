@@ -198,3 +198,12 @@ func (Tier) Forget([]stripe.Blob) {}
 type stream struct{ *bytes.Reader }
 
 func (stream) Close() error { return nil }
+
+// NoKMS is s3api.KMS for a bucket that has never used a key.
+type NoKMS struct{}
+
+// InUse is always false.
+func (NoKMS) InUse() bool { return false }
+
+// TryRead always succeeds.
+func (NoKMS) TryRead(context.Context, ...string) error { return nil }

@@ -1,0 +1,129 @@
+// Package kmscheck stops memory from serving bytes whose KMS key has been disabled.
+//
+// Memory holds plain bytes, and only the bucket can tell whether their key still works. So a read goes ahead
+// only if, within the last Bound, the bucket has stored those bytes or has let this gateway read one of them.
+// Otherwise it asks first. Bytes that are read often are asked about early, in the background.
+//
+// Only the bucket's refusal of the key refuses a read. If the bucket fails or is silent, its last
+// answer stands, since reads from memory must outlast an outage.
+//
+// See journal/bugs/memory-outlasts-a-disabled-key.md.
+package kmscheck
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// These are round numbers that were not measured.
+const (
+	// Bound is for how long the bucket's consent lasts.
+	Bound = 2 * time.Minute
+	// A read waits for an answer for patience. If none comes, no read asks or waits for outageTime.
+	patience   = 2 * time.Second
+	outageTime = 10 * time.Second
+	// askEvery limits the questions about one content, while the bucket refuses or fails.
+	askEvery = 2 * time.Second
+	// maxContents take about 10 MB. One that is forgotten is asked about again.
+	maxContents = 50_000
+)
+
+// Checker remembers the answers of one bucket.
+type Checker struct {
+	mu          sync.Mutex
+	contents    *simplelru.LRU[stripe.ContentID, *answers]
+	silentUntil time.Time
+}
+
+// answers is what the bucket has said of one content.
+type answers struct {
+	allowed time.Time     // when the last question that succeeded was sent
+	refused bool          // since then
+	ended   time.Time     // the last question, whatever its outcome
+	pending chan struct{} // nil unless a question is under way, and closed when it ends
+}
+
+// New returns a Checker that has heard nothing yet.
+func New() *Checker {
+	contents, _ := simplelru.NewLRU[stripe.ContentID, *answers](maxContents, nil) // fails only for a size of 0
+	return &Checker{contents: contents}
+}
+
+// Check fails with object.ErrKeyRefused if content may not be served. age is how long ago the bucket
+// stored it, or Bound if that is unknown. ask reads some of it from the bucket, and may outlast the call.
+func (c *Checker) Check(ctx context.Context, content stripe.ContentID, age time.Duration, ask func(context.Context) error) error {
+	known, awaited := c.begin(content, age, ask)
+	silent := false
+	if awaited != nil {
+		select {
+		case <-awaited:
+		case <-time.After(patience):
+			silent = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if silent {
+		c.silentUntil = time.Now().Add(outageTime)
+	}
+	if known.refused {
+		return object.ErrKeyRefused
+	}
+	return nil
+}
+
+// begin sends a question if one is due. awaited is nil unless the read must wait for it.
+func (c *Checker) begin(content stripe.ContentID, age time.Duration, ask func(context.Context) error) (known *answers, awaited <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	known, found := c.contents.Get(content)
+	if !found {
+		known = &answers{}
+	}
+	age = min(age, time.Since(known.allowed))
+	if known.refused {
+		age = Bound
+	}
+	if age < Bound/2 || time.Now().Before(c.silentUntil) {
+		return known, nil
+	}
+	if known.pending == nil && time.Since(known.ended) >= askEvery {
+		known.pending = make(chan struct{})
+		c.contents.Add(content, known)
+		go c.hear(known, ask)
+	}
+	if age < Bound {
+		return known, nil
+	}
+	return known, known.pending
+}
+
+func (c *Checker) hear(known *answers, ask func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), outageTime)
+	defer cancel()
+	sent := time.Now()
+	err := ask(ctx)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	refused := errors.Is(err, object.ErrKeyRefused)
+	if err == nil {
+		known.allowed = sent
+	}
+	if err == nil || refused {
+		known.refused = refused
+		c.silentUntil = time.Time{}
+	}
+	known.ended = time.Now()
+	close(known.pending)
+	known.pending = nil
+}
