@@ -74,7 +74,8 @@ func printTraffic(w io.Writer, t status.Traffic) {
 func printFleet(w io.Writer, f status.Fleet) {
 	fmt.Fprintf(w, "Instances\t%d of %d, %d starting, %d lost so far\n", len(f.Instances), f.Slots, f.Starting, f.Lost)
 	fmt.Fprintf(w, "Memory\t%v of objects; with parity %v of %v, %v pinned\n", size(f.ObjectBytes), size(f.ChunkBytes), size(f.Capacity), size(f.PinnedBytes))
-	fmt.Fprintf(w, "Recovery\t%d of %d stripes below full redundancy, %d rebuilds queued\n", f.Degraded, f.Stripes, f.RecoveryBacklog)
+	// Neither count is part of the other: a degraded stripe may have too few chunks left to be read.
+	fmt.Fprintf(w, "Recovery\t%d stripes can be read from memory, %d are below full redundancy, %d rebuilds queued\n", f.Stripes, f.Degraded, f.RecoveryBacklog)
 }
 
 func size[N int64 | float64](n N) bytesize.Size { return bytesize.Size(n) }

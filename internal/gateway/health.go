@@ -116,6 +116,7 @@ func (g *gateway) observations() health.Observations {
 	o := health.Observations{
 		BucketVersioned: backing.Versioned(g.way.Bare),
 		GarbageTrouble:  g.collector.Trouble(time.Now()),
+		GarbageAwaits:   g.collector.Awaited(),
 		LinkedTrouble:   g.linked.Trouble(),
 		Catalog:         *g.catalogState.Load(),
 		Functions: health.Functions{

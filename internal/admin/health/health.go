@@ -51,6 +51,8 @@ type Observations struct {
 	SweepHeld       int64 // segments
 	// GarbageTrouble is why the collector keeps failing, or empty.
 	GarbageTrouble string
+	// GarbageAwaits names the silent gateways that may still be reading garbage.
+	GarbageAwaits []string
 }
 
 // Catalog is the catalog as one gateway sees it.
@@ -139,6 +141,8 @@ func Judge(o Observations) []Problem {
 	l.addIf(len(o.Catalog.WithoutBucket) > 0 && !noBucket, MemberWithoutBucket, "Catalog member %s cannot use the bucket", strings.Join(o.Catalog.WithoutBucket, " and "))
 	l.addIf(o.Catalog.Fullness >= nearlyFull && !full, CatalogNearlyFull, "The catalog is %.0f %% full", 100*o.Catalog.Fullness)
 	l.addIf(o.GarbageTrouble != "" && !noBucket && !noCatalog, GarbageStays, "Deleted bytes stay in the bucket and are billed, because the collector keeps failing: %s", o.GarbageTrouble)
+	l.addIf(len(o.GarbageAwaits) > 0, GarbageAwaitsGateway, "Deleted bytes stay in the bucket and are billed, because a silent gateway may still be reading them: %s",
+		strings.Join(o.GarbageAwaits, ", "))
 	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
 	l.addIf(o.UsersError != "", UsersFileBroken, "The users file cannot be used, so it grants nothing new: %s", o.UsersError)
 

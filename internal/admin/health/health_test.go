@@ -40,6 +40,7 @@ func TestObservationsBecomeProblems(t *testing.T) {
 		"versioning":        {Observations{BucketVersioned: true}, []Kind{BucketVersioned}},
 		"lost objects":      {Observations{HistoryAtRisk: true, SweepHeld: 9}, []Kind{HistoryAtRisk, SweepStopped}},
 		"the users file":    {Observations{UsersError: "no such file"}, []Kind{UsersFileBroken}},
+		"a silent gateway":  {Observations{GarbageAwaits: []string{"g"}}, []Kind{GarbageAwaitsGateway}},
 		"recovery":          {Observations{DegradedStripes: 1}, []Kind{Recovering}},
 		"missing functions": {Observations{Functions: Functions{Missing: lasting}}, []Kind{FunctionsMissing}},
 		"refused calls":     {Observations{Functions: Functions{Refused: lasting}}, []Kind{FunctionsUnreachable}},

@@ -44,6 +44,7 @@ const (
 	HistoryAtRisk        Kind = "history-at-risk"
 	SweepStopped         Kind = "sweep-stopped"
 	GarbageStays         Kind = "garbage-stays"
+	GarbageAwaitsGateway Kind = "garbage-awaits-gateway"
 	RequestsFailing      Kind = "requests-failing"
 	Recovering           Kind = "recovering"
 )
@@ -53,7 +54,7 @@ func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked,
-		GatewayNotReady, UsersFileBroken, HistoryAtRisk, SweepStopped, GarbageStays, RequestsFailing, Recovering,
+		GatewayNotReady, UsersFileBroken, HistoryAtRisk, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
 	}
 }
 
@@ -121,6 +122,8 @@ func (k Kind) advice() (Severity, string) {
 		return Critical, "Find out why with `mayfly fsck`. Raise --sweep-limit only if it is all garbage."
 	case GarbageStays:
 		return Warning, "Mend any other problem first. Check that the gateways have the right s3:DeleteObject, and reach each other."
+	case GarbageAwaitsGateway:
+		return Warning, "Bring that gateway back. If its machine is gone for good, delete the named object from the bucket, or wait six hours."
 	case RequestsFailing:
 		return Critical, "Mend any other problem first. If there is none, the gateway's log has each failure, and SlowDown means that it or the bucket is overloaded."
 	case Recovering:

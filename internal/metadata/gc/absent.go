@@ -9,7 +9,9 @@ package gc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -32,7 +34,7 @@ func (c *Collector) askAbsent(ctx context.Context, count *headcount) (silent []s
 	}
 	absent := slices.DeleteFunc(registered, func(r registration) bool { return count.answered[r.boot] })
 	replies, failures := c.askAll(ctx, absent)
-	var dead []string
+	var dead, awaited []string
 	for i, r := range absent {
 		now := c.cfg.Clock.Earlier()
 		refuses := errors.Is(failures[i], syscall.ECONNREFUSED) && !r.showsLife(now)
@@ -43,12 +45,29 @@ func (c *Collector) askAbsent(ctx context.Context, count *headcount) (silent []s
 			dead = append(dead, r.key)
 		default:
 			silent = append(silent, r.boot)
+			awaited = append(awaited, c.nameOf(ctx, r))
 		}
 	}
+	slices.Sort(awaited)
+	c.awaited.Store(new(slices.Compact(awaited))) // one that is cut off has two entries
 	if len(dead) > 0 {
 		err = c.cfg.Register.Delete(ctx, dead...)
 	}
 	return silent, err
+}
+
+// nameOf is for the operator, who may have to delete the entry.
+func (c *Collector) nameOf(ctx context.Context, r registration) string {
+	name, _ := c.cfg.Register.Get(ctx, r.key) // without it, the key still has its address
+	return fmt.Sprintf("%s (%s)", name, strings.TrimSuffix(r.key, cutOffSuffix))
+}
+
+// Awaited names the silent gateways for whose sake garbage stays in the bucket.
+func (c *Collector) Awaited() []string {
+	if names := c.awaited.Load(); names != nil {
+		return *names
+	}
+	return nil
 }
 
 func (c *Collector) askAll(ctx context.Context, gateways []registration) ([]*inUseReply, []error) {

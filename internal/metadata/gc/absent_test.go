@@ -18,7 +18,7 @@ import (
 
 func (r *rig) register(boot, peer string) {
 	r.collector.cfg.Register = r.Backing
-	r.must(r.Backing.Put(r.t.Context(), registerPrefix+boot+"-"+url.QueryEscape(peer)))
+	r.must(r.Backing.Put(r.t.Context(), registerPrefix+boot+"-"+url.QueryEscape(peer), []byte(strings.ToLower(boot))))
 }
 
 func TestAReadIsSparedWhileItsGatewayIsSilentThoughTheCollectorNeverKnewIt(t *testing.T) {
@@ -37,6 +37,9 @@ func TestAReadIsSparedWhileItsGatewayIsSilentThoughTheCollectorNeverKnewIt(t *te
 	r.delete("old")
 	r.collect()
 	r.expectSegments(1)
+	if awaited := r.collector.Awaited(); len(awaited) != 1 || !strings.HasPrefix(awaited[0], "paused (gateways/PAUSED-") {
+		t.Errorf("the operator is told of %q", awaited)
+	}
 
 	r.put("new", nil)
 	r.delete("new")
@@ -49,6 +52,9 @@ func TestAReadIsSparedWhileItsGatewayIsSilentThoughTheCollectorNeverKnewIt(t *te
 	awake.Store(true)
 	r.collect()
 	r.expectSegments(0)
+	if awaited := r.collector.Awaited(); len(awaited) != 0 {
+		t.Errorf("the operator is still told of %q", awaited)
+	}
 }
 
 func TestTheRegisterForgetsTheDead(t *testing.T) {

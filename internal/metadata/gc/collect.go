@@ -52,6 +52,9 @@ func (c *Collector) collectAndNote(ctx context.Context) error {
 func (c *Collector) collect(ctx context.Context) error {
 	for after := uint64(0); c.cfg.CommitLog.Leads(); {
 		releases, err := c.cfg.Catalog.Released(ctx, after, releasePage)
+		if err == nil && len(releases) == 0 && after == 0 {
+			c.awaited.Store(nil)
+		}
 		if err != nil || len(releases) == 0 {
 			return err
 		}

@@ -108,6 +108,7 @@ type Collector struct {
 	horizon     horizon
 	reserve     reserve
 	failure     atomic.Pointer[failure] // nil if the last collection succeeded
+	awaited     atomic.Pointer[[]string]
 	leaseRecord leaseRecord
 	// abandoned has been taken from cfg.Abandoned, and is not known to be in the log yet.
 	abandoned []catalog.Attempt
@@ -170,6 +171,7 @@ func (c *Collector) repeat(ctx context.Context, p pass) {
 		if !p.everywhere && !c.cfg.CommitLog.Leads() {
 			c.held.Store(0) // the alert is the leader's to raise
 			c.failure.Store(nil)
+			c.awaited.Store(nil)
 			continue
 		}
 		began := time.Now()

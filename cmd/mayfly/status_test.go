@@ -1,0 +1,16 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"mayfly/internal/admin/status"
+)
+
+func TestStatusDoesNotGiveLostStripesAsAShareOfTheReadableOnes(t *testing.T) {
+	var out strings.Builder
+	printFleet(&out, status.Fleet{Degraded: 1333})
+	if want := "0 stripes can be read from memory, 1333 are below full redundancy"; !strings.Contains(out.String(), want) {
+		t.Errorf("it says:\n%s", out.String())
+	}
+}
