@@ -57,8 +57,8 @@ func (v *Version) modifiedSince(since time.Time) bool {
 	return v.Modified.Unix() > since.Unix()
 }
 
-// ErrDateInDoubt means that the store cannot know whether a key has changed since a time. Nothing was done.
-var ErrDateInDoubt = errors.New("the key may have held an earlier version at that time")
+// ErrDateUncertain means that the store cannot know whether a key has changed since a time. Nothing was done.
+var ErrDateUncertain = errors.New("the key may have held an earlier version at that time")
 
 // fastestClient is the furthest that a client's clock can be ahead while its signatures are accepted.
 const fastestClient = 15 * time.Minute
@@ -72,23 +72,23 @@ const fastestClient = 15 * time.Minute
 //	12:00:07  a client downloads the old one, and notes the time
 //	12:00:09  the commit takes effect
 //
-// By the dates alone, the key is not modified since 12:00:07. Judge returns ErrDateInDoubt instead,
-// unless the rest of the condition fails anyway. There is no doubt about a version's own date or an
+// By the dates alone, the key is not modified since 12:00:07. Judge returns ErrDateUncertain instead,
+// unless the rest of the condition fails anyway. Nothing is uncertain about a version's own date or an
 // earlier one, about a version that is First, or about a time that no client's clock has reached.
 //
 // See journal/last-modified.md.
 func (c Condition) Judge(v *Version, now time.Time) error {
-	inDoubt := func(since time.Time) bool {
+	uncertain := func(since time.Time) bool {
 		return v != nil && !v.First && since.Unix() > v.Modified.Unix() && since.Sub(now) <= fastestClient
 	}
-	var doubt error
-	if len(c.Match) == 0 && inDoubt(c.UnmodifiedSince) {
+	var unknown error
+	if len(c.Match) == 0 && uncertain(c.UnmodifiedSince) {
 		c.UnmodifiedSince = time.Time{}
-		doubt = ErrDateInDoubt
+		unknown = ErrDateUncertain
 	}
-	if len(c.NoneMatch) == 0 && inDoubt(c.ModifiedSince) {
+	if len(c.NoneMatch) == 0 && uncertain(c.ModifiedSince) {
 		c.ModifiedSince = time.Time{}
-		doubt = ErrDateInDoubt
+		unknown = ErrDateUncertain
 	}
-	return cmp.Or(c.Check(v), doubt)
+	return cmp.Or(c.Check(v), unknown)
 }

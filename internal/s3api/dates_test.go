@@ -16,8 +16,8 @@ func TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing(t *testing.T) 
 
 	const failed, refused = "412 PreconditionFailed", "501 NotImplemented"
 	type answers struct{ modified, unmodified, copyIfModified string }
-	before, asOnS3, inDoubt := answers{"200", failed, "200"}, answers{"304", "200", failed}, answers{"200", refused, refused}
-	for key, later := range map[string]answers{"first": asOnS3, "replaced": inDoubt, "again": inDoubt} {
+	before, asOnS3, uncertain := answers{"200", failed, "200"}, answers{"304", "200", failed}, answers{"200", refused, refused}
+	for key, later := range map[string]answers{"first": asOnS3, "replaced": uncertain, "again": uncertain} {
 		own, _ := http.ParseTime(c.do("HEAD /bkt/"+key, "").header.Get("Last-Modified"))
 		for after, want := range map[time.Duration]answers{-time.Second: before, 0: asOnS3, time.Second: later, time.Hour: asOnS3} {
 			date := own.Add(after).Format(http.TimeFormat)

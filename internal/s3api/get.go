@@ -202,7 +202,7 @@ func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	now := c.config.Clock.Later()
 	err = object.Condition{Match: asked.Match, UnmodifiedSince: asked.UnmodifiedSince}.Judge(&v, now)
 	switch {
-	case errors.Is(err, object.ErrDateInDoubt):
+	case errors.Is(err, object.ErrDateUncertain):
 		return false, err
 	case err != nil && asked.Match != nil:
 		return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
@@ -214,7 +214,7 @@ func (c *call) judgeRead(v object.Version) (done bool, err error) {
 		asked = forLinked(asked, v)
 	}
 	changed := object.Condition{NoneMatch: asked.NoneMatch, ModifiedSince: asked.ModifiedSince}.Judge(&v, now)
-	if !errors.Is(changed, object.ErrPreconditionFailed) { // in doubt, the client gets the object
+	if !errors.Is(changed, object.ErrPreconditionFailed) { // if the date is uncertain, the client gets the object
 		return false, nil
 	}
 	c.set("ETag", quoted(v.ETag))

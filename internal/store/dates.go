@@ -8,7 +8,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// commitCopy commits a copy. The log cannot tell a date that is in doubt, so a condition by date is judged
+// commitCopy commits a copy. The log cannot tell a date that is uncertain, so a condition by date is judged
 // here, and the log is told to copy the very version that passed. If that has changed, the next one is judged.
 func (s *Store) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result, error) {
 	asked := op.Source.FromIf

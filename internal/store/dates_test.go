@@ -90,7 +90,7 @@ func demandJudged(t *testing.T, s *scene, key string, outcomes map[time.Time]err
 	t.Helper()
 	rebuilt := catalog.New(memkv.New())
 	must(t, commitlog.Recover(t.Context(), rebuilt, s.Backing, 2))
-	opposite := map[error]error{nil: object.ErrPreconditionFailed, object.ErrPreconditionFailed: nil, object.ErrDateInDoubt: object.ErrDateInDoubt}
+	opposite := map[error]error{nil: object.ErrPreconditionFailed, object.ErrPreconditionFailed: nil, object.ErrDateUncertain: object.ErrDateUncertain}
 	for _, c := range []*catalog.Catalog{s.Catalog, rebuilt} {
 		found, err := c.Lookup(t.Context(), s.full, key)
 		must(t, err)
@@ -131,7 +131,7 @@ func TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile(t *te
 					t.Fatalf("%s, paused for %v: the write got %v, and the key is dated %v", name, pause, err, own)
 				}
 				demandJudged(t, s, "k", map[time.Time]error{
-					before: object.ErrPreconditionFailed, own: nil, downloaded: object.ErrDateInDoubt, time.Now().Add(time.Hour): nil,
+					before: object.ErrPreconditionFailed, own: nil, downloaded: object.ErrDateUncertain, time.Now().Add(time.Hour): nil,
 				})
 			})
 		}
@@ -163,7 +163,7 @@ func TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething(t *testing.T) {
 			must(t, again(t.Context(), s))
 			own := dateOf(t, s)
 			time.Sleep(time.Minute)
-			demandJudged(t, s, "k", map[time.Time]error{own: nil, own.Add(time.Second): object.ErrDateInDoubt})
+			demandJudged(t, s, "k", map[time.Time]error{own: nil, own.Add(time.Second): object.ErrDateUncertain})
 		})
 	}
 }
@@ -181,7 +181,7 @@ func TestACopyTakesNoLateWriteForTheVersionThatWasDownloaded(t *testing.T) {
 			time.Sleep(sent)
 			for _, asked := range []object.Condition{{UnmodifiedSince: downloaded}, {ModifiedSince: downloaded}} {
 				_, err := s.Copy(t.Context(), s.full, "target", object.Condition{}, object.Copy{From: s.full, FromKey: "k", FromIf: asked})
-				if err != object.ErrDateInDoubt {
+				if err != object.ErrDateUncertain {
 					t.Errorf("a copy that was sent after %v got %v", sent, err)
 				}
 			}
