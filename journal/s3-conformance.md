@@ -25,7 +25,7 @@ or a difference that docs/guide/s3-compatibility.md lists. Some are small misses
 1. **Amazon everywhere.** Simplest to explain, but fails tests in the most used suite over the spelling of a refusal.
 2. **ceph/s3-tests everywhere.** Would change answers that programs act on.
 3. **Chosen:** follow ceph/s3-tests where the request is refused either way, or where being lenient loses nothing, and
-   list each case in the docs. It has a price: 6 of versitygw's tests, which follow Amazon on those refusals, now fail.
+   list each case. It has a price: 6 of versitygw's tests, which follow Amazon on those refusals, now fail.
 
 Left as they are, though ceph/s3-tests wants otherwise:
 
@@ -35,6 +35,19 @@ Left as they are, though ceph/s3-tests wants otherwise:
 - An unsigned ListBuckets is refused, and not answered with an empty list.
 - Metadata in UTF-8 comes back in UTF-8, not in Latin-1.
 - `Expect` with anything but `100-continue` gets 417. net/http answers that before any handler runs.
+
+## Refusals that are spelt differently
+
+| request | Mayfly | Amazon |
+| --- | --- | --- |
+| too many tags | 400 `InvalidTag` | 400 `BadRequest` |
+| a copy range past the end | 400 `InvalidRange` | 400 `InvalidArgument` |
+| a `partNumber` past the last part | 400 `InvalidPart` | 416 `InvalidPartNumber` |
+| a malformed `x-amz-checksum-*` | 400 `BadDigest` | 400 `InvalidRequest` |
+| `X-Amz-Expires` negative, or over a week | 403 `AccessDenied` | 400 `AuthorizationQueryParametersError` |
+
+Smaller differences: a copy keeps its source's `x-amz-website-redirect-location` unless it replaces the metadata. A missing key's 404 says `x-amz-delete-marker: false`, and a PUT says `x-amz-object-size`.
+With `encoding-type=url`, the first version of ListObjects escapes only `%` and `+` in the prefix that it echoes. What is not valid HTTP gets a plain 400, 417 or 431, without S3's XML.
 
 ## What it found
 

@@ -75,3 +75,12 @@ except for a link to the dashboard itself. The lab's servers have no pages, so t
 
 An agent that signs for local callers refused any `Referer`, and Hadoop's S3A sends one with every request. Dropping the check would have left an old browser with a changed `User-Agent` free
 to read through the agent, and trusting a `User-Agent` of Hadoop's would rest on a header that Firefox lets a page set. So only S3A's own `https://audit.example.org/` passes: a page can name only its own site.
+
+## Current clients in the tests
+
+`TestCurrentClients` runs six clients from conda-forge in five ways each: on an own and a linked bucket, directly and through agents, and on the lab's object server. They need two environments, since the CLI
+and pyarrow are built against different Common Runtimes, and s3fs holds boto3 at 1.43.65. The CLI is told its way of transferring and its speed, because it may otherwise ask EC2's metadata service; in a network
+namespace under `strace`, the runs on an own bucket and on the object server connected only to loopback. The first run found nothing more in Mayfly, and two faults of the object server: it capitalised the names of metadata, and did not read a plus in a
+copy's source as a space. The test takes 70 s on three cores.
+
+Left open: a copy from a linked bucket does not carry the source's annotations, even if it asks with `COPY`. Finding out whether there are any would add a request to every copy.
