@@ -109,3 +109,5 @@ The first two were mended later, by [keeping doubtful bytes](bugs/salvage-of-a-l
 - The report errs towards saying too much. It lists every copy of an older key, and every refusal, although most were the same the first time.
 - Salvage keeps notes in memory on each command since the checkpoint, and makes one listing for each blob that was given up. Neither was measured on a large store.
 - The dropped queue is left to the sweep. If it was long, the sweep's brake may stop it and ask for the operator.
+
+A second reader found that a policy which denies `secret/*` let its holder read `.salvaged/secret/k/1`. A candidate is now judged under its key's name as well (`TestAPolicyThatDeniesAKeyDeniesItsSalvagedCandidates`).

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"reflect"
+	"regexp"
 	"time"
 )
 
@@ -35,6 +36,21 @@ func CandidatesOf(key string) string {
 		key = fmt.Sprintf("%x", sha256.Sum256([]byte(key)))
 	}
 	return candidatesPrefix + key + "/"
+}
+
+// candidateName matches a key under CandidatesOf, and hashedKey what stands there for a long key.
+var (
+	candidateName = regexp.MustCompile(`(?s)^` + regexp.QuoteMeta(candidatesPrefix) + `(.+)/[0-9]+$`)
+	hashedKey     = regexp.MustCompile(`^[0-9a-f]{64}$`)
+)
+
+// CandidateFor reports whether a key is named like a candidate, and for which key. That is "" if the name has only its hash.
+func CandidateFor(key string) (original string, isCandidate bool) {
+	match := candidateName.FindStringSubmatch(key)
+	if match == nil || hashedKey.MatchString(match[1]) {
+		return "", match != nil
+	}
+	return match[1], true
 }
 
 // asksOfContent is false of an expiry's condition, which names only the record that it has judged.

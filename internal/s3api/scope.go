@@ -31,6 +31,10 @@ func (c *call) mayUse(bucket, key string, versioned bool, actions ...string) boo
 	if c.mayBeRewritten(bucket, key) {
 		return false
 	}
+	// A salvage keeps a key's bytes under another name, where a policy that denies the key would not reach.
+	if original, ok := object.CandidateFor(key); ok && (original == "" || !c.mayUse(bucket, original, versioned, actions...)) {
+		return false
+	}
 	for _, action := range actions {
 		plain := policy.Request{Action: action, Path: bucket + "/" + key}
 		ofVersion := policy.Request{Action: strings.Replace(action, "Object", "ObjectVersion", 1), Path: plain.Path}
