@@ -323,6 +323,69 @@ def doubled(c):
     demand("P92 fsck passes", (said := s.tool("fsck"))[0] == 0, said)
 
 
+@trial(*QUIET)
+def doubts(c):
+    """Clients write, move and delete while garbage is collected. An entry is lost and salvaged, twice: under running gateways, and without."""
+    s, held = Store(c, 2, "--time-scale", "60"), {f"key-{n}-{i}.": 404 for n in range(6) for i in range(40)}
+    put_if = lambda s3, key, condition: exchange(f"{s3.meta.endpoint_url}/own/{key}", "PUT", b"refused", condition, c.key)[0]
+
+    def work(n, rng):
+        s3, (key, other), body = rng.choice(s.gateways).s3, rng.sample([k for k in held if k.startswith(f"key-{n}-")], 2), rng.randbytes(rng.choice([9, 9000]))
+        kind = rng.choice(["put", "put", "parts", "delete", "move", "refused"])
+        if kind == "refused":
+            held[key] == 404 or put_if(s3, key, {"If-None-Match": "*"})
+        elif kind == "delete" or kind == "move" and held[key] != 404:
+            if kind == "move":
+                s3.copy_object(Bucket="own", Key=other, CopySource="own/" + key)
+                held[other] = held[key]
+            s3.delete_object(Bucket="own", Key=key)
+            held[key] = 404
+        elif kind == "parts":
+            at, parts = begin_upload(s3, key, body)
+            s3.complete_multipart_upload(**at, MultipartUpload={"Parts": parts})
+            held[key] = md5(body)
+        else:
+            s3.put_object(Bucket="own", Key=key, Body=body)
+            held[key] = md5(body)
+    for gateways_stop in False, True:
+        with c.load(work, 6):
+            time.sleep(20)
+        s.differing(held, 0), s.differing(held, 1), s.stop(s.members + s.gateways * gateways_stop)
+        entries = [(k, re.findall(r"key-\d+-\d+\.", s.server.get(k).decode("latin1"))) for k in s.server.keys("log/")[-150:]]
+        lost, hurt = c.rng.choice([e for e in entries[:-30] if e[1]])
+        s.server.lose([lost, lost.replace("log/", "log-copies/")])
+        hurt = set(hurt)
+        for _, named in entries[entries.index((lost, next(n for k, n in entries if k == lost))):]:  # a copy spreads the loss
+            hurt |= set(named) if any(a != b and a.split("-")[1] == b.split("-")[1] and a in hurt for a in named for b in named) else set()
+        s.members = [Node(c, *m.args[1:]) for m in s.members]
+        within(60, lambda: any("whole history" in open(m.log).read() for m in s.members)), time.sleep(1)
+        code, said = s.tool("salvage", "--accept-loss")
+        print(lost, len(hurt), said[:600], flush=True), s.start()
+        demand("P93 service returns after the salvage", code == 0 and s.serves(), s.problems())
+        time.sleep(15)  # for the collector
+        s3, got = s.gateways[0].s3, dict(zip(held, each(lambda k: read(s.gateways[0].s3, "own", k), held)))
+        candidates = {k: {read(s3, "own", o["Key"]): o["Key"] for o in listed(s3, "own", Prefix=f".salvaged/{k}/")} for k in held if got[k] == 403}
+        demand("P3 both gateways agree", not s.differing(got, 1), s.differing(got, 1))
+        wrong = [(k, got[k], held[k]) for k in set(held) - hurt if got[k] != held[k] and (got[k] != 403 or held[k] not in (404, *candidates[k]))]
+        demand("P133 a key is right, or in doubt with the right candidate", candidates and not wrong, wrong or (len(candidates), len(hurt)))
+        demand("P133 every candidate can be read", all(isinstance(digest, str) for found in candidates.values() for digest in found), candidates)
+        key = next(iter(candidates))
+        at, upload = dict(Bucket="own", Key=key), begin_upload(s3, "target")[0]
+        asked = [status(call, **at, **more) for call, more in [(s3.head_object, {}), (s3.get_object, dict(Range="bytes=0-0")), (s3.get_object, dict(IfNoneMatch='"in-doubt"')), (s3.get_object_tagging, {}),
+                 (s3.get_object_attributes, dict(ObjectAttributes=["ETag"])), (s3.put_object_tagging, dict(Tagging={"TagSet": []}))]]
+        asked += [put_if(s3, key, {"If-None-Match": "*"}), put_if(s3, key, {"If-Match": '"in-doubt"'}), status(s3.copy_object, Bucket="own", Key="target", CopySource=at), status(s3.upload_part_copy, **upload, PartNumber=1, CopySource=at)]
+        demand("P133 nothing rests on a key in doubt", set(asked) == {403}, asked)
+        for k in set(held) & hurt | set(candidates):
+            if held[k] in candidates.get(k, {}):
+                s3.copy_object(Bucket="own", Key=k, CopySource="own/" + candidates[k][held[k]])
+            else:
+                s3.delete_object(Bucket="own", Key=k)
+                held[k] = 404
+        each(lambda o: s3.delete_object(Bucket="own", Key=o["Key"]), listed(s3, "own", Prefix=".salvaged/")), time.sleep(15)
+        demand("P133 the picks outlive their candidates, the collector and a rebuild", s.rebuild() and not s.differing(held), s.differing(held))
+        demand("P92 fsck passes", (said := s.tool("fsck"))[0] == 0, said)
+
+
 @trial("--max-instances", "0")
 def late(c):
     """Honest clients share a key and an access key. One has a clock that is behind."""
