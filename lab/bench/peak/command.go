@@ -45,6 +45,7 @@ type Setup struct {
 	// has none. Turn it on to size real gateways. journal/encryption-cost.md has the cost; there is no gain to measure.
 	TLS         bool     `name:"tls" help:"Encrypt every link, but those to the stand-ins for S3 and Lambda, which cannot."`
 	Storm       float64  `default:"8" placeholder:"PERCENT" help:"Percentage of the instances to kill, evenly over the duration."`
+	Zones       int      `default:"1" help:"Deal gateways, members, machines and functions over so many zones. Bytes that cross are on the bill."`
 	Fault       string   `default:"none" enum:"none,gateway-death,slow-gateway,slow-leader,slow-invocations" help:"gateway-death: one dies for good, half way through the duration. slow-gateway, slow-leader: it runs for a tenth of the time. slow-invocations: each takes 800 ms more. The slow faults begin with the load, and make the warm-up 10 s at least."`
 	Overload    float64  `placeholder:"TIMES" help:"Set --share so that the traffic needs so many times the gateways' links. SlowDown is then counted, and is no failure. Try it with --gateways 2."`
 	UpFlag      []string `sep:"none" placeholder:"FLAG" help:"A further flag for mayfly up, such as --witnessed. Repeatable."`

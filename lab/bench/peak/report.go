@@ -145,6 +145,9 @@ func (r result) describe() string {
 	if s.Fault != noFault {
 		words = append(words, s.Fault)
 	}
+	if s.Zones > 1 {
+		words = append(words, fmt.Sprint(s.Zones, " zones"))
+	}
 	if s.TLS {
 		words = append(words, "TLS")
 	}

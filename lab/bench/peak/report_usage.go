@@ -36,15 +36,21 @@ func (p pool) coreSecondsPerGB(role labapi.Role) float64 {
 }
 
 func (p pool) used() bill.PerGB {
+	// Only writes cause PUTs and listings. They are scaled by the bytes written, because slow uploads
+	// push some of a short run's reads beyond its end, which would overstate them.
+	perGBOfWrites := func(total float64) float64 {
+		return total / p.total(result.writtenGB) * traffic.WriteRate / (traffic.ReadRate + traffic.WriteRate)
+	}
 	return bill.PerGB{
 		InstanceGBSeconds: p.perGB(grown(p, func(s labapi.Stats) float64 { return s.Instances.BilledGBSeconds })),
 		Calls:             p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Instances.Invocations })),
 		RefusedCalls: p.perGB(p.total(func(r result) float64 {
 			return r.Usage.Counters["mayfly_busy_invocations_total"] + r.Usage.Counters["mayfly_limited_invocations_total"]
 		})),
-		Puts:             p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Backing.PutRequests })),
+		Puts:             perGBOfWrites(grown(p, func(s labapi.Stats) int64 { return s.Backing.PutRequests })),
+		CrossingGB:       p.perGB(grown(p, labapi.Stats.CrossingBytes) / 1e9),
 		Gets:             p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Backing.GetRequests })),
-		Lists:            p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Backing.ListRequests })),
+		Lists:            perGBOfWrites(grown(p, func(s labapi.Stats) int64 { return s.Backing.ListRequests })),
 		AgentCoreSeconds: p.coreSecondsPerGB(labapi.RoleAgent),
 	}
 }

@@ -32,10 +32,10 @@ const (
 )
 
 const (
-	// loadStartup is how long the load generators get to start and to create the bucket.
-	loadStartup    = 1500 * time.Millisecond
-	loadPort       = 9900
-	gatewayScratch = "gateway-scratch"
+	// The load generators get so much real time to start, and so much slowed time to create the bucket.
+	loadStartup, bucketCreation = 4 * time.Second, 750 * time.Millisecond
+	loadPort                    = 9900
+	gatewayScratch              = "gateway-scratch"
 )
 
 // stage is the network of one command, on which clusters are started and measured one at a time.
@@ -131,6 +131,7 @@ func (s stage) upFlags(setup Setup, dir string) ([]string, error) {
 	if setup.WayIn == throughAgents {
 		flags = append(flags, fmt.Sprint("--agents=", s.Machines))
 	}
+	flags = append(flags, fmt.Sprint("--zones=", setup.Zones))
 	if setup.Product != "" {
 		flags = append(flags, "--product="+setup.Product)
 	}
@@ -145,7 +146,7 @@ func (s stage) upFlags(setup Setup, dir string) ([]string, error) {
 
 // nextStart returns a time on the real clock by which the load generators will be ready.
 func nextStart() time.Time {
-	return slowmotion.RealNow().Add(loadStartup*slowmotion.Factor + time.Second).Truncate(time.Second)
+	return slowmotion.RealNow().Add(loadStartup + bucketCreation*slowmotion.Factor).Truncate(time.Second)
 }
 
 // play runs the load generators, the faults and the watcher side by side.

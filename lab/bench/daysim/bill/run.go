@@ -13,6 +13,8 @@ type PerGB struct {
 	InstanceGBSeconds, Calls, RefusedCalls float64
 	Puts, Gets, Lists                      float64
 	AgentCoreSeconds                       float64
+	// CrossingGB is what passed between zones.
+	CrossingGB float64
 }
 
 // Hour prices an hour in which clients move so many GB a second, through gateways whose links
@@ -25,6 +27,7 @@ func (u PerGB) Hour(gbPerSecond, gatewayGbit float64) []Item {
 		item("calls, and their endpoint", gb*(u.Calls*lambdaCall+(u.Calls+u.RefusedCalls)*callGB*endpointGB)+endpointHour),
 		item("bucket: PUTs and listings", gb*(u.Puts+u.Lists)*s3Write),
 		item("bucket: GETs", gb*u.Gets*s3Read),
+		item("traffic between zones", gb*u.CrossingGB*crossZoneGB),
 		item("gateways", gatewayGbit*1e9/8/gatewayLink*usualGatewayHour),
 		item("storage, catalog and agents' cores", usualStoredGB*s3GBHour+catalogMembers*catalogMemberHour+gbPerSecond*u.AgentCoreSeconds*coreHour),
 	}

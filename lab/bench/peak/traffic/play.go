@@ -22,7 +22,8 @@ const (
 	operationLimit = 2 * time.Minute
 	// stockSpeed is how many times faster than the run's uploads the stock is written. With no reads
 	// beside it, that loads the gateways less than the run does.
-	stockSpeed = 2
+	stockSpeed    = 2
+	linkedSettles = 3 * time.Second
 )
 
 // Record is one read or upload.
@@ -99,7 +100,8 @@ func (p *Player) Stock(ctx context.Context) error {
 			if err := p.put(ctx, f, f.input()); err != nil || !f.Linked {
 				return err
 			}
-			// A linked file is hot only once it has been read.
+			// A linked file is hot only once it has been read, at an age at which its date tells it from any other version.
+			time.Sleep(linkedSettles)
 			_, err := load.NewReader(p.Linked).Read(ctx, 0, f.input(), TenRanges.shape())
 			return err
 		})
