@@ -132,6 +132,12 @@ groups:
         annotations:
           summary: A gateway's access log lacks requests, because its disk is full, broken or too slow. Requests are still served.
 
+      - alert: MayflyBytesMissing
+        expr: max(mayfly_problem{problem="bytes-missing"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The bucket lacks the bytes of some of the newest objects. It may be a copy that was made while the store ran.
+
       - alert: MayflySweepStopped
         expr: max(mayfly_sweep_held_segments) > 0
         labels: {severity: critical}

@@ -49,6 +49,7 @@ type Observations struct {
 	DegradedStripes int
 	HistoryAtRisk   bool
 	SweepHeld       int64 // segments
+	WithoutBytes    int64 // objects
 	// GarbageTrouble is why the collector keeps failing, or empty.
 	GarbageTrouble string
 	// GarbageAwaits names the silent gateways that may still be reading garbage.
@@ -133,6 +134,7 @@ func Judge(o Observations) []Problem {
 	l.addIf(full, CatalogFull, "The catalog is full, so new objects are refused")
 	l.addIf(o.NotReadyFor >= notReadyGrace && !noCatalog, GatewayNotReady, "A gateway is not ready: %s", o.NotReady)
 	l.addIf(o.HistoryAtRisk, HistoryAtRisk, "The bucket has lost an object of the log or a checkpoint, and that is not repaired yet")
+	l.addIf(o.WithoutBytes > 0, BytesMissing, "The bucket lacks the bytes of %d of the newest objects, as a copy does that was made while the store ran", o.WithoutBytes)
 	l.addIf(o.SweepHeld > 0, SweepStopped, "%d segments look unreferenced, which is too many to believe, so the sweep deletes nothing", o.SweepHeld)
 	l.addIf(o.LinkedTrouble != "", LinkedBucketUnusable, "A linked bucket cannot be used: %s", o.LinkedTrouble)
 	l.addIf(o.FailedRequests > 0, RequestsFailing, "Some requests are failing")

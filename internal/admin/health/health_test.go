@@ -38,7 +38,7 @@ func TestObservationsBecomeProblems(t *testing.T) {
 		"everyone's bucket": {Observations{BucketError: "cut", Catalog: Catalog{WithoutBucket: []string{"a"}}}, []Kind{BucketUnreachable}},
 		"its own bucket":    {Observations{BucketError: "cut", OthersHaveBucket: true, NotReadyFor: time.Minute}, []Kind{GatewayNotReady}},
 		"versioning":        {Observations{BucketVersioned: true}, []Kind{BucketVersioned}},
-		"lost objects":      {Observations{HistoryAtRisk: true, SweepHeld: 9}, []Kind{HistoryAtRisk, SweepStopped}},
+		"lost objects":      {Observations{HistoryAtRisk: true, SweepHeld: 9, WithoutBytes: 1}, []Kind{HistoryAtRisk, BytesMissing, SweepStopped}},
 		"the users file":    {Observations{UsersError: "no such file"}, []Kind{UsersFileBroken}},
 		"a silent gateway":  {Observations{GarbageAwaits: []string{"g"}}, []Kind{GarbageAwaitsGateway}},
 		"recovery":          {Observations{DegradedStripes: 1}, []Kind{Recovering}},

@@ -42,6 +42,7 @@ const (
 	GatewayNotReady      Kind = "gateway-not-ready"
 	UsersFileBroken      Kind = "users-file-broken"
 	HistoryAtRisk        Kind = "history-at-risk"
+	BytesMissing         Kind = "bytes-missing"
 	SweepStopped         Kind = "sweep-stopped"
 	GarbageStays         Kind = "garbage-stays"
 	GarbageAwaitsGateway Kind = "garbage-awaits-gateway"
@@ -54,7 +55,7 @@ func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked,
-		GatewayNotReady, UsersFileBroken, HistoryAtRisk, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
+		GatewayNotReady, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
 	}
 }
 
@@ -118,6 +119,8 @@ func (k Kind) advice() (Severity, string) {
 		return Warning, "Mend the file that --users-file names. Until then the gateway accepts only keys that the file still has, and would not start again. If the file cannot be read at all, it accepts none after five minutes."
 	case HistoryAtRisk:
 		return Critical, "Do not restart catalog members. Run `mayfly fsck --repair`."
+	case BytesMissing:
+		return Critical, "Run `mayfly fsck`, which lists them all. If the bucket is a copy, copy the missing segments too. Otherwise write those keys again, or delete them."
 	case SweepStopped:
 		return Critical, "Find out why with `mayfly fsck`. Raise --sweep-limit only if it is all garbage."
 	case GarbageStays:

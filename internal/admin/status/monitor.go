@@ -167,6 +167,7 @@ func (m *Monitor) observations() health.Observations {
 	o.NotReadyFor = m.notReadyFor
 	o.HistoryAtRisk = m.latest.History.AtRisk
 	o.SweepHeld = m.latest.Garbage.HeldSegments
+	o.WithoutBytes = m.latest.Garbage.ObjectsWithoutBytes
 	for _, sample := range m.samples {
 		o.FailedRequests += int(sample.Failures)
 	}

@@ -98,6 +98,8 @@ type Stats struct {
 	FailedPasses     int64
 	// HeldSegments is what the last sweep refused to delete, as implausibly much.
 	HeldSegments int64
+	// ObjectsWithoutBytes are those among the newest that lacked a segment after the last rebuild. See holes.go.
+	ObjectsWithoutBytes int64
 }
 
 // Collector runs on every gateway, and works on the one that leads the log.
@@ -107,6 +109,7 @@ type Collector struct {
 	deletes     *rate.Limiter
 	horizon     horizon
 	reserve     reserve
+	holes       holes
 	failure     atomic.Pointer[failure] // nil if the last collection succeeded
 	awaited     atomic.Pointer[[]string]
 	leaseRecord leaseRecord
@@ -131,7 +134,7 @@ func New(cfg Config) *Collector {
 
 // Stats returns the counters.
 func (c *Collector) Stats() Stats {
-	return Stats{c.released.Load(), c.orphans.Load(), c.expired.Load(), c.aborted.Load(), c.failed.Load(), c.held.Load()}
+	return Stats{c.released.Load(), c.orphans.Load(), c.expired.Load(), c.aborted.Load(), c.failed.Load(), c.held.Load(), c.holes.count.Load()}
 }
 
 // Run collects until ctx ends.
@@ -141,6 +144,7 @@ func (c *Collector) Run(ctx context.Context) error {
 		{name: "collect", run: c.collectAndNote, pause: c.scaled(5*time.Second, 500*time.Millisecond)},
 		{name: "condemn", run: c.condemnAbandoned, pause: c.scaled(time.Second, 500*time.Millisecond), everywhere: true},
 		{name: "sweep", run: c.sweep, pause: c.scaled(5*time.Minute, 5*time.Second), scans: true},
+		{name: "holes", run: c.findHoles, pause: holesEvery},
 		{name: "expire", run: c.expire, pause: c.scaled(20*time.Second, time.Second), scans: true},
 	} {
 		passes.Go(func() { c.repeat(ctx, p) })
@@ -170,6 +174,7 @@ func (c *Collector) repeat(ctx context.Context, p pass) {
 		pause = p.pause
 		if !p.everywhere && !c.cfg.CommitLog.Leads() {
 			c.held.Store(0) // the alert is the leader's to raise
+			c.holes.count.Store(0)
 			c.failure.Store(nil)
 			c.awaited.Store(nil)
 			continue

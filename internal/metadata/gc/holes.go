@@ -1,0 +1,156 @@
+package gc
+
+// A bucket that was copied while its store ran looks whole, but the tool passed the segments before it reached
+// the log. So the objects that were written meanwhile have no bytes, and instances may hide that for an hour.
+// Those are the newest objects, and so after each rebuild of the catalog the collector looks for the segments of
+// the newest. Only `mayfly fsck` looks at all of them, since that costs a listing of the whole bucket.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+// These are round numbers that were not measured.
+const (
+	// holesEvery also leaves a catalog that has just opened to the clients that have waited for it.
+	holesEvery = 10 * time.Second
+	// holeLooks bounds the segments that are looked for after one rebuild, at $0.004.
+	holeLooks         = 10_000
+	parallelHoleLooks = 16
+)
+
+// holes belongs to the pass that looks for them, but for count.
+type holes struct {
+	opening catalog.Opening // of the catalog that was last checked
+	found   []recentKey
+	count   atomic.Int64
+}
+
+type recentKey struct {
+	bucket   object.BucketRef
+	key      string
+	stamp    uint64
+	segments int
+}
+
+// findHoles checks a catalog once. After that it only sees whether the keys that it found have been mended or deleted.
+func (c *Collector) findHoles(ctx context.Context) error {
+	h := &c.holes
+	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	opening, keys := snapshot.Head.Opening, h.found
+	if opening != h.opening && opening.Number > 0 {
+		if keys, err = newestKeys(ctx, snapshot, holeLooks); err != nil {
+			return err
+		}
+	} else if len(keys) > 0 {
+		// One hole keeps the problem up, so the others need no look while it lasts.
+		if still, err := c.hasHole(ctx, keys[0]); still || err != nil {
+			h.count.Store(int64(len(keys)))
+			return err
+		}
+	}
+	found, err := c.withHoles(ctx, keys)
+	if err != nil {
+		return err
+	}
+	if len(found) > 0 && opening != h.opening {
+		c.cfg.Logger.Error("the bucket lacks the bytes of some objects: run mayfly fsck", "objects", len(found), "example", found[0].bucket.Name+"/"+found[0].key)
+	}
+	h.opening = opening
+	h.found = found
+	h.count.Store(int64(len(found)))
+	return nil
+}
+
+// newestKeys returns the keys that were last written, until they have the given number of segments.
+func newestKeys(ctx context.Context, snapshot *catalog.Snapshot, segments int) (keys []recentKey, _ error) {
+	trim := func() {
+		slices.SortFunc(keys, func(a, b recentKey) int { return cmp.Compare(b.stamp, a.stamp) })
+		n := 0
+		for left := segments; n < len(keys) && left > 0; n++ {
+			left -= keys[n].segments
+		}
+		keys = keys[:n]
+	}
+	err := snapshot.Buckets(ctx, func(b object.Bucket) error {
+		return snapshot.Versions(ctx, b.Name, "", func(v object.Version) error {
+			if len(v.Blobs) > 0 {
+				// A segment holds about 4 MiB at most, and the exact count would cost more than the scan.
+				keys = append(keys, recentKey{b.BucketRef, v.Key, v.Stamp, len(v.Blobs) + int(v.Size>>22)})
+			}
+			if len(keys) > 2*segments {
+				trim()
+			}
+			return nil
+		})
+	})
+	trim()
+	return keys, err
+}
+
+func (c *Collector) withHoles(ctx context.Context, keys []recentKey) (found []recentKey, _ error) {
+	lacks := make([]bool, len(keys))
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(parallelHoleLooks)
+	for i, k := range keys {
+		looks.Go(func() (err error) {
+			lacks[i], err = c.hasHole(ctx, k)
+			return err
+		})
+	}
+	err := looks.Wait()
+	for i, k := range keys {
+		if lacks[i] {
+			found = append(found, k)
+		}
+	}
+	return found, err
+}
+
+// hasHole reports whether the bucket lacks a segment of what a key holds now. Of a huge object it looks only at the end.
+func (c *Collector) hasHole(ctx context.Context, k recentKey) (bool, error) {
+	v, err := c.current(ctx, k)
+	if v == nil {
+		return false, err
+	}
+	looks := 0
+	for _, blob := range slices.Backward(v.Blobs) {
+		for _, segment := range blob.SegmentKeys() {
+			if looks++; looks > holeLooks {
+				return false, nil
+			}
+			_, err := c.cfg.Bucket.Head(ctx, segment)
+			if errors.Is(err, backing.ErrNotFound) {
+				// It may have been replaced and collected since the lookup.
+				now, err := c.current(ctx, k)
+				return now != nil && now.Content == v.Content, err
+			}
+			if err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// current returns nil if the key or its bucket is gone.
+func (c *Collector) current(ctx context.Context, k recentKey) (*object.Version, error) {
+	found, err := c.cfg.Catalog.Lookup(ctx, k.bucket, k.key)
+	if _, gone := errors.AsType[object.Refusal](err); gone {
+		return nil, nil
+	}
+	return found.Version, err
+}
