@@ -16,7 +16,6 @@ package agent
 // See journal/strangers.md.
 
 import (
-	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -61,7 +60,7 @@ func (p *pool) greet(ctx context.Context, c *conn) (status protocol.Status, err 
 	if p.store.Load() != status.Cluster {
 		return status, fmt.Errorf("gateway %s belongs to another store than the one that this agent began with: restart the agent if its store has moved", c.address)
 	}
-	p.signer.holder.Store(new(cmp.Or(status.Holder, key.AccessKeyID)))
+	p.signer.holder.Store(&status.Holder)
 	return status, nil
 }
 

@@ -213,7 +213,6 @@ func (c *call) turnAwayCrowd(e store.Excerpt) error {
 		return nil
 	}
 	c.unobserved = true
-	c.set(protocol.CrowdedHeader, strconv.FormatInt(e.Length, 10))
 	return apiError(http.StatusMisdirectedRequest, "Crowded", "These bytes have many readers here. Ask another gateway.")
 }
 

@@ -94,8 +94,7 @@ func TestResumedReadsHoldNoneOfTheBudgetForDocuments(t *testing.T) {
 	}
 }
 
-// An agent of 662a557 passes any other 421 on to its client.
-func TestAReadThatIsTurnedAwaySaysSoAsOlderAgentsExpect(t *testing.T) {
+func TestACrowdOfReadsIsTurnedAwayWith421(t *testing.T) {
 	s, c := withBucket(t, servesAgents)
 	c.do("PUT /bkt/k", strings.Repeat("x", protocol.UsualBlock)).is("200")
 	fail := opener(func(context.Context, bool) (store.Stream, error) { return nil, object.ErrBusy }) // sooner than the bytes would go
@@ -103,7 +102,6 @@ func TestAReadThatIsTurnedAwaySaysSoAsOlderAgentsExpect(t *testing.T) {
 	for range 10_000 {
 		got := c.do("GET /bkt/k", "", protocol.HolderHeader+": ada", protocol.SpillHeader+": 1")
 		if got.status == http.StatusMisdirectedRequest {
-			got.has("Mayfly-Crowded: 8388608")
 			return
 		}
 	}

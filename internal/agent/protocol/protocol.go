@@ -92,8 +92,6 @@ const (
 	SlackHeader = HeaderPrefix + "Slack"
 	// PlanHeader holds a Plan. The answer then has no body, and its other headers are the client's.
 	PlanHeader = HeaderPrefix + "Plan"
-	// CrowdedHeader comes with a 421, and is the length of the read. Agents of 662a557 go by it, and not by the status.
-	CrowdedHeader = HeaderPrefix + "Crowded"
 )
 
 // SmallBody is a round number that was not measured.
@@ -117,7 +115,7 @@ type Status struct {
 	// Gateways has the S3 address, as host:port, of every live gateway that is not draining.
 	Gateways []string `json:"gateways"`
 	// Holder is what the agent that asked should send in HolderHeader. It stays the same when
-	// an expiring key is renewed. Gateways of earlier versions leave it out, and mean the access key.
+	// an expiring key is renewed.
 	Holder string `json:"holder,omitempty"`
 }
 

@@ -27,9 +27,6 @@ const (
 	challengePrefix = epochPrefix + "-challenge-"
 	// restorePrefix sorts before them too.
 	restorePrefix = epochPrefix + "-restore-"
-	// guardKey sorts before all. The first release takes the first object for the newest record, and writes none of
-	// its own if that is no JSON. See journal/bugs/first-release-lifts-the-fence.md.
-	guardKey = epochPrefix + "!guard"
 
 	// StoreFormat covers the whole bucket. Epoch records of format 1 have no such field.
 	// docs/design/format.md says what each format added.
@@ -137,20 +134,6 @@ func (e Epochs) readLast(ctx context.Context, bucket backing.Bucket) (Epochs, er
 	return e, nil
 }
 
-// beforeFirstRelease passes over the records that the first release has written into a store of format 3 or later.
-// It knows no formats, and so writes one whenever it is started, although it cannot read that log. It marks none as opened.
-func (e Epochs) beforeFirstRelease(ctx context.Context, bucket backing.Bucket) (Epochs, error) {
-	served := e
-	served.records = []string{epochKey(e.Opened), epochKey(e.Opened) + openedSuffix}
-	served, err := served.readLast(ctx, bucket)
-	if err != nil || served.Last.Format < 3 {
-		return e, err
-	}
-	e.Last = served.Last
-	e.lastKey = served.lastKey
-	return e, nil
-}
-
 // Append stores an epoch record as the successor of e.Last, and fails if that has one already.
 // A record that cannot be stored, or is never used, only leaves a gap in the numbers.
 func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochRecord) (*EpochRecord, error) {
@@ -210,14 +193,6 @@ func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (recor
 		return record, fmt.Errorf("open epoch %d: %w", epoch, err)
 	}
 	return record, nil
-}
-
-func placeGuard(ctx context.Context, bucket backing.Bucket) error {
-	err := bucket.Create(ctx, guardKey, []byte("This object keeps the first release of Mayfly from writing here.\n"))
-	if errors.Is(err, backing.ErrExists) {
-		return nil
-	}
-	return err
 }
 
 // Challenge leaves an object in the bucket for a live catalog to delete, and returns its key.

@@ -7,15 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"mayfly/internal/backing"
-	"mayfly/internal/stripe"
 )
 
 const (
@@ -47,7 +42,7 @@ func wrongCount(count int, evidence string) error {
 		ErrMismatch, count, evidence, countPrefix, serversPrefix)
 }
 
-// contradiction says what shows another list, or returns "". Before format 4 none was recorded.
+// contradiction says what shows another list, or returns "".
 func contradiction(ctx context.Context, bucket backing.Bucket, id string, count int) (string, error) {
 	page, err := bucket.List(ctx, serversPrefix, "")
 	recorded := false
@@ -58,97 +53,8 @@ func contradiction(ctx context.Context, bucket backing.Bucket, id string, count 
 		}
 		recorded = recorded || malformed == nil
 	}
-	switch {
-	case err != nil, recorded, id == "":
+	if err != nil || recorded || id == "" {
 		return "", err
-	case count > 1:
-		return misplacedSegment(ctx, bucket)
 	}
-	label := labelKey(id, 0) // which a lone server never gets
-	if _, listed, err := backing.Find(ctx, bucket, label); err != nil || listed {
-		return "the first holds " + label, err
-	}
-	return shareOfMore(ctx, bucket)
-}
-
-// misplacedSegment looks among some of each server's segments for one that the list deals to another.
-func misplacedSegment(ctx context.Context, bucket backing.Bucket) (string, error) {
-	for place, server := range backing.Servers(bucket) {
-		keys, err := sampleSegments(ctx, server)
-		if err != nil {
-			return "", err
-		}
-		for _, key := range keys {
-			if right := backing.PlaceOf(bucket, key); right != place {
-				return fmt.Sprintf("%s is on server %d, where the list has it on server %d", key, place+1, right+1), nil
-			}
-		}
-	}
-	return "", nil
-}
-
-// These are round numbers. By chance, a lone server passes for the first of several in under one of 10,000 very small stores.
-const (
-	mostServersGuessed = 16
-	leastOdds          = 1 << 16
-)
-
-// shareOfMore finds out whether a server has just those segments that a longer list deals to its first.
-func shareOfMore(ctx context.Context, server backing.Bucket) (string, error) {
-	keys, err := sampleSegments(ctx, server)
-	for count := 2; count <= mostServersGuessed; count++ {
-		if allOnFirstOf(count, keys) && math.Pow(float64(count), float64(len(keys))) >= leastOdds {
-			return fmt.Sprintf("this one has only the segments that belong on the first of %d", count), err
-		}
-	}
-	return "", err
-}
-
-func allOnFirstOf(count int, keys []string) bool {
-	longer := backing.Spread(make([]backing.Bucket, count)...)
-	return !slices.ContainsFunc(keys, func(key string) bool { return backing.PlaceOf(longer, key) != 0 })
-}
-
-// CheckLoneServer is for a store that has passed CheckServers with too few segments to tell. If a lone server may be
-// the first of several, it asks how many of the segments that the store's history names are missing there.
-func CheckLoneServer(ctx context.Context, bucket backing.Bucket, missing func() (int64, error)) error {
-	if len(backing.Servers(bucket)) > 1 {
-		return nil
-	}
-	recorded, err := bucket.List(ctx, countPrefix, "")
-	if err != nil || len(recorded.Entries) > 0 {
-		return err
-	}
-	keys, err := sampleSegments(ctx, bucket)
-	mayBeFirst := false
-	for count := 2; count <= mostServersGuessed; count++ {
-		mayBeFirst = mayBeFirst || allOnFirstOf(count, keys)
-	}
-	if err != nil || !mayBeFirst {
-		return err
-	}
-	lacks, err := missing()
-	if err != nil || lacks == 0 {
-		return err
-	}
-	return wrongCount(1, fmt.Sprintf("this one lacks %d of the store's segments", lacks))
-}
-
-// sampleSegments returns one segment's key for each of the folders that a few listings show. A folder is dealt as a whole.
-func sampleSegments(ctx context.Context, server backing.Bucket) ([]string, error) {
-	var found [16][]string // by the first hex digit
-	var listings errgroup.Group
-	for digit := range found {
-		listings.Go(func() error {
-			page, err := server.List(ctx, fmt.Sprintf("%x", digit), "")
-			for _, e := range page.Entries {
-				if _, isSegment := stripe.ParseSegmentKey(e.Key); isSegment {
-					found[digit] = append(found[digit], e.Key)
-				}
-			}
-			return err
-		})
-	}
-	err := listings.Wait()
-	return slices.CompactFunc(slices.Concat(found[:]...), func(a, b string) bool { return a[:2] == b[:2] }), err
+	return contradictionWithoutRecord(ctx, bucket, id, count)
 }
