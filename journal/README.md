@@ -417,6 +417,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [salvage-carries-out-a-refused-complete](bugs/salvage-carries-out-a-refused-complete.md) | Salvage carried out a Complete that had been refused just behind a checkpoint, and so lost an object or its part |
 | [salvage-guesses-in-an-older-log](bugs/salvage-guesses-in-an-older-log.md) | In an earlier release's log, salvage can make a copy that had been refused |
 | [salvage-mixes-two-histories](bugs/salvage-mixes-two-histories.md) | Where a restore has mixed the logs of two histories, salvage can give a key the wrong one's version, or undo a delete |
+| [live-copy-opens-with-holes](bugs/live-copy-opens-with-holes.md) | A copy of a running store opened with objects that had no bytes, and `status` found no problem |
 | [salvage-admits-a-former-owner](bugs/salvage-admits-a-former-owner.md) | After a salvage, a gateway that had run on let a bucket's former owner list it |
 | [salvage-carries-out-what-never-happened](bugs/salvage-carries-out-what-never-happened.md) | Salvage carried out a copy that had got 412, and gave another bytes that it never had |
 | [salvage-copies-a-replaced-version](bugs/salvage-copies-a-replaced-version.md) | Salvage could carry out a copy with bytes that its key never had |

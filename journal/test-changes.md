@@ -1418,3 +1418,8 @@ bounds the bill of its five cold starts by itself, from below as well, and holds
 | `TestOnlyTheBucketsOwnEncryptionIsAccepted`, `TestACopyClaimsOnlyWhatItsBytesHave`, `TestWhatAnAuditorSees`, the recorder's trial of P86 | the same | The exact claim is demanded of the write's answer, and none of the read's. A copy that asks for an encryption must now write its bytes |
 
 Second reading: pending.
+
+## Agents of 662a557
+
+`TestAReadThatIsTurnedAwaySaysSoAsOlderAgentsExpect` is now `TestACrowdOfReadsIsTurnedAwayWith421`. It demands the same 421, and no longer the header that only those agents read.
+The outside case `older-agent-passes-on-421` has lost its meaning with that header. Second reading: pending.

@@ -1,6 +1,6 @@
 # After an upgrade, old agents gave their clients 421, or ignored the upgraded gateways
 
-**State:** fixed. **Found by:** review of ced245f.
+**State:** fixed then. Since format 7, agents of 662a557 are no longer supported, and the header that they needed is gone. **Found by:** review of ced245f.
 
 **How it showed.** With gateways of ced245f and an agent of 662a557, GETs of a crowded object got 421, which no SDK repeats. While gateways were upgraded one at a time, that agent used only the old ones.
 
