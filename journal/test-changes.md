@@ -1423,3 +1423,7 @@ Second reading: pending.
 
 `TestAReadThatIsTurnedAwaySaysSoAsOlderAgentsExpect` is now `TestACrowdOfReadsIsTurnedAwayWith421`. It demands the same 421, and no longer the header that only those agents read.
 The outside case `older-agent-passes-on-421` has lost its meaning with that header. Second reading: pending.
+
+## The mock bucket of package identity heeds `start-after`
+
+It ignored that parameter, which the check that a bucket lists in order now refuses. No test's demand has changed. Second reading: pending.

@@ -62,7 +62,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		disk.Delete(r.Context(), regexp.MustCompile("<Key>(.*)</Key>").FindStringSubmatch(string(body))[1])
 		io.WriteString(w, "<DeleteResult/>")
 	case r.URL.Query().Has("list-type"):
-		page, _ := disk.List(r.Context(), r.FormValue("prefix"), "")
+		page, _ := disk.List(r.Context(), r.FormValue("prefix"), r.FormValue("start-after"))
 		io.WriteString(w, "<ListBucketResult>")
 		for _, entry := range page.Entries {
 			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size></Contents>", entry.Key, entry.Size)
