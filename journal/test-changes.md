@@ -1427,3 +1427,10 @@ The outside case `older-agent-passes-on-421` has lost its meaning with that head
 ## The mock bucket of package identity heeds `start-after`
 
 It ignored that parameter, which the check that a bucket lists in order now refuses. No test's demand has changed. Second reading: pending.
+
+## The outside cases of salvage
+
+`salvage-destroys-a-moved-object`, `salvage-frees-a-part-that-it-keeps` and `salvage-needs-a-confirmation` delete an entry but not its copy, so they have not reached a salvage since format 3.
+With the copy deleted too they demand that the key is served, and it is now in doubt. They have lost their meaning. `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` loses each entry of such moves, repeated parts and
+confirmations, and demands the right bytes among the candidates. `salvage-carries-out-what-never-happened` holds as written. With the copy deleted too it gets 403 for both keys, and its history is a case of `TestSalvageOfShortHistories`.
+Second reading: pending.
