@@ -109,6 +109,18 @@ class Store:
         self.stop(self.members + self.gateways), self.start()
         return self.serves()
 
+    def lead_through(self, handle):
+        """Puts a proxy before the bucket. See serve."""
+        proxy = serve(handle)
+        proxy.socket.listen(512)
+        proxy.at = f"127.0.0.1:{proxy.server_port}"
+        [way.lead(proxy) for way in (self.way, *self.ways)]
+        self.serves()
+
+    def pass_on(self, request, body):
+        code, headers, answer = exchange(f"http://{self.server.at}{request.path}", request.command, body or None, dict(request.headers))
+        return code, [h for h in headers.items() if h[0] not in ("Transfer-Encoding", "Connection")], answer
+
     def problems(self):
         return set(re.findall(r'mayfly_problem{problem="(.*?)"} 1', "".join(self.c.http("GET", g.admin + "/metrics")[1].decode() for g in self.gateways if g.poll() is None)))
 
@@ -533,15 +545,11 @@ def expiry(c):
             code, text = (403, "<Error><Code>AccessDenied</Code></Error>") if not state["readable"] else (404, "<Error><Code>NoSuchLifecycleConfiguration</Code></Error>") if not rule else \
                 (200, f"<LifecycleConfiguration><Rule><ID>r</ID><Status>Enabled</Status>{rule[0]}</Rule></LifecycleConfiguration>")
             return code, [], text.encode()
-        code, headers, answer = exchange(f"http://{s.server.at}{request.path}", request.command, body or None, dict(request.headers))
-        size = len(body) or int(headers.get("Content-Range", "/" + headers.get("Content-Length", "0")).split("/")[1])
+        code, headers, answer = s.pass_on(request, body)
+        size = len(body) or int(dict(headers).get("Content-Range", "/" + dict(headers).get("Content-Length", "0")).split("/")[1])
         marks = [("x-amz-expiration", 'expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="r"')] * bool(rule and key and code < 300 and rule[1](key, size))
-        return code, [h for h in headers.items() if h[0] not in ("Transfer-Encoding", "Connection")] + marks, answer
-    proxy = serve(handle)
-    proxy.socket.listen(512)
-    proxy.at = f"127.0.0.1:{proxy.server_port}"
-    [way.lead(proxy) for way in (s.way, *s.ways)]
-    s.serves()
+        return code, headers + marks, answer
+    s.lead_through(handle)
     wanted, expire, never = s.put("kept", size=200_000) | s.put("tiny", size=9), "<Expiration><Days>30</Days></Expiration>", lambda key, size: False
     under = lambda prefix: (f"<Filter><Prefix>{prefix}</Prefix></Filter>{expire}", lambda key, size: key.startswith(prefix))
     large = f"<Filter><ObjectSizeGreaterThan>131072</ObjectSizeGreaterThan></Filter>{expire}", lambda key, size: size > 131072
@@ -596,6 +604,105 @@ def slips(c):
         shown = [url for signed in urls for more in ("", "&list-type=2", "&uploads", "&versions", "&prefix=", "&encryption")
                  if b"hidden-name" in c.http("GET", url := re.sub("prefix=open[^&]*&", "", signed) + more)[1]]
         demand(f"P144 no Version 2 URL lists {bucket}, and one for an object works", not shown and c.http("GET", urls[4])[0] == 200, shown)
+
+
+@trial(*QUIET)
+def kms(c):
+    """A proxy gives the bucket a default KMS key, and then another. The first is disabled while its objects are hot, and then the second."""
+    s, state, keys = Store(c, 2), dict(default="arn:aws:kms:us-east-1:111122223333:key/first", disabled=set()), {}
+
+    def handle(request, body):
+        path = request.path.partition("?")[0]
+        key = state["default"] if request.command == "PUT" else keys.get(path)
+        if key in state["disabled"] and request.command in ("GET", "PUT"):
+            return 400, [], b"<Error><Code>KMS.DisabledException</Code><Message>The key is disabled.</Message></Error>"
+        code, headers, answer = s.pass_on(request, body)
+        if request.command == "PUT" and code == 200:
+            keys[path] = key
+        headers = [h for h in headers if "encryption" not in h[0].lower()]
+        return code, headers + [("x-amz-server-side-encryption", "aws:kms"), ("x-amz-server-side-encryption-aws-kms-key-id", key)] * bool(key and code < 300), answer
+    s.lead_through(handle)
+    s3, first = s.gateways[0].s3, state["default"]
+    claim = lambda reply: reply.get("SSEKMSKeyId") or reply.get("ServerSideEncryption")
+    demand("P86 a write claims what the bucket has confirmed", claim(s3.put_object(Bucket="own", Key="asked", Body=b"x", ServerSideEncryption="aws:kms")) == first)
+    demand("P86 no read or plain copy does", not any(map(claim, [s3.head_object(Bucket="own", Key="asked"), s3.get_object(Bucket="own", Key="asked"), s3.copy_object(Bucket="own", Key="copy", CopySource="own/asked")])))
+    older = s.put("older", size=200_000)
+    state["default"] = second = first.replace("first", "second")
+    demand("P86 the former default is not claimed", (got := status(s3.put_object, Bucket="own", Key="k", Body=bytes(9000), ServerSideEncryption="aws:kms", SSEKMSKeyId=first)) != 200, got)
+    newer = s.put("newer", size=200_000) | s.put("tiny", size=9)
+    answers = lambda wanted: {read(g.s3, "own", k) for g in s.gateways for k in wanted}
+    answers(older | newer), answers(older | newer), state["disabled"].add(first)
+    began = now()
+    demand("P145 reads of an earlier key's hot object stop in two minutes", within(125, lambda: answers(older) == {403}), (now() - began, answers(older)))
+    demand("P145 and so do copies, but not the other objects", status(s3.copy_object, Bucket="own", Key="out", CopySource="own/older") == 403 and not s.differing(newer), s.differing(newer))
+    state["disabled"] = set()
+    demand("P145 they return with the key", within(10, lambda: answers(older) == set(older.values())))
+    state["disabled"], began = {second}, now()
+    demand("P145 reads stop in two minutes if it is the default key", within(125, lambda: answers(newer) <= {403, 503}), (now() - began, answers(newer)))
+    state["disabled"] = set()
+    demand("P32 service returns", s.serves(20) and within(10, lambda: not s.differing(older | newer)))
+
+
+@trial("--max-instances", "0")
+def copies(c):
+    """Each AWS CLI in CLIS copies in parts, while the source is replaced just before one of its requests."""
+    gateway = collections.namedtuple("Gateway", "at")(c.urls[0].split("/")[2])
+    way, config = Way(gateway), c.dir + "/aws-config"
+    with open(config, "w") as f:
+        f.write("[default]\ns3 =\n  max_concurrent_requests = 1\n  multipart_threshold = 5MB\n  multipart_chunksize = 5MB\n")
+    env = dict(os.environ, AWS_CONFIG_FILE=config, AWS_ACCESS_KEY_ID=c.key[0], AWS_SECRET_ACCESS_KEY=c.key[1], AWS_DEFAULT_REGION="us-east-1", AWS_EC2_METADATA_DISABLED="true")
+    moments = {"never": rb"$^", "the upload": rb"POST \S*\?uploads", "part 1": rb"PUT \S*partNumber=1", "part 2": rb"PUT \S*partNumber=2", "the Complete": rb"POST \S*uploadId"}
+    for cli in os.environ.get("CLIS", "/usr/bin/aws").split(":"):
+        for source, target in ("own/k", "own/t"), ("own/k", "own/k"), ("lnk/k", "lnk/t"), ("lnk/k", "lnk/k"), ("lnk/k", "own/t"), ("own/k", "lnk/t"):
+            seen = {}
+            for moment, size in [("never", 0), ("the upload", 9), ("the upload", 6), ("part 1", 9), ("part 2", 7), ("the Complete", 9)]:
+                put = lambda body: c.ways[1].put_object(Bucket=source[:3], Key="k", Body=body) and md5(body)
+                c.s3.delete_object(Bucket=target[:3], Key="t")
+                versions = [put(c.rng.randbytes(7 * MIB))]
+                way.look = lambda data: len(versions) == 1 and re.match(moments[moment], data) and versions.append(put(c.rng.randbytes(size * MIB))) and None
+                code = subprocess.run([cli, "--endpoint-url", way.url, "s3", "cp", "s3://" + source, "s3://" + target, "--metadata", "a=b", "--metadata-directive", "REPLACE"], env=env, capture_output=True).returncode
+                got = read(c.s3, *target.split("/"))
+                right = got == versions[-1] if source == target else got in versions if code == 0 else got == 404
+                seen[moment, size] = code, right and (code == 0 if moment == "never" else len(versions) == 2)
+            demand(f"P10, P11 {cli} copies {source} to {target} whole or not at all", all(ok for _, ok in seen.values()), seen)
+
+
+@trial("--max-instances", "0")
+def dates(c):
+    """Readers quote the time of their last download, beside writes and deletes that faults hold up."""
+    get = lambda url, key, **headers: exchange(f"{url}/{key}", "GET", None, {k.replace("_", "-"): v for k, v in headers.items()}, c.key)
+    at, keys, counts, wrong = lambda t: time.strftime("%a, %d %b %Y %H:%M:%S GMT", time.gmtime(t)), ["own/a", "own/b", "lnk/a"], collections.Counter(), []
+    c.s3.put_object(Bucket="own", Key="first", Body=b"x"), time.sleep(2)
+    for url in c.urls:
+        got = [get(url, "own/first", **{h: at(time.time() + ahead)})[0] for h in ("If_Modified_Since", "If_Unmodified_Since") for ahead in (-60, 0, 600)]
+        demand("P121 an object that replaced nothing is judged as on S3", got == [200, 304, 304, 412, 200, 200], got)
+
+    def work(n, rng):
+        url, key = rng.choice(c.urls), rng.choice(keys)
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            if n < 3:
+                return exchange(f"{url}/{key}", rng.choice(["PUT", "PUT", "DELETE"]), rng.randbytes(rng.choice([9, 9000])), {}, c.key), time.sleep(rng.uniform(0, 4))
+            began = time.time()
+            code, had, _ = get(url, key)
+            own_time = rng.random() < .5
+            since, _ = at(began) if own_time else had["Last-Modified"], time.sleep(rng.uniform(0, 3))
+            if code != 200:
+                return
+            url, header = rng.choice(c.urls), rng.choice(["If_Modified_Since", "If_Unmodified_Since", "copy"])
+            if header == "copy":
+                code = exchange(f"{url}/own/copy-{n}", "PUT", None, {"x-amz-copy-source": key, "x-amz-copy-source-if-unmodified-since": since}, c.key)[0]
+                told = get(url, f"own/copy-{n}")[1] if code == 200 else had
+            else:
+                code, told, _ = get(url, key, **{header: since})
+            counts[header, code] += 1
+            same_second = own_time and (header == "copy" or told["Last-Modified"] == since)
+            if code == (304 if header == "If_Modified_Since" else 200) and told["ETag"] not in (None, had["ETag"]):
+                (unsure if same_second else wrong).append((key, header, since, had["Last-Modified"], told["Last-Modified"], own_time))
+    unsure = []
+    with c.load(work, 16):
+        c.storm(60)
+    print("may be HTTP's own second:", unsure, flush=True)
+    demand("P121 no date takes one version for another", not wrong and counts["If_Modified_Since", 304], wrong or dict(counts))
 
 
 if __name__ == "__main__":
