@@ -1148,6 +1148,7 @@ since a write needs the clock; `putLong` does that in the other tests. It passed
 ## Stalled requests and many rules
 
 `TestStalledRequestsHoldNoneOfTheirBucketsManyRules` replaced the tier while its last GET could still be reading ahead, and the race detector once failed it for that. The stalling tier is now put in first, and switched on at the same point. The load and the limit are the same.
+
 ## A second reading of all changes since 20a6b0f
 
 A reviewer who wrote none of them read every change to an existing test, checker rule or trial, recorded above or not. No seed, load or time of the table was changed. Two had become looser than they need be, and are mended.
@@ -1319,23 +1320,25 @@ A second reader accepts it. What it guards is how memory is handed out, which do
 
 `TestTheHeadKeepsProgramsOfDifferentFormatsApart` and the upgrade tests expect 7 where they expected 6, and the first also refuses a head of format 6.
 `TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning` skipped every release but the first. It now runs with all of them, pausing the later ones through the upgrade, since they would
-answer the challenge. It keeps its demand, and adds one: the old gateways, whose sweeps are sped up, delete nothing of the new store. Second reading: pending.
+answer the challenge. It keeps its demand, and adds one: the old gateways, whose sweeps are sped up, delete nothing of the new store. Second reading: [below](#the-second-reading-of-format-7s-changes).
+
 ## A broken users file
 
 `TestABrokenUsersFileChangesNothing` pinned that a key which a broken file no longer has goes on working. `TestAUsersFileThatIsBeingWrittenChangesNothing` keeps its assertions for a file
 that is seen broken once, at every length of a half-written file. `TestABrokenUsersFileGrantsNothingAndStillRevokes` has all its thirteen texts and more, and also asserts that each is reported.
-The recorder's trial of P78 wrote `[{`, which has no key left. It now writes the whole list with a last comma, and waits until that has taken effect. Second reading: pending.
+The recorder's trial of P78 wrote `[{`, which has no key left. It now writes the whole list with a last comma, and waits until that has taken effect. Second reading: [below](#the-second-reading-of-format-7s-changes).
 
 ## A bucket's replication can be read
 
 `TestWhatIsUnsupportedChangesNothing` expected 501 for `GET ?replication`, which now gets S3's 404 for "none". It sends `PUT ?replication` in its place, and
-`TestAFeatureThatIsAbsentSaysSoAsOnS3` pins the new answer and who may have it. Second reading: pending.
+`TestAFeatureThatIsAbsentSaysSoAsOnS3` pins the new answer and who may have it. Second reading: [below](#the-second-reading-of-format-7s-changes).
 
 ## The members' note
 
 `TestAStoreThatHasLostItsEpochsRefusesWritesUntilItIsRestarted` is now `…UntilItIsRestored`. Restarted members used to give a bucket without an id a new one, which is the bug that the note ends.
 The test now runs `mayfly restore` before they restart, and demands all that it did. `TestMembersOpenNoNewStoreInABucketThatWasEmptied` pins the refusal.
-`TestARunningGatewayLeavesACatalogThatHasChangedItsBucket` wipes the members where it killed them, since with their notes they no longer open the other store. What it demands of the gateway is the same. Second reading: pending.
+`TestARunningGatewayLeavesACatalogThatHasChangedItsBucket` wipes the members where it killed them, since with their notes they no longer open the other store. What it demands of the gateway is the same. Second reading: [below](#the-second-reading-of-format-7s-changes).
+
 ## Only S3 is linked for writing
 
 [Other servers](links-only-on-s3.md) are now read-only, under immutable prefixes. Three tests say so: `TestALinkThatAsksForMoreThanItsServerAllowsIsRefusedWithTheWayOut`, `TestAnotherServerIsOnlyReadAndOnlyUnderItsImmutablePrefixes`,
@@ -1360,6 +1363,7 @@ which demands that no refused request reaches the server, and `TestAThirdPartySe
 Four tests only changed their file. The rigs set `is_s3`, and mocks that gave an object no ETag give one, since a change of such an object is now refused.
 
 The outside reproductions that link versitygw or a relay for writing (`linked.py`, `linked-read-stays-stale`, `failed-linked-complete-is-logged-as-a-success`, `expired-link-credentials-on-a-head`) now meet the refusal at the start. With `is_s3` added to their links, and nothing else changed, all 28 hold.
+
 ## Tests meet a write's real checks
 
 A nil `commitlog.Config.Witness` skipped the reading back of an entry and the look for earlier bytes, and the tests' tier skipped the leader's look. Nothing can skip them now, so every test on `storetest`, and the whole simulation, waits for them.
@@ -1368,6 +1372,7 @@ A nil `commitlog.Config.Witness` skipped the reading back of an entry and the lo
 - `TestACommitWaitsForOneTripToTheBucket` is `TestACommitWaitsForItsTripsToTheBucketAlone`. It and `TestASlowRequestDelaysTheCommitsBehindItLittle` keep their load, and their limits gain the reading back, which they never timed.
 - `TestUploadSeeds` keeps its seeds, faults and judge. A write now makes more calls and so meets more faults: 500 seeds acknowledged 3,157 parts, where they had 3,967. So it runs a third more seeds, and its guard against wild runs wants a third of the parts acknowledged, not half.
 - `TestTheLogTakesFewRequestsOfABucketAtItsRateLimit` throttles every fifth create, as it did when creates were nearly all of its calls. The two tests of ten thousand parts store their segments.
+
 ## No time of effect is kept
 
 The store no longer notes when a late write took effect. [It refuses, or sends the object, for any time after a replacement's date](last-modified.md#a-time-of-the-clients-own).
@@ -1384,7 +1389,7 @@ The store no longer notes when a late write took effect. [It refuses, or sends t
 | `TestAReaderSeesAllThatTheWriterWasTold` | the same | It leaves out the new field `First`, which no writer is told |
 | `TestADateIdentifiesNoLinkedVersionOfItsOwnSecond` | the same | A date one second later got 304. It must now get the object, and 501 in `If-Unmodified-Since` |
 
-Second reading: pending.
+Second reading: [below](#the-second-reading-of-format-7s-changes).
 
 ## Salvage never guesses
 
@@ -1404,11 +1409,13 @@ The random histories have the same seeds, lengths and losses. All these tests ar
 | `TestNoReplayAppliesAWriteThatWasOvertaken` | The same of a rebuild. After a salvage the overtaken write is only a candidate, and its key is not served. |
 | `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce`, an expected failure of what is a limit | `TestAWriteThatIsAcknowledgedBeyondAGapIsNeverLostInSilence`, with the same gap: the rebuild refuses, and salvage keeps the write. |
 
-Second reading: pending.
+Second reading: [below](#the-second-reading-of-format-7s-changes).
+
 ## The lab's functions have states, and their starts are billed
 
 `TestAFunctionUnusedForTwoWeeksTakesMinutesToComeBack` expects 409 in place of 502 while the function is pending, at the same moments. `TestAWSProfileDelaysCallsAndDoesNotBillTheDelay`
-bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: pending.
+bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: [below](#the-second-reading-of-format-7s-changes).
+
 ## Only a write claims an encryption
 
 | old | new | why it is as strict |
@@ -1434,3 +1441,22 @@ It ignored that parameter, which the check that a bucket lists in order now refu
 With the copy deleted too they demand that the key is served, and it is now in doubt. They have lost their meaning. `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` loses each entry of such moves, repeated parts and
 confirmations, and demands the right bytes among the candidates. `salvage-carries-out-what-never-happened` holds as written. With the copy deleted too it gets 403 for both keys, and its history is a case of `TestSalvageOfShortHistories`.
 Second reading: pending.
+Second reading: [below](#the-second-reading-of-format-7s-changes).
+
+## The second reading of format 7's changes
+
+By a reader who made none of them, over every commit from 45033b0 to bad58d0 that altered or removed a line of a test.
+
+| entry | verdict |
+| --- | --- |
+| Format 7 | Stricter. The test of a release that is left running used to skip all but the first. |
+| A broken users file | Right: the old test pinned the bug. Its texts are all kept, and a half-written file still changes nothing. |
+| A bucket's replication can be read | As strict. |
+| The members' note | Right. The first test pinned the bug, and the second needs wiped members to reach what it tests. |
+| Only S3 is linked for writing | Right for what served other servers. **Weaker for the note of a Complete**, which stayed while its four tests of races went. `TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork` has a lost lock and a late removal again. One of its new cases failed with [a stale read](links-only-on-s3.md#the-note-of-a-complete), which is fixed. |
+| Tests meet a write's real checks | Stricter, but for two limits. **`TestASlowRequestDelaysTheCommitsBehindItLittle` was weaker**: 430 ms for 180, also with no slow request, where it measures 173. It is held to 180 ms and one trip again, with no slow request and with slow creates, and 430 only if reads are slow too. `TestUploadSeeds` is accepted: its judge is the same, and by the author's counts it judges more acknowledged parts than before. |
+| No time of effect is kept | Right. The deleted tests pinned a mechanism that is gone, and the new ones forbid every answer that it had to avoid. The expected failure that went is HTTP's own second. |
+| Salvage never guesses | Right. Each old history has a case, and `expectNoGuess` no longer lets a wrong version pass for a line in the report. It excuses a missing candidate for a copy between buckets of which one is ownerless; the source keeps those bytes. |
+| The lab's functions have states | As strict. |
+| Only a write claims an encryption | Stricter: no read may claim any. |
+| without an entry: the stack's tests, `lambda_test.go`, the peak's `report_test.go`, the clients' environment, the checker's slow nodes and zones, the planted linked PUT without a condition, and links to moved pages | Nothing was taken away. A slow node excuses no failure. |

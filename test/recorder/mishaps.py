@@ -683,7 +683,7 @@ def dates(c):
             if n < 3:
                 return exchange(f"{url}/{key}", rng.choice(["PUT", "PUT", "DELETE"]), rng.randbytes(rng.choice([9, 9000])), {}, c.key), time.sleep(rng.uniform(0, 4))
             began = time.time()
-            code, had, _ = get(url, key)
+            code, had, body = get(url, key)
             own_time = rng.random() < .5
             since, _ = at(began) if own_time else had["Last-Modified"], time.sleep(rng.uniform(0, 3))
             if code != 200:
@@ -691,17 +691,19 @@ def dates(c):
             url, header = rng.choice(c.urls), rng.choice(["If_Modified_Since", "If_Unmodified_Since", "copy"])
             if header == "copy":
                 code = exchange(f"{url}/own/copy-{n}", "PUT", None, {"x-amz-copy-source": key, "x-amz-copy-source-if-unmodified-since": since}, c.key)[0]
-                told = get(url, f"own/copy-{n}")[1] if code == 200 else had
+                copied, (_, told, source) = get(url, f"own/copy-{n}"), get(url, key)
+                if code == 200 and (copied[0] != 200 or copied[2] == body or copied[2] != source):  # right, or the copied version's date is unknown
+                    told = had
             else:
                 code, told, _ = get(url, key, **{header: since})
             counts[header, code] += 1
-            same_second = own_time and (header == "copy" or told["Last-Modified"] == since)
+            same_second = own_time and told["Last-Modified"] == since
             if code == (304 if header == "If_Modified_Since" else 200) and told["ETag"] not in (None, had["ETag"]):
                 (unsure if same_second else wrong).append((key, header, since, had["Last-Modified"], told["Last-Modified"], own_time))
     unsure = []
     with c.load(work, 16):
         c.storm(60)
-    print("may be HTTP's own second:", unsure, flush=True)
+    print(len(unsure), "answers fell in HTTP's own second", flush=True)
     demand("P121 no date takes one version for another", not wrong and counts["If_Modified_Since", 304], wrong or dict(counts))
 
 

@@ -456,6 +456,9 @@ def history(c):
         wanted |= late
     else:
         print(c.tool("salvage", "--accept-loss"))
+        c.undo()
+        for candidate in listed(c.patient, "own", Prefix=".salvaged/later"):  # these were written after the loss, and are in doubt
+            c.patient.copy_object(Bucket="own", Key=candidate["Key"].split("/")[1], CopySource="own/" + candidate["Key"])
     demand("P41, P93 service returns, with every other key", c.undo() and not c.differing(wanted), c.differing(wanted))
     demand("P92 fsck passes", (said := c.tool("fsck", "--read"))[0] == 0, said)
     before = {o["Key"] for o in listed(c.backing, "mayfly")}
