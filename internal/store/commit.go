@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -48,6 +49,7 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 		places[i] = i
 	}
 	fence := catalog.Fence{Origin: &requestOf(ctx).origin}
+	var dated time.Time
 	for try := 0; len(ops) > 0 && try < maxOvertaken; try++ {
 		// The order matters: the position is read first, and the client is asked afterwards.
 		commands, position, err := s.catalog.Draft(ctx, ops)
@@ -57,12 +59,13 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 		if err := checkWaiting(ctx); err != nil {
 			return nil, err
 		}
-		for i := range commands {
-			commands[i].Date(position, s.now())
-		}
 		fence.Wanted = position
 		if try == 0 {
 			fence.Began = position
+			dated = s.now() // after the position was read. Every try has this date, so that salvage sees one version
+		}
+		for i := range commands {
+			commands[i].Date(fence.Began, dated)
 		}
 		judged, err := s.log.CommitFenced(ctx, &fence, commands)
 		if err != nil {
