@@ -1460,3 +1460,7 @@ By a reader who made none of them, over every commit from 45033b0 to bad58d0 tha
 | The lab's functions have states | As strict. |
 | Only a write claims an encryption | Stricter: no read may claim any. |
 | without an entry: the stack's tests, `lambda_test.go`, the peak's `report_test.go`, the clients' environment, the checker's slow nodes and zones, the planted linked PUT without a condition, and links to moved pages | Nothing was taken away. A slow node excuses no failure. |
+## Real clients, a broken users file and a presigned listing
+
+`TestExpiringKeys` replaced the users file by a fragment without any key, and demanded that keys go on working. Such a file now revokes them. The test cuts off only the last bracket, and keeps all its demands.
+`TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: pending.

@@ -301,10 +301,12 @@ func (m team) renewalAndRevocation() {
 	issued := aws.NewCredentialsCache(stscreds.NewAssumeRoleProvider(m.sts(m.cluster.S3[1], launcher()), roleARN+"run"))
 	direct := m.s3(m.cluster.S3[1], issued)
 	m.must(m.put(direct, "team", "run/last", nil))
-	m.must(os.WriteFile(m.usersFile(), []byte(`[{"name": "main", "acc`), 0o600))
+	users, err := os.ReadFile(m.usersFile())
+	m.must(err)
+	m.must(os.WriteFile(m.usersFile(), bytes.TrimSuffix(users, []byte("]")), 0o600)) // a slip that removes no key
 	labtest.Eventually(m, time.Minute, func() error {
 		log, err := os.ReadFile(filepath.Join(m.cluster.Dir, "logs", "gateway-1.log"))
-		if !bytes.Contains(log, []byte("the users file cannot be used")) {
+		if !bytes.Contains(log, []byte("users file cannot be used")) {
 			return errors.Join(err, errors.New("the gateway has not warned of the broken file"))
 		}
 		return nil

@@ -73,7 +73,8 @@ for version in None, "s3", "s3v4":  # unless told, it presigns with Version 2
     time.sleep(1)
     assert fetch(brief) == 403
     assert b"<UploadId>" in fetch(signer.generate_presigned_url("create_multipart_upload", where), "POST")
-    assert b"<KeyCount>" in fetch(signer.generate_presigned_url("list_objects_v2", {"Bucket": BUCKET}))
+    listing = fetch(signer.generate_presigned_url("list_objects_v2", {"Bucket": BUCKET}))
+    assert b"<KeyCount>" in listing if version == "s3v4" else listing == 400  # Version 2 would not cover its prefix
     assert signer.get_object(**where)["Body"].read() == b"shared"
     assert signer.list_objects(Bucket=BUCKET, Prefix=where["Key"])["Contents"][0]["Size"] == 6
     assert signer.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": where["Key"]}]})["Deleted"] == [{"Key": where["Key"]}]
