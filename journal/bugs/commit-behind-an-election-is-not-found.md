@@ -6,8 +6,8 @@
 
 **Cause.** The old leader applied an entry after the new one had read the head. The new one answered from the receipts, and named its older head. The gateway looked for its command only up to there.
 
-**Fix.** A leader that answers from receipts reads the head after them (`commitlog/appender.go`).
+**Fix.** A leader that answers from receipts reads the head with them (`commitlog/appender.go`).
 
 **Test.** `TestAnElectionStallsEveryGatewayUnderThreeSeconds` in the simulation, which fails without the fix.
 
-**Cost.** One more read of the catalog after an election.
+**Cost.** None.

@@ -182,15 +182,15 @@ func (s *state) batchAlters(r Range) bool {
 	return slices.ContainsFunc(s.clears, func(cleared Range) bool { return cleared.From < r.To && r.From < cleared.To })
 }
 
-// Receipts returns the results of those commands that the catalog shows applied.
-func (c *Catalog) Receipts(ctx context.Context, ids []CommandID) (map[CommandID]Result, error) {
+// Receipts returns the results of those commands that the catalog shows applied, and the head at which it does.
+func (c *Catalog) Receipts(ctx context.Context, ids []CommandID) (map[CommandID]Result, Head, error) {
 	keys := make([]string, len(ids))
 	for i, id := range ids {
 		keys[i] = id.receiptKey()
 	}
-	values, _, err := c.kv.Get(ctx, keys...)
+	snapshot, values, err := c.read(ctx, keys...)
 	if err != nil {
-		return nil, err
+		return nil, Head{}, err
 	}
 	results := map[CommandID]Result{}
 	for i, value := range values {
@@ -199,8 +199,8 @@ func (c *Catalog) Receipts(ctx context.Context, ids []CommandID) (map[CommandID]
 		}
 		results[ids[i]], err = decode(value, codeResult)
 		if err != nil {
-			return nil, err
+			return nil, Head{}, err
 		}
 	}
-	return results, nil
+	return results, snapshot.Head, nil
 }

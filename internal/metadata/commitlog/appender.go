@@ -48,6 +48,7 @@ type appender struct {
 
 	throttled  func() bool // may be nil
 	lastLaunch time.Time
+	hasFetched bool
 
 	releasedMu sync.Mutex
 	released   []stripe.Blob // since the last reply
@@ -324,45 +325,55 @@ func (a *appender) abandon(p *pipeline) {
 }
 
 // catchUp applies the entries beyond head, and answers the queued requests that are done.
+// One that it misses is logged again, which costs time and does nothing.
 func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head, error) {
 	for more := true; more; {
+		// Every commit waits for this after an election, so the catalog is asked beside the bucket.
+		collected := make(chan error, 1)
+		go func() { collected <- a.collectReceipts(ctx) }()
 		entries, err := a.fetchBeyond(ctx, head)
-		if err != nil {
+		if err := errors.Join(err, <-collected); err != nil || len(entries) == 0 {
 			return head, err
 		}
 		more = len(entries) > a.depth
-		if len(entries) > 0 {
-			applied, err := a.apply(ctx, head, entries)
-			head = applied.Head
-			if err != nil {
-				return head, errors.Join(err, a.collectReceipts(ctx))
-			}
+		applied, err := a.apply(ctx, head, entries)
+		head = applied.Head
+		if err != nil {
+			return head, errors.Join(err, a.collectReceipts(ctx))
 		}
+		a.putBack(settle(a.take(maxQueued, maxQueuedBytes), applied.Results))
 	}
-	return head, a.collectReceipts(ctx)
+	return head, nil
 }
 
 // fetchBeyond returns the next few entries, once they may be applied.
 //
-// Every commit waits for this, often while the bucket is in trouble, so it spares both requests
-// and trips. It reads only the entries that are listed, and looks for a later epoch meanwhile.
-func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) ([]catalog.Entry, error) {
-	count, err := countListed(ctx, a.bucket, head.Number+1, a.depth+1)
-	if err != nil || count == 0 {
-		return nil, err
-	}
+// Every commit waits for this, so it spares trips. A new leader's first call reads whatever the last one may
+// have sent. Later calls often find the bucket in trouble, so they read only what is listed. The look for a
+// later epoch must follow the first sight of the entries (takeover.go), and runs beside whatever comes after that.
+func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) (_ []catalog.Entry, err error) {
 	var replaced error
-	checked := make(chan struct{})
-	go func() {
-		defer close(checked)
-		replaced = checkNotReplaced(ctx, a.bucket, head.Epoch)
-	}()
+	var checking sync.WaitGroup
+	check := sync.OnceFunc(func() { checking.Go(func() { replaced = checkNotReplaced(ctx, a.bucket, head.Epoch) }) })
 	verdict := func() error {
-		<-checked
+		checking.Wait()
 		return replaced
 	}
+	count := a.depth + 1
+	if a.hasFetched {
+		count, err = countListed(ctx, a.bucket, head.Number+1, count)
+		if err != nil || count == 0 {
+			return nil, err
+		}
+		check()
+	}
+	a.hasFetched = true
 	run, err := fetch(ctx, a.bucket, head.Number+1, count, head.Number)
+	if err == nil && len(run.entries) == 0 {
+		return nil, nil
+	}
 	if err == nil {
+		check()
 		err = run.mend(ctx, a.bucket, head.Number, verdict)
 	}
 	return run.entries, cmp.Or(verdict(), err)
@@ -377,24 +388,12 @@ func (a *appender) collectReceipts(ctx context.Context) error {
 	for i, r := range requests {
 		ids[i] = r.ID
 	}
-	results, err := a.readReceipts(ctx, ids)
+	results, head, err := a.catalog.Receipts(ctx, ids)
+	// The last leader may have applied them since this one read the head, and
+	// their senders look for them only up to the head that they are told.
+	a.marker.note(markAt(head.Position))
 	a.putBack(settle(requests, results))
 	return err
-}
-
-// readReceipts also takes note of a head at which those commands had been applied. The last leader may
-// have applied them since this one read the head, and their senders look for them only up to the head they are told.
-func (a *appender) readReceipts(ctx context.Context, ids []catalog.CommandID) (map[catalog.CommandID]catalog.Result, error) {
-	results, err := a.catalog.Receipts(ctx, ids)
-	if len(results) == 0 {
-		return nil, err
-	}
-	head, err := a.catalog.Head(ctx)
-	if err != nil {
-		return nil, err
-	}
-	a.marker.note(markAt(head.Position))
-	return results, nil
 }
 
 func closed(c <-chan struct{}) bool {
