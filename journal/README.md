@@ -91,6 +91,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [s3-front-end](s3-front-end.md) | Why is the S3 front end our own? |
 | [linked-buckets](linked-buckets.md) | How is an existing bucket read from memory, and never stale? |
 | [links-only-on-s3](links-only-on-s3.md) | Why is only S3 linked for writing, or for objects that change? |
+| [links-as-on-s3](links-as-on-s3.md) | How do links change while gateways run, and who agrees to pay for a Requester Pays bucket? |
 | [s3-conformance](s3-conformance.md) | Whose S3 is it faithful to? |
 | [understood-requests](understood-requests.md) | What happens to a request that is only half understood? |
 | [expiring-keys](expiring-keys.md) | How does any gateway know a key that another issued, and how is it limited and revoked? |
@@ -147,7 +148,6 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [lease-lost-in-a-pause](bugs/lease-lost-in-a-pause.md) | The download of a deleted key broke off if its gateways restarted while its agent was paused |
 | [linked-large-put-loses-a-race](bugs/linked-large-put-loses-a-race.md) | Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown |
 | [linked-name-outlasts-an-upgrade](bugs/linked-name-outlasts-an-upgrade.md) | A link that is dropped in the very upgrade from 11bfd11 keeps its name |
-| [linked-overwrite-breaks-download](bugs/linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-read-stalls-across-an-overwrite](bugs/linked-read-stalls-across-an-overwrite.md) | A linked read that loses a race with an overwrite can stall for over 3 s |
 | [linked-wait-adds-to-an-election](bugs/linked-wait-adds-to-an-election.md) | A linked change behind a holder that has just been cut off can stall for over 3 s |
 | [many-stalled-reads-hold-up-others](bugs/many-stalled-reads-hold-up-others.md) | If the bucket stalls on dozens of objects that are being read, other cold reads wait too |
@@ -324,6 +324,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-name-is-reused-beside-an-absent-gateway](bugs/linked-name-is-reused-beside-an-absent-gateway.md) | A gateway that was paused served a link whose name had been freed and reused |
 | [linked-not-modified](bugs/linked-not-modified.md) | If-Modified-Since gave 304 for a linked object that had been replaced within the second |
 | [linked-outdated-spelling-takes-the-link](bugs/linked-outdated-spelling-takes-the-link.md) | After a move, a gateway with another spelling of the old endpoint took the link back for all |
+| [linked-overwrite-breaks-download](bugs/linked-overwrite-breaks-download.md) | An overwrite broke off a linked download that the bucket itself would have finished |
 | [linked-part-copy-lists-all-parts](bugs/linked-part-copy-lists-all-parts.md) | On versitygw with a slow disk, a large copy into a linked bucket could never finish |
 | [linked-passed-on-read](bugs/linked-passed-on-read.md) | A linked read that was passed on did not outlive its gateway, or its connection to the bucket |
 | [linked-plain-file-is-reported-absent](bugs/linked-plain-file-is-reported-absent.md) | On versitygw with `--default-etag`, a copy of a plain file onto itself got 404 |

@@ -1464,3 +1464,9 @@ By a reader who made none of them, over every commit from 45033b0 to bad58d0 tha
 
 `TestExpiringKeys` replaced the users file by a fragment without any key, and demanded that keys go on working. Such a file now revokes them. The test cuts off only the last bracket, and keeps all its demands.
 `TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: pending.
+bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: pending.
+## Linked downloads across an overwrite
+
+`TestAColdDownloadOutlivesAnOverwrite`, the expected failure `TestAWarmDownloadOutlivesAnOverwriteAndTheLossOfItsMemory` and `TestADownloadWhoseEndsAloneAreWarmGetsASpare` are now `TestADownloadOutlivesAnOverwriteAndTheLossOfItsMemory`.
+The gateway no longer asks what memory holds, so warm and cold are one case. It loses the stream at the same byte, and demands a whole version for a short download, a long one, and one without a disk.
+`TestALinkedBucketIsOnlyForThoseWhomItsLinkNames` no longer expects 501 for `GET ?policy`. `TestReadsOfALinkedBucketsSettingsPassThrough` demands the bucket's own answer, and 403 for a stranger. Second reading: pending.

@@ -72,3 +72,48 @@ func TestAThirdPartyServerIsLinkedOnlyForReadingWhatNeverChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksAreAddedAndRemovedWithoutARestart(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.startBucket("mayfly", bucket)
+	s.startCluster() // its gateway has no link
+	must(t, s.client(9200).put(t.Context(), "k", []byte("linked")))
+	links := filepath.Join(t.TempDir(), "links.json")
+	write := func(text string) { must(t, os.WriteFile(links, []byte(text), 0o600)) }
+	link := fmt.Sprintf(`[{"bucket": %q, "endpoint": %q, "access_key": %q, "secret_key": %q, "readers": ["a"], "immutable_prefixes": [""]}]`, bucket, s.url(9200), siteKey, siteSecret)
+	write("[]")
+	s.start(9091, "mayfly", s.gatewayArguments(1)+" --linked-buckets "+links)
+	s.awaitGateway(1)
+	way := s.client(9001)
+	reports := func(want string) {
+		t.Helper()
+		labtest.Eventually(t, patience, func() error {
+			if _, metrics := fetch(s.url(9091) + "/metrics"); !strings.Contains(metrics, `problem="linked-bucket-unusable"} `+want) {
+				return fmt.Errorf("the link's problem is not %s", want)
+			}
+			return nil
+		})
+	}
+
+	way.makeBucket(t)
+	must(t, way.put(t.Context(), "k", []byte("own")))
+	write(link)
+	reports("1")
+	must(t, way.holds(t.Context(), "k", []byte("own"))) // the link hides no bucket, and does not end its gateway
+
+	must(t, way.remove(t, "k"))
+	_, err := way.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: new(bucket)})
+	must(t, err)
+	reports("0")
+	way.eventuallyHolds(t, "k", []byte("linked"))
+
+	write("[]")
+	labtest.Eventually(t, patience, func() error {
+		_, err := s.client(9000).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(bucket)})
+		return err
+	})
+	if err := way.holds(t.Context(), "k", []byte("linked")); httpStatus(err) != http.StatusNotFound {
+		t.Errorf("the link is gone, and a read gives %v", err)
+	}
+}

@@ -96,7 +96,7 @@ export class MayflyStack extends Stack {
     const { dnsName, linkedBuckets, name, tlsSecret } = this.options;
     allow(role, ['lambda:InvokeFunction'], [this.functionArns]);
     allow(role, ['cloudwatch:PutMetricData'], ['*'], { StringEquals: { 'cloudwatch:namespace': 'Mayfly' } });
-    for (const link of linkedBuckets.filter((link) => !link.endpoint)) {
+    for (const link of linkedBuckets.filter((link) => !link.endpoint && !link.anonymous)) {
       this.allowLinkedBucket(role, link);
     }
 
@@ -229,7 +229,8 @@ export class MayflyStack extends Stack {
   // A linked bucket that has only readers is one that the gateways cannot change either.
   allowLinkedBucket(role, link) {
     const bucket = `arn:${this.partition}:s3:::${link.bucket}`;
-    allow(role, ['s3:ListBucket', 's3:GetObject', 's3:GetObjectVersion', 's3:GetObjectTagging'], [bucket, `${bucket}/*`]);
+    allow(role, ['s3:ListBucket', 's3:GetObject', 's3:GetObjectVersion', 's3:GetObjectTagging', 's3:GetObjectAcl', 's3:GetBucketAcl',
+      's3:GetBucketVersioning'], [bucket, `${bucket}/*`]);
     if (link.users?.length > 0) {
       allow(role, ['s3:PutObject', 's3:PutObjectTagging', 's3:DeleteObject', 's3:DeleteObjectTagging', 's3:AbortMultipartUpload',
         's3:ListMultipartUploadParts', 's3:ListBucketMultipartUploads'], [bucket, `${bucket}/*`]);

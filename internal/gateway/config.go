@@ -67,7 +67,7 @@ type ClientFlags struct {
 	// LinkedBuckets gains plain files that are read from memory once warm: 85 ms for 10 MB and 181 for 200 MB, against the bare bucket's 162 and
 	// 2,274, on a busy machine. It is off because only the operator can name the buckets and lend their credentials. Set it for inputs and results
 	// that other programs must read. See journal/linked-buckets.md.
-	LinkedBuckets string `help:"JSON list of existing buckets to serve as well, with their credentials and users. It must be the same on every gateway." placeholder:"FILE"`
+	LinkedBuckets string `help:"JSON list of existing buckets to serve as well, with their credentials and users. It must be the same on every gateway, and is read again every two seconds." placeholder:"FILE"`
 	// Domain gains clients that can only put the bucket in the host name. It is off because it needs a wildcard in DNS, and in the certificate.
 	// Set it when a client cannot use path style. It is no matter of speed, and nothing was measured. See journal/s3-front-end.md.
 	Domain []string `help:"Also serve BUCKET.DOMAIN, in virtual-host style."`

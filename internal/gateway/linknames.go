@@ -4,7 +4,7 @@ package gateway
 //
 // A gateway reserves a name in the log before it serves the link. It also reserves "name/gateway", which no bucket
 // can be called, as a note that it has the link. A name is freed when its last note goes. A note goes when its gateway
-// starts without the link, or, since gateways are replaced, when another starts with the link and finds it absent.
+// drops the link or starts without it, or, since gateways are replaced, when another starts with the link and finds it absent.
 // That one may only be paused, so each also goes on looking that its names are reserved.
 
 import (
@@ -95,7 +95,7 @@ func (g *gateway) unusedNames(ctx context.Context, dropped map[string]bool) (unu
 		}
 	})
 	for _, op := range names {
-		if dropped[op.Name] && !noted[op.Name] && g.linked.Find(op.Name) == nil {
+		if dropped[op.Name] && !noted[op.Name] && g.linked.Listed().Find(op.Name) == nil {
 			unused = append(unused, op)
 		}
 	}
@@ -104,7 +104,7 @@ func (g *gateway) unusedNames(ctx context.Context, dropped map[string]bool) (unu
 
 // knowsOutdated reports whether this gateway may remove the note that a gateway links a name.
 func (g *gateway) knowsOutdated(name, gateway string) bool {
-	links := g.linked.Find(name) != nil
+	links := g.linked.Listed().Find(name) != nil
 	if gateway == g.config.Name {
 		return !links
 	}

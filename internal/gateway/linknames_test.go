@@ -45,7 +45,7 @@ func startAloneAndStop(t *testing.T, g *gateway, links bool) (err error) {
 	g.roster = membership.New(etcdtest.Start(t).Client, membership.Gateway{Name: g.config.Name}, slog.New(slog.DiscardHandler))
 	parts.Go(func() { g.roster.Run(ctx) })
 	if links {
-		link := linked.Link{Bucket: "refs", AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}}
+		link := linked.Link{Bucket: "refs", AccessKey: "key", SecretKey: "secret", Users: []string{"ada"}, IsS3: true}
 		g.linked, err = linked.New(ctx, linked.Config{Region: "us-east-1", Links: []linked.Link{link}})
 		err = errors.Join(err, g.reserveName(ctx, "refs"))
 	}

@@ -53,3 +53,13 @@ func TestALinkThatAsksForMoreThanItsServerAllowsIsRefusedWithTheWayOut(t *testin
 		}
 	}
 }
+
+func TestAnAnonymousLinkHasNoCredentialsAndNoUsers(t *testing.T) {
+	names := []string{"ada"}
+	for _, link := range []linked.Link{{Users: names}, {Readers: names, Profile: "p"}, {Readers: names, AccessKey: "key", SecretKey: "secret"}} {
+		link.Bucket, link.Anonymous, link.IsS3 = "refs", true, true
+		if _, err := linked.New(t.Context(), linked.Config{Region: "us-east-1", Links: []linked.Link{link}}); err == nil || !strings.Contains(err.Error(), "anonymous") {
+			t.Errorf("%+v: got %v", link, err)
+		}
+	}
+}

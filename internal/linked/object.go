@@ -82,7 +82,7 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		return nil, b.unavailable(errors.New("it gives no size"))
 	}
 	found := b.describe(key, answer.Header, answer.ContentLength)
-	settled := !found.Young && asked.After(b.settlesAt(found.origin))
+	settled := !found.Young && !found.Archived() && asked.After(b.settlesAt(found.origin))
 	if lastsUnder != nil && settled && !mayBeReplaced(complete, found.Version.ETag) {
 		found.under = lastsUnder
 		b.remembered.Add(found.Version.Key, found)
@@ -104,6 +104,13 @@ func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 		v.Blobs = []stripe.Blob{stripe.LinkedBlob(v.Content, size, o.Shape)}
 	}
 	return &Object{Version: v, Header: h, Origin: encoded, Young: b.isYoung(key, h), MaybeYoung: time.Now().Before(b.settlesAt(o)), origin: o}
+}
+
+// Archived reports whether the bucket would refuse to send the object's bytes until it is restored.
+func (o *Object) Archived() bool {
+	class := o.Header.Get("X-Amz-Storage-Class")
+	archived := class == "GLACIER" || class == "DEEP_ARCHIVE" || o.Header.Get("X-Amz-Archive-Status") != ""
+	return archived && !strings.Contains(o.Header.Get("X-Amz-Restore"), `ongoing-request="false"`)
 }
 
 // checksumOf picks the first by name, so that every gateway derives the same id if there are several.

@@ -182,14 +182,20 @@ func (b *Bucket) readVersion(ctx context.Context, o origin, first, length int64)
 func (m marks) versioned() bool { return m.VersionID != "" && m.VersionID != "null" }
 
 // readRange does not rely on the bucket to honour If-Match or Range, but checks what it says that it sends.
-func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {
+// A refusal that is not about the version, as for an archived object, is both object.ErrChanged and the bucket's Refusal.
+func (b *Bucket) readRange(ctx context.Context, o origin, r Request, first, length int64) (*http.Response, error) {
 	bytes := fmt.Sprintf("%d-%d", first, first+length-1)
-	header := http.Header{"Range": {"bytes=" + bytes}}
+	r.Method = http.MethodGet
+	r.Key = o.Key
+	r.Header = http.Header{"Range": {"bytes=" + bytes}}
 	if o.ETag != "" {
-		header.Set("If-Match", o.ETag)
+		r.Header.Set("If-Match", o.ETag)
 	}
-	answer, err := b.Ask(ctx, Request{Method: http.MethodGet, Key: o.Key, Query: query, Header: header})
-	if statusOf(err) != 0 {
+	answer, err := b.Ask(ctx, r)
+	switch status := statusOf(err); {
+	case r.Query == nil && (status == http.StatusForbidden || status == http.StatusBadRequest):
+		return nil, fmt.Errorf("%w: %w", object.ErrChanged, err)
+	case status != 0:
 		return nil, fmt.Errorf("%w: %v", object.ErrChanged, err)
 	}
 	if err != nil {
@@ -198,7 +204,7 @@ func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, firs
 	whole := answer.StatusCode == http.StatusOK && length == o.Size
 	sameRange := whole || answer.Header.Get("Content-Range") == fmt.Sprintf("bytes %s/%d", bytes, o.Size)
 	got := marksOf(answer.Header, o.Size)
-	if query != nil { // versitygw dates a version anew when it is replaced
+	if r.Query != nil { // versitygw dates a version anew when it is replaced
 		got.Modified = o.Modified
 	}
 	if !sameRange || answer.ContentLength != length || got != o.marks {

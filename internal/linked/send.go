@@ -54,10 +54,14 @@ var (
 type Request struct {
 	Method string
 	Key    string // empty for the bucket itself
-	Query  url.Values
-	Header http.Header
+	// Subresource is the parameter of Query that selects the operation, if a client's request has one.
+	Subresource string
+	Query       url.Values
+	Header      http.Header
 
 	expires bool // its signature is good for signatureLife only
+	spare   bool // its answer may never be read
+	unpaid  bool // it does not offer to pay, even if the bucket is known to ask for that
 }
 
 // Refusal is a bucket's definite answer that a request was wrong, and changed nothing.
@@ -270,15 +274,29 @@ func (x *exchange) roundTrip(r Request, bodyHash string, body io.ReadCloser, len
 	for name, values := range r.Header {
 		request.Header[http.CanonicalHeaderKey(name)] = values
 	}
-	request.Header.Set("X-Amz-Content-Sha256", bodyHash)
-	key, err := x.credentials.Retrieve(x.ctx)
-	if err == nil {
-		err = x.signer.SignHTTP(x.ctx, key, request, bodyHash, "s3", x.Region, x.dateFor(r))
+	if x.requesterPays.Load() && !r.unpaid {
+		request.Header.Set(PayerHeader, requester)
 	}
-	if err != nil {
+	if err := x.sign(request, bodyHash, x.dateFor(r)); err != nil {
 		return nil, err
 	}
-	return x.transport.RoundTrip(request.WithContext(x.guarded()))
+	transport := x.transport
+	if r.spare {
+		transport = x.spareTransport
+	}
+	return transport.RoundTrip(request.WithContext(x.guarded()))
+}
+
+func (x *exchange) sign(request *http.Request, bodyHash string, date time.Time) error {
+	if x.Anonymous {
+		return nil
+	}
+	request.Header.Set("X-Amz-Content-Sha256", bodyHash)
+	key, err := x.credentials.Retrieve(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.signer.SignHTTP(x.ctx, key, request, bodyHash, "s3", x.Region, date)
 }
 
 // explain keeps only the code and the message of an error, because S3 quotes the request and its

@@ -10,6 +10,7 @@ package linked
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"mayfly/internal/base/awsendpoint"
@@ -19,6 +20,10 @@ var (
 	errReadOnly = Refusal{http.StatusForbidden, "AccessDenied", "This linked bucket is not on Amazon S3, so it cannot be changed through Mayfly."}
 	errMutable  = Refusal{http.StatusForbidden, "AccessDenied", "This linked bucket is not on Amazon S3, so only keys under its immutable prefixes can be read or listed."}
 )
+
+// commonSubresources are those that any server knows. It might take another for none, and send a listing or the object.
+// A bucket's policy is not among them, since it may name the link's access key.
+var commonSubresources = []string{"", "acl", "attributes", "cors", "lifecycle", "tagging", "uploadId", "uploads", "versioning"}
 
 // checkServer reports whether a link is on S3. It fails if the link asks for more than its server allows.
 func (l Link) checkServer() (onS3 bool, err error) {
@@ -43,11 +48,17 @@ func (b *Bucket) checkReach(r Request) error {
 	}
 	asFolder := strings.HasSuffix(name, "/") && b.immutable(name) && b.immutable(asPath(name)+"/")
 	aboutBucket := r.Key == "" && !r.lists()
-	if b.onS3 || aboutBucket || b.covers(name) || asFolder {
-		return nil
+	switch {
+	case b.onS3:
+	case !slices.Contains(commonSubresources, r.Subresource):
+		return Refusal{http.StatusNotImplemented, "NotImplemented", "This setting can be read only from a linked bucket on Amazon S3."}
+	case !aboutBucket && !b.covers(name) && !asFolder:
+		return errMutable
 	}
-	return errMutable
+	return nil
 }
 
 // lists is true of a listing of objects or of uploads.
-func (r Request) lists() bool { return r.Method == http.MethodGet && r.Key == "" }
+func (r Request) lists() bool {
+	return r.Method == http.MethodGet && r.Key == "" && (r.Subresource == "" || r.Subresource == "uploads")
+}

@@ -12,26 +12,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"mayfly/internal/object"
-)
-
-// These are round numbers that were not measured.
-const (
-	// maxSpares is how many downloads from one bucket have a spare GET. Each holds a socket and its buffer.
-	maxSpares = 256
-	// leastSpared is a download that is in hand before its first byte is sent.
-	leastSpared = 1 << 20
-	// memoryWait is how long the question of what memory holds may take.
-	memoryWait = 200 * time.Millisecond
 )
 
 // ReadAtOnce streams some of an object's bytes from one GET, however young it is.
 // It fails with object.ErrChanged if that may not be the version that was found.
 func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length int64) (io.ReadCloser, error) {
-	answer, err := b.readRange(ctx, found.origin, nil, first, length)
+	answer, err := b.readRange(ctx, found.origin, Request{}, first, length)
 	if err != nil {
 		return nil, err
 	}
@@ -113,81 +101,4 @@ func (r *resumingBody) Read(p []byte) (int, error) {
 	r.ReadCloser.Close()
 	r.ReadCloser = rest
 	return n, nil
-}
-
-// NeedsSpare reports whether an overwrite would break off a download through the data path, which asks the
-// bucket for one range after another. It would not if the bucket keeps the version, or memory has it.
-func (b *Bucket) NeedsSpare(ctx context.Context, found *Object, first, length int64) bool {
-	if length <= leastSpared || found.origin.versioned() || b.lasting(found.Version.Key) || len(b.spares) == cap(b.spares) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, memoryWait)
-	defer cancel()
-	blob := found.Version.Blobs[0]
-	from := int(first / blob.Stride())
-	stripes := int((first+length-1)/blob.Stride()) - from + 1
-	err := inParallel(ctx, stripes, func(ctx context.Context, i int) error {
-		if ctx.Err() != nil || !b.set.config.InMemory(ctx, blob.Stripe(from+i)) {
-			return errCold
-		}
-		return nil
-	})
-	return err != nil
-}
-
-var errCold = errors.New("memory lacks a stripe")
-
-// Stream is a range of an object, as the data path gives it.
-type Stream interface {
-	io.ReadCloser
-	io.WriterTo
-}
-
-// WithSpare opens a stream, and before that a GET of the same bytes, which is left unread. If the
-// version is replaced under the stream, its WriteTo finishes from that GET, as the bucket's own client would.
-func (b *Bucket) WithSpare(ctx context.Context, found *Object, first, length int64, open func() (Stream, error)) (Stream, error) {
-	select {
-	case b.spares <- struct{}{}:
-	default:
-		return open()
-	}
-	spare, err := b.readRange(ctx, found.origin, nil, first, length)
-	if err != nil {
-		<-b.spares
-		return nil, err
-	}
-	s := sparedStream{spare: spare.Body, release: sync.OnceFunc(func() {
-		spare.Body.Close()
-		<-b.spares
-	})}
-	s.Stream, err = open()
-	if err != nil {
-		s.release()
-		return nil, err
-	}
-	return s, nil
-}
-
-type sparedStream struct {
-	Stream
-	spare   io.Reader
-	release func()
-}
-
-func (s sparedStream) WriteTo(w io.Writer) (int64, error) {
-	sent, err := s.Stream.WriteTo(w)
-	if !errors.Is(err, object.ErrChanged) {
-		return sent, err
-	}
-	s.Stream.Close()
-	if _, err := io.CopyN(io.Discard, s.spare, sent); err != nil {
-		return sent, err
-	}
-	rest, err := io.Copy(w, s.spare)
-	return sent + rest, err
-}
-
-func (s sparedStream) Close() error {
-	s.release()
-	return s.Stream.Close()
 }

@@ -5,6 +5,7 @@ package linked
 // The store's own bucket holds the store's id under a known key. A link is opened only once its bucket
 // has shown that it does not. That finds the store's bucket under any name and at any endpoint.
 // Whenever a request fails, the same question is asked again, to see whether the link is broken.
+// It also shows whether the bucket is a Requester Pays one, which answers only if the question offers to pay.
 
 import (
 	"bytes"
@@ -69,7 +70,10 @@ func (b *Bucket) noteFailure() {
 // Trouble names the links whose last check failed, with the reasons. It is empty if there are none.
 func (s *Set) Trouble() string {
 	var reasons []string
-	for _, b := range s.All() {
+	if fault := s.fileFault.Load(); fault != nil && *fault != nil {
+		reasons = append(reasons, fmt.Sprintf("the file of links is broken, and grants nothing new (%v)", *fault))
+	}
+	for _, b := range s.Listed() {
 		if err := b.trouble.Load(); err != nil {
 			reasons = append(reasons, fmt.Sprintf("%s (%v)", b.Bucket, *err))
 		}
@@ -92,10 +96,15 @@ func (b *Bucket) Reaches(ctx context.Context) bool {
 // Vet opens the bucket for use if it does not hold storeID under key. A bucket that refuses
 // to say might be the store's own, and stays closed. Vet must not be called concurrently.
 func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
-	record, err := b.readRecord(ctx, key)
+	record, err := b.readRecord(ctx, Request{Key: key, unpaid: true})
+	pays := statusOf(err) == http.StatusForbidden && !b.Anonymous
+	if pays {
+		record, err = b.readRecord(ctx, Request{Key: key, Header: http.Header{PayerHeader: {requester}}})
+	}
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", key, err)
 	}
+	b.requesterPays.Store(pays)
 	if bytes.Contains(record, []byte(storeID)) {
 		return ErrOwnBucket
 	}
@@ -108,6 +117,21 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 	}
 	close(b.vetted)
 	return nil
+}
+
+// PayerHeader is how a request accepts the charges of a Requester Pays bucket.
+const PayerHeader, requester = "X-Amz-Request-Payer", "requester"
+
+// CheckPayer refuses a client that has not accepted the bucket's charges, as the bucket would. The gateway's own requests all accept them.
+func (b *Bucket) CheckPayer(ctx context.Context, client http.Header) error {
+	if err := b.awaitOpen(ctx); err != nil {
+		return err
+	}
+	if !b.requesterPays.Load() || strings.EqualFold(client.Get(PayerHeader), requester) {
+		return nil
+	}
+	b.noteFailure() // its owner may have turned that off
+	return Refusal{http.StatusForbidden, "AccessDenied", "This is a Requester Pays bucket, so a request needs x-amz-request-payer: requester."}
 }
 
 func (b *Bucket) isOpen() bool {
@@ -126,17 +150,19 @@ func (b *Bucket) shutOut(ctx context.Context, denied Request) bool {
 	if key == nil || denied.Key == *key {
 		return false
 	}
-	if _, err := b.readRecord(ctx, *key); err != nil {
+	if _, err := b.readRecord(ctx, Request{Key: *key}); err != nil {
 		b.shutOutAt.Store(new(time.Now()))
 	}
 	when := b.shutOutAt.Load()
 	return when != nil && time.Since(*when) < shutOutTime
 }
 
-// readRecord returns no bytes if the key is absent.
-func (b *Bucket) readRecord(ctx context.Context, key string) ([]byte, error) {
-	answer, err := b.ask(ctx, Request{Method: http.MethodGet, Key: key})
-	if errors.Is(err, object.ErrNoSuchKey) {
+// readRecord returns no bytes if the key is absent. A public bucket that may not be listed denies such a key. That is
+// enough, even if it were the store's own: without credentials a link reads only what everybody can.
+func (b *Bucket) readRecord(ctx context.Context, r Request) ([]byte, error) {
+	r.Method = http.MethodGet
+	answer, err := b.ask(ctx, r)
+	if errors.Is(err, object.ErrNoSuchKey) || b.Anonymous && statusOf(err) == http.StatusForbidden {
 		return nil, nil
 	}
 	if err != nil {
@@ -154,6 +180,10 @@ func (b *Bucket) admit(ctx context.Context, r Request) error {
 	if err := b.checkReach(r); err != nil {
 		return err
 	}
+	return b.awaitOpen(ctx)
+}
+
+func (b *Bucket) awaitOpen(ctx context.Context) error {
 	select {
 	case <-b.vetted:
 		return nil

@@ -70,7 +70,7 @@ func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, fi
 		sleep.For(ctx, time.Until(b.settlesAt(o)))
 	}
 	for deadline := time.Now().Add(2 * settleTime); o.ETag != "" && time.Now().Before(deadline); sleep.For(ctx, settleGap) {
-		answer, err := b.readRange(ctx, o, query, first, length)
+		answer, err := b.readRange(ctx, o, Request{Query: query}, first, length)
 		if err != nil {
 			return nil, err
 		}

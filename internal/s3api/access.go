@@ -70,7 +70,7 @@ func (c *call) isBlindGuest() bool {
 }
 
 func (c *call) freshBucket(name string) (object.Bucket, error) {
-	if link := c.config.Linked.Find(name); link != nil {
+	if link := c.links.Find(name); link != nil {
 		return bucketOf(link), c.checkLinkedName(name)
 	}
 	if !validBucketName(name) {
@@ -108,7 +108,7 @@ func (c *call) mayReach(bucket string) bool {
 
 // controls tells whether the caller has all rights to b and its objects. Nobody has for a linked bucket.
 func (c *call) controls(b object.Bucket) bool {
-	if c.config.Linked.Find(b.Name) != nil {
+	if c.links.Find(b.Name) != nil {
 		return false
 	}
 	if c.user.Buckets != nil {
@@ -126,7 +126,7 @@ func (c *call) may(b object.Bucket, stored string, p acl.Permission) bool {
 // resolve returns a key's version if the caller has permission p on it. As on
 // S3, only someone who may list the bucket learns that a key is absent.
 func (c *call) resolve(b object.Bucket, key string, p acl.Permission) (*store.Reading, error) {
-	if link := c.config.Linked.Find(b.Name); link != nil {
+	if link := c.links.Find(b.Name); link != nil {
 		return c.resolveLinked(link, key)
 	}
 	reading, err := c.store.Get(c.ctx, b.BucketRef, key)

@@ -153,7 +153,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 }
 
 func (c *call) grantFor(reading *store.Reading) *ticket.Grant {
-	if c.controls(reading.Bucket) || c.config.Linked.Find(reading.Bucket.Name) != nil {
+	if c.controls(reading.Bucket) || c.links.Find(reading.Bucket.Name) != nil {
 		return nil
 	}
 	named := acl.Decode(reading.Version.ACL, reading.Bucket.Owner).Allows(c.user.Name, acl.Read, false)
@@ -189,7 +189,7 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 }
 
 func (c *call) checkLink(o ticket.Origin, version string) error {
-	link := c.config.Linked.Find(o.Bucket)
+	link := c.links.Find(o.Bucket)
 	if link == nil {
 		return object.ErrUnavailable // during a rollout, another gateway has it
 	}
@@ -279,11 +279,12 @@ func (c *call) resumeRead() error {
 		return errInvalidRequest("The length is outside the ticket's bytes.")
 	}
 	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
-	if t.Linked != "" {
-		defer c.config.Linked.Hold(t.Linked)()
-	}
 	reading := c.store.Resume(t.Excerpt)
 	defer reading.Close()
+	if t.Linked != "" {
+		defer c.config.Linked.Hold(t.Linked)()
+		c.resumeLinked(reading, t)
+	}
 	if err := c.turnAwayCrowd(reading.Excerpt(t.Offset+offset, length)); err != nil {
 		return err
 	}

@@ -52,6 +52,7 @@ type call struct {
 	caller
 	keys       *keyring       // as it was when the request began
 	bucket     object.Bucket  // set once access is settled
+	links      linked.Buckets // as they were when the request came
 	link       *linked.Bucket // nil unless the bucket is a linked one
 	held       int64          // of the budget for XML bodies
 	endListing func()         // set while it has a turn at making a listing
@@ -159,7 +160,8 @@ func (c *call) parseTarget() (err error) {
 	}
 	c.served.Bucket = c.bucketName
 	c.served.Key = c.key
-	c.link = c.config.Linked.Find(c.bucketName)
+	c.links = c.config.Linked.All()
+	c.link = c.links.Find(c.bucketName)
 	if c.bucketName == "" && path != "" {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}

@@ -73,7 +73,7 @@ func (c *call) copySource() (source, error) {
 	if c.user.Name == "" || !c.mayReach(name) {
 		return source{}, errAccessDenied()
 	}
-	if c.config.Linked.Find(name) != nil && strings.Contains(c.header(copySourceHeader), "?versionId=") {
+	if c.links.Find(name) != nil && strings.Contains(c.header(copySourceHeader), "?versionId=") {
 		return source{}, errLinkedVersions()
 	}
 	from := source{bucket: c.bucket, key: key, condition: readCondition(c.r.Header, copySourceHeader+"-")}
@@ -100,7 +100,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 		reading.Close()
 		return nil, errAccessDenied()
 	}
-	if c.config.Linked.Find(from.bucket.Name) != nil {
+	if c.links.Find(from.bucket.Name) != nil {
 		from.condition = forLinked(from.condition, reading.Version)
 	}
 	if err := from.condition.Judge(&reading.Version, c.config.Clock.Later()); err != nil {
@@ -194,7 +194,7 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	seen := reading.Version
 	var v object.Version
 	switch {
-	case c.config.Linked.Find(from.bucket.Name) != nil: // the store's bucket does not hold its bytes
+	case c.links.Find(from.bucket.Name) != nil: // the store's bucket does not hold its bytes
 		return c.rewrite(reading, order, cmp.Or(algorithm, algorithmOf(seen)))
 	case algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject):
 		v, err = c.rewrite(reading, order, algorithm)

@@ -41,17 +41,17 @@ type linkedWords struct {
 func newLinkedWords() linkedWords {
 	const (
 		content  = "cache-control content-disposition content-encoding content-language content-type expires x-amz-meta-* x-amz-website-redirect-location"
-		reported = "x-amz-server-side-encryption* x-amz-storage-class x-amz-restore x-amz-expiration x-amz-tagging-count"
+		reported = "x-amz-server-side-encryption* x-amz-storage-class x-amz-restore x-amz-archive-status x-amz-expiration x-amz-tagging-count x-amz-request-charged"
 	)
 	return linkedWords{
 		sent: namesIn(content, "x-amz-server-side-encryption* x-amz-storage-class x-amz-tagging x-amz-checksum-* content-md5",
 			"range if-match if-none-match if-modified-since if-unmodified-since x-amz-if-match-* x-amz-mp-object-size",
-			"x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"),
+			"x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker x-amz-request-payer"),
 		// A key that the customer provides is not among them: memory would serve the object without it.
 		judged: namesIn("x-amz-storage-class x-amz-server-side-encryption x-amz-server-side-encryption-aws-kms-key-id",
 			"x-amz-server-side-encryption-context x-amz-server-side-encryption-bucket-key-enabled"),
 		returned: namesIn(content, reported, "etag last-modified content-length content-range accept-ranges",
-			"x-amz-checksum-* x-amz-mp-parts-count x-amz-object-size x-amz-abort-*"),
+			"x-amz-checksum-* x-amz-mp-parts-count x-amz-object-size x-amz-abort-* x-amz-transition-default-minimum-object-size"),
 		reported: namesIn(reported),
 	}
 }
@@ -81,6 +81,11 @@ func (c *call) serveLinked(r route) error {
 			return err
 		}
 	}
+	if r.name != "GetBucketLocation" && r.name != "CreateBucket" { // the bucket is not asked
+		if err := c.link.CheckPayer(c.ctx, c.r.Header); err != nil {
+			return err
+		}
+	}
 	switch c.served.Operation {
 	case "GetObject", "HeadObject":
 		return c.readLinked(r)
@@ -88,6 +93,10 @@ func (c *call) serveLinked(r route) error {
 		return c.passAttributes(r)
 	case "HeadBucket", "ListObjects", "ListMultipartUploads", "ListParts", "GetObjectTagging":
 		return c.passRead(r)
+	case "GetObjectAcl", "GetBucketAcl":
+		return c.passACL(r)
+	case "ListObjectVersions":
+		return errLinkedVersions()
 	case "PutObject", "UploadPart":
 		return c.passUpload(r)
 	case "CopyObject", "UploadPartCopy":
@@ -99,7 +108,10 @@ func (c *call) serveLinked(r route) error {
 	case "CreateBucket":
 		return object.ErrBucketOwned
 	}
-	if r.changes() && r.name != "PutObjectAcl" { // s3cmd sends one after each copy, and fails on any refusal but 501
+	if !r.changes() {
+		return c.passSetting(r)
+	}
+	if r.name != "PutObjectAcl" { // s3cmd sends one after each copy, and fails on any refusal but 501
 		return apiError(http.StatusForbidden, "AccessDenied", "A linked bucket is configured where it is, and not through Mayfly.")
 	}
 	return errNotImplemented(c.served.Operation + " on a linked bucket")
@@ -121,7 +133,7 @@ func errLinkedVersions() error { return errNotImplemented("versions in a linked 
 
 // linkedBuckets are those that the caller may use.
 func (c *call) linkedBuckets() (buckets []object.Bucket) {
-	for _, link := range c.config.Linked.All() {
+	for _, link := range c.links {
 		if link.Admits(c.user.Name, false) && c.mayReach(link.Bucket) {
 			b := bucketOf(link)
 			b.Created = time.Unix(0, 0) // S3 tells only a bucket's owner
@@ -133,7 +145,7 @@ func (c *call) linkedBuckets() (buckets []object.Bucket) {
 
 // linkedRequest is the client's request, less all that is not listed.
 func (c *call) linkedRequest(r route) (linked.Request, error) {
-	request := linked.Request{Method: c.r.Method, Key: c.key, Query: url.Values{}, Header: http.Header{}}
+	request := linked.Request{Method: c.r.Method, Key: c.key, Subresource: r.subresource, Query: url.Values{}, Header: http.Header{}}
 	for name := range c.query {
 		if name == r.subresource && name != "" || c.vocabulary.parameters[c.served.Operation].has(name) {
 			request.Query.Set(name, c.query.Get(name))

@@ -2,7 +2,9 @@ package s3api_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -130,4 +132,19 @@ func TestADeclarationThatIsInterruptedStillWaitsForChangesOnTheirWay(t *testing.
 	restarted.do("HEAD /refs/added/k", "").has("ETag: " + etagOf("first"))
 	deliver()
 	restarted.do("HEAD /refs/added/k", "").has("ETag: " + etagOf("on its way"))
+}
+
+func TestAChangeIsRefusedIfItsLinkDropsItsUserMeanwhile(t *testing.T) {
+	t.Parallel()
+	var config linked.Config
+	c := newLinkRig(t, func(c *linked.Config) { config = *c })
+	config.Links[0].Users = []string{"ci"}
+	text, err := json.Marshal(config.Links)
+	must(t, err)
+	c.onRequest(func(http.ResponseWriter, *http.Request) bool {
+		c.links.Follow(t.Context(), text, nil, false)
+		return false
+	})
+	c.do("PUT /refs/k", "x").is("403 AccessDenied")
+	c.direct.do("HEAD /refs/k", "").is("404")
 }

@@ -1,7 +1,6 @@
 package s3api_test
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -13,12 +12,10 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
-	"mayfly/internal/store"
 )
 
 func TestADateIdentifiesNoLinkedVersionOfItsOwnSecond(t *testing.T) {
@@ -175,56 +172,6 @@ func TestWarmingGoesOnAfterAPageThatYieldsNothing(t *testing.T) {
 	page, err := c.links.Find("refs").Versions(t.Context(), object.Query{Limit: 10})
 	if err != nil || len(page.Items) != 1 {
 		t.Errorf("got %d objects, and %v", len(page.Items), err)
-	}
-}
-
-// brokenStream is a download whose later ranges are neither in memory nor in the bucket.
-type brokenStream struct{ io.ReadCloser }
-
-func (s brokenStream) WriteTo(w io.Writer) (int64, error) {
-	n, _ := io.Copy(w, s.ReadCloser)
-	return n, object.ErrChanged
-}
-
-func downloadAcrossAnOverwrite(t *testing.T, warm bool) error {
-	c := newLinkRig(t)
-	c.warm.Store(warm)
-	body := strings.Repeat("0123456789", 200_000)
-	c.direct.do("PUT /refs/k", body).is("200")
-	c.site.tier.open.Store(new(opener(func(context.Context, bool) (store.Stream, error) {
-		c.direct.do("PUT /refs/k", "new").is("200")
-		return brokenStream{io.NopCloser(strings.NewReader(body[:100_001]))}, nil
-	})))
-	answer, err := c.http.Do(c.request("GET /refs/k", ""))
-	must(t, err)
-	defer answer.Body.Close()
-	got, err := io.ReadAll(answer.Body)
-	if !strings.HasPrefix(body, string(got)) {
-		t.Fatal("the download has wrong bytes")
-	}
-	return err
-}
-
-func TestAColdDownloadOutlivesAnOverwrite(t *testing.T) {
-	t.Parallel()
-	must(t, downloadAcrossAnOverwrite(t, false))
-}
-
-func TestAWarmDownloadOutlivesAnOverwriteAndTheLossOfItsMemory(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, "bugs/linked-overwrite-breaks-download.md", downloadAcrossAnOverwrite(t, true))
-}
-
-func TestADownloadWhoseEndsAloneAreWarmGetsASpare(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.warm.Store(true)
-	c.direct.do("PUT /refs/k", strings.Repeat("x", 30<<20)).is("200")
-	link := c.links.Find("refs")
-	found, err := link.Lookup(t.Context(), "k")
-	must(t, err)
-	if stripes := found.Version.Blobs[0].Stripes(); stripes < 3 || !link.NeedsSpare(t.Context(), found, 0, found.Version.Size) {
-		t.Errorf("an object of %d stripes, whose second is cold, gets no spare", stripes)
 	}
 }
 

@@ -38,7 +38,6 @@ type linkRig struct {
 	links    *linked.Set
 	locks    *memoryLocks
 	requests atomic.Int64 // that have reached the linked bucket
-	warm     atomic.Bool  // the directory says that memory holds all but an object's second stripe
 	// fresh has the bucket say that each object was written in this very second. Otherwise none was.
 	fresh atomic.Bool
 	// meddle, if set, sees each of them first, and may answer it.
@@ -114,8 +113,7 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"}, IsS3: true,
 		}},
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
-		InMemory: func(_ context.Context, s stripe.Stripe) bool { return rig.warm.Load() && s.ID.Index != 1 },
-		Join:     rig.locks.join, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
+		Join: rig.locks.join, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
 		Note: s.store.LinkedSource, SetNote: s.store.SetLinkedSource, ReplaceNote: s.store.ReplaceNote,
 		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 	}
@@ -180,7 +178,7 @@ func TestALinkedBucketIsOnlyForThoseWhomItsLinkNames(t *testing.T) {
 	for _, line := range []string{"DELETE /refs", "PUT /refs?acl", "PUT /refs?lifecycle", "DELETE /refs?lifecycle", "PUT /refs?tagging"} {
 		c.do(line, "").is("403 AccessDenied")
 	}
-	for _, line := range []string{"PUT /refs/k?acl", "PUT /refs?policy", "GET /refs?policy", "GET /refs?versions", "DELETE /refs/k?versionId=null"} {
+	for _, line := range []string{"PUT /refs/k?acl", "PUT /refs?policy", "GET /refs?versions", "DELETE /refs/k?versionId=null"} {
 		c.do(line, "").is("501 NotImplemented")
 	}
 	c.do("PUT /refs/k", "x", "X-Amz-Acl: public-read").is("403 AccessDenied")

@@ -16,6 +16,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
 
@@ -77,7 +78,7 @@ func (c *call) passObject(r route) error {
 			return err
 		}
 	}
-	for _, name := range contentHeaders() { // not every server does that
+	for _, name := range contentHeaders() {
 		if override := c.query.Get(overrideOf(name)); override != "" {
 			answer.Header.Set(name, override)
 		}
@@ -121,6 +122,7 @@ func (c *call) askForObject(r route) (*http.Response, error) {
 		return nil, err
 	}
 	dropConditions(request.Header)
+	maps.DeleteFunc(request.Query, func(name string, _ []string) bool { return strings.HasPrefix(name, "response-") }) // S3 refuses them without credentials
 	answer, err := c.link.AskDated(c.ctx, request)
 	refusal, _ := errors.AsType[linked.Refusal](err)
 	held := c.header("If-Range")
@@ -176,6 +178,9 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	if !link.Admits(c.user.Name, false) {
 		return nil, errAccessDenied()
 	}
+	if err := link.CheckPayer(c.ctx, c.r.Header); err != nil {
+		return nil, err
+	}
 	found, err := link.Lookup(c.ctx, key)
 	if err != nil {
 		return nil, err
@@ -183,6 +188,9 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	wouldWait := c.r.Method == http.MethodGet && (found.Young || found.MaybeYoung)
 	if !c.isCopy() && (wouldWait || found.Version.ETag == "" || link.Unsealed(key, found.Header)) {
 		return nil, object.ErrChanged
+	}
+	if found.Archived() && c.r.Method != http.MethodHead { // memory may still have its bytes
+		return nil, linked.Refusal{Status: http.StatusForbidden, Code: "InvalidObjectState", Message: "The operation is not valid for the object's storage class."}
 	}
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)
@@ -219,8 +227,9 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 			}
 			return body, nil
 		}
-	} else if c.r.Method == http.MethodGet {
-		c.outlastOverwrite(reading, found)
+	} else if c.r.Method == http.MethodGet && !link.Immutable(key) {
+		c.r.Header.Del(protocol.BlockHeader) // only this gateway will have secured the bytes, so an agent gets no plan
+		outlastOverwrite(reading, link, found.Origin)
 	}
 	return reading, nil
 }
@@ -229,15 +238,27 @@ func (c *call) linkedReading(link *linked.Bucket, found *linked.Object, v object
 	return c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin))
 }
 
-// outlastOverwrite gives a download that needs the bucket a spare GET. Only this gateway has that, so an agent gets no plan.
-func (c *call) outlastOverwrite(reading *store.Reading, found *linked.Object) {
-	part, err := parseRange(c.header("Range"), found.Version.Size)
-	if err != nil || !c.link.NeedsSpare(c.ctx, found, part.offset, part.length) {
-		return
-	}
-	c.r.Header.Del(protocol.BlockHeader)
+// outlastOverwrite has a download secure all its bytes before it begins.
+func outlastOverwrite(reading *store.Reading, link *linked.Bucket, origin string) {
 	usual := *reading
 	reading.Source = func(ctx context.Context, offset, length int64, intent store.Intent) (io.ReadCloser, error) {
-		return c.link.WithSpare(ctx, found, offset, length, func() (linked.Stream, error) { return usual.Open(ctx, offset, length, intent) })
+		return link.Outlast(ctx, origin, offset, length, func() (linked.Stream, error) { return usual.Open(ctx, offset, length, intent) })
+	}
+}
+
+// resumeLinked is outlastOverwrite for the rest of a download that another gateway began. If the version has gone
+// already, memory or a bucket with versions may still have it.
+func (c *call) resumeLinked(reading *store.Reading, t ticket.Ticket) {
+	link := c.links.Find(t.Origin.Bucket)
+	if link.Immutable(t.Origin.Key) {
+		return
+	}
+	usual, secured := *reading, *reading
+	outlastOverwrite(&secured, link, t.Linked)
+	reading.Source = func(ctx context.Context, offset, length int64, intent store.Intent) (io.ReadCloser, error) {
+		if body, err := secured.Source(ctx, offset, length, intent); !errors.Is(err, object.ErrChanged) && !errors.Is(err, object.ErrUnavailable) {
+			return body, err
+		}
+		return usual.Open(ctx, offset, length, intent)
 	}
 }

@@ -80,10 +80,18 @@ func (c *call) linkedClient() linked.Client {
 	return linked.Client{
 		Waiting:   func() error { return unlessWanted(c.checkWaiting()) },
 		Admit:     func(names []string) error { return c.store.AdmitLinked(c.ctx, names) },
-		Check:     func() error { return unlessWanted(c.checkRights()) },
+		Check:     func() error { return unlessWanted(cmp.Or(c.checkRights(), c.checkStillLinked())) },
 		Abandoned: func() bool { return network.HungUp(socket) },
 		Since:     time.Now(),
 	}
+}
+
+// checkStillLinked fails if the link has dropped the caller, or has been removed, since the request came.
+func (c *call) checkStillLinked() error {
+	if now := c.config.Linked.Find(c.bucketName); now == nil || !now.Admits(c.user.Name, true) {
+		return errAccessDenied()
+	}
+	return nil
 }
 
 // unlessWanted refuses a change as the store does, so that its client may repeat it.
@@ -181,6 +189,6 @@ func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 	c.releaseDocuments()
 	client := c.linkedClient()
 	hungUp := client.Abandoned
-	client.Abandoned = func() bool { return hungUp() || c.checkRights() != nil } // all of them take seconds
+	client.Abandoned = func() bool { return hungUp() || c.checkRights() != nil || c.checkStillLinked() != nil } // all of them take seconds
 	return c.link.DeleteMany(c.ctx, deletions, client, time.Now().Add(c.config.StallLimit/2))
 }

@@ -50,7 +50,7 @@ func (c *call) mayUse(bucket, key string, versioned bool, actions ...string) boo
 // proxy, that takes it for a path.
 func (c *call) mayBeRewritten(bucket, name string) bool {
 	rooted := "/" + strings.ReplaceAll(name, `\`, "/")
-	return c.config.Linked.Find(bucket) != nil && (strings.Contains(rooted, "//") || strings.Contains(rooted+"/", "/./") || strings.Contains(rooted+"/", "/../"))
+	return c.links.Find(bucket) != nil && (strings.Contains(rooted, "//") || strings.Contains(rooted+"/", "/./") || strings.Contains(rooted+"/", "/../"))
 }
 
 // serveInScope is authorizeAndServe, within the limits of the caller's policies.

@@ -32,8 +32,8 @@ func resumingEarly() bug {
 
 func goingOnInANewVersion() bug {
 	return bug{"internal/linked/origin.go",
-		"func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {",
-		`func (b *Bucket) readRange(ctx context.Context, o origin, query url.Values, first, length int64) (*http.Response, error) {
+		"func (b *Bucket) readRange(ctx context.Context, o origin, r Request, first, length int64) (*http.Response, error) {",
+		`func (b *Bucket) readRange(ctx context.Context, o origin, r Request, first, length int64) (*http.Response, error) {
 				if now, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: o.Key}); err == nil {
 					now.Body.Close()
 					o.marks = marksOf(now.Header, o.Size)

@@ -1,0 +1,151 @@
+package gateway
+
+// This file opens and closes links as the operator's file changes.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/linked"
+	"mayfly/internal/linked/keylock"
+	"mayfly/internal/metadata/identity"
+)
+
+const (
+	// linksCheck is how often the file is read. As for the users file, that also works behind a link that is swapped.
+	linksCheck = 2 * time.Second
+	// linksSettle is how long the file may be broken before it revokes. One that is being written looks broken too.
+	linksSettle = 3 * time.Second
+)
+
+// watchLinks opens each linked bucket for use as soon as it has been checked, and waits out outages meanwhile.
+// It returns an error if a link that the gateway started with must not be served. A later one is only kept closed.
+func (g *gateway) watchLinks(ctx context.Context) error {
+	watching, ctx := errgroup.WithContext(ctx)
+	watching.Go(func() error { // even without links, or a rebuild would count only from when one is added
+		keylock.Sweep(ctx, g.etcd)
+		return nil
+	})
+	watching.Go(func() error {
+		g.compareLinks(ctx)
+		return nil
+	})
+	w := linkWatchers{gateway: g, group: watching, stops: map[*linked.Bucket]context.CancelFunc{}}
+	w.update(ctx, g.keepLink)
+	watching.Go(func() error { return g.freeNames(ctx) })
+	if path := g.config.Clients.LinkedBuckets; path != "" {
+		w.follow(ctx, path)
+	}
+	return watching.Wait()
+}
+
+// linkWatchers has one goroutine for each link of the file.
+type linkWatchers struct {
+	*gateway
+	group *errgroup.Group
+	stops map[*linked.Bucket]context.CancelFunc
+}
+
+// follow frees no name while the file is broken, since its objects would then seem not to exist.
+func (w linkWatchers) follow(ctx context.Context, path string) {
+	lastSound := time.Now()
+	var dropped bool
+	for sleep.For(ctx, linksCheck) {
+		text, err := readFile(ctx, path)
+		sound := w.linked.Follow(ctx, text, err, time.Since(lastSound) > linksCheck+linksSettle)
+		dropped = w.update(ctx, w.keepAddedLink) || dropped
+		if sound {
+			lastSound = time.Now()
+		}
+		if sound && dropped {
+			dropped = false
+			w.group.Go(func() error { return w.freeNames(ctx) })
+		}
+	}
+}
+
+// readFile does not let a read that hangs keep the gateway from ending.
+func readFile(ctx context.Context, path string) ([]byte, error) {
+	var text []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		text, err = os.ReadFile(path)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return text, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// update stops the watchers of links that have gone or changed, and reports whether there were any. It starts keep for new ones.
+func (w linkWatchers) update(ctx context.Context, keep func(context.Context, *linked.Bucket) error) (stopped bool) {
+	listed := w.linked.Listed()
+	for b, stop := range w.stops {
+		if !slices.Contains(listed, b) {
+			w.logger.Info("a link has been removed or changed", "bucket", b.Bucket)
+			stop()
+			delete(w.stops, b)
+			stopped = true
+		}
+	}
+	for _, b := range listed {
+		if w.stops[b] == nil {
+			ctx, stop := context.WithCancel(ctx)
+			w.stops[b] = stop
+			w.group.Go(func() error { return keep(ctx, b) })
+		}
+	}
+	return stopped
+}
+
+// keepLink returns nil when ctx ends, or why the link must not be served.
+func (g *gateway) keepLink(ctx context.Context, b *linked.Bucket) error {
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error { return g.openLink(ctx, b) })
+	parts.Go(func() error { return g.keepName(ctx, b.Bucket) })
+	if err := parts.Wait(); err != nil {
+		return fmt.Errorf("linked bucket %q: %w", b.Bucket, err)
+	}
+	return nil
+}
+
+// keepAddedLink is keepLink for a gateway that is serving already, and that a slip in its file must not end.
+func (g *gateway) keepAddedLink(ctx context.Context, b *linked.Bucket) error {
+	for ; ctx.Err() == nil; sleep.For(ctx, recheckEvery) {
+		if err := g.keepLink(ctx, b); err != nil {
+			b.Close(errors.Unwrap(err))
+		}
+	}
+	return nil
+}
+
+// openLink first needs the name to be reserved, and one answer from the store's own bucket.
+// Their outages are reported elsewhere.
+func (g *gateway) openLink(ctx context.Context, b *linked.Bucket) error {
+	for ; ctx.Err() == nil; sleep.For(ctx, probePeriod) {
+		err := g.reserveName(ctx, b.Bucket)
+		if errors.Is(err, errNameTaken) {
+			return err
+		}
+		if err != nil {
+			continue
+		}
+		b.Show()
+		epochs, err := identity.ReadEpochs(ctx, g.bucket)
+		if err == nil && epochs.Last.Store != "" {
+			return b.Watch(ctx, epochs.LastKey(), epochs.Last.Store)
+		}
+	}
+	return nil
+}

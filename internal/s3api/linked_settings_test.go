@@ -1,0 +1,162 @@
+package s3api_test
+
+// These are about what a linked bucket answers as S3 would.
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"mayfly/internal/linked"
+)
+
+func TestReadsOfALinkedBucketsSettingsPassThrough(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "x").is("200")
+	c.direct.do("PUT /refs?tagging", "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>").is("204")
+	c.direct.do("PUT /refs?lifecycle", "<LifecycleConfiguration><Rule><ID>scratch</ID><Status>Enabled</Status><Filter><Prefix>tmp/</Prefix></Filter>"+
+		"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>").is("200")
+	for _, target := range []string{"?tagging", "?lifecycle", "?versioning", "?requestPayment", "?inventory", "/k?annotation"} {
+		c.as("bob").do("GET /refs"+target, "").is("200").holds(c.direct.do("GET /refs"+target, "").body)
+	}
+	for target, want := range map[string]string{
+		"?policy": "404 NoSuchBucketPolicy", "?encryption": "404 ServerSideEncryptionConfigurationNotFoundError", "?inventory&id=1": "404 NoSuchConfiguration",
+		"/k?retention": "400 InvalidRequest", "/absent?acl": "404 NoSuchKey",
+	} {
+		c.do("GET /refs"+target, "").is(want)
+		c.as("eve").do("GET /refs"+target, "").is("403 AccessDenied")
+	}
+}
+
+func TestAnotherServerIsAskedOnlyForSettingsThatAnyServerKnows(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t, onAnotherServer)
+	c.do("GET /refs?versioning", "").is("200")
+	c.do("GET /refs?acl", "").is("200")
+	c.do("GET /refs/loose?acl", "").is("403 AccessDenied")
+	for _, target := range []string{"?policy", "?abac", "/fixed/k?retention"} {
+		c.do("GET /refs"+target, "").is("501 NotImplemented")
+	}
+}
+
+func TestALinkedACLHasTheBucketsGrantsAndTheCallers(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		io.WriteString(w, "<AccessControlPolicy><Owner><ID>secret</ID></Owner><AccessControlList><Grant><Grantee><ID>secret</ID></Grantee><Permission>WRITE</Permission></Grant>"+
+			"<Grant><Grantee><URI>all</URI></Grantee><Permission>READ_ACP</Permission></Grant></AccessControlList></AccessControlPolicy>")
+		return true
+	})
+	for _, target := range []string{"/refs?acl", "/refs/k?acl"} {
+		c.do("GET "+target, "").says("ID: ****** ada ******", "URI: all", "Permission: FULL_CONTROL WRITE READ_ACP")
+		c.as("bob").do("GET "+target, "").says("ID: ****** bob ******", "Permission: READ WRITE READ_ACP")
+	}
+	c.do("GET /refs/fixed/k?acl", "").says("Permission: READ WRITE READ_ACP")
+	c.as("ada-reads").do("GET /refs/k?acl", "").says("Permission: READ WRITE READ_ACP")
+}
+
+func TestALinkedBucketsRefusalToSendBytesKeepsItsCode(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "bytes").is("200")
+	for want, status := range map[string]int{"403 InvalidObjectState": http.StatusForbidden, "400 KMS.DisabledException": http.StatusBadRequest} {
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			refused := r.Method == http.MethodGet && r.URL.Path == "/refs/k"
+			if refused {
+				refuse(w, status, want[4:])
+			}
+			return refused
+		})
+		c.do("HEAD /refs/k", "").is("200")
+		c.do("GET /refs/k", "").is(want)
+		c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is(want)
+		c.do("PUT /refs/copy", "", "X-Amz-Copy-Source: /refs/k").is(want)
+	}
+}
+
+// The rig's data path would send the bytes, as memory would.
+func TestAnArchivedLinkedObjectIsNotServedUntilItIsRestored(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
+	var restored atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("X-Amz-Storage-Class", "GLACIER")
+		if restored.Load() {
+			w.Header().Set("X-Amz-Restore", `ongoing-request="false", expiry-date="Fri, 21 Dec 2040 00:00:00 GMT"`)
+		}
+		refused := r.Method == http.MethodGet && r.Header.Get("If-Match") == "" && !restored.Load()
+		if refused {
+			refuse(w, http.StatusForbidden, "InvalidObjectState")
+		}
+		return refused
+	})
+	c.do("HEAD /refs/fixed/k", "").is("200")
+	c.do("GET /refs/fixed/k", "").is("403 InvalidObjectState")
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/fixed/k").is("403 InvalidObjectState")
+	restored.Store(true)
+	c.do("GET /refs/fixed/k", "").holds("bytes")
+}
+
+func TestARequesterPaysBucketServesOnlyThoseWhoAcceptItsCharges(t *testing.T) {
+	t.Parallel()
+	const pays = "X-Amz-Request-Payer: requester"
+	c := newUnvettedLinkRig(t)
+	var free atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		denied := r.Header.Get("X-Amz-Request-Payer") != "requester" && !free.Load()
+		if denied {
+			refuse(w, http.StatusForbidden, "AccessDenied")
+		} else {
+			w.Header().Set("X-Amz-Request-Charged", "requester")
+		}
+		return denied
+	})
+	vet := func() { must(t, c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID")) }
+	vet()
+	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
+	c.do("GET /refs/fixed/k", "", pays).holds("bytes").has("x-amz-request-charged: requester")
+	c.do("PUT /refs/k", "", pays, "X-Amz-Copy-Source: /refs/fixed/k").is("200")
+	c.do("GET /refs", "", pays).says("Key: fixed/k k")
+	c.do("DELETE /refs/k", "", pays).is("204")
+
+	before := c.requests.Load()
+	for _, line := range []string{"GET /refs/fixed/k", "GET /refs", "PUT /refs/k", "DELETE /refs/k", "GET /refs?acl"} {
+		c.do(line, "").is("403 AccessDenied")
+	}
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/fixed/k").is("403 AccessDenied")
+	if n := c.requests.Load() - before; n != 0 {
+		t.Errorf("%d requests were paid for, though their clients had not agreed", n)
+	}
+	free.Store(true)
+	vet()
+	c.do("GET /refs/fixed/k", "").holds("bytes")
+}
+
+// The bucket lets everybody read its objects, and nothing else.
+func TestAPublicBucketIsLinkedWithoutCredentials(t *testing.T) {
+	t.Parallel()
+	c := newUnvettedLinkRig(t, func(c *linked.Config) {
+		c.Links[0] = linked.Link{Bucket: "refs", Endpoint: c.Links[0].Endpoint, Anonymous: true, Readers: []string{"ada"}, IsS3: true}
+	})
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.Header.Get("Authorization") != "", strings.Contains(r.URL.RawQuery, "response-"):
+			refuse(w, http.StatusBadRequest, "InvalidRequest")
+		case r.URL.Path != "/refs/genome.fa":
+			refuse(w, http.StatusForbidden, "AccessDenied")
+		default:
+			w.Header().Set("ETag", etagOf(">1"))
+			io.WriteString(w, ">1")
+		}
+		return true
+	})
+	must(t, c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"))
+	c.do("GET /refs/genome.fa", "").holds(">1")
+	c.do("GET /refs/genome.fa?partNumber=1&response-content-type=a%2Fb", "").holds(">1").has("Content-Type: a/b")
+	c.do("GET /refs/absent", "").is("403 AccessDenied")
+	c.as("eve").do("GET /refs/genome.fa", "").is("403 AccessDenied")
+}

@@ -1,0 +1,57 @@
+package s3api
+
+// This file passes on reads of a linked bucket's settings, and of its objects' ACLs and locks. See linked.go.
+
+import (
+	"bytes"
+	"encoding/xml"
+	"io"
+
+	"mayfly/internal/linked"
+	"mayfly/internal/s3api/acl"
+)
+
+// maxLinkedACL is far more than S3's 100 grants need. It fits in a request's place.
+const maxLinkedACL = 256 << 10
+
+// passSetting leaves the document as it is. A rule's <ID> is no account, and must not be hidden as a listing's is.
+func (c *call) passSetting(r route) error {
+	request, err := c.beginPassing(r)
+	if err != nil {
+		return err
+	}
+	answer, err := c.link.Ask(c.ctx, request)
+	if err != nil {
+		return err
+	}
+	return c.relay(answer)
+}
+
+// passACL adds a grant for the caller, whom the bucket does not know. Nextflow looks for that to see whether it may read or write.
+func (c *call) passACL(r route) error {
+	request, err := c.beginPassing(r)
+	if err != nil {
+		return err
+	}
+	answer, err := c.link.Ask(c.ctx, request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	document, err := io.ReadAll(io.LimitReader(linked.WithoutAccounts(answer.Body), maxLinkedACL))
+	if err != nil {
+		return err
+	}
+	own := acl.List{{Account: c.user.Name, Permission: acl.Read}}
+	if c.link.Admits(c.user.Name, true) && !c.user.ReadOnly && !c.link.Immutable(c.key) {
+		own = acl.Private(c.user.Name)
+	}
+	const list = "<AccessControlList>"
+	grant := bytes.NewBufferString(list)
+	if err := xml.NewEncoder(grant).EncodeElement(own.Document("").List.Grants, xml.StartElement{Name: xml.Name{Local: "Grant"}}); err != nil {
+		return err
+	}
+	document = bytes.Replace(document, []byte("<AccessControlList/>"), []byte(list+"</AccessControlList>"), 1)
+	c.returnHeaders(answer.Header, c.linkedWords.reported)
+	return c.send(answer.StatusCode, bytes.Replace(document, []byte(list), grant.Bytes(), 1))
+}
