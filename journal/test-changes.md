@@ -1470,3 +1470,9 @@ bounds the bill of its five cold starts by itself, from below as well, and holds
 `TestAColdDownloadOutlivesAnOverwrite`, the expected failure `TestAWarmDownloadOutlivesAnOverwriteAndTheLossOfItsMemory` and `TestADownloadWhoseEndsAloneAreWarmGetsASpare` are now `TestADownloadOutlivesAnOverwriteAndTheLossOfItsMemory`.
 The gateway no longer asks what memory holds, so warm and cold are one case. It loses the stream at the same byte, and demands a whole version for a short download, a long one, and one without a disk.
 `TestALinkedBucketIsOnlyForThoseWhomItsLinkNames` no longer expects 501 for `GET ?policy`. `TestReadsOfALinkedBucketsSettingsPassThrough` demands the bucket's own answer, and 403 for a stranger. Second reading: pending.
+
+## A 409 to a linked Complete
+
+`mayfly check` failed under `linked-conflicts` once the gateway no longer sent a Complete again after a 409. It allowed that answer only to a write with a condition of its client's. But AWS documents that the upload must be begun again,
+which only the client can do, and the lab's server hid that by keeping the upload. The server now ends it, and the checker allows the 409 to any linked Complete, during that fault alone. The Complete must still have had no effect, and every other write must still succeed.
+Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.

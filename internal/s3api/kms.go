@@ -30,7 +30,7 @@ const unknownAge = kmscheck.Bound
 func (c *call) checkKMS(reading *store.Reading) error {
 	v := reading.Version
 	age := c.ageOf(v.Modified)
-	if link := c.config.Linked.Find(reading.Bucket.Name); link != nil {
+	if link := c.links.Find(reading.Bucket.Name); link != nil {
 		return c.checkLinkedKMS(link, v, age)
 	}
 	if c.served.Operation == "CopyObject" {

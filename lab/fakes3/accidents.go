@@ -3,6 +3,7 @@ package fakes3
 import (
 	"bytes"
 	"io"
+	"net/http"
 	"strings"
 )
 
@@ -26,6 +27,9 @@ func (x *exchange) turnAway() error {
 		return x.hang()
 	case x.accident == conflict && conditional && x.isWrite():
 		x.panel.conflicted.Add(1)
+		if x.r.Method == http.MethodPost { // on S3 the upload must then be begun again
+			_ = x.disk.Abort(x.upload()) // it may have ended already
+		}
 		return newError(409, "ConditionalRequestConflict", "A conflicting operation occurred. Retry the request.")
 	}
 	return nil

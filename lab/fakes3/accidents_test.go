@@ -4,8 +4,13 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/base64"
+	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"mayfly/lab/fakes3"
 )
@@ -48,6 +53,20 @@ func TestAConflictHitsOnlyConditionalWritesAndHasNoEffect(t *testing.T) {
 	f.want(f.do("PUT", "key", random(10), "If-None-Match", "*"), 409, "ConditionalRequestConflict")
 	f.want(f.do("GET", "key", nil, "If-Match", "*"), 404, "NoSuchKey")
 	f.put("key", random(10))
+}
+
+func TestAConflictEndsTheUploadOfAComplete(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	name, key := aws.String(bucket), aws.String("key")
+	upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: name, Key: key})
+	must(t, err)
+	f.inject(fakes3.Faults{Conflicts: 1})
+	_, err = f.s3.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: name, Key: key, UploadId: upload.UploadId, IfNoneMatch: aws.String("*")})
+	_, later := f.s3.AbortMultipartUpload(t.Context(), &s3.AbortMultipartUploadInput{Bucket: name, Key: key, UploadId: upload.UploadId})
+	if !strings.Contains(fmt.Sprint(err), "ConditionalRequestConflict") || !strings.Contains(fmt.Sprint(later), "NoSuchUpload") {
+		t.Errorf("the Complete gives %v, and its upload then %v", err, later)
+	}
 }
 
 func TestOnlyTheRefusedSourceIsRefused(t *testing.T) {
