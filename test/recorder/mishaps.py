@@ -474,6 +474,24 @@ def spellings(c):
     reached += [(id, got) for id in ("..", ".", f"../{folder.split('/')[2]}/{upload}", "../../../../mayfly", "%2e%2e") for call in (c.s3.list_parts, c.s3.abort_multipart_upload)
                 if (got := status(call, Bucket="lnk", Key="a/other", UploadId=id)) < 400]
     demand("P131 no key, prefix or upload id leaves the immutable prefix", not reached and len(c.backing.list_parts(Bucket="lnk", Key="u", UploadId=upload)["Parts"]) == 1, reached)
+    widened = [query for query in ("", "prefix=a", "prefix=a%2F&prefix=", "prefix=&prefix=a%2F", "prefix=a%2F&Prefix=", "prefix=a%2F&marker=b&delimiter=o", "prefix=a%2F%00", "prefix=a%2F..%2F")
+               for kind in ("", "list-type=2&", "versions=&", "uploads=&") if re.search(b"loose|>u<", c.http("GET", f"{c.urls[0]}/lnk?{kind}{query}", key=c.key)[1])]
+    demand("P137 no listing shows another key, and one of the prefix works", not widened and len(listed(c.s3, "lnk", Prefix="a/")) == 1, widened)
+    at = dict(Bucket="lnk", Key="a/new")
+    changes = [status(c.s3.put_object, **at), status(c.s3.create_multipart_upload, **at), status(c.s3.copy_object, **at, CopySource="lnk/a/b"), status(c.s3.delete_object, Bucket="lnk", Key="a/b"),
+               status(c.s3.put_object_tagging, Bucket="lnk", Key="a/b", Tagging={"TagSet": []}), status(c.s3.delete_objects, Bucket="lnk", Delete={"Objects": [{"Key": "a/b"}, {"Key": "loose"}]})]
+    demand("P137 nothing can be changed", [o["Key"] for o in listed(c.backing, "lnk")] == ["a/b", "loose"] and set(changes[:-1]) == {403}, changes)
+    with open(glob.glob(c.dir + "/**/lnk/a", recursive=True)[0] + "/growing", "wb", 0) as file:
+        for _ in range(3):
+            file.write(b"x" * 100_000), time.sleep(3), [read(s3, "lnk", "a/growing") for s3 in c.ways]
+        file.write(b"end")
+    demand("P122 a file that was read while it was copied in is read whole afterwards", (got := {read(s3, "lnk", "a/growing") for s3 in c.ways}) == {md5(b"x" * 300_000 + b"end")}, got)
+    link = dict(bucket="more", endpoint=c.info["backing"]["endpoint"])
+    for asks, way_out in (dict(users=["a"], immutable_prefixes=[""]), '"readers"'), (dict(readers=["a"]), '"immutable_prefixes"'):
+        with open(os.open(path := c.dir + "/more-links.json", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as f:
+            json.dump([link | asks], f)
+        said = further_gateway(c, c.info["etcd"], "mayfly", "--linked-buckets", path, instances=0).last_words()
+        demand("P137 a links file that asks for more is refused with the way out", way_out in said and "is_s3" in said, said)
 
 
 @trial(*QUIET)
@@ -561,6 +579,9 @@ def expiry(c):
         state.update(rule=rule, readable=readable)
         demand(f"P143 a later rule for {what} stops writes", within(180 if "epochs/" in what else 25, lambda: writes() == {503}), writes())
         demand("P143 but no read, and is reported", not s.differing(wanted) and within(10, s.problems), s.problems())
+        if what.startswith("everything"):
+            doctor = Node(c, "doctor", "--admin-url", s.gateways[0].admin, "--endpoint", "http://" + s.gateways[0].at, AWS_ACCESS_KEY_ID=c.key[0], AWS_SECRET_ACCESS_KEY=c.key[1])
+            demand("P91 doctor names it", doctor.wait(120) == 1 and "lifecycle" in open(doctor.log).read(), open(doctor.log).read())
         if rule[1]("log/", 0) and rule[1]("", 0):
             s.stop(s.members + s.gateways), s.start()
             demand("P143 after a restart too", (got := writes()) == {503} and not s.differing(wanted), (got, s.differing(wanted)))
