@@ -1424,28 +1424,27 @@ bounds the bill of its five cold starts by itself, from below as well, and holds
 | `TestOnlyAnObjectThatIsThereLacksAnEncryption` | `TestAnObjectThatLacksARequiredEncryptionCountsAsMissing` | `HasEncryption` is gone. The rule of `GetRange` that it rested on stays pinned |
 | `TestOnlyTheBucketsOwnEncryptionIsAccepted`, `TestACopyClaimsOnlyWhatItsBytesHave`, `TestWhatAnAuditorSees`, the recorder's trial of P86 | the same | The exact claim is demanded of the write's answer, and none of the read's. A copy that asks for an encryption must now write its bytes |
 
-Second reading: pending.
+Second reading: [below](#the-second-reading-of-format-7s-changes).
 
 ## Agents of 662a557
 
 `TestAReadThatIsTurnedAwaySaysSoAsOlderAgentsExpect` is now `TestACrowdOfReadsIsTurnedAwayWith421`. It demands the same 421, and no longer the header that only those agents read.
-The outside case `older-agent-passes-on-421` has lost its meaning with that header. Second reading: pending.
+The outside case `older-agent-passes-on-421` has lost its meaning with that header. Second reading: [below](#the-second-reading-of-format-7s-changes).
 
 ## The mock bucket of package identity heeds `start-after`
 
-It ignored that parameter, which the check that a bucket lists in order now refuses. No test's demand has changed. Second reading: pending.
+It ignored that parameter, which the check that a bucket lists in order now refuses. No test's demand has changed. Second reading: [below](#the-second-reading-of-format-7s-changes).
 
 ## The outside cases of salvage
 
 `salvage-destroys-a-moved-object`, `salvage-frees-a-part-that-it-keeps` and `salvage-needs-a-confirmation` delete an entry but not its copy, so they have not reached a salvage since format 3.
 With the copy deleted too they demand that the key is served, and it is now in doubt. They have lost their meaning. `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` loses each entry of such moves, repeated parts and
 confirmations, and demands the right bytes among the candidates. `salvage-carries-out-what-never-happened` holds as written. With the copy deleted too it gets 403 for both keys, and its history is a case of `TestSalvageOfShortHistories`.
-Second reading: pending.
 Second reading: [below](#the-second-reading-of-format-7s-changes).
 
 ## The second reading of format 7's changes
 
-By a reader who made none of them, over every commit from 45033b0 to bad58d0 that altered or removed a line of a test.
+By a reader who made none of them, over every commit from 45033b0 to f29cc59 that altered or removed a line of a test.
 
 | entry | verdict |
 | --- | --- |
@@ -1459,6 +1458,9 @@ By a reader who made none of them, over every commit from 45033b0 to bad58d0 tha
 | Salvage never guesses | Right. Each old history has a case, and `expectNoGuess` no longer lets a wrong version pass for a line in the report. It excuses a missing candidate for a copy between buckets of which one is ownerless; the source keeps those bytes. |
 | The lab's functions have states | As strict. |
 | Only a write claims an encryption | Stricter: no read may claim any. |
+| The outside cases of salvage | Right: they demand that a key behind a loss is served. The recorder's `doubts` plays moves and parts on real nodes. |
+| Agents of 662a557; the mock bucket of package identity | Right. The changelog has the upgrade step for the first, and the second changes no demand. |
+| Real clients, a broken users file and a presigned listing | Right: both pinned the bugs, and the listing is still fetched with Version 4. |
 | without an entry: the stack's tests, `lambda_test.go`, the peak's `report_test.go`, the clients' environment, the checker's slow nodes and zones, the planted linked PUT without a condition, and links to moved pages | Nothing was taken away. A slow node excuses no failure. |
 ## Real clients, a broken users file and a presigned listing
 
@@ -1476,3 +1478,9 @@ The gateway no longer asks what memory holds, so warm and cold are one case. It 
 `mayfly check` failed under `linked-conflicts` once the gateway no longer sent a Complete again after a 409. It allowed that answer only to a write with a condition of its client's. But AWS documents that the upload must be begun again,
 which only the client can do, and the lab's server hid that by keeping the upload. The server now ends it, and the checker allows the 409 to any linked Complete, during that fault alone. The Complete must still have had no effect, and every other write must still succeed.
 Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.
+`TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: [below](#the-second-reading-of-format-7s-changes).
+
+## The code of a copy that the store refuses
+
+Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `linked_faults_test.go`, and the checker's excuse for an overtaken Complete, named `412 PreconditionFailed` for a request without a condition.
+[That misled the CLI](bugs/cli-takes-a-refused-copy-for-a-success.md). They name `412 ConditionalRequestConflict`, and nothing else differs. Second reading: pending.

@@ -54,7 +54,7 @@ func TestACopyInPartsJoinsNoTwoVersions(t *testing.T) {
 		if outcome.status == 200 {
 			outcome = copying.complete(start, "new")
 		}
-		outcome.is("412 PreconditionFailed")
+		outcome.is("412 ConditionalRequestConflict")
 		c.do("HEAD "+target, "").is("404")
 	})
 }
@@ -67,7 +67,7 @@ func TestACopyInPartsIsNotCutToTheSizeOfAnEarlierVersion(t *testing.T) {
 			copying := c.beginCopy(target)
 			for _, nameless := range [][]string{nil, {"X-Amz-Copy-Source-If-Match: *"}} {
 				copying.copyRange(1, source, 0, len("old"), nameless...).is("200")
-				copying.complete("lon").is("412 PreconditionFailed")
+				copying.complete("lon").is("412 ConditionalRequestConflict")
 			}
 		}
 		c.do("HEAD "+target, "").is("404")
@@ -129,5 +129,21 @@ func TestALinkedUploadKeepsTrackOfManyPartsAtOnce(t *testing.T) {
 	}
 	parts.Wait()
 	c.do("PUT /bkt/source", "another version").is("200")
-	copying.copyRange(8, "/bkt/source", 7, 1).is("412 PreconditionFailed")
+	copying.copyRange(8, "/bkt/source", 7, 1).is("412 ConditionalRequestConflict")
+}
+
+// The AWS CLI 2.36 takes the code PreconditionFailed for "the target exists, as --no-overwrite asked", and exits with 0.
+func TestARefusedCopyThatSetNoConditionIsNotToldThatOneFailed(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t).client
+	for _, key := range []string{"/bkt/k", "/refs/k"} {
+		c.do("PUT "+key, "first").is("200")
+		p := c.beginCopy(key)
+		p.copyRange(1, key, 0, 5, "X-Amz-Copy-Source-If-Match: "+etagOf("other")).is("412 PreconditionFailed")
+		p.copyRange(1, key, 0, 5, "X-Amz-Copy-Source-If-Match: "+etagOf("first")).is("200")
+		c.do("PUT "+key, "second").is("200")
+		c.do("POST "+p.upload, chosen(1, "first"), "If-None-Match: *").is("412 PreconditionFailed")
+		p.complete("first").is("412 ConditionalRequestConflict")
+		c.do("GET "+key, "").holds("second")
+	}
 }

@@ -205,7 +205,7 @@ func TestCopyingALinkedObjectOntoItselfUndoesNoWrite(t *testing.T) {
 		}
 		return false
 	})
-	c.do("PUT /refs/k", "", inPlace...).is("412 PreconditionFailed")
+	c.do("PUT /refs/k", "", inPlace...).is("412 ConditionalRequestConflict")
 	c.direct.do("GET /refs/k", "").holds("new")
 }
 

@@ -165,7 +165,7 @@ func TestACopyOntoItselfUndoesNoNewTags(t *testing.T) {
 func TestACopyOntoItselfInPartsUndoesNoWriteOrDelete(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
-	for meanwhile, want := range map[string]string{"GET": "200", "PUT": "412 PreconditionFailed", "DELETE": "404 NoSuchKey"} {
+	for meanwhile, want := range map[string]string{"GET": "200", "PUT": "412 ConditionalRequestConflict", "DELETE": "404 NoSuchKey"} {
 		c.do("PUT /refs/k", "old").is("200")
 		upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
 		c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: /refs/k").is("200")
@@ -180,7 +180,7 @@ func TestACopyOntoItselfInPartsUndoesNoWriteOrDelete(t *testing.T) {
 	c.do("PUT /refs/k", "old").is("200")
 	part := "PUT /refs/k?partNumber=1&uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
 	c.do("PUT /refs/k", "longer").is("200")
-	c.do(part, "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-Range: bytes=0-2").is("412 PreconditionFailed")
+	c.do(part, "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-Range: bytes=0-2").is("412 ConditionalRequestConflict")
 	c.do(part, "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-If-Match: "+etagOf("longer")).is("200")
 }
 

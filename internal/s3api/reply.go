@@ -120,7 +120,7 @@ func (c *call) send(status int, document []byte) error {
 
 // fail answers with S3's form of err.
 func (c *call) fail(err error) {
-	answer := c.translate(err)
+	answer := c.asConflictIfUnconditional(c.translate(err))
 	if c.speaksSTS {
 		answer = asSTSError(answer)
 	}

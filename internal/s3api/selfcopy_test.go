@@ -11,8 +11,8 @@ func TestACopyOntoItselfInPartsUndoesNothing(t *testing.T) {
 	for name, k := range map[string]struct{ line, body, completion, read, holds string }{
 		"another key is written": {"PUT /bkt/other", "", "200", "200", "old"},
 		"it is deleted":          {"DELETE /bkt/k", "", "404 NoSuchKey", "404 NoSuchKey", ""},
-		"it is overwritten":      {"PUT /bkt/k", "new", "412 PreconditionFailed", "200", "new"},
-		"it is tagged":           {"PUT /bkt/k?tagging", tagging, "412 PreconditionFailed", "200", "old"},
+		"it is overwritten":      {"PUT /bkt/k", "new", "412 ConditionalRequestConflict", "200", "new"},
+		"it is tagged":           {"PUT /bkt/k?tagging", tagging, "412 ConditionalRequestConflict", "200", "old"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, c := withBucket(t)
@@ -34,7 +34,7 @@ func TestACopyOntoItselfInPartsTakesNoVersionThatIsNewerThanItsUpload(t *testing
 	c.do("PUT /bkt/k", "old").is("200")
 	upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").is("200").all("UploadId")
 	c.do("PUT /bkt/k", "longer").is("200")
-	c.do("POST "+upload, c.copyOwnKey(upload, "X-Amz-Copy-Source-Range: bytes=0-2")).is("412 PreconditionFailed")
+	c.do("POST "+upload, c.copyOwnKey(upload, "X-Amz-Copy-Source-Range: bytes=0-2")).is("412 ConditionalRequestConflict")
 	c.do("POST "+upload, c.copyOwnKey(upload, "X-Amz-Copy-Source-If-Match: "+etagOf("longer"))).is("200")
 	c.do("GET /bkt/k", "").holds("longer")
 }

@@ -59,7 +59,7 @@ func overtakenCopies(ops []history.Op) map[*history.Op]bool {
 	for i := range ops {
 		op := &ops[i]
 		first, ontoItself := began[op.Upload]
-		if !ontoItself || op.Kind != history.Complete || op.Code != "PreconditionFailed" && op.Code != "NoSuchKey" {
+		if !ontoItself || op.Kind != history.Complete || op.Code != "ConditionalRequestConflict" && op.Code != "NoSuchKey" {
 			continue
 		}
 		overtaken[op] = slices.ContainsFunc(ops, func(other history.Op) bool {

@@ -18,7 +18,7 @@ func TestAWriteMayFailOnlyIfItsKeyExpiresMeanwhile(t *testing.T) {
 func TestACopyInPartsMayFailOnlyOntoItselfAndBesideAChange(t *testing.T) {
 	part, complete := request(history.CopyPart, 2, 3, 200), request(history.Complete, 4, 5, 412)
 	part.Upload, part.Source = "u", part.Key
-	complete.Upload, complete.Outcome, complete.Code = "u", history.Failed, "PreconditionFailed"
+	complete.Upload, complete.Outcome, complete.Code = "u", history.Failed, "ConditionalRequestConflict"
 	excused := func(change history.Op) bool {
 		ops := []history.Op{complete, part, change}
 		return overtakenCopies(ops)[&ops[0]]
