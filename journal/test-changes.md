@@ -1320,24 +1320,24 @@ A second reader accepts it. What it guards is how memory is handed out, which do
 
 `TestTheHeadKeepsProgramsOfDifferentFormatsApart` and the upgrade tests expect 7 where they expected 6, and the first also refuses a head of format 6.
 `TestAnUpgradeStopsTheWritesOfAFirstReleaseThatIsLeftRunning` skipped every release but the first. It now runs with all of them, pausing the later ones through the upgrade, since they would
-answer the challenge. It keeps its demand, and adds one: the old gateways, whose sweeps are sped up, delete nothing of the new store. Second reading: [below](#the-second-reading-of-format-7s-changes).
+answer the challenge. It keeps its demand, and adds one: the old gateways, whose sweeps are sped up, delete nothing of the new store. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## A broken users file
 
 `TestABrokenUsersFileChangesNothing` pinned that a key which a broken file no longer has goes on working. `TestAUsersFileThatIsBeingWrittenChangesNothing` keeps its assertions for a file
 that is seen broken once, at every length of a half-written file. `TestABrokenUsersFileGrantsNothingAndStillRevokes` has all its thirteen texts and more, and also asserts that each is reported.
-The recorder's trial of P78 wrote `[{`, which has no key left. It now writes the whole list with a last comma, and waits until that has taken effect. Second reading: [below](#the-second-reading-of-format-7s-changes).
+The recorder's trial of P78 wrote `[{`, which has no key left. It now writes the whole list with a last comma, and waits until that has taken effect. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## A bucket's replication can be read
 
 `TestWhatIsUnsupportedChangesNothing` expected 501 for `GET ?replication`, which now gets S3's 404 for "none". It sends `PUT ?replication` in its place, and
-`TestAFeatureThatIsAbsentSaysSoAsOnS3` pins the new answer and who may have it. Second reading: [below](#the-second-reading-of-format-7s-changes).
+`TestAFeatureThatIsAbsentSaysSoAsOnS3` pins the new answer and who may have it. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## The members' note
 
 `TestAStoreThatHasLostItsEpochsRefusesWritesUntilItIsRestarted` is now `…UntilItIsRestored`. Restarted members used to give a bucket without an id a new one, which is the bug that the note ends.
 The test now runs `mayfly restore` before they restart, and demands all that it did. `TestMembersOpenNoNewStoreInABucketThatWasEmptied` pins the refusal.
-`TestARunningGatewayLeavesACatalogThatHasChangedItsBucket` wipes the members where it killed them, since with their notes they no longer open the other store. What it demands of the gateway is the same. Second reading: [below](#the-second-reading-of-format-7s-changes).
+`TestARunningGatewayLeavesACatalogThatHasChangedItsBucket` wipes the members where it killed them, since with their notes they no longer open the other store. What it demands of the gateway is the same. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## Only S3 is linked for writing
 
@@ -1389,7 +1389,7 @@ The store no longer notes when a late write took effect. [It refuses, or sends t
 | `TestAReaderSeesAllThatTheWriterWasTold` | the same | It leaves out the new field `First`, which no writer is told |
 | `TestADateIdentifiesNoLinkedVersionOfItsOwnSecond` | the same | A date one second later got 304. It must now get the object, and 501 in `If-Unmodified-Since` |
 
-Second reading: [below](#the-second-reading-of-format-7s-changes).
+Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## Salvage never guesses
 
@@ -1409,12 +1409,12 @@ The random histories have the same seeds, lengths and losses. All these tests ar
 | `TestNoReplayAppliesAWriteThatWasOvertaken` | The same of a rebuild. After a salvage the overtaken write is only a candidate, and its key is not served. |
 | `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce`, an expected failure of what is a limit | `TestAWriteThatIsAcknowledgedBeyondAGapIsNeverLostInSilence`, with the same gap: the rebuild refuses, and salvage keeps the write. |
 
-Second reading: [below](#the-second-reading-of-format-7s-changes).
+Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## The lab's functions have states, and their starts are billed
 
 `TestAFunctionUnusedForTwoWeeksTakesMinutesToComeBack` expects 409 in place of 502 while the function is pending, at the same moments. `TestAWSProfileDelaysCallsAndDoesNotBillTheDelay`
-bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: [below](#the-second-reading-of-format-7s-changes).
+bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## Only a write claims an encryption
 
@@ -1424,27 +1424,27 @@ bounds the bill of its five cold starts by itself, from below as well, and holds
 | `TestOnlyAnObjectThatIsThereLacksAnEncryption` | `TestAnObjectThatLacksARequiredEncryptionCountsAsMissing` | `HasEncryption` is gone. The rule of `GetRange` that it rested on stays pinned |
 | `TestOnlyTheBucketsOwnEncryptionIsAccepted`, `TestACopyClaimsOnlyWhatItsBytesHave`, `TestWhatAnAuditorSees`, the recorder's trial of P86 | the same | The exact claim is demanded of the write's answer, and none of the read's. A copy that asks for an encryption must now write its bytes |
 
-Second reading: [below](#the-second-reading-of-format-7s-changes).
+Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## Agents of 662a557
 
 `TestAReadThatIsTurnedAwaySaysSoAsOlderAgentsExpect` is now `TestACrowdOfReadsIsTurnedAwayWith421`. It demands the same 421, and no longer the header that only those agents read.
-The outside case `older-agent-passes-on-421` has lost its meaning with that header. Second reading: [below](#the-second-reading-of-format-7s-changes).
+The outside case `older-agent-passes-on-421` has lost its meaning with that header. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## The mock bucket of package identity heeds `start-after`
 
-It ignored that parameter, which the check that a bucket lists in order now refuses. No test's demand has changed. Second reading: [below](#the-second-reading-of-format-7s-changes).
+It ignored that parameter, which the check that a bucket lists in order now refuses. No test's demand has changed. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## The outside cases of salvage
 
 `salvage-destroys-a-moved-object`, `salvage-frees-a-part-that-it-keeps` and `salvage-needs-a-confirmation` delete an entry but not its copy, so they have not reached a salvage since format 3.
 With the copy deleted too they demand that the key is served, and it is now in doubt. They have lost their meaning. `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` loses each entry of such moves, repeated parts and
 confirmations, and demands the right bytes among the candidates. `salvage-carries-out-what-never-happened` holds as written. With the copy deleted too it gets 403 for both keys, and its history is a case of `TestSalvageOfShortHistories`.
-Second reading: [below](#the-second-reading-of-format-7s-changes).
+Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## The second reading of format 7's changes
 
-By a reader who made none of them, over every commit from 45033b0 to f29cc59 that altered or removed a line of a test.
+By a reader who made none of them, over every commit from 45033b0 to f0d10d1 that altered or removed a line of a test.
 
 | entry | verdict |
 | --- | --- |
@@ -1461,24 +1461,26 @@ By a reader who made none of them, over every commit from 45033b0 to f29cc59 tha
 | The outside cases of salvage | Right: they demand that a key behind a loss is served. The recorder's `doubts` plays moves and parts on real nodes. |
 | Agents of 662a557; the mock bucket of package identity | Right. The changelog has the upgrade step for the first, and the second changes no demand. |
 | Real clients, a broken users file and a presigned listing | Right: both pinned the bugs, and the listing is still fetched with Version 4. |
+| Linked downloads across an overwrite | Stricter: an expected failure is a plain test. |
+| A 409 to a linked Complete | Accepted. The checker excuses one more answer, under one fault, and the Complete must have had no effect. The old demand held only because the lab's server kept an upload that S3 says must be begun again. |
 | without an entry: the stack's tests, `lambda_test.go`, the peak's `report_test.go`, the clients' environment, the checker's slow nodes and zones, the planted linked PUT without a condition, and links to moved pages | Nothing was taken away. A slow node excuses no failure. |
 ## Real clients, a broken users file and a presigned listing
 
 `TestExpiringKeys` replaced the users file by a fragment without any key, and demanded that keys go on working. Such a file now revokes them. The test cuts off only the last bracket, and keeps all its demands.
-`TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: pending.
-bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: pending.
+`TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: [done](#the-second-reading-of-format-7s-changes).
+bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: [done](#the-second-reading-of-format-7s-changes).
 ## Linked downloads across an overwrite
 
 `TestAColdDownloadOutlivesAnOverwrite`, the expected failure `TestAWarmDownloadOutlivesAnOverwriteAndTheLossOfItsMemory` and `TestADownloadWhoseEndsAloneAreWarmGetsASpare` are now `TestADownloadOutlivesAnOverwriteAndTheLossOfItsMemory`.
 The gateway no longer asks what memory holds, so warm and cold are one case. It loses the stream at the same byte, and demands a whole version for a short download, a long one, and one without a disk.
-`TestALinkedBucketIsOnlyForThoseWhomItsLinkNames` no longer expects 501 for `GET ?policy`. `TestReadsOfALinkedBucketsSettingsPassThrough` demands the bucket's own answer, and 403 for a stranger. Second reading: pending.
+`TestALinkedBucketIsOnlyForThoseWhomItsLinkNames` no longer expects 501 for `GET ?policy`. `TestReadsOfALinkedBucketsSettingsPassThrough` demands the bucket's own answer, and 403 for a stranger. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## A 409 to a linked Complete
 
 `mayfly check` failed under `linked-conflicts` once the gateway no longer sent a Complete again after a 409. It allowed that answer only to a write with a condition of its client's. But AWS documents that the upload must be begun again,
 which only the client can do, and the lab's server hid that by keeping the upload. The server now ends it, and the checker allows the 409 to any linked Complete, during that fault alone. The Complete must still have had no effect, and every other write must still succeed.
-Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.
-`TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: [below](#the-second-reading-of-format-7s-changes).
+Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: [done](#the-second-reading-of-format-7s-changes).
+`TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## The code of a copy that the store refuses
 

@@ -52,7 +52,7 @@ func Load(file string) (links []Link, err error) {
 // stillListed returns what a broken file leaves of the links that were in force. It grants nothing, and one slip locks
 // nobody out, but a link or a user that it no longer has is gone. So it goes by the text, in which each entry begins with a brace.
 func stillListed(links []Link, text []byte) (left []Link) {
-	entries := strings.Split(string(strictjson.UTF8(text)), "{")
+	entries := strings.Split(string(strictjson.WithoutComments(strictjson.UTF8(text))), "{")
 	names := func(text, name string) bool { return strings.Contains(text, `"`+name+`"`) }
 	for _, l := range links {
 		isOwn := regexp.MustCompile(`"bucket"\s*:\s*"` + regexp.QuoteMeta(l.Bucket) + `"`).MatchString

@@ -67,6 +67,8 @@ func TestABrokenLinksFileGrantsNothingAndStillRevokes(t *testing.T) {
 		string(file(in, entry("out", `"users": ["a"], "x": 1`))):           "in:ab out:A ",
 		string(file(in, entry("out", `"users": ["a"] "readers": ["b"]`))):  "in:ab out:Ab ",
 		string(file(entry("in", `"users": ["a"], "x": "out"`))):            "in:a ",
+		string(file(in, "\n// "+out+"\n")):                                 "in:ab ",
+		string(file(in, entry("out", `"users": ["a" /* , "b" */]`))):       "in:ab out:A ",
 		"": "",
 	} {
 		set := following(t, file(in, out))

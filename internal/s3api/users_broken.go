@@ -12,21 +12,17 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"mayfly/internal/base/strictjson"
 )
 
-// entryToken matches a string, a comment or a brace. JSON has no comments, but a key that
-// somebody has commented out is meant to be gone.
-var entryToken = regexp.MustCompile(`"(?:[^"\\\n]|\\.)*"|(?:\B//|\B#)[^\n]*|\B/\*(?s:.*?)\*/|[{}]`)
+// entryToken matches a string or a brace.
+var entryToken = regexp.MustCompile(strictjson.StringPattern + `|[{}]`)
 
 // splitEntries returns the outermost pairs of braces, without their comments.
 // The last may lack its end.
 func splitEntries(text []byte) (entries [][]byte) {
-	text = entryToken.ReplaceAllFunc(text, func(token []byte) []byte {
-		if token[0] == '/' || token[0] == '#' {
-			return nil
-		}
-		return token
-	})
+	text = strictjson.WithoutComments(text)
 	var start, depth int
 	for _, span := range entryToken.FindAllIndex(text, -1) {
 		switch text[span[0]] {

@@ -22,3 +22,5 @@ conflict, and the answer is a bound: five minutes, which is ten times the alert'
 of its own is not narrowed.
 
 **Tests.** `TestABrokenUsersFileGrantsNothingAndStillRevokes`, `TestABrokenUsersFileNarrowsRightsAndNeverWidensThem`, `TestKeysOutlastAnUnreadableUsersFileForMinutesOnly`.
+
+**The links file** is followed in the same way. At first a link or a name that was commented out there kept its access. Both files now drop comments with one function (`TestABrokenLinksFileGrantsNothingAndStillRevokes`).
