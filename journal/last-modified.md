@@ -78,6 +78,20 @@ in 10,000 at 10,000 deletes a second and commits of 0.1 s. It costs no read, sin
 
 **A time over 15 minutes ahead** cannot be that of a download, since such a clock's signatures are refused. It is judged by the dates alone.
 
+## Whose clock
+
+Writes were first dated by their gateway, then by [the later of that and the bucket](bugs/one-wrong-clock.md). That let one fast clock date them in the future, so [the leader got a vote](bugs/fast-clock-of-the-bucket.md).
+Then [every client did](bugs/two-slow-clocks-outvote-the-bucket.md), and then [clients that echo our `Date`](bugs/drifting-bucket-is-seconded-by-an-echo.md) got half of one. Each rule moved the wrong answer to another pair of clocks.
+
+| option | outcome |
+| --- | --- |
+| The vote | Outlives a fast bucket, which S3 does not promise. Two slow nodes could outvote a bucket that was right. |
+| The later of gateway and bucket | One fast gateway dates in the future, and `aws s3 sync` then skips edits. That is worse than S3. |
+| **The bucket's clock** | Chosen (`internal/base/clock`). Any number of wrong gateways and members change nothing. |
+
+With a wrong clock on the object server, dates are as wrong as for its direct clients, by 15 minutes at most, since it refuses signatures beyond that. Expiry and the sweep still need both clocks, because they delete.
+A linked bucket keeps a follower of its own, which must never be ahead of that bucket and so drops its readings after 10 s.
+
 ## Testing it with wrong clocks
 
 The store may not know that it is in the lab, so it has no flag for a wrong clock. Linux has no wall clock for one process, and

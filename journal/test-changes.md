@@ -1486,3 +1486,15 @@ Answering 503 was weighed: the SDK would repeat the Complete, and end with a mis
 
 Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `linked_faults_test.go`, and the checker's excuse for an overtaken Complete, named `412 PreconditionFailed` for a request without a condition.
 [That misled the CLI](bugs/cli-takes-a-refused-copy-for-a-success.md). They name `412 ConditionalRequestConflict`, and nothing else differs. Second reading: pending.
+## The bucket's clock is the store's
+
+[The vote among clocks is gone](last-modified.md#whose-clock), and with it the promise that a fast bucket is outvoted.
+
+| old | new | why it is as strict |
+| --- | --- | --- |
+| `TestAFastClockOfTheBucketDatesNothingInTheFuture` | `TestEveryGatewayTellsTheBucketsTime` | The same margins, for gateways that are fast or slow by minutes or a month. Only its case of a fast bucket has the opposite outcome |
+| `TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket`, the two tests of the Go SDK's vote beside it, and `TestAGatewaysFirstWriteIsNotDatedByAFastBucket` | `TestWritesAndAnswersAreDatedByTheBucketWhateverTheGatewaysClockSays` | They pinned the vote. It pins both headers, for a gateway that is wrong either way, and no leader or client has a say |
+| The reproductions `delete-by-date-takes-a-later-version` and `resume-by-date-mixes-versions` | `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | Both still hold, but a fast gateway no longer gives two versions one date. These tests get that by writing within one second |
+| The last episode of `mayfly check --clocks` | the same | It puts the bucket ahead too, since nothing else dates a write in the future, and the run still fails unless it reads such a version. The client that signed by a fast clock for that purpose, off the record, is gone. Rules, limits and seeds are the same |
+
+Second reading: pending.

@@ -35,25 +35,11 @@ func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
 	})
 }
 
-func TestAFastClockOfTheBucketDatesNothingInTheFuture(t *testing.T) {
-	const off = 2 * time.Minute
-	// All are relative to the gateway's clock.
-	for name, c := range map[string]struct{ bucket, leader, client, want time.Duration }{
-		"a fast bucket":                 {bucket: off},
-		"a fast gateway":                {-off, -off, -off, -off},
-		"a slow gateway":                {off, off, off, off},
-		"a slow gateway and client":     {off, off, 0, off},
-		"a slow gateway and leader":     {off, 0, off, off},
-		"a slow bucket":                 {bucket: -off},
-		"a slow leader":                 {leader: -off},
-		"everybody else is a month off": {bucket: 720 * time.Hour, want: 720 * time.Hour},
-	} {
-		clock := backingtest.ClockAhead(t, c.bucket)
-		clock.NoteLeader(time.Now().Add(c.leader))
-		clock.NoteClient(time.Now().Add(c.client))
-		// A stalled test can only make the date seem earlier.
-		if got := time.Until(clock.Date()); got > c.want+time.Second || got < c.want-off/4 {
-			t.Errorf("%s: a write is dated %v ahead, want %v", name, got, c.want)
+func TestEveryGatewayTellsTheBucketsTime(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 10 * time.Minute, -10 * time.Minute, 720 * time.Hour, -720 * time.Hour} {
+		// A stalled test can only make the time seem earlier.
+		if got := time.Until(backingtest.ClockAhead(t, ahead).Now()); got > ahead+time.Second || got < ahead-30*time.Second {
+			t.Errorf("the bucket is %v ahead, and a write is dated %v ahead", ahead, got)
 		}
 	}
 }

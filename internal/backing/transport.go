@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"mayfly/internal/base/clock"
 )
 
 // See journal/bucket-client.md for defaultStall. idleConnections and idleLifetime are round numbers that were not
@@ -29,7 +31,7 @@ type transport struct {
 	stall  time.Duration
 	stalls *stallDetector
 	probe  func() // sends a small request through this transport
-	clock  Clock
+	clock  clock.Clock
 
 	mu          sync.Mutex
 	lastDialled time.Time
@@ -73,7 +75,7 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 		cancel(err)
 		return nil, context.Cause(ctx)
 	}
-	t.clock.note(sent, response.Header)
+	t.clock.Note(sent, response.Header)
 	watchdog := time.AfterFunc(t.stall, func() { abandon(ErrStalled) })
 	watchdog.Stop()
 	response.Body = &receivedBody{response.Body, watchdog, t.stall, cancel}
@@ -169,3 +171,6 @@ func (l *loan) end() {
 	defer l.mu.Unlock()
 	l.ended = true
 }
+
+// ClockOf returns the clock that follows the answers of a bucket, as Flags.Open returned it.
+func ClockOf(bare Bucket) *clock.Clock { return &servers(bare)[0].transport.clock }

@@ -22,6 +22,7 @@ import (
 	"mayfly/internal/admin/status"
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/backing"
+	"mayfly/internal/base/clock"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/membership"
@@ -74,7 +75,7 @@ type gateway struct {
 	bucketWatch *bucketWatch
 	lifecycle   *backing.Lifecycle
 	unguarded   backing.Bucket // see commitlog.Config
-	clock       *backing.Clock
+	clock       *clock.Clock
 	bucketTurns *backing.InTurn
 	etcd        *etcdclient.Client
 	roster      *membership.Roster

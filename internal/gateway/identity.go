@@ -38,7 +38,6 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if inCatalog.ID == "" {
 		return nil
 	}
-	g.learnTime(ctx)
 	admit := sync.OnceFunc(func() {
 		g.catalog.Expect(inCatalog.Tag())
 		g.storeTag.Store(inCatalog.Tag())
@@ -78,16 +77,6 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	return g.watchStore(ctx, inBucket)
 }
 
-// learnTime comes before the first write is dated, which may be before the first proof.
-func (g *gateway) learnTime(ctx context.Context) {
-	const tries = 3
-	for range tries {
-		if identity.Witness(g.etcd.Witness).TellTime(ctx, g.clock) {
-			return
-		}
-	}
-}
-
 // awaitProof waits until the catalog has seen what this gateway writes, on every server.
 // It fails if the catalog does not, or if the bucket rejects this gateway.
 func (g *gateway) awaitProof(ctx context.Context) error {
@@ -108,9 +97,7 @@ func (g *gateway) awaitProof(ctx context.Context) error {
 	}
 }
 
-// prove also learns the time by the leader's clock.
 func (g *gateway) prove(ctx context.Context, limit time.Duration) error {
-	identity.Witness(g.etcd.Witness).TellTime(ctx, g.clock)
 	return identity.Prove(ctx, g.way.Bucket, func(ctx context.Context, question []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/clock"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
@@ -186,7 +186,7 @@ func TestAGuestsTicketEndsWithItsGrant(t *testing.T) {
 }
 
 func TestATicketEndsOnAGatewayThatHasNotHeardTheBucketsTime(t *testing.T) {
-	c := newSite(t).gateway(servesAgents, func(c *s3api.Config) { c.Clock = new(backing.Clock) })
+	c := newSite(t).gateway(servesAgents, func(c *s3api.Config) { c.Clock = new(clock.Clock) })
 	sealer := ticket.Sealer{Secret: "secret"}
 	text := ticketForBob(c)
 	c.as("bob").do("POST "+protocol.RenewPath, text).is("200")

@@ -48,7 +48,6 @@ func (c *call) authenticate(stsPayload string) (err error) {
 		claimed.scope = append(claimed.scope, p)
 	}
 	c.caller = claimed
-	c.noteClock()
 	c.served.User = c.user.Name
 	if c.session != nil {
 		c.recordSession(c.session, c.user)

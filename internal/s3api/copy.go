@@ -103,7 +103,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 	if c.links.Find(from.bucket.Name) != nil {
 		from.condition = forLinked(from.condition, reading.Version)
 	}
-	if err := from.condition.Judge(&reading.Version, c.config.Clock.Later()); err != nil {
+	if err := from.condition.Judge(&reading.Version, c.config.Clock.Now()); err != nil {
 		c.store.RedateIfRefused(c.ctx, err, from.bucket.BucketRef, from.key, from.condition)
 		reading.Close()
 		return nil, err

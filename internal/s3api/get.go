@@ -199,7 +199,7 @@ func identifies(validator string, v object.Version) bool {
 
 func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	asked := readCondition(c.r.Header, "")
-	now := c.config.Clock.Later()
+	now := c.config.Clock.Now()
 	err = object.Condition{Match: asked.Match, UnmodifiedSince: asked.UnmodifiedSince}.Judge(&v, now)
 	switch {
 	case errors.Is(err, object.ErrDateUncertain):

@@ -39,7 +39,7 @@ func (c *call) checkKMS(reading *store.Reading) error {
 	return c.checkOwnKMS(v, age)
 }
 
-func (c *call) ageOf(date time.Time) time.Duration { return c.config.Clock.Later().Sub(date).Abs() }
+func (c *call) ageOf(date time.Time) time.Duration { return c.config.Clock.Now().Sub(date).Abs() }
 
 // checkOwnKMS asks about a version's first and last segment, which differ in their key if the bucket's default changed
 // during the upload. The bytes of all tiny objects are in the log, and count as one content.

@@ -85,7 +85,7 @@ func (c *call) trackLag(signed, arrived int64) bool {
 func (c *call) trackLagOfRefused() {
 	isRead := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead
 	if signed := c.signedAt(); signed > 0 && !isRead {
-		c.trackLag(signed, c.config.Clock.Common(c.start).Unix())
+		c.trackLag(signed, c.config.Clock.At(c.start).Unix())
 	}
 }
 
@@ -96,7 +96,7 @@ func (c *call) withOrigin() context.Context {
 		o.Call = hashOf(c.user.Name, id, c.r.Method, c.bucketName, c.key, c.r.URL.RawQuery)
 		o.Attempt = parseAttempt(c.header("Amz-Sdk-Request"))
 	}
-	arrived := c.config.Clock.Common(c.start)
+	arrived := c.config.Clock.At(c.start)
 	signed := c.signedAt()
 	if signed <= 0 {
 		return store.WithOrigin(c.ctx, o, arrived)
@@ -119,14 +119,11 @@ func dateSlack(userAgent string) time.Duration {
 		// It signs with one date for a minute. It never repeats a write, and samtools does not report the
 		// loss, so this also allows for any clock whose signatures are accepted.
 		return 15 * time.Minute
-	case followsOurDate(userAgent):
-		return time.Second // a Date is cut to whole seconds
+	case strings.Contains(userAgent, "aws-sdk-go-v2"):
+		return time.Second // it sets its clock by our answers' Date, which is cut to whole seconds
 	}
 	return 0
 }
-
-// followsOurDate reports whether a client sets its clock by each answer's Date.
-func followsOurDate(userAgent string) bool { return strings.Contains(userAgent, "aws-sdk-go-v2") }
 
 // signedAt returns the date that the client gave its request, in Unix seconds. It is not positive
 // if there is none, or if the request is presigned, and so may have been signed long before it was meant.
@@ -141,19 +138,6 @@ func (c *call) signedAt() int64 {
 		}
 	}
 	return 0
-}
-
-// noteClock makes the client a witness of the time. One that signs by the Date of our answers counts too:
-// it remembers the right time when this gateway and the leader both fall behind.
-func (c *call) noteClock() {
-	signed := c.signedAt()
-	switch {
-	case signed <= 0:
-	case followsOurDate(c.r.UserAgent()):
-		c.config.Clock.NoteEcho(time.Unix(signed, 0))
-	default:
-		c.config.Clock.NoteClient(time.Unix(signed, 0))
-	}
 }
 
 // holdIfSuperseded delays that refusal until a new attempt can show that its client's clock is behind.

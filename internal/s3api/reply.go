@@ -39,11 +39,7 @@ func (c *call) begin(status int) {
 // where a time in the future would hide the next version. Or it may sign by it, and then look late to others.
 func (c *call) setDate() {
 	now := time.Now()
-	date := c.config.Clock.Common(now)
-	if ofAWrite := c.config.Clock.Date(); ofAWrite.Unix() < date.Unix() {
-		date = ofAWrite
-	}
-	if !date.Equal(now) {
+	if date := c.config.Clock.At(now); !date.Equal(now) {
 		c.set("Date", httpTime(date))
 	}
 }

@@ -32,7 +32,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"mayfly/internal/backing"
+	"mayfly/internal/base/clock"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/spool"
@@ -68,8 +68,8 @@ const (
 // Config says what to serve, and to whom.
 type Config struct {
 	Store  *store.Store
-	Linked *linked.Set    // nil for none
-	Clock  *backing.Clock // nil for this machine's alone
+	Linked *linked.Set  // nil for none
+	Clock  *clock.Clock // nil for this machine's alone
 	// MemoryLimit is that of the whole process, and 2 GB if zero. It bounds the requests that are passed on to linked buckets.
 	MemoryLimit int64
 	// AllowWrite is asked before each change to one of the store's own buckets. Its error is shown to the client. It is required.

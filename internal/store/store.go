@@ -17,7 +17,7 @@ import (
 	"io"
 	"time"
 
-	"mayfly/internal/backing"
+	"mayfly/internal/base/clock"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
@@ -53,7 +53,7 @@ type Config struct {
 	Catalog   *catalog.Catalog
 	CommitLog *commitlog.Log
 	Tier      Tier
-	Clock     *backing.Clock // nil for this machine's alone
+	Clock     *clock.Clock // nil for this machine's alone
 }
 
 // Store is safe for concurrent use, and no answer rests on state that outlives a request.
@@ -61,7 +61,7 @@ type Store struct {
 	catalog *catalog.Catalog
 	log     *commitlog.Log
 	tier    Tier
-	clock   *backing.Clock
+	clock   *clock.Clock
 	inUse   *inUse
 	guesses *guesses
 	layouts layouts
@@ -85,8 +85,7 @@ func New(cfg Config) *Store {
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.
-// backing.Clock.Date says which clock it goes by.
-func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Date().UnixMilli()).UTC() }
+func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Now().UnixMilli()).UTC() }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
 func (s *Store) CreateBucket(ctx context.Context, b object.Bucket) error {

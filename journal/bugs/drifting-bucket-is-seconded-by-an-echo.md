@@ -1,6 +1,6 @@
 # A bucket whose clock drifted ahead was seconded by a client that only echoed it
 
-**State:** fixed. **Found by:** a tester. It came with [the fix for two slow clocks](two-slow-clocks-outvote-the-bucket.md).
+**State:** the vote among clocks that is described here has been [removed](../last-modified.md#whose-clock). **Found by:** a tester. It came with [the fix for two slow clocks](two-slow-clocks-outvote-the-bucket.md).
 
 **How it showed.** The bucket's clock went ahead by 1, 2, 3 and so on to 40 s, while a client of the Go SDK kept reading. That gateway dated every client's writes 39 s ahead, which is [the bug of a fast bucket](fast-clock-of-the-bucket.md) again.
 

@@ -1,6 +1,6 @@
 # A gateway that had just started dated writes by a fast bucket
 
-**State:** fixed. **Found by:** a tester, as a gap in [an earlier fix](fast-clock-of-the-bucket.md).
+**State:** the vote among clocks that is described here has been [removed](../last-modified.md#whose-clock). **Found by:** a tester, as a gap in [an earlier fix](fast-clock-of-the-bucket.md).
 
 **How it showed.** With the bucket's clock 120 s fast, the first PUT after 7 of 16 restarts was dated 119 s ahead.
 

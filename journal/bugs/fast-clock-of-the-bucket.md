@@ -1,6 +1,6 @@
 # If the object server's clock was fast, Last-Modified was in the future
 
-**State:** fixed. **Found by:** a tester. It came with [the second clock](one-wrong-clock.md).
+**State:** the vote among clocks that is described here has been [removed](../last-modified.md#whose-clock). **Found by:** a tester. It came with [the second clock](one-wrong-clock.md).
 
 **How it showed.** With only the server's clock 120 s fast, `aws s3 sync` skipped a file that had been edited just after its upload and had kept its size. `If-Unmodified-Since` with the present time got 412. A gateway whose clock is fast did the same.
 

@@ -1,6 +1,6 @@
 # A gateway and a leader whose clocks were both slow had the Go SDK's writes refused
 
-**State:** fixed. **Found by:** `TestThePromisesHoldWhileClocksAreWrong`, in a run of the suite. It came with [the fix for a fast bucket](fast-clock-of-the-bucket.md).
+**State:** the vote among clocks that is described here has been [removed](../last-modified.md#whose-clock). **Found by:** `TestThePromisesHoldWhileClocksAreWrong`, in a run of the suite. It came with [the fix for a fast bucket](fast-clock-of-the-bucket.md).
 
 **How it showed.** A gateway and a member fell ten minutes behind. Eight writes there got 503, as superseded by later ones.
 

@@ -197,7 +197,7 @@ func (c *cluster) targets() map[labapi.Role]target {
 	// The lab's object server carries out these faults itself.
 	if c.flags.Versitygw == "" {
 		onBacking = append(onBacking, labapi.Cut, labapi.Throttle, labapi.Errors, labapi.Resets, labapi.Hangs, labapi.LostReplies,
-			labapi.Conflicts, labapi.Garbles, labapi.DeniesSegments)
+			labapi.Conflicts, labapi.Garbles, labapi.DeniesSegments, labapi.Skew)
 		if c.network != nil {
 			onStore = append(onStore, labapi.CutBucket, labapi.Refused)
 		}

@@ -9,10 +9,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/clock"
 )
 
 // ClockAhead returns the Clock of a node whose bucket's time is ahead of its own by so much.
-func ClockAhead(t testing.TB, ahead time.Duration) *backing.Clock {
+func ClockAhead(t testing.TB, ahead time.Duration) *clock.Clock {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Date", time.Now().Add(ahead).UTC().Format(http.TimeFormat))
 	}))

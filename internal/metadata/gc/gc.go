@@ -31,6 +31,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/clock"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
@@ -81,7 +82,7 @@ type Config struct {
 	// Abandoned yields this gateway's blobs whose writes have failed.
 	Abandoned <-chan catalog.Attempt
 	// Clock keeps a fast machine from expiring anything early. It may be nil.
-	Clock *backing.Clock
+	Clock *clock.Clock
 	// TimeScale shortens the pauses between passes, and lifecycle rules' days.
 	TimeScale float64
 	// SweepLimit is the share of the bucket that a sweep may take for orphans. Zero is DefaultSweepLimit.

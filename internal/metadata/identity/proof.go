@@ -33,8 +33,6 @@ const (
 	// findWithin leaves the witness time to say that the bucket is at its rate limit.
 	findWithin    = answerWithin - time.Second
 	askAgainAfter = 2 * time.Second
-	// timeKeepsFor is how old a telling of the time may be.
-	timeKeepsFor = time.Second
 )
 
 // throttled is a witness's answer, beside true and false, if the bucket's rate limit kept it from finding out.
@@ -46,8 +44,6 @@ type tokens struct {
 	Servers int    `json:"servers"`
 	// Segments, if there are any, stand in for the tokens.
 	Segments []string `json:"segments,omitempty"`
-	// Time, if set, asks only for that.
-	Time bool `json:"time,omitempty"`
 }
 
 func (t tokens) key(place int) string { return fmt.Sprintf("probe/token-%s-%d", t.Name, place) }
@@ -98,21 +94,6 @@ func Confirm(ctx context.Context, bucket backing.Bucket, segments []string, witn
 	return nil
 }
 
-// TellTime gives the clock the witness's time, if that arrives while it is still true, and reports whether it did.
-func (witness Witness) TellTime(ctx context.Context, clock *backing.Clock) bool {
-	asked := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, timeKeepsFor)
-	defer cancel()
-	question, _ := json.Marshal(tokens{Time: true}) // which cannot fail
-	answer, err := witness(ctx, question)
-	var told time.Time
-	if err != nil || json.Unmarshal(answer, &told) != nil || time.Since(asked) > timeKeepsFor {
-		return false
-	}
-	clock.NoteLeader(told)
-	return true
-}
-
 func (witness Witness) ask(ctx context.Context, left tokens) error {
 	question, err := json.Marshal(left)
 	if err != nil {
@@ -137,9 +118,6 @@ func Testify(ctx context.Context, bucket backing.Bucket, question []byte) ([]byt
 	var left tokens
 	if err := json.Unmarshal(question, &left); err != nil {
 		return nil, err
-	}
-	if left.Time {
-		return json.Marshal(time.Now())
 	}
 	servers := backing.Servers(bucket)
 	if len(servers) != left.Servers {

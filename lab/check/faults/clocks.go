@@ -34,16 +34,16 @@ func (in *Injector) Clocks(ctx context.Context, until history.Time) error {
 			return err
 		}
 	}
-	// A gateway asks the leader for the time every 10 s.
 	return in.perform(ctx, act{episodes: []episode{skewTogether(gravely)}}, scene{hold: 14 * time.Second}, random)
 }
 
-// skewTogether puts the first gateway and every member ahead. One fast clock is outvoted, so it takes this to get a date in the future.
+// skewTogether puts the first gateway, every member and the bucket ahead. Only the bucket's clock can date a write in the future.
 func skewTogether(by time.Duration) episode {
 	return episode{name: fmt.Sprint("skew-together-by-", by), harmless: true, play: func(s *scene) {
 		members := onAll(labapi.RoleCatalog, labapi.Skew)
 		members.ByS = int64(by / time.Second)
 		s.start(members)
+		s.start(labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Skew, ByS: members.ByS})
 		s.suffer(labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Skew, Names: []string{"gateway-0"}, ByS: members.ByS}, s.hold)
 	}}
 }

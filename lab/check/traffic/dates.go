@@ -71,21 +71,6 @@ func (c *client) headIfModified(ctx context.Context, cached history.Op) history.
 	})
 }
 
-// signByAFastClock asks the first gateway for something, off the record. When that gateway is fast too, the two
-// outweigh the right clocks, and writes are dated in the future. Other gateways have no such client, and are outvoted.
-func (t *Traffic) signByAFastClock() history.Op {
-	const fastBy = 10 * time.Minute
-	defer sleep(t.running, 100*time.Millisecond)
-	request, err := http.NewRequestWithContext(t.running, http.MethodHead, t.target.Endpoints[0]+"/"+t.bucket+"/"+hotKey(0), nil)
-	if err != nil {
-		return history.Op{Outcome: history.Unsent}
-	}
-	if response, err := t.target.sendSigned(request, time.Now().Add(fastBy)); err == nil {
-		response.Body.Close()
-	}
-	return history.Op{}
-}
-
 // actUnlessModified reads a key that others write, and then reads, copies or deletes it unless it has changed since that date.
 func (c *client) actUnlessModified(ctx context.Context) history.Op {
 	defer sleep(c.running, time.Duration(c.between(0, 300))*time.Millisecond)

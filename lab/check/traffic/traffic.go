@@ -166,9 +166,6 @@ func (t *Traffic) startOthers(ctx context.Context) error {
 		c := t.newClient(i)
 		t.repeat(func() history.Op { return c.actUnlessModified(ctx) })
 	}
-	if config.Dates {
-		t.repeat(t.signByAFastClock)
-	}
 	if config.WorkingSet >= scannedSize {
 		if err := t.startScan(ctx); err != nil {
 			return err

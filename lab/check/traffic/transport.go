@@ -72,13 +72,13 @@ func (t Target) dial(endpoint string) *s3.Client {
 }
 
 // sendSigned sends a request without the SDK, on a connection of its own.
-func (t Target) sendSigned(request *http.Request, date time.Time) (*http.Response, error) {
+func (t Target) sendSigned(request *http.Request) (*http.Response, error) {
 	const payloadHash = "X-Amz-Content-Sha256"
 	if request.Header.Get(payloadHash) == "" {
 		request.Header.Set(payloadHash, "UNSIGNED-PAYLOAD")
 	}
 	key := aws.Credentials{AccessKeyID: t.AccessKey, SecretAccessKey: t.SecretKey}
-	err := v4.NewSigner().SignHTTP(request.Context(), key, request, request.Header.Get(payloadHash), "s3", t.Region, date)
+	err := v4.NewSigner().SignHTTP(request.Context(), key, request, request.Header.Get(payloadHash), "s3", t.Region, time.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -100,7 +99,7 @@ func (c *Crowd) send(method, target string, header http.Header, body io.Reader, 
 	}
 	request.Header = header
 	request.ContentLength = size
-	return c.target.sendSigned(request, time.Now())
+	return c.target.sendSigned(request)
 }
 
 func (c *Crowd) sendPartOfAHead(member *client) {
