@@ -6,7 +6,8 @@
 //     no rights, unless it was told to sign for local callers (sign.go);
 //   - nothing of a client's request is sent, and no answer is passed on, but on a
 //     connection whose other end has proved to be a gateway of this store (greet.go);
-//   - it answers nothing from memory, and keeps no object bytes but those in transit;
+//   - every request is judged by a gateway, also one whose bytes the agent has. It keeps
+//     those for under 2 s (package blocks);
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
 //     every byte of it is of the version that the first gateway found (block.go);
 //   - a download is spread over all gateways (download.go);
@@ -34,6 +35,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"mayfly/internal/agent/blocks"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
@@ -76,7 +78,8 @@ type Agent struct {
 	monitor     *monitor
 	buffers     *buffers
 	link        *pace.Link // this machine's, inwards
-	budget      *aheadBudget
+	table       *blocks.Table
+	crowd       crowd
 	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
@@ -115,10 +118,14 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 		return nil, err
 	}
 	memory := divideMemory(int64(c.MemoryLimit), secure != nil)
+	table, err := blocks.New(int64(c.BlockMemory))
+	if err != nil {
+		return nil, fmt.Errorf("--block-memory: %w", err)
+	}
 	signer := newSigner(c)
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
-		buffers: newBuffers(memory.buffers), budget: newAheadBudget(memory),
+		buffers: newBuffers(memory.buffers), table: table, crowd: crowd{memory: memory},
 		link:        pace.New(usableShare*c.NetworkGbit*1e9/8, readBurst),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
@@ -159,8 +166,8 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 		ignoreBody(w, r, func() { a.tellReadiness(w) })
 		return
 	}
-	a.budget.requests.Add(1)
-	defer a.budget.requests.Add(-1)
+	a.crowd.requests.Add(1)
+	defer a.crowd.requests.Add(-1)
 	request := forwarded(r)
 	if a.config.TrustLocal {
 		if err := a.signer.vouch(r, &request); err != nil {

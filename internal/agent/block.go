@@ -42,6 +42,9 @@ type block struct {
 	ticket *atomic.Pointer[string]
 	key    route.Key
 	slack  time.Duration // how long its bytes can be put off at this machine's link
+	// impatient is for a download whose client has been promised nothing yet. Open then gives
+	// up as soon as a few gateways have refused, where it would otherwise keep trying.
+	impatient bool
 
 	next, end int64   // the offsets in the body of the bytes that are still to come
 	source    *answer // nil when it has to be replaced
@@ -49,10 +52,14 @@ type block struct {
 
 func (b *block) done() bool { return b.next == b.end }
 
-func (b *block) close() {
+// Close implements blocks.Source.
+func (b *block) Close() {
 	b.source.close()
 	b.source = nil
 }
+
+// Read implements blocks.Source.
+func (b *block) Read(p []byte) (int, error) { return b.read(p, true) }
 
 // read returns at least one byte or an error. With whole, it prefers to fill p.
 func (b *block) read(p []byte, whole bool) (int, error) {
@@ -69,7 +76,7 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 			}
 			if !errors.Is(err, os.ErrDeadlineExceeded) {
 				b.logger.Debug("resuming a read", "gateway", b.source.address, "offset", b.next, "error", err)
-				b.close()
+				b.Close()
 			}
 		}
 		if err := b.findSource(true); err != nil {
@@ -97,14 +104,8 @@ func (b *block) advance(n int) {
 	}
 }
 
-// open finds the first source of a download whose client has been promised nothing yet.
-// It gives up as soon as a few gateways have refused, where read would keep trying.
-func (b *block) open() error {
-	if b.source != nil {
-		return nil
-	}
-	return b.findSource(false)
-}
+// Open implements blocks.Source.
+func (b *block) Open() error { return b.findSource(!b.impatient) }
 
 // findSource waits for the present source, if there is one, or for another gateway to answer.
 func (b *block) findSource(insist bool) error {

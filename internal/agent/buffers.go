@@ -27,18 +27,20 @@ const (
 
 // allowances is how an agent's memory is divided.
 type allowances struct {
-	buffers, tickets, readAhead int64 // bytes
-	connections                 int64
+	buffers, tickets int64 // bytes
+	// spare is for a crowd with large tickets, and otherwise lets the garbage collector rest.
+	spare       int64
+	connections int64
 }
 
 func divideMemory(limit int64, encrypted bool) allowances {
-	a := allowances{buffers: limit / 16, tickets: limit / 16, readAhead: limit / 3}
+	a := allowances{buffers: limit / 16, tickets: limit / 16, spare: limit / 3}
 	perConnection := int64(perPlainConnection)
 	if encrypted {
 		perConnection = perTLSConnection
-		a.readAhead = limit / 5 // or the default limit would not hold 1,000 clients
+		a.spare = limit / 5 // or the default limit would not hold 1,000 clients
 	}
-	a.connections = (limit - programSize - a.buffers - a.readAhead) / perConnection
+	a.connections = (limit - programSize - a.buffers - a.spare) / perConnection
 	return a
 }
 
@@ -61,26 +63,15 @@ func newBuffers(budget int64) *buffers {
 // get returns a large buffer if the budget has room, and otherwise a small one. A slow
 // client always gets a small one.
 func (b *buffers) get(slow bool) (buffer []byte, release func()) {
-	if !slow {
-		if buffer, release, ok := b.tryGet(); ok {
-			return buffer, release
-		}
-	}
-	array := b.small.Get().(*[smallBuffer]byte)
-	return array[:], func() { b.small.Put(array) }
-}
-
-// tryGet returns a large buffer if the budget has room.
-func (b *buffers) tryGet() (buffer []byte, release func(), ok bool) {
-	granted := b.budget.TryAcquire(largeBuffer)
-	if !granted {
-		return nil, nil, false
+	if slow || !b.budget.TryAcquire(largeBuffer) {
+		array := b.small.Get().(*[smallBuffer]byte)
+		return array[:], func() { b.small.Put(array) }
 	}
 	array := b.large.Get().(*[largeBuffer]byte)
 	return array[:], func() {
 		b.large.Put(array)
 		b.budget.Release(largeBuffer)
-	}, true
+	}
 }
 
 // reserve makes room for a body that is to be held whole, if it can.

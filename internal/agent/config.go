@@ -14,8 +14,11 @@ import (
 	"mayfly/internal/cluster/network"
 )
 
-// leastMemory is a round number that was not measured.
-const leastMemory = 128 << 20
+// These are round numbers that were not measured.
+const (
+	leastMemory      = 128 << 20
+	leastBlockMemory = 16 << 20
+)
 
 // Config is the flags of `mayfly agent`.
 type Config struct {
@@ -30,7 +33,8 @@ type Config struct {
 	// journal/agent.md and journal/expiring-keys.md.
 	TrustLocal  bool          `help:"Sign every request with the agent's key, whatever credentials its caller used. Every process on this machine can then act as that user."`
 	NetworkGbit float64       `default:"25" help:"Speed that this machine's link sustains, in Gbit/s. Large downloads are paced to just under it; 0 paces nothing."`
-	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for the whole process. It bounds connections and buffers."`
+	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for all but blocks. It bounds connections and buffers."`
+	BlockMemory bytesize.Size `default:"512MiB" help:"Further memory, for blocks that are read ahead and shared between downloads. It is taken only while they run."`
 }
 
 // check finds what is wrong with the flags before anything is opened.
@@ -50,6 +54,8 @@ func (c Config) check() error {
 		return errors.New("--network-gbit must be a finite number, and not negative")
 	case c.MemoryLimit < leastMemory:
 		return errors.New("--memory-limit must be at least 128MiB")
+	case c.BlockMemory < leastBlockMemory:
+		return errors.New("--block-memory must be at least 16MiB")
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/agent/blocks"
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/sleep"
@@ -33,6 +34,20 @@ const (
 	leaseHolders = 2
 )
 
+// journal/agents-table.md has the reasons for these.
+const (
+	// firstWindow is how many bytes of one object may have been asked for and not yet given to
+	// clients. It allows 2.5 GB/s, since a block takes 40 ms to come.
+	firstWindow = 96 << 20
+	// wideWindow takes its place for a client that has shown that it can empty it within half a second.
+	wideWindow = 192 << 20
+	quickRate  = 2 * wideWindow // bytes a second
+
+	// retryShared is how long a download may have waited for another's fetch, and still try by itself when
+	// that fails. After longer, a search of its own would keep its client waiting for over 30 s.
+	retryShared = 10 * time.Second
+)
+
 var errNarrow = errors.New("the rest of the download should come as one block")
 
 // download is one object's body on its way to a client.
@@ -43,16 +58,13 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 // So the gateway that is asked first only resolves the key, and answers with a ticket and a
 // plan, which cuts the body into blocks. Consecutive blocks have their homes on consecutive
 // gateways (route.View.Rank). Every download then loads all links alike, and all readers of
-// a block meet at its home, where they share one fetch. A block is in one of three states:
+// a block meet at its home, where they share one fetch. On this machine they meet in the
+// table (package blocks), where a download claims the blocks that lie within its window.
 //
-//  1. Planned. It has not been asked for yet.
-//  2. Ahead. It has been asked for, and is being read into memory as far as there is any (ahead.go).
-//  3. First. The client is given what was read ahead, and then the rest as it arrives.
-//
-// For example, a file of 200 MB has 24 blocks. The first 12 are asked for at once, and one more
-// whenever the client has had a block. If the client turns out slow, everything that is ahead
-// is dropped, and the rest of the body comes as one block. A body that comes without a plan
-// is one block from the start. See journal/the-peak.md.
+// For example, a file of 200 MB has 24 blocks. The first 12 are claimed at once, and more
+// whenever the client has had a block. If the client turns out slow, all claims are released,
+// and the rest of the body comes straight from one gateway. So does a body that comes
+// without a plan, and a block for which the table has no room. See journal/the-peak.md.
 type download struct {
 	*Agent
 	ctx   context.Context
@@ -65,37 +77,65 @@ type download struct {
 	length, sent int64
 	waited       time.Duration // for the client, in all
 
-	plan    protocol.Plan // the blocks that have not been asked for
-	asked   int64         // the offset at which those begin
-	first   *block
-	ahead   []*readAhead
-	planned bool          // the body comes in the plan's blocks
-	since   time.Duration // waited, as it was when the first block was asked for
+	reader *blocks.Reader // nil unless the body comes in the plan's blocks
+	plan   protocol.Plan  // what has not been asked for
+	asked  int64          // the offset at which that begins
+	pieces []*piece       // what has been, and is still to be sent
+}
+
+// piece is a run of the body, within one block. It has either a claim or a block of its own.
+type piece struct {
+	key    route.Key
+	end    int64
+	waited time.Duration // the download's, when the piece was asked for
+	claim  *blocks.Claim
+	direct *block
+}
+
+func (p *piece) close() {
+	if p.claim != nil {
+		p.claim.Release()
+	} else {
+		p.direct.Close()
+	}
 }
 
 // begin takes over the first gateway's answer, and returns once bytes are on their way.
 func (d *download) begin(found *answer, key route.Key) (err error) {
 	d.began = time.Now()
 	d.ticket.Store(new(takeTicket(found.Header)))
-	d.planned = found.Header.Get(protocol.PlanHeader) != ""
-	if d.planned {
-		found.close()
-		d.plan, err = protocol.ParsePlan(found.Header.Get(protocol.PlanHeader))
-		if err != nil {
+	time.AfterFunc(firstRenewal, d.keepRenewing)
+	if found.Header.Get(protocol.PlanHeader) == "" {
+		d.length = found.ContentLength
+		d.pieces = []*piece{{key: key, end: d.length, direct: d.newBlock(d.ctx, key, 0, d.length)}}
+		d.pieces[0].direct.source = found
+		return nil
+	}
+
+	found.close()
+	d.plan, err = protocol.ParsePlan(found.Header.Get(protocol.PlanHeader))
+	if err != nil {
+		return err
+	}
+	place, err := protocol.ParsePlace(found.Header.Get(protocol.PlaceHeader))
+	if err != nil {
+		return err
+	}
+	for _, length := range d.plan.Lengths {
+		d.length += length
+	}
+	d.reader = d.table.Open(blocks.Download{
+		Object: place.Object, From: place.Offset, To: place.Offset + d.length, Large: d.slack > 0, MayKeep: place.MayKeep,
+	})
+	d.topUp()
+	first := d.pieces[0]
+	if first.claim != nil {
+		if err := first.claim.Opened(d.ctx); !d.goesOnAlone(first, err, d.began) {
 			return err
 		}
-		for _, length := range d.plan.Lengths {
-			d.length += length
-		}
-		d.first = d.nextBlock()
-		d.topUp()
-	} else {
-		d.length = found.ContentLength
-		d.first = d.newBlock(key, 0, d.length)
-		d.first.source = found
 	}
-	time.AfterFunc(firstRenewal, d.keepRenewing)
-	return d.first.open()
+	first.direct.impatient = true
+	return first.direct.Open()
 }
 
 // takeTicket removes the ticket from an answer's header, or it would be kept beside its successor.
@@ -107,45 +147,72 @@ func takeTicket(header http.Header) string {
 	return ticket
 }
 
-func (d *download) newBlock(key route.Key, from, to int64) *block {
-	return &block{Agent: d.Agent, ctx: d.ctx, ticket: &d.ticket, key: key, slack: d.slack, next: from, end: to}
+func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) *block {
+	return &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, key: key, slack: d.slack, next: from, end: to}
 }
 
-// nextBlock takes a block off the plan.
-func (d *download) nextBlock() *block {
-	b := d.newBlock(route.KeyOf(d.path, uint64(d.plan.First)), d.asked, d.asked+d.plan.Lengths[0])
-	d.asked = b.end
-	d.plan = protocol.Plan{First: d.plan.First + 1, Lengths: d.plan.Lengths[1:]}
-	return b
-}
-
-// topUp asks for blocks until its share of the budget is used. One block ahead is always within it,
-// except in a crowd.
+// topUp asks for pieces until the window is full, or the table. There is always one to send,
+// and one ahead of that is always within the window.
 func (d *download) topUp() {
-	allowed := d.budget.share(d.path)
-	for len(d.plan.Lengths) > 0 && !d.budget.crowded() {
-		full := len(d.ahead) > 0 && d.asked+d.plan.Lengths[0]-d.sent > allowed
-		if full {
+	if d.reader == nil {
+		return
+	}
+	window := int64(firstWindow)
+	if d.sent > 0 && d.waited.Seconds() < float64(d.sent)/quickRate {
+		window = wideWindow
+	}
+	window = d.reader.Window(window)
+	for len(d.plan.Lengths) > 0 {
+		end := d.asked + d.plan.Lengths[0]
+		ahead := len(d.pieces) > 0
+		if ahead && d.crowd.crowded() || len(d.pieces) > 1 && end-d.sent > window {
 			return
 		}
-		granted := d.budget.blocks.TryAcquire(1)
-		if !granted {
+		p := &piece{key: route.KeyOf(d.path, uint64(d.plan.First)), end: end, waited: d.waited}
+		start := d.reader.From // of the body, in the object
+		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, func(ctx context.Context, from, to int64) blocks.Source {
+			b := d.newBlock(ctx, p.key, from-start, to-start)
+			b.impatient = from == start
+			return b
+		})
+		switch {
+		case p.claim != nil:
+			p.end = p.claim.To - start
+		case ahead:
 			return
+		default:
+			p.direct = d.newBlock(d.ctx, p.key, d.asked, end)
 		}
-		d.ahead = append(d.ahead, d.budget.start(d.nextBlock(), d.waited))
+		d.pieces = append(d.pieces, p)
+		d.plan.Skip(p.end - d.asked)
+		d.asked = p.end
 	}
 }
 
-// close drops all blocks.
+// goesOnAlone judges how a claim has ended. If the failure need not be this download's too,
+// it gives the piece a block of its own for the rest. Another's ticket may have been revoked, for one.
+func (d *download) goesOnAlone(p *piece, err error, since time.Time) bool {
+	another := errors.Is(err, blocks.ErrSource) && !p.claim.Own && time.Since(since) < retryShared
+	if !another && !errors.Is(err, blocks.ErrDropped) {
+		return false
+	}
+	d.logger.Debug("fetching a block alone", "offset", d.sent, "error", err)
+	p.claim.Release()
+	p.claim = nil
+	p.direct = d.newBlock(d.ctx, p.key, d.sent, p.end)
+	return true
+}
+
+// close gives up all pieces, and leaves the table.
 func (d *download) close() {
-	if d.first != nil {
-		d.first.close()
+	for _, p := range d.pieces {
+		p.close()
 	}
-	for _, a := range d.ahead {
-		a.drop()
+	if d.reader != nil {
+		d.reader.Close()
 	}
-	d.first = nil
-	d.ahead = nil
+	d.pieces = nil
+	d.reader = nil
 }
 
 // serve sends the status and the body.
@@ -153,12 +220,15 @@ func (d *download) serve(w http.ResponseWriter, status int) error {
 	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
 	w.WriteHeader(status)
 	return writeToSocket(w, func(client net.Conn) (int64, error) {
-		err := d.sendBlocks(client)
+		err := d.sendPieces(client)
 		if errors.Is(err, errNarrow) {
 			d.close()
-			d.planned = false
-			d.first = d.newBlock(route.KeyOf(d.path, uint64(d.plan.First)), d.sent, d.length)
-			err = d.sendFirst(client)
+			if d.crowd.crowded() {
+				d.table.Trim()
+			}
+			key := route.KeyOf(d.path, uint64(d.plan.First))
+			d.pieces = []*piece{{key: key, end: d.length, direct: d.newBlock(d.ctx, key, d.sent, d.length)}}
+			err = d.sendPieces(client)
 		}
 		if err != nil && d.ctx.Err() == nil {
 			d.complaints.Do(func() { d.logger.Warn("a read failed in mid-body", "sent", d.sent, "error", err) })
@@ -167,34 +237,34 @@ func (d *download) serve(w http.ResponseWriter, status int) error {
 	})
 }
 
-func (d *download) sendBlocks(client net.Conn) error {
-	for {
-		if err := d.sendFirst(client); err != nil || d.sent == d.length {
+func (d *download) sendPieces(client net.Conn) error {
+	for len(d.pieces) > 0 {
+		p := d.pieces[0]
+		if err := d.send(client, p); err != nil {
 			return err
 		}
-		if len(d.ahead) == 0 { // other downloads have the whole budget
-			d.first = d.nextBlock()
-			d.since = d.waited
-			d.topUp()
-			continue
-		}
+		p.close()
+		d.pieces = d.pieces[1:]
 		d.topUp()
-		next := d.ahead[0]
-		d.since = next.waited
-		var err error
-		d.first, err = next.finish(func(frame []byte) error { return d.give(client, frame) })
-		d.ahead = d.ahead[1:]
-		if err != nil {
+	}
+	return nil
+}
+
+// send passes a piece on as it arrives.
+func (d *download) send(client net.Conn, p *piece) error {
+	if p.claim != nil {
+		progress := time.Now()
+		err := p.claim.Copy(d.ctx, func(bytes []byte) error {
+			defer func() { progress = time.Now() }()
+			return d.give(client, bytes)
+		})
+		if !d.goesOnAlone(p, err, progress) {
 			return err
 		}
 	}
-}
-
-// sendFirst passes the rest of the first block on as it arrives.
-func (d *download) sendFirst(client net.Conn) error {
-	for slow := false; !d.first.done(); {
+	for slow := false; !p.direct.done(); {
 		buffer, release := d.buffers.get(slow)
-		n, err := d.first.read(buffer, !d.skims || d.sent >= skimmed)
+		n, err := p.direct.read(buffer, !d.skims || d.sent >= skimmed)
 		before := d.waited
 		if err == nil {
 			err = d.give(client, buffer[:n])
@@ -213,9 +283,9 @@ func (d *download) sendFirst(client net.Conn) error {
 func (d *download) give(client net.Conn, bytes []byte) error {
 	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()
-		tooSlow := d.waited-d.since >= slowWait
-		inTheWay := len(d.ahead) > 0 && d.budget.crowded()
-		if d.planned && (tooSlow || inTheWay) {
+		tooSlow := d.waited-d.pieces[0].waited >= slowWait
+		inTheWay := len(d.pieces) > 1 && d.crowd.crowded()
+		if d.reader != nil && (tooSlow || inTheWay) {
 			return errNarrow
 		}
 		_ = client.SetWriteDeadline(began.Add(clientCheck)) // a dead connection fails the write

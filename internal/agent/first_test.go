@@ -16,7 +16,7 @@ func TestTheFirstDownloadOfANewAgentHasATicket(t *testing.T) {
 	s := startSite(t, options{gateways: 1})
 	data, g := s.putLong("/bkt/k", long), s.gateways[0]
 	g.pause()
-	config := agent.Config{Gateway: []*url.URL{{Scheme: "http", Host: g.address}}, Region: "us-east-1", MemoryLimit: 256e6}
+	config := agent.Config{Gateway: []*url.URL{{Scheme: "http", Host: g.address}}, Region: "us-east-1", MemoryLimit: 256e6, BlockMemory: 512 << 20}
 	a, err := agent.New(config, slog.New(slog.NewTextHandler(&s.log, nil)))
 	must(t, err)
 	s.url = "http://" + s.serve(a.Serve)

@@ -32,7 +32,7 @@ func askForKey(t *testing.T, address string, had aws.Credentials, changes ...fun
 	} {
 		t.Setenv(name, value)
 	}
-	a, err := New(Config{Gateway: []*url.URL{{Scheme: "http", Host: address}}, Region: "us-east-1", MemoryLimit: leastMemory}, slog.New(slog.DiscardHandler))
+	a, err := New(Config{Gateway: []*url.URL{{Scheme: "http", Host: address}}, Region: "us-east-1", MemoryLimit: leastMemory, BlockMemory: leastBlockMemory}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

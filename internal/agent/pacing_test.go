@@ -23,7 +23,7 @@ func TestOnlyALargeDownloadFromAnotherMachineIsPacedToTheLink(t *testing.T) {
 		{"large, on loopback", time.Second, true, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			config := Config{Gateway: []*url.URL{{Scheme: "http", Host: "gateway"}}, NetworkGbit: 0.08, MemoryLimit: leastMemory}
+			config := Config{Gateway: []*url.URL{{Scheme: "http", Host: "gateway"}}, NetworkGbit: 0.08, MemoryLimit: leastMemory, BlockMemory: leastBlockMemory}
 			a, err := New(config, slog.New(slog.DiscardHandler))
 			if err != nil {
 				t.Fatal(err)

@@ -53,6 +53,7 @@ type repeatingTier struct {
 	blocks sync.Map                      // by stripe.Blob
 	start  atomic.Pointer[chan struct{}] // if set, a stream from offset 0 writes nothing until it is closed
 	queue  atomic.Int64                  // for how long a stream that has been opened waits for its turn at the link
+	opened atomic.Int64                  // bytes of all streams
 	rests  atomic.Int64                  // streams that begin in mid-object, and are longer than several blocks
 }
 
@@ -70,6 +71,7 @@ func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, bod
 
 func (t *repeatingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
 	block, _ := t.blocks.Load(blobs[0])
+	t.opened.Add(length)
 	if offset > 0 && length > long/4 {
 		t.rests.Add(1)
 	}

@@ -81,11 +81,8 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery) error {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
-	if r.Method == http.MethodGet {
-		defer a.budget.join(r.URL.Path)()
-		if how == inBlocks && !a.budget.crowded() {
-			request = request.with(protocol.BlockHeader, strconv.FormatUint(block, 10))
-		}
+	if r.Method == http.MethodGet && how == inBlocks && !a.crowd.crowded() {
+		request = request.with(protocol.BlockHeader, "1")
 	}
 	key := keyOf(r, block)
 	found, err := a.askHome(r.Context(), route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
@@ -115,7 +112,7 @@ func (a *Agent) askingForTicket(r request) request {
 // download serves an object's bytes. Its errors are those of readOnce.
 func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, key route.Key) error {
 	if size := ticketMemory(found); size > smallTicket {
-		release, fits := a.budget.holdTicket(size)
+		release, fits := a.crowd.holdTicket(size)
 		defer release()
 		if !fits {
 			found.close()
@@ -130,7 +127,7 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	d.slack = time.Duration(slack) * time.Millisecond
 	defer d.close()
 	err := d.begin(found, key)
-	if err == errGone {
+	if errors.Is(err, errGone) {
 		return errGoneAtOnce
 	}
 	if err != nil {

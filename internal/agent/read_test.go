@@ -139,7 +139,7 @@ func TestADownloadKeepsItsBytesFromTheCollectorOnTwoGateways(t *testing.T) {
 }
 
 func TestAStalledClientGivesUpItsBlocksAndStillGetsEverything(t *testing.T) {
-	s := newSite(t, options{gateways: 1, memory: littleMemory})
+	s := newSite(t, options{gateways: 1})
 	data := s.putLong("/bkt/k", long)
 	response := s.open("GET /bkt/k")
 	s.eventually("all ten blocks have been had or dropped", func() bool { return s.count("ResumeRead OK") == 10 })
@@ -191,11 +191,12 @@ func TestRangesMeetAndObjectsSpreadAndACrowdSpills(t *testing.T) {
 
 	s.putLong("/bkt/crowded", 8<<20)
 	home = s.homeOf("/bkt/crowded")
+	before := s.count("GetObject Partial Content") - home.count("GetObject Partial Content")
 	s.eventually("a crowd has spilled to another gateway", func() bool {
 		for range 20 {
-			s.open("GET /bkt/crowded").Body.Close()
+			s.open("GET /bkt/crowded", "Range: bytes=0-").Body.Close() // in one piece, so without the table
 		}
-		return s.count("GetObject OK") > home.count("GetObject OK")
+		return s.count("GetObject Partial Content")-home.count("GetObject Partial Content") > before
 	})
 }
 

@@ -68,6 +68,8 @@ type options struct {
 	memory     bytesize.Size // of the agent
 	// atOnce has the gateways take all reads for a crowd, however slowly this machine sends them.
 	atOnce bool
+	// mayKeep lets the agent keep blocks after their last reader, as gateways with a cache do.
+	mayKeep bool
 }
 
 func newSite(t *testing.T, o options) *site {
@@ -106,7 +108,7 @@ func startFrozenSite(t *testing.T, o options, data *pattern) *site {
 
 func startEmptySite(t *testing.T, o options) *site {
 	s := &site{t: t, http: &http.Client{Transport: &http.Transport{DisableCompression: true, ExpectContinueTimeout: time.Minute}}}
-	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), TrustLocal: o.trust}
+	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), BlockMemory: cmp.Or(o.memory/3, 512<<20), TrustLocal: o.trust}
 	seed := &url.URL{Scheme: "http"}
 	var serverTLS *tls.Config
 	if o.tls {
@@ -145,7 +147,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	g.store = store.New(store.Config{Catalog: rig.Catalog, CommitLog: rig.CommitLog, Tier: &s.tier})
 	g.cluster.Store("ours")
 	close(g.running)
-	agents := s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }}
+	agents := s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }, MayKeep: o.mayKeep}
 	if o.atOnce {
 		agents.DemandClock = sync.OnceValue(time.Now)
 	}

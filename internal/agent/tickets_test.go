@@ -14,11 +14,11 @@ import (
 )
 
 func TestADownloadKeepsNoTicketForWhichThereIsNoRoom(t *testing.T) {
-	a := &Agent{budget: newAheadBudget(allowances{tickets: smallTicket, readAhead: smallTicket})}
+	a := &Agent{crowd: crowd{memory: allowances{tickets: smallTicket, spare: smallTicket}}}
 	found := &answer{Response: &http.Response{Header: http.Header{protocol.TicketHeader: {strings.Repeat("x", 3*smallTicket)}}}}
 	reply := httptest.NewRecorder()
 	err := a.download(reply, httptest.NewRequest(http.MethodGet, "/bkt/k", nil), found, route.AnyKey())
-	if err != nil || !strings.Contains(reply.Body.String(), "SlowDown") || a.budget.tickets.Load() != 0 {
+	if err != nil || !strings.Contains(reply.Body.String(), "SlowDown") || a.crowd.tickets.Load() != 0 {
 		t.Errorf("got %v, and the client got %q", err, reply.Body)
 	}
 }
@@ -34,7 +34,7 @@ func TestADownloadKeepsItsTicketWhateverOthersHold(t *testing.T) {
 		t.Fatal(err)
 	}
 	memory := divideMemory(256e6, false)
-	budget := newAheadBudget(memory)
+	budget := &crowd{memory: memory}
 	for reader := range memory.connections {
 		if _, fits := budget.holdTicket(int64(len(text))); !fits {
 			t.Fatalf("only %d of %d connections can have a ticket of %d bytes", reader, memory.connections, len(text))

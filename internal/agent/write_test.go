@@ -203,7 +203,7 @@ func TestATrustingAgentSignsForHadoop(t *testing.T) {
 
 func TestTrustIsRefusedOffLoopback(t *testing.T) {
 	for _, listen := range []string{":9600", "0.0.0.0:9600", "10.0.0.1:9600", "[::]:9600"} {
-		config := agent.Config{Gateway: []*url.URL{{Scheme: "http", Host: "gateway:9000"}}, Listen: listen, TrustLocal: true, MemoryLimit: 256e6}
+		config := agent.Config{Gateway: []*url.URL{{Scheme: "http", Host: "gateway:9000"}}, Listen: listen, TrustLocal: true, MemoryLimit: 256e6, BlockMemory: 512 << 20}
 		if _, err := agent.New(config, slog.Default()); err == nil || !strings.Contains(err.Error(), "not loopback") {
 			t.Errorf("%s: got %v", listen, err)
 		}

@@ -23,7 +23,7 @@ import (
 // resumeOperation is the Operation in which an agent fetches some of a ticket's bytes.
 const resumeOperation = "ResumeRead"
 
-// leastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes.
+// leastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes and the agent's table.
 // It is a round number that was not measured.
 const leastPlanned = 1 << 20
 
@@ -33,6 +33,8 @@ type AgentConfig struct {
 	Tickets ticket.Sealer
 	// Status must answer from memory. If it is nil, agents are not served.
 	Status func() protocol.Status
+	// MayKeep lets agents keep blocks for a moment after their last reader.
+	MayKeep bool
 	// DemandClock, if set, replaces the clock by which a crowd is judged. Only tests set it.
 	DemandClock func() time.Time
 }
@@ -129,18 +131,14 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 		return false, nil
 	}
 	excerpt := reading.Excerpt(part.offset, part.length)
-	if home := c.header(protocol.BlockHeader); home != "" && part.length >= leastPlanned {
+	planned = c.header(protocol.BlockHeader) != "" && part.length >= leastPlanned
+	if planned {
 		var plan protocol.Plan
 		plan.First, plan.Lengths = reading.Blocks(part.offset, part.length)
-		planned = len(plan.Lengths) > 1 || strconv.FormatInt(plan.First, 10) != home
-		if planned {
-			c.set(protocol.PlanHeader, plan.String())
-		}
-	}
-	if !planned {
-		if err := c.turnAwayCrowd(excerpt); err != nil {
-			return false, err
-		}
+		c.set(protocol.PlanHeader, plan.String())
+		c.set(protocol.PlaceHeader, protocol.Place{Object: reading.BytesID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep}.String())
+	} else if err := c.turnAwayCrowd(excerpt); err != nil {
+		return false, err
 	}
 	origin := c.served.Origin
 	origin.ReadID = c.served.RequestID

@@ -1,6 +1,10 @@
 package store
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -28,6 +32,12 @@ func (r *Reading) Excerpt(offset, length int64) Excerpt {
 		covered += blobs[count].Size
 	}
 	return Excerpt{Blobs: blobs[:count], Offset: offset, Length: length, Linked: r.linked}
+}
+
+// BytesID names the version's bytes, which must not be empty or inline. Copies have the same.
+func (r *Reading) BytesID() string {
+	sum := sha256.Sum256(catalog.PackBlobs(r.Version.Blobs))
+	return hex.EncodeToString(sum[:16])
 }
 
 // Blocks cuts a range of the version, which must not be empty or inline, between its stripes.

@@ -284,10 +284,10 @@ func TestTheAgentTestsCatch(t *testing.T) {
 			"d.sent, d.length)", "d.sent-d.sent%largeBuffer, d.length-d.sent%largeBuffer)"},
 			"AStalledClient"},
 		{"a stalled client that keeps its blocks", bug{"internal/agent/download.go",
-			"if d.planned && (", "if false && ("},
+			"if d.reader != nil && (", "if false && ("},
 			"AStalledClient"},
 		{"a slow gateway that is taken for a slow client", bug{"internal/agent/download.go",
-			"before := d.waited\n", "d.waited += time.Since(d.began); before := d.waited\n"},
+			"defer func() { progress = time.Now() }()", "d.waited += time.Since(d.began); defer func() { progress = time.Now() }()"},
 			"ASlowGateway"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

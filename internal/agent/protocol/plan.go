@@ -69,3 +69,32 @@ func ParsePlan(text string) (Plan, error) {
 	}
 	return p, nil
 }
+
+// Skip takes bytes off the front of the first block, and the block itself if none are left.
+func (p *Plan) Skip(bytes int64) {
+	p.Lengths[0] -= bytes
+	if p.Lengths[0] == 0 {
+		p.First++
+		p.Lengths = p.Lengths[1:]
+	}
+}
+
+// Place says which stored bytes a plan stands for, so that an agent can tell when two bodies overlap.
+type Place struct {
+	// Object is the same for two versions only if they have the same bytes. It grants nothing.
+	Object string
+	// Offset is where the body begins in the object.
+	Offset int64
+	// MayKeep is false where the operator has asked for no caches.
+	MayKeep bool
+}
+
+func (p Place) String() string { return fmt.Sprintf("%s %d %t", p.Object, p.Offset, p.MayKeep) }
+
+// ParsePlace is the inverse of Place.String.
+func ParsePlace(text string) (p Place, err error) {
+	if _, err := fmt.Sscanf(text, "%s %d %t", &p.Object, &p.Offset, &p.MayKeep); err != nil || p.Offset < 0 {
+		return Place{}, errors.New("the gateway's plan names no object: upgrade the gateways before the agents")
+	}
+	return p, nil
+}

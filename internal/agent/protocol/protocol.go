@@ -48,8 +48,7 @@ const (
 	// AgentHeader tells agents apart, so that a gateway lets an agent's leases run out only while
 	// it hears from that one. An agent that is restarted in its place has the same name.
 	AgentHeader = HeaderPrefix + "Agent"
-	// BlockHeader allows the gateway to answer with a plan in place of the body. It is the number
-	// of the block whose home the gateway is: a body that lies within that block needs no plan.
+	// BlockHeader allows the gateway to answer with a plan in place of the body.
 	BlockHeader = HeaderPrefix + "Block"
 	// SpillHeader allows the gateway to turn a read away with 421, if its block is in great demand.
 	SpillHeader = HeaderPrefix + "Spill"
@@ -92,6 +91,8 @@ const (
 	SlackHeader = HeaderPrefix + "Slack"
 	// PlanHeader holds a Plan. The answer then has no body, and its other headers are the client's.
 	PlanHeader = HeaderPrefix + "Plan"
+	// PlaceHeader comes with a plan, and holds a Place.
+	PlaceHeader = HeaderPrefix + "Place"
 )
 
 // SmallBody is a round number that was not measured.

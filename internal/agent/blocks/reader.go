@@ -1,0 +1,192 @@
+package blocks
+
+import (
+	"context"
+	"slices"
+)
+
+// Download says what a client has been allowed to read.
+type Download struct {
+	// Object is the gateway's id for the bytes of one version.
+	Object   string
+	From, To int64
+	// Large means that it can let other downloads pass.
+	Large bool
+	// MayKeep allows bytes to stay for downloads that have not begun yet. Otherwise
+	// they stay only while one that has begun still needs them.
+	MayKeep bool
+}
+
+// Reader is one download's use of the table. It is for one goroutine.
+type Reader struct {
+	Download
+	table  *Table
+	object *object
+	asked  int64 // it will make no claim before this offset
+}
+
+// Open adds a download, until its Close.
+func (t *Table) Open(d Download) *Reader {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	o := t.objects[d.Object]
+	if o == nil {
+		o = &object{id: d.Object}
+		t.objects[d.Object] = o
+	}
+	if d.Large && !o.hasLarge() {
+		t.large++
+	}
+	r := &Reader{Download: d, table: t, object: o, asked: d.From}
+	o.readers = append(o.readers, r)
+	return r
+}
+
+// Close must follow the release of all claims.
+func (r *Reader) Close() {
+	t, o := r.table, r.object
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	o.readers = remove(o.readers, r)
+	if r.Large && !o.hasLarge() {
+		t.large--
+	}
+	for _, e := range slices.Clone(o.extents) {
+		if e.claims == 0 && !r.mayStay(e) {
+			t.drop(e, ErrDropped)
+		}
+	}
+	t.forgetIfUnused(o)
+}
+
+func (o *object) hasLarge() bool {
+	return slices.ContainsFunc(o.readers, func(r *Reader) bool { return r.Large })
+}
+
+// mayStay reports whether an extent without claims is worth its memory.
+func (r *Reader) mayStay(e *extent) bool {
+	wants := func(other *Reader) bool { return other.asked < e.to && e.from < other.To }
+	return e.filled == e.to-e.from && (r.MayKeep || slices.ContainsFunc(r.object.readers, wants))
+}
+
+// Window returns how far this download may claim ahead of its client, if one stream needs
+// perObject. Ten ranges of an object get a tenth each, since together they need no more than
+// one stream does. Ten readers of the same range get all of it, since they share their extents.
+func (r *Reader) Window(perObject int64) int64 {
+	t := r.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if r.Large {
+		perObject = min(perObject, int64(t.frames.total)*frameSize*3/4/int64(t.large))
+	}
+	starts := map[int64]bool{}
+	for _, other := range r.object.readers {
+		starts[other.From] = true
+	}
+	return perObject / int64(len(starts))
+}
+
+// Claim is a download's wish for the bytes [From, To).
+type Claim struct {
+	From, To int64
+	// Own means that the extent is being fetched by this download's Fetch, so that
+	// an error of its source is this download's own.
+	Own bool
+
+	reader *Reader
+	extent *extent
+}
+
+// Claim asks for bytes from an offset on, up to another at most. They come from an extent that
+// holds the first of them, or else from a new one. It returns nil if there is no room for that.
+// ahead says that the client does not need them yet.
+func (r *Reader) Claim(from, to int64, ahead bool, fetch Fetch) *Claim {
+	t := r.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := &Claim{From: from, To: to, reader: r}
+	for _, e := range r.object.extents {
+		if e.from <= from && from < e.to {
+			c.extent = e
+		} else if from < e.from {
+			c.To = min(c.To, e.from)
+		}
+	}
+	if c.extent == nil {
+		c.Own = true
+		c.extent = t.add(r.object, from, c.To, ahead && r.Large, fetch)
+	}
+	if c.extent == nil {
+		return nil
+	}
+	t.wake(c.extent)
+	c.extent.claims++
+	c.To = min(c.To, c.extent.to)
+	r.asked = c.To
+	return c
+}
+
+// Release ends the claim, whether or not it has been read.
+func (c *Claim) Release() {
+	t, e := c.reader.table, c.extent
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e.claims--
+	switch {
+	case e.claims > 0 || e.err != nil:
+	case c.reader.mayStay(e):
+		t.idle = append(t.idle, e)
+		t.claimed -= len(e.frames)
+	default:
+		t.drop(e, ErrDropped)
+	}
+}
+
+// Opened returns once a gateway has agreed to send the bytes.
+func (c *Claim) Opened(ctx context.Context) error {
+	c.reader.table.mu.Lock()
+	defer c.reader.table.mu.Unlock()
+	return c.await(ctx, func(e *extent) bool { return e.opened })
+}
+
+// Copy passes the claim's bytes to give as they arrive. It fails with give's error,
+// with ErrSource, or with ErrDropped. give must not keep its argument.
+func (c *Claim) Copy(ctx context.Context, give func([]byte) error) error {
+	t, e := c.reader.table, c.extent
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for next, end := c.From-e.from, c.To-e.from; next < end; {
+		if err := c.await(ctx, func(e *extent) bool { return e.filled > next }); err != nil {
+			return err
+		}
+		bytes := e.frameAt(next, min(end, e.filled))
+		e.pins++
+		t.mu.Unlock()
+		err := give(bytes)
+		t.mu.Lock()
+		t.unpin(e)
+		if err != nil {
+			return err
+		}
+		next += int64(len(bytes))
+	}
+	return nil
+}
+
+// await needs the table's lock, and gives it up while it waits.
+func (c *Claim) await(ctx context.Context, ready func(*extent) bool) error {
+	t, e := c.reader.table, c.extent
+	for e.err == nil && !ready(e) {
+		changed := e.changed
+		t.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		t.mu.Lock()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return e.err
+}

@@ -1,0 +1,90 @@
+package agent_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+)
+
+// These count bytes, and the table rightly fetches again what has waited for too long. So the clock stands still.
+
+func TestTasksOnOneMachineFetchEachByteOnceHoweverTheyCutTheObject(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size = 30<<20 + 7
+		data := newPattern(size)
+		s := startFrozenSite(t, options{gateways: 2}, data)
+		wanted := map[*http.Response]*pattern{}
+		for _, ranges := range []int64{3, 1, 1, 10, 1, 4} {
+			for i := range ranges {
+				from, to := size*i/ranges, size*(i+1)/ranges
+				wanted[s.open("GET /bkt/k", fmt.Sprintf("Range: bytes=%d-%d", from, to-1))] = data.cut(from, to)
+			}
+		}
+		for response, want := range wanted {
+			s.expect(response, 206, want)
+		}
+		if got := s.tier.opened.Load(); got != size {
+			t.Errorf("six readers of %d bytes fetched %d", size, got)
+		}
+	})
+}
+
+func TestBlocksOutlastTheirReaderOnlyIfGatewaysHaveACache(t *testing.T) {
+	t.Parallel()
+	const size = 12 << 20
+	for mayKeep, want := range map[bool]int64{true: size, false: 2 * size} {
+		synctest.Test(t, func(t *testing.T) {
+			data := newPattern(size)
+			s := startFrozenSite(t, options{gateways: 1, mayKeep: mayKeep}, data)
+			for range 2 {
+				s.expect(s.open("GET /bkt/k"), 200, data)
+				s.do("HEAD /bkt/k", nil).is(200) // on the same connection, so the download has ended
+			}
+			if got := s.tier.opened.Load(); got != want {
+				t.Errorf("with mayKeep %v, two reads in a row fetched %d bytes, not %d", mayKeep, got, want)
+			}
+		})
+	}
+}
+
+func TestTheTableLendsNoRightsAndHidesNoWrite(t *testing.T) {
+	s := newSite(t, options{gateways: 2, mayKeep: true})
+	for range 3 {
+		data := s.putLong("/bkt/k", 2<<20)
+		s.expect(s.open("GET /bkt/k"), 200, data)
+		s.do("GET /bkt/k", nil, "As: bob").is(403)
+		s.do("GET /bkt/k", nil, "As: nobody").is(403)
+	}
+	s.do("DELETE /bkt/k", nil).is(204)
+	s.do("GET /bkt/k", nil).is(404)
+}
+
+func TestADownloadOutlivesTheClientWhoseFetchItShares(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	data, start := s.putLong("/bkt/k", 12<<20), make(chan struct{})
+	s.tier.start.Store(&start)
+	first, second := s.open("GET /bkt/k"), s.open("GET /bkt/k")
+	first.Body.Close()
+	close(start)
+	s.expect(second, 200, data)
+}
+
+func TestADownloadGoesOnAloneWhenTheTicketThatItSharesIsRevoked(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	s.do("PUT /bkt?acl", nil, "X-Amz-Grant-Read: id=bob").is(200)
+	data, start := s.putLong("/bkt/k", 8<<20), make(chan struct{})
+	defer close(start)
+	s.do("PUT /bkt/k?acl", nil, "X-Amz-Grant-Read: id=bob").is(200)
+	home := s.homeOf("/bkt/k")
+	s.tier.start.Store(&start)
+	bobs, adas := s.open("GET /bkt/k", "As: bob"), s.open("GET /bkt/k")
+	s.do("PUT /bkt/k?acl", nil, "X-Amz-Acl: private").is(200)
+	s.tier.start.Store(nil)
+	home.kill()
+	s.expect(adas, 200, data)
+	if n, err := bobs.Body.Read(make([]byte, 1)); bobs.StatusCode != 200 || err == nil {
+		t.Errorf("the revoked reader got %d, and then %d bytes", bobs.StatusCode, n)
+	}
+}
