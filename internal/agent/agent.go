@@ -10,7 +10,7 @@
 //     those for under 2 s (package blocks);
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
 //     every byte of it is of the version that the first gateway found (block.go);
-//   - a download is spread over all gateways (download.go);
+//   - a download is spread over all gateways (download.go), and a crowd's over its own agents (relayed.go);
 //   - a request that may change something is sent to a gateway once at most (write.go), and
 //     once it has been answered with an error, it cannot undo a later write (waiting.go);
 //   - its memory is bounded, and no client ever waits for memory that another holds.
@@ -41,6 +41,7 @@ import (
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/pace"
+	"mayfly/internal/relay"
 )
 
 // ReadyPath answers 200 to anyone while some gateway is ready, and otherwise 503.
@@ -80,6 +81,8 @@ type Agent struct {
 	link        *pace.Link // this machine's, inwards
 	table       *blocks.Table
 	crowd       crowd
+	relays      *relay.Server // nil if the operator has turned them off
+	solitude    solitude
 	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
@@ -147,6 +150,14 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 			return err
 		}
 		monitoring.Go(func() { a.keepKey(background) })
+	}
+	if address := a.config.relayAddress(); address != "" {
+		relays, err := relay.Listen(address, &a.cores)
+		if err != nil {
+			return fmt.Errorf("--relay-listen: %w", err)
+		}
+		a.relays = relays
+		monitoring.Go(func() { relays.Serve(ctx) })
 	}
 	monitoring.Go(func() { a.monitor.run(background) })
 

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"os"
 	"strconv"
@@ -67,7 +68,7 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 	for {
 		if b.source != nil {
 			c := b.source.conn
-			b.takeTurn(int64(len(p)))
+			b.takeTurn(int64(len(p)), c.local)
 			_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
 			n, err := c.readBody(p, whole)
 			if n > 0 {
@@ -79,16 +80,16 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 				b.Close()
 			}
 		}
-		if err := b.findSource(true); err != nil {
+		if err := b.findSource(true, nil); err != nil {
 			return 0, err
 		}
 	}
 }
 
 // takeTurn holds a large download to the speed of this machine's link. A small one never waits.
-func (b *block) takeTurn(bytes int64) {
+func (b *block) takeTurn(bytes int64, local bool) {
 	switch {
-	case b.source.conn.local:
+	case local:
 	case b.slack == 0:
 		b.link.Count(bytes)
 	default:
@@ -105,17 +106,19 @@ func (b *block) advance(n int) {
 }
 
 // Open implements blocks.Source.
-func (b *block) Open() error { return b.findSource(!b.impatient) }
+func (b *block) Open() error { return b.findSource(!b.impatient, nil) }
 
 // findSource waits for the present source, if there is one, or for another gateway to answer.
-func (b *block) findSource(insist bool) error {
+// extra is added to each request.
+func (b *block) findSource(insist bool, extra http.Header) error {
 	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
 	resume := func(ctx context.Context, address string, spill bool) (*answer, error) {
 		r := b.signer.own(http.MethodPost, address, protocol.ResumePath, *b.ticket.Load())
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
+		maps.Copy(r.header, extra)
 		found, err := b.fetch(ctx, address, r, spill)
-		if err != nil || found.holds(length) || found.crowded() || found.gone() || found.refused() {
+		if err != nil || found.holds(length) || extra != nil && found.refers() || found.crowded() || found.gone() || found.refused() {
 			return found, err
 		}
 		found.close()

@@ -32,6 +32,7 @@ type Config struct {
 	// process on the machine. Turn it on where a machine runs one user's work alone. It is no matter of speed, and nothing was measured. See
 	// journal/agent.md and journal/expiring-keys.md.
 	TrustLocal  bool          `help:"Sign every request with the agent's key, whatever credentials its caller used. Every process on this machine can then act as that user."`
+	RelayListen string        `help:"Address at which this user's other agents fetch blocks from this one, or off. By default it is a free port, on loopback if the gateways are, and else on every interface." placeholder:"ADDRESS"`
 	NetworkGbit float64       `default:"25" help:"Speed that this machine's link sustains, in Gbit/s. Large downloads are paced to just under it; 0 paces nothing."`
 	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for all but blocks. It bounds connections and buffers."`
 	BlockMemory bytesize.Size `default:"512MiB" help:"Further memory, for blocks that are read ahead and shared between downloads. It is taken only while they run."`
@@ -58,6 +59,19 @@ func (c Config) check() error {
 		return errors.New("--block-memory must be at least 16MiB")
 	}
 	return nil
+}
+
+// relayAddress is empty if relays are off.
+func (c Config) relayAddress() string {
+	switch {
+	case c.RelayListen == "off":
+		return ""
+	case c.RelayListen != "":
+		return c.RelayListen
+	case network.IsLoopback(c.Gateway[0].String()):
+		return "127.0.0.1:0"
+	}
+	return ":0"
 }
 
 // seeds returns the operator's gateways as host:port.

@@ -173,7 +173,10 @@ func (d *download) topUp() {
 		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, func(ctx context.Context, from, to int64) blocks.Source {
 			b := d.newBlock(ctx, p.key, from-start, to-start)
 			b.impatient = from == start
-			return b
+			if d.relays == nil {
+				return b
+			}
+			return &sharedBlock{block: b, object: d.reader.Object, start: start}
 		})
 		switch {
 		case p.claim != nil:

@@ -50,6 +50,9 @@ func (r *answer) holds(length int64) bool {
 	return r.StatusCode == http.StatusOK && r.conn != nil && r.ContentLength == length
 }
 
+// refers reports whether the gateway names another agent, and its hashes are yet to be read.
+func (r *answer) refers() bool { return r.StatusCode == protocol.StatusReferred && r.conn != nil }
+
 // crowded reports whether the gateway has sent the agent elsewhere.
 func (r *answer) crowded() bool { return r.StatusCode == http.StatusMisdirectedRequest }
 
@@ -95,7 +98,7 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	case found.StatusCode/100 == 2 && found.Header.Get(protocol.TicketHeader) != "":
 		return a.download(w, r, found, key)
 	}
-	return relay(w, r, found)
+	return passOn(w, r, found)
 }
 
 // askingForTicket names the holder in a GET. Only a gateway can say who that is, so
@@ -143,8 +146,8 @@ func ticketMemory(found *answer) int64 {
 	return int64(len(found.Header.Get(protocol.TicketHeader)) + 2*len(found.Header.Get(protocol.PlanHeader)))
 }
 
-// relay passes on any other answer.
-func relay(w http.ResponseWriter, r *http.Request, found *answer) error {
+// passOn passes on any other answer.
+func passOn(w http.ResponseWriter, r *http.Request, found *answer) error {
 	defer found.close()
 	copyHeaders(w, found.Response)
 	w.WriteHeader(found.StatusCode)

@@ -38,6 +38,7 @@ type site struct {
 	gateways []*gateway
 	listed   atomic.Int64 // how many of them the gateways know of
 	url      string       // of the agent
+	config   agent.Config
 	log      lockedBuffer
 	tier     repeatingTier
 	http     *http.Client
@@ -125,12 +126,20 @@ func startEmptySite(t *testing.T, o options) *site {
 	s.listed.Store(int64(o.gateways))
 	seed.Host = s.gateways[0].address
 	config.Gateway = []*url.URL{seed}
-	a, err := agent.New(config, slog.New(slog.NewTextHandler(&s.log, nil)))
-	must(t, err)
-	s.url = "http://" + s.serve(a.Serve)
+	s.config = config
+	s.url = s.startAgent("ada")
 	t.Cleanup(s.http.CloseIdleConnections)
 	s.awaitReady(o.gateways)
 	return s
+}
+
+// startAgent returns the URL of a further agent, which acts for a user.
+func (s *site) startAgent(user string) string {
+	config := s.config
+	config.AccessKey, config.SecretKey = user, user+"-secret"
+	a, err := agent.New(config, slog.New(slog.NewTextHandler(&s.log, nil)))
+	must(s.t, err)
+	return "http://" + s.serve(a.Serve)
 }
 
 func (s *site) serve(serve func(context.Context, net.Listener) error) (address string) {

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/object"
+	"mayfly/internal/relay"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
@@ -136,7 +137,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 		var plan protocol.Plan
 		plan.First, plan.Lengths = reading.Blocks(part.offset, part.length)
 		c.set(protocol.PlanHeader, plan.String())
-		c.set(protocol.PlaceHeader, protocol.Place{Object: reading.BytesID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep}.String())
+		c.set(protocol.PlaceHeader, protocol.Place{Object: store.IDOf(reading.Version.Blobs), Offset: part.offset, MayKeep: c.config.Agents.MayKeep}.String())
 	} else if err := c.turnAwayCrowd(excerpt); err != nil {
 		return false, err
 	}
@@ -283,8 +284,18 @@ func (c *call) resumeRead() error {
 		defer c.config.Linked.Hold(t.Linked)()
 		c.resumeLinked(reading, t)
 	}
-	if err := c.turnAwayCrowd(reading.Excerpt(t.Offset+offset, length)); err != nil {
+	wanted := reading.Excerpt(t.Offset+offset, length)
+	asked, relays := c.relayRequest(wanted)
+	if relays && c.refer(asked) {
+		return nil
+	}
+	if err := c.turnAwayCrowd(wanted); err != nil {
 		return err
+	}
+	var tee *relay.Tee
+	if relays {
+		tee = c.relays.Send(asked)
+		defer tee.Close()
 	}
 	t.Begun = offset > 0
 	stream, err := reading.Open(c.ctx, t.Offset+offset, length, t.Intent)
@@ -295,6 +306,9 @@ func (c *call) resumeRead() error {
 		return err
 	}
 	defer stream.Close()
+	if tee != nil {
+		stream = hashedStream{stream, tee}
+	}
 	c.set("Content-Length", strconv.FormatInt(length, 10))
 	c.begin(http.StatusOK)
 	c.sendBody(stream, length)

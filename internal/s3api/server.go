@@ -39,6 +39,7 @@ import (
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/relay"
 	"mayfly/internal/s3api/kmscheck"
 	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
@@ -156,6 +157,7 @@ type Server struct {
 	md5s              md5lanes.Pool
 	downloads         atomic.Int64 // GETs under way
 	demand            demand
+	relays            *relay.Home
 	encryption        atomic.Pointer[seenEncryption]
 	ownKMS, linkedKMS *kmscheck.Checker
 
@@ -195,6 +197,7 @@ func New(config Config) (*Server, error) {
 		documents:  semaphore.NewWeighted(documentBudget),
 		replies:    semaphore.NewWeighted(replyBudget),
 		listings:   newListingTurns(),
+		relays:     relay.NewHome(config.Agents.MayKeep, config.Cores),
 		hashing:    payload.NewHeadroom(hashingBudget),
 		hashPlaces: payload.NewPlaces(max(hashingBudget/4, cmp.Or(config.MemoryLimit, 2e9)-fixedMemory)),
 		md5s:       md5lanes.Pool{Cores: config.Cores},

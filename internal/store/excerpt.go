@@ -34,9 +34,9 @@ func (r *Reading) Excerpt(offset, length int64) Excerpt {
 	return Excerpt{Blobs: blobs[:count], Offset: offset, Length: length, Linked: r.linked}
 }
 
-// BytesID names the version's bytes, which must not be empty or inline. Copies have the same.
-func (r *Reading) BytesID() string {
-	sum := sha256.Sum256(catalog.PackBlobs(r.Version.Blobs))
+// IDOf names the bytes of some blobs, laid end to end.
+func IDOf(blobs []stripe.Blob) string {
+	sum := sha256.Sum256(catalog.PackBlobs(blobs))
 	return hex.EncodeToString(sum[:16])
 }
 

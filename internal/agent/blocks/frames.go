@@ -4,10 +4,13 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"mayfly/internal/relay"
 )
 
 // frameSize is how much is read from a gateway, and written to a client, at a time.
-const frameSize = 256 << 10
+// An extent that comes from another agent can be checked only in these steps.
+const frameSize = relay.Frame
 
 // frames is the table's memory. It is mapped outside Go's heap, so that the garbage collector
 // neither counts it nor lets the rest of the agent's memory grow in proportion to it.

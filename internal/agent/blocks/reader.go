@@ -34,6 +34,7 @@ func (t *Table) Open(d Download) *Reader {
 		o = &object{id: d.Object}
 		t.objects[d.Object] = o
 	}
+	o.mayKeep = d.MayKeep
 	if d.Large && !o.hasLarge() {
 		t.large++
 	}
@@ -52,7 +53,7 @@ func (r *Reader) Close() {
 		t.large--
 	}
 	for _, e := range slices.Clone(o.extents) {
-		if e.claims == 0 && !r.mayStay(e) {
+		if e.claims == 0 && !e.mayStay() {
 			t.drop(e, ErrDropped)
 		}
 	}
@@ -64,9 +65,9 @@ func (o *object) hasLarge() bool {
 }
 
 // mayStay reports whether an extent without claims is worth its memory.
-func (r *Reader) mayStay(e *extent) bool {
+func (e *extent) mayStay() bool {
 	wants := func(other *Reader) bool { return other.asked < e.to && e.from < other.To }
-	return e.filled == e.to-e.from && (r.MayKeep || slices.ContainsFunc(r.object.readers, wants))
+	return e.filled == e.to-e.from && (e.object.mayKeep || slices.ContainsFunc(e.object.readers, wants))
 }
 
 // Window returns how far this download may claim ahead of its client, if one stream needs
@@ -93,7 +94,7 @@ type Claim struct {
 	// an error of its source is this download's own.
 	Own bool
 
-	reader *Reader
+	table  *Table
 	extent *extent
 }
 
@@ -104,7 +105,7 @@ func (r *Reader) Claim(from, to int64, ahead bool, fetch Fetch) *Claim {
 	t := r.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &Claim{From: from, To: to, reader: r}
+	c := &Claim{From: from, To: to, table: t}
 	for _, e := range r.object.extents {
 		if e.from <= from && from < e.to {
 			c.extent = e
@@ -126,15 +127,44 @@ func (r *Reader) Claim(from, to int64, ahead bool, fetch Fetch) *Claim {
 	return c
 }
 
+// Lend is Copy for another machine's download. It calls found and then give, but only if one extent
+// has all of the bytes [from, to), or is getting them. It fetches nothing.
+func (t *Table) Lend(ctx context.Context, object string, from, to int64, found func() error, give func([]byte) error) error {
+	c := t.claimWhole(object, from, to)
+	if c == nil {
+		return ErrDropped
+	}
+	defer c.Release()
+	if err := found(); err != nil {
+		return err
+	}
+	return c.Copy(ctx, give)
+}
+
+func (t *Table) claimWhole(object string, from, to int64) *Claim {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if o := t.objects[object]; o != nil {
+		for _, e := range o.extents {
+			if e.from <= from && to <= e.to {
+				t.wake(e)
+				e.claims++
+				return &Claim{From: from, To: to, table: t, extent: e}
+			}
+		}
+	}
+	return nil
+}
+
 // Release ends the claim, whether or not it has been read.
 func (c *Claim) Release() {
-	t, e := c.reader.table, c.extent
+	t, e := c.table, c.extent
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e.claims--
 	switch {
 	case e.claims > 0 || e.err != nil:
-	case c.reader.mayStay(e):
+	case e.mayStay():
 		t.idle = append(t.idle, e)
 		t.claimed -= len(e.frames)
 	default:
@@ -144,15 +174,15 @@ func (c *Claim) Release() {
 
 // Opened returns once a gateway has agreed to send the bytes.
 func (c *Claim) Opened(ctx context.Context) error {
-	c.reader.table.mu.Lock()
-	defer c.reader.table.mu.Unlock()
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
 	return c.await(ctx, func(e *extent) bool { return e.opened })
 }
 
 // Copy passes the claim's bytes to give as they arrive. It fails with give's error,
 // with ErrSource, or with ErrDropped. give must not keep its argument.
 func (c *Claim) Copy(ctx context.Context, give func([]byte) error) error {
-	t, e := c.reader.table, c.extent
+	t, e := c.table, c.extent
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for next, end := c.From-e.from, c.To-e.from; next < end; {
@@ -175,7 +205,7 @@ func (c *Claim) Copy(ctx context.Context, give func([]byte) error) error {
 
 // await needs the table's lock, and gives it up while it waits.
 func (c *Claim) await(ctx context.Context, ready func(*extent) bool) error {
-	t, e := c.reader.table, c.extent
+	t, e := c.table, c.extent
 	for e.err == nil && !ready(e) {
 		changed := e.changed
 		t.mu.Unlock()

@@ -73,6 +73,7 @@ type Table struct {
 
 type object struct {
 	id      string
+	mayKeep bool // as its latest download was told
 	readers []*Reader
 	extents []*extent
 }

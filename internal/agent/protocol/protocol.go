@@ -31,6 +31,10 @@ const (
 	RenewPath = Prefix + "renew"
 )
 
+// StatusReferred answers a request to ResumePath that has an OfferHeader, if another agent has
+// the bytes. Its body is their hashes. HTTP calls it Non-Authoritative Information.
+const StatusReferred = 203
+
 // ChallengeParameter is a random text that the agent has never sent before.
 const ChallengeParameter = "challenge"
 
@@ -55,6 +59,9 @@ const (
 	// OffsetHeader and LengthHeader are the part of a ticket's bytes that is wanted.
 	OffsetHeader = HeaderPrefix + "Offset"
 	LengthHeader = HeaderPrefix + "Length"
+	// OfferHeader holds a relay.Offer for those bytes, and FailedHeader a relay.Failure.
+	OfferHeader  = HeaderPrefix + "Offer"
+	FailedHeader = HeaderPrefix + "Failed"
 	// ProlongHeader says in a renewal that the download still goes on. The new ticket
 	// then lasts for LeastTicketLife at least, but not beyond LongestDownload after its GET.
 	ProlongHeader = HeaderPrefix + "Prolong"
@@ -93,6 +100,8 @@ const (
 	PlanHeader = HeaderPrefix + "Plan"
 	// PlaceHeader comes with a plan, and holds a Place.
 	PlaceHeader = HeaderPrefix + "Place"
+	// SourceHeader comes with StatusReferred, and holds a relay.Source.
+	SourceHeader = HeaderPrefix + "Source"
 )
 
 // SmallBody is a round number that was not measured.

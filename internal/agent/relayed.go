@@ -1,0 +1,200 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/agent/route"
+	"mayfly/internal/relay"
+)
+
+// See journal/relays.md.
+const (
+	// mostSources is how many agents are tried for one block, before its home must send it.
+	mostSources = 3
+	// hashWait is how long a home that seems fit may send no hash. It is route's time for asking a second gateway.
+	hashWait = 1500 * time.Millisecond
+
+	// After mostUnreachable sources in a row, this machine is probably the one that is walled in. It then asks for
+	// none for a while, and for twice as long each time, so that a fleet behind firewalls pays next to nothing.
+	mostUnreachable = 3
+	firstSolitude   = 10 * time.Second
+	longestSolitude = time.Hour
+)
+
+var errNoHash = errors.New("the block's home has stopped sending hashes")
+
+// sharedBlock fills an extent of the table, from its home or from the agent that the home names.
+// Package relay describes the exchange. Whatever goes wrong with that agent, the home is asked for the rest.
+type sharedBlock struct {
+	*block
+	object string
+	start  int64 // of the body, in the object
+
+	offer   relay.Offer
+	offered int64 // the offset from which it is
+	tried   int
+
+	// These are set while the bytes come from another agent.
+	hashes *answer
+	from   relay.Source
+	peer   *relay.Stream
+}
+
+// Open implements blocks.Source.
+func (b *sharedBlock) Open() error { return b.ask(relay.Failure{}) }
+
+// ask returns once the home is sending the bytes, or another agent is and the first hash has come.
+func (b *sharedBlock) ask(failed relay.Failure) error {
+	for {
+		b.renewOffer()
+		b.offer.Direct = b.tried >= mostSources || b.solitude.lasts()
+		extra := http.Header{protocol.OfferHeader: {b.offer.String()}}
+		if failed.Address.IsValid() {
+			extra.Set(protocol.FailedHeader, failed.String())
+		}
+		if err := b.findSource(!b.impatient, extra); err != nil || !b.source.refers() {
+			return err
+		}
+		b.hashes, b.source = b.source, nil
+		b.tried++
+		err := b.follow()
+		if err == nil {
+			return nil
+		}
+		failed = b.leave(err)
+	}
+}
+
+// renewOffer keeps the offer while the same bytes are wanted, so that the home knows this agent again.
+func (b *sharedBlock) renewOffer() {
+	if b.offer.Port != 0 && b.offered == b.next {
+		return
+	}
+	table, object, from, to := b.table, b.object, b.start+b.next, b.start+b.end
+	b.offered = b.next
+	b.offer = b.relays.Offer(func(ctx context.Context, found func() error, give func([]byte) error) error {
+		return table.Lend(ctx, object, from, to, found, give)
+	})
+}
+
+func (b *sharedBlock) follow() (err error) {
+	b.from, err = relay.ParseSource(b.hashes.Header.Get(protocol.SourceHeader))
+	if err != nil {
+		return err
+	}
+	b.peer, err = relay.Dial(b.ctx, b.from, &b.cores)
+	b.solitude.note(errors.Is(err, relay.ErrUnreachable))
+	if err != nil {
+		return err
+	}
+	_, err = b.nextHash() // only now has the home got the bytes, and so cannot refuse them any more
+	return err
+}
+
+// leave gives up the other agent, and returns what to tell the home.
+func (b *sharedBlock) leave(why error) relay.Failure {
+	b.logger.Debug("leaving a relay", "agent", b.from.Address, "offset", b.next, "error", why)
+	if errors.Is(why, relay.ErrWrongBytes) {
+		b.complaints.Do(func() { b.logger.Warn("another agent sent wrong bytes, which were dropped", "agent", b.from.Address) })
+	}
+	b.Close()
+	if errors.Is(why, errNoHash) || errors.Is(why, os.ErrDeadlineExceeded) {
+		b.tried = max(b.tried, mostSources-1) // that has cost time, so only one more is tried
+	}
+	if errors.Is(why, errNoHash) {
+		return relay.Failure{}
+	}
+	return relay.FailureOf(b.from, why)
+}
+
+// nextHash returns the next frame's hash, and leaves it on the connection.
+func (b *sharedBlock) nextHash() ([]byte, error) {
+	c := b.hashes.conn
+	for began := time.Now(); ; {
+		_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
+		hash, err := c.in.Peek(int(relay.HashBytes(1)))
+		if err == nil {
+			return hash, nil
+		}
+		quiet := errors.Is(err, os.ErrDeadlineExceeded) && b.ctx.Err() == nil
+		if !quiet || time.Since(began) >= hashWait || b.monitor.view().Find(b.hashes.address).Health != route.Ready {
+			return nil, errNoHash
+		}
+	}
+}
+
+// Read implements blocks.Source. The table asks for a frame at a time.
+func (b *sharedBlock) Read(p []byte) (int, error) {
+	for b.peer != nil {
+		err := b.readFrame(p)
+		if err == nil {
+			return len(p), nil
+		}
+		b.impatient = false
+		if err := b.ask(b.leave(err)); err != nil {
+			return 0, err
+		}
+	}
+	return b.block.Read(p)
+}
+
+func (b *sharedBlock) readFrame(p []byte) error {
+	hash, err := b.nextHash()
+	if err != nil {
+		return err
+	}
+	b.takeTurn(int64(len(p)), b.from.Address.Addr().IsLoopback())
+	if err := b.peer.ReadFrame(p, hash); err != nil {
+		return err
+	}
+	_, _ = b.hashes.conn.in.Discard(len(hash)) // it is in the buffer
+	b.next += int64(len(p))
+	if b.done() {
+		b.pool.put(b.hashes.conn)
+		b.hashes = nil
+	}
+	return nil
+}
+
+// Close implements blocks.Source.
+func (b *sharedBlock) Close() {
+	b.block.Close()
+	b.hashes.close()
+	b.peer.Close()
+	b.hashes, b.peer = nil, nil
+}
+
+// solitude is how an agent stops asking for sources when it can reach none.
+type solitude struct {
+	mu          sync.Mutex
+	unreachable int
+	length      time.Duration
+	until       time.Time
+}
+
+func (s *solitude) lasts() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().Before(s.until)
+}
+
+// note takes the outcome of one dial.
+func (s *solitude) note(unreachable bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !unreachable {
+		s.unreachable, s.length, s.until = 0, 0, time.Time{}
+		return
+	}
+	s.unreachable++
+	if now := time.Now(); s.unreachable >= mostUnreachable && !now.Before(s.until) {
+		s.length = min(max(2*s.length, firstSolitude), longestSolitude)
+		s.until = now.Add(s.length)
+	}
+}

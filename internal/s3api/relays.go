@@ -1,0 +1,63 @@
+package s3api
+
+// This file is the gateway's half of package relay.
+
+import (
+	"io"
+	"net/http"
+	"net/netip"
+	"strconv"
+
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/relay"
+	"mayfly/internal/store"
+)
+
+// referOperation is the Operation in which an agent is sent to another for a ticket's bytes.
+const referOperation = "ReferRead"
+
+// relayRequest reports whether the agent that asks for an excerpt takes part in relays.
+func (c *call) relayRequest(e store.Excerpt) (_ relay.Request, offers bool) {
+	offer, offers := relay.ParseOffer(c.header(protocol.OfferHeader))
+	from, err := netip.ParseAddrPort(c.r.RemoteAddr)
+	if !offers || err != nil {
+		return relay.Request{}, false
+	}
+	return relay.Request{
+		Block: relay.Block{Account: c.user.Name, ID: store.IDOf(e.Blobs), Offset: e.Offset, Length: e.Length},
+		From:  from.Addr().Unmap(), Offer: offer, Failed: relay.ParseFailure(c.header(protocol.FailedHeader)),
+	}, true
+}
+
+// refer answers with another agent and the block's hashes, if there is one to name.
+func (c *call) refer(r relay.Request) (referred bool) {
+	source, hashes := c.relays.Refer(r)
+	if hashes == nil {
+		return false
+	}
+	c.served.Operation = referOperation
+	c.set(protocol.SourceHeader, source.String())
+	c.set("Content-Length", strconv.FormatInt(relay.HashBytes(r.Length), 10))
+	c.begin(protocol.StatusReferred)
+	err := c.body.control.Flush() // the agent dials while the bytes are fetched
+	if err == nil {
+		err = hashes.Copy(c.ctx, func(sums []byte) error {
+			if _, err := c.w.Write(sums); err != nil {
+				return err
+			}
+			return c.body.control.Flush()
+		})
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler) // net/http's way to break the connection
+	}
+	return true
+}
+
+// hashedStream is a stream whose bytes pass through a tee.
+type hashedStream struct {
+	store.Stream
+	tee *relay.Tee
+}
+
+func (s hashedStream) WriteTo(w io.Writer) (int64, error) { return s.Stream.WriteTo(s.tee.To(w)) }
