@@ -1497,4 +1497,12 @@ Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `
 | The reproductions `delete-by-date-takes-a-later-version` and `resume-by-date-mixes-versions` | `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | Both still hold, but a fast gateway no longer gives two versions one date. These tests get that by writing within one second |
 | The last episode of `mayfly check --clocks` | the same | It puts the bucket ahead too, since nothing else dates a write in the future, and the run still fails unless it reads such a version. The client that signed by a fast clock for that purpose, off the record, is gone. Rules, limits and seeds are the same |
 
+## The agent's table
+
+- `TestRangesMeetAndObjectsSpreadAndACrowdSpills` made its crowd with whole GETs of one block, which now get a plan, so the 421 comes at the block's request (`TestACrowdOnABlockSpillsAndGetsItsBytes`).
+  It now makes the crowd with open ranges, which still meet the 421 at the GET, and asserts the same.
+- `TestAStalledClientGivesUpItsBlocksAndStillGetsEverything` has the default memory in place of the least, since a block is now asked for only when the table has room for it. Its assertions are unchanged.
+- The rig gives the table a third of the agent's memory where a test sets that, as the read-ahead had. Two planted bugs moved with their lines.
+- The stack's test of open ports has one more, 9601 between clients.
+
 Second reading: pending.

@@ -43,6 +43,7 @@ export class Network extends Construct {
 
     const allow = (from, port, to) => to.connections.allowFrom(from, ec2.Port.tcp(port));
     allow(this.clients, 9000, this.gateways);
+    allow(this.clients, 9601, this.clients); // for agents with --relay-listen :9601
     allow(this.operators, 9000, this.gateways);
     allow(this.operators, 9090, this.gateways);
     allow(this.gateways, 9400, this.gateways);

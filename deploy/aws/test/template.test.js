@@ -35,7 +35,7 @@ test('no object byte passes a NAT gateway, a load balancer or the border of a zo
 test('only the ports of the guide are open, each to those who need it', () => {
   const short = (group) => group.replace(/^network|\.groupid$/g, '');
   assert.deepEqual(all('EC2::SecurityGroupIngress').map((r) => `${short(r.SourceSecurityGroupId)} ${r.FromPort}-${r.ToPort} ${short(r.GroupId)}`).sort(), [
-    'clients 9000-9000 gateways', 'functions 9500-9500 gateways', 'gateways 2379-2379 members', 'gateways 9400-9400 gateways',
+    'clients 9000-9000 gateways', 'clients 9601-9601 clients', 'functions 9500-9500 gateways', 'gateways 2379-2379 members', 'gateways 9400-9400 gateways',
     'members 2379-2379 members', 'members 2380-2380 members', 'operators 9000-9000 gateways', 'operators 9090-9090 gateways',
   ]);
   assert.deepEqual(all('EC2::SecurityGroup').filter((g) => g.SecurityGroupIngress).map((g) => g.id), ['networkvpclambdasecuritygroup']);
