@@ -2,6 +2,10 @@ package check
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,11 +21,12 @@ func sample(ctx context.Context, api labapi.Client, recorder *history.Recorder) 
 	ctx, cancel := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
+		tables := map[int]int64{}
 		for ticks := time.Tick(time.Second); ctx.Err() == nil; {
 			if stats, err := api.Stats(ctx); err == nil {
 				s := history.Sample{At: recorder.Now(), Stats: stats, Load: loadAverage()}
-				s.GatewayMemory = largest(ctx, api, labapi.RoleGateway)
-				s.AgentMemory = largest(ctx, api, labapi.RoleAgent)
+				s.GatewayMemory = largest(ctx, api, labapi.RoleGateway, func(p procfs.ProcStatus) int64 { return int64(p.VmHWM) })
+				s.AgentMemory = largest(ctx, api, labapi.RoleAgent, func(p procfs.ProcStatus) int64 { return besideTable(p, tables) })
 				recorder.Update(func(h *history.History) { h.Samples = append(h.Samples, s) })
 			}
 			select {
@@ -45,8 +50,8 @@ func loadAverage() float64 {
 	return 0
 }
 
-// largest returns the highest resident size that a live process of a role has ever had.
-func largest(ctx context.Context, api labapi.Client, role labapi.Role) (peak int64) {
+// largest returns the highest size of a live process of a role.
+func largest(ctx context.Context, api labapi.Client, role labapi.Role, size func(procfs.ProcStatus) int64) (peak int64) {
 	processes, _ := api.Processes(ctx) // the next sample will see the same peak
 	for _, process := range processes {
 		if process.Role != role {
@@ -54,8 +59,29 @@ func largest(ctx context.Context, api labapi.Client, role labapi.Role) (peak int
 		}
 		if proc, err := procfs.NewProc(process.PID); err == nil {
 			status, _ := proc.NewStatus() // it may just have been killed
-			peak = max(peak, int64(status.VmHWM))
+			peak = max(peak, size(status))
 		}
 	}
 	return peak
+}
+
+// besideTable is an agent's peak resident size without its table of blocks, which has a budget of its own. Whatever
+// the table takes beyond that budget counts. tables has the largest that each process's has been seen to be.
+func besideTable(status procfs.ProcStatus, tables map[int]int64) int64 {
+	const budget = 512 << 20
+	smaps, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", status.PID))
+	if err != nil || len(smaps) == 0 { // it has just been killed
+		return 0
+	}
+	// The table is the one mapping that is left out of core dumps.
+	var table, resident int64
+	for line := range strings.Lines(string(smaps)) {
+		_, _ = fmt.Sscanf(line, "Rss: %d kB", &resident) // other lines leave it as it is
+		if strings.HasPrefix(line, "VmFlags:") && slices.Contains(strings.Fields(line), "dd") {
+			table += resident << 10
+		}
+	}
+	table = min(table, budget)
+	tables[status.PID] = max(tables[status.PID], table)
+	return max(int64(status.VmHWM)-tables[status.PID], int64(status.VmRSS)-table)
 }

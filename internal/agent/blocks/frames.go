@@ -26,6 +26,7 @@ func mapFrames(size int64) (frames, error) {
 	if err != nil {
 		return f, fmt.Errorf("map %d bytes for blocks: %w", size, err)
 	}
+	keepOutOfDumps(memory)
 	for i := range f.total {
 		f.cold = append(f.cold, memory[i*frameSize:(i+1)*frameSize:(i+1)*frameSize])
 	}

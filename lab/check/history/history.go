@@ -284,7 +284,7 @@ const (
 type Sample struct {
 	At   Time    `json:"at"`
 	Load float64 `json:"load"`
-	// GatewayMemory and AgentMemory are the resident sizes of the largest of each.
+	// GatewayMemory and AgentMemory are the resident sizes of the largest of each, without an agent's table of blocks.
 	AgentMemory   int64        `json:"agent_memory,omitempty"`
 	GatewayMemory int64        `json:"gateway_memory,omitempty"`
 	Stats         labapi.Stats `json:"stats"`
