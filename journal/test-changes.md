@@ -1508,3 +1508,7 @@ Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `
 - The stack's test of open ports has one more, 9601 between clients.
 
 Second reading: pending.
+
+## `TestADeadGatewayHoldsNothingUp`
+
+Its dead gateway was a freed port of 127.0.0.1, and it failed once, apparently because another process had taken that port. The port is now on an address that nobody else listens on. Nothing else changed. Second reading: pending.

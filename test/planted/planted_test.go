@@ -208,7 +208,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"if !c.start.Before(s.Expires) {", "if false {"},
 			expiringRun, validate.RuleKeysRefused},
 		{"a revoked key that goes on working", bug{"internal/s3api/users.go",
-			"s.keyring.Store(keys)", "for f, g := range s.keyring.Load().grantors { keys.grantors[f] = g }; s.keyring.Store(keys)"},
+			"s.keyring.Store(keys)\n\ts.usersFile.sound", "for f, g := range s.keyring.Load().grantors { keys.grantors[f] = g }; s.keyring.Store(keys)\n\ts.usersFile.sound"},
 			expiringRun, validate.RuleKeysRefused},
 		{"an expiring key that only its own gateway knows", bug{"internal/s3api/session/session.go",
 			`func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret,`, `var own = rand.Text()

@@ -85,7 +85,7 @@ func TestNothingGoesWhileAGatewayCannotSay(t *testing.T) {
 
 func TestADeadGatewayHoldsNothingUp(t *testing.T) {
 	r := newRig(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.250:0") // on the usual address, another test may take the port
 	r.must(errors.Join(err, listener.Close()))
 	alive := r.roster.Members()
 	r.roster.set(membership.Gateway{Name: "dead", Peer: listener.Addr().String()})
