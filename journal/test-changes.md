@@ -1464,11 +1464,12 @@ By a reader who made none of them, over every commit from 45033b0 to f0d10d1 tha
 | Linked downloads across an overwrite | Stricter: an expected failure is a plain test. |
 | A 409 to a linked Complete | Accepted. The checker excuses one more answer, under one fault, and the Complete must have had no effect. The old demand held only because the lab's server kept an upload that S3 says must be begun again. |
 | without an entry: the stack's tests, `lambda_test.go`, the peak's `report_test.go`, the clients' environment, the checker's slow nodes and zones, the planted linked PUT without a condition, and links to moved pages | Nothing was taken away. A slow node excuses no failure. |
+
 ## Real clients, a broken users file and a presigned listing
 
 `TestExpiringKeys` replaced the users file by a fragment without any key, and demanded that keys go on working. Such a file now revokes them. The test cuts off only the last bracket, and keeps all its demands.
 `TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: [done](#the-second-reading-of-format-7s-changes).
-bounds the bill of its five cold starts by itself, from below as well, and holds its 200 warm calls to the old upper bound. Second reading: [done](#the-second-reading-of-format-7s-changes).
+
 ## Linked downloads across an overwrite
 
 `TestAColdDownloadOutlivesAnOverwrite`, the expected failure `TestAWarmDownloadOutlivesAnOverwriteAndTheLossOfItsMemory` and `TestADownloadWhoseEndsAloneAreWarmGetsASpare` are now `TestADownloadOutlivesAnOverwriteAndTheLossOfItsMemory`.
@@ -1480,7 +1481,6 @@ The gateway no longer asks what memory holds, so warm and cold are one case. It 
 `mayfly check` failed under `linked-conflicts` once the gateway no longer sent a Complete again after a 409. It allowed that answer only to a write with a condition of its client's. But AWS documents that the upload must be begun again,
 which only the client can do, and the lab's server hid that by keeping the upload. The server now ends it, and the checker allows the 409 to any linked Complete, during that fault alone. The Complete must still have had no effect, and every other write must still succeed.
 Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: [done](#the-second-reading-of-format-7s-changes).
-`TestClients/boto3` fetched a listing that was presigned with Version 2, which is now refused. It demands 400 for that, and the listing for Version 4. Second reading: [done](#the-second-reading-of-format-7s-changes).
 
 ## The code of a copy that the store refuses
 
