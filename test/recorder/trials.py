@@ -798,7 +798,7 @@ class Node(subprocess.Popen):
     def __init__(self, c, *argv, program=MAYFLY, **env):
         self.log = f"{c.dir}/logs/further-{len(c.further)}.log"
         usual = dict(AWS_EC2_METADATA_DISABLED="true", AWS_ACCESS_KEY_ID=c.info["backing"]["access_key"], AWS_SECRET_ACCESS_KEY=c.info["backing"]["secret_key"],
-                     MAYFLY_CLUSTER_SECRET=json.load(open(c.dir + "/secrets.json"))["cluster"])
+                     MAYFLY_CLUSTER_SECRET=json.load(open(c.dir + "/secrets.json"))["cluster"], MAYFLY_BACKING_IS_S3=os.environ.get("MAYFLY_BACKING_IS_S3"))
         super().__init__([program, *argv], env={k: v for k, v in (usual | env).items() if v}, stdout=open(self.log, "w"), stderr=subprocess.STDOUT)
         c.further.append(self)
 
