@@ -520,3 +520,44 @@ At b2b8238, 163 of the 170 reproductions of the bugs that were known at ced245f 
 a PUT beside stalled uploads stalled for 4.3 s, and one case could not send its PUTs in time. Run once more, at 5348f97 on a quiet machine, those three held. There 29 of the 32 older cases held, and three need a lost entry, as before.
 
 `make planted` was stopped for lack of time, when it had caught six bugs and **missed one**: the stale linked read from a lookup that is kept for 200 ms, at a load of 288. Run once more at a load of 37, it caught that too. The text of every bug is still in the code. `make large-catalog` was not repeated.
+
+## Format 7, while its fixes were landing
+
+Clients and nodes shared four cores, often with other trials, on a machine whose load was 20 to 100. **No recorded run lost data or gave a wrong answer.** *Direct* is the direct way of a write, just before it landed.
+
+| commit | seed | options | calls | faults | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1603015 | 3006116484 | 150 s, 14 clients, `--wide` | 8,623 | 28 | holds |
+| 1603015 | 584224331 | 100 s, 20 clients, `--upgrade-from` 45033b0 | 5,515 | 22 | holds |
+| 40fcb64 | 2930411042 | 150 s, 20 clients | 7,907 | 24 | **failed:** 14 stalls of 3.3 to 5.4 s |
+| 9340572 | 98216423 | 60 s, 20 clients, only `skew` and `mild` | 5,084 | 18 | **failed:** two SlowDowns for one linked key |
+| c0f2268 | 1865426885 | 150 s, 20 clients, `--wide` | 8,494 | 26 | holds |
+| direct | 1026117306 | 150 s, 20 clients, `--wide`, only faults of members, the bucket and several nodes | 8,734 | 27 | holds |
+
+**The stalls** all fell within 21 s, 13 of them in `skew`, while four trials and the upgrade tests ran on the same cores. The next run played `skew` twice with fewer neighbours, and had none. That points to the cores, but they were not traced.
+
+**The SlowDowns** came behind a PUT that held its key on a gateway that was cut off from the bucket, and that succeeded 4 s later. The contract allows them after a write of unknown fate. The judge counts a fate as unknown only
+if that write's own client got an error, and was left as it is.
+
+| trial | commit, and seed | verdict |
+| --- | --- | --- |
+| `notes` | 1603015, 880906586; direct, 387235495 | holds |
+| `slips` | 1603015, 997485014 | holds |
+| `expiry` | 1603015, 529240197 | **failed:** [a rule for `epochs/` went unnoticed](bugs/lifecycle-rule-deletes-data.md) without the right to read rules |
+| `expiry` | 9340572, 589625417; c0f2268, 409844486, with `doctor` | holds |
+| `doubts` | 61efe71, 538378885 | **failed by its own fault:** Debian's boto3 cannot send a PUT's conditions. All else held |
+| `doubts` | 9340572, 780194927 | holds |
+| `putback` | 61efe71, 497600555; direct, 770839500 | holds |
+| `history` | direct, 726879150 | holds. It now picks the candidates of the keys that were written after the loss |
+| `spellings` on versitygw | 61efe71, 566633904; 9340572, 652727281 | holds |
+| `kms` | 40fcb64, 200193324 | holds: hot reads stopped after 59 s |
+| `copies` | 40fcb64, 239730081 | **void:** the old CLI refused the trial's configuration |
+| `copies` | 40fcb64, 272047406, with CLI 2.9 and 2.36 | holds, but showed [a false exit status](bugs/cli-takes-a-refused-copy-for-a-success.md) |
+| `dates` | 40fcb64, 208654343; 9340572, 219154313 | holds. The first excused every copy by a client's own time; the second only HTTP's own second |
+
+Three more bugs were found by reading, shown by a test, and fixed: [a stale linked read behind two lost Completes](links-only-on-s3.md#the-note-of-a-complete), [salvaged candidates that escaped a policy's Deny](salvage.md),
+and [a link that kept its access when it was commented out](bugs/broken-users-file-revokes-nothing.md).
+
+The upgrade tests passed with 45033b0's programs, and stores of formats 1 to 6 opened. Of the ten outside cases of default settings, nine held at b62e91a. `small-objects-fill-the-catalog` did not, as before.
+
+**Not tried:** the stack's policy and TLS beyond reading the template, KMS keys in a linked bucket, zones, slow nodes, and the other older trials. `mayfly check` still excuses any linked download that breaks across a write, which P52 no longer does. The recorder's judge does not.

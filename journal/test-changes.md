@@ -1512,3 +1512,4 @@ Second reading: pending.
 ## `TestADeadGatewayHoldsNothingUp`
 
 Its dead gateway was a freed port of 127.0.0.1, and it failed once, apparently because another process had taken that port. The port is now on an address that nobody else listens on. Nothing else changed. Second reading: pending.
+Second reading: accepted. This withdraws a promise, that a fast bucket is outvoted, and the changelog says so. The old tests pinned only that, and the new ones hold every gateway to the bucket's time.
