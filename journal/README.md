@@ -61,6 +61,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [members-note](members-note.md) | How do members know a bucket that was emptied or put back? |
 | [salvage](salvage.md) | What may be served after an entry is lost? |
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
+| [catalog-on-pebble](catalog-on-pebble.md) | How does the catalog hold more objects than etcd can? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
 | [last-modified](last-modified.md) | How does a date stay right when clocks are wrong? |

@@ -1496,6 +1496,24 @@ Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `
 | `TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket`, the two tests of the Go SDK's vote beside it, and `TestAGatewaysFirstWriteIsNotDatedByAFastBucket` | `TestWritesAndAnswersAreDatedByTheBucketWhateverTheGatewaysClockSays` | They pinned the vote. It pins both headers, for a gateway that is wrong either way, and no leader or client has a say |
 | The reproductions `delete-by-date-takes-a-later-version` and `resume-by-date-mixes-versions` | `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | Both still hold, but a fast gateway no longer gives two versions one date. These tests get that by writing within one second |
 | The last episode of `mayfly check --clocks` | the same | It puts the bucket ahead too, since nothing else dates a write in the future, and the run still fails unless it reads such a version. The client that signed by a fast clock for that purpose, off the record, is gone. Rules, limits and seeds are the same |
+Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.
+## The records move from etcd to Pebble
+
+`catalog/etcdkv`'s tests are now `catalog/remotekv`'s, and run on a real member where they ran on a plain etcd.
+
+| old | new | why it is as strict |
+| --- | --- | --- |
+| `TestEtcdAndTheFakeBehaveAlike` | `TestAMemberAndTheFakeBehaveAlike` | The same steps and two more, with the head as their condition, since no other key can be one. It gains a scan under another catalog's head, and loses the count of goroutines that etcd's streams left. |
+| `TestAnEntryIsAppliedThoughItsScanIsSlow`, `TestADeleteBucketWhoseScanWouldBeSlowStaysOutOfTheLog` | the same | The scan of 20 s is the KV's own. The second goes through `remotekv`, whose limit it pins. |
+| `TestAWriteWhoseFirstTryTookEffectIsNoConflict` | none | A leader no longer repeats a try that ran out of time. |
+| `TestARebuildCanStreamItsScans` | none | A rebuild scans Pebble, and not etcd. |
+| `TestANearlyFullEtcdRefusesWritesUntilDeletesMakeRoom` | `TestANearlyFullDiskRefusesWritesUntilDeletesMakeRoom` | The same 16 MiB are `--disk-limit`, and etcd's quota is half of that. Nobody compacts by hand any more, so room must come back by itself. It has 64 writers, where it had 16. |
+| `TestHistoryCannotFillTheQuotaForGood` | the same | It failed once, since history was dropped in time and no write was ever refused. So it raises etcd's alarm with keys that it then deletes, and demands twice the quota of writes afterwards, where it wanted one. |
+| `TestNoCallGoesToAnotherStore`, `TestBulkScansGoToAnotherMemberThatKeepsUp` | the same | The two scans are of records. |
+| `TestOneFaultCostsNoRebuild`, `TestRandomFaultsNeverWedge` | the same | They also write records, read them on each member, and fail on a stale or missing one. |
+| the planted stale reads | the same | One is in `remotekv`, and the other reads `replica`'s head from the member's own copy. |
+
+Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeletingAnEmptiedBucketStopsAllWrites` and `TestBugARefusedDeleteBucketStopsEveryRebuild`.
 
 ## The agent's table
 

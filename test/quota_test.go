@@ -20,20 +20,24 @@ import (
 	"mayfly/lab/cluster/labtest"
 )
 
-func TestANearlyFullEtcdRefusesWritesUntilDeletesMakeRoom(t *testing.T) {
+// etcd's quota is half of what the records may take, and has no say in it.
+func TestANearlyFullDiskRefusesWritesUntilDeletesMakeRoom(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, "--catalog-flag=--quota=16MiB")
+	c := labtest.Start(t, "--catalog-flag=--disk-limit=16MiB", "--catalog-flag=--quota=8MiB")
 	e, data := gateway(c, 0), randomBytes(object.MaxInline)
 	e.makeBucket(t)
 	stored := fillUntilRefused(t, e, data)
+	if stored*len(data) < 8<<20 {
+		t.Errorf("refused after only %d objects", stored)
+	}
 
 	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: c.Etcd})
 	must(t, err)
 	defer etcd.Close()
 	status, err := etcd.Status(t.Context(), "")
 	must(t, err)
-	if status.DbSizeInUse < status.DbSizeQuota/2 || status.DbSize >= status.DbSizeQuota || len(status.Errors) > 0 {
-		t.Errorf("refused with %d of %d bytes in use, in a file of %d; alarms: %v", status.DbSizeInUse, status.DbSizeQuota, status.DbSize, status.Errors)
+	if status.DbSize >= status.DbSizeQuota || len(status.Errors) > 0 {
+		t.Errorf("etcd's file has %d bytes, of a quota of %d; alarms: %v", status.DbSize, status.DbSizeQuota, status.Errors)
 	}
 
 	for i := range c.S3 {
@@ -43,11 +47,6 @@ func TestANearlyFullEtcdRefusesWritesUntilDeletesMakeRoom(t *testing.T) {
 	}
 	deleteSamples(t, c, 1, stored)
 
-	// A member compacts by itself, but only what is five minutes old.
-	now, err := etcd.Get(t.Context(), etcdclient.EpochKey)
-	must(t, err)
-	_, err = etcd.Compact(t.Context(), now.Header.Revision)
-	must(t, err)
 	for i := range c.S3 {
 		labtest.Eventually(t, patience, func() error { return gateway(c, i).put(t.Context(), "again", data) })
 	}
@@ -57,7 +56,7 @@ func TestANearlyFullEtcdRefusesWritesUntilDeletesMakeRoom(t *testing.T) {
 	expectNoCrashes(t, c)
 }
 
-// Gateways measure the catalog once a second, so they let in most of these rules, which are twice its quota.
+// These rules are twice etcd's quota, and arrive before it can drop any history.
 func TestABurstOfRulesDoesNotStopASmallCatalog(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, "--catalog-flag=--quota=8MiB")
@@ -99,12 +98,12 @@ func fillUntilRefused(t *testing.T, e endpoint, data []byte) int {
 		next    atomic.Int64
 		writers errgroup.Group
 	)
-	for range 16 {
+	for range 64 {
 		writers.Go(func() (err error) {
 			for err == nil {
 				n := int(next.Add(1) - 1)
 				if n*len(data) > 32<<20 {
-					return errors.New("twice the quota was accepted")
+					return errors.New("twice the limit was accepted")
 				}
 				err = e.put(t.Context(), sampleKey(n), data)
 			}

@@ -15,7 +15,6 @@ import (
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/linked/keylock"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/catalog/etcdkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
@@ -29,7 +28,8 @@ type catalogCommand struct {
 	PeerListen      string            `default:"127.0.0.1:2380" help:"Address for the other members, and for GET /status."`
 	ClientListen    string            `default:"127.0.0.1:2379" help:"Address for gateways."`
 	ClientAdvertise string            `help:"How the other members reach --client-listen, if that differs." placeholder:"HOST:PORT"`
-	Quota           bytesize.Size     `default:"8GiB" help:"Most that the database may hold. A burst of writes may pass a small one by up to 1GiB."`
+	Quota           bytesize.Size     `default:"8GiB" help:"Most that etcd's database may hold; under 8MiB counts as that. It has no records, only the last seconds of changes."`
+	DiskLimit       bytesize.Size     `help:"Most that the records may take in --dir. By default, only the free disk limits them. At 80 % new objects are refused." placeholder:"SIZE"`
 	// OldCatalogStopped gains a start with new names, addresses or secret. It is off because members cannot tell a catalog that is gone from one
 	// that is cut off. Give it for one start, once you know that the old members can never run again. Nothing was measured. See
 	// journal/store-identity.md.
@@ -76,7 +76,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
 	m, err = etcdnode.New(etcdnode.Config{
-		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), Reserve: etcdnode.ReserveFor(int64(c.Quota)),
+		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), DiskLimit: int64(c.DiskLimit),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
@@ -86,7 +86,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			}
 			return awaitLoneServerCheck(ctx, backing.WithRetry(way.Bucket), logger)
 		},
-		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
+		Rebuild: func(ctx context.Context, etcd *clientv3.Client, records catalog.KV, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)
 			if err != nil {
 				return err
@@ -99,7 +99,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			for _, n := range notes {
 				noted = append(noted, commitlog.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
 			}
-			return adviseOnLoss(commitlog.Recover(ctx, catalogIn(etcd, store), backing.WithRetry(bucket), epoch, noted...))
+			return adviseOnLoss(commitlog.Recover(ctx, catalogIn(records, store), backing.WithRetry(bucket), epoch, noted...))
 		},
 	})
 	if err != nil {
@@ -131,16 +131,16 @@ func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, 
 			}
 			return err
 		},
-		Lead: func(ctx context.Context, etcd *clientv3.Client, store identity.Store) {
-			host.Lead(ctx, catalogIn(etcd, store))
+		Lead: func(ctx context.Context, records catalog.KV, store identity.Store) {
+			host.Lead(ctx, catalogIn(records, store))
 		},
 		Commit: host.Serve,
 		Peers:  server,
 	}
 }
 
-func catalogIn(etcd *clientv3.Client, store identity.Store) *catalog.Catalog {
-	c := catalog.New(etcdkv.New(etcd, etcdkv.DefaultPrefix))
+func catalogIn(records catalog.KV, store identity.Store) *catalog.Catalog {
+	c := catalog.New(records)
 	c.Expect(store.Tag())
 	return c
 }

@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -92,5 +93,5 @@ func (f durableFlags) catalogOf(ctx context.Context, etcd *etcdclient.Client, bu
 	if err != nil {
 		return nil, err
 	}
-	return catalogIn(etcd.Client, inCatalog), identity.Match(inCatalog, inBucket)
+	return catalogIn(remotekv.New(etcd), inCatalog), identity.Match(inCatalog, inBucket)
 }

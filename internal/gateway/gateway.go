@@ -34,7 +34,7 @@ import (
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/catalog/etcdkv"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
@@ -219,7 +219,7 @@ func (g *gateway) linkAddresses() (addresses []string) {
 
 // buildStore puts names and order on top of the data path.
 func (g *gateway) buildStore() {
-	g.catalog = catalog.New(etcdkv.New(g.etcd.Client, etcdkv.DefaultPrefix))
+	g.catalog = catalog.New(remotekv.New(g.etcd))
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
 		Catalog: g.catalog, Bucket: g.bucket, Unguarded: g.unguarded, Trip: g.way.Trip,

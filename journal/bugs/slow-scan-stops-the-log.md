@@ -8,6 +8,6 @@
 
 **Fix.** A rebuild calls its member through the same front as the appender, so the search ends at the first key. A scan that an entry needs may take a minute for each try. A gateway first makes the search itself, within a lookup's time, and answers 503 if that fails, so a slow one does not enter the log. No op's meaning has changed.
 
-**Test.** `TestAnEntryIsAppliedThoughItsScanIsSlow` and `TestADeleteBucketWhoseScanWouldBeSlowStaysOutOfTheLog` in `internal/metadata/catalog/etcdkv`, and `TestARebuildCanStreamItsScans` in `internal/metadata/etcdnode`. Each fails without the fix.
+**Test.** `TestAnEntryIsAppliedThoughItsScanIsSlow` and `TestADeleteBucketWhoseScanWouldBeSlowStaysOutOfTheLog` in `internal/metadata/catalog/remotekv`, and `TestARebuildCanStreamItsScans` in `internal/metadata/etcdnode`. Each fails without the fix.
 
 **Cost.** One more scan for each DeleteBucket. After millions of deletes, DeleteBucket gets 503 until etcd has compacted them away. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A repeat that fails its guard after an unanswered try looks at the head. If that is the one that it writes, it has succeeded.
 
-**Test.** `TestAWriteWhoseFirstTryTookEffectIsNoConflict` in `internal/metadata/catalog/etcdkv`, which fails without the fix.
+**Test.** `TestAWriteWhoseFirstTryTookEffectIsNoConflict` in `internal/metadata/catalog/etcdkv`, which failed without the fix. Both went with that package: [a leader now publishes a batch once](../catalog-on-pebble.md), and does not repeat a try that ran out of time.
 
 **Cost.** None expected, not measured.

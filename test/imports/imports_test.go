@@ -71,3 +71,8 @@ func TestPackagesThatTheArchitectureCallsPureDoNoIOAndReadNoClock(t *testing.T) 
 func TestTheProductDoesNotImportTheLab(t *testing.T) {
 	refuse(t, []string{"mayfly/cmd/...", "mayfly/internal/..."}, "mayfly/lab")
 }
+
+// Either would make every instance start several times slower.
+func TestTheFunctionHasNoDatabase(t *testing.T) {
+	refuse(t, []string{"mayfly/cmd/mayfly-function"}, "go.etcd.io", "github.com/cockroachdb")
+}

@@ -67,7 +67,7 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"skipping the checksum", bug{"internal/stripe/key.go",
 			"t.ending(column, row, cell[:t.cell])) {", "t.ending(column, row, cell[:t.cell])) && false {"},
 			"--only=instances-corrupt", validate.RuleRightBytes},
-		{"a stale catalog read, from a cache of 50 ms", bug{"internal/metadata/catalog/etcdkv/etcdkv.go",
+		{"a stale catalog read, from a cache of 50 ms", bug{"internal/metadata/catalog/remotekv/remotekv.go",
 			"func (kv *KV) Get(", `type pastRead struct { values [][]byte; revision int64; at time.Time }
 			var pastReads, pastLock = map[string]pastRead{}, make(chan bool, 1)
 			func (kv *KV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
@@ -82,8 +82,8 @@ func TestTheCheckerCatches(t *testing.T) {
 			}
 			func (kv *KV) getAfresh(`},
 			"--only=instances-kill", validate.RuleLinearizable},
-		{"a stale catalog read, from one member's own copy", bug{"internal/metadata/catalog/etcdkv/etcdkv.go",
-			"clientv3.OpGet(kv.prefix + key)", "clientv3.OpGet(kv.prefix+key, clientv3.WithSerializable())"},
+		{"a stale catalog read, from one member's own copy", bug{"internal/metadata/catalog/replica/replica.go",
+			"&pb.RangeRequest{Key: []byte(headKey)}", "&pb.RangeRequest{Key: []byte(headKey), Serializable: true}"},
 			"--only=alone", validate.RuleNoMajority},
 		{"reading the blobs of a guess", bug{"internal/store/read.go",
 			"s.guesses.learn(name{b.Name, key}, found.Version)", `g, guessed := s.Guess(b.Name, key)

@@ -94,9 +94,9 @@ func (k Kind) advice() (Severity, string) {
 	case CatalogUnreachable:
 		return Critical, "Bring the members back, and check that gateways reach the addresses in --etcd. The catalog rebuilds itself from the bucket. If members run and wait, as they do for a bucket that has lost its store, their logs say why."
 	case CatalogFull:
-		return Critical, "Delete objects, or restart the members one at a time with a higher --quota. Deletes make room after five minutes."
+		return Critical, "Delete objects, or give the members more disk (and a higher --disk-limit, if they have one), one at a time. Deletes make room within minutes."
 	case CatalogNearlyFull:
-		return Warning, "Delete objects, or restart the members one at a time with a higher --quota, before new objects are refused."
+		return Warning, "Delete objects, or give the members more disk (and a higher --disk-limit, if they have one), one at a time, before new objects are refused."
 	case MemberDown:
 		return Warning, "Start that member, or mend the route to it, before another fails. It catches up by itself."
 	case MemberWithoutBucket:

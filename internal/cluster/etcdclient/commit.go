@@ -7,13 +7,15 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-// Catalog members answer two calls beside etcd's, on the same port. So
+// Catalog members answer three calls beside etcd's, on the same port. So
 // a gateway can commit whenever it can look up a key, and needs no further address.
 const (
 	commitService  = "mayfly.v1.Log"
 	commitMethod   = "Commit"
 	witnessService = "mayfly.v1.Bucket"
 	witnessMethod  = "Witness"
+	recordsService = "mayfly.v1.Catalog"
+	recordsMethod  = "Records"
 )
 
 // Handler answers one of those calls.
@@ -22,7 +24,7 @@ type Handler func(ctx context.Context, request []byte) ([]byte, error)
 // Commit sends a request to the commit log's part of the member in use. Like
 // any write it is sent once, and is broken off if the member or the leader changes.
 func (c *Client) Commit(ctx context.Context, request []byte) ([]byte, error) {
-	return c.call(ctx, commitService, commitMethod, request)
+	return call(ctx, c.router, commitService, commitMethod, request)
 }
 
 // HandleCommits makes a member's server answer Client.Commit with handler.
@@ -32,7 +34,7 @@ func HandleCommits(server *grpc.Server, handler Handler) {
 
 // Witness asks the catalog what it sees in its bucket. Package identity knows the question.
 func (c *Client) Witness(ctx context.Context, request []byte) ([]byte, error) {
-	return c.call(ctx, witnessService, witnessMethod, request)
+	return call(ctx, c.router, witnessService, witnessMethod, request)
 }
 
 // HandleWitness makes a member's server answer Client.Witness with handler.
@@ -40,9 +42,25 @@ func HandleWitness(server *grpc.Server, handler Handler) {
 	handle(server, witnessService, witnessMethod, handler)
 }
 
-func (c *Client) call(ctx context.Context, service, method string, request []byte) ([]byte, error) {
+// Records sends a request of package remotekv to the member in use, once.
+func (c *Client) Records(ctx context.Context, request []byte) ([]byte, error) {
+	return call(ctx, c.router, recordsService, recordsMethod, request)
+}
+
+// RecordsAside is Records for bulk. It goes to another member, if one is keeping up, and so stays out
+// of the way of lookups. It is not broken off if that member stops, so the context needs a deadline.
+func (c *Client) RecordsAside(ctx context.Context, request []byte) ([]byte, error) {
+	return call(ctx, c.router.aside(), recordsService, recordsMethod, request)
+}
+
+// HandleRecords makes a member's server answer both with handler.
+func HandleRecords(server *grpc.Server, handler Handler) {
+	handle(server, recordsService, recordsMethod, handler)
+}
+
+func call(ctx context.Context, via grpc.ClientConnInterface, service, method string, request []byte) ([]byte, error) {
 	var reply wrapperspb.BytesValue
-	err := c.router.Invoke(ctx, "/"+service+"/"+method, wrapperspb.Bytes(request), &reply)
+	err := via.Invoke(ctx, "/"+service+"/"+method, wrapperspb.Bytes(request), &reply)
 	return reply.Value, err
 }
 

@@ -60,22 +60,15 @@ type router struct {
 	current *route // nil while no member is usable
 	latest  proof  // of the current route
 	found   chan struct{}
-	spare   proof // of another member, for streams that go Aside
+	spare   proof // of another member, for bulk
 }
 
-type asideKey struct{}
-
-// Aside marks a context whose streams are bulk. They go to a member other than the
-// one in use, if one is keeping up, and so stay out of the way of lookups. They are
-// not broken off if that member stops, so the context needs a deadline.
-func Aside(ctx context.Context) context.Context { return context.WithValue(ctx, asideKey{}, true) }
-
-// aside returns the spare member's connection, or else that of the route.
-func (r *router) aside(via *route) *grpc.ClientConn {
+// aside returns the spare member's connection, or else the router itself.
+func (r *router) aside() grpc.ClientConnInterface {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.spare.conn == nil || r.latest.supersedes(r.spare) || r.spare.cluster != r.latest.cluster {
-		return via.conn
+	if r.current == nil || r.spare.conn == nil || r.latest.supersedes(r.spare) || r.spare.cluster != r.latest.cluster {
+		return r
 	}
 	return r.spare.conn
 }
@@ -160,19 +153,15 @@ func (r *router) Invoke(ctx context.Context, method string, request, reply any, 
 	}
 }
 
-// NewStream opens a scan, a watch or a lease renewal. When the route ends the stream
+// NewStream opens a watch or a lease renewal. When the route ends the stream
 // fails as Unavailable, upon which etcd's client resumes it.
 func (r *router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	via, err := r.await(ctx)
 	if err != nil {
 		return nil, err
 	}
-	conn := via.conn
-	if ctx.Value(asideKey{}) != nil {
-		conn = r.aside(via)
-	}
 	streamCtx, release := via.bind(ctx)
-	inner, err := conn.NewStream(streamCtx, desc, method)
+	inner, err := via.conn.NewStream(streamCtx, desc, method)
 	if err != nil {
 		release()
 		sleep.For(ctx, retryPause)

@@ -15,7 +15,11 @@ func TestBulkScansGoToAnotherMemberThatKeepsUp(t *testing.T) {
 	}
 	expect := func(when string, member int) {
 		t.Helper()
-		if r.aside(r.current) != members[member] {
+		conn := r.aside()
+		if conn == r {
+			conn = r.current.conn
+		}
+		if conn != members[member] {
 			t.Errorf("%s, a scan does not go to member %d", when, member)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 )
 
@@ -21,7 +23,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// store is a catalog whose one key holds its name.
+// store is a catalog whose one key, in etcd and among the records, holds its name.
 type store struct {
 	*etcdclient.Client
 	name, address string
@@ -39,6 +41,8 @@ func startStore(t *testing.T, name string) store {
 func (s store) write(t *testing.T) {
 	_, err := s.Put(t.Context(), "key", s.name)
 	must(t, err)
+	record := catalog.Batch{If: catalog.Pair{Key: catalog.HeadKey}, Writes: []catalog.Pair{{Key: "key", Value: []byte(s.name)}}}
+	must(t, remotekv.New(s).Write(t.Context(), record))
 }
 
 // switchboard decides where a client's addresses lead.
@@ -82,16 +86,11 @@ func answers(t *testing.T, client *etcdclient.Client, limit time.Duration) (name
 			hear(found.Kvs[0].Value)
 		}
 	})
-	for _, ctx := range []context.Context{ctx, etcdclient.Aside(ctx)} {
+	for _, bulk := range []bool{false, true} {
 		calls.Go(func() {
-			chunks, err := client.GetStream(ctx, "key", clientv3.WithPrefix())
-			if err != nil {
-				return
-			}
-			for chunk := range chunks {
-				for _, pair := range chunk.GetKvs() {
-					hear(pair.Value)
-				}
+			pairs, _, _ := remotekv.New(client).Scan(ctx, catalog.Query{Range: catalog.Range{From: "a", To: "z"}, Limit: 1, Bulk: bulk})
+			for _, pair := range pairs {
+				hear(pair.Value)
 			}
 		})
 	}

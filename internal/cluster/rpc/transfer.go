@@ -16,6 +16,8 @@ const (
 	// transferLimit ends a transfer whose caller has stopped reading, so that it cannot
 	// hold on to the sender's memory.
 	transferLimit = time.Second
+	// streamSilence is how long either end of a stream waits for the other to move a byte.
+	streamSilence = 10 * time.Second
 )
 
 // Transfer names a call whose answer is megabytes of plain bytes. Each transfer has
@@ -33,17 +35,22 @@ type Sender interface {
 // Handle makes s answer the transfer with handler. If that returns before it has sent
 // all that it announced, the caller's read fails.
 func (t Transfer[Request]) Handle(s *Server, handler func(context.Context, *Request, Sender)) {
+	t.handle(s, maxTransferRequest, func(ctx context.Context, request *Request, out sender) {
+		_ = out.control.SetWriteDeadline(time.Now().Add(transferLimit)) // a dead connection fails Send
+		handler(ctx, request, out)
+	})
+}
+
+func (t Transfer[Request]) handle(s *Server, maxRequest int64, handler func(context.Context, *Request, sender)) {
 	codec := newCodec()
 	s.mux.HandleFunc(PathPrefix+string(t), func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		body, err := io.ReadAll(io.LimitReader(r.Body, maxTransferRequest))
+		body, err := io.ReadAll(io.LimitReader(r.Body, maxRequest))
 		if err != nil || codec.Unmarshal(body, &request) != nil {
 			http.Error(w, "malformed request", http.StatusBadRequest)
 			return
 		}
-		out := sender{w, http.NewResponseController(w)}
-		_ = out.control.SetWriteDeadline(time.Now().Add(transferLimit)) // a dead connection fails Send
-		handler(r.Context(), &request, out)
+		handler(r.Context(), &request, sender{w, http.NewResponseController(w)})
 	})
 }
 

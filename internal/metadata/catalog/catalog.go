@@ -126,8 +126,8 @@ func (c *Catalog) Head(ctx context.Context) (Head, error) {
 
 // See journal/full-catalog.md for FullShare and measureEvery. measureLimit is a round number that was not measured.
 const (
-	// FullShare leaves room for deletes: until it is compacted, etcd grows with
-	// those too, and at its quota it refuses every write.
+	// FullShare leaves room for deletes, which take more of it until the tables have
+	// been compacted, and for that compaction.
 	FullShare    = 0.8
 	measureEvery = time.Second
 	measureLimit = 100 * time.Millisecond
@@ -160,8 +160,11 @@ func (c *Catalog) Full(ctx context.Context) bool {
 // Fullness measures the catalog afresh. At 1 and above it is Full.
 func (c *Catalog) Fullness(ctx context.Context) (float64, error) {
 	used, quota, err := c.kv.Usage(ctx)
-	return float64(used) / (FullShare * float64(max(quota, 1))), err
+	return Fullness(used, quota), err
 }
+
+// Fullness judges what KV.Usage returns.
+func Fullness(used, quota int64) float64 { return float64(used) / (FullShare * float64(max(quota, 1))) }
 
 // Reset empties a catalog whose head is from, and gives it the head to.
 func (c *Catalog) Reset(ctx context.Context, from, to Head) error {

@@ -4,14 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
 // KV is the ordered, linearizable key-value store that holds a catalog.
 type KV interface {
-	// Get returns each key's value, or nil. It takes any number of keys. Up to AtomicGet
-	// of them, if they are AtomicGetBytes long at most, are read at one revision, which is returned.
+	// Get returns each key's value, or nil, and the revision at which it read them all.
 	Get(ctx context.Context, keys ...string) (values [][]byte, revision int64, err error)
 	// Scan returns the first pairs of a range, and at least one if there are any.
 	// more is false only if the range holds no others.
@@ -27,24 +28,22 @@ type KV interface {
 type Query struct {
 	Range
 	Revision int64 // 0 is the latest
-	Limit    int
+	// Head, if set, is the head that was read at Revision. The scan fails if it finds another
+	// there, since the KV may have been swapped for one that has a revision of the same number.
+	Head  []byte
+	Limit int
 	// Bulk marks upkeep that no client waits for. It may take seconds longer while a member fails.
 	Bulk bool
-	// Patient marks a scan that an entry needs. The log cannot go on without it, so it may take minutes.
-	Patient bool
 }
 
-// The most keys that KV.Get reads at a single revision, and their greatest length together.
-const (
-	AtomicGet      = 128
-	AtomicGetBytes = 256 << 10
-)
-
-// A batch stays within these, so that it fits etcd's default request limits.
+// A batch stays within these, so that one request to etcd can carry it.
 const (
 	MaxBatchWrites = 64 * 64
 	MaxBatchBytes  = 1400 << 10
 )
+
+// ErrOtherHead is the failure of a scan that has not found Query.Head.
+var ErrOtherHead = fmt.Errorf("%w: the catalog has been rebuilt since the scan began", object.ErrUnavailable)
 
 // ErrConflict means that the catalog's head is not the one that a writer expected.
 var ErrConflict = errors.New("the catalog has moved on")
@@ -60,6 +59,9 @@ type Range struct{ From, To string }
 
 // Contains reports whether key is in the range.
 func (r Range) Contains(key string) bool { return r.From <= key && key < r.To }
+
+// HeadKey is the key of the head, which is the condition of every batch.
+const HeadKey = headKey
 
 // Batch is a conditional write. No key of Writes is repeated or lies in Clears.
 type Batch struct {

@@ -97,7 +97,7 @@ func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q 
 		last = name
 		lastUpload = upload
 	}
-	return page, keys.close(ctx)
+	return page, keys.err
 }
 
 func commonPrefix(name string, q object.Query) (string, bool) {
@@ -138,7 +138,8 @@ func (c *cursor) next(ctx context.Context) (Pair, bool) {
 func (c *cursor) fetch(ctx context.Context) {
 	var more bool
 	c.fetched = nil // though it is empty, it keeps the last page from the collector
-	c.fetched, more, c.err = c.snapshot.catalog.kv.Scan(ctx, Query{Range: c.rest, Revision: c.snapshot.revision, Limit: c.page, Bulk: c.bulk})
+	s := c.snapshot
+	c.fetched, more, c.err = s.catalog.kv.Scan(ctx, Query{Range: c.rest, Revision: s.revision, Head: s.record, Limit: c.page, Bulk: c.bulk})
 	c.page = max(c.page, min(2*c.page, scanPage))
 	if more && len(c.fetched) > 0 {
 		c.rest.From = c.fetched[len(c.fetched)-1].Key + "\x00"
@@ -158,17 +159,4 @@ func (c *cursor) seek(key string) {
 	}
 	c.fetched = c.fetched[skipped:]
 	c.rest.From = max(c.rest.From, key)
-}
-
-// close reports whether what the cursor gave can be believed. A revision means
-// nothing in another etcd, so the catalog must still be the snapshot's.
-func (c *cursor) close(ctx context.Context) error {
-	if c.err != nil {
-		return c.err
-	}
-	now, err := c.snapshot.catalog.Snapshot(ctx)
-	if err == nil && now.Head.Epoch != c.snapshot.Head.Epoch {
-		err = ErrNotReady
-	}
-	return err
 }

@@ -13,8 +13,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// A scan costs etcd some thousands of keys beyond its limit, so those that read
-// everything take large pages. These are round numbers that were not measured.
+// Each page is a call to a member, so scans that read everything take large ones. These are round numbers that were not measured.
 const (
 	scanPage = 2000
 	bulkPage = 40_000
@@ -27,11 +26,12 @@ const (
 )
 
 // Snapshot is the catalog at one moment. It can be read for as long as the KV
-// keeps that revision, which is minutes.
+// keeps that revision, which is until no scan has used it for minutes.
 type Snapshot struct {
 	Head     Head
 	catalog  *Catalog
 	revision int64
+	record   []byte        // of the head
 	bucket   object.Bucket // set by readIn
 }
 
@@ -72,7 +72,7 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 		c.seen = head.Number
 		c.seenAt = asked
 	}
-	return &Snapshot{Head: head, catalog: c, revision: revision}, values[:len(keys)], nil
+	return &Snapshot{Head: head, catalog: c, revision: revision, record: values[len(keys)]}, values[:len(keys)], nil
 }
 
 // RecentEntry returns an entry that has been applied, and was the last at most age before
@@ -363,7 +363,15 @@ func (s *Snapshot) each(ctx context.Context, r Range, visit func(Pair) error) er
 			return err
 		}
 	}
-	return c.close(ctx)
+	if c.err != nil {
+		return c.err
+	}
+	// Upkeep may take long, and must not go on to act for a catalog that has been replaced meanwhile.
+	now, err := s.catalog.Snapshot(ctx)
+	if err == nil && now.Head.Epoch != s.Head.Epoch {
+		err = ErrNotReady
+	}
+	return err
 }
 
 func collect[T any](ctx context.Context, s *Snapshot, r Range, limit int, code func(*coder, *T)) ([]T, error) {
@@ -380,5 +388,5 @@ func collect[T any](ctx context.Context, s *Snapshot, r Range, limit int, code f
 		}
 		items = append(items, v)
 	}
-	return items, c.close(ctx)
+	return items, c.err
 }

@@ -138,7 +138,7 @@ func (s *state) prescan(ranges []Range) error {
 	group.SetLimit(parallelScans)
 	for i, r := range ranges {
 		group.Go(func() (err error) {
-			pairs[i], more[i], err = s.kv.Scan(ctx, Query{Range: r, Limit: prescanPage, Patient: true})
+			pairs[i], more[i], err = s.kv.Scan(ctx, Query{Range: r, Limit: prescanPage})
 			return err
 		})
 	}
@@ -157,7 +157,7 @@ func (s *state) scan(r Range, limit int) (pairs []Pair, more bool, err error) {
 	if pairs, known := s.ranges[r]; known {
 		return pairs, false, nil
 	}
-	return s.kv.Scan(s.ctx, Query{Range: r, Limit: limit, Patient: true})
+	return s.kv.Scan(s.ctx, Query{Range: r, Limit: limit})
 }
 
 func within(ranges []Range, key string) bool {

@@ -2,13 +2,13 @@ package etcdnode
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -20,7 +20,7 @@ type Appender struct {
 	Admit func(ctx context.Context, store identity.Store) error
 	// Lead is called whenever this member is elected. It must return when ctx ends, which
 	// is soon after the leadership does. Another member may have been elected by then.
-	Lead func(ctx context.Context, etcd *clientv3.Client, store identity.Store)
+	Lead func(ctx context.Context, records catalog.KV, store identity.Store)
 	// Commit answers etcdclient.Client.Commit, on the client port.
 	Commit func(ctx context.Context, request []byte) ([]byte, error)
 	// Peers answers the other members' calls of package rpc, on the peer port.
@@ -58,20 +58,12 @@ func (s *server) duringEachTerm(ctx context.Context, duty func(context.Context))
 	}
 }
 
-// lead gives the appender a connection through the server's own front, and not
-// s.localClient. Reads that the appender has given up on may still be running
-// when it returns, and only the front waits for such calls before etcd closes its database.
 func (l *incarnation) lead(ctx context.Context, s *server, appender *Appender) {
-	client, err := l.throughFront(s)
-	if err != nil {
-		l.logger.Error("cannot append to the commit log", "error", err)
-		<-ctx.Done()
-		return
-	}
+	client := s.localClient()
 	defer client.Close()
-	if store, known := awaitStore(ctx, client.Client); known {
+	if store, known := awaitStore(ctx, client); known {
 		l.logger.Info("leading the catalog, and appending to the commit log")
-		appender.Lead(ctx, client.Client, store)
+		appender.Lead(ctx, s.records, store)
 	}
 }
 
@@ -102,13 +94,4 @@ func awaitStore(ctx context.Context, etcd *clientv3.Client) (store identity.Stor
 			return store, false
 		}
 	}
-}
-
-// dial connects to the listener from inside the process.
-func (h *handoff) dial(context.Context, string) (net.Conn, error) {
-	near, far := net.Pipe()
-	if !h.offer(far) {
-		return nil, net.ErrClosed
-	}
-	return near, nil
 }

@@ -28,6 +28,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
 )
@@ -72,7 +73,7 @@ func runMember(text string) error {
 	m, err := etcdnode.New(etcdnode.Config{
 		Name: s.Name, Dir: s.Dir, Members: s.Members, ClientAddress: s.Client, Quota: s.Quota,
 		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(folder{dir: s.Bucket}, logger),
-		Rebuild: func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error {
+		Rebuild: func(ctx context.Context, etcd *clientv3.Client, _ catalog.KV, epoch uint64) error {
 			_, err := etcd.Put(ctx, "rebuilt", fmt.Sprint(epoch))
 			return err
 		},

@@ -48,6 +48,8 @@ type Status struct {
 	BucketTrouble string `json:"bucket_trouble,omitempty"`
 	// Note is the last that it has seen of the store's history, if it has.
 	Note *Note `json:"note,omitempty"`
+	// Space is set if it has caught up, and has tables.
+	Space *Space `json:"space,omitempty"`
 	// Record is set if it is a founder of its epoch.
 	Record *EpochRecord `json:"charter,omitempty"`
 }

@@ -48,6 +48,7 @@ func TestOneFaultCostsNoRebuild(t *testing.T) {
 		t.Run(f.name, func(t *testing.T) {
 			c := startCluster(t)
 			l := c.startLoad()
+			defer c.startRecordLoad().awaitAll()
 			c.stopBucket()
 			for round := range 2 * *rounds {
 				role := []string{"leader", "follower"}[round%2]
@@ -242,20 +243,25 @@ func TestRejoinOfALargeCatalog(t *testing.T) {
 	}
 }
 
+// History alone is dropped before it reaches the quota, so this fills etcd with keys, and then deletes them.
 func TestHistoryCannotFillTheQuotaForGood(t *testing.T) {
-	c := startCluster(t, func(s *settings) { s.Quota = 8 << 20 })
-	client, value, refused := c.client(0, 1, 2), strings.Repeat("x", 256<<10), false
-	c.await("writes are refused, and then taken again", func() bool {
-		_, err := client.Put(t.Context(), "key", value)
-		refused = refused || errors.Is(err, rpctypes.ErrNoSpace)
-		return refused && err == nil
+	c := startCluster(t, smallQuota)
+	client, value := c.client(0, 1, 2), strings.Repeat("x", 256<<10)
+	c.await("writes are refused", func() bool {
+		_, err := client.Put(t.Context(), fmt.Sprint("key", rand.Uint64()), value)
+		return errors.Is(err, rpctypes.ErrNoSpace)
 	})
+	c.await("the keys are history", func() bool { _, err := client.Delete(t.Context(), "key", clientv3.WithPrefix()); return err == nil })
+	for range 64 { // twice the quota
+		c.await("writes are taken again", func() bool { _, err := client.Put(t.Context(), "key", value); return err == nil })
+	}
 }
 
 // Faults overlap, and come fast enough to hit members while they join or found.
 func TestRandomFaultsNeverWedge(t *testing.T) {
 	c := startCluster(t)
 	l := c.startLoad()
+	defer c.startRecordLoad().awaitAll()
 	random := rand.New(rand.NewPCG(*seed, 0))
 	bucket := fault{"bucket", func(c *cluster, _ ...int) { c.stopBucket() }, func(c *cluster, _ ...int) { c.startBucket() }}
 	for range *rounds {

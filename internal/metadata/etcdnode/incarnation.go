@@ -18,13 +18,14 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/catalog/remotekv"
 )
 
 // These are round numbers that were not measured.
 const (
 	// changeTimeout bounds one attempt to change the membership.
 	changeTimeout = 2 * time.Second
-	// catchUpTimeout is for a learner that has stalled. Copying a full
+	// catchUpTimeout is for a learner that has stalled. Copying etcd's
 	// database takes far less.
 	catchUpTimeout = 10 * time.Minute
 	// maxRebuildPause is the pace of a rebuild that waits for the operator.
@@ -97,11 +98,22 @@ func (l *incarnation) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s, err := startServer(ctx, l.member.serverConfig(id, l.logger), l.epoch, l.member.cfg.Reserve)
+	s, err := startServer(ctx, l.member.serverConfig(id, l.logger), l.epoch)
 	if err != nil {
 		return err
 	}
 	defer s.stop()
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	s.records = l.newReplica(ctx, s)
+	duties.Go(func() { giveUp(s.records.Run()) })
+	duties.Go(func() { l.yieldWithoutTables(ctx, s) })
+	duties.Go(func() { l.measure(ctx, s) })
+	etcdclient.HandleRecords(s.rpc, func(ctx context.Context, request []byte) ([]byte, error) {
+		return remotekv.Serve(ctx, s.records, request)
+	})
 	if appender := l.member.cfg.Appender; appender != nil {
 		etcdclient.HandleCommits(s.rpc, appender.Commit)
 	}
@@ -115,16 +127,13 @@ func (l *incarnation) run(ctx context.Context) error {
 	}
 	l.logger.Info("caught up and voting", "id", s.etcd.MemberID().String())
 
-	var duties sync.WaitGroup
-	defer duties.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	duties.Go(func() { l.rebuild(ctx, s) })
 	duties.Go(func() { l.watchBucket(ctx, s) })
 	duties.Go(func() {
 		s.duringEachTerm(ctx, func(ctx context.Context) { l.member.cfg.Bucket.Lead(ctx, council{l.member, s}) })
 	})
-	duties.Go(func() { l.reclaimSpace(ctx, s) })
+	duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.dropHistory(ctx, s) }) })
+	duties.Go(func() { l.endAlarms(ctx, s) })
 	duties.Go(func() { l.sweep(ctx, s) })
 	duties.Go(func() { l.keepNote(ctx, s) })
 	duties.Go(func() { s.discardAfterStandstills(ctx) })
@@ -135,7 +144,7 @@ func (l *incarnation) run(ctx context.Context) error {
 	s.open.Store(true)
 	select {
 	case <-ctx.Done():
-		return nil
+		return context.Cause(ctx)
 	case <-s.etcd.StoppingNotify():
 		return errStopped
 	}
@@ -257,7 +266,7 @@ func (l *incarnation) rebuild(ctx context.Context, s *server) {
 		termCtx, cancel := s.whileLeading(ctx)
 		err := l.open(termCtx, client)
 		if err == nil {
-			err = l.fill(termCtx, s)
+			err = l.member.cfg.Rebuild(termCtx, client, s.records, l.epoch)
 		}
 		cancel()
 		if err == nil {
@@ -270,20 +279,4 @@ func (l *incarnation) rebuild(ctx context.Context, s *server) {
 			pause = min(2*pause, maxRebuildPause)
 		}
 	}
-}
-
-// fill calls Config.Rebuild. s.localClient would not do for that: it has no streams,
-// and without one etcd counts every key that lies beyond a scan's limit.
-func (l *incarnation) fill(ctx context.Context, s *server) error {
-	client, err := l.throughFront(s)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	return l.member.cfg.Rebuild(ctx, client.Client, l.epoch)
-}
-
-// throughFront returns a client that calls the server as a gateway does, but from inside the process.
-func (l *incarnation) throughFront(s *server) (*etcdclient.Client, error) {
-	return etcdclient.New(etcdclient.Config{Endpoints: []string{l.member.cfg.ClientAddress}, Dial: s.clients.dial})
 }

@@ -1,12 +1,12 @@
-// Package etcdnode runs one member of the embedded catalog, an etcd server that
-// never votes or answers on a disk that it did not fill itself.
+// Package etcdnode runs one member of the embedded catalog: an etcd server, and the replica of the
+// records that follows it. It never votes or answers on a disk that it did not fill itself.
 //
 // Raft is safe only if a voter remembers what it acknowledged, and no process
 // can tell whether its disk is the one it left. So a member discards its
 // database at start, and every etcd identity lives and dies with one process:
 //
 //   - If the others have a leader, it removes its dead identity, joins as a
-//     learner under a new one, and is promoted once it has caught up.
+//     learner under a new one, and is promoted once it has copied the records and caught up.
 //   - If they cannot have one, a majority records a new epoch in the bucket and
 //     starts an empty etcd cluster, which Config.Rebuild fills from the bucket.
 //
@@ -22,6 +22,7 @@
 package etcdnode
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -31,17 +32,20 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
 )
@@ -66,11 +70,11 @@ type Config struct {
 	ClientAddress string
 	// SourceAddress is the IP address that raft dials from; it may be empty.
 	SourceAddress string
-	// Quota bounds the database, in bytes.
+	// Quota bounds etcd's database, in bytes. Zero is etcd's default.
 	Quota int64
-	// Reserve is how far the database may pass Quota before etcd refuses every write. Clients are not told of it.
-	Reserve int64
-	Network *network.Network
+	// DiskLimit bounds the tables, in bytes, unless it is zero. The disk's free space always does.
+	DiskLimit int64
+	Network   *network.Network
 	// Bucket must also carry the requests of Rebuild and of the Appender.
 	Bucket *handover.Watch
 	// Servers is Bucket without its wrappers, for backing.Servers. Nil stands for Bucket.
@@ -81,9 +85,9 @@ type Config struct {
 	Secret string
 	// TakeOver allows an epoch to follow one that had other members, addresses or secret.
 	TakeOver bool
-	// Rebuild fills an epoch's etcd from the bucket. Each new leader calls it
+	// Rebuild fills an epoch's records from the bucket. Each new leader calls it
 	// until it succeeds, so it must cope with finding the work half or all done.
-	Rebuild func(ctx context.Context, etcd *clientv3.Client, epoch uint64) error
+	Rebuild func(ctx context.Context, etcd *clientv3.Client, records catalog.KV, epoch uint64) error
 	// Examine, if set, is called before an older store is raised to this format, after which there is no way
 	// back. It returns an error only if this version could not use the bucket, and that ends the process.
 	Examine func(ctx context.Context) error
@@ -113,6 +117,7 @@ type Member struct {
 	proofs        proofs
 	note          atomic.Pointer[Note]
 	heardNotes    sync.Map                  // the *Note of each other member, by name
+	polled        atomic.Pointer[[]Status]  // the fellows that answered last
 	probingDisk   atomic.Pointer[time.Time] // since when, if it is
 }
 
@@ -140,6 +145,7 @@ func New(cfg Config) (*Member, error) {
 			return nil, err
 		}
 	}
+	cfg.Quota = max(cmp.Or(cfg.Quota, storage.DefaultQuotaBytes), leastQuota)
 	if cfg.Servers == nil {
 		cfg.Servers = cfg.Bucket
 	}
@@ -147,6 +153,8 @@ func New(cfg Config) (*Member, error) {
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
 	m.calls = rpc.NewClient(cfg.Network, cfg.Secret)
 	m.witness = m.witnessServer()
+	copyCall.Handle(m.witness, m.sendTables)
+	m.polled.Store(new([]Status))
 	m.store.Store(&cfg.Store)
 	m.proofs.byName = map[string]*proof{}
 	m.bucketTrouble.Store(new(""))
@@ -197,6 +205,9 @@ func (m *Member) Status() Status {
 		s.Epoch = l.epoch
 		s.Record = l.record
 		s.Voter, s.Led = l.standing()
+		if server := l.running(); server != nil && server.open.Load() {
+			s.Space = server.space.Load()
+		}
 	}
 	return s
 }
@@ -206,6 +217,7 @@ func (m *Member) steer(ctx context.Context) {
 	d := decider{size: len(m.cfg.Members)}
 	for last := time.Now(); ctx.Err() == nil; sleep.For(ctx, pollEvery) {
 		others := m.fellows(ctx)
+		m.polled.Store(new(slices.Clone(others)))
 		// Time spent paused is no evidence that anything else is broken.
 		elapsed := min(time.Since(last), pollTimeout+pollEvery)
 		last = time.Now()

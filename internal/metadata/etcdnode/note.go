@@ -33,7 +33,6 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/catalog/etcdkv"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -162,14 +161,10 @@ func (m *Member) Notes(ctx context.Context) ([]Note, error) {
 // keepNote follows the catalog's head for as long as this member votes.
 func (l *incarnation) keepNote(ctx context.Context, s *server) {
 	m := l.member
-	client, err := l.throughFront(s)
-	if err != nil {
-		l.logger.Error("cannot note the store's history", "error", err)
-		return
-	}
+	client := s.localClient()
 	defer client.Close()
-	live := catalog.New(etcdkv.New(client.Client, etcdkv.DefaultPrefix))
-	store, known := awaitStore(ctx, client.Client)
+	live := catalog.New(s.records)
+	store, known := awaitStore(ctx, client)
 	var restores []string
 	var listed time.Time
 	var saved []byte

@@ -70,7 +70,8 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		m.serveTrial(w, r)
 		return
 	}
-	if r.URL.Path == rpc.PathPrefix+string(witnessCall) || r.URL.Path == rpc.PathPrefix+string(leaderCall) {
+	switch strings.TrimPrefix(r.URL.Path, rpc.PathPrefix) {
+	case string(witnessCall), string(leaderCall), string(copyCall):
 		m.witness.ServeHTTP(w, r)
 		return
 	}

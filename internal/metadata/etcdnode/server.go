@@ -30,20 +30,20 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/catalog/replica"
 )
 
-// See journal/checkpoints.md for history. tickMillis, electionTicks, maxTxnOps, maxRequestBytes, maxCallBytes and
-// maxLearners are round numbers that were not measured.
+// These are round numbers that were not measured.
 const (
 	// A leader is missed after 600 to 1,200 ms.
 	tickMillis    = 50
 	electionTicks = 12
 
-	// history is how long a scan at one revision may take.
-	history   = 5 * time.Minute
-	maxTxnOps = 1 << 16
-	// maxRequestBytes is also the size at which etcd cuts a scan's replies, and
-	// several of those are read for nothing at the end of each page.
+	// keptEntries bounds raft's log, in memory and on the disk. An entry may hold a batch of a megabyte,
+	// and a member that has missed more gets etcd's whole database, which is small.
+	keptEntries = 500
+	maxTxnOps   = 1 << 16
+	// maxRequestBytes holds the largest batch.
 	maxRequestBytes = 2 << 20
 	// maxCallBytes leaves room for the commands of one commit, such as a thousand deletes.
 	maxCallBytes = 64 << 20
@@ -95,17 +95,15 @@ func (m *Member) serverConfig(id credentials, logger *slog.Logger) config.Server
 		StrictReconfigCheck: false,
 		MaxLearners:         maxLearners,
 
-		QuotaBackendBytes:       m.cfg.Quota + m.cfg.Reserve,
-		BackendFreelistType:     bolt.FreelistMapType,
-		AutoCompactionMode:      embed.CompactorModePeriodic,
-		AutoCompactionRetention: history,
-		MaxTxnOps:               maxTxnOps,
-		MaxRequestBytes:         maxRequestBytes,
-		MaxConcurrentStreams:    math.MaxUint32,
-		SnapshotCount:           defaults.SnapshotCount,
-		SnapshotCatchUpEntries:  defaults.SnapshotCatchUpEntries,
-		MaxSnapFiles:            2,
-		MaxWALFiles:             2,
+		QuotaBackendBytes:      m.cfg.Quota,
+		BackendFreelistType:    bolt.FreelistMapType,
+		MaxTxnOps:              maxTxnOps,
+		MaxRequestBytes:        maxRequestBytes,
+		MaxConcurrentStreams:   math.MaxUint32,
+		SnapshotCount:          keptEntries,
+		SnapshotCatchUpEntries: keptEntries,
+		MaxSnapFiles:           2,
+		MaxWALFiles:            2,
 
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: 2 * time.Second,
@@ -125,14 +123,16 @@ type server struct {
 	rpc     *grpc.Server
 	clients *handoff
 	open    atomic.Bool // to clients
+	records *replica.Replica
+	space   atomic.Pointer[Space]
 }
 
 // startServer returns early if ctx ends: etcd cannot be interrupted while it
 // asks a silent peer for the membership. Only a joiner asks, and a learner that
 // comes up late is stopped before anyone could promote it.
-func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, reserve int64) (*server, error) {
+func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*server, error) {
 	if cfg.NewCluster {
-		return newServer(cfg, epoch, reserve)
+		return newServer(cfg, epoch)
 	}
 	type result struct {
 		server *server
@@ -140,7 +140,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, res
 	}
 	started := make(chan result)
 	go func() {
-		s, err := newServer(cfg, epoch, reserve)
+		s, err := newServer(cfg, epoch)
 		select {
 		case started <- result{s, err}:
 		case <-ctx.Done():
@@ -157,7 +157,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64, res
 	}
 }
 
-func newServer(cfg config.ServerConfig, epoch uint64, reserve int64) (*server, error) {
+func newServer(cfg config.ServerConfig, epoch uint64) (*server, error) {
 	etcd, err := etcdserver.NewServer(cfg)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(cfg.DataDir))
@@ -173,9 +173,9 @@ func newServer(cfg config.ServerConfig, epoch uint64, reserve int64) (*server, e
 	s := &server{
 		etcd:    etcd,
 		peers:   etcdhttp.NewPeerHandler(cfg.Logger, etcd),
-		rpc:     v3rpc.Server(etcd, nil, hiding(reserve), options...),
 		clients: newHandoff(),
 	}
+	s.rpc = v3rpc.Server(etcd, nil, s.probeRecords, options...)
 	return s, nil
 }
 
@@ -200,18 +200,24 @@ func (s *server) stop() {
 	_ = os.RemoveAll(s.etcd.Cfg.DataDir) // or else the next process does
 }
 
-// catchUp returns once the server has applied all that was committed when it
-// started, which a linearizable read proves, and has then become a voter.
+// catchUp returns once the server and its records have all that was committed when it
+// started, which a linearizable read proves, and it has then become a voter.
 func (s *server) catchUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	joining, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	err := s.insist(ctx, func(ctx context.Context) bool {
+	err := s.insist(joining, func(ctx context.Context) bool {
 		_, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: []byte(etcdclient.EpochKey)})
 		return err == nil
 	})
 	if err != nil {
 		return err
 	}
+	// A copy of the tables may take any time, and ends ctx if it makes no progress.
+	if err := s.insist(ctx, func(ctx context.Context) bool { return s.records.Sync(ctx) == nil }); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
 	return s.insist(ctx, func(ctx context.Context) bool {
 		if !s.votes() {
 			_, _ = s.etcd.PromoteMember(ctx, uint64(s.etcd.MemberID())) // votes will tell
@@ -231,7 +237,7 @@ func (s *server) insist(ctx context.Context, attempt func(context.Context) bool)
 		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		case <-s.etcd.StoppingNotify():
 			return errStopped
 		case <-time.After(tickMillis * time.Millisecond):

@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
 )
@@ -34,7 +35,7 @@ func memberConfig(t *testing.T, name string, members map[string]string, bucket b
 	quiet := slog.New(slog.DiscardHandler)
 	return etcdnode.Config{
 		Name: name, Dir: t.TempDir(), Members: members, Network: plain, Bucket: handover.NewWatch(bucket, quiet), Logger: quiet,
-		Rebuild: func(context.Context, *clientv3.Client, uint64) error { return nil },
+		Rebuild: func(context.Context, *clientv3.Client, catalog.KV, uint64) error { return nil },
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
 )
@@ -44,10 +45,7 @@ func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
 	m, err := etcdnode.New(etcdnode.Config{
 		Name: "only", Dir: t.TempDir(), Members: map[string]string{"only": "127.0.0.1:2380"}, ClientAddress: listeners[1].Addr().String(),
 		Network: plain, Bucket: handover.NewWatch(bucket, quiet), TakeOver: takeOver, Logger: quiet,
-		Rebuild: func(ctx context.Context, etcd *clientv3.Client, _ uint64) error {
-			if _, err := etcd.GetStream(ctx, "any"); err != nil && ctx.Err() == nil {
-				t.Errorf("a rebuild cannot stream, so each of its scans counts all the keys in its range: %v", err)
-			}
+		Rebuild: func(context.Context, *clientv3.Client, catalog.KV, uint64) error {
 			close(s.opened)
 			return nil
 		},
@@ -138,9 +136,4 @@ func TestACatalogThatMissedItsReplacementExits(t *testing.T) {
 	startSolo(t, bucket, true).expectOpen(t)
 	<-route.cut
 	first.expectExit(t, "another catalog has opened epoch 2")
-}
-
-func TestARebuildCanStreamItsScans(t *testing.T) {
-	t.Parallel()
-	startSolo(t, backingtest.New(), false).expectOpen(t)
 }

@@ -7,6 +7,7 @@ package fullcatalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,7 +19,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/catalog/etcdkv"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/stripe"
 	"mayfly/lab/cluster/harness"
@@ -33,7 +34,7 @@ const (
 
 // Command is `mayfly-lab full-catalog`.
 type Command struct {
-	Objects  int           `default:"10000000" help:"Objects in the full catalog. Ten million take about 15 GB of --scratch and 25 GB of memory besides."`
+	Objects  int           `default:"10000000" help:"Objects in the full catalog. Ten million take about 15 GB of --scratch and 6 GB of memory besides."`
 	Parts    int           `default:"24" help:"Parts of each object. The AWS CLI cuts 200 MB into 24."`
 	Lookups  int           `default:"5000" help:"HEAD requests a second."`
 	Commits  int           `default:"1000" help:"Tiny PUTs a second, at the same time."`
@@ -70,6 +71,12 @@ func (c Command) Run(ctx context.Context) error {
 		}
 	}
 	compare(ctx, empty, full)
+	if err := full.measureMembers(ctx); err != nil {
+		return err
+	}
+	if err := full.timeRejoining(ctx); err != nil {
+		return err
+	}
 	return full.timeUpkeep(ctx)
 }
 
@@ -145,7 +152,7 @@ func (s *site) connect(ctx context.Context, c labapi.Cluster) (err error) {
 	if s.etcd, err = etcdclient.New(etcdclient.Config{Endpoints: c.Etcd}); err != nil {
 		return err
 	}
-	s.kv = etcdkv.New(s.etcd.Client, etcdkv.DefaultPrefix)
+	s.kv = remotekv.New(s.etcd)
 	s.catalog, s.clients = catalog.New(s.kv), newClients(c)
 	s.bucket = backing.WithRetry(backing.NewS3(backing.Config{
 		Endpoint: c.Backing.Endpoint, Region: c.Region, Bucket: c.Backing.Bucket,
@@ -172,7 +179,7 @@ func (s *site) fill(ctx context.Context) error {
 	if err := timed("rebuild from the bucket", func() error { return s.wipe(ctx) }); err != nil {
 		return err
 	}
-	return s.printUsage(ctx)
+	return errors.Join(s.printUsage(ctx), s.printMemory(ctx))
 }
 
 func (s *site) printUsage(ctx context.Context) error {

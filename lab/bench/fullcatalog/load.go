@@ -140,7 +140,7 @@ func (s *stream) quantile(q float64) time.Duration {
 	if len(s.waits) == 0 {
 		return 0
 	}
-	return s.waits[int(q*float64(len(s.waits)-1))].Round(100 * time.Microsecond)
+	return s.waits[int(q*float64(len(s.waits)-1))].Round(10 * time.Microsecond)
 }
 
 func (s *stream) String() string {

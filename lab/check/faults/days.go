@@ -3,16 +3,15 @@ package faults
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/lab/check/history"
 )
-
-// tombstonePrefix starts the catalog's keys for condemned blobs (docs/design/format.md).
-const tombstonePrefix = "mf/x"
 
 // Days lets platform days pass, each as long as day, to reach what the store does only after
 // one. Clients work for three quarters of each, under a drizzle of instance faults, and rest
@@ -24,7 +23,7 @@ func (in *Injector) Days(ctx context.Context, days int, day time.Duration) error
 	if err := in.Load.Litter(ctx); err != nil {
 		return err
 	}
-	var first, last map[string]bool
+	var first, last map[catalog.Attempt]bool
 	for i := range days {
 		work := episode{name: fmt.Sprint("day-", i+1), harmless: true, play: func(s *scene) { s.wait(day * 3 / 4) }}
 		err := in.perform(ctx, act{episodes: []episode{work}, drizzle: true}, scene{}, random)
@@ -50,21 +49,24 @@ func (in *Injector) Days(ctx context.Context, days int, day time.Duration) error
 }
 
 // tombstones looks into the catalog, since no client can see them.
-func (in *Injector) tombstones(ctx context.Context) (map[string]bool, error) {
+func (in *Injector) tombstones(ctx context.Context) (map[catalog.Attempt]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	etcd, err := in.dialMembers(in.Cluster.Etcd...)
+	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: in.Cluster.Etcd, TLS: in.MemberTLS})
 	if err != nil {
 		return nil, err
 	}
 	defer etcd.Close()
-	found, err := etcd.Get(ctx, tombstonePrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	found := map[catalog.Attempt]bool{}
+	snapshot, err := catalog.New(remotekv.New(etcd)).Snapshot(ctx)
+	if err == nil {
+		err = snapshot.Tombstones(ctx, math.MaxUint64, func(a catalog.Attempt) error {
+			found[a] = true
+			return nil
+		})
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the catalog's tombstones: %w", err)
 	}
-	keys := map[string]bool{}
-	for _, pair := range found.Kvs {
-		keys[string(pair.Key)] = true
-	}
-	return keys, nil
+	return found, nil
 }

@@ -1,5 +1,5 @@
 // Package memkv is a catalog.KV in memory, for tests, simulations and trial rebuilds.
-// It refuses the batches that etcd would refuse.
+// It refuses the batches that are too large for etcd to carry.
 package memkv
 
 import (
@@ -70,6 +70,9 @@ func (kv *KV) Scan(_ context.Context, q catalog.Query) (pairs []catalog.Pair, mo
 	t, kept := kv.history[revision]
 	if !kept {
 		return nil, false, fmt.Errorf("revision %d is not kept", revision)
+	}
+	if head, _ := t.Get(catalog.Pair{Key: catalog.HeadKey}); q.Head != nil && !bytes.Equal(head.Value, q.Head) {
+		return nil, false, catalog.ErrOtherHead
 	}
 	pairs = first(t, q.Range, q.Limit+1)
 	return pairs[:min(q.Limit, len(pairs))], len(pairs) > q.Limit, nil

@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
@@ -34,7 +35,7 @@ func Start(t testing.TB) *etcdclient.Client {
 		Network:       plain,
 		Bucket:        handover.NewWatch(backingtest.New(), quiet),
 		Store:         identity.Store{Bucket: "fake"},
-		Rebuild:       func(context.Context, *clientv3.Client, uint64) error { return nil },
+		Rebuild:       func(context.Context, *clientv3.Client, catalog.KV, uint64) error { return nil },
 		Logger:        quiet,
 	})
 	must(t, err)

@@ -1,4 +1,4 @@
-package etcdkv
+package remotekv
 
 import (
 	"context"
@@ -6,21 +6,23 @@ import (
 	"sync"
 	"time"
 
-	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
-// See journal/full-cores.md for sharedInFlight and extraEvery. mostInFlight is a round number that was not measured.
+// See journal/full-cores.md for sharedInFlight and extraEvery. The rest are round numbers that were not measured.
 const (
-	// sharedInFlight is how many reads go to etcd at once before later ones start to share.
+	// sharedInFlight is how many reads go to the member at once before later ones start to share.
 	sharedInFlight = 2
 	// When those are slow, waiting for one would double a read's time. So a further
 	// trip may leave every extraEvery, up to mostInFlight.
 	extraEvery   = 10 * time.Millisecond
 	mostInFlight = 32
+	// A trip takes so many keys, and so many bytes of them, at most.
+	tripKeys  = 128
+	tripBytes = 256 << 10
 )
 
-// trip is one transaction that answers several reads. Most of their keys, the
+// trip is one call that answers several reads. Most of their keys, the
 // head and the bucket, are the same.
 type trip struct {
 	keys  []string
@@ -34,7 +36,7 @@ type trip struct {
 }
 
 // sharer packs reads into trips. A read only ever joins a trip that has not been
-// sent, so it stays linearizable; and when etcd keeps up, none waits.
+// sent, so it stays linearizable; and when the member keeps up, none waits.
 type sharer struct {
 	get func(ctx context.Context, keys []string, values [][]byte) (revision int64, err error)
 
@@ -49,7 +51,7 @@ func (s *sharer) read(ctx context.Context, keys []string) ([][]byte, int64, erro
 	select {
 	case <-t.done:
 	case <-ctx.Done():
-		return nil, 0, fmt.Errorf("%w: etcd: %w", object.ErrUnavailable, ctx.Err())
+		return nil, 0, fmt.Errorf("%w: the catalog: %w", object.ErrUnavailable, ctx.Err())
 	}
 	if t.err != nil {
 		return nil, 0, t.err
@@ -83,7 +85,7 @@ func (s *sharer) join(keys []string) *trip {
 
 // admits turns reads away from an old trip, because its time is running out.
 func (t *trip) admits(keys []string) bool {
-	fits := len(t.keys)+len(keys) <= catalog.AtomicGet && length(t.keys)+length(keys) <= catalog.AtomicGetBytes
+	fits := len(t.keys)+len(keys) <= tripKeys && length(t.keys)+length(keys) <= tripBytes
 	return fits && time.Since(t.began) < callTimeout/10
 }
 

@@ -1,4 +1,4 @@
-package etcdkv_test
+package remotekv_test
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// twins applies one log to a real etcd and to the fake, which has the catalog's own limits.
+// twins applies one log to a real member and to the fake, which has the catalog's own limits.
 type twins struct {
 	t        *testing.T
 	kvs      [2]catalog.KV
@@ -27,7 +27,7 @@ type twins struct {
 }
 
 func newTwins(t *testing.T) *twins {
-	w := &twins{t: t, kvs: [2]catalog.KV{defaultEtcd(t), memkv.New()}, head: catalog.Head{Epoch: 1, Ready: true}}
+	w := &twins{t: t, kvs: [2]catalog.KV{realMember(t), memkv.New()}, head: catalog.Head{Epoch: 1, Ready: true}}
 	for _, kv := range w.kvs {
 		must(t, catalog.New(kv).Move(t.Context(), catalog.Head{}, w.head))
 	}
@@ -55,7 +55,7 @@ func (w *twins) apply(commands ...catalog.Command) (effective int) {
 		must(w.t, err)
 	}
 	if !reflect.DeepEqual(applied[0], applied[1]) {
-		w.t.Fatalf("etcd and the fake disagree on entry %d", e.Number)
+		w.t.Fatalf("the member and the fake disagree on entry %d", e.Number)
 	}
 	w.head = applied[0].Head
 	for _, result := range applied[0].Results {
@@ -83,7 +83,7 @@ func TestALogWithHugeUploadIDsReplays(t *testing.T) {
 	}
 }
 
-// shortReplies fails a read whose values are large together, as one that etcd cannot answer in time does.
+// shortReplies fails a read whose values are large together, as one that a member cannot answer in time does.
 type shortReplies struct{ catalog.KV }
 
 func (kv shortReplies) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
@@ -192,7 +192,7 @@ func (g giant) op() catalog.Op {
 	})
 }
 
-// FuzzTheLargestCommands holds that whatever may enter the log can be applied to a real etcd.
+// FuzzTheLargestCommands holds that whatever may enter the log can be applied to a real member.
 func FuzzTheLargestCommands(f *testing.F) {
 	f.Add(uint64(1))
 	f.Fuzz(func(t *testing.T, seed uint64) {

@@ -1,0 +1,207 @@
+// Package remotekv lets a gateway use the catalog.KV of a member. KV is the gateway's end,
+// and Serve the member's. Every call ends within seconds; one that no member answered
+// fails with object.ErrUnavailable.
+package remotekv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+// These are round numbers that were not measured.
+const (
+	// callTimeout outlasts an election.
+	callTimeout = 5 * time.Second
+	// A request that went to a leader who has just stopped is lost without a
+	// word. A try gets this long, and more if it is large.
+	tryLimit     = 700 * time.Millisecond
+	slowestBytes = 128 << 10 // a second
+	retryPause   = 25 * time.Millisecond
+)
+
+// Members takes a request to Serve on a member that works. etcdclient.Client is one.
+type Members interface {
+	// Records asks the member in use.
+	Records(ctx context.Context, request []byte) ([]byte, error)
+	// RecordsAside asks another, if one is keeping up.
+	RecordsAside(ctx context.Context, request []byte) ([]byte, error)
+}
+
+// KV implements catalog.KV.
+type KV struct {
+	members Members
+	shared  sharer
+}
+
+// New returns the KV that the members hold.
+func New(members Members) *KV {
+	kv := &KV{members: members}
+	kv.shared.get = kv.get
+	return kv
+}
+
+// timeFor is how much longer a call may take for moving so many bytes.
+func timeFor(size int) time.Duration { return time.Duration(size) * time.Second / slowestBytes }
+
+// way is one of the methods of Members.
+type way func(ctx context.Context, request []byte) ([]byte, error)
+
+// call repeats a request until a member answers, by each of the ways in turn. Each try gets extra time.
+func call(ctx context.Context, request message, extra time.Duration, ways ...way) (*fields, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*extra)
+	defer cancel()
+	for i := 0; ; i++ {
+		try, cancel := context.WithTimeout(ctx, tryLimit+extra)
+		reply, err := ways[i%len(ways)](try, request)
+		cancel()
+		if err == nil {
+			return &fields{rest: reply}, nil
+		}
+		if !sleep.For(ctx, retryPause) {
+			return nil, fmt.Errorf("%w: the catalog: %w", object.ErrUnavailable, err)
+		}
+	}
+}
+
+// The first field of a request says what it is.
+const (
+	getCall = iota + 1
+	scanCall
+	writeCall
+	usageCall
+)
+
+// Get implements catalog.KV.
+func (kv *KV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	if len(keys) <= tripKeys && length(keys) <= tripBytes {
+		return kv.shared.read(ctx, keys)
+	}
+	values := make([][]byte, len(keys))
+	revision, err := kv.get(ctx, keys, values)
+	return values, revision, err
+}
+
+func length(keys []string) (size int) {
+	for _, key := range keys {
+		size += len(key)
+	}
+	return size
+}
+
+func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision int64, err error) {
+	request := message{}.number(getCall)
+	for _, key := range keys {
+		request = request.text(key)
+	}
+	reply, err := call(ctx, request, timeFor(max(len(keys)<<8, len(request))), kv.members.Records)
+	if err != nil {
+		return 0, err
+	}
+	revision = reply.number()
+	for i := range values {
+		values[i] = reply.bytes()
+	}
+	return revision, reply.err
+}
+
+// Scan implements catalog.KV.
+func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
+	request := message{}.number(scanCall).span(q.Range).number(q.Revision).bytes(q.Head).number(int64(q.Limit)).flag(q.Bulk)
+	// A member that has just copied its tables lacks the earlier revisions, so a scan tries two.
+	ways := []way{kv.members.Records, kv.members.RecordsAside}
+	if q.Bulk { // which stays out of the way of lookups
+		slices.Reverse(ways)
+	}
+	reply, err := call(ctx, request, timeFor(q.Limit<<4), ways...)
+	if err != nil {
+		return nil, false, err
+	}
+	more = reply.flag()
+	pairs = reply.pairs()
+	return pairs, more, reply.err
+}
+
+// Write implements catalog.KV.
+func (kv *KV) Write(ctx context.Context, b catalog.Batch) error {
+	request := message{}.number(writeCall).bytes(EncodeBatch(b))
+	reply, err := call(ctx, request, timeFor(len(request)), kv.members.Records)
+	if err != nil {
+		return err
+	}
+	if conflict := reply.flag(); conflict {
+		return catalog.ErrConflict
+	}
+	return reply.err
+}
+
+// Usage implements catalog.KV.
+func (kv *KV) Usage(ctx context.Context) (used, quota int64, err error) {
+	reply, err := call(ctx, message{}.number(usageCall), 0, kv.members.Records)
+	if err != nil {
+		return 0, 0, err
+	}
+	used = reply.number()
+	quota = reply.number()
+	return used, quota, reply.err
+}
+
+// Serve answers one request of a KV from the member's own.
+func Serve(ctx context.Context, kv catalog.KV, encoded []byte) ([]byte, error) {
+	request := &fields{rest: encoded}
+	switch kind := request.number(); kind {
+	case getCall:
+		return serveGet(ctx, kv, request)
+	case scanCall:
+		return serveScan(ctx, kv, request)
+	case writeCall:
+		return serveWrite(ctx, kv, request)
+	case usageCall:
+		used, quota, err := kv.Usage(ctx)
+		return message{}.number(used).number(quota), err
+	default:
+		return nil, fmt.Errorf("this member does not know the call %d", kind)
+	}
+}
+
+func serveGet(ctx context.Context, kv catalog.KV, request *fields) (message, error) {
+	var keys []string
+	for request.more() {
+		keys = append(keys, request.text())
+	}
+	if request.err != nil {
+		return nil, request.err
+	}
+	values, revision, err := kv.Get(ctx, keys...)
+	reply := message{}.number(revision)
+	for _, value := range values {
+		reply = reply.bytes(value)
+	}
+	return reply, err
+}
+
+func serveScan(ctx context.Context, kv catalog.KV, request *fields) (message, error) {
+	q := catalog.Query{Range: request.span(), Revision: request.number(), Head: request.bytes(), Limit: int(request.number()), Bulk: request.flag()}
+	if request.err != nil {
+		return nil, request.err
+	}
+	pairs, more, err := kv.Scan(ctx, q)
+	return message{}.flag(more).pairs(pairs), err
+}
+
+func serveWrite(ctx context.Context, kv catalog.KV, request *fields) (message, error) {
+	b, err := DecodeBatch(request.bytes())
+	if err == nil {
+		err = kv.Write(ctx, b)
+	}
+	if errors.Is(err, catalog.ErrConflict) {
+		return message{}.flag(true), nil
+	}
+	return message{}.flag(false), err
+}

@@ -1,0 +1,315 @@
+// Package tables keeps one member's copy of the catalog's records, in Pebble.
+//
+// It applies the batches that it is given, and decides nothing. It guarantees that
+//
+//   - a read sees the records exactly as they were after one batch, or fails;
+//   - the state after each batch stays readable for minutes, and for as long as a scan goes on;
+//   - memory is bounded, whatever the number of records;
+//   - after any error from the disk, a block that fails its checksum included, every call fails.
+//
+// Nothing here is durable. The files mean something only to the process that wrote
+// them, or that has just fetched them from another (copy.go).
+package tables
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mayfly/internal/metadata/catalog"
+)
+
+// See journal/catalog-on-pebble.md for cacheSize and memTableSize. The rest are round numbers that were not measured.
+const (
+	cacheSize     = 512 << 20
+	memTableSize  = 32 << 20
+	baseLevelSize = 256 << 20
+	// maxScanBytes ends a page early.
+	maxScanBytes = 4 << 20
+	// A cleared range of up to fewKeys is deleted key by key. Pebble sorts all the range
+	// deletions in its memory anew after each further one, and every Complete clears a range.
+	fewKeys = 256
+)
+
+// format is named, and not Pebble's newest, because members of two builds copy each other's files in a rolling upgrade.
+const format = pebble.FormatTableFormatV6
+
+// positionKey holds the Position, so that a copy of the files says where it stands. It sorts before every key of a catalog.
+const positionKey = "\x00position"
+
+var errClosed = errors.New("the tables are closed")
+
+// Position names a batch, and the state after it. It is the same on every member.
+type Position struct {
+	Count    int64 // of the batches so far
+	Revision int64 // rises with each batch, by any amount
+}
+
+// Tables is safe for concurrent use, but batches must be applied one at a time.
+type Tables struct {
+	id    string // see Request.Origin
+	dir   string
+	db    *pebble.DB
+	alive context.Context // its cause is the first failure
+	fail  context.CancelCauseFunc
+	// inUse is held for reading by every call, since Pebble panics if it is closed under one.
+	inUse sync.RWMutex
+	// unflushed is about how many bytes of batches are only in memory.
+	unflushed atomic.Int64
+	views
+}
+
+// Open opens the tables in dir, which is absent or has just been filled by Fetch.
+func Open(dir string) (*Tables, error) {
+	t := &Tables{id: rand.Text(), dir: dir}
+	t.alive, t.fail = context.WithCancelCause(context.Background())
+	var err error
+	if t.db, err = pebble.Open(dir, t.options()); err != nil {
+		return nil, err
+	}
+	first := &view{snapshot: t.db.NewSnapshot()}
+	t.views.add(first)
+	values, _, err := t.Get(positionKey, catalog.HeadKey)
+	if err == nil && values[0] != nil {
+		_, err = binary.Decode(values[0], binary.BigEndian, &first.Position)
+	}
+	if err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	first.head = values[1]
+	return t, nil
+}
+
+func (t *Tables) options() *pebble.Options {
+	o := &pebble.Options{
+		FS: unsynced{vfs.Default}, DisableWAL: true, FormatMajorVersion: format, Logger: quiet{},
+		CacheSize: cacheSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: 4, MaxOpenFiles: 8000,
+		L0StopWritesThreshold: 100, LBaseMaxBytes: baseLevelSize,
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
+		EventListener: &pebble.EventListener{
+			FlushEnd:        func(pebble.FlushInfo) { t.unflushed.Store(0) },
+			BackgroundError: t.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { t.fail(info.Details) },
+		},
+	}
+	for level := range o.Levels {
+		o.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		o.TargetFileSizes[level] = 64 << 20
+	}
+	return o
+}
+
+// quiet drops Pebble's log, since every error that matters also reaches the EventListener.
+type quiet struct{}
+
+func (quiet) Infof(string, ...any)              {}
+func (quiet) Errorf(string, ...any)             {}
+func (quiet) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+
+// Close waits for the calls under way, and removes the files.
+func (t *Tables) Close() error {
+	t.fail(errClosed)
+	t.inUse.Lock()
+	defer t.inUse.Unlock()
+	t.views.closeAll()
+	return errors.Join(t.db.Close(), os.RemoveAll(t.dir))
+}
+
+// Failed is closed when the tables are good for nothing any more.
+func (t *Tables) Failed() <-chan struct{} { return t.alive.Done() }
+
+// Err says why they have failed, or is nil.
+func (t *Tables) Err() error { return context.Cause(t.alive) }
+
+// use calls work unless the tables have failed.
+func (t *Tables) use(work func() error) error {
+	if err := t.Err(); err != nil { // without waiting for Close
+		return err
+	}
+	t.inUse.RLock()
+	defer t.inUse.RUnlock()
+	if err := t.Err(); err != nil {
+		return err
+	}
+	return work()
+}
+
+// Apply performs a batch, whatever its condition: whoever published it has checked that.
+func (t *Tables) Apply(b catalog.Batch, at Position) error {
+	err := t.use(func() error {
+		batch := t.db.NewBatch() // its methods fail only if it is indexed
+		defer batch.Close()
+		for _, r := range b.Clears {
+			if err := t.clear(batch, r); err != nil {
+				return err
+			}
+		}
+		next := &view{Position: at}
+		_, next.head = t.Latest()
+		for _, p := range b.Writes {
+			if p.Key == catalog.HeadKey {
+				next.head = bytes.Clone(p.Value)
+			}
+			if p.Value == nil {
+				_ = batch.Delete([]byte(p.Key), nil)
+			} else {
+				_ = batch.Set([]byte(p.Key), p.Value, nil)
+			}
+		}
+		position, _ := binary.Append(nil, binary.BigEndian, at) // numbers always encode
+		_ = batch.Set([]byte(positionKey), position, nil)
+		t.unflushed.Add(int64(batch.Len()))
+		if err := batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		next.snapshot = t.db.NewSnapshot()
+		t.views.add(next)
+		return nil
+	})
+	if err != nil {
+		t.fail(err)
+	}
+	return err
+}
+
+func (t *Tables) clear(batch *pebble.Batch, r catalog.Range) error {
+	keys, err := t.db.NewIter(within(r))
+	if err != nil {
+		return err
+	}
+	for found, count := keys.First(), 0; found; found, count = keys.Next(), count+1 {
+		if count == fewKeys {
+			_ = batch.DeleteRange(keys.Key(), []byte(r.To), nil)
+			break
+		}
+		_ = batch.Delete(keys.Key(), nil)
+	}
+	return keys.Close()
+}
+
+func within(r catalog.Range) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: []byte(max(r.From, positionKey+"\x00")), UpperBound: []byte(r.To)}
+}
+
+// read calls visit with an iterator over the state at a revision, or over the latest for 0.
+func (t *Tables) read(revision int64, o *pebble.IterOptions, visit func(*pebble.Iterator, *view) error) error {
+	return t.use(func() error {
+		// Readers of a damaged block wait their turn, and Pebble searches it for the bit each time, for up to seconds.
+		records, v, err := t.views.iterate(t.alive, revision, o)
+		if err != nil {
+			return err
+		}
+		refusal := visit(records, v)
+		if err := records.Close(); err != nil {
+			t.fail(err)
+		}
+		return cmp.Or(t.Err(), refusal)
+	})
+}
+
+// Get returns the latest value of each key, or nil, and the revision at which it read them all.
+func (t *Tables) Get(keys ...string) (values [][]byte, revision int64, err error) {
+	values = make([][]byte, len(keys))
+	// Many of the keys that a command is judged by are absent, so the filters of the last level pay.
+	err = t.read(0, &pebble.IterOptions{UseL6Filters: true}, func(records *pebble.Iterator, v *view) error {
+		revision = v.Revision
+		for i, key := range keys {
+			switch {
+			case key == catalog.HeadKey && v.head != nil:
+				values[i] = v.head
+			case records.SeekPrefixGE([]byte(key)):
+				values[i] = bytes.Clone(records.Value())
+			}
+			if records.Error() != nil { // the next seek would forget it
+				break
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return values, revision, nil
+}
+
+// Scan is catalog.KV's. It returns ErrNotKept for a revision that is too old, or is still to come.
+func (t *Tables) Scan(q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
+	err = t.read(q.Revision, within(q.Range), func(records *pebble.Iterator, v *view) error {
+		if q.Head != nil && !bytes.Equal(q.Head, v.head) {
+			return catalog.ErrOtherHead
+		}
+		size := 0
+		for more = records.First(); more && len(pairs) < q.Limit && size < maxScanBytes; more = records.Next() {
+			p := catalog.Pair{Key: string(records.Key()), Value: bytes.Clone(records.Value())}
+			pairs = append(pairs, p)
+			size += len(p.Key) + len(p.Value)
+		}
+		if q.Bulk {
+			v.inMidScan.Store(more)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	return pairs, more, nil
+}
+
+// Size returns the bytes that the tables take on the disk, or will once memory is flushed.
+func (t *Tables) Size() (size int64) {
+	_ = t.use(func() error { // failed tables are about to take none
+		size = t.size()
+		return nil
+	})
+	return size
+}
+
+func (t *Tables) size() int64 { return t.db.Metrics().Total().TablesSize + t.unflushed.Load() }
+
+// Forget drops the states that were replaced, and last scanned, more than age ago.
+// A bulk scan that has not reached its end gets the whole of History.
+func (t *Tables) Forget(age time.Duration) {
+	_ = t.use(func() error { // Close drops them all
+		t.views.forget(age)
+		return nil
+	})
+}
+
+// Reclaim frees the room of deleted records now. Left alone, Pebble does that only as further
+// writes arrive, and a full catalog refuses those. It works on the range of one table of the
+// last level at a time, because the old and the new files of a compaction exist side by side.
+func (t *Tables) Reclaim(ctx context.Context) error {
+	return t.use(func() error {
+		// A compaction that ran out of room would fail the tables, which can at least be read.
+		if disk, err := vfs.Default.GetDiskUsage(t.dir); err != nil || int64(disk.AvailBytes) < min(t.size(), baseLevelSize) {
+			return errors.Join(errors.New("the disk has no room for a compaction"), err)
+		}
+		levels, err := t.db.SSTables()
+		if err != nil {
+			return err
+		}
+		bounds := [][]byte{{}}
+		for _, table := range levels[len(levels)-1] {
+			bounds = append(bounds, table.Smallest.UserKey)
+		}
+		bounds = slices.CompactFunc(append(bounds, []byte("\xff")), bytes.Equal)
+		for i := 1; i < len(bounds) && err == nil; i++ {
+			err = t.db.Compact(ctx, bounds[i-1], bounds[i], false)
+		}
+		return err
+	})
+}

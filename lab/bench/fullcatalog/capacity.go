@@ -1,0 +1,128 @@
+package fullcatalog
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/object"
+	"mayfly/lab/cluster/labapi"
+)
+
+// measureMembers calls the members as a gateway would, so that no S3 client or gateway takes the cores.
+// Each kind of call runs by itself: first from one caller, and then from enough of them to fill the members.
+func (s *site) measureMembers(ctx context.Context) error {
+	bucket, err := s.catalog.Bucket(ctx, bucketName)
+	if err != nil {
+		return err
+	}
+	head, err := s.catalog.Head(ctx)
+	if err != nil {
+		return err
+	}
+	s.catalog.Expect(head.Store)
+	log := commitlog.New(commitlog.Config{
+		Catalog: s.catalog, Bucket: s.bucket, Members: commitlog.RemoteMembers{Client: s.etcd, Vetted: func() bool { return true }},
+	})
+	fmt.Printf("%d objects, the members alone\n", s.Objects)
+	for _, kind := range []struct {
+		name    string
+		callers int
+		do      func(key string) error
+	}{
+		{"lookups", 256, func(key string) error {
+			_, err := s.catalog.Lookup(ctx, bucket.BucketRef, key)
+			return err
+		}},
+		{"listings of 100", 32, func(key string) error {
+			_, err := s.catalog.List(ctx, bucket.BucketRef, object.Query{After: key, Limit: 100, Summary: true})
+			return err
+		}},
+		{"commits", 4000, func(key string) error {
+			v := object.Version{Key: key + ".exitcode", Size: 2, Inline: []byte("0\n"), Modified: time.Now()}
+			_, err := log.Commit(ctx, catalog.Put{Bucket: bucket.BucketRef, Version: v})
+			return err
+		}},
+	} {
+		for _, callers := range []int{1, kind.callers} {
+			st := &stream{do: func(int) error { return kind.do(keyOf(rand.IntN(s.Objects))) }}
+			st.saturate(callers, s.Duration)
+			fmt.Printf("  %-16s %4d callers %7.0f a second  %v\n", kind.name, callers, float64(len(st.waits)-st.failed)/s.Duration.Seconds(), st)
+		}
+	}
+	return s.printMemory(ctx)
+}
+
+// timeRejoining wipes one member in the middle of a turn of load, which shows whether anybody had to wait for it.
+func (s *site) timeRejoining(ctx context.Context) error {
+	member, err := etcdclient.New(etcdclient.Config{Endpoints: s.lab.Etcd[:1]})
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	streams := s.streams(ctx)
+	var load sync.WaitGroup
+	load.Go(func() { runTogether(ctx, streams, len(s.clients), 3*s.Duration) })
+	time.Sleep(2 * warmUp)
+	err = timed("a wiped member answers again", func() error {
+		if _, err := s.lab.API.Inject(ctx, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Names: []string{"catalog-0"}}); err != nil {
+			return err
+		}
+		if err := s.lab.API.Heal(ctx); err != nil {
+			return err
+		}
+		_, err := member.Epoch(ctx)
+		return err
+	})
+	load.Wait()
+	for _, st := range streams {
+		fmt.Printf("  %-30s %v\n", st.name+" meanwhile", st)
+	}
+	return err
+}
+
+// saturate is a closed loop: each caller calls again as soon as it has its answer.
+func (s *stream) saturate(callers int, duration time.Duration) {
+	var running sync.WaitGroup
+	start := time.Now()
+	for range callers {
+		running.Go(func() {
+			for began := time.Now(); began.Sub(start) < warmUp+duration; began = time.Now() {
+				err := s.do(0)
+				if began.Sub(start) >= warmUp {
+					s.record(time.Since(began), err)
+				}
+			}
+		})
+	}
+	running.Wait()
+	slices.Sort(s.waits)
+}
+
+// printMemory shows the members' resident memory. That includes the pages of files that they have mapped.
+func (s *site) printMemory(ctx context.Context) error {
+	processes, err := s.lab.API.Processes(ctx)
+	for _, p := range processes {
+		if p.Role != labapi.RoleCatalog {
+			continue
+		}
+		process, err := procfs.NewProc(p.PID)
+		if err != nil {
+			return err
+		}
+		status, err := process.NewStatus()
+		if err != nil {
+			return err
+		}
+		fmt.Printf("  %-30s %.2f GB, and %.2f at most\n", p.Name+"'s memory", float64(status.VmRSS)/1e9, float64(status.VmHWM)/1e9)
+	}
+	return err
+}
