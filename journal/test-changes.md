@@ -1496,6 +1496,8 @@ Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `
 | `TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket`, the two tests of the Go SDK's vote beside it, and `TestAGatewaysFirstWriteIsNotDatedByAFastBucket` | `TestWritesAndAnswersAreDatedByTheBucketWhateverTheGatewaysClockSays` | They pinned the vote. It pins both headers, for a gateway that is wrong either way, and no leader or client has a say |
 | The reproductions `delete-by-date-takes-a-later-version` and `resume-by-date-mixes-versions` | `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | Both still hold, but a fast gateway no longer gives two versions one date. These tests get that by writing within one second |
 | The last episode of `mayfly check --clocks` | the same | It puts the bucket ahead too, since nothing else dates a write in the future, and the run still fails unless it reads such a version. The client that signed by a fast clock for that purpose, off the record, is gone. Rules, limits and seeds are the same |
+
+Second reading: accepted. This withdraws a promise, that a fast bucket is outvoted, and the changelog says so. The old tests pinned only that, and the new ones hold every gateway to the bucket's time.
 Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.
 ## The records move from etcd to Pebble
 
@@ -1529,5 +1531,4 @@ Second reading: pending.
 
 ## `TestADeadGatewayHoldsNothingUp`
 
-Its dead gateway was a freed port of 127.0.0.1, and it failed once, apparently because another process had taken that port. The port is now on an address that nobody else listens on. Nothing else changed. Second reading: pending.
-Second reading: accepted. This withdraws a promise, that a fast bucket is outvoted, and the changelog says so. The old tests pinned only that, and the new ones hold every gateway to the bucket's time.
+Its dead gateway was a freed port of 127.0.0.1, and it failed once, apparently because another process had taken that port. The port is now on an address that nobody else listens on. Nothing else changed. Second reading: as strict.
