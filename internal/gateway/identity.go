@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/stripe"
 )
 
 // These are round numbers that were not measured.
@@ -106,8 +107,8 @@ func (g *gateway) prove(ctx context.Context, limit time.Duration) error {
 }
 
 // confirm asks the leader whether it finds the segments that this gateway has stored.
-func (g *gateway) confirm(ctx context.Context, segments []string) error {
-	return identity.Confirm(ctx, g.way.Bucket, segments, g.etcd.Witness)
+func (g *gateway) confirm(ctx context.Context, blob stripe.Blob) error {
+	return identity.Confirm(ctx, g.way.Bucket, blob, g.etcd.Witness)
 }
 
 // keepProving repeats the proof until ctx ends.

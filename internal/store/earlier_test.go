@@ -1,9 +1,7 @@
 package store_test
 
 import (
-	"context"
-	"strings"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,10 +14,10 @@ func (f fixture) loseBytes(b stripe.Blob) {
 	f.want(f.Backing.Delete(f.t.Context(), b.SegmentKeys()...), nil)
 }
 
-// beforeTheLook calls do once, just before the folder of a blob is listed.
+// beforeTheLook calls do once, just before a segment of a blob is looked for.
 func (f fixture) beforeTheLook(b stripe.Blob, do func()) {
 	f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
-		if c.Op == "list" && strings.Contains(c.Key, b.Content.String()) {
+		if c.Op == "head" && slices.Contains(b.SegmentKeys(), c.Key) {
 			f.Backing.SetHook(nil)
 			do()
 		}
@@ -74,22 +72,5 @@ func TestBytesThatAreCollectedMeanwhileFailNoCompleteAndNoCopy(t *testing.T) {
 		_, err := f.Copy(f.t.Context(), f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
 		f.want(err, nil)
 		f.holds("k", large(3))
-	})
-}
-
-func TestAListingThatHangsFailsNoCopy(t *testing.T) {
-	run(t, func(f fixture) {
-		source := f.write("source", large(1)).Blobs[0]
-		var hung atomic.Bool
-		f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
-			if c.Op == "list" && strings.Contains(c.Key, source.Content.String()) && !hung.Swap(true) {
-				return backingtest.Hang
-			}
-			return backingtest.None
-		})
-		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
-		defer cancel()
-		_, err := f.Copy(ctx, f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
-		f.want(err, nil)
 	})
 }

@@ -25,7 +25,7 @@ func IntentOf(objectSize, length int64, skim bool) Intent {
 type MemoryTier struct {
 	*datapath.Tier
 	// Confirm has the last word on whether a blob's segments are in the right bucket.
-	Confirm func(ctx context.Context, segments []string) error
+	Confirm func(ctx context.Context, blob stripe.Blob) error
 }
 
 // Write implements Tier.
@@ -37,7 +37,7 @@ func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, 
 }
 
 func (m MemoryTier) confirm(ctx context.Context, blob stripe.Blob) error {
-	err := m.Confirm(ctx, blob.SegmentKeys())
+	err := m.Confirm(ctx, blob)
 	if errors.Is(err, backing.ErrThrottled) {
 		return fmt.Errorf("%w: %w", object.ErrBusy, err)
 	}

@@ -3,7 +3,6 @@ package store_test
 import (
 	"context"
 	"errors"
-	"slices"
 	"testing"
 
 	"mayfly/internal/backing"
@@ -25,10 +24,10 @@ func TestAPartThatOnlyACopyOfTheBucketHoldsIsNotDurable(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var leaderHas []string
+	var leaderHas stripe.Blob
 	tier := store.MemoryTier{Tier: datapath.New(datapath.Config{Bucket: bucket, Hub: link.New(link.Config{}), Peers: datapath.Peers{Server: rpc.NewServer("secret")}, MemoryLimit: 1 << 30})}
-	tier.Confirm = func(_ context.Context, keys []string) error {
-		if !slices.Equal(keys, leaderHas) {
+	tier.Confirm = func(_ context.Context, asked stripe.Blob) error {
+		if asked != leaderHas {
 			return backing.ErrNotOurs
 		}
 		return nil
@@ -36,7 +35,7 @@ func TestAPartThatOnlyACopyOfTheBucketHoldsIsNotDurable(t *testing.T) {
 	if durable, err := tier.Durable(t.Context(), blob); durable || !errors.Is(err, object.ErrUnavailable) {
 		t.Errorf("the leader lacks it: got %v, %v", durable, err)
 	}
-	leaderHas = blob.SegmentKeys()
+	leaderHas = blob
 	if durable, err := tier.Durable(t.Context(), blob); !durable || err != nil {
 		t.Errorf("the leader has it: got %v, %v", durable, err)
 	}

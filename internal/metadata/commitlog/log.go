@@ -32,7 +32,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"mayfly/internal/backing"
@@ -88,10 +87,7 @@ type Log struct {
 	trail       trail
 	readings    singleflight.Group // of confirm, by the entry's key
 
-	looks         singleflight.Group  // of Lacking, by the blobs
-	tinyListings  *semaphore.Weighted // of the looks for a few stripes
-	shortListings *semaphore.Weighted // of the other looks that take one round
-	longListings  *semaphore.Weighted // of the rest
+	looks *looks
 
 	atRisk   atomic.Bool
 	repairs  atomic.Int64
@@ -114,13 +110,11 @@ func New(cfg Config) *Log {
 		cfg.Leads = func() bool { return true }
 	}
 	return &Log{
-		cfg:           cfg,
-		spareMarker:   newSpareMarker(cfg.Bucket, cfg.Catalog),
-		background:    make(chan catalog.Op, maxBackground),
-		tinyListings:  semaphore.NewWeighted(maxSegmentListings),
-		shortListings: semaphore.NewWeighted(maxSegmentListings),
-		longListings:  semaphore.NewWeighted(maxSegmentListings),
-		positions:     make(chan catalog.Position),
+		cfg:         cfg,
+		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
+		background:  make(chan catalog.Op, maxBackground),
+		looks:       newLooks(),
+		positions:   make(chan catalog.Position),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -22,8 +23,11 @@ import (
 
 // These are round numbers that were not measured.
 const (
-	parallelLooks   = 64
-	listingsPerLook = 4
+	parallelLooks = 64
+	headsPerLook  = 32
+	// segmentsAtOnce bounds the versions that are looked for together, and so their memory. The more
+	// they are, the more of them one page of a listing shows.
+	segmentsAtOnce = 100_000
 )
 
 // CheckNotPutBack fails if entries and bytes are both gone, and from then on so does every read of this
@@ -50,7 +54,14 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 		})
 		return ctx.Err()
 	}
-	var recent sieve
+	var recent recentVersions
+	lookForRecent := func() error {
+		suspects, err := recent.lacking(ctx, l.cfg.Bucket)
+		for _, v := range suspects {
+			err = look(fmt.Sprintf("%q", v.bucket.Name+"/"+v.key), func() (bool, error) { return l.stillHolds(ctx, v) })
+		}
+		return err
+	}
 	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
 		err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
 			return look(fmt.Sprintf("a part of %q", b.Name+"/"+u.Key), func() (bool, error) { return l.partIsGone(ctx, snapshot, b.BucketRef, u) })
@@ -62,27 +73,48 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 			if v.Stamp <= m.Position.Stamp || len(v.Blobs) == 0 {
 				return nil
 			}
-			v = object.Version{Key: v.Key, Content: v.Content, Blobs: v.Blobs} // the sieve need not hold the rest
-			recent.add(segmentKeys(v.Blobs), func() error {
-				return look(fmt.Sprintf("%q", b.Name+"/"+v.Key), func() (bool, error) { return l.bytesAreGone(ctx, b.BucketRef, v) })
-			})
-			if recent.segments < siftAtOnce {
+			recent.add(b.BucketRef, v)
+			if recent.segments < segmentsAtOnce {
 				return nil
 			}
-			return recent.sift(ctx, l.cfg.Bucket)
+			return lookForRecent()
 		})
 	})
 	if err == nil {
-		err = recent.sift(ctx, l.cfg.Bucket)
+		err = lookForRecent()
 	}
 	return cmp.Or(looks.Wait(), err)
 }
 
-func segmentKeys(blobs []stripe.Blob) (keys []string) {
+// recentVersions are those whose bytes are still to be looked for.
+type recentVersions struct {
+	versions []versionAt
+	blobs    []stripe.Blob
+	segments int
+}
+
+type versionAt struct {
+	bucket  object.BucketRef
+	key     string
+	content stripe.ContentID
+}
+
+func (r *recentVersions) add(b object.BucketRef, v object.Version) {
+	r.versions = append(r.versions, versionAt{b, v.Key, v.Content})
+	r.blobs = append(r.blobs, v.Blobs...)
+	r.segments += countSegments(v.Blobs)
+}
+
+// lacking returns the versions that the bucket does not hold whole, and empties r.
+func (r *recentVersions) lacking(ctx context.Context, bucket backing.Bucket) ([]versionAt, error) {
+	all := *r
+	*r = recentVersions{}
+	blobs, err := backing.Lacking(ctx, bucket, all.blobs, widestLook)
+	gone := map[stripe.ContentID]bool{}
 	for _, b := range blobs {
-		keys = append(keys, b.SegmentKeys()...)
+		gone[b.Content] = true
 	}
-	return keys
+	return slices.DeleteFunc(all.versions, func(v versionAt) bool { return !gone[v.content] }), err
 }
 
 // lostEntry returns the newest checkpoint, and a number from there to last that has neither an entry nor a copy, or 0.
@@ -104,23 +136,19 @@ func (l *Log) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint
 	return m, lost, nil
 }
 
-// bytesAreGone is false for a version that has been replaced, since its bytes may have been collected.
-func (l *Log) bytesAreGone(ctx context.Context, b object.BucketRef, v object.Version) (bool, error) {
-	gone, err := lacking(ctx, l.cfg.Bucket, v.Blobs, listingsPerLook)
-	if err != nil || len(gone) == 0 {
-		return false, err
-	}
-	found, err := l.cfg.Catalog.Lookup(ctx, b, v.Key)
-	return found.Version != nil && found.Version.Content == v.Content, err
+// stillHolds is false for a version that has been replaced, whose bytes may have been collected.
+func (l *Log) stillHolds(ctx context.Context, v versionAt) (bool, error) {
+	found, err := l.cfg.Catalog.Lookup(ctx, v.bucket, v.key)
+	return found.Version != nil && found.Version.Content == v.content, err
 }
 
-// partIsGone is likewise false for a part that has been replaced. One that is unconfirmed promises no bytes.
+// partIsGone is false for a part that has been replaced. One that is unconfirmed promises no bytes.
 func (l *Log) partIsGone(ctx context.Context, before *catalog.Snapshot, b object.BucketRef, u object.Upload) (bool, error) {
 	parts, err := before.Parts(ctx, u, 0, object.MaxParts)
 	if err != nil {
 		return false, err
 	}
-	gone, err := lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(slices.DeleteFunc(parts, func(p object.Part) bool { return p.Unconfirmed })...), listingsPerLook)
+	gone, err := backing.Lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(slices.DeleteFunc(parts, func(p object.Part) bool { return p.Unconfirmed })...), headsPerLook)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}

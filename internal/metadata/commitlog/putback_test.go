@@ -14,7 +14,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -209,39 +208,42 @@ func TestABucketThatWasPutBackIsKnownByAnySegmentOfABlob(t *testing.T) {
 	}
 }
 
-func TestACrowdOfCopiesSendsTheBucketFewListings(t *testing.T) {
-	const crowd, allowed = 100, 128
-	for _, contents := range []int{1, crowd} {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWitnessing(t)
-			time.Sleep(time.Second)
-			var underWay, all atomic.Int64
-			var tooMany atomic.Bool
-			w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
-				all.Add(1)
-				defer underWay.Add(-1)
-				if underWay.Add(1) > allowed {
-					tooMany.Store(true)
-				}
-				time.Sleep(100 * time.Millisecond)
-				return backingtest.None
-			})
-			var copies sync.WaitGroup
-			for i := range crowd {
-				blob := storetest.Tier{}.NewBlob(stripe.ContentID{byte(i % contents)}, 1<<30)
-				blob.Attempt = 1
-				copies.Go(func() {
-					gone, err := w.Lacking(t.Context(), []stripe.Blob{blob})
-					if len(gone) != 1 && (contents == 1 || !errors.Is(err, object.ErrBusy)) {
-						t.Errorf("of %d contents: %v, %v", contents, gone, err)
+func TestACrowdOfCopiesSendsTheBucketFewRequests(t *testing.T) {
+	const crowd, allowedListings = 100, 128
+	for _, size := range []int64{1 << 30, 10 << 30} { // which take HEADs, and listings
+		for _, contents := range []int{1, crowd} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWitnessing(t)
+				time.Sleep(time.Second)
+				var underWay, all atomic.Int64 // in HEADs
+				var tooMany atomic.Bool
+				w.bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+					weight := map[string]int64{"head": 1, "list": backing.ListingWeight}[c.Op]
+					all.Add(weight)
+					defer underWay.Add(-weight)
+					if underWay.Add(weight) > allowedListings*backing.ListingWeight {
+						tooMany.Store(true)
 					}
+					time.Sleep(100 * time.Millisecond)
+					return backingtest.None
 				})
-			}
-			copies.Wait()
-			if tooMany.Load() || contents == 1 && all.Load() > 256 {
-				t.Errorf("%d contents take %d listings; over %d at once: %v", contents, all.Load(), allowed, tooMany.Load())
-			}
-		})
+				var copies sync.WaitGroup
+				for i := range crowd {
+					blob := storetest.Tier{}.NewBlob(stripe.ContentID{byte(i % contents)}, size)
+					blob.Attempt = 1
+					copies.Go(func() {
+						gone, err := w.Lacking(t.Context(), []stripe.Blob{blob})
+						if len(gone) != 1 && (contents == 1 || !errors.Is(err, object.ErrBusy)) {
+							t.Errorf("of %d contents: %v, %v", contents, gone, err)
+						}
+					})
+				}
+				copies.Wait()
+				if tooMany.Load() || contents == 1 && all.Load() > 256*backing.ListingWeight {
+					t.Errorf("%d contents take as much as %d HEADs; too many at once: %v", contents, all.Load(), tooMany.Load())
+				}
+			})
+		}
 	}
 }
 
@@ -268,21 +270,24 @@ func TestACommitThatIsUnderWayDoesNotEnterTheLogOfAnEarlierState(t *testing.T) {
 	})
 }
 
-func TestALookForSegmentsAtSlowListingsEndsInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWitnessing(t)
-		time.Sleep(time.Second)
-		w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
-			time.Sleep(3800 * time.Millisecond)
-			return backingtest.None
+// Another look leaves this one a quarter of the lane, so it needs eight rounds.
+func TestALookForSegmentsAtSlowListingsEndsInTimeAndALaterTryHasItsResult(t *testing.T) {
+	for _, pause := range []time.Duration{0, 10 * time.Second} {
+		besideALargeLook(t, 100<<30, 3800*time.Millisecond, func(look func(byte, int64) error) {
+			for try := 1; try <= 3; try++ {
+				began := time.Now()
+				err := look(1, 100<<30)
+				if err == nil && try > 1 {
+					return
+				}
+				if took := time.Since(began); took > 20*time.Second || !errors.Is(err, object.ErrBusy) {
+					t.Errorf("try %d, after %v: %v", try, took, err)
+				}
+				time.Sleep(pause)
+			}
+			t.Errorf("with pauses of %v, no try succeeds", pause)
 		})
-		began := time.Now()
-		_, err := w.Lacking(t.Context(), []stripe.Blob{storetest.Tier{}.NewBlob(stripe.ContentID{1}, 100<<30)})
-		if took := time.Since(began); took > 20*time.Second || !errors.Is(err, object.ErrBusy) {
-			t.Errorf("after %v: %v", took, err)
-		}
-		time.Sleep(time.Minute) // for the hedges under way
-	})
+	}
 }
 
 // switching is members that are replaced just as the first commit is sent to them.
@@ -382,7 +387,7 @@ func TestALargeUploadIsFoundAtSlowListings(t *testing.T) {
 }
 
 func TestALargeUploadIsFoundAtVerySlowListings(t *testing.T) {
-	knownissue.Expect(t, "bugs/slow-listings-fail-completes.md", lookAtSlowListings(t, 4200*time.Millisecond))
+	must(t, lookAtSlowListings(t, 4200*time.Millisecond))
 }
 
 // besideALargeLook calls test while listings are slow, and another look holds as many as one may.
@@ -390,7 +395,9 @@ func besideALargeLook(t *testing.T, size int64, delay time.Duration, test func(l
 	synctest.Test(t, func(t *testing.T) {
 		w := witnessingSlowly(t, delay)
 		look := func(content byte, size int64) error {
-			_, err := w.Lacking(t.Context(), []stripe.Blob{storetest.Tier{}.NewBlob(stripe.ContentID{content}, size)})
+			blob := storetest.Tier{}.NewBlob(stripe.ContentID{content}, size)
+			blob.Attempt = 1
+			_, err := w.Lacking(t.Context(), []stripe.Blob{blob})
 			return err
 		}
 		go look(0, size)
@@ -419,7 +426,7 @@ func TestTheLookForAHugeUploadEndsWithinThirtySeconds(t *testing.T) {
 			failure = fmt.Errorf("it gives %v after %v", err, took)
 		}
 	})
-	knownissue.Expect(t, "bugs/slow-listings-fail-completes.md", failure)
+	must(t, failure)
 }
 
 // afterManyWrites returns a catalog with so many recent objects, their segments, and a bucket that has lost an entry with its copy.
@@ -436,9 +443,7 @@ func afterManyWrites(t *testing.T, objects int) (*catalog.Catalog, []string, *ba
 		v := object.Version{Key: fmt.Sprint(i), Size: blob.Size, Content: blob.Content, Blobs: []stripe.Blob{blob}}
 		ops = append(ops, catalog.Put{Bucket: b.BucketRef, Version: v})
 		segments = append(segments, blob.SegmentKeys()...)
-	}
-	for _, key := range segments {
-		must(t, r.Backing.Put(ctx, key, []byte("x")))
+		storetest.StoreZeros(r.Backing, blob)
 	}
 	for batch := range slices.Chunk(ops, 500) {
 		_, err := r.CommitLog.CommitAll(ctx, batch)
@@ -507,11 +512,9 @@ func TestOneLostSegmentAmongManyShowsABucketThatWasPutBack(t *testing.T) {
 }
 
 func TestALostEntryIsSoonToldFromABucketThatWasPutBackInALargeStore(t *testing.T) {
-	var failure error
 	if took := timeToCheckIn(t, 15_000, func(b backing.Bucket) backing.Bucket { return crowded{b, 3} }); took > 10*time.Second {
-		failure = fmt.Errorf("it takes %v", took)
+		t.Errorf("it takes %v", took)
 	}
-	knownissue.Expect(t, "bugs/repair-lists-every-object.md", failure)
 }
 
 func TestMediumLooksForSegmentsDoNotKeepASmallOneOut(t *testing.T) {

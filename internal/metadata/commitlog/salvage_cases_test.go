@@ -89,9 +89,9 @@ func TestSalvageOfShortHistories(t *testing.T) {
 		"the collector died between the segments of a replaced version": func(s script) []uint64 {
 			replaced := s.putBytes("final")
 			replaced.Version.Blobs[0] = stripe.NewPart(replaced.Version.Content, 1, 25<<20, stripe.Shape{Data: 10, Rows: 64})
-			segments := replaced.Version.Blobs[0].SegmentKeys()
-			for _, key := range segments[:len(segments)-1] {
-				s.objects[key] = []byte("x")
+			segments := replaced.Version.Blobs[0].Segments()
+			for _, segment := range segments[:len(segments)-1] {
+				s.objects[segment.Key] = make([]byte, segment.Size)
 			}
 			s.commit("final", replaced)
 			s.commit("tmp", s.putBytes("tmp"))

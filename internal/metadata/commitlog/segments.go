@@ -1,85 +1,142 @@
 package commitlog
 
+// A commit that names the bytes of an earlier one looks for them first, with backing.Lacking. This file keeps a
+// gateway's looks within bounds: however many copies and Completes arrive, the bucket gets only so many requests at once.
+
 import (
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
+// Widths are counted in HEADs. These are round numbers that were not measured.
 const (
-	// maxSegmentListings is for each kind of a gateway's looks, without their hedges: the tiny, the short and the long.
-	maxSegmentListings = 4 * parallelListings
-	// tinyLook is the most stripes of a look that need not wait for the short ones, of which four can hold all their listings.
-	tinyLook = 4
+	// laneWidth is for each kind of a gateway's looks, without their hedges: the tiny, the short and the long.
+	laneWidth = 128 * backing.ListingWeight
+	// tinyLook is the most segments of a look that need not wait for the short ones.
+	tinyLook = 12
+	// shortLook is the most segments of a look that is sure to take one round. Four such fill their lane.
+	shortLook = laneWidth / 4
 	// widestLook covers a content's 256 folders in three rounds, and leaves room for another look.
-	widestLook = maxSegmentListings - parallelListings
-	// longestListingWait and requestLimit together keep a refusal within 10 s.
-	longestListingWait = 4 * time.Second
-	// longestLook leaves the commit its time, before a client has heard nothing for 30 s. It is given once more
-	// for each bytesPerRound, which fill about a page in every folder, or the largest uploads could never be completed.
-	longestLook   = 10 * time.Second
-	bytesPerRound = 512 << 30
+	widestLook = laneWidth - shortLook
+	// longestLaneWait keeps a refusal within 10 s, with the time that a look gives a silent bucket.
+	longestLaneWait = 4 * time.Second
+	// longestLookWait leaves the commit its time, before a client has heard nothing for 30 s.
+	longestLookWait = 15 * time.Second
+	// lateResultKept covers the pause before an SDK repeats a request.
+	lateResultKept = 20 * time.Second
 )
+
+// looks are the calls of backing.Lacking that a gateway has under way.
+type looks struct {
+	tiny, short, long *semaphore.Weighted
+
+	mu     sync.Mutex
+	byName map[string]*look
+}
+
+type look struct {
+	done chan struct{}
+	// These are valid once done is closed.
+	gone []stripe.Blob
+	err  error
+}
+
+func newLooks() *looks {
+	return &looks{
+		tiny: semaphore.NewWeighted(laneWidth), short: semaphore.NewWeighted(laneWidth), long: semaphore.NewWeighted(laneWidth),
+		byName: map[string]*look{},
+	}
+}
 
 // Lacking returns those blobs of one content that the bucket does not hold whole. A client's commit that
 // names the bytes of an earlier one asks first: a bucket that is put back may lose them before its log shows a gap.
-// Callers with the same blobs share one look, and its result.
+//
+// Callers with the same blobs share one look. If that takes too long, as for terabytes at a slow bucket,
+// they get object.ErrBusy. The look goes on, and the client's next try joins it or takes its result.
 func (l *Log) Lacking(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
 	if len(blobs) == 0 {
 		return nil, nil
 	}
-	name := slices.Clone(blobs[0].Content[:])
+	name := fmt.Append(slices.Clone(blobs[0].Content[:]), l.cfg.Catalog.LastOpening()) // a rebuild may follow a restore
 	for _, b := range blobs {
 		name = binary.BigEndian.AppendUint64(name, b.Attempt)
 	}
-	look := l.looks.DoChan(string(name), func() (any, error) { return l.lookInTurn(context.WithoutCancel(ctx), blobs) })
+	shared := l.looks.join(string(name), func() ([]stripe.Blob, error) {
+		return l.looks.inTurn(context.WithoutCancel(ctx), l.cfg.Bucket, blobs)
+	})
 	select {
-	case done := <-look:
-		return done.Val.([]stripe.Blob), done.Err
+	case <-shared.done:
+		l.looks.forget(string(name), shared)
+		return shared.gone, shared.err
+	case <-time.After(longestLookWait):
+		return nil, fmt.Errorf("%w: the segments are still being looked for", object.ErrBusy)
 	case <-ctx.Done():
 		return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, ctx.Err())
 	}
 }
 
-func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
-	var stripes, size int64
-	for _, b := range blobs {
-		size += b.Size
-		stripes += int64(b.Stripes())
+// join returns the look of that name, and begins it if there is none.
+func (s *looks) join(name string, perform func() ([]stripe.Blob, error)) *look {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if running := s.byName[name]; running != nil {
+		return running
 	}
-	listings := min(stripes, parallelListings)
-	turns := l.longListings
-	if stripes <= tinyLook {
-		turns = l.tinyListings
-	} else if listings == stripes { // it takes one round, and must not wait for those that take many
-		turns = l.shortListings
+	k := &look{done: make(chan struct{})}
+	s.byName[name] = k
+	go func() {
+		defer close(k.done)
+		began := time.Now()
+		k.gone, k.err = perform()
+		if k.err != nil || time.Since(began) < longestLookWait {
+			s.forget(name, k)
+			return
+		}
+		time.AfterFunc(lateResultKept, func() { s.forget(name, k) })
+	}()
+	return k
+}
+
+func (s *looks) forget(name string, k *look) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byName[name] == k {
+		delete(s.byName, name)
 	}
-	waiting, cancel := context.WithTimeout(ctx, longestListingWait)
+}
+
+func (s *looks) inTurn(ctx context.Context, bucket backing.Bucket, blobs []stripe.Blob) ([]stripe.Blob, error) {
+	segments := int64(countSegments(blobs))
+	lane := s.long
+	if segments <= tinyLook {
+		lane = s.tiny
+	} else if segments <= shortLook { // it takes one round, and must not wait for those that take many
+		lane = s.short
+	}
+	width := min(segments, shortLook)
+	waiting, cancel := context.WithTimeout(ctx, longestLaneWait)
 	defer cancel()
-	if turns.Acquire(waiting, listings) != nil {
+	if lane.Acquire(waiting, width) != nil {
 		return nil, fmt.Errorf("%w: too many requests are looking for their segments", object.ErrBusy)
 	}
 	// It takes more of what nobody waits for, so as to end in time at a slow bucket.
-	for listings < min(stripes, widestLook) && turns.TryAcquire(1) {
-		listings++
+	for width < min(segments, widestLook) && lane.TryAcquire(1) {
+		width++
 	}
-	defer turns.Release(listings)
-	ctx, end := context.WithTimeout(ctx, longestLook*time.Duration(1+size/bytesPerRound))
-	defer end()
-	gone, err := lacking(ctx, insistent{l.cfg.Unguarded}, blobs, int(listings))
-	if errors.Is(err, backing.ErrThrottled) || err != nil && ctx.Err() != nil {
+	defer lane.Release(width)
+	gone, err := backing.Lacking(ctx, bucket, blobs, int(width))
+	if errors.Is(err, backing.ErrThrottled) {
 		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrBusy, err)
 	}
 	if err != nil {
@@ -88,34 +145,11 @@ func (l *Log) lookInTurn(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blo
 	return gone, nil
 }
 
-// lacking lists each folder that the blobs have segments in. One content has 256 at most, however large it is.
-func lacking(ctx context.Context, bucket backing.Bucket, blobs []stripe.Blob, atOnce int) ([]stripe.Blob, error) {
-	folders := map[string]bool{}
-	unseen := map[uint64]int{} // segments, by attempt
+func countSegments(blobs []stripe.Blob) (count int) {
 	for _, b := range blobs {
-		keys := b.SegmentKeys()
-		unseen[b.Attempt] = len(keys)
-		for _, key := range keys {
-			folders[path.Dir(path.Dir(key))+"/"] = true
+		for i := range b.Stripes() {
+			count += b.Stripe(i).SegmentCount()
 		}
 	}
-	var mu sync.Mutex
-	listings, ctx := errgroup.WithContext(ctx)
-	listings.SetLimit(atOnce)
-	for folder := range folders {
-		listings.Go(func() error {
-			return backing.Walk(ctx, bucket, folder, "", func(e backing.Entry) error {
-				if id, isSegment := stripe.ParseSegmentKey(e.Key); isSegment {
-					mu.Lock()
-					defer mu.Unlock()
-					unseen[id.Attempt]--
-				}
-				return nil
-			})
-		})
-	}
-	if err := listings.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(slices.Clone(blobs), func(b stripe.Blob) bool { return unseen[b.Attempt] <= 0 }), nil
+	return count
 }

@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 // writer is a gateway and the catalog's leader. Each has a proxy of its own in front of one store.
@@ -56,9 +57,11 @@ func (w *writer) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Out
 }
 
 // store sends one segment, and has it confirmed.
-func (w *writer) store(t *testing.T, key string) error {
-	must(t, w.gateway.Bucket.Put(t.Context(), key))
-	return identity.Confirm(t.Context(), w.gateway.Bucket, []string{key}, func(ctx context.Context, question []byte) ([]byte, error) {
+func (w *writer) store(t *testing.T) error {
+	blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), 1)
+	segment := blob.Segments()[0]
+	must(t, w.gateway.Bucket.Put(t.Context(), segment.Key, make([]byte, segment.Size)))
+	return identity.Confirm(t.Context(), w.gateway.Bucket, blob, func(ctx context.Context, question []byte) ([]byte, error) {
 		if time.Now().Before(w.silentUntil) {
 			return nil, errors.New("no leader")
 		}
@@ -77,9 +80,9 @@ func (s *server) switchToACopy(t *testing.T) { s.disk.Store(copyOf(t, s.disk.Loa
 func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWriter(t)
-		must(t, w.store(t, "ab/before"))
+		must(t, w.store(t))
 		w.gatewayProxy.switchToACopy(t)
-		if err := w.store(t, "ab/segment"); !errors.Is(err, identity.ErrUnseen) {
+		if err := w.store(t); !errors.Is(err, identity.ErrUnseen) {
 			t.Errorf("a segment that only the copy holds: %v", err)
 		}
 	})
@@ -90,13 +93,13 @@ func TestNoSegmentCountsOverANewConnectionToACopy(t *testing.T) {
 		w := newWriter(t)
 		name := addressOf(w.gatewayProxy)
 		w.gateway = startNode(t, name)
-		must(t, w.store(t, "ab/before"))
+		must(t, w.store(t))
 
 		name.Store(startServer(t, copyOf(t, w.gatewayProxy.disk.Load())))
 		time.Sleep(time.Minute) // the connections are closed
-		for _, key := range []string{"ab/first", "ab/second"} {
-			if err := w.store(t, key); !errors.Is(err, identity.ErrUnseen) {
-				t.Errorf("%s, which only the copy holds: %v", key, err)
+		for _, which := range []string{"the first segment", "the second"} {
+			if err := w.store(t); !errors.Is(err, identity.ErrUnseen) {
+				t.Errorf("%s, which only the copy holds: %v", which, err)
 			}
 		}
 	})
@@ -106,11 +109,11 @@ func TestNoSegmentCountsUntilTheLeaderHasAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWriter(t)
 		w.silentUntil = time.Now().Add(2 * time.Second)
-		must(t, w.store(t, "ab/during-an-election"))
+		must(t, w.store(t))
 
 		began := time.Now()
 		w.silentUntil = began.Add(time.Hour)
-		if err := w.store(t, "ab/unanswered"); err == nil || time.Since(began) > 10*time.Second {
+		if err := w.store(t); err == nil || time.Since(began) > 10*time.Second {
 			t.Errorf("without an answer: %v after %v", err, time.Since(began))
 		}
 	})
@@ -197,7 +200,7 @@ func TestALeaderThatIsRefusedOnlyTheSegmentsThatExistFailsItsLook(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		w := newWriter(t)
 		w.leaderProxy.hidesSegments.Store(true)
-		if w.store(t, "ab/segment") == nil {
+		if w.store(t) == nil {
 			t.Fatal("the segment was confirmed")
 		}
 		if identity.LookForSegments(t.Context(), w.leader.Bucket) == nil {

@@ -15,7 +15,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,8 +25,8 @@ import (
 
 // These are round numbers that were not measured.
 const (
-	// segmentsPerQuestion bounds the requests that one question makes the leader send at once.
-	segmentsPerQuestion = 100
+	// headsPerQuestion bounds the requests that one question makes the leader send at once.
+	headsPerQuestion = 768
 	// answerWithin outlasts an election, and keeps a refusal within 10 s of the loss of the bucket.
 	answerWithin = 8 * time.Second
 	// findWithin leaves the witness time to say that the bucket is at its rate limit.
@@ -42,8 +41,8 @@ const throttled = `"throttled"`
 type tokens struct {
 	Name    string `json:"name"`
 	Servers int    `json:"servers"`
-	// Segments, if there are any, stand in for the tokens.
-	Segments []string `json:"segments,omitempty"`
+	// Blob, if set, stands in for the tokens.
+	Blob *stripe.Blob `json:"blob,omitempty"`
 }
 
 func (t tokens) key(place int) string { return fmt.Sprintf("probe/token-%s-%d", t.Name, place) }
@@ -79,19 +78,14 @@ func proveOnce(ctx context.Context, bucket backing.Bucket, witness Witness) erro
 	return witness.ask(ctx, left)
 }
 
-// Confirm returns nil only if the witness has all these segments, and ErrUnseen if it lacks one.
-func Confirm(ctx context.Context, bucket backing.Bucket, segments []string, witness Witness) error {
+// Confirm returns nil only if the witness has all segments of the blob, and ErrUnseen if it lacks one.
+func Confirm(ctx context.Context, bucket backing.Bucket, blob stripe.Blob, witness Witness) error {
 	insistent := Witness(func(ctx context.Context, question []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, answerWithin)
 		defer cancel()
 		return backing.Insist(ctx, askAgainAfter, func(ctx context.Context) ([]byte, error) { return witness(ctx, question) })
 	})
-	for some := range slices.Chunk(segments, segmentsPerQuestion) {
-		if err := insistent.ask(ctx, tokens{Servers: len(backing.Servers(bucket)), Segments: some}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return insistent.ask(ctx, tokens{Servers: len(backing.Servers(bucket)), Blob: &blob})
 }
 
 func (witness Witness) ask(ctx context.Context, left tokens) error {
@@ -134,7 +128,7 @@ func Testify(ctx context.Context, bucket backing.Bucket, question []byte) ([]byt
 }
 
 func (t tokens) find(ctx context.Context, bucket backing.Bucket) error {
-	if len(t.Segments) == 0 {
+	if t.Blob == nil {
 		return onEach(backing.Servers(bucket), func(place int, server backing.Bucket) error {
 			_, err := server.Get(ctx, t.key(place))
 			return err
@@ -142,14 +136,11 @@ func (t tokens) find(ctx context.Context, bucket backing.Bucket) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, findWithin)
 	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	for _, key := range t.Segments {
-		group.Go(func() error {
-			_, err := bucket.Head(ctx, key)
-			return err
-		})
+	lacking, err := backing.Lacking(ctx, bucket, []stripe.Blob{*t.Blob}, headsPerQuestion)
+	if len(lacking) > 0 {
+		return backing.ErrNotFound
 	}
-	return group.Wait()
+	return err
 }
 
 // LookForSegments fails unless each server of bucket answers when it is asked for a segment, as Testify would ask it.

@@ -32,7 +32,9 @@ type server struct {
 	refused atomic.Int64
 	// hidesSegments refuses a HEAD of any key that exists.
 	hidesSegments atomic.Bool
-	listener      *backingtest.Listener
+	// hangsOnce leaves the next HEAD without an answer.
+	hangsOnce atomic.Bool
+	listener  *backingtest.Listener
 }
 
 func startServer(t *testing.T, disk *backingtest.Fake) *server {
@@ -56,6 +58,8 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodHead && limit != nil && !limit.Allow():
 		s.refused.Add(1)
 		w.WriteHeader(http.StatusServiceUnavailable)
+	case r.Method == http.MethodHead && s.hangsOnce.Swap(false):
+		<-r.Context().Done()
 	case r.Method == http.MethodPut:
 		disk.Put(r.Context(), key, body)
 	case r.Method == http.MethodPost:

@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -11,6 +12,8 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 func TestAnEntryOnANewConnectionIsCommittedToASlowBucket(t *testing.T) {
@@ -50,7 +53,7 @@ func TestConfirmationsGiveWayAtTheRateLimitForReads(t *testing.T) {
 		var writers sync.WaitGroup
 		for range writes {
 			writers.Go(func() {
-				if err := w.store(t, "ab/segment"); err != nil && !errors.Is(err, backing.ErrThrottled) {
+				if err := w.store(t); err != nil && !errors.Is(err, backing.ErrThrottled) {
 					t.Errorf("a write is not told to slow down: %v", err)
 				}
 			})
@@ -58,6 +61,20 @@ func TestConfirmationsGiveWayAtTheRateLimitForReads(t *testing.T) {
 		writers.Wait()
 		if refused := w.leaderProxy.refused.Load(); refused > 4*writes {
 			t.Errorf("%d writes took %d refusals from the readers' rate limit", writes, refused)
+		}
+	})
+}
+
+func TestAHeadThatHangsFailsNoLookForBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), 5000)
+		storetest.StoreZeros(w.gatewayProxy.disk.Load(), blob)
+		w.gatewayProxy.hangsOnce.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if gone, err := w.log.Lacking(ctx, []stripe.Blob{blob}); len(gone) > 0 || err != nil || w.gatewayProxy.hangsOnce.Load() {
+			t.Errorf("got %v, %v; no HEAD was sent: %v", gone, err, w.gatewayProxy.hangsOnce.Load())
 		}
 	})
 }

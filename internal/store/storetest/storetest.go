@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -111,7 +110,7 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ string, body io.Rea
 }
 
 func (t Tier) confirm(ctx context.Context, blob stripe.Blob) error {
-	return unavailable(identity.Confirm(ctx, t.Bucket, blob.SegmentKeys(), func(ctx context.Context, question []byte) ([]byte, error) {
+	return unavailable(identity.Confirm(ctx, t.Bucket, blob, func(ctx context.Context, question []byte) ([]byte, error) {
 		return identity.Testify(ctx, t.Bucket, question)
 	}))
 }
@@ -125,13 +124,11 @@ func unavailable(err error) error {
 
 // Durable implements store.Tier.
 func (t Tier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
-	_, err := t.read(ctx, blob)
-	if errors.Is(err, backing.ErrNotFound) {
-		return false, nil
+	lacking, err := backing.Lacking(ctx, t.Bucket, []stripe.Blob{blob}, backing.ListingWeight)
+	if err != nil || len(lacking) > 0 {
+		return false, unavailable(err)
 	}
-	if err == nil {
-		err = t.confirm(ctx, blob)
-	}
+	err = t.confirm(ctx, blob)
 	return err == nil, err
 }
 
