@@ -71,14 +71,15 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	vetted := backing.WithVetting(backing.WithRetry(throttling), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
+	direct := identity.IsDirect(c.Bucket, logger)
 	var m *etcdnode.Member
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Throttled: throttling.Lately, Logger: logger, Others: commitlog.RemoteOthers{
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Direct: direct, Throttled: throttling.Lately, Logger: logger, Others: commitlog.RemoteOthers{
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
 	m, err = etcdnode.New(etcdnode.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), DiskLimit: int64(c.DiskLimit),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
-		Network: nw, Bucket: bucket, Servers: way.Bucket, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
+		Network: nw, Bucket: bucket, Servers: way.Bucket, Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
 		Examine: func(ctx context.Context) error {
 			if err := vetted.Examine(ctx, logger); err != nil || len(c.Bucket.BackingEndpoint) == 0 { // AWS is one server

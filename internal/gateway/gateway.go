@@ -71,6 +71,7 @@ type gateway struct {
 	// connect
 	network     *network.Network
 	way         *identity.Way // without the wrappers that bucket has
+	direct      bool          // see identity.Node
 	bucket      *backing.Vetted
 	bucketWatch *bucketWatch
 	lifecycle   *backing.Lifecycle
@@ -160,6 +161,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.clock = backing.ClockOf(bucket)
 	g.lifecycle = backing.LifecycleOf(bucket)
 	g.way = identity.NewWay(bucket, identity.At(g.config.Bucket), g.noteStranger)
+	g.direct = identity.IsDirect(g.config.Bucket, g.logger)
 	watched := backing.WithWatching(backing.WithMetrics(g.way.Bucket, g.registry))
 	g.unguarded = watched.Also(bucket)
 	g.bucketTurns = backing.WithTurns(backing.WithHedging(watched))
@@ -222,7 +224,7 @@ func (g *gateway) buildStore() {
 	g.catalog = catalog.New(remotekv.New(g.etcd))
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
-		Catalog: g.catalog, Bucket: g.bucket, Unguarded: g.unguarded, Trip: g.way.Trip,
+		Catalog: g.catalog, Bucket: g.bucket, Unguarded: g.unguarded, Direct: g.direct, Trip: g.way.Trip,
 		Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
 		Leads:   g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
 	})

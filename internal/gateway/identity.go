@@ -108,7 +108,7 @@ func (g *gateway) prove(ctx context.Context, limit time.Duration) error {
 
 // confirm asks the leader whether it finds the segments that this gateway has stored.
 func (g *gateway) confirm(ctx context.Context, blob stripe.Blob) error {
-	return identity.Confirm(ctx, g.way.Bucket, blob, g.etcd.Witness)
+	return identity.Node{Bucket: g.way.Bucket, Direct: g.direct}.Confirm(ctx, blob, g.etcd.Witness)
 }
 
 // keepProving repeats the proof until ctx ends.

@@ -1,8 +1,6 @@
 package store_test
 
 import (
-	"context"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -18,28 +16,16 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// rangesOnly reads as the data path does, which is where encryption is looked at.
-type rangesOnly struct{ backing.Bucket }
-
-func (b rangesOnly) Get(ctx context.Context, key string) ([]byte, error) {
-	body, err := b.GetRange(ctx, key, 0, 5)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	return io.ReadAll(body)
-}
-
 // The bucket holds every segment, and has encrypted none.
 func TestAPartThatLacksItsUploadsEncryptionIsNotListed(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "plain") }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Length", "1000000") }))
 	defer server.Close()
 	bucket := backing.NewS3(backing.Config{
 		Endpoint: server.URL, Region: "us-east-1", Bucket: "b", Stall: time.Minute,
 		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
 	})
 	s := newScene(t)
-	lister := store.New(store.Config{Catalog: s.Catalog, CommitLog: s.CommitLog, Tier: storetest.Tier{Bucket: rangesOnly{bucket}}})
+	lister := store.New(store.Config{Catalog: s.Catalog, CommitLog: s.CommitLog, Tier: storetest.Tier{Bucket: bucket}})
 	for encryption, want := range map[object.Encryption]int{{}: 1, {Algorithm: "AES256"}: 0} {
 		id, err := s.CreateUpload(t.Context(), s.full, object.Upload{Key: "k", Attributes: object.Attributes{}.WithEncryption(encryption)})
 		must(t, err)

@@ -12,9 +12,9 @@ package store
 //	             exists if the bucket holds all its segments, and otherwise it does not.
 //	confirmed    The log says that the bucket holds all its segments.
 //
-// The writer answers its client once the announcement and the segments are both durable, and
-// then sends ConfirmPart without waiting for it. The confirmation only saves others a look at
-// the bucket. Whoever finds an unconfirmed part and needs to know takes that look.
+// Once the announcement and the segments are both durable, the writer hands ConfirmPart to the
+// appender, and answers its client without waiting for the log. The confirmation only saves others
+// a look at the bucket. Whoever finds an unconfirmed part and needs to know takes that look.
 //
 // Only the first attempt at a part can be announced. Any later one is committed by PutPart
 // after its segments are durable, so an attempt that fails never displaces another.
@@ -24,10 +24,10 @@ package store
 //  1. At 10 ms the body has arrived. The gateway sends the segments and the announcement.
 //  2. At 75 ms the announcement is applied. A listing would now look for the segments, miss
 //     one, and leave the part out.
-//  3. At 100 ms the last segment is durable. The gateway sends the confirmation and answers.
+//  3. At 100 ms the last segment is durable. The gateway hands over the confirmation and answers.
 //  4. At 102 ms the client completes the upload. Its gateway sees part 3 unconfirmed, and commits
-//     Complete anyway. The confirmation has been waiting for an entry to share, and goes
-//     into the log just ahead of it, so it succeeds.
+//     Complete anyway. The appender has been holding the confirmation back, and puts it
+//     into the log just ahead of the Complete, so that succeeds.
 //
 // Had the writer died in step 3 with its confirmation unsent, the log would have refused
 // Complete. The second gateway would then have found the segments in the bucket, confirmed the
@@ -116,7 +116,7 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	if err != nil || !announced {
 		return op.Part, err
 	}
-	s.log.CommitInBackground(catalog.Confirmation(early.part))
+	s.log.CommitSoon(ctx, catalog.Confirmation(early.part))
 	return early.part, nil
 }
 

@@ -1,14 +1,12 @@
 package store_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -121,18 +119,16 @@ func TestAnUploadCompletesWithPartsThatNobodyConfirmedAndPartsOfTheFirstRelease(
 
 // The client takes no time at all between the two calls.
 func TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit(t *testing.T) {
-	var slow error
 	for range 10 {
 		run(t, func(f fixture) {
 			u := f.upload()
 			f.slowBucket(backingtest.None, backingtest.None)
 			part := u.send(1, large(1))
-			if trips := tripsOf(func() { u.completes(nil, part) }); trips != 2 {
-				slow = fmt.Errorf("completing took %d trips", trips)
+			if trips := tripsOf(func() { u.completes(nil, part) }); trips != f.either(1, 2) {
+				f.t.Errorf("completing took %d trips", trips)
 			}
 			f.rest()
 			f.holds("k", large(1))
 		})
 	}
-	knownissue.Allow(t, "bugs/complete-overtakes-a-confirmation.md", slow)
 }

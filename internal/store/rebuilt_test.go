@@ -49,14 +49,14 @@ func (m *restarting) rebuild(f fixture) {
 // withRestarts returns a gateway that uses such a member.
 func (f fixture) withRestarts() (fixture, *restarting) {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
-	m := &restarting{host: commitlog.NewHost(commitlog.HostConfig{Bucket: f.Backing, Others: alone}), stop: func() {}}
+	m := &restarting{host: commitlog.NewHost(commitlog.HostConfig{Bucket: f.Backing, Direct: f.direct, Others: alone}), stop: func() {}}
 	m.rebuild(f)
 	f.t.Cleanup(func() { m.stop() })
 	c := catalog.New(m)
 	c.Expect(f.Catalog.Store())
-	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: f.Backing, Members: m})
-	s := store.New(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: f.Backing}})
-	return fixture{&storetest.Rig{Store: s, Backing: f.Backing, Catalog: c, CommitLog: log}, f.t, f.b}, m
+	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: f.Backing, Direct: f.direct, Members: m})
+	s := store.New(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: f.Backing, Direct: f.direct}})
+	return fixture{&storetest.Rig{Store: s, Backing: f.Backing, Catalog: c, CommitLog: log}, f.t, f.b, f.direct}, m
 }
 
 // The bucket comes back with every entry, so only the bytes can show that it is an earlier state.

@@ -26,16 +26,19 @@ import (
 
 type fixture struct {
 	*storetest.Rig
-	t *testing.T
-	b object.BucketRef
+	t      *testing.T
+	b      object.BucketRef
+	direct bool
 }
 
-// run gives a test a store with one bucket, on a fake clock.
+// run gives a test a store with one bucket, on a fake clock, once in each way.
 func run(t *testing.T, test func(f fixture)) {
-	synctest.Test(t, func(t *testing.T) {
-		f := fixture{Rig: storetest.New(t), t: t}
-		f.b = f.makeBucket("data")
-		test(f)
+	storetest.InBothWays(t, func(t *testing.T, direct bool) {
+		synctest.Test(t, func(t *testing.T) {
+			f := fixture{Rig: storetest.NewIn(t, direct), t: t, direct: direct}
+			f.b = f.makeBucket("data")
+			test(f)
+		})
 	})
 }
 

@@ -15,35 +15,49 @@ func tripsOf(write func()) int {
 	return int((time.Since(began) + trip - time.Nanosecond) / trip)
 }
 
+func (f fixture) either(direct, witnessed int) int {
+	if f.direct {
+		return direct
+	}
+	return witnessed
+}
+
 // Each case prepares a write, and returns it.
 func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 	for _, c := range []struct {
-		name    string
-		trips   int
-		prepare func(f fixture) func()
+		name              string
+		direct, witnessed int
+		prepare           func(f fixture) func()
 	}{
-		{"a tiny PUT", 2, func(f fixture) func() { return func() { f.write("k", []byte("x")) } }},
-		{"a delete", 2, func(f fixture) func() { return func() { f.remove("k") } }},
-		{"a PUT", 4, func(f fixture) func() { return func() { f.write("k", large(1)) } }},
-		{"a PUT of several segments", 4, func(f fixture) func() { return func() { f.write("k", fullPart(1)) } }},
-		{"the start of an upload", 2, func(f fixture) func() { return func() { f.upload() } }},
-		{"a part", 2, func(f fixture) func() {
+		{"a tiny PUT", 1, 2, func(f fixture) func() { return func() { f.write("k", []byte("x")) } }},
+		{"a delete", 1, 2, func(f fixture) func() { return func() { f.remove("k") } }},
+		{"a PUT", 2, 4, func(f fixture) func() { return func() { f.write("k", large(1)) } }},
+		{"a PUT of several segments", 2, 4, func(f fixture) func() { return func() { f.write("k", fullPart(1)) } }},
+		{"the start of an upload", 1, 2, func(f fixture) func() { return func() { f.upload() } }},
+		{"a part", 1, 2, func(f fixture) func() {
 			u := f.upload()
 			return func() { u.send(1, fullPart(1)) }
 		}},
-		{"a Complete just behind its part", 2, func(f fixture) func() {
+		{"a Complete just behind its part", 1, 2, func(f fixture) func() {
 			u := f.upload()
 			part := u.send(1, large(1))
 			time.Sleep(time.Millisecond) // the answer goes to the client, and its next request comes back
 			return func() { u.completes(nil, part) }
 		}},
-		{"a Complete of an older part", 3, func(f fixture) func() {
+		{"a Complete of a small upload, beside other writes", 1, 2, func(f fixture) func() {
+			u := f.upload()
+			part := u.send(1, large(1))
+			f.remove("other")
+			time.Sleep(4 * trip)
+			return func() { u.completes(nil, part) }
+		}},
+		{"a Complete of an older part", 2, 3, func(f fixture) func() {
 			u := f.upload()
 			part := u.send(1, large(1))
 			time.Sleep(time.Second)
 			return func() { u.completes(nil, part) }
 		}},
-		{"a copy", 3, func(f fixture) func() {
+		{"a copy", 2, 3, func(f fixture) func() {
 			f.write("source", large(1))
 			return func() {
 				_, err := f.Copy(f.t.Context(), f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
@@ -53,8 +67,8 @@ func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 	} {
 		run(t, func(f fixture) {
 			f.slowBucket(backingtest.None, backingtest.None)
-			if got := tripsOf(c.prepare(f)); got != c.trips {
-				t.Errorf("%s takes %d trips, want %d", c.name, got, c.trips)
+			if got, want := tripsOf(c.prepare(f)), f.either(c.direct, c.witnessed); got != want {
+				f.t.Errorf("%s takes %d trips, want %d", c.name, got, want)
 			}
 			f.rest()
 		})

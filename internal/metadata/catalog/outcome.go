@@ -16,6 +16,9 @@ type Outcome struct {
 	Opening Opening
 	Number  uint64
 	Hash    Hash
+	// Direct means that the appender has stored their entries at S3 itself, and has found no gap up to entry Searched.
+	Direct   bool
+	Searched uint64
 	// Released lists blobs that recent entries have released, whoever sent their commands.
 	Released []stripe.Blob
 }
@@ -34,6 +37,8 @@ func codeOutcome(c *coder, o *Outcome) {
 	codeOpening(c, &o.Opening)
 	number(c, &o.Number)
 	c.fixed(o.Hash[:])
+	c.flag(&o.Direct)
+	number(c, &o.Searched)
 	list(c, &o.Released, codeBlob)
 }
 

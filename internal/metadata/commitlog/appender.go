@@ -46,6 +46,12 @@ type appender struct {
 	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
 	queue
 
+	// These are for the direct way: see confirm.go.
+	direct    bool
+	trail     trail
+	inherited atomic.Uint64 // the last entry that another appender may have applied
+	lastOwn   uint64        // the last that a streak of this one has applied
+
 	throttled  func() bool // may be nil
 	lastLaunch time.Time
 	hasFetched bool
@@ -58,6 +64,7 @@ func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *s
 	return &appender{
 		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, defaultDepth),
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		trail:  trail{bucket: bucket},
 		queue:  queue{wake: make(chan struct{}, 1), losers: losers{}},
 	}
 }
@@ -73,7 +80,7 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	if refusal, err := a.checkFollows(ctx, offer); err != nil || refusal.Rebuilt {
 		return refusal, err
 	}
-	outcome, err := a.submit(ctx, offer.Commands)
+	outcome, err := a.accept(ctx, offer)
 	if errors.Is(err, object.ErrBusy) {
 		return catalog.Outcome{Busy: true}, nil
 	}
@@ -93,6 +100,16 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	return outcome, nil
 }
 
+func (a *appender) accept(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	switch {
+	case offer.Hold:
+		return a.hold(offer.Commands)
+	case offer.Direct && a.direct:
+		return a.submitDirect(ctx, offer)
+	}
+	return a.submit(ctx, offer.Commands)
+}
+
 var errEarlierState = errors.New("the bucket has gone back to an earlier state than the sender has seen")
 
 // checkFollows keeps out commands whose bytes may have gone with a later state. Only a fresh reading refuses them.
@@ -105,6 +122,7 @@ func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outco
 	if err != nil {
 		return catalog.Outcome{}, err
 	}
+	a.marker.note(markAt(snapshot.Head.Position)) // so that a new leader's search for gaps goes up to there
 	opening := snapshot.Head.Opening
 	if opening.Lacks(offer.Seen) {
 		return catalog.Outcome{}, errEarlierState
@@ -191,6 +209,9 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 	p.head = snapshot.Head
 	a.opening.Store(new(p.head.Opening))
 	a.marker.note(markAt(p.head.Position)) // an earlier appender may have died before it wrote its mark
+	if p.head.Number != a.lastOwn {
+		a.inherited.Store(p.head.Number)
+	}
 	if surprised {
 		p.depth = 1 // until it wins a number: entries sent after a lost one are void
 		p.head, err = a.catchUp(ctx, p.head)
@@ -234,6 +255,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			}
 			p.flights = p.flights[done.head.Number-p.head.Number:]
 			p.head = done.head
+			a.lastOwn = done.head.Number
 			p.depth = a.depth
 			p.won = true
 		}

@@ -1,19 +1,27 @@
 package commitlog
 
-// The leader's way to the bucket can come to lead to a copy, which has the store's id and takes
-// its entries. The leader cannot tell. So the gateway that is about to acknowledge a write reads
-// that write's entry by its own way. If the two ways lead to different places, the client gets 503.
+// Before a client hears that its commit has taken effect, some node must know that its entry is in the right
+// bucket, with no gap before it (unbroken.go). There are two ways to know, and package identity says which a node may take.
 //
-// Only clients' commits wait for this. A repair must go through while the leader is astray, since
+// The witnessed way takes a second trip. The leader's address for the bucket can come to lead to a copy, which has the
+// store's id and takes its entries, and the leader cannot tell. So the gateway reads the entry by its own address, and
+// searches for a gap meanwhile. If the two addresses lead to different places, the client gets 503.
+//
+// The direct way takes none. If both nodes reach S3 itself, an entry that the leader has stored needs no reading back.
+// The leader searches for a gap among the earlier entries while the new one is on its way, once for all gateways.
+// A gap that opens after that search is as one that opens just after the answer. Whenever the leader cannot vouch
+// for a commit, as after an election or when it finds a gap, the gateway takes the witnessed way.
+//
+// Only clients' commits wait for any of this. A repair must go through while the leader is astray, since
 // its checkpoint is what puts those entries' effects into the right bucket.
-// See journal/bugs/gateway-led-to-a-copy.md.
+// See journal/bugs/gateway-led-to-a-copy.md and journal/direct-writes.md.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +41,34 @@ func (f *flight) noteEntry(applied catalog.Applied) {
 			*r.entry = f.entry.Number
 		}
 	}
+}
+
+// submitDirect is submit in the direct way. It also fills in whether the appender vouches for the commands.
+func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outcome, error) {
+	last := a.marker.newest().number
+	for _, c := range offer.Commands {
+		if c.Fence != nil {
+			last = max(last, c.Fence.Wanted) // a new leader may not have read the head yet
+		}
+	}
+	a.trail.adopt(offer.Searched) // or a new leader would have to list the whole log
+	searching, cancel := context.WithCancel(ctx)
+	defer cancel()
+	searched := make(chan error, 1)
+	go func() { searched <- a.trail.checkUnbrokenTo(searching, last) }()
+
+	outcome, err := a.submit(ctx, offer.Commands)
+	// This appender has stored or read every entry after the last that it inherited.
+	ownEntries := a.inherited.Load() <= last && !slices.Contains(outcome.Entries, 0)
+	if err != nil || !ownEntries {
+		return outcome, err
+	}
+	defer time.AfterFunc(lateStep, cancel).Stop()
+	if <-searched == nil {
+		outcome.Direct = true
+		outcome.Searched = last
+	}
+	return outcome, nil
 }
 
 // confirm returns nil if the bucket holds the commands, where a rebuild would reach them. All were sent after entry sentAfter.
@@ -57,7 +93,7 @@ func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome c
 	}
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.Go(func() error { return l.find(ctx, sought, numbers) })
-	searches.Go(func() error { return l.checkUnbrokenTo(ctx, slices.Max(numbers)) })
+	searches.Go(func() error { return l.trail.checkUnbrokenTo(ctx, slices.Max(numbers)) })
 	return searches.Wait()
 }
 
@@ -92,7 +128,7 @@ func (l *Log) commandsIn(ctx context.Context, numbers []uint64) ([]catalog.Comma
 	var reads errgroup.Group
 	for i, number := range numbers {
 		reads.Go(func() error {
-			e, err := l.entryOrCopy(ctx, number)
+			e, err := l.trail.entryOrCopy(ctx, number)
 			if e != nil {
 				found[i] = e.Commands
 			}
@@ -101,27 +137,4 @@ func (l *Log) commandsIn(ctx context.Context, numbers []uint64) ([]catalog.Comma
 	}
 	err := reads.Wait()
 	return slices.Concat(found...), err
-}
-
-// entryOrCopy returns nil if neither object is sound. It fails only if, besides, one of them could not be read.
-func (l *Log) entryOrCopy(ctx context.Context, number uint64) (_ *catalog.Entry, failure error) {
-	for _, key := range entryKeys(number) {
-		s, err := l.readShared(ctx, key, number)
-		if s.entry != nil {
-			return s.entry, nil
-		}
-		failure = cmp.Or(failure, err)
-	}
-	return nil, failure
-}
-
-// readShared reads an object once for all the commits that are answered together.
-func (l *Log) readShared(ctx context.Context, key string, number uint64) (stored, error) {
-	read, err := outlast(ctx, &l.readings, key, requestLimit, func(ctx context.Context) (any, error) {
-		return readStored(ctx, l.cfg.Unguarded, key, number)
-	})
-	if err != nil {
-		return stored{}, err
-	}
-	return read.(stored), nil
 }

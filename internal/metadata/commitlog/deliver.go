@@ -29,7 +29,12 @@ type Offer struct {
 	// Seen is how far the sender had seen the log applied. An appender whose catalog lacks that refuses them too.
 	Seen catalog.Sighting
 	// Looked, if set, is the catalog that stood before the sender looked for the commands' bytes. See RestingOn.
-	Looked   catalog.Opening
+	Looked catalog.Opening
+	// Direct asks the appender to vouch for the commands, if it can (confirm.go). The sender knows of no gap up to entry Searched.
+	Direct   bool
+	Searched uint64
+	// Hold asks it to answer as soon as it has queued them. See CommitSoon.
+	Hold     bool
 	Commands []catalog.Command
 }
 
@@ -71,6 +76,10 @@ func (l *Log) deliver(ctx context.Context, offer Offer) (catalog.Outcome, error)
 		outcome, err := l.cfg.Members.Submit(ctx, offer)
 		if err == nil && outcome.Busy {
 			return catalog.Outcome{}, object.ErrBusy
+		}
+		if err == nil && offer.Hold {
+			l.cfg.OnRelease(outcome.Released)
+			return outcome, nil
 		}
 		if err == nil && outcome.Rebuilt {
 			if err := rest.lookAgain(ctx); err != nil {

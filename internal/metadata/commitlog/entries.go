@@ -103,7 +103,7 @@ func (p pair) differs() bool {
 // readPair takes an object that the server cannot read for a damaged one, if the other is sure to be the entry. A copy
 // is only if the log has been applied up to it. Otherwise it may be a rival's, and the original may be read tomorrow.
 func readPair(ctx context.Context, bucket backing.Bucket, number, applied uint64) (pair, error) {
-	objects, unreadable, err := readTwins(ctx, entryKeys(number), func(key string) (stored, error) { return readStored(ctx, bucket, key, number) })
+	objects, unreadable, err := readTwins(ctx, entryKeys(number), func(key string) (stored, error) { return readStored(ctx, bucket, key, number, maxHedgeDelay) })
 	p := pair{number, objects[0], objects[1]}
 	switch {
 	case unreadable[0] != nil && p.copy.entry != nil && number <= applied:
@@ -116,8 +116,8 @@ func readPair(ctx context.Context, bucket backing.Bucket, number, applied uint64
 	return p, err
 }
 
-func readStored(ctx context.Context, bucket backing.Bucket, key string, number uint64) (stored, error) {
-	s, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (stored, error) {
+func readStored(ctx context.Context, bucket backing.Bucket, key string, number uint64, hedgeAfter time.Duration) (stored, error) {
+	s, err := insist(ctx, hedgeAfter, func(ctx context.Context) (stored, error) {
 		data, err := bucket.Get(ctx, key)
 		if errors.Is(err, backing.ErrNotFound) {
 			return stored{}, nil

@@ -31,6 +31,12 @@ func hedgeDelay(entries *backing.Latencies) time.Duration {
 	return min(max(usual, minHedgeDelay), maxHedgeDelay)
 }
 
+// readHedgeDelay is hedgeDelay for the reads that a commit waits for. It is a quarter longer, so that
+// a bucket without slow requests is asked nothing twice.
+func readHedgeDelay(reads *backing.Latencies) time.Duration {
+	return min(hedgeDelay(reads)*5/4, maxHedgeDelay)
+}
+
 // insist is backing.Insist, for requestLimit at most.
 func insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)

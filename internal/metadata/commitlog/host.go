@@ -52,6 +52,8 @@ type HostConfig struct {
 	Logger *slog.Logger
 	// Depth is the most entries on their way to the bucket at once. Zero is the default, and the most that is safe (see takeover.go).
 	Depth int
+	// Direct says that Bucket is reached at S3 itself. See confirm.go.
+	Direct bool
 	// Throttled, if set, reports whether the bucket is at its rate limit for writes.
 	Throttled func() bool
 }
@@ -86,6 +88,7 @@ func (h *Host) Lead(ctx context.Context, c *catalog.Catalog) {
 		}
 	}
 	t := &term{appender: newAppender(c, h.cfg.Bucket, h.cfg.Depth, h.cfg.Logger), over: ctx}
+	t.appender.direct = h.cfg.Direct
 	t.appender.throttled = h.cfg.Throttled
 	h.begin(t)
 	defer h.end(t)

@@ -5,7 +5,7 @@
 //
 //   - a commit is answered only once the catalog shows it applied, and only an
 //     entry that the bucket holds twice is ever applied (see entries.go);
-//   - a client's commit is acknowledged only once its gateway has found that entry too, and no gap before it (see confirm.go);
+//   - a client's commit is acknowledged only once that entry is known to be in the right bucket, with no gap before it (see confirm.go);
 //   - a catalog that has been replaced commits nothing more (see takeover.go);
 //   - a commit takes effect at most once, however it is retried or forwarded;
 //   - a commit that ends in an error may still take effect, whole, later;
@@ -31,8 +31,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
@@ -63,6 +61,8 @@ type Config struct {
 	// Unguarded is Bucket without its guard, if it has one. Entries are read back through it, since the guard's look would
 	// cost a trip, and prove less than a command's own id does. See confirm.go.
 	Unguarded backing.Bucket
+	// Direct says that Bucket is reached at S3 itself. See confirm.go.
+	Direct bool
 	// Trip, if set, says how long the bucket has lately taken to answer. A commit has that much longer.
 	Trip func() time.Duration
 	// Members run the appender.
@@ -85,9 +85,7 @@ type Log struct {
 	cfg         Config
 	spareMarker *marker
 	trail       trail
-	readings    singleflight.Group // of confirm, by the entry's key
-
-	looks *looks
+	looks       *looks
 
 	atRisk   atomic.Bool
 	repairs  atomic.Int64
@@ -113,6 +111,7 @@ func New(cfg Config) *Log {
 		cfg:         cfg,
 		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
 		background:  make(chan catalog.Op, maxBackground),
+		trail:       trail{bucket: cfg.Unguarded},
 		looks:       newLooks(),
 		positions:   make(chan catalog.Position),
 	}
@@ -161,9 +160,15 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []c
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Commands: commands})
+	searched, whole := l.trail.end()
+	direct := fence != nil && l.cfg.Direct && whole
+	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Direct: direct, Searched: searched, Commands: commands})
 	if err != nil || fence == nil {
 		return outcome.Results, err
+	}
+	if outcome.Direct {
+		l.trail.adopt(outcome.Searched)
+		return outcome.Results, nil
 	}
 	err = l.confirm(ctx, commands, outcome, fence.Wanted)
 	if errors.Is(err, backing.ErrThrottled) {

@@ -126,7 +126,7 @@ func (l *Log) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint
 	if err != nil {
 		return m, 0, err
 	}
-	lost, err = l.lastUnlisted(ctx, m.Position.Number+1, last)
+	lost, err = l.trail.lastUnlisted(ctx, m.Position.Number+1, last)
 	if err != nil || lost == 0 {
 		return m, 0, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 // maxQueued, maxQueuedBytes, maxBatch and maxBatchBytes are round numbers that were not measured.
@@ -17,20 +18,27 @@ const (
 	maxBatch       = 1000
 	maxBatchBytes  = 256 << 10 // passed by one command at most
 
-	// maxLinger is how long the confirmation of a part waits for a command to share an entry
-	// with. Its writer does not wait for it, and an entry of its own would cost a request and delay the
-	// Complete that often follows it. See journal/what-a-write-waits-for.md.
+	// holdFor is how long the confirmation of a part waits for its upload's Complete. A Complete does not look for the
+	// bytes of a part that is unconfirmed, so this is also how long the bucket's answer to that part is believed. It is
+	// enough for a small upload. See journal/direct-writes.md.
+	holdFor = 400 * time.Millisecond
+	// maxLinger is how long it then waits for a command to share an entry with. See journal/what-a-write-waits-for.md.
 	maxLinger = 100 * time.Millisecond
 )
 
 // request is a command and the caller who waits for it.
 type request struct {
 	catalog.Command
-	size   int
-	due    time.Time // from then on it is worth an entry
-	caller context.Context
-	result chan catalog.Result
-	entry  *uint64 // may be set before the result is sent
+	size int
+	// heldUntil, if set, is when it may join an entry. It is worth one of its own maxLinger later.
+	heldUntil time.Time
+	caller    context.Context
+	result    chan catalog.Result
+	entry     *uint64 // may be set before the result is sent
+}
+
+func newRequest(caller context.Context, c catalog.Command, entry *uint64) request {
+	return request{Command: c, size: c.Size(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
 }
 
 // queue holds the requests that are in no entry on its way.
@@ -45,12 +53,10 @@ type queue struct {
 
 // submit queues commands and waits for all their results. It fills in only those and their entries.
 func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog.Outcome, error) {
-	linger := lingerOf(commands)
 	requests := make([]request, len(commands))
 	entries := make([]uint64, len(commands))
-	due := time.Now().Add(linger)
 	for i, c := range commands {
-		requests[i] = request{Command: c, size: c.Size(), due: due, caller: ctx, result: make(chan catalog.Result, 1), entry: &entries[i]}
+		requests[i] = newRequest(ctx, c, &entries[i])
 	}
 	if len(requests) > 0 {
 		added := q.add(requests)
@@ -58,12 +64,7 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 			return catalog.Outcome{}, object.ErrBusy
 		}
 	}
-	if linger == 0 {
-		signal(q.wake)
-	} else {
-		alarm := time.AfterFunc(linger, func() { signal(q.wake) })
-		defer alarm.Stop()
-	}
+	signal(q.wake)
 	results := make([]catalog.Result, len(requests))
 	for i, r := range requests {
 		select {
@@ -75,14 +76,34 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 	return catalog.Outcome{Results: results, Entries: entries}, nil
 }
 
-// lingerOf returns how long commands may wait for others.
-func lingerOf(commands []catalog.Command) time.Duration {
-	for _, c := range commands {
-		if _, confirms := c.Op.(catalog.ConfirmPart); !confirms {
-			return 0
+// hold queues confirmations that nobody waits for, and returns at once.
+func (q *queue) hold(commands []catalog.Command) (catalog.Outcome, error) {
+	wanted, giveUp := context.WithCancel(context.Background())
+	time.AfterFunc(longestCommit, giveUp)
+	requests := make([]request, len(commands))
+	for i, c := range commands {
+		requests[i] = newRequest(wanted, c, new(uint64))
+		requests[i].heldUntil = time.Now().Add(holdFor)
+	}
+	added := q.add(requests)
+	if !added {
+		return catalog.Outcome{}, object.ErrBusy
+	}
+	time.AfterFunc(holdFor+maxLinger, func() {
+		if q.anyDue() {
+			signal(q.wake)
+		}
+	})
+	return catalog.Outcome{}, nil
+}
+
+// release lets the confirmations of an upload go ahead of its Complete. The caller holds q.mu.
+func (q *queue) release(upload stripe.ContentID) {
+	for i, r := range q.requests {
+		if confirmation, ok := r.Op.(catalog.ConfirmPart); ok && confirmation.Content == upload {
+			q.requests[i].heldUntil = time.Time{}
 		}
 	}
-	return maxLinger
 }
 
 // anyDue reports whether some request is worth an entry now.
@@ -90,7 +111,7 @@ func (q *queue) anyDue() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	return slices.ContainsFunc(q.requests, func(r request) bool { return !now.Before(r.due) && !q.losers.holdBack(r.Command) })
+	return slices.ContainsFunc(q.requests, func(r request) bool { return now.Sub(r.heldUntil) >= maxLinger && !q.losers.holdBack(r.Command) })
 }
 
 func (q *queue) add(requests []request) bool {
@@ -98,6 +119,11 @@ func (q *queue) add(requests []request) bool {
 	defer q.mu.Unlock()
 	if len(q.requests) >= maxQueued || q.size >= maxQueuedBytes {
 		return false
+	}
+	for _, r := range requests {
+		if complete, ok := r.Op.(catalog.Complete); ok {
+			q.release(complete.Version.Content)
+		}
 	}
 	q.requests = append(q.requests, requests...)
 	q.size += sizeOf(requests)
@@ -119,11 +145,12 @@ func (q *queue) putBack(requests []request) {
 	q.size = sizeOf(q.requests)
 }
 
-// take removes the oldest requests that are still wanted and need not wait for a loser, up to the limits.
+// take removes the oldest requests that are still wanted and need not wait for their time or for a loser, up to the limits.
 func (q *queue) take(count, size int) []request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var taken, held []request
+	now := time.Now()
 	for len(q.requests) > 0 && len(taken) < count && size > 0 {
 		r := q.requests[0]
 		q.requests[0] = request{}
@@ -131,7 +158,7 @@ func (q *queue) take(count, size int) []request {
 		switch {
 		case r.caller.Err() != nil:
 			q.size -= r.size
-		case q.losers.holdBack(r.Command):
+		case now.Before(r.heldUntil), q.losers.holdBack(r.Command):
 			held = append(held, r)
 		default:
 			q.losers.welcome(r.Command)

@@ -19,21 +19,23 @@ const appendCall rpc.Method[[]byte, []byte] = "AppendCommands"
 type appendFunc func(context.Context, Offer) (catalog.Outcome, error)
 
 type offerHeader struct {
-	Store  uint64
-	Seen   catalog.Sighting
-	Looked catalog.Opening
+	Store        uint64
+	Seen         catalog.Sighting
+	Looked       catalog.Opening
+	Direct, Hold bool
+	Searched     uint64
 }
 
 // callAppend encodes an offer for send, and decodes its reply.
 func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog.Outcome, error) {
 	entry := catalog.Entry{Commands: offer.Commands}
-	header, _ := binary.Append(nil, binary.BigEndian, offerHeader{offer.Store, offer.Seen, offer.Looked}) // numbers always encode
+	header, _ := binary.Append(nil, binary.BigEndian, offerHeader{offer.Store, offer.Seen, offer.Looked, offer.Direct, offer.Hold, offer.Searched}) // numbers always encode
 	reply, err := send(append(header, entry.Seal()...))
 	if err != nil {
 		return catalog.Outcome{}, err
 	}
 	outcome, err := catalog.DecodeOutcome(reply)
-	if err == nil && !outcome.Busy && !outcome.Rebuilt && (len(outcome.Results) != len(offer.Commands) || len(outcome.Entries) != len(offer.Commands)) {
+	if err == nil && !offer.Hold && !outcome.Busy && !outcome.Rebuilt && (len(outcome.Results) != len(offer.Commands) || len(outcome.Entries) != len(offer.Commands)) {
 		err = fmt.Errorf("the appender gave %d results for %d commands", len(outcome.Results), len(offer.Commands))
 	}
 	return outcome, err
@@ -50,7 +52,10 @@ func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := perform(ctx, Offer{Store: header.Store, Seen: header.Seen, Looked: header.Looked, Commands: entry.Commands})
+	outcome, err := perform(ctx, Offer{
+		Store: header.Store, Seen: header.Seen, Looked: header.Looked,
+		Direct: header.Direct, Searched: header.Searched, Hold: header.Hold, Commands: entry.Commands,
+	})
 	return outcome.Encode(), err
 }
 

@@ -37,7 +37,7 @@ func stopOlderAppenders(ctx context.Context, bucket backing.Bucket, free uint64)
 	err := create(ctx, bucket, key, nil, maxHedgeDelay)
 	if errors.Is(err, errTaken) {
 		var taken stored
-		taken, err = readStored(ctx, bucket, key, free)
+		taken, err = readStored(ctx, bucket, key, free, maxHedgeDelay)
 		if taken.entry != nil {
 			return errTaken
 		}

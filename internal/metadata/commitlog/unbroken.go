@@ -2,11 +2,12 @@ package commitlog
 
 // An entry beyond a gap is in the bucket, and yet no rebuild applies it. The appender leaves no gap, but its
 // entries may go to a copy of the bucket for a while, or the bucket may be put back to an earlier state.
-// So before a gateway acknowledges a write, or deletes what a write has released, it finds every entry up to there.
+// So before a write is acknowledged, or what it has released is deleted, some node finds every entry up to there.
 // It begins with the last one that it found before, since a bucket that was put back lacks that too.
 // A gap ends with the checkpoint that repairs it. See journal/bugs/acknowledged-beyond-a-gap.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
 )
 
 // entriesPerListing fit one page, and the others are round numbers that were not measured.
@@ -34,12 +36,16 @@ const (
 
 var errCovered = errors.New("a checkpoint covers the entry")
 
-// trail is how far a gateway has followed the log in the bucket.
+// trail is how far a node has followed the log in the bucket.
 type trail struct {
-	searches singleflight.Group
+	bucket    backing.Bucket
+	searches  singleflight.Group
+	readings  singleflight.Group // by the entry's key
+	latencies backing.Latencies  // of the readings
 
-	mu    sync.Mutex
-	found uint64 // the last entry before which none was missing
+	mu      sync.Mutex
+	found   uint64 // the last entry before which none was missing
+	missing uint64 // an entry that was, until a later search has passed it; or 0
 }
 
 // start returns the first entry to look for on the way to last, and whether they are too many to read.
@@ -56,6 +62,9 @@ func (t *trail) reach(first, last uint64) {
 	defer t.mu.Unlock()
 	if first <= max(1, t.found) {
 		t.found = max(t.found, last)
+		if last >= t.missing {
+			t.missing = 0
+		}
 	}
 }
 
@@ -63,6 +72,23 @@ func (t *trail) fallBack(missing uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.found = min(t.found, missing)
+	t.missing = missing
+}
+
+// end returns how far the log has been found whole, and false if a gap is known.
+func (t *trail) end() (found uint64, whole bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.found, t.missing == 0
+}
+
+// adopt takes another node's word for how far the log is whole, unless this one knows of a gap.
+func (t *trail) adopt(found uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.missing == 0 {
+		t.found = max(t.found, found)
+	}
 }
 
 // retrace searches the whole log now and then, so that a gap behind the trail stops this gateway's writes too.
@@ -74,7 +100,7 @@ func (l *Log) retrace(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		if l.follow(ctx, 1, last, l.lastUnlisted) == nil {
+		if l.trail.follow(ctx, 1, last, l.trail.lastUnlisted) == nil {
 			searched = last
 		}
 		pause = max(checkEvery, retraceRest*time.Since(began))
@@ -88,36 +114,36 @@ func (l *Log) CheckUnbroken(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.follow(ctx, 1, head.Number, l.lastUnlisted)
+	return l.trail.follow(ctx, 1, head.Number, l.trail.lastUnlisted)
 }
 
-func (l *Log) checkUnbrokenTo(ctx context.Context, last uint64) error {
-	first, far := l.trail.start(last)
+func (t *trail) checkUnbrokenTo(ctx context.Context, last uint64) error {
+	first, far := t.start(last)
 	for far {
-		if err := l.catchUp(ctx, first, last); err != nil {
+		if err := t.catchUp(ctx, first, last); err != nil {
 			return err
 		}
-		first, far = l.trail.start(last)
+		first, far = t.start(last)
 		if first == last {
 			return nil
 		}
 	}
-	return l.stepAhead(ctx, first, last)
+	return t.stepAhead(ctx, first, last)
 }
 
 // stepAhead is a short search. It outlasts its caller too: past a checkpoint it takes three
 // requests in a row, and at a slow bucket each next write would give up at the same place.
-func (l *Log) stepAhead(ctx context.Context, first, last uint64) error {
+func (t *trail) stepAhead(ctx context.Context, first, last uint64) error {
 	_, err := outlast(ctx, new(singleflight.Group), "", longestStep, func(ctx context.Context) (any, error) {
-		return nil, l.follow(ctx, first, last, l.lastUnread)
+		return nil, t.follow(ctx, first, last, t.lastUnread)
 	})
 	return err
 }
 
 // catchUp starts a long search, or joins the one under way. That outlasts its caller, or with slow listings none would ever end.
-func (l *Log) catchUp(ctx context.Context, first, last uint64) error {
-	_, err := outlast(ctx, &l.trail.searches, "", longestSearch, func(ctx context.Context) (any, error) {
-		return nil, l.follow(ctx, first, last, l.lastUnlisted)
+func (t *trail) catchUp(ctx context.Context, first, last uint64) error {
+	_, err := outlast(ctx, &t.searches, "", longestSearch, func(ctx context.Context) (any, error) {
+		return nil, t.follow(ctx, first, last, t.lastUnlisted)
 	})
 	return err
 }
@@ -137,26 +163,26 @@ func outlast(ctx context.Context, shared *singleflight.Group, name string, limit
 	}
 }
 
-func (l *Log) follow(ctx context.Context, first, last uint64, lastMissing func(ctx context.Context, first, last uint64) (uint64, error)) error {
+func (t *trail) follow(ctx context.Context, first, last uint64, lastMissing func(ctx context.Context, first, last uint64) (uint64, error)) error {
 	missing, err := lastMissing(ctx, first, last)
 	whole := missing == 0
 	if err == nil && !whole {
-		whole, err = covered(ctx, insistent{l.cfg.Unguarded}, missing)
+		whole, err = covered(ctx, insistent{t.bucket}, missing)
 	}
 	switch {
 	case err != nil:
 		return err
 	case !whole:
-		l.trail.fallBack(missing)
+		t.fallBack(missing)
 		return fmt.Errorf("%s is missing with its copy: it is lost, the bucket was put back, or a node is led to a copy of it", numbered(logPrefix, missing))
 	}
-	l.trail.reach(first, last)
+	t.reach(first, last)
 	return nil
 }
 
 // lastUnread returns the highest number from first to last that has neither a sound entry nor a sound copy, or 0.
 // It may pass over those that a checkpoint covers.
-func (l *Log) lastUnread(ctx context.Context, first, last uint64) (uint64, error) {
+func (t *trail) lastUnread(ctx context.Context, first, last uint64) (uint64, error) {
 	var missing [entriesPerSearch]uint64
 	var reads errgroup.Group
 	var giveUp []context.CancelCauseFunc
@@ -165,7 +191,7 @@ func (l *Log) lastUnread(ctx context.Context, first, last uint64) (uint64, error
 		defer cancel(nil)
 		giveUp = append(giveUp, cancel)
 		reads.Go(func() error {
-			e, err := l.entryOrCopy(ctx, number)
+			e, err := t.entryOrCopy(ctx, number)
 			if e != nil || context.Cause(ctx) == errCovered {
 				return nil
 			}
@@ -175,7 +201,7 @@ func (l *Log) lastUnread(ctx context.Context, first, last uint64) (uint64, error
 	}
 	// At a slow bucket a write cannot wait for an entry, then for its copy, and only then for the checkpoint.
 	late := time.AfterFunc(lateStep, func() {
-		newest, err := newestKey(ctx, l.cfg.Unguarded)
+		newest, err := newestKey(ctx, t.bucket)
 		for number := first; err == nil && number <= last && newest >= numbered(manifestPrefix, number); number++ {
 			giveUp[number-first](errCovered)
 		}
@@ -187,14 +213,14 @@ func (l *Log) lastUnread(ctx context.Context, first, last uint64) (uint64, error
 
 // lastUnlisted is lastUnread for many entries, and believes the listings. It goes backwards, since most
 // of the numbers that a new gateway asks about have been truncated.
-func (l *Log) lastUnlisted(ctx context.Context, first, last uint64) (uint64, error) {
+func (t *trail) lastUnlisted(ctx context.Context, first, last uint64) (uint64, error) {
 	for width := 1; last >= first; width = min(4*width, parallelListings) {
 		var missing [parallelListings]uint64
 		var listings errgroup.Group
 		for i := 0; i < width && last >= first; i++ {
 			from, to := last-min(last-first, entriesPerListing-1), last
 			listings.Go(func() (err error) {
-				missing[i], err = lastUnlistedIn(ctx, insistent{l.cfg.Unguarded}, from, to)
+				missing[i], err = lastUnlistedIn(ctx, insistent{t.bucket}, from, to)
 				return err
 			})
 			last = from - 1
@@ -231,4 +257,29 @@ func lastUnlistedIn(ctx context.Context, bucket backing.Bucket, first, last uint
 		}
 	}
 	return last, nil
+}
+
+// entryOrCopy returns nil if neither object is sound. It fails only if, besides, one of them could not be read.
+func (t *trail) entryOrCopy(ctx context.Context, number uint64) (_ *catalog.Entry, failure error) {
+	for _, key := range entryKeys(number) {
+		s, err := t.readShared(ctx, key, number)
+		if s.entry != nil {
+			return s.entry, nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return nil, failure
+}
+
+// readShared reads an object once for all the commits that are answered together.
+func (t *trail) readShared(ctx context.Context, key string, number uint64) (stored, error) {
+	read, err := outlast(ctx, &t.readings, key, requestLimit, func(ctx context.Context) (any, error) {
+		began := time.Now()
+		defer func() { t.latencies.Note(time.Since(began)) }()
+		return readStored(ctx, t.bucket, key, number, readHedgeDelay(&t.latencies))
+	})
+	if err != nil {
+		return stored{}, err
+	}
+	return read.(stored), nil
 }

@@ -79,6 +79,8 @@ type Config struct {
 	Bucket *handover.Watch
 	// Servers is Bucket without its wrappers, for backing.Servers. Nil stands for Bucket.
 	Servers backing.Bucket
+	// Direct is as in identity.Node.
+	Direct bool
 	// Store says where Bucket is. Its id is left empty.
 	Store identity.Store
 	// Secret is the cluster's, and may be empty.

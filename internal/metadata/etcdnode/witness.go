@@ -38,7 +38,7 @@ func (m *Member) witnessForGateway(ctx context.Context, question []byte) ([]byte
 // has lost the bucket would otherwise see no reason to hand the leadership on.
 func (m *Member) testify(ctx context.Context, question []byte) (answer []byte, err error) {
 	err = m.cfg.Bucket.Witness(ctx, func() error {
-		answer, err = identity.Testify(ctx, m.cfg.Servers, question)
+		answer, err = identity.Node{Bucket: m.cfg.Servers, Direct: m.cfg.Direct}.Testify(ctx, question)
 		return err
 	})
 	return answer, err

@@ -3,6 +3,7 @@ package identity_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +24,7 @@ type writer struct {
 	gatewayProxy, leaderProxy *server
 	silentUntil               time.Time // the leader answers no question before
 
+	direct  direct
 	catalog *catalog.Catalog
 	host    *commitlog.Host
 	log     *commitlog.Log
@@ -30,20 +32,34 @@ type writer struct {
 	answered func(*catalog.Outcome)
 }
 
-func newWriter(t *testing.T) *writer {
+// direct says which of the two take their proxies for S3 itself.
+type direct struct{ gateway, leader bool }
+
+// unlessBothAreDirect runs a test three times. One node's word changes nothing.
+func unlessBothAreDirect(t *testing.T, test func(t *testing.T, w *writer)) {
+	for _, d := range []direct{{}, {gateway: true}, {leader: true}} {
+		t.Run(fmt.Sprintf("%+v", d), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { test(t, newWriterWith(t, d)) })
+		})
+	}
+}
+
+func newWriter(t *testing.T) *writer { return newWriterWith(t, direct{}) }
+
+func newWriterWith(t *testing.T, d direct) *writer {
 	disk := newStore(t)
 	must(t, disk.Delete(t.Context(), "log/1"))
 	c := catalog.New(memkv.New())
 	must(t, commitlog.Recover(t.Context(), c, disk, 1))
-	w := &writer{catalog: c, gatewayProxy: startServer(t, disk), leaderProxy: startServer(t, disk)}
+	w := &writer{direct: d, catalog: c, gatewayProxy: startServer(t, disk), leaderProxy: startServer(t, disk)}
 	w.gateway = startNode(t, addressOf(w.gatewayProxy))
 	w.leader = startNode(t, addressOf(w.leaderProxy))
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
-	w.host = commitlog.NewHost(commitlog.HostConfig{Bucket: w.leader.Bucket, Others: alone})
+	w.host = commitlog.NewHost(commitlog.HostConfig{Bucket: w.leader.Bucket, Direct: d.leader, Others: alone})
 	w.host.Admit(c.Store())
 	go w.host.Lead(t.Context(), c)
 	time.Sleep(time.Second)
-	w.log = commitlog.New(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Unguarded: w.gateway.Bare, Trip: w.gateway.Trip, Members: w})
+	w.log = commitlog.New(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Unguarded: w.gateway.Bare, Direct: d.gateway, Trip: w.gateway.Trip, Members: w})
 	return w
 }
 
@@ -61,11 +77,11 @@ func (w *writer) store(t *testing.T) error {
 	blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), 1)
 	segment := blob.Segments()[0]
 	must(t, w.gateway.Bucket.Put(t.Context(), segment.Key, make([]byte, segment.Size)))
-	return identity.Confirm(t.Context(), w.gateway.Bucket, blob, func(ctx context.Context, question []byte) ([]byte, error) {
+	return identity.Node{Bucket: w.gateway.Bucket, Direct: w.direct.gateway}.Confirm(t.Context(), blob, func(ctx context.Context, question []byte) ([]byte, error) {
 		if time.Now().Before(w.silentUntil) {
 			return nil, errors.New("no leader")
 		}
-		return identity.Testify(ctx, w.leader.Bucket, question)
+		return identity.Node{Bucket: w.leader.Bucket, Direct: w.direct.leader}.Testify(ctx, question)
 	})
 }
 
@@ -78,8 +94,7 @@ func (w *writer) commit(t *testing.T) error {
 func (s *server) switchToACopy(t *testing.T) { s.disk.Store(copyOf(t, s.disk.Load())) }
 
 func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWriter(t)
+	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		must(t, w.store(t))
 		w.gatewayProxy.switchToACopy(t)
 		if err := w.store(t); !errors.Is(err, identity.ErrUnseen) {
@@ -89,8 +104,7 @@ func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
 }
 
 func TestNoSegmentCountsOverANewConnectionToACopy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWriter(t)
+	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		name := addressOf(w.gatewayProxy)
 		w.gateway = startNode(t, name)
 		must(t, w.store(t))
@@ -106,8 +120,7 @@ func TestNoSegmentCountsOverANewConnectionToACopy(t *testing.T) {
 }
 
 func TestNoSegmentCountsUntilTheLeaderHasAnswered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWriter(t)
+	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		w.silentUntil = time.Now().Add(2 * time.Second)
 		must(t, w.store(t))
 
@@ -119,11 +132,10 @@ func TestNoSegmentCountsUntilTheLeaderHasAnswered(t *testing.T) {
 	})
 }
 
-// withAndWithoutAnElection runs a test twice. After an election the appender does not know a command's entry.
+// withAndWithoutAnElection runs a test in both cases. After an election the appender does not know a command's entry.
 func withAndWithoutAnElection(t *testing.T, test func(t *testing.T, w *writer)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newWriter(t)) })
-	synctest.Test(t, func(t *testing.T) {
-		w := newWriter(t)
+	unlessBothAreDirect(t, test)
+	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		w.answered = func(o *catalog.Outcome) { clear(o.Entries) }
 		test(t, w)
 	})
@@ -168,8 +180,7 @@ func TestACompletionThatOnlyACopyHoldsIsNotAcknowledgedWhenItIsRepeated(t *testi
 }
 
 func TestAnotherEntryOfTheSameNumberConfirmsNoCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWriter(t)
+	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		w.leaderProxy.switchToACopy(t)
 		w.answered = func(o *catalog.Outcome) {
 			rival := catalog.Entry{Number: o.Number, Commands: []catalog.Command{{Op: catalog.Collected{}}}}
@@ -186,8 +197,7 @@ func TestAnotherEntryOfTheSameNumberConfirmsNoCommit(t *testing.T) {
 }
 
 func TestACommitWhoseEntryACheckpointHasJustReplacedIsAcknowledged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWriter(t)
+	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		w.answered = func(*catalog.Outcome) {
 			w.answered = nil
 			must(t, w.log.Repair(t.Context()))
@@ -197,8 +207,7 @@ func TestACommitWhoseEntryACheckpointHasJustReplacedIsAcknowledged(t *testing.T)
 }
 
 func TestALeaderThatIsRefusedOnlyTheSegmentsThatExistFailsItsLook(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWriter(t)
+	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		w.leaderProxy.hidesSegments.Store(true)
 		if w.store(t) == nil {
 			t.Fatal("the segment was confirmed")

@@ -5,9 +5,7 @@ package identity
 // is not seen through the other. So a node leaves a token on each of its servers, and asks
 // a member of the catalog whether it finds them there.
 //
-// An address can come to lead to a copy at any time, even behind an open connection. So no write is
-// acknowledged on one node's word. The leader must find the segments that a gateway has stored (Confirm),
-// and the gateway must find the entry that the leader has stored (commitlog/confirm.go).
+// That proof holds for its moment. For what each write needs besides, see direct.go.
 
 import (
 	"context"
@@ -43,6 +41,8 @@ type tokens struct {
 	Servers int    `json:"servers"`
 	// Blob, if set, stands in for the tokens.
 	Blob *stripe.Blob `json:"blob,omitempty"`
+	// Direct says that the blob was stored at S3 itself.
+	Direct bool `json:"direct,omitempty"`
 }
 
 func (t tokens) key(place int) string { return fmt.Sprintf("probe/token-%s-%d", t.Name, place) }
@@ -79,13 +79,14 @@ func proveOnce(ctx context.Context, bucket backing.Bucket, witness Witness) erro
 }
 
 // Confirm returns nil only if the witness has all segments of the blob, and ErrUnseen if it lacks one.
-func Confirm(ctx context.Context, bucket backing.Bucket, blob stripe.Blob, witness Witness) error {
+// If both nodes are direct, the witness knows that without a look.
+func (n Node) Confirm(ctx context.Context, blob stripe.Blob, witness Witness) error {
 	insistent := Witness(func(ctx context.Context, question []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, answerWithin)
 		defer cancel()
 		return backing.Insist(ctx, askAgainAfter, func(ctx context.Context) ([]byte, error) { return witness(ctx, question) })
 	})
-	return insistent.ask(ctx, tokens{Servers: len(backing.Servers(bucket)), Blob: &blob})
+	return insistent.ask(ctx, tokens{Servers: len(backing.Servers(n.Bucket)), Blob: &blob, Direct: n.Direct})
 }
 
 func (witness Witness) ask(ctx context.Context, left tokens) error {
@@ -107,17 +108,19 @@ func (witness Witness) ask(ctx context.Context, left tokens) error {
 	return ErrUnseen
 }
 
-// Testify answers whether each token of Prove, or segment of Confirm, is on the server that has its place in bucket.
-func Testify(ctx context.Context, bucket backing.Bucket, question []byte) ([]byte, error) {
+// Testify answers whether each token of Prove, or segment of Confirm, is on the server that has its place in n's list.
+func (n Node) Testify(ctx context.Context, question []byte) ([]byte, error) {
 	var left tokens
 	if err := json.Unmarshal(question, &left); err != nil {
 		return nil, err
 	}
-	servers := backing.Servers(bucket)
-	if len(servers) != left.Servers {
+	if len(backing.Servers(n.Bucket)) != left.Servers {
 		return json.Marshal(false)
 	}
-	err := left.find(ctx, bucket)
+	if left.Blob != nil && left.Direct && n.Direct {
+		return json.Marshal(true)
+	}
+	err := left.find(ctx, n.Bucket)
 	if errors.Is(err, backing.ErrThrottled) {
 		return []byte(throttled), nil
 	}

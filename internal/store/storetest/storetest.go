@@ -35,26 +35,39 @@ type Rig struct {
 	CommitLog *commitlog.Log
 }
 
-// New returns an empty store that runs until the test ends.
-func New(t testing.TB) *Rig {
+// InBothWays runs a test in the witnessed way, and in the direct one. See package identity.
+func InBothWays(t *testing.T, test func(t *testing.T, direct bool)) {
+	t.Run("witnessed", func(t *testing.T) { test(t, false) })
+	t.Run("direct", func(t *testing.T) { test(t, true) })
+}
+
+// New returns an empty store, in the witnessed way, that runs until the test ends.
+func New(t testing.TB) *Rig { return NewIn(t, false) }
+
+// NewIn is New in either way.
+func NewIn(t testing.TB, direct bool) *Rig {
 	t.Helper()
 	r := &Rig{KV: memkv.New(), Backing: backingtest.New()}
 	r.Catalog = catalog.New(r.KV)
 	if err := commitlog.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
-	r.CommitLog = StartLog(t, r.Catalog, r.Backing)
-	r.Store = store.New(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing}})
+	r.CommitLog = startLog(t, r.Catalog, r.Backing, direct)
+	r.Store = store.New(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing, direct}})
 	return r
 }
 
 // StartLog runs a gateway's log, and the appender of a catalog of one member, until the test ends.
 func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlog.Log {
+	return startLog(t, c, bucket, false)
+}
+
+func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bool) *commitlog.Log {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
 	throttling := backing.WithThrottling(bucket)
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: throttling, Throttled: throttling.Lately, Others: alone})
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: throttling, Direct: direct, Throttled: throttling.Lately, Others: alone})
 	host.Admit(c.Store())
-	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: host})
+	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Direct: direct, Members: host})
 	var running sync.WaitGroup
 	ctx := t.Context() // a fuzz test's may not be asked for once fuzzing has begun
 	running.Go(func() { host.Lead(ctx, c) })
@@ -78,7 +91,10 @@ func StoreZeros(bucket *backingtest.Fake, blob stripe.Blob) {
 }
 
 // Tier stores a blob's segments as the real one does, and has no memory. The same bucket stands for the leader's.
-type Tier struct{ Bucket backing.Bucket }
+type Tier struct {
+	Bucket backing.Bucket
+	Direct bool // as in identity.Node, for both the gateway and the leader
+}
 
 // NewBlob implements store.Tier.
 func (t Tier) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
@@ -110,9 +126,8 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ string, body io.Rea
 }
 
 func (t Tier) confirm(ctx context.Context, blob stripe.Blob) error {
-	return unavailable(identity.Confirm(ctx, t.Bucket, blob, func(ctx context.Context, question []byte) ([]byte, error) {
-		return identity.Testify(ctx, t.Bucket, question)
-	}))
+	node := identity.Node(t)
+	return unavailable(node.Confirm(ctx, blob, node.Testify))
 }
 
 func unavailable(err error) error {

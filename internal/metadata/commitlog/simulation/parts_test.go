@@ -23,10 +23,11 @@ func TestAPartIsReplacedUnderAListing(t *testing.T) {
 		defer h.close()
 		h.request(1, partRequest{sendPart, 0, 1, 1})
 		var stalled atomic.Bool
-		h.inject(func(_ *process, call string, _ *rand.Rand) fault {
-			if call != "bucket get " || stalled.Swap(true) {
+		h.inject(func(p *process, call string, _ *rand.Rand) fault {
+			if call != "bucket head " || p.name != "gateway-2" {
 				return none
 			}
+			stalled.Store(true)
 			return stall
 		})
 		var listing sync.WaitGroup
@@ -76,7 +77,7 @@ func TestAnAnnouncedPartNeverArrives(t *testing.T) {
 func randomUploads(seed uint64) (*uploadHistory, error) {
 	const clients, uploads, requests = 3, 3, 3
 	dice := rand.New(rand.NewPCG(seed, 0))
-	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40)}
+	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40), Way: wayOf(seed)}
 	rate, kinds := dice.Float64()*0.12, dice.Perm(int(faultKinds))[:2+dice.IntN(4)]
 	think := between(dice, time.Millisecond, 300*time.Millisecond)
 
@@ -85,7 +86,7 @@ func randomUploads(seed uint64) (*uploadHistory, error) {
 	stopCollecting := h.collectGarbage(between(dice, 50*time.Millisecond, time.Second), between(dice, time.Second, 5*time.Second))
 	h.inject(func(p *process, call string, dice *rand.Rand) fault {
 		f, likelihood := fault(kinds[dice.IntN(len(kinds))]), rate
-		if call == "bucket put " || call == "bucket get " { // a segment, which is what these runs are about
+		if call == "bucket put " || call == "bucket get " || call == "bucket head " { // a segment, which is what these runs are about
 			likelihood *= 4
 		}
 		if dice.Float64() >= likelihood || f == loseCatalog && (p.log == nil || dice.IntN(4) > 0) {
@@ -192,7 +193,9 @@ func TestUploadSeeds(t *testing.T) {
 // and as a later one, and followed at once by a listing or by Complete.
 func TestEveryStepOfAPart(t *testing.T) {
 	t.Parallel()
-	scripts := []partScript{{1, false, complete}, {0, false, complete}, {1, false, listPart}, {1, true, listPart}, {1, true, complete}}
+	scripts := []partScript{
+		{1, false, complete, direct}, {0, false, complete, witnessed}, {1, false, listPart, witnessed}, {1, true, listPart, direct}, {1, true, complete, witnessed},
+	}
 	if !thorough {
 		scripts = scripts[:1]
 	}
@@ -225,10 +228,11 @@ type partScript struct {
 	gateway  int // that takes the part
 	replaces bool
 	then     partVerb
+	way      way
 }
 
 func (s partScript) run(at nthCall, f fault, made *[]nthCall) (*uploadHistory, error) {
-	h := newUploadHistory(newWorld(1, eager), 1)
+	h := newUploadHistory(newWorld(1, eager.in(s.way)), 1)
 	defer h.close()
 	if s.replaces {
 		h.request(0, partRequest{sendPart, 0, 1, 1})

@@ -35,11 +35,16 @@ func TestMain(m *testing.M) {
 // eager checkpoints and truncates at every chance, so that old numbers are free to be won again.
 var eager = settings{CheckpointEvery: 1}
 
+func (s settings) in(w way) settings {
+	s.Way = w
+	return s
+}
+
 // randomRun has clients race on two keys, under a mix of faults that the seed picks.
 func randomRun(seed uint64) (*history, error) {
 	const clients, requests = 4, 6
 	dice := rand.New(rand.NewPCG(seed, 0))
-	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40)}
+	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40), Way: wayOf(seed)}
 	rate, kinds := dice.Float64()*0.12, dice.Perm(int(faultKinds))[:2+dice.IntN(4)]
 	think := between(dice, 10*time.Millisecond, 2*time.Second)
 
@@ -136,11 +141,11 @@ func TestEveryStepOfAWrite(t *testing.T) {
 	if !thorough {
 		writes = writes[:1]
 	}
-	for _, write := range writes {
+	for i, write := range writes {
 		// Gateway 0 uses the leader, and gateway 1 a follower.
 		for via := range 2 {
 			try := func(at nthCall, f fault) (made []nthCall) {
-				h, err := inBubble(t, func() (*history, error) { return faultAt(at, f, via, write, &made) })
+				h, err := inBubble(t, func() (*history, error) { return faultAt(at, f, inTurn(i+via), via, write, &made) })
 				if err != nil {
 					t.Fatalf("violation in %v through gateway %d, with fault %d at %v: %v\n%v", write, via, f, at, err, h)
 				}
@@ -169,8 +174,8 @@ type nthCall struct {
 	nth           int
 }
 
-func faultAt(at nthCall, f fault, via int, write request, made *[]nthCall) (*history, error) {
-	h := newHistory(newWorld(1, eager))
+func faultAt(at nthCall, f fault, way way, via int, write request, made *[]nthCall) (*history, error) {
+	h := newHistory(newWorld(1, eager.in(way)))
 	defer h.close()
 	h.do(0, request{put, 0, 1})
 	var mu sync.Mutex

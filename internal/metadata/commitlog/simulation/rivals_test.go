@@ -14,8 +14,9 @@ import (
 // beside those of its successor.
 func TestRivalAppendersStallNobodyForLong(t *testing.T) {
 	t.Parallel()
-	for rate, seconds := range map[int]int{3: 500, 10: 150, 30: 400, 60: 200, 150: 80, 500: 24} {
-		w := load(t, settings{}, rate, seconds, 0, func(w *world) {
+	for i, c := range [][2]int{{3, 500}, {10, 150}, {30, 400}, {60, 200}, {150, 80}, {500, 24}} {
+		rate, seconds := c[0], c[1]
+		w := load(t, settings{Way: inTurn(i)}, rate, seconds, 0, func(w *world) {
 			w.inject(func(_ *process, _ string, dice *rand.Rand) fault {
 				time.Sleep(between(dice, 0, 10*time.Millisecond)) // separate, busy machines
 				return none
@@ -39,9 +40,9 @@ func estrangeEachLeader(w *world, cut time.Duration, seconds int) {
 
 func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
-	for _, rate := range []int{60, 150} {
+	for i, rate := range []int{60, 150} {
 		seconds := 6000 / rate
-		w := load(t, settings{}, rate, seconds, 0, func(w *world) {
+		w := load(t, settings{Way: inTurn(i)}, rate, seconds, 0, func(w *world) {
 			w.inject(func(p *process, call string, dice *rand.Rand) fault {
 				if p.host != nil && strings.HasPrefix(call, "catalog") {
 					time.Sleep(between(dice, 0, 60*time.Millisecond))
@@ -60,8 +61,8 @@ func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 func TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for name, hang := range map[string]time.Duration{"refused by the bucket": 0, "cut from the bucket": 10 * time.Second} {
-		for _, rate := range []int{15, 20, 30, 35, 60, 75, 140} {
-			w := load(t, settings{}, rate, 12, 0, func(w *world) {
+		for i, rate := range []int{15, 20, 30, 35, 60, 75, 140} {
+			w := load(t, settings{Way: inTurn(i)}, rate, 12, 0, func(w *world) {
 				time.Sleep(time.Second)
 				w.leader().estrange(10 * time.Second)
 				only("member-1", "bucket", hang)(w)
@@ -78,7 +79,7 @@ func TestANewRivalLeavesTheLogMoving(t *testing.T) {
 	t.Parallel()
 	var longest time.Duration
 	for i := range 60 {
-		w := load(t, settings{}, 25+i, 6, 0, func(w *world) {
+		w := load(t, settings{Way: inTurn(i)}, 25+i, 6, 0, func(w *world) {
 			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 				if strings.HasPrefix(call, "bucket") { // busy with uploads
 					time.Sleep(between(dice, 0, 150*time.Millisecond+1))
@@ -99,8 +100,8 @@ func TestANewRivalLeavesTheLogMoving(t *testing.T) {
 // The leader is cut off for about as long as an election takes, again and again.
 func TestACutThatComesAndGoesStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
-	for _, rate := range []int{5, 15, 40, 140} {
-		w := load(t, settings{}, rate, 30, 0, func(w *world) {
+	for i, rate := range []int{5, 15, 40, 140} {
+		w := load(t, settings{Way: inTurn(i)}, rate, 30, 0, func(w *world) {
 			dice := rand.New(rand.NewPCG(2, uint64(rate)))
 			for range 8 {
 				cut := between(dice, 300*time.Millisecond, 2*time.Second)
@@ -117,7 +118,7 @@ func TestACutThatComesAndGoesStallsNobodyForThreeSeconds(t *testing.T) {
 func TestAnOldLeaderStopsAppending(t *testing.T) {
 	t.Parallel()
 	var byOld, byOthers atomic.Int64
-	w := load(t, settings{}, 200, 12, 0, func(w *world) {
+	w := load(t, settings{Way: direct}, 200, 12, 0, func(w *world) {
 		time.Sleep(time.Second)
 		w.leader().pause(2 * time.Second)
 		time.Sleep(3 * time.Second)

@@ -18,8 +18,13 @@ import (
 // These tests time commits on the fake clock: a bucket request takes 30 to 80 ms,
 // a catalog write 2 to 8, and computing nothing.
 
-// A gateway reads its client's entry back, which takes a second trip. A read that is late is sent again.
-const slowestTrip, hedgedRead = 80 * time.Millisecond, 250 * time.Millisecond
+// extra is what the witnessed way adds to a commit: its gateway reads the entry back.
+func (w way) extra() time.Duration {
+	if w == direct {
+		return 0
+	}
+	return 80 * time.Millisecond
+}
 
 type waits struct {
 	sorted []time.Duration
@@ -61,16 +66,15 @@ func load(t *testing.T, tuning settings, perSecond, seconds, first int, disturb 
 	return w
 }
 
-func TestACommitWaitsForItsTripsToTheBucketAlone(t *testing.T) {
+func TestACommitWaitsForOneTripToTheBucketOrForTwoIfItIsWitnessed(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{5, 50, 1000} {
-		seconds := max(3, 1000/rate)
-		serial := load(t, settings{Depth: 1}, rate, seconds, 0, func(*world) {})
-		piped := load(t, settings{}, rate, seconds, 0, func(*world) {})
-		t.Logf("%4d a second, one entry at a time: %v", rate, serial)
-		t.Logf("%4d a second, pipelined:           %v", rate, piped)
-		if piped.failed > 0 || piped.quantile(.99) > 120*time.Millisecond+slowestTrip {
-			t.Errorf("at %d a second: %v", rate, piped)
+		for _, way := range []way{direct, witnessed} {
+			w := load(t, settings{Way: way}, rate, max(3, 1000/rate), 0, func(*world) {})
+			t.Logf("%4d a second, %v: %v", rate, way, w)
+			if w.failed > 0 || w.quantile(.99) > 120*time.Millisecond+way.extra() {
+				t.Errorf("at %d a second, %v: %v", rate, way, w)
+			}
 		}
 	}
 }
@@ -82,25 +86,18 @@ func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 	if !thorough {
 		t.Skip("times 96,000 commits, so it runs without the race detector only")
 	}
-	for _, c := range []struct {
-		slow  float64
-		calls string
-		limit time.Duration
-	}{
-		{0, "bucket", 180*time.Millisecond + slowestTrip},
-		{0.01, "bucket create", 180*time.Millisecond + slowestTrip},
-		{0.01, "bucket", 180*time.Millisecond + hedgedRead},
-	} {
-		for _, rate := range []int{5, 50, 150, 1000} {
+	for i, slow := range []float64{0, 0.01, 0.01} { // so that each rate meets slow requests in both ways
+		for j, rate := range []int{5, 50, 150, 1000} {
+			way := inTurn(i + j)
 			var creates atomic.Int64
 			var entries uint64
 			seconds := max(20, 4000/rate)
-			w := load(t, settings{}, rate, seconds, 0, func(w *world) {
+			w := load(t, settings{Way: way}, rate, seconds, 0, func(w *world) {
 				w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 					if strings.HasPrefix(call, "bucket create log/") {
 						creates.Add(1)
 					}
-					if strings.HasPrefix(call, c.calls) && dice.Float64() < c.slow {
+					if strings.HasPrefix(call, "bucket") && dice.Float64() < slow {
 						time.Sleep(between(dice, 200*time.Millisecond, time.Second))
 					}
 					return none
@@ -111,9 +108,9 @@ func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
 				entries = head.Number
 			})
 			price := float64(creates.Load()) / float64(entries)
-			t.Logf("%v of %q slow, %4d a second: %v; %.1f PUTs a second, %.2f for each entry", c.slow, c.calls, rate, w, float64(creates.Load())/float64(seconds), price)
-			if w.failed > 0 || w.quantile(.99) > c.limit || price > 1.08 {
-				t.Errorf("%v of %q slow, %d a second: too slow or too dear", c.slow, c.calls, rate)
+			t.Logf("%v, %v slow, %4d a second: %v; %.1f PUTs a second, %.2f for each entry", way, slow, rate, w, float64(creates.Load())/float64(seconds), price)
+			if w.failed > 0 || w.quantile(.99) > 180*time.Millisecond+way.extra() || price > 1.08 {
+				t.Errorf("%v slow, %d a second: too slow or too dear", slow, rate)
 			}
 		}
 	}
@@ -143,7 +140,7 @@ func stallsUnderThreeSeconds(t *testing.T, first int, disturbances map[string]fu
 	for name, disturb := range disturbances {
 		var worst waits
 		for i := range elections {
-			w := load(t, settings{}, 200, 12, first, func(w *world) {
+			w := load(t, settings{Way: inTurn(i)}, 200, 12, first, func(w *world) {
 				time.Sleep(time.Second + time.Duration(i)*7*time.Millisecond)
 				disturb(w)
 			})
@@ -192,8 +189,8 @@ func TestAFaultOfAFollowerOrAGatewayStallsTheOthersUnderThreeSeconds(t *testing.
 func TestAnElectionInTheCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, lag := range []time.Duration{0, 10 * time.Millisecond, 40 * time.Millisecond} { // of every call, on a busy machine
-		for _, election := range []time.Duration{900 * time.Millisecond, 1200 * time.Millisecond} {
-			w := load(t, settings{}, 300, 8, 0, func(w *world) {
+		for i, election := range []time.Duration{900 * time.Millisecond, 1200 * time.Millisecond} {
+			w := load(t, settings{Way: inTurn(i)}, 300, 8, 0, func(w *world) {
 				begins := time.Now().Add(time.Second)
 				w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 					if since := time.Since(begins); since > 0 && strings.HasPrefix(call, "catalog") {
@@ -212,16 +209,18 @@ func TestAnElectionInTheCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 
 func TestABucketThatErrsNowAndThenFailsNoCommit(t *testing.T) {
 	t.Parallel()
-	w := load(t, settings{}, 200, 10, 0, func(w *world) {
-		w.inject(func(_ *process, call string, dice *rand.Rand) fault {
-			if strings.HasPrefix(call, "bucket") && dice.IntN(10) == 0 {
-				return []fault{loseRequest, loseReply, landLate, stall}[dice.IntN(4)]
-			}
-			return none
+	for _, way := range []way{direct, witnessed} {
+		w := load(t, settings{Way: way}, 200, 10, 0, func(w *world) {
+			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
+				if strings.HasPrefix(call, "bucket") && dice.IntN(10) == 0 {
+					return []fault{loseRequest, loseReply, landLate, stall}[dice.IntN(4)]
+				}
+				return none
+			})
 		})
-	})
-	if t.Log(w); w.failed > 0 {
-		t.Fail()
+		if t.Log(way, w); w.failed > 0 {
+			t.Fail()
+		}
 	}
 }
 
@@ -229,7 +228,7 @@ func TestABucketThatErrsNowAndThenFailsNoCommit(t *testing.T) {
 func TestAnElectionStallsEveryGatewayUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for election := 600 * time.Millisecond; election <= 1800*time.Millisecond; election += 100 * time.Millisecond {
-		w := load(t, settings{}, 200, 10, 0, func(w *world) {
+		w := load(t, settings{Way: inTurn(int(election.Milliseconds() / 100))}, 200, 10, 0, func(w *world) {
 			time.Sleep(time.Second)
 			elected := time.Now().Add(election)
 			w.inject(func(_ *process, call string, _ *rand.Rand) fault {
@@ -250,14 +249,14 @@ func TestAnElectionStallsEveryGatewayUnderThreeSeconds(t *testing.T) {
 // On a starved machine every call is slow.
 func TestASlowAppenderFailsNoCommit(t *testing.T) {
 	t.Parallel()
-	for _, most := range []map[string]time.Duration{ // that is added to a call
+	for i, most := range []map[string]time.Duration{ // that is added to a call
 		{"catalog": 500 * time.Millisecond},
 		{"catalog": 800 * time.Millisecond},
 		{"bucket": 1500 * time.Millisecond},
 		{"catalog": 600 * time.Millisecond, "bucket": 600 * time.Millisecond, "forward": 600 * time.Millisecond},
 		{"catalog": 300 * time.Millisecond, "bucket": 300 * time.Millisecond, "forward": 600 * time.Millisecond},
 	} {
-		w := load(t, settings{}, 100, 30, 0, func(w *world) {
+		w := load(t, settings{Way: inTurn(i + 1)}, 100, 30, 0, func(w *world) {
 			time.Sleep(time.Second)
 			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 				callee, _, _ := strings.Cut(call, " ")
@@ -276,7 +275,7 @@ func TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds(t *testing.T)
 	t.Parallel()
 	most := map[string]time.Duration{"catalog": 150 * time.Millisecond, "bucket": 150 * time.Millisecond, "forward": 250 * time.Millisecond}
 	for stops := 3 * time.Second; stops < 4*time.Second; stops += 125 * time.Millisecond {
-		w := load(t, settings{}, 100, 8, 0, func(w *world) {
+		w := load(t, settings{Way: inTurn(int(stops.Milliseconds() / 125))}, 100, 8, 0, func(w *world) {
 			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
 				callee, _, _ := strings.Cut(call, " ")
 				time.Sleep(between(dice, 0, most[callee]+1))

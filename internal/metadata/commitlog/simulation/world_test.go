@@ -49,7 +49,27 @@ type settings struct {
 	Depth           int
 	CheckpointEvery uint64
 	OnRelease       func([]stripe.Blob)
+	Way             way
 }
+
+// way says which nodes take the bucket for S3 itself.
+type way int
+
+const (
+	witnessed way = iota
+	direct
+	mixed // all but one gateway and one member
+)
+
+func (w way) String() string { return [...]string{"witnessed", "direct", "mixed"}[w] }
+
+func (w way) isDirect(node int) bool { return w == direct || w == mixed && node != 1 }
+
+// inTurn gives the cases of a test the two ways in turn, so that it covers both and takes no longer.
+func inTurn(i int) way { return way(i % 2) }
+
+// wayOf draws on no dice, so a seed has the same faults in any way.
+func wayOf(seed uint64) way { return [...]way{witnessed, direct, witnessed, direct, mixed}[seed%5] }
 
 // world is a bucket, a catalog and the processes that use them.
 type world struct {
@@ -145,12 +165,12 @@ func (w *world) gateway(i int) *process {
 
 func (w *world) startGateway(i int) {
 	p := w.newProcess(fmt.Sprint("gateway-", i), func() { w.startGateway(i) })
-	cfg := commitlog.Config{CheckpointEvery: w.tuning.CheckpointEvery, OnRelease: w.tuning.OnRelease}
+	cfg := commitlog.Config{CheckpointEvery: w.tuning.CheckpointEvery, OnRelease: w.tuning.OnRelease, Direct: w.tuning.Way.isDirect(i)}
 	cfg.Catalog, cfg.Bucket = catalog.New(remoteKV{p, nil}), remoteBucket{w.bucket, p}
 	cfg.Members = catalogMembers{p, i}
 	cfg.Leads = func() bool { return i == 0 } // no roster tells the others when it is dead or paused
 	p.log = commitlog.New(cfg)
-	p.store = store.New(store.Config{Catalog: cfg.Catalog, CommitLog: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket}})
+	p.store = store.New(store.Config{Catalog: cfg.Catalog, CommitLog: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket, Direct: cfg.Direct}})
 	w.mu.Lock()
 	w.gateways[i] = p
 	w.mu.Unlock()

@@ -1,0 +1,155 @@
+package commitlog_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/object"
+)
+
+// elections is a catalog whose leader can be changed.
+type elections struct {
+	t       *testing.T
+	catalog *catalog.Catalog
+	leader  *commitlog.Host
+	resign  context.CancelFunc
+}
+
+func (e *elections) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
+	return e.leader.Submit(ctx, offer)
+}
+
+func (e *elections) elect(bucket backing.Bucket, direct bool) {
+	e.resign()
+	e.leader = commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Direct: direct, Others: alone})
+	e.leader.Admit(e.catalog.Store())
+	var term context.Context
+	term, e.resign = context.WithCancel(e.t.Context())
+	go e.leader.Lead(term, e.catalog)
+	time.Sleep(time.Second)
+}
+
+// counted counts the requests of one node that look for entries.
+type counted struct {
+	backing.Bucket
+	reads, listings *atomic.Int64
+}
+
+func count(b backing.Bucket) counted { return counted{b, new(atomic.Int64), new(atomic.Int64)} }
+
+func (c counted) Get(ctx context.Context, key string) ([]byte, error) {
+	c.reads.Add(1)
+	return c.Bucket.Get(ctx, key)
+}
+
+func (c counted) List(ctx context.Context, prefix, after string) (backing.Page, error) {
+	c.listings.Add(1)
+	return c.Bucket.List(ctx, prefix, after)
+}
+
+// newDirect returns a direct gateway with a direct leader, and what that gateway asks of the bucket.
+func newDirect(t *testing.T) (witnessing, *elections, counted) {
+	bucket, c := backingtest.New(), catalog.New(memkv.New())
+	must(t, commitlog.Recover(t.Context(), c, bucket, 1))
+	members := &elections{t: t, catalog: c, resign: func() {}}
+	members.elect(bucket, true)
+	asked := count(bucket)
+	return witnessing{commitlog.New(commitlog.Config{Catalog: c, Bucket: asked, Direct: true, Members: members}), t, bucket, c}, members, asked
+}
+
+func TestADirectGatewayReadsEntriesBackOnlyUnderALeaderThatIsNotDirect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, members, asked := newDirect(t)
+		for _, direct := range []bool{true, false, true} {
+			members.elect(w.bucket, direct)
+			asked.reads.Store(0)
+			must(t, w.commitForAClient())
+			if reads := asked.reads.Load(); (reads == 0) != direct {
+				t.Errorf("the leader is direct: %v; the gateway sent %d reads", direct, reads)
+			}
+		}
+	})
+}
+
+func TestANewLeaderGoesOnWithTheSearchOfTheLastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, members, asked := newDirect(t)
+		for range 100 {
+			must(t, w.commitForAClient())
+		}
+		byLeader := count(w.bucket)
+		members.elect(byLeader, true)
+		byLeader.listings.Store(0)
+		must(t, w.commitForAClient())
+		if listings := byLeader.listings.Load() + asked.listings.Load(); listings > 0 {
+			t.Errorf("the first write took %d listings", listings)
+		}
+
+		members.elect(w.bucket, true)
+		w.lose("log", 101)
+		w.lose("log-copies", 101)
+		if err := w.commitForAClient(); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("without the last leader's last entry: %v", err)
+		}
+	})
+}
+
+// The old leader is led to a copy of the bucket. It applies one more entry after a commit has reached the new one.
+func TestNoCommitIsVouchedForBeyondAnEntryThatItsLeaderInheritsMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, members, _ := newDirect(t)
+		must(t, w.commitForAClient())
+		head, err := w.catalog.Head(t.Context())
+		must(t, err)
+
+		astray := catalog.Entry{Number: head.Number + 1, Previous: head.Hash, Commands: []catalog.Command{{Op: catalog.Collected{}}}}
+		astray.Seal()
+		members.elect(w.bucket, true)
+		_, err = w.catalog.Apply(t.Context(), head, []catalog.Entry{astray})
+		must(t, err)
+
+		_, err = w.CommitFenced(t.Context(), &catalog.Fence{Began: head.Number, Wanted: head.Number}, []catalog.Command{{Op: catalog.Collected{}}})
+		if !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestALeaderThatCannotReadTheLogLeavesTheSearchToTheGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, members, asked := newDirect(t)
+		must(t, w.commitForAClient())
+		leaders := &deaf{Bucket: w.bucket}
+		members.elect(leaders, true)
+		leaders.fromNow.Store(true)
+		began := time.Now()
+		must(t, w.commitForAClient())
+		if took := time.Since(began); took > 2*time.Second || asked.reads.Load() == 0 {
+			t.Errorf("it took %v, and the gateway sent %d reads", took, asked.reads.Load())
+		}
+		time.Sleep(time.Minute) // for the leader's reads
+	})
+}
+
+// deaf answers no read of an entry.
+type deaf struct {
+	backing.Bucket
+	fromNow atomic.Bool
+}
+
+func (d *deaf) Get(ctx context.Context, key string) ([]byte, error) {
+	if d.fromNow.Load() && strings.HasPrefix(key, "log") {
+		<-ctx.Done()
+	}
+	return d.Bucket.Get(ctx, key)
+}

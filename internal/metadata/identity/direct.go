@@ -1,0 +1,63 @@
+package identity
+
+// Most addresses can come to lead to a copy of the bucket at any time, even behind an open connection. So no write
+// is acknowledged on one node's word. The leader must find the segments that a gateway has stored (Node.Confirm), and
+// the gateway must find the entry that the leader has stored (commitlog/confirm.go). That is the witnessed way, and
+// each of the two looks costs a trip to the bucket.
+//
+// At S3 itself, a bucket's name and its owner lead to one bucket, and the certificate shows that S3 is who answers.
+// A node that reaches it so is direct. If the gateway and the leader both are, a write needs neither look.
+// Nothing else depends on the way: the proof at the start, the guard and the search for gaps are the same in both.
+//
+// See journal/direct-writes.md.
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/awsendpoint"
+)
+
+// Node is how a gateway or a member reaches the bucket.
+type Node struct {
+	Bucket backing.Bucket
+	// Direct is what IsDirect has found. The zero value asks for every look.
+	Direct bool
+}
+
+// accessPoint matches the names that S3 takes in place of a bucket's. They can be pointed at another, or lead to a replica.
+var accessPoint = regexp.MustCompile(`^arn:|(-s3alias|--ol-s3|--op-s3|\.mrap)$`)
+
+// IsDirect reports whether the flags lead to S3 itself, and logs what follows.
+func IsDirect(flags backing.Flags, logger *slog.Logger) bool {
+	if err := CheckDirect(flags); err != nil {
+		logger.Info("a second node must see each write in the bucket, which makes writes slower", "because", err)
+		return false
+	}
+	logger.Info("the bucket is at S3 itself, so writes need no second node to see them there", "vouched_for", flags.BackingIsS3)
+	return true
+}
+
+// CheckDirect returns nil if the flags can lead to one bucket only, and otherwise says why not. It contacts nobody.
+func CheckDirect(flags backing.Flags) error {
+	endpoint := "" // which the SDK then derives from the region
+	if len(flags.BackingEndpoint) > 0 {
+		endpoint = flags.BackingEndpoint[0]
+	}
+	switch err := awsendpoint.CheckS3(endpoint); {
+	case flags.BackingIsS3:
+		return nil
+	case err != nil:
+		return err
+	case len(flags.BackingEndpoint) > 1:
+		return errors.New("--backing-endpoint names several servers")
+	case accessPoint.MatchString(flags.BackingBucket):
+		return fmt.Errorf("%s names an access point, and not a bucket", flags.BackingBucket)
+	case flags.BackingOwner == "":
+		return errors.New("--backing-owner is not given")
+	}
+	return nil
+}
