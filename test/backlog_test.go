@@ -75,7 +75,7 @@ func TestASlowBucketIsSharedAndItsBandwidthIsNotWasted(t *testing.T) {
 func TestABucketThatSlowsDownSuddenlyIsNotTakenForDead(t *testing.T) {
 	t.Parallel()
 	const bandwidth = 20
-	c := labtest.Start(t)
+	c := labtest.Start(t, "--witnessed")
 	rush(t, c)
 	inject(t, c, throttle(bandwidth))
 	writers, from := &crowd{writers: 40, size: 30 * mb}, time.Now()

@@ -170,7 +170,7 @@ func TestACutReallyCuts(t *testing.T) {
 	t.Parallel()
 	for _, means := range []string{"auto", "relays"} {
 		t.Run(means, func(t *testing.T) {
-			c, data := loaded(t, "--cut-by="+means)
+			c, data := loaded(t, "--cut-by="+means, fmt.Sprint("--witnessed=", means == "relays"))
 			t.Run("gateway", func(t *testing.T) { cutGateway(t, c, data) })
 			t.Run("catalog", func(t *testing.T) { cutCatalogMember(t, c) })
 			expectNoCrashes(t, c)
@@ -182,7 +182,7 @@ func TestCuttingPeersLeavesTheRestInReach(t *testing.T) {
 	t.Parallel()
 	for _, means := range []string{"auto", "relays"} {
 		t.Run(means, func(t *testing.T) {
-			c, data := loaded(t, "--cut-by="+means)
+			c, data := loaded(t, "--cut-by="+means, fmt.Sprint("--witnessed=", means == "relays"))
 			inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.CutPeers, Names: []string{"gateway-0"}})
 			for _, metrics := range c.Metrics {
 				_, survey := fetch(strings.TrimSuffix(metrics, "metrics") + "api/v1/status")

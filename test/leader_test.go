@@ -46,7 +46,7 @@ func awaitMembersWithoutBucket(t *testing.T, c *harness.Cluster, want ...string)
 
 func TestAMemberWithoutTheBucketDoesNotLead(t *testing.T) {
 	t.Parallel()
-	c, data := loaded(t)
+	c, data := loaded(t, "--witnessed") // in which more rests on the leader's bucket
 	e, cutOff := gateway(c, 0), leader(t, c)
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.CutBucket, Names: []string{cutOff}})
 	must(t, e.put(t.Context(), "small", []byte("x")))

@@ -11,6 +11,7 @@ import (
 
 // The short form of `mayfly check`: one tour of every fault, under a load that
 // two cores can carry. If it fails, fix the store, not the seed or the load.
+// It is in the direct way. Two of the shorter runs below are witnessed.
 func TestThePromisesHoldThroughEveryFault(t *testing.T) {
 	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check",
@@ -28,7 +29,7 @@ func TestThePromisesHoldWhileGatewaysCannotReachEachOther(t *testing.T) {
 	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--rivals", "--settings",
 		"--seed=1", "--clients=24", "--rate=100", "--time-scale=60", "--min-ops=3000", "--min-faults=3",
-		"--up=--gateway-cache=24MiB", "--up=--max-instances=20", "--out=../results").CombinedOutput()
+		"--up=--witnessed", "--up=--gateway-cache=24MiB", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)
 	must(t, err)
 }
@@ -40,7 +41,7 @@ func TestThePromisesHoldWithTheDefaultCache(t *testing.T) {
 	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--only=^(instances|gateway)-(kill|pause)$",
 		"--seed=1", "--clients=16", "--rate=60", "--time-scale=60", "--min-ops=500", "--min-faults=4", "--expiring-keys", "--linked",
-		"--up=--gateway-cache=256MiB", "--up=--gateways=2", "--up=--max-instances=20", "--out=../results").CombinedOutput()
+		"--up=--witnessed", "--up=--gateway-cache=256MiB", "--up=--gateways=2", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)
 	must(t, err)
 }

@@ -45,7 +45,7 @@ export class MayflyStack extends Stack {
     });
     this.clusterSecret = this.randomSecret('ClusterSecret');
     this.nodeLog = new logs.LogGroup(this, 'NodeLog', { retention: logs.RetentionDays.ONE_MONTH });
-    this.settings = { 'backing-bucket': this.bucket.bucketName, region: this.region, 'internal-tls': true, 'log-format': 'json' };
+    this.settings = { 'backing-bucket': this.bucket.bucketName, 'backing-owner': this.account, region: this.region, 'internal-tls': true, 'log-format': 'json' };
 
     const [memberRole, gatewayRole] = ['MemberRole', 'GatewayRole'].map((id) => this.nodeRole(id));
     // Whoever else changes the bucket, as a restore in place does, loses writes that the nodes have acknowledged.

@@ -41,6 +41,7 @@ export const nameOf = (id) => id.replace(/[0-9A-F]{8}$/, '').replace('AWS::', ''
 function resolve(value) {
   if (typeof value !== 'object') return value;
   if (Array.isArray(value)) return value.map(resolve);
+  if (value.Ref === 'AWS::AccountId') return '111122223333';
   if (value.Ref) return nameOf(value.Ref);
   if (value['Fn::GetAtt']) return value['Fn::GetAtt'].map(nameOf).join('.');
   if (value['Fn::Join']) return resolve(value['Fn::Join'][1]).join(value['Fn::Join'][0]);

@@ -56,6 +56,15 @@ test('only the nodes may write or delete in the bucket', () => {
   assert.deepEqual(denial.Condition, { ArnNotEquals: { 'aws:PrincipalArn': ['memberrole.arn', 'gatewayrole.arn'] } });
 });
 
+test('every node names the bucket\'s owner and no endpoint, so that writes take the direct way', () => {
+  const scripts = all('EC2::LaunchTemplate').map((template) => template.LaunchTemplateData.UserData);
+  assert.ok(scripts.length > 1);
+  for (const script of scripts) {
+    assert.match(script, /"backing-owner":"\d{12}"/);
+    assert.doesNotMatch(script, /backing[-_]endpoint|SSL_CERT_/i);
+  }
+});
+
 test('no stack speaks plain HTTP', () => {
   assert.match(outputs.Endpoint.Value, /^https:/);
   assert.match(named('gatewaystemplate').LaunchTemplateData.UserData, /"internal-tls":true.*"tls-cert":"/);
@@ -121,7 +130,7 @@ test('a leaving gateway outlives its DNS record, and its machine outlives the dr
 
 test('nodes have the rights to data that the guide lists, and functions have none', () => {
   const policy = JSON.parse(read('../../../docs/guide/deploy.md').match(/```json\n(\{"Version".*?)```/s)[1]
-    .replaceAll('arn:aws:s3:::BUCKET', 'bucket.arn').replace('aws:lambda:REGION:ACCOUNT', 'partition:lambda:us-east-1:accountid'));
+    .replaceAll('arn:aws:s3:::BUCKET', 'bucket.arn').replace('aws:lambda:REGION:ACCOUNT', 'partition:lambda:us-east-1:111122223333'));
   for (const service of ['s3', 'lambda']) {
     assert.deepEqual(rights(statements('gatewayrole'), service), rights(policy.Statement, service));
   }
