@@ -71,7 +71,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	vetted := backing.WithVetting(backing.WithRetry(throttling), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
-	direct := identity.IsDirect(c.Bucket, logger)
+	direct := way.Qualify(c.Bucket, logger)
 	var m *etcdnode.Member
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Direct: direct, Throttled: throttling.Lately, Logger: logger, Others: commitlog.RemoteOthers{
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },

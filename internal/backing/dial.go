@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,36 @@ import (
 type datedConn struct {
 	net.Conn
 	dialled time.Time
+	// No server had broken a connection from unbrokenSince until then, so this one is the same.
+	unbrokenSince time.Time
+	breaks        *breaks
+	closed        atomic.Bool // by this node
+}
+
+// Read is always pending on an idle connection too, so it soon learns of a server's end.
+func (c *datedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil && !c.closed.Load() {
+		c.breaks.last.Store(new(time.Now().Add(time.Nanosecond))) // later than any look so far, however coarse the clock
+	}
+	return n, err
+}
+
+func (c *datedConn) Close() error {
+	c.closed.Store(true)
+	return c.Conn.Close()
+}
+
+// breaks notes when a server last broke a connection.
+type breaks struct{ last atomic.Pointer[time.Time] }
+
+// unbrokenSince goes back only as far as a look's connection is sure to have stayed open.
+func (b *breaks) unbrokenSince() time.Time {
+	since := time.Now().Add(-idleLifetime / 2)
+	if last := b.last.Load(); last != nil {
+		return latest(since, *last)
+	}
+	return since
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -29,7 +60,7 @@ func (t *transport) dating(dial dialFunc) dialFunc {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.lastDialled = time.Now().Add(time.Nanosecond) // later than any look so far, however coarse the clock
-		return &datedConn{Conn: conn, dialled: t.lastDialled}, nil
+		return &datedConn{Conn: conn, dialled: t.lastDialled, unbrokenSince: t.breaks.unbrokenSince(), breaks: t.breaks}, nil
 	}
 }
 

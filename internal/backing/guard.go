@@ -11,6 +11,8 @@ package backing
 //
 // A server that is replaced breaks its connections, so the first rule keeps every request from its
 // successor. The others are for what changes behind an open connection, as behind a proxy.
+// At S3 itself a name leads nowhere else, and the first rule would only cost a burst of writes a trip each. So there
+// a recent look serves for a new connection too, unless the server has broken one since (TrustAddress).
 // Ranges are checked by their readers, so only the answer that one is missing waits for a look.
 
 import (
@@ -69,6 +71,13 @@ func LookAgain(ctx context.Context, server Bucket) error {
 	return server.(guarded).lookout.await(ctx, time.Now())
 }
 
+// TrustAddress tells a bucket that WithGuard returned that its address leads to S3 itself.
+func TrustAddress(b Bucket) {
+	for _, server := range Servers(b) {
+		server.(guarded).lookout.trusted.Store(true)
+	}
+}
+
 // Trip returns how long the guard's latest look took, on the slowest server of a bucket that WithGuard returned.
 func Trip(b Bucket) (longest time.Duration) {
 	for _, server := range Servers(b) {
@@ -88,16 +97,19 @@ func (g guarded) send(ctx context.Context, since time.Time, request func(context
 	if err := g.lookout.prepare(ctx, since); err != nil {
 		return err
 	}
-	used := &datedConn{}
+	var dialled time.Time // of the connection, if that needed a look
 	err := request(beforeSending(ctx, func(ctx context.Context, conn *datedConn) error {
-		used = conn
+		if g.lookout.trusted.Load() && g.lookout.passedSince(conn.unbrokenSince) {
+			return nil
+		}
+		dialled = conn.dialled
 		return g.lookout.await(ctx, conn.dialled)
 	}))
 	answered := err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists)
 	if !answered {
 		return err
 	}
-	return g.vouch(ctx, latest(since, used.dialled, time.Now().Add(-lookLife-g.lookout.trip())), err)
+	return g.vouch(ctx, latest(since, dialled, time.Now().Add(-lookLife-g.lookout.trip())), err)
 }
 
 // vouch returns an answer once a look that began at since or later has passed.

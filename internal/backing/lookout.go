@@ -26,6 +26,7 @@ type lookout struct {
 	recognise func(context.Context, Bucket) error
 	seen      atomic.Pointer[seenObject]
 	refused   atomic.Pointer[refusal]
+	trusted   atomic.Bool // see TrustAddress
 
 	mu sync.Mutex
 	// eyes has connections of its own, all dialled after eyesOpened.
@@ -94,6 +95,13 @@ func (l *lookout) await(ctx context.Context, since time.Time) error {
 	}
 }
 
+// passedSince reports whether the latest look to tell has passed, and began at since or later.
+func (l *lookout) passedSince(since time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.passed.Before(since) && l.failed.Before(l.passed) && !l.astray
+}
+
 // lookIfDue begins a look for a request that needs one from since on, unless the last
 // has only just begun. It returns when to ask again. The caller holds l.mu.
 func (l *lookout) lookIfDue(since time.Time) time.Duration {
@@ -130,6 +138,7 @@ func (l *lookout) reopenEyes() {
 		l.eyes.transport.http.CloseIdleConnections()
 	}
 	l.eyes = NewS3(l.server.config)
+	l.eyes.transport.breaks = l.server.transport.breaks // the eyes may have the only open connection
 	l.eyesOpened = time.Now()
 }
 

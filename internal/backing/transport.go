@@ -33,6 +33,8 @@ type transport struct {
 	probe  func() // sends a small request through this transport
 	clock  clock.Clock
 
+	breaks *breaks
+
 	mu          sync.Mutex
 	lastDialled time.Time
 }
@@ -40,7 +42,7 @@ type transport struct {
 func newTransport(c Config, probe func()) *transport {
 	stall := cmp.Or(c.Stall, defaultStall)
 	t := &transport{
-		stall: stall, stalls: &stallDetector{stall: stall}, probe: probe,
+		stall: stall, stalls: &stallDetector{stall: stall}, probe: probe, breaks: new(breaks),
 		http: &http.Transport{
 			MaxIdleConnsPerHost: idleConnections,
 			IdleConnTimeout:     idleLifetime,

@@ -161,7 +161,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.clock = backing.ClockOf(bucket)
 	g.lifecycle = backing.LifecycleOf(bucket)
 	g.way = identity.NewWay(bucket, identity.At(g.config.Bucket), g.noteStranger)
-	g.direct = identity.IsDirect(g.config.Bucket, g.logger)
+	g.direct = g.way.Qualify(g.config.Bucket, g.logger)
 	watched := backing.WithWatching(backing.WithMetrics(g.way.Bucket, g.registry))
 	g.unguarded = watched.Also(bucket)
 	g.bucketTurns = backing.WithTurns(backing.WithHedging(watched))

@@ -7,7 +7,7 @@ package identity
 //
 // At S3 itself, a bucket's name and its owner lead to one bucket, and the certificate shows that S3 is who answers.
 // A node that reaches it so is direct. If the gateway and the leader both are, a write needs neither look.
-// Nothing else depends on the way: the proof at the start, the guard and the search for gaps are the same in both.
+// The proof at the start, the guard and the search for gaps stay in both ways.
 //
 // See journal/direct-writes.md.
 
@@ -24,20 +24,21 @@ import (
 // Node is how a gateway or a member reaches the bucket.
 type Node struct {
 	Bucket backing.Bucket
-	// Direct is what IsDirect has found. The zero value asks for every look.
+	// Direct is what Way.Qualify has found. The zero value asks for every look.
 	Direct bool
 }
 
 // accessPoint matches the names that S3 takes in place of a bucket's. They can be pointed at another, or lead to a replica.
 var accessPoint = regexp.MustCompile(`^arn:|(-s3alias|--ol-s3|--op-s3|\.mrap)$`)
 
-// IsDirect reports whether the flags lead to S3 itself, and logs what follows.
-func IsDirect(flags backing.Flags, logger *slog.Logger) bool {
+// Qualify reports whether the flags that w was opened with make its node direct, and logs what follows.
+func (w *Way) Qualify(flags backing.Flags, logger *slog.Logger) bool {
 	if err := CheckDirect(flags); err != nil {
 		logger.Info("a second node must see each write in the bucket, which makes writes slower", "because", err)
 		return false
 	}
 	logger.Info("the bucket is at S3 itself, so writes need no second node to see them there", "vouched_for", flags.BackingIsS3)
+	backing.TrustAddress(w.Bucket)
 	return true
 }
 

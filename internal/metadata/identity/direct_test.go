@@ -1,12 +1,16 @@
 package identity_test
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -53,4 +57,45 @@ func TestTwoDirectNodesTakeOneTripForASegmentAndOneForItsCommit(t *testing.T) {
 			t.Errorf("it takes %v, and a trip is %v", took, trip)
 		}
 	})
+}
+
+func startDirectNode(t *testing.T, a *address) *node {
+	n := startNode(t, a)
+	n.Qualify(backing.Flags{BackingIsS3: true}, slog.New(slog.DiscardHandler))
+	return n
+}
+
+func TestABurstOfWritesWaitsForALookOnlyInTheWitnessedWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		name := addressOf(startServer(t, newStore(t)))
+		for n, want := range map[*node]time.Duration{startNode(t, name): 2, startDirectNode(t, name): 1} {
+			began := time.Now()
+			var writes errgroup.Group
+			for range 8 {
+				writes.Go(func() error { return n.Bucket.Put(t.Context(), "ab/segment") })
+			}
+			must(t, writes.Wait())
+			if trips := time.Since(began) / trip; trips != want {
+				t.Errorf("it takes %d trips, want %d", trips, want)
+			}
+		}
+	})
+}
+
+// The operator's word was wrong, as it is in a lab whose server is started on another disk.
+func TestADirectNodeSendsNothingToTheSuccessorOfItsServer(t *testing.T) {
+	for _, idle := range []time.Duration{0, 5 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			first, empty := startServer(t, newStore(t)), backingtest.New()
+			name := addressOf(first)
+			n := startDirectNode(t, name)
+			time.Sleep(idle)
+			first.web.Close()
+			name.Store(startServer(t, empty))
+			time.Sleep(time.Millisecond)
+			if err := n.Bucket.Put(t.Context(), "ab/segment"); err == nil || len(empty.Keys()) > 0 {
+				t.Errorf("after %v, the write gives %v, and the successor has %v", idle, err, empty.Keys())
+			}
+		})
+	}
 }

@@ -35,16 +35,17 @@ type server struct {
 	// hangsOnce leaves the next HEAD without an answer.
 	hangsOnce atomic.Bool
 	listener  *backingtest.Listener
+	web       *http.Server
 }
 
 func startServer(t *testing.T, disk *backingtest.Fake) *server {
 	s := &server{listener: backingtest.Listen(1 << 16)}
 	s.disk.Store(disk)
-	web := &http.Server{Handler: s}
-	go web.Serve(s.listener)
+	s.web = &http.Server{Handler: s}
+	go s.web.Serve(s.listener)
 	t.Cleanup(func() {
 		time.Sleep(time.Minute) // for the looks under way
-		web.Close()
+		s.web.Close()
 	})
 	return s
 }
