@@ -1496,6 +1496,20 @@ Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `
 | `TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket`, the two tests of the Go SDK's vote beside it, and `TestAGatewaysFirstWriteIsNotDatedByAFastBucket` | `TestWritesAndAnswersAreDatedByTheBucketWhateverTheGatewaysClockSays` | They pinned the vote. It pins both headers, for a gateway that is wrong either way, and no leader or client has a say |
 | The reproductions `delete-by-date-takes-a-later-version` and `resume-by-date-mixes-versions` | `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | Both still hold, but a fast gateway no longer gives two versions one date. These tests get that by writing within one second |
 | The last episode of `mayfly check --clocks` | the same | It puts the bucket ahead too, since nothing else dates a write in the future, and the run still fails unless it reads such a version. The client that signed by a fast clock for that purpose, off the record, is gone. Rules, limits and seeds are the same |
+Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.
+
+## Two ways to write, and one look for bytes
+
+- Every test of `internal/store` that uses `run`, and every test of a gap in `commitlog/unbroken_test.go` but that of a leader's return from a copy, now runs in both ways with the same demands. Every test of a node that is led to a copy runs witnessed, and also with only the gateway or only the leader direct.
+- The simulation's seeds and cases take the ways in turn, with the same faults. `TestACommitWaitsForItsTripsToTheBucketAlone` is `TestACommitWaitsForOneTripToTheBucketOrForTwoIfItIsWitnessed`, and no longer logs an appender without a pipeline, which it never judged.
+  It and `TestASlowRequestDelaysTheCommitsBehindItLittle` hold the direct way to their limits of 45033b0, and the witnessed way to one trip more. That replaces the 250 ms that slow reads were allowed, and the case of slow creates alone, which had the same limit with fewer slow requests.
+- `TestAPartIsReplacedUnderAListing` stalls the listing's HEADs, with their hedges, where it stalled its GET. `TestUploadSeeds` gives HEADs of segments the odds of their GETs.
+- End to end, `mayfly up` is direct. These stay witnessed: the checker's runs with rivals and with the default cache, the cuts by relays, `TestAMemberWithoutTheBucketDoesNotLead`, `TestABucketThatSlowsDownSuddenlyIsNotTakenForDead`, and all that start their own nodes, as `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` does.
+- `TestACrowdOfCopiesSendsTheBucketFewListings` is `…FewRequests`. It keeps its crowd and its bounds for listings, with objects large enough to be listed. It allows eight HEADs in place of a listing, which cost less.
+- `TestAListingThatHangsFailsNoCopy` is `TestAHeadThatHangsFailsNoLookForBytes` in `identity`, whose rig has the real client that hedges HEADs. It has the same second. Listings that hang are in `TestABlobIsLackingIfAnySegmentIsMissingOrCutShort`.
+- `TestALookForSegmentsAtSlowListingsEndsInTime` demanded SlowDown for a look that now succeeds. Its successor slows that look with a second one, demands the same answer within the same 20 s, and also that a later try succeeds.
+- Four expected failures are plain tests: `TestALargeUploadIsFoundAtVerySlowListings`, `TestTheLookForAHugeUploadEndsWithinThirtySeconds`, `TestALostEntryIsSoonToldFromABucketThatWasPutBackInALargeStore` and `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit`.
+- A segment's size now counts in every look, so the segments that tests of salvage, of a restore and of a part's encryption make up have their real sizes.
 
 Second reading: accepted. This withdraws a promise, that a fast bucket is outvoted, and the changelog says so. The old tests pinned only that, and the new ones hold every gateway to the bucket's time.
 Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.
