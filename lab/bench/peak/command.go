@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"mayfly/lab/bench/peak/traffic"
@@ -28,6 +29,9 @@ const (
 
 // mostMachines is how many agents a lab cluster can have.
 const mostMachines = 400
+
+// A pool leaves out up to mostLeftOut seeds in which a hypervisor withheld more than this share of the cores.
+const mostWithheld, mostLeftOut = 0.03, 2
 
 const linkedBucket = "linked"
 
@@ -86,19 +90,36 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stage := stage{Command: c, cores: cores, machines: machines}
+	return stage{Command: c, cores: cores, machines: machines}.playSeeds(ctx)
+}
+
+// playSeeds plays one seed after another until there are enough reads, and prints the report.
+func (s stage) playSeeds(ctx context.Context) error {
 	var runs, buckets pool
-	for ; ; c.Seed++ {
-		run, bucket, err := stage.playSeed(ctx)
+	var leftOut []string
+	for ; ; s.Seed++ {
+		run, bucket, err := s.playSeed(ctx)
 		if err != nil {
 			return err
 		}
+		if s.Reads > 0 && len(leftOut) < mostLeftOut && isSpoiled(run, bucket) {
+			leftOut = append(leftOut, fmt.Sprintf("Left out: seed %d, with %.0f%% withheld.\n", s.Seed, 100*max(run.withheld(), bucket.withheld())))
+			continue
+		}
 		runs = append(runs, run)
 		buckets = append(buckets, bucket)
-		if c.Crowd || runs.fewestSmallReads() >= c.Reads || (pool{run}).fewestSmallReads() == 0 {
-			return printReport(os.Stdout, runs, buckets, c.Slowest)
+		if s.Crowd || runs.fewestSmallReads() >= s.Reads || (pool{run}).fewestSmallReads() == 0 {
+			err := printReport(os.Stdout, runs, buckets, s.Slowest)
+			fmt.Print(strings.Join(leftOut, ""))
+			return err
 		}
 	}
+}
+
+// isSpoiled reports whether a seed measured the hypervisor and not the store. One such seed would set
+// every p99 of a pool. The waits have no say in this, and a seed in which something failed is always kept.
+func isSpoiled(run, bucket result) bool {
+	return max(run.withheld(), bucket.withheld()) > mostWithheld && (pool{run, bucket}).failures(true) == 0
 }
 
 // settle checks the flags, and applies those that set others.
@@ -126,7 +147,7 @@ func (c *Command) settle() error {
 	return nil
 }
 
-// playSeed plays the current seed. It plays the bare bucket too, unless an earlier run has left its records.
+// playSeed plays the current seed. It plays the bare bucket too, unless an earlier run has left good records of it.
 func (s stage) playSeed(ctx context.Context) (run, bucket result, err error) {
 	name := fmt.Sprintf("peak-share%v-machines%d-seed%d-%v+%v-slow%d", s.Share, s.Machines, s.Seed, s.Warmup, s.Duration, slowmotion.Factor)
 	if s.Crowd {
@@ -134,7 +155,7 @@ func (s stage) playSeed(ctx context.Context) (run, bucket result, err error) {
 	}
 	bucketFile := filepath.Join(s.Out, name+"-bucket.json")
 	bucket, err = readResult(bucketFile)
-	if errors.Is(err, os.ErrNotExist) || s.WayIn == bareBucket {
+	if errors.Is(err, os.ErrNotExist) || s.WayIn == bareBucket || bucket.withheld() > mostWithheld {
 		bucket, err = s.record(ctx, forTheBucket(s.Settings), Setup{WayIn: bareBucket, Fault: noFault}, bucketFile)
 	}
 	if err != nil || s.WayIn == bareBucket {

@@ -48,6 +48,8 @@ func (c *LoadCommand) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 	service := target.Service{Endpoints: c.Endpoint, Region: c.Region, AccessKey: c.AccessKey, SecretKey: c.SecretKey, TLS: trust}
+	// A crowd asks more of one key at once than S3 allows, and real clients would ask again.
+	service.RetrySlowDown = c.Crowd
 	if player.Own, err = target.OpenS3(ctx, service, c.Bucket); err != nil {
 		return err
 	}

@@ -231,7 +231,7 @@ func printWrites(w io.Writer, runs, buckets pool) {
 
 // printSeeds shows each run by itself, so that pooling hides no bad one.
 func printSeeds(w io.Writer, runs pool) {
-	fmt.Fprintln(w, "\np99 in ms\tsmall x1\tx10\tcli\tmedium x1\tx10\tcli\tlarge x1\tx10\tcli")
+	fmt.Fprintln(w, "\np99 in ms\tsmall x1\tx10\tcli\tmedium x1\tx10\tcli\tlarge x1\tx10\tcli\twithheld")
 	for _, run := range runs {
 		fmt.Fprintf(w, "seed %d", run.Traffic.Seed)
 		for _, class := range traffic.Classes() {
@@ -239,7 +239,7 @@ func printSeeds(w io.Writer, runs pool) {
 				fmt.Fprintf(w, "\t%.0f", pool{run}.waits(ofKind(class, way)).ms(0.99))
 			}
 		}
-		fmt.Fprintln(w)
+		fmt.Fprintf(w, "\t%.1f%%\n", 100*run.withheld())
 	}
 }
 

@@ -111,3 +111,18 @@ func TestARefusalIsAFailureExceptUnderOverload(t *testing.T) {
 		t.Error("wrong bytes passed under overload")
 	}
 }
+
+func TestOnlyTheHypervisorSpoilsASeed(t *testing.T) {
+	run, bucket := played(1, time.Minute, time.Minute), played(1, ms, ms)
+	if isSpoiled(run, bucket) {
+		t.Error("a seed was left out for being slow")
+	}
+	bucket.Usage.Host.Stolen = 0.05
+	if !isSpoiled(run, bucket) {
+		t.Error("a seed was kept although the bucket's run lacked 5 % of the cores")
+	}
+	run.Records[0].Error = "wrong bytes"
+	if isSpoiled(run, bucket) {
+		t.Error("a seed was left out with its failure")
+	}
+}

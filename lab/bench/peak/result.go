@@ -138,6 +138,14 @@ func (p pool) handOffs() (runs pool) {
 	return runs
 }
 
+// withheld is the share of the cores that a hypervisor withheld, or 0 if that is not known.
+func (r result) withheld() float64 {
+	if r.Usage == nil {
+		return 0
+	}
+	return r.Usage.Host.Stolen
+}
+
 func (r result) readGB() float64 {
 	read, _ := r.movedGB(r.Traffic.Warmup, r.Traffic.End())
 	return read

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"syscall"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -35,9 +38,11 @@ type Service struct {
 	TLS *tls.Config
 	// FlowGbit, if set, caps what the client sends on each connection, in gigabits a second.
 	FlowGbit float64
+	// RetrySlowDown repeats a request that got 503 SlowDown, after 25 to 75 ms each time.
+	RetrySlowDown bool
 }
 
-// S3 is a load.Store: the AWS SDK with unsigned payloads, no checksums and no retries.
+// S3 is a load.Store: the AWS SDK with unsigned payloads, no checksums and, unless the Service asks for them, no retries.
 type S3 struct {
 	bucket    *string
 	clients   []*s3.Client
@@ -57,7 +62,7 @@ func OpenS3(ctx context.Context, service Service, bucket string) (*S3, error) {
 		s.clients = append(s.clients, s3.New(s3.Options{
 			BaseEndpoint: &endpoint, UsePathStyle: true, Region: service.Region,
 			Credentials: credentials.NewStaticCredentialsProvider(service.AccessKey, service.SecretKey, ""),
-			HTTPClient:  &http.Client{Transport: s.transport}, Retryer: aws.NopRetryer{},
+			HTTPClient:  &http.Client{Transport: s.transport}, Retryer: service.retryer(),
 
 			RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 			ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
@@ -74,6 +79,20 @@ func OpenS3(ctx context.Context, service Service, bucket string) (*S3, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+func (s Service) retryer() aws.Retryer {
+	if !s.RetrySlowDown {
+		return aws.NopRetryer{}
+	}
+	return retry.NewStandard(func(o *retry.StandardOptions) {
+		o.MaxAttempts = 1000
+		o.RateLimiter = ratelimit.None
+		o.Retryables = []retry.IsErrorRetryable{retry.RetryableErrorCode{Codes: map[string]struct{}{"SlowDown": {}}}}
+		o.Backoff = retry.BackoffDelayerFunc(func(int, error) (time.Duration, error) {
+			return 25*time.Millisecond + rand.N(50*time.Millisecond), nil
+		})
+	})
 }
 
 func (s Service) pace(_, _ string, conn syscall.RawConn) error {
