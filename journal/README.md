@@ -15,6 +15,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [second-round-results](second-round-results.md) | How fast was the second round's store on pipeline traffic, over loopback? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
 | [measuring-the-peak](measuring-the-peak.md) | How is the peak measured on one machine, with real links? |
+| [ages-crowds-and-writes](ages-crowds-and-writes.md) | How does the benchmark keep a small cache from winning it, and time crowds, writes and neighbours? |
 | [the-peak](the-peak.md) | Why was the tail worse than the bucket's at the peak, and which design cured it? |
 | [the-full-peak](the-full-peak.md) | What happens at the whole peak, on separate machines? |
 | [benchmark-method](benchmark-method.md) | How does the benchmark avoid flattering the store? |

@@ -5,8 +5,8 @@ gained little in ten ranges, and was sometimes slower than with no instances at 
 because its reads arrived one by one. It wrote in single PUTs, and it wrote 10 GB before it began to measure, so the fleet was
 always wide. And the lab did not hold a function to its 10 calls a second.
 
-`mayfly bench` now plays pipelines by default. [docs/testing/benchmarks.md](../docs/testing/benchmarks.md#pipelines) describes the traffic, and has
-the first round's figures in full. This entry is about the choices.
+`mayfly bench` now plays pipelines by default. [docs/testing/benchmarks.md](../docs/testing/benchmarks.md#pipelines) describes the traffic.
+This entry is about the choices, and ends with the first round's figures in full.
 
 ## Choices
 
@@ -64,3 +64,38 @@ gain here should be compared with this table's first column, and not with the se
 - No lag is longer than the run, so lags of a minute need `--duration 2m`.
 - Tasks do no computing between reading and writing, and nothing is deleted until the run ends.
 - All tasks share one client process, whose connections stay open. A real task pays for a new connection, and perhaps a handshake.
+
+## The first round's store on it
+
+This is the product of `e720583`, on a lab that holds each function to 10 calls a second (together they are `bf55c58`). It is one
+run on an idle 32-core machine, of `mayfly bench --bin OLD/bin --duration 18s --scratch /dev/shm` at `5198cab`. No operation failed.
+
+| reads | n | Mayfly | bare bucket | gain in p99 | no instances |
+| --- | --- | --- | --- | --- | --- |
+| `scatter.x1`, 10 to 64 MB | 283 | 119 / 552 | 287 / 754 | 1.36 | 120 / 313 |
+| `scatter.x1`, 64 to 512 MB | 61 | 218 / 900 | 1,529 / 5,442 | 6.05 | 163 / 564 |
+| `scatter.x10`, 10 to 64 MB | 283 | 116 / 352 | 106 / 193 | 0.55 | 133 / 289 |
+| `scatter.x10`, 64 to 512 MB | 61 | 170 / 432 | 237 / 618 | 1.43 | 125 / 427 |
+| `shared.x1`, 10 to 64 MB | 302 | 109 / 152 | 385 / 776 | 5.10 | 113 / 173 |
+| `shared.x1`, 64 to 512 MB | 43 | 228 / 540 | 1,624 / 3,564 | 6.60 | 191 / 389 |
+| `shared.x10`, 10 to 64 MB | 302 | 109 / 182 | 118 / 173 | 0.95 | 111 / 198 |
+| `shared.x10`, 64 to 512 MB | 43 | 162 / 334 | 242 / 433 | 1.30 | 139 / 417 |
+| `cli`, 10 to 64 MB | 235 | 43 / 71 | 216 / 253 | 3.58 | 103 / 130 |
+| `cli`, 64 to 512 MB | 44 | 101 / 265 | 402 / 979 | 3.70 | 226 / 591 |
+
+| writes, in `scatter.x10` | n | Mayfly | bare bucket | no instances |
+| --- | --- | --- | --- | --- |
+| the CLI's parts, 10 to 64 MB | 138 | 399 / 673 | 269 / 329 | 384 / 472 |
+| the CLI's parts, 64 to 512 MB | 18 | 632 / 1,739 | 431 / 1,027 | 638 / 1,560 |
+| htslib's parts, 10 to 64 MB | 53 | 956 / 2,321 | 562 / 1,381 | 914 / 2,334 |
+
+| row | median pipeline: Mayfly, bucket | from memory (floor), % | GB-s | calls | PUTs | GETs | CPU s: gateways, instances |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `scatter.x1` | 2,941, 4,747 | 99 (87) | 46.5 | 554 | 121 | 41 | 4.2, 4.1 |
+| `scatter.x10` | 2,610, 1,961 | 100 (90) | 38.7 | 615 | 119 | 33 | 4.3, 2.7 |
+| `shared.x1` | 538, 817 | 100 (99) | 14.0 | 242 | 39 | 6 | 2.2, 1.0 |
+| `shared.x10` | 579, 468 | 100 (98) | 16.1 | 261 | 39 | 7 | 2.5, 1.2 |
+| `cli` | 429, 514 | 100 (91) | 26.8 | 863 | 102 | 24 | 3.6, 2.4 |
+
+The machine's host kept its cores waiting during the two scatter rows, for 34 and 11 core-seconds, so their tails may be too long.
+`mayfly bench samtools`, in one run on a shared machine, wrote the BAM in 6.7 s against the bucket's 4.8 and read it in 0.4 s against 2.4.

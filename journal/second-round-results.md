@@ -111,7 +111,7 @@ caches' gains are over the bucket's runs above. Here "waited" covers one target,
 | | 103 | 111/205 | 200/566 | 10 | 111/431 | 540/593 | 92 |
 
 Without caches, the new store's scatter medians are 10 to 36 % below the old one's with seeds 102 and 103. Its tails are not reliably shorter.
-For the shared file the two stores met such different hosts that these runs do not rank them. [benchmarks.md](../docs/testing/benchmarks.md#the-first-rounds-store-on-it)
+For the shared file the two stores met such different hosts that these runs do not rank them. [pipeline-benchmark.md](pipeline-benchmark.md#the-first-rounds-store-on-it)
 has one run of the old store on all five rows.
 
 ### The final commit, on a calm host
