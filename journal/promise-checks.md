@@ -541,7 +541,7 @@ if that write's own client got an error, and was left as it is.
 
 | trial | commit, and seed | verdict |
 | --- | --- | --- |
-| `notes` | 1603015, 880906586; direct, 387235495 | holds |
+| `notes` | 1603015, 880906586; direct, 387235495; 94ce788, 613407291, the only run with Pebble | holds |
 | `slips` | 1603015, 997485014 | holds |
 | `expiry` | 1603015, 529240197 | **failed:** [a rule for `epochs/` went unnoticed](bugs/lifecycle-rule-deletes-data.md) without the right to read rules |
 | `expiry` | 9340572, 589625417; c0f2268, 409844486, with `doctor` | holds |
@@ -560,4 +560,4 @@ and [a link that kept its access when it was commented out](bugs/broken-users-fi
 
 The upgrade tests passed with 45033b0's programs, and stores of formats 1 to 6 opened. Of the ten outside cases of default settings, nine held at b62e91a. `small-objects-fill-the-catalog` did not, as before.
 
-**Not tried:** the stack's policy and TLS beyond reading the template, KMS keys in a linked bucket, zones, slow nodes, and the other older trials. `mayfly check` still excuses any linked download that breaks across a write, which P52 no longer does. The recorder's judge does not.
+**Not tried:** the agents' table and relays, the stack's policy and TLS beyond reading the template, KMS keys in a linked bucket, zones, slow nodes, and the other older trials. `mayfly check` still excuses any linked download that breaks across a write, which P52 no longer does. The recorder's judge does not.

@@ -1512,7 +1512,7 @@ Answering 503 was weighed: the SDK would repeat the Complete, and end with a mis
 - A segment's size now counts in every look, so the segments that tests of salvage, of a restore and of a part's encryption make up have their real sizes.
 
 Second reading: accepted. This withdraws a promise, that a fast bucket is outvoted, and the changelog says so. The old tests pinned only that, and the new ones hold every gateway to the bucket's time.
-Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.
+
 ## The records move from etcd to Pebble
 
 `catalog/etcdkv`'s tests are now `catalog/remotekv`'s, and run on a real member where they ran on a plain etcd.
@@ -1529,7 +1529,7 @@ Answering 503 was weighed: the SDK would repeat the Complete, and end with a mis
 | `TestOneFaultCostsNoRebuild`, `TestRandomFaultsNeverWedge` | the same | They also write records, read them on each member, and fail on a stale or missing one. |
 | the planted stale reads | the same | One is in `remotekv`, and the other reads `replica`'s head from the member's own copy. |
 
-Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeletingAnEmptiedBucketStopsAllWrites` and `TestBugARefusedDeleteBucketStopsEveryRebuild`.
+Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeletingAnEmptiedBucketStopsAllWrites` and `TestBugARefusedDeleteBucketStopsEveryRebuild`. Second reading: pending.
 
 ## The agent's table
 
