@@ -51,6 +51,9 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 		return nil, err
 	}
 	defer leave()
+	if err := client.Record(names); err != nil { // its deletes take far longer than this, so it need not run beside them
+		return nil, err
+	}
 	var stuck []string
 	hold, err := b.takeTurn(sending, names, deletes, client, func(ctx context.Context, h Hold) (err error) {
 		stuck, err = awaitUnstuck(ctx, h, names, deadline)

@@ -181,7 +181,7 @@ func (idleHold) Release([]string)                       {}
 
 func clientThat(abandoned func() bool) Client {
 	yes := func() error { return nil }
-	return Client{Waiting: yes, Admit: func([]string) error { return nil }, Check: yes, Abandoned: abandoned}
+	return Client{Waiting: yes, Record: func([]string) error { return nil }, Admit: func() error { return nil }, Check: yes, Abandoned: abandoned}
 }
 
 func patientClient() Client { return clientThat(func() bool { return false }) }

@@ -88,10 +88,14 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	defer detach()
 
 	c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}
+	recorded := startRecord(client, b.Names(r))
 	c.enter = sync.OnceValues(func() (string, error) {
 		defer detach()
 		trailer, err := body.Vouch()
 		if err != nil {
+			return "", err
+		}
+		if err := recorded.mend(); err != nil {
 			return "", err
 		}
 		go b.endInOutage(sending, stop)
@@ -106,6 +110,11 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	defer c.unlock()
 	answer, err := c.run(sending)
 	c.forgetComplete(sending, err)
+	if err == nil || statusOf(err) != 0 { // the client will take either for the outcome of its call
+		if err := recorded.wait(sending); err != nil {
+			return nil, err
+		}
+	}
 	return answer, err
 }
 

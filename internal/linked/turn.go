@@ -3,8 +3,8 @@ package linked
 // This file gets a change its turn at a key, so that a faulty node keeps nobody else waiting.
 //
 // A change first takes its place in the key's line (package keylock), and then asks whether its client
-// still waits. So whatever the client sends after giving it up is behind it. The question and the commit
-// are dealt with while the line moves, and all that is left for its front are requests to the bucket.
+// still waits. So whatever the client sends after giving it up is behind it. The question is dealt with
+// while the line moves, and all that is left for its front are reads of the catalog and requests to the bucket.
 //
 //   - A change whose client is slow to answer leaves the line, and joins it again when the answer has come.
 //   - A change whose gateway does not hear from the bucket stops renewing its place, as if the gateway had died.
@@ -47,14 +47,16 @@ type Hold interface {
 	Release(inDoubt []string)
 }
 
-// Client is whoever waits for a change, and may give it up. Its first three functions
-// are called in their order, before anything can take effect.
+// Client is whoever waits for a change, and may give it up. Waiting, Admit and Check
+// are called in that order, before anything can take effect.
 type Client struct {
 	// Waiting may return nil only if the client was waiting for its answer at some moment during the call.
 	Waiting func() error
-	// Admit must fail if the request itself shows that its client has gone on to a later one that was admitted.
-	Admit func(names []string) error
-	// Check is called when no other change of the names can take effect.
+	// Record keeps what the request says of itself, for Admit of other requests. See record.go.
+	Record func(names []string) error
+	// Admit must fail if the request itself shows that its client has gone on to a later one that was recorded.
+	Admit func() error
+	// Check is called, like Admit, when no other change of the names can take effect.
 	Check func() error
 	// Abandoned is asked just before each write to the bucket's socket, and ends the request
 	// by returning true. It must not block, and may be called even after the request has ended.
@@ -69,13 +71,9 @@ func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, cl
 	if err != nil {
 		return nil, err
 	}
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
-	front := make(chan error, 1)
-	go func() { front <- await(waiting, hold) }() // meanwhile, or a refusal would take too much of the 3 s
-	err = client.Admit(names)
+	err = await(ctx, hold)
 	if err == nil {
-		err = <-front
+		err = client.Admit()
 	}
 	if err == nil {
 		err = client.Check()

@@ -146,11 +146,11 @@ func TestAChangeLeavesTheLineWhileItsClientIsSlowAndGetsThroughAllTheSame(t *tes
 	})
 }
 
-func TestAChangeIsAdmittedWhileItWaitsInLine(t *testing.T) {
+func TestAChangeIsRecordedWhileItWaitsInLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rig := newTurnRig(t, 2*time.Second, 0)
 		client := patientClient()
-		client.Admit = func([]string) error {
+		client.Record = func([]string) error {
 			time.Sleep(time.Second)
 			return nil
 		}

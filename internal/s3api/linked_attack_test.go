@@ -142,7 +142,7 @@ func TestAnAbandonedChangeIsNotSentEvenAfterItWasVouchedFor(t *testing.T) {
 		request := linked.Request{Method: method, Key: "k"}
 		body := linked.Body{Reader: strings.NewReader(text), Size: int64(len(text)),
 			Vouch: func() (string, error) { return "", nil }, Digest: func() string { return "" }}
-		client := linked.Client{Abandoned: left.Load, Waiting: func() error { return nil }, Admit: func([]string) error { return nil }, Check: func() error {
+		client := linked.Client{Abandoned: left.Load, Waiting: func() error { return nil }, Record: func([]string) error { return nil }, Admit: func() error { return nil }, Check: func() error {
 			left.Store(true)
 			return nil
 		}}

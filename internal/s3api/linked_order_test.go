@@ -341,3 +341,21 @@ func TestAnAttemptThatItsClientHasRepeatedChangesNoLinkedKey(t *testing.T) {
 	read(t, "a PUT that was signed before the DELETE", response).is("503 ServiceUnavailable")
 	c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
 }
+
+// The first attempt arrives first, and is slow. So its own record shows nothing, and only the look under its lock can refuse it.
+func TestAnAttemptThatIsRepeatedWhileItIsOnItsWayChangesNoLinkedKey(t *testing.T) {
+	t.Parallel()
+	const call = "Amz-Sdk-Invocation-Id: 1"
+	c := newLinkRig(t)
+	var overtaken atomic.Bool
+	c.onRequest(func(http.ResponseWriter, *http.Request) bool {
+		if !overtaken.Swap(true) {
+			c.do("PUT /bkt/other", "x").is("200") // by then the first attempt is in the log
+			c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=2").is("200")
+			c.do("DELETE /refs/k", "").is("204")
+		}
+		return false
+	})
+	c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=1").is("503 ServiceUnavailable")
+	c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
+}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -120,13 +121,14 @@ func atStart(upload string) string { return upload + "/start" }
 
 // beginLinkedUpload makes that note, in case the upload turns out to copy its key.
 func (c *call) beginLinkedUpload(request linked.Request, body linked.Body) error {
-	client := c.linkedClient()
-	etag, err := c.link.ETag(c.ctx, request)
-	if err != nil {
+	var etag string
+	var looking errgroup.Group // the upload begins at any moment of this call, so the HEAD need not come first
+	looking.Go(func() (err error) {
+		etag, err = c.link.ETag(c.ctx, request)
 		return err
-	}
-	answer, err := c.link.Change(c.ctx, request, body, client)
-	if err != nil {
+	})
+	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())
+	if err := cmp.Or(err, looking.Wait()); err != nil {
 		return err
 	}
 	document, _ := io.ReadAll(answer.Body) // it is in memory

@@ -79,7 +79,8 @@ func (c *call) linkedClient() linked.Client {
 	socket := c.conn().socket()
 	return linked.Client{
 		Waiting:   func() error { return unlessWanted(c.checkWaiting()) },
-		Admit:     func(names []string) error { return c.store.AdmitLinked(c.ctx, names) },
+		Record:    func(names []string) error { return c.store.RecordLinked(c.ctx, names) },
+		Admit:     func() error { return c.store.AdmitLinked(c.ctx) },
 		Check:     func() error { return unlessWanted(cmp.Or(c.checkRights(), c.checkStillLinked())) },
 		Abandoned: func() bool { return network.HungUp(socket) },
 		Since:     time.Now(),

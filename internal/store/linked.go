@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
 )
 
 // ExpectLinked is called when the request for a change of those names arrives, before its body is taken in.
@@ -16,9 +17,18 @@ func (s *Store) ExpectLinked(ctx context.Context, names []string) error {
 	return s.checkDate(ctx, changesOf(names)...)
 }
 
-// AdmitLinked fails if a change's request shows that its client has gone on to another that was admitted already.
-// The caller must have its place in the lines of the names. Those order the changes, so its fence overtakes no other.
-func (s *Store) AdmitLinked(ctx context.Context, names []string) error {
+// AdmitLinked fails if a later attempt at the same call has been recorded.
+func (s *Store) AdmitLinked(ctx context.Context) error {
+	superseded, err := s.catalog.Superseded(ctx, requestOf(ctx).origin)
+	if superseded {
+		return object.ErrSuperseded
+	}
+	return err
+}
+
+// RecordLinked commits the attempt and the date of a change's request, by which ExpectLinked and AdmitLinked refuse earlier
+// ones. The lines of the names order the changes, so its fence overtakes no other.
+func (s *Store) RecordLinked(ctx context.Context, names []string) error {
 	ops := changesOf(names)
 	if err := s.checkDate(ctx, ops...); err != nil {
 		return err

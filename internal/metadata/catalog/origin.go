@@ -160,6 +160,20 @@ func (s *state) noteOrigin(c Command) {
 	}
 }
 
+// Superseded is isSuperseded for a request that commits nothing before it acts.
+func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
+	if o.Attempt == 0 {
+		return false, nil
+	}
+	p := o.attemptPlace()
+	_, records, err := c.read(ctx, p.slot)
+	if err != nil || records[0] == nil {
+		return false, err
+	}
+	slot, err := decode(records[0], codeSlot)
+	return p.rankIn(slot) > o.Attempt, err
+}
+
 // SignedLater reports whether ops could undo a write that the same signer signed clearly later.
 func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, error) {
 	var places []place
