@@ -359,3 +359,27 @@ func TestAnAttemptThatIsRepeatedWhileItIsOnItsWayChangesNoLinkedKey(t *testing.T
 	c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=1").is("503 ServiceUnavailable")
 	c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
 }
+
+func TestANewLinkedKeyCostsTheBucketOneRequestMoreAndAPartNone(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var requests atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != "/refs" { // a slow change asks whether the bucket is there
+			requests.Add(1)
+		}
+		return false
+	})
+	costs := func(want int64, line, body string) answer {
+		t.Helper()
+		got := c.do(line, body).is("200")
+		if n := requests.Swap(0); n != want {
+			t.Errorf("%s cost %d requests, want %d", line, n, want)
+		}
+		return got
+	}
+	costs(2, "PUT /refs/k", "x")
+	upload := "/refs/parts?uploadId=" + costs(2, "POST /refs/parts?uploads", "").all("UploadId")
+	costs(1, "PUT "+upload+"&partNumber=1", "part")
+	costs(2, "POST "+upload, onePart(etagOf("part")))
+}

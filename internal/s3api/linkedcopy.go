@@ -176,9 +176,6 @@ func algorithmOf(v object.Version) payload.Algorithm {
 
 // algorithmOfLinkedUpload is that of the checksum which the bucket wants with each part, if any.
 func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
-	if !c.query.Has("uploadId") {
-		return "", nil
-	}
 	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
 	algorithm, _ := payload.ParseAlgorithm(name) // an unknown one is left to the bucket
 	return algorithm, err

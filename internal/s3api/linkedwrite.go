@@ -41,12 +41,10 @@ func (c *call) passUpload(r route) error {
 func (c *call) sendToLinked(request linked.Request, promise payload.Promise, from io.Reader, client linked.Client) (*http.Response, error) {
 	c.served.BytesStored = promise.Size
 	unchecked := promise.Size > 0 && promise.Algorithm == "" && promise.SHA256() == "" && request.Header.Get("Content-Md5") == ""
-	if unchecked { // the bucket could not tell a body that was cut short or damaged
-		algorithm, err := c.algorithmOfLinkedUpload()
-		if err != nil {
-			return nil, err
-		}
-		promise.Algorithm = cmp.Or(algorithm, payload.CRC32)
+	// Without one, the bucket could not tell a body that was damaged. If this is a part of an upload that was begun
+	// with another algorithm, S3 refuses it, as it would refuse the client's own part without a checksum.
+	if unchecked {
+		promise.Algorithm = payload.CRC32
 	}
 	received := promise.Open(from)
 	received.Share(c.hashing, &c.md5s)
