@@ -19,6 +19,11 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	if !c.request.replaces() || h.Get("If-None-Match") != "" || match != "" && match != object.Any {
 		return false, nil
 	}
+	if c.request.LikelyAbsent && match == "" {
+		c.request.LikelyAbsent = false
+		h.Set("If-None-Match", object.Any)
+		return true, nil
+	}
 	isDelete := c.request.Method == http.MethodDelete
 	head := c.headBeforeChange
 	if isDelete || match != "" { // then a 404 is the answer, so it must be the key's and not the bucket's

@@ -58,6 +58,8 @@ type Request struct {
 	Subresource string
 	Query       url.Values
 	Header      http.Header
+	// LikelyAbsent has a change's first try require that its key is absent, without a HEAD. If it is wrong, that try is lost.
+	LikelyAbsent bool
 
 	expires bool // its signature is good for signatureLife only
 	spare   bool // its answer may never be read

@@ -360,7 +360,7 @@ func TestAnAttemptThatIsRepeatedWhileItIsOnItsWayChangesNoLinkedKey(t *testing.T
 	c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
 }
 
-func TestANewLinkedKeyCostsTheBucketOneRequestMoreAndAPartNone(t *testing.T) {
+func TestANewLinkedKeyCostsTheBucketOneRequestMore(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
 	var requests atomic.Int64
@@ -381,5 +381,11 @@ func TestANewLinkedKeyCostsTheBucketOneRequestMoreAndAPartNone(t *testing.T) {
 	costs(2, "PUT /refs/k", "x")
 	upload := "/refs/parts?uploadId=" + costs(2, "POST /refs/parts?uploads", "").all("UploadId")
 	costs(1, "PUT "+upload+"&partNumber=1", "part")
-	costs(2, "POST "+upload, onePart(etagOf("part")))
+	costs(1, "POST "+upload, onePart(etagOf("part")))
+
+	upload = "/refs/raced?uploadId=" + costs(2, "POST /refs/raced?uploads", "").all("UploadId")
+	costs(1, "PUT "+upload+"&partNumber=1", "part")
+	c.direct.do("PUT /refs/raced", "a rival's").is("200")
+	costs(3, "POST "+upload, onePart(etagOf("part"))) // one that is refused, a HEAD, and the right one
+	c.direct.do("GET /refs/raced", "").holds("part")
 }

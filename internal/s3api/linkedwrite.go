@@ -159,6 +159,11 @@ func (c *call) completeLinked(request linked.Request, body linked.Body) error {
 	if err != nil {
 		return err
 	}
+	held, err := c.store.LinkedSource(c.ctx, atStart(c.linkedUpload()))
+	if err != nil {
+		return err
+	}
+	request.LikelyAbsent = held == "" // as it was when the upload began
 	stop := c.keepAlive()
 	answer, err := c.link.Change(c.ctx, request, body, client)
 	stop()
