@@ -96,6 +96,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [linked-buckets](linked-buckets.md) | How is an existing bucket read from memory, and never stale? |
 | [links-only-on-s3](links-only-on-s3.md) | Why is only S3 linked for writing, or for objects that change? |
 | [links-as-on-s3](links-as-on-s3.md) | How do links change while gateways run, and who agrees to pay for a Requester Pays bucket? |
+| [linked-write-trips](linked-write-trips.md) | How does a linked write keep its lock and its condition in about one more trip? |
 | [s3-conformance](s3-conformance.md) | Whose S3 is it faithful to? |
 | [understood-requests](understood-requests.md) | What happens to a request that is only half understood? |
 | [expiring-keys](expiring-keys.md) | How does any gateway know a key that another issued, and how is it limited and revoked? |

@@ -1546,3 +1546,6 @@ Second reading: pending.
 ## `TestADeadGatewayHoldsNothingUp`
 
 Its dead gateway was a freed port of 127.0.0.1, and it failed once, apparently because another process had taken that port. The port is now on an address that nobody else listens on. Nothing else changed. Second reading: as strict.
+## A linked change's record
+
+`TestAChangeIsAdmittedWhileItWaitsInLine` is now `TestAChangeIsRecordedWhileItWaitsInLine`. The commit that it times has moved from `Admit` to `Record`, and its times and its limit are the same. Second reading: pending.
