@@ -76,6 +76,7 @@ A profile of the run of one million shows that the load, and not the member, ran
 of which 20 were the judge's, which is serial. A follower took 12 µs for a commit. So 100,000 lookups, 10,000 listings and 20,000 commits a second would each take 2 to 2.5 cores (extrapolated).
 
 `make large-catalog` passed: under one member's fault no request failed, and the slowest took 1.4 s. Service returned within 9.9 s of losing all three.
+With a real disk of 600 MB for each member, PUTs of 4 KiB got 507 after 15,800. Reads and deletes went on, and there was room 11 s after the deletes.
 
 ## Wrong guesses, and what failed
 

@@ -1527,9 +1527,11 @@ Second reading: accepted. This withdraws a promise, that a fast bucket is outvot
 | `TestHistoryCannotFillTheQuotaForGood` | the same | It failed once, since history was dropped in time and no write was ever refused. So it raises etcd's alarm with keys that it then deletes, and demands twice the quota of writes afterwards, where it wanted one. |
 | `TestNoCallGoesToAnotherStore`, `TestBulkScansGoToAnotherMemberThatKeepsUp` | the same | The two scans are of records. |
 | `TestOneFaultCostsNoRebuild`, `TestRandomFaultsNeverWedge` | the same | They also write records, read them on each member, and fail on a stale or missing one. |
+| the recorder's `full`, `receipts` and `collector` | the same | The first two have their 16 MiB as `--disk-limit`. The third deletes the same records with `mayfly-lab lose-records`, since `etcdctl` cannot reach them. |
 | the planted stale reads | the same | One is in `remotekv`, and the other reads `replica`'s head from the member's own copy. |
 
 Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeletingAnEmptiedBucketStopsAllWrites` and `TestBugARefusedDeleteBucketStopsEveryRebuild`. Second reading: pending.
+Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeletingAnEmptiedBucketStopsAllWrites` and `TestBugARefusedDeleteBucketStopsEveryRebuild`. With only their way to the KV changed, and the head as the first one's condition, both pass.
 
 ## The agent's table
 

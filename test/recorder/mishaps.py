@@ -280,12 +280,12 @@ def collector(c):
         way.look = lambda data: None
     demand("P89 and only while it fails", within(30, lambda: not s.problems()), s.problems())
 
-    for what, first, end in ("an object", "mf/oown/lost", "mf/oown/losu"), ("a part", "mf/p", "mf/q"):
+    for what, first, end in ("an object", "oown/lost", "oown/losu"), ("a part", "p", "q"):
         body, wanted = c.rng.randbytes(9000), s.put("lost")
         at, parts = begin_upload(s.gateways[0].s3, "parts", body)
         time.sleep(8)
         before = s.server.segments()
-        removed = subprocess.run([os.environ.get("ETCDCTL", "etcdctl"), "--endpoints", s.etcd[0], "del", first, end], capture_output=True, text=True).stdout
+        removed = subprocess.run([MAYFLY + "-lab", "lose-records", "--etcd", s.etcd[0], first, end], capture_output=True, text=True).stdout
         demand(f"P134 the sweep holds if the catalog lacks {what}", removed.strip() == "1" and within(40, lambda: "sweep-stopped" in s.problems()) and not time.sleep(12) and before <= s.server.segments(), (removed, s.problems()))
         s.rebuild(), s.gateways[0].s3.complete_multipart_upload(**at, MultipartUpload={"Parts": parts})
         demand("P134 and a rebuild has it again", not s.differing(wanted | {"parts": md5(body)}))

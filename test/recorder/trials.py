@@ -710,7 +710,7 @@ def crowd(c):
     demand("P65 memory", max(c.peaks("gateway")) <= 400, c.peaks("gateway"))
 
 
-@trial("--catalog-flag=--quota=16MiB", "--max-instances", "0")
+@trial("--catalog-flag=--disk-limit=16MiB", "--max-instances", "0")
 def full(c):
     wanted = {}
 
@@ -1156,7 +1156,7 @@ def rules(c):
     demand("P32 nor do they slow a rebuild", (took := rebuild_time(c)) <= 20, took)
 
 
-@trial("--catalog-flag=--quota=16MiB", "--max-instances", "0")
+@trial("--catalog-flag=--disk-limit=16MiB", "--max-instances", "0")
 def receipts(c):
     demand("P44 batch deletes succeed", (codes := delete_batches(c, 200, 2)) == {200}, codes)
     began = now()

@@ -18,6 +18,7 @@ import (
 	"mayfly/lab/bench/fullcatalog"
 	"mayfly/lab/bench/peak"
 	"mayfly/lab/check"
+	"mayfly/lab/check/faults"
 	"mayfly/lab/cluster"
 	"mayfly/lab/fakelambda"
 	"mayfly/lab/fakes3"
@@ -36,6 +37,7 @@ type commands struct {
 	PeakLoad     peak.LoadCommand    `cmd:"" help:"Play one machine's part of that traffic against any endpoints."`
 	PeakReport   peak.ReportCommand  `cmd:"" help:"Merge the records of peak or peak-load, and print them beside the bucket's."`
 	Check        check.Command       `cmd:"" help:"Check the store's promises under load and faults."`
+	LoseRecords  faults.LoseRecords  `cmd:"" help:"Delete records from a lab cluster's catalog, as a bug might."`
 	Simulate     daysim.Command      `cmd:"" help:"Play a full-size day against the pool's code, with bytes and time modelled."`
 	Scheduler    fakelambda.Command  `cmd:"" help:"Run the stand-in for Lambda."`
 }
