@@ -36,7 +36,35 @@ The part's answer waits until the leader has queued the confirmation, which ends
 
 ## What else a write waits for
 
-Both copies of an entry, the entries before it, and the instances. None of these was shortened.
+The figures of the whole are in [the results](../docs/results.md#writes). Each change by itself:
+
+| change | gain | how known |
+| --- | --- | --- |
+| no reading back | a commit's median from 143 to 78 ms at 5 a second, and from 148 to 82 at 1,000 | the simulation |
+| no look by the leader | a PUT of 12 kB gains 119 ms over the witnessed way and one of 1 kB 71, so about 50 ms | the results, on a busy host |
+| HEADs, and holding confirmations | a small upload by the CLI from 546 to 524 ms, and htslib's fees from $201 to $180 a million | the results' runs, witnessed against 45033b0 |
+| hedging reads of entries after the usual time, and not 250 ms | with 1 % of requests slow, a witnessed commit's p99 from 400 to 250 ms | the simulation |
+| a new connection to S3 needs no look of its own | a PUT of 1 kB's p99 from 156 to 96 ms | one run each of 340, side by side on four cores, of a draft that never asked for the look |
+| *rejected:* no look of the guard beside each entry | 85 to 84 ms, and $0.14 an hour | the same runs |
+
+A new connection waited for the guard's look, which is a trip. Bursts open connections, and so does each hedge, since the loser's is closed. I had suspected the look beside each entry, which was wrong.
+
+A direct commit takes 78 ms where one request takes 55. None of the rest was changed:
+
+| wait | ms at the median | what removing it would cost, an hour at the peak |
+| --- | --- | --- |
+| the slower of an entry's two copies | 10 (arithmetic) | nothing in fees, but a lost object could lose a write. Three of four copies cost $3.80 more |
+| the search for gaps and the guard's look, beside them | 8 (arithmetic) | they cost $0.45, and are what notices a restore |
+| the catalog's read and write | 5 (the simulation) | |
+| earlier entries, and the 10 ms between two | 4 more at 1,000 commits a second (the simulation) | half the gap costs $3.80 more |
+| the largest segment of a part | 56 on its connection (arithmetic) | [a third segment](what-a-write-waits-for.md#how-many-segments) gains 10 to 20 ms for $13 |
+| instances, and hashes | both run beside the segments, and [did not show](what-a-write-waits-for.md). They were not traced again | |
+
+## Fees at the peak
+
+This is arithmetic, and was not measured. At 6 GB/s, segments cost $25.70 an hour, and the log $3.80 at its cap of 100 entries a second. Direct writes add about $1.10 for the HEADs of large uploads and $0.45 for the leader's reads, which makes $31.
+Witnessed ones add $2 for the leader's HEADs and $3 for 16 gateways' reads, which makes $36. Reads that miss memory come on top. A run at a fifth of the peak that is multiplied by five overstates the log, whose cap is the same at any share.
+An announcement could wait 20 ms for company, since its segments take longer anyway. By arithmetic that saves $1 an hour, and it was not built.
 
 ## What is left
 
