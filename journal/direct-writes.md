@@ -36,7 +36,7 @@ The part's answer waits until the leader has queued the confirmation, which ends
 
 ## What else a write waits for
 
-The figures of the whole are in [the results](../docs/results.md#writes). Each change by itself:
+The figures of the whole are in [the results](../docs/results.md#direct-and-witnessed-writes). Each change by itself:
 
 | change | gain | how known |
 | --- | --- | --- |
