@@ -13,13 +13,7 @@ import (
 // TestCurrentClients drives the releases that people install today (testdata/current). It also drives them against
 // the lab's object server, which is the baseline of every comparison. Each works under $AT, a bucket and a prefix.
 func TestCurrentClients(t *testing.T) {
-	install := exec.CommandContext(t.Context(), "../../.ci/current-clients")
-	install.Stderr = os.Stderr
-	path, err := install.Output()
-	if err != nil {
-		t.Fatal("installing the clients: ", err)
-	}
-
+	path := currentPath(t)
 	cluster := labtest.Start(t, "--profile=brief", "--agents=2", "--linked-bucket=linked")
 	throughAgents, bare := *cluster, *cluster
 	throughAgents.S3 = cluster.Agents
@@ -45,11 +39,22 @@ func TestCurrentClients(t *testing.T) {
 				t.Parallel()
 				prefix := name + "-" + way
 				d := &desk{T: t, cluster: place.cluster, dir: t.TempDir(), bucket: place.bucket}
-				d.env = []string{"PATH=" + strings.TrimSpace(string(path)) + ":/usr/bin:/bin", "PREFIX=" + prefix, "AT=" + d.bucket + "/" + prefix}
+				d.env = []string{"PATH=" + path, "PREFIX=" + prefix, "AT=" + d.bucket + "/" + prefix}
 				test(d, prefix+"/")
 			})
 		}
 	}
+}
+
+// currentPath installs those clients, and returns a PATH that has them.
+func currentPath(t *testing.T) string {
+	install := exec.CommandContext(t.Context(), "../../.ci/current-clients")
+	install.Stderr = os.Stderr
+	path, err := install.Output()
+	if err != nil {
+		t.Fatal("installing the clients: ", err)
+	}
+	return strings.TrimSpace(string(path)) + ":/usr/bin:/bin"
 }
 
 // cliWith starts a script for the AWS CLI. Left to choose its way of transferring and its speed, it may ask EC2's metadata service.
