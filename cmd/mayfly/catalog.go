@@ -28,6 +28,7 @@ type catalogCommand struct {
 	PeerListen      string            `default:"127.0.0.1:2380" help:"Address for the other members, and for GET /status."`
 	ClientListen    string            `default:"127.0.0.1:2379" help:"Address for gateways."`
 	ClientAdvertise string            `help:"How the other members reach --client-listen, if that differs." placeholder:"HOST:PORT"`
+	HealthListen    string            `help:"Address for GET /healthz, and for GET /readyz, which answers 200 while this member votes and has a leader. It is plain HTTP, with no login." placeholder:"ADDRESS"`
 	Quota           bytesize.Size     `default:"8GiB" help:"Most that etcd's database may hold; under 8MiB counts as that. It has no records, only the last seconds of changes."`
 	DiskLimit       bytesize.Size     `help:"Most that the records may take in --dir. By default, only the free disk limits them. At 80 % new objects are refused." placeholder:"SIZE"`
 	// OldCatalogStopped gains a start with new names, addresses or secret. It is off because members cannot tell a catalog that is gone from one
@@ -105,6 +106,13 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	})
 	if err != nil {
 		return err
+	}
+	if c.HealthListen != "" {
+		probes, err := network.Listen(c.HealthListen)
+		if err != nil {
+			return err
+		}
+		go func() { exit(serveMemberHealth(ctx, probes, m.Status, logger)) }()
 	}
 	peers, err := nw.ListenForNodes(c.PeerListen)
 	if err != nil {
