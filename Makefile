@@ -47,9 +47,10 @@ test: ## install what the tests need, then run them all
 	$(MAKE) -j3 simulate stack s3server
 	$(MAKE) e2e
 
-tools: ## install the real S3 clients that the tests drive, where missing
+tools: ## install Helm and the real S3 clients that the tests drive, where missing
 	.ci/install-tools
 	.ci/current-clients >/dev/null
+	.ci/current-clients deploy/helm/tools.txt >/dev/null
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"

@@ -102,6 +102,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [expiring-keys](expiring-keys.md) | How does any gateway know a key that another issued, and how is it limited and revoked? |
 | [audit-and-encryption](audit-and-encryption.md) | What can an auditor be told, truthfully? |
 | [their-account](their-account.md) | How does a team put Mayfly into its own AWS account, and what can be held without one? |
+| [kubernetes-and-nextflow](kubernetes-and-nextflow.md) | How does a pod, or a task on AWS Batch, reach the agent on its machine? |
 | [newcomer-trial](newcomer-trial.md) | Can somebody who wrote none of it set it up from the documents alone? |
 | [health](health.md) | How does an operator learn what the store hides from its clients? |
 | [encryption-cost](encryption-cost.md) | What does TLS cost a read, and how much of that can be saved? |
