@@ -75,6 +75,11 @@ names the head that it must find, which is stricter. That took a lone listing fr
 A profile of the run of one million shows that the load, and not the member, ran out of cores. The member took 19 µs of a core for a lookup, 250 µs for a listing of 100, and 105 µs for a commit,
 of which 20 were the judge's, which is serial. A follower took 12 µs for a commit. So 100,000 lookups, 10,000 listings and 20,000 commits a second would each take 2 to 2.5 cores (extrapolated).
 
+Ten million were run twice more, on the final code. **The second run collapsed:** p99s of 11 to 13 s, 182 of 6,000 PUTs refused as superseded, and 37 s for a wiped member.
+The machine's load was 160, and just afterwards its host was taking 20 to 50 % of these cores. The load keeps them 95 % busy, and does not slow down when answers are late.
+That explains it, but was not recorded during the run. The third run recorded that the host took nothing, and was like the first: ratios of 0.6, 1.0 and 0.8; 43,000 lookups,
+3,100 listings or 12,800 commits a second; a first answer after 40 s. A wiped member copied 0.7 GB in 8.6 s under load, and no request failed or took over 0.5 s meanwhile.
+
 `make large-catalog` passed: under one member's fault no request failed, and the slowest took 1.4 s. Service returned within 9.9 s of losing all three.
 With a real disk of 600 MB for each member, PUTs of 4 KiB got 507 after 15,800. Reads and deletes went on, and there was room 11 s after the deletes.
 
@@ -84,7 +89,7 @@ With a real disk of 600 MB for each member, PUTs of 4 KiB got 507 after 15,800. 
   seconds in a block so large, and each waiting reader then did so again while the tables could not close. Readers now give up when the tables fail. The first search remains, so
   a damaged record of hundreds of kB stalls its readers for some seconds. Ordinary blocks take milliseconds.
 - **The first pair of runs showed HEAD's p99 doubled**, from 28 to 75 ms, and a lone lookup at 0.77 ms for 0.55. That was the machine, whose load had risen to 54. Taking turns showed the opposite.
-- **A round of a copy first had to take under 1 s.** A wiped member needed 14.5 s for 0.7 GB on a busy disk. The limit is now 3 s, and the tables are not synced.
+- **A round of a copy first had to take under 1 s.** A wiped member needed 14.5 s for 0.7 GB on a busy disk. The limit is now 3 s, and the tables are not synced. It then needed 9.9 s, so most of that was the full cores.
 - **A reserve of 1 GiB** would have refused every write on a smaller disk. It is now half of such a disk.
 - **Waiting for room in Pebble**, in place of failing, was dropped: on a disk with no byte left, etcd exits within 500 entries anyway.
 - **`commitlog/room.go` was meant to go.** It stays, since receipts can still fill a small disk that then admits no entry to outlive them. `catalog/limits.go` stays too, since etcd still carries each batch.
