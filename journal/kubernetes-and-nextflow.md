@@ -33,6 +33,8 @@ The wrong guess was that Kubernetes would be like Batch. That executor starts `.
 The test shuts each pod into a folder, in a user namespace, with an `/etc/hosts` of its own. So paths, names and the certificate are the rendered ones. It ran members under DNS names, and showed that an agent needs no right to any bucket.
 Its first run failed: `fsck` in a gateway's pod lacked the bucket's endpoint, which was an argument. What the operators' commands need is now in the environment. Its second failed because it looked for the wrong words in the members' refusal of an emptied bucket.
 
+It fails for each of three faults put into the chart: a member's folder off its volume, a member that is ready as soon as it lives, and a wrong address for the functions.
+
 Not tested: a pod that comes back at another address, since the test's Services are only names.
 
 **For later.** Nodes do not know their zone. When they take a flag for it, the chart needs the node's label in the pod, which the downward API does not give on 1.30. There is no autoscaler: `mayfly_utilisation` would need a metrics adapter.
