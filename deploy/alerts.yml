@@ -100,11 +100,11 @@ groups:
           summary: The catalog is full, and refuses new objects. Reads and deletes go on.
 
       - alert: MayflyFunctionsUnreachable
-        expr: max by (problem) (mayfly_problem{problem=~"functions-missing|functions-unreachable|functions-broken|link-blocked"}) > 0
+        expr: max by (problem) (mayfly_problem{problem=~"functions-missing|functions-unreachable|functions-broken|functions-slow|link-blocked"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Functions are missing, refused, broken or cannot connect, so reads come from the bucket.
+          summary: Functions are missing, refused, broken, slow or cannot connect, so reads come from the bucket.
 
       - alert: MayflyGatewayNotReady
         expr: mayfly_ready == 0 or absent(mayfly_ready)

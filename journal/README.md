@@ -115,6 +115,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [object-server](object-server.md) | How is the stand-in for S3 slow only on purpose? |
 | [network-card](network-card.md) | How is a stand-in instance's traffic capped, cut and corrupted? |
 | [cutting-nodes-off](cutting-nodes-off.md) | How is a node cut off, with and without root? |
+| [slow-invocations](slow-invocations.md) | When does a read stop waiting for instances? |
 | [slow-nodes-and-zones](slow-nodes-and-zones.md) | How are nodes slowed, and the borders of zones delayed, counted and cut? |
 | [soak](soak.md) | What did long runs under faults find? |
 | [final-check](final-check.md) | Do the promises hold after the last fix? |

@@ -64,7 +64,7 @@ stall was 4.04 s. The p99 of the stalls through agents, in ms, in the calm and f
 
 | episode | reads | writes | verdict |
 | --- | --- | --- | --- |
-| `scheduler-slow` | 72, 830 | 390, 1,049 | missed |
+| `scheduler-slow` | 72, 830 | 390, 1,049 | missed; [since mended](slow-invocations.md) |
 | `leader-slow` | 77, 492 | 443, 3,085 | missed |
 | `gateway-slow` | 82, 971 | 435, 2,943 | missed |
 | `follower-slow`, and `agent-slow` for the other agents | | | within the bound |

@@ -75,9 +75,14 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 	}
 }
 
-// hedgeDelay is how long to wait for instances before racing the bucket. When all of
-// them are slow it is the gateway that is overloaded, and hedging would add to that.
+// hedgeDelay is how long to wait for instances before racing the bucket. They are woken even if
+// that is no time at all, since the bucket may fail, and the hub must see when they are quick again.
+// Slow wake-ups that are not the platform's fault mean that the gateway is overloaded, and hedging
+// would add to that.
 func (t *Tier) hedgeDelay() time.Duration {
+	if t.cfg.Hub.PlatformIsSlow() {
+		return 0
+	}
 	return min(max(minHedgeDelay, 5*time.Duration(t.usualWake.Load())), maxHedgeDelay)
 }
 

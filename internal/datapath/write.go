@@ -118,6 +118,9 @@ func (w *write) awaitLink(i int) error {
 }
 
 func (w *write) awaitReadable() {
+	if w.cfg.Hub.PlatformIsSlow() {
+		return // its reader will not wait for instances either
+	}
 	waitEnds := time.After(warmWait - time.Since(w.lastSent))
 	for _, readable := range w.readable {
 		select {

@@ -122,7 +122,7 @@ func (g *gateway) observations() health.Observations {
 		Functions: health.Functions{
 			MaxInstances: g.config.Functions.MaxInstances, LinkAddress: g.config.Links.linkAddress(),
 			Missing: health.Streak(trouble.Missing), Refused: health.Streak(trouble.Refused),
-			Crashed: health.Streak(trouble.Crashed), Unlinked: health.Streak(trouble.Unlinked),
+			Crashed: health.Streak(trouble.Crashed), Unlinked: health.Streak(trouble.Unlinked), Slow: health.Streak(trouble.Slow),
 		},
 	}
 	o.Catalog.Silence = g.etcd.Silence()

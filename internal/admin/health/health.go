@@ -83,6 +83,8 @@ type Functions struct {
 	// These are the invocations that found no such function, that the platform refused, in which
 	// the function died, and after which the instance had no socket to the gateway.
 	Missing, Refused, Crashed, Unlinked Streak
+	// Slow are those that the platform took longer to deliver than a read of the bucket takes.
+	Slow Streak
 }
 
 // Streak is a run of failures that no success has interrupted.
@@ -152,6 +154,7 @@ func Judge(o Observations) []Problem {
 	l.addIf(f.failing(f.Missing), FunctionsMissing, "Functions are missing, so reads come from the bucket: %s", f.Missing.Cause)
 	l.addIf(f.failing(f.Refused), FunctionsUnreachable, "Functions cannot be invoked, so reads come from the bucket: %s", f.Refused.Cause)
 	l.addIf(f.failing(f.Crashed), FunctionsBroken, "Functions fail when invoked, so reads come from the bucket: %s", f.Crashed.Cause)
+	l.addIf(f.failing(f.Slow), FunctionsSlow, "Invocations are slow, so reads come from the bucket: %s", f.Slow.Cause)
 	l.addIf(f.failing(f.Unlinked), LinkBlocked, "Instances run but cannot connect to %s, so reads come from the bucket", f.LinkAddress)
 
 	l.addIf(o.DegradedStripes > 0 && !Has(l, OfFunctions()...), Recovering, "Some stripes in memory are below full redundancy")

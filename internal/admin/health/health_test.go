@@ -43,6 +43,7 @@ func TestObservationsBecomeProblems(t *testing.T) {
 		"a silent gateway":  {Observations{GarbageAwaits: []string{"g"}}, []Kind{GarbageAwaitsGateway}},
 		"recovery":          {Observations{DegradedStripes: 1}, []Kind{Recovering}},
 		"missing functions": {Observations{Functions: Functions{Missing: lasting}}, []Kind{FunctionsMissing}},
+		"slow calls":        {Observations{Functions: Functions{Slow: lasting}}, []Kind{FunctionsSlow}},
 		"refused calls":     {Observations{Functions: Functions{Refused: lasting}}, []Kind{FunctionsUnreachable}},
 		"a blocked port":    {Observations{DegradedStripes: 1, Functions: Functions{Unlinked: lasting}}, []Kind{LinkBlocked}},
 		"a broken function": {broken(lasting), []Kind{FunctionsBroken}},

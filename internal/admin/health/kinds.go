@@ -38,6 +38,7 @@ const (
 	FunctionsMissing     Kind = "functions-missing"
 	FunctionsUnreachable Kind = "functions-unreachable"
 	FunctionsBroken      Kind = "functions-broken"
+	FunctionsSlow        Kind = "functions-slow"
 	LinkBlocked          Kind = "link-blocked"
 	GatewayNotReady      Kind = "gateway-not-ready"
 	UsersFileBroken      Kind = "users-file-broken"
@@ -54,7 +55,7 @@ const (
 func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
-		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked,
+		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, LinkBlocked,
 		GatewayNotReady, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
 	}
 }
@@ -107,6 +108,8 @@ func (k Kind) advice() (Severity, string) {
 		return Warning, "Check the gateways' route to Lambda, their right lambda:InvokeFunction, and the account's concurrency quota."
 	case FunctionsBroken:
 		return Warning, "Run `mayfly provision` with the zip of the gateways' own version, built for the functions' architecture."
+	case FunctionsSlow:
+		return Warning, "Check Lambda's health in the region, and the gateways' route to it. Reads return to memory by themselves."
 	case LinkBlocked:
 		return Warning, "Let the functions' subnet and security group reach that port, and check --link-advertise. All gateways need the same cluster secret."
 	case GatewayNotReady:

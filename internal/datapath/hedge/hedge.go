@@ -18,6 +18,9 @@ import (
 // It is a round number that was not measured.
 const overdue = 7 * time.Millisecond
 
+// never is longer than any fetch.
+const never = 24 * time.Hour
+
 // Kind is what an Action asks for.
 type Kind int
 
@@ -75,6 +78,7 @@ type Plan struct {
 	// Due is when the pieces are wanted. Holders put off a fetch that is not due yet.
 	Due time.Time
 	// HedgeDelay is how long instances may deliver nothing before the bucket joins the race.
+	// With 0 both start at once.
 	HedgeDelay time.Duration
 }
 
@@ -91,8 +95,7 @@ func New(now time.Time, plan Plan) *Race {
 func (r *Race) Step(now time.Time) (actions []Action) {
 	if !now.Before(r.progress.Add(r.hedgeDelay)) {
 		r.late = true
-		r.progress = now
-		r.hedgeDelay = 2 * r.hedgeDelay
+		r.hedgeDelay = never // the bucket stays in the race
 		actions = append(actions, Action{Kind: Late})
 	}
 	for i := range r.pieces {

@@ -130,3 +130,19 @@ func TestTheBucketSuppliesOnlyWhatParityCannot(t *testing.T) {
 		t.Fatalf("%d requests to the bucket, %d pieces", w.bucket, w.assembled)
 	}
 }
+
+func TestWithNoDelayTheBucketAndTheHoldersStartTogether(t *testing.T) {
+	now := time.Unix(1, 0)
+	race := New(now, Plan{Need: 2, Pieces: 3, Held: 0b111})
+	want := []Action{
+		{Kind: Late}, {Kind: Wake}, {Kind: Wake, Column: 1}, {Kind: Wake, Column: 2},
+		{Kind: ReadBucket, End: 3}, {Kind: ReadBucket, Column: 1, End: 3},
+	}
+	if got := race.Step(now); !slices.Equal(got, want) {
+		t.Errorf("it begins with %v", got)
+	}
+	later := now.Add(time.Minute)
+	if got := race.Step(later); got != nil || !race.Deadline(later).After(later) {
+		t.Errorf("with nothing new, it does %v and wants its next step at %v", got, race.Deadline(later))
+	}
+}

@@ -80,6 +80,7 @@ type Hub struct {
 	buffers buffer.Pool
 	hungUp  chan wire.Instance
 	trouble troubleRecord
+	delays  delayRecord
 
 	mu      sync.RWMutex
 	remotes map[wire.Slot]*remote
@@ -221,13 +222,15 @@ func (h *Hub) learn(inst wire.Instance) *remote {
 	return r
 }
 
-func (h *Hub) invoke(ctx context.Context, w wire.Wake) (wire.Woke, error) {
+func (h *Hub) invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err error) {
 	w.Version = wire.Version
 	h.invocations.Add(1)
-	woke, err := h.cfg.Invoker.Invoke(ctx, w)
+	took, stalled := timed(func() { woke, err = h.cfg.Invoker.Invoke(ctx, w) })
 	h.awake.Add(int64(woke.Ran))
 	h.trouble.invoked(w, err)
 	switch {
+	case err == nil && woke.Boot == w.Instance.Boot: // any other copy may have had a cold start
+		h.delays.delivered(w.Instance.Slot, took-woke.Ran, stalled)
 	case errors.Is(err, ErrBusy):
 		h.busy.Add(1)
 	case errors.Is(err, ErrTooSoon), errors.Is(err, ErrRateLimited):

@@ -114,6 +114,9 @@ func (s *Session) send(h wire.Header, meta []byte, c *call) {
 	sock.calls[sock.lastCall] = c
 	c.socket = sock
 	c.id = h.Call
+	if h.Kind != wire.KindFill { // which waits for the bucket
+		c.sent = time.Now()
+	}
 	c.head = h.Encode(meta)
 	if c.body == nil {
 		sock.sendSmall(c.head)

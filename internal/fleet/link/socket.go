@@ -25,6 +25,7 @@ type socket struct {
 
 // call is a request that awaits its reply.
 type call struct {
+	sent        time.Time // zero if its round trip says nothing about this gateway
 	socket      *socket
 	id          uint32
 	head        []byte
@@ -92,6 +93,9 @@ func (r *remote) receive(s *socket, in *bufio.Reader) error {
 	r.mu.Unlock()
 	if h.Kind != wire.KindReply || c != nil && (h.Body > c.most || h.Status == wire.OK && h.Body < c.least) {
 		return wire.ErrMalformed
+	}
+	if c != nil && !c.sent.IsZero() {
+		r.hub.delays.answered(time.Since(c.sent))
 	}
 	var body []byte
 	if h.Body > 0 {

@@ -18,6 +18,7 @@ type Trouble struct {
 	Refused  Streak // the platform would not invoke it
 	Crashed  Streak // it ended during the invocation
 	Unlinked Streak // it ran, but has no socket to this gateway
+	Slow     Streak // the platform was slow to deliver it; see slow.go
 }
 
 // Streak is a run of failures that no success has interrupted.
@@ -157,5 +158,8 @@ func (h *Hub) Trouble() Trouble {
 	t := &h.trouble
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return Trouble{Missing: t.missing.summary(), Refused: t.refused.summary(), Crashed: t.crashed.summary(), Unlinked: t.unlinked.summary()}
+	return Trouble{
+		Missing: t.missing.summary(), Refused: t.refused.summary(), Crashed: t.crashed.summary(), Unlinked: t.unlinked.summary(),
+		Slow: h.delays.summary(),
+	}
 }

@@ -32,6 +32,7 @@ type Platform struct {
 	busy     map[wire.Slot]bool
 	down     bool
 	limited  bool
+	delay    time.Duration
 	gateways []string
 }
 
@@ -102,8 +103,12 @@ func (p *Platform) Invoke(_ context.Context, w wire.Wake) (wire.Woke, error) {
 	p.turn[slot]++
 	p.admitted[slot] = time.Now()
 	p.busy[slot] = true
+	delay := p.delay
 	p.mu.Unlock()
+	time.Sleep(delay)
+	began := time.Now()
 	woke, err := c.instance.Invoke(w)
+	woke.Ran = time.Since(began)
 	p.mu.Lock()
 	p.busy[slot] = false
 	if errors.Is(err, function.ErrDismissed) {
@@ -143,6 +148,13 @@ func (p *Platform) SetDown(down bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.down = down
+}
+
+// SetDelay makes every invocation take so long to arrive.
+func (p *Platform) SetDelay(delay time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.delay = delay
 }
 
 // LimitCalls makes each function refuse a call within wire.CallInterval of the last.
