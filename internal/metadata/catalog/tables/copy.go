@@ -55,6 +55,7 @@ func (t *Tables) Send(request Request, to io.Writer) error {
 		}
 	})
 	if err != nil {
+		t.fail(err) // nothing else reads the manifest back, so its damage shows only here
 		return err
 	}
 	files, err := os.ReadDir(frozen)

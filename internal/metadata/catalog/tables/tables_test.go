@@ -234,3 +234,21 @@ func TestAFlippedBitFailsTheTables(t *testing.T) {
 		t.Error("failed tables take a batch")
 	}
 }
+
+// Only a copy reads the manifest back. Tables that stayed in use would refuse every member that joins.
+func TestTablesThatCannotBeCopiedFail(t *testing.T) {
+	w := newTwins(t)
+	for range 3 {
+		w.write()
+		must(t, w.Send(tables.Request{}, io.Discard))
+	}
+	files, _ := filepath.Glob(filepath.Join(w.dir, "MANIFEST-*"))
+	data, err := os.ReadFile(files[0])
+	must(t, err)
+	data[len(data)/2] ^= 1
+	must(t, os.WriteFile(files[0], data, 0o600))
+
+	if err := w.Send(tables.Request{}, io.Discard); err == nil || w.Err() == nil {
+		t.Errorf("the copy ended in %v, and the tables in %v", err, w.Err())
+	}
+}
