@@ -65,8 +65,8 @@ func largest(ctx context.Context, api labapi.Client, role labapi.Role, size func
 	return peak
 }
 
-// besideTable is an agent's peak resident size without its table of blocks, which has a budget of its own. Whatever
-// the table takes beyond that budget counts. tables has the largest that each process's has been seen to be.
+// besideTable is an agent's peak resident size since the last sample, without its table of blocks, which has a budget of its own.
+// Whatever the table takes beyond that budget counts. tables has the largest that each process's has been seen to be since then.
 func besideTable(status procfs.ProcStatus, tables map[int]int64) int64 {
 	const budget = 512 << 20
 	smaps, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", status.PID))
@@ -82,6 +82,11 @@ func besideTable(status procfs.ProcStatus, tables map[int]int64) int64 {
 		}
 	}
 	table = min(table, budget)
-	tables[status.PID] = max(tables[status.PID], table)
-	return max(int64(status.VmHWM)-tables[status.PID], int64(status.VmRSS)-table)
+	largest := max(tables[status.PID], table)
+	tables[status.PID] = largest
+	// The peak starts afresh, or a table that was full once would hide every later burst of other memory.
+	if os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", status.PID), []byte("5"), 0) == nil {
+		tables[status.PID] = table
+	}
+	return max(int64(status.VmHWM)-largest, int64(status.VmRSS)-table)
 }
