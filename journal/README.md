@@ -168,6 +168,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [restart-ends-a-pin](bugs/restart-ends-a-pin.md) | A restart of the gateways ended every pin |
 | [slow-clock-behind-a-proxy](bugs/slow-clock-behind-a-proxy.md) | A client whose clock is behind can be refused a key that another machine has just written |
 | [slow-listings-fail-completes](bugs/slow-listings-fail-completes.md) | While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try |
+| [starved-election-stalls-too-long](bugs/starved-election-stalls-too-long.md) | On a starved cluster, the loss of the leader can stall a write for just over 3 s |
 | [time-of-effect-is-unknown](bugs/time-of-effect-is-unknown.md) | Where nothing shows when a write took effect, a condition with the client's own time can be misjudged |
 | [very-slow-bucket-loses-the-first-writes](bugs/very-slow-bucket-loses-the-first-writes.md) | A very slow bucket's bandwidth goes to writes that are then given up |
 | [write-amid-stalled-uploads-without-a-disk](bugs/write-amid-stalled-uploads-without-a-disk.md) | Without a scratch disk, a write that arrives amid a crowd of stalled uploads waits for those behind it |

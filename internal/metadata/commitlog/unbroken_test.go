@@ -192,7 +192,7 @@ func TestAGapBehindTheLastEntryFoundStopsTheCollector(t *testing.T) {
 
 func gapBehind(t *testing.T, direct bool) witnessing {
 	w := newGateway(t, direct)
-	for range 4 { // a direct leader searches only up to the entry before its own
+	for range map[bool]int{false: 3, true: 4}[direct] { // a direct leader searches only up to the entry before its own
 		must(t, w.commitForAClient())
 	}
 	w.lose("log", 2)

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
@@ -271,21 +272,42 @@ func TestASlowAppenderFailsNoCommit(t *testing.T) {
 }
 
 // An election must leave time for a slow commit before the fault, and another after it.
+func stopAStarvedAppender(t *testing.T, way way, stops time.Duration) error {
+	most := map[string]time.Duration{"catalog": 150 * time.Millisecond, "bucket": 150 * time.Millisecond, "forward": 250 * time.Millisecond}
+	w := load(t, settings{Way: way}, 100, 8, 0, func(w *world) {
+		w.inject(func(_ *process, call string, dice *rand.Rand) fault {
+			callee, _, _ := strings.Cut(call, " ")
+			time.Sleep(between(dice, 0, most[callee]+1))
+			return none
+		})
+		time.Sleep(stops)
+		w.leader().pause(6 * time.Second)
+	})
+	if t.Logf("%v, after %v: %v", way, stops, w); w.failed > 0 {
+		t.Errorf("%v, after %v: commits failed", way, stops)
+	}
+	if w.quantile(1) > 3*time.Second {
+		return fmt.Errorf("%v, after %v: too slow", way, stops)
+	}
+	return nil
+}
+
+// Every timing runs in both ways, since they differ by more than the margin. The first in the direct way is the next test.
 func TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
-	most := map[string]time.Duration{"catalog": 150 * time.Millisecond, "bucket": 150 * time.Millisecond, "forward": 250 * time.Millisecond}
-	for stops := 3 * time.Second; stops < 4*time.Second; stops += 125 * time.Millisecond {
-		w := load(t, settings{Way: inTurn(int(stops.Milliseconds() / 125))}, 100, 8, 0, func(w *world) {
-			w.inject(func(_ *process, call string, dice *rand.Rand) fault {
-				callee, _, _ := strings.Cut(call, " ")
-				time.Sleep(between(dice, 0, most[callee]+1))
-				return none
-			})
-			time.Sleep(stops)
-			w.leader().pause(6 * time.Second)
+	for way, first := range map[way]time.Duration{witnessed: 3 * time.Second, direct: 3125 * time.Millisecond} {
+		t.Run(way.String(), func(t *testing.T) {
+			t.Parallel()
+			for stops := first; stops < 4*time.Second; stops += 125 * time.Millisecond {
+				if err := stopAStarvedAppender(t, way, stops); err != nil {
+					t.Error(err)
+				}
+			}
 		})
-		if t.Logf("after %v: %v", stops, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
-			t.Errorf("after %v: too slow", stops)
-		}
 	}
+}
+
+func TestAStarvedAppenderStallsTheOthersUnderThreeSecondsWheneverItStops(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, "bugs/starved-election-stalls-too-long.md", stopAStarvedAppender(t, direct, 3*time.Second))
 }
