@@ -1485,7 +1485,8 @@ Answering 503 was weighed: the SDK would repeat the Complete, and end with a mis
 ## The code of a copy that the store refuses
 
 Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `linked_faults_test.go`, and the checker's excuse for an overtaken Complete, named `412 PreconditionFailed` for a request without a condition.
-[That misled the CLI](bugs/cli-takes-a-refused-copy-for-a-success.md). They name `412 ConditionalRequestConflict`, and nothing else differs. Second reading: pending.
+[That misled the CLI](bugs/cli-takes-a-refused-copy-for-a-success.md). They name `412 ConditionalRequestConflict`, and nothing else differs. Second reading: [done](#the-second-reading-after-d86f312).
+
 ## The bucket's clock is the store's
 
 [The vote among clocks is gone](last-modified.md#whose-clock), and with it the promise that a fast bucket is outvoted.
@@ -1496,7 +1497,8 @@ Tests in `selfcopy_test.go`, `copyranges_test.go`, `linked_attack_test.go` and `
 | `TestNeitherAWriteNorAnAnswerIsDatedByAFastBucket`, the two tests of the Go SDK's vote beside it, and `TestAGatewaysFirstWriteIsNotDatedByAFastBucket` | `TestWritesAndAnswersAreDatedByTheBucketWhateverTheGatewaysClockSays` | They pinned the vote. It pins both headers, for a gateway that is wrong either way, and no leader or client has a say |
 | The reproductions `delete-by-date-takes-a-later-version` and `resume-by-date-mixes-versions` | `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | Both still hold, but a fast gateway no longer gives two versions one date. These tests get that by writing within one second |
 | The last episode of `mayfly check --clocks` | the same | It puts the bucket ahead too, since nothing else dates a write in the future, and the run still fails unless it reads such a version. The client that signed by a fast clock for that purpose, off the record, is gone. Rules, limits and seeds are the same |
-Answering 503 was weighed: the SDK would repeat the Complete, and end with a misleading NoSuchUpload. Second reading: pending.
+
+Second reading: accepted. This withdraws a promise, that a fast bucket is outvoted, and the changelog says so. The old tests pinned only that, and the new ones hold every gateway to the bucket's time.
 
 ## Two ways to write, and one look for bytes
 
@@ -1511,7 +1513,7 @@ Answering 503 was weighed: the SDK would repeat the Complete, and end with a mis
 - Four expected failures are plain tests: `TestALargeUploadIsFoundAtVerySlowListings`, `TestTheLookForAHugeUploadEndsWithinThirtySeconds`, `TestALostEntryIsSoonToldFromABucketThatWasPutBackInALargeStore` and `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit`.
 - A segment's size now counts in every look, so the segments that tests of salvage, of a restore and of a part's encryption make up have their real sizes.
 
-Second reading: accepted. This withdraws a promise, that a fast bucket is outvoted, and the changelog says so. The old tests pinned only that, and the new ones hold every gateway to the bucket's time.
+Second reading: [done](#the-second-reading-after-d86f312).
 
 ## The records move from etcd to Pebble
 
@@ -1530,8 +1532,7 @@ Second reading: accepted. This withdraws a promise, that a fast bucket is outvot
 | the recorder's `full`, `receipts` and `collector` | the same | The first two have their 16 MiB as `--disk-limit`. The third deletes the same records with `mayfly-lab lose-records`, since `etcdctl` cannot reach them. |
 | the planted stale reads | the same | One is in `remotekv`, and the other reads `replica`'s head from the member's own copy. |
 
-Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeletingAnEmptiedBucketStopsAllWrites` and `TestBugARefusedDeleteBucketStopsEveryRebuild`. Second reading: pending.
-Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeletingAnEmptiedBucketStopsAllWrites` and `TestBugARefusedDeleteBucketStopsEveryRebuild`. With only their way to the KV changed, and the head as the first one's condition, both pass.
+Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeletingAnEmptiedBucketStopsAllWrites` and `TestBugARefusedDeleteBucketStopsEveryRebuild`. With only their way to the KV changed, and the head as the first one's condition, both pass. Second reading: [done](#the-second-reading-after-d86f312).
 
 ## The agent's table
 
@@ -1543,11 +1544,30 @@ Two outside reproductions import `etcdkv`, and no longer compile: `TestBugDeleti
   Blocks now have a budget of their own, so the sample leaves out the table's mapping, up to that budget. The bound of 256 MB is unchanged, and it no longer has the read-ahead's 85 MB to hold.
 - The stack's test of open ports has one more, 9601 between clients.
 
-Second reading: pending.
+Second reading: [done](#the-second-reading-after-d86f312).
 
 ## `TestADeadGatewayHoldsNothingUp`
 
 Its dead gateway was a freed port of 127.0.0.1, and it failed once, apparently because another process had taken that port. The port is now on an address that nobody else listens on. Nothing else changed. Second reading: as strict.
+
 ## A linked change's record
 
-`TestAChangeIsAdmittedWhileItWaitsInLine` is now `TestAChangeIsRecordedWhileItWaitsInLine`. The commit that it times has moved from `Admit` to `Record`, and its times and its limit are the same. Second reading: pending.
+`TestAChangeIsAdmittedWhileItWaitsInLine` is now `TestAChangeIsRecordedWhileItWaitsInLine`. The commit that it times has moved from `Admit` to `Record`, and its times and its limit are the same. Second reading: [done](#the-second-reading-after-d86f312).
+
+## The second reading after d86f312
+
+By a reader who made none of these changes, over every commit since then that altered or removed a line of a test.
+
+| entry | verdict |
+| --- | --- |
+| The code of a copy that the store refuses | As strict. A request with a condition must still get `PreconditionFailed`. |
+| Two ways to write | **Weaker in two places, and both are restored.** When the simulation's cases began to take the ways in turn, each case lost one way. With the turns swapped, one test failed: a starved leader that stops after 3 s [stalls a direct commit for 3.04 s](bugs/starved-election-stalls-too-long.md). That test now has all its timings in both ways, and this one is an expected failure. The other tests of stalls and rivals, and `TestEveryStepOfAWrite`, passed with the turns swapped, and keep them. Second, `gapBehind` had gained a fourth entry in both ways, though only the direct way needs it. The witnessed way has three again. The rest is as strict, and slow requests have a lower limit than before. |
+| The records move from etcd to Pebble | Right. Members send a batch once. A gateway repeats its only write, the note of a stall, and ignores the outcome. So the test of a repeated try has nothing to pin. `TestAnEntryIsAppliedThoughItsScanIsSlow` now pins only that a rebuild sets a scan no limit; a member's KV has none either. The full disk's test gained a least number of objects. |
+| The agent's table | **`RuleAgentMemory` was weaker, and is mended.** Leaving out the table is right, since it has a budget of its own, which its mapping cannot pass. But the sample took the largest table ever from the largest size ever, so a table that had been full hid any later burst of up to 512 MiB between two samples. The peak now starts afresh with each sample (`TestATableThatWasFullHidesNoLaterBurstOfOtherMemory`). Only growth of the table within the same second can hide one. The other changes are as strict. |
+| A linked change's record | As strict. |
+| without an entry: how the checker's `--days` reads tombstones, the dead gateway's port, and planted bugs that moved with their lines | Nothing was taken away. |
+
+## The recorder's judge and a 409 to a linked Complete
+
+Seed 594972407 failed for one such answer, under `bucket-conflicts`. The judge had not followed [the checker](#a-409-to-a-linked-complete), and now allows the same: only in the linked bucket, only during that fault, and only without effect.
+The trial `large` gives the table the 85 MB that the read-ahead had, and keeps its bound of 256 MB for the whole agent. Second reading: pending.

@@ -200,7 +200,7 @@ class Huge(io.RawIOBase):
     readable = seekable = lambda _: True
 
 
-@trial("--md5-etags", "--time-scale", "30", "--gateway-flag=--memory-limit=400MB", "--gateway-cache", "32MiB")
+@trial("--md5-etags", "--time-scale", "30", "--gateway-flag=--memory-limit=400MB", "--gateway-cache", "32MiB", "--agent-flag=--block-memory=85MB")
 def large(c):
     """Objects of over 2 GiB, so that offsets pass 31 bits."""
     size = 2048 * MIB + 12345

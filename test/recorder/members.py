@@ -1,0 +1,106 @@
+#!/usr/bin/python3
+"""Trials of the members' tables, with the same arguments as trials.py. The quota is so small that etcd keeps a second or two of history."""
+import sys
+sys.dont_write_bytecode = True
+from trials import *
+
+FLAGS = "--max-instances", "0", "--time-scale", "30", "--catalog-flag=--quota=8MiB"
+WRITERS = 24
+
+
+class Ledger:
+    """Each writer has keys of its own, whose bytes are in the catalog. It repeats a write until that is acknowledged, and reads at once by another way."""
+
+    def __init__(self, c):
+        self.c, self.holds, self.wrong, self.counts = c, [{} for _ in range(WRITERS)], [], collections.Counter()
+
+    def work(self, n, rng):
+        holds, key, body = self.holds[n], f"{n}/{rng.randrange(60):02}", rng.randbytes(rng.randint(2000, 4000)) if rng.random() < .85 else None
+        write = lambda s3: status(s3.put_object, Bucket="own", Key=key, Body=body) == 200 if body else status(s3.delete_object, Bucket="own", Key=key) == 204
+        assert within(120, lambda: write(rng.choice(self.c.ways))), f"{key} cannot be written"
+        holds[key] = md5(body) if body else 404
+        self.counts["writes"] += 1
+        for k in key, rng.choice(list(holds)):
+            self.compare(k, read(rng.choice(self.c.ways), "own", k), holds[k])
+        if rng.random() < .15:
+            with contextlib.suppress(bx.ClientError, bx.BotoCoreError):
+                found = {o["Key"]: o["ETag"].strip('"') for o in listed(rng.choice(self.c.ways), "own", Prefix=f"{n}/", MaxKeys=25)}
+                [self.compare("listed " + k, found.get(k, 404), holds.get(k, 404)) for k in {*found, *holds}]
+
+    def compare(self, what, got, wanted):
+        self.counts["refused" if got in (0, 503) else "listed" if "listed" in what else "read"] += 1
+        if got not in (0, 503, wanted):
+            self.wrong.append((time.strftime("%T"), what, got, wanted))
+
+    def judge(self):
+        c, wanted = self.c, {k: v for holds in self.holds for k, v in holds.items()}
+        demand("P3, P151 no answer was stale or wrong", not self.wrong and self.counts["writes"] > 1000, self.wrong or dict(self.counts))
+        demand("P151 every key is right", not (got := c.differing(wanted)), got)
+        c.destroy()
+        demand("P2 and after the loss of every node", not (got := c.differing(wanted)), got)
+        demand("P92 fsck", (said := c.tool("fsck"))[0] == 0, said)
+
+
+def said(c, words):
+    return sorted((line, os.path.basename(f)[:-4]) for f in glob.glob(c.dir + "/logs/catalog-*.log") for line in open(f, errors="replace") if words in line)
+
+
+def leader_and_others(c):
+    leader = said(c, "leading the catalog")[-1][1]
+    return [leader] + c.rng.sample(sorted({f"catalog-{n}" for n in range(3)} - {leader}), 2)
+
+
+@trial(*FLAGS, "--md5-etags")
+def behind(c):
+    """A member stays away until etcd has dropped what it missed. As it returns, another fails."""
+    ledger = Ledger(c)
+    with c.load(ledger.work, WRITERS):
+        time.sleep(8)
+        for action, then in zip(["pause", "cut", "cut_peers", "pause", "cut"], c.rng.sample(["nothing", "kill", "pause", "wipe", "cut"], 5)):
+            away = c.rng.choice(leader_and_others(c))
+            c.fault("catalog", action, names=[away], for_s=16)
+            time.sleep(16 + c.rng.random())
+            then == "nothing" or c.fault("catalog", then, names=[next(m for m in leader_and_others(c) if m != away)], for_s=4)
+            time.sleep(5)
+            demand("P32 service returns", c.undo())
+            time.sleep(3)
+    ledger.judge()
+    demand("members copied tables", (copies := len(said(c, "copied the catalog"))) >= 3, copies)
+
+
+def spoil(c, member, how):
+    files = glob.glob(f"{c.dir}/{member}/**/*.tables/" + ("MANIFEST-*" if "manifest" in how else "*.sst"), recursive=True)
+    print(time.strftime("%T"), "spoil ", member, how, len(files), "files", flush=True)
+    for path in files:
+        with contextlib.suppress(OSError, ValueError), open(path, "r+b") as f:
+            size = os.path.getsize(path)
+            if how == "gone":
+                os.remove(path)
+            elif "torn" in how:
+                f.truncate(c.rng.randrange(size))
+            for at in [c.rng.randrange(size) for _ in range(1 + size // 50_000)] * ("flipped" in how):
+                os.pwrite(f.fileno(), bytes([os.pread(f.fileno(), 1, at)[0] ^ 1 << c.rng.randrange(8)]), at)
+
+
+@trial(*FLAGS, "--md5-etags")
+def damaged(c):
+    """The files of one member or two are damaged, and the third is wiped, so that it copies them. Then it is made to answer."""
+    ledger, ways = Ledger(c), ["flipped", "torn", "gone", "flipped manifest", "torn manifest"]
+    with c.load(ledger.work, WRITERS):
+        time.sleep(8)
+        for how in c.rng.sample(ways, len(ways)):
+            for member in leader_and_others(c)[1:]:  # a member that sends a copy writes its tables out, and one that gets it has read none
+                c.fault("catalog", "wipe", names=[member], for_s=.2), time.sleep(3)
+            members = leader_and_others(c)
+            [spoil(c, member, how) for member in members[:c.rng.choice([1, 2, 2])]]
+            c.fault("catalog", "wipe", names=members[2:], for_s=.2), time.sleep(5)
+            c.fault("catalog", "pause", names=members[:1], for_s=3), time.sleep(4)
+            began = now()
+            demand(f"P32 service returns after {how}", c.undo(), now() - began)
+            time.sleep(2)
+    ledger.judge()
+    demand("damage was noticed", (reasons := [line for line, _ in said(c, "copying the catalog") if "missed" not in line]), len(reasons))
+
+
+if __name__ == "__main__":
+    main()

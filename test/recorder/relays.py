@@ -1,0 +1,163 @@
+#!/usr/bin/python3
+"""Trials of the agents' table of blocks and of their relays, with the same arguments as trials.py."""
+import sys
+sys.dont_write_bytecode = True
+from trials import *
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+AGENTS, FRAME = 5, 256 << 10
+FLAGS = "--agents", str(AGENTS), "--time-scale", "30"
+POOL = memoryview(random.Random(1).randbytes(24 * MIB))
+
+
+def content(version):
+    """Three versions in a row have one size, so that only their bytes tell them apart."""
+    return POOL[version * 64:][:(2 * MIB + 5, 9 * MIB + 77, 18 * MIB)[version // 3 % 3]]
+
+
+def referrals(c):
+    return sum(line.count('"ReferRead"') for f in glob.glob(c.dir + "/logs/access-*") for line in open(f))
+
+
+class Crowd:
+    """Each key has one writer, who repeats a version until it is acknowledged. So no read may give one below the last that anybody has seen."""
+
+    def __init__(self, c):
+        self.c, self.agents, self.seen = c, c.ways[-AGENTS:], {("own", "a"): 0, ("own", "b"): 1000, ("lnk", "a"): 2000}
+        self.wrong, self.failed, self.whole, self.lock = [], [], 0, threading.Lock()
+        self.written = dict(self.seen)
+        [self.write(n) for n in range(len(self.seen))]
+
+    def saw(self, at, version):
+        with self.lock:
+            self.seen[at] = max(self.seen[at], version)
+
+    def write(self, n):
+        at = list(self.seen)[n]
+        version = self.written[at] = self.written[at] + 1
+        put = lambda: status(random.choice(self.c.ways).put_object, Bucket=at[0], Key=at[1], Body=bytes(content(version)), Metadata={"version": str(version)}) == 200
+        assert within(120, put), f"{at} cannot be written"
+        self.saw(at, version)
+
+    def read(self, agent, at, first, last, pace):
+        """pace is the rest after each MiB, or None for a client that hangs up."""
+        least, began = self.seen[at], now()
+        try:
+            reply = self.agents[agent].get_object(Bucket=at[0], Key=at[1], Range=f"bytes={first}-{last}")
+            version = int(reply["Metadata"]["version"])
+            rest = content(version)[first:last + 1]
+            if version < least or reply["ContentLength"] != len(rest):
+                self.wrong.append((time.strftime("%T"), at, "stale, or of another length", version, least))
+            self.saw(at, version)
+            for chunk in reply["Body"].iter_chunks(MIB):
+                if chunk != bytes(rest[:len(chunk)]):
+                    return self.wrong.append((time.strftime("%T"), at, "bytes", version, len(rest)))
+                rest = rest[len(chunk):]
+                if pace is None:
+                    return reply["Body"].close()
+                time.sleep(pace)
+            self.whole += 1
+        except Exception as e:
+            self.failed.append(dict(at=at, agent=f"agent-{agent}", t0=began, t1=now(), time=time.strftime("%T"), error=str(e)[:120]))
+
+    def rush(self, rng, at=None):
+        """Two clients on every agent read one key at once. Most want all of it."""
+        at = at or rng.choice(list(self.seen))
+        span = lambda: (0, 99 * MIB) if rng.random() < .75 else (first := rng.randrange(MIB), first + rng.randrange(MIB, 17 * MIB))
+        each(lambda call: self.read(*call), [(n % AGENTS, at, *span(), rng.choice([0] * 17 + [.15, None, None])) for n in range(2 * AGENTS)])
+
+    def judge(self, excused=lambda failure: False):
+        demand("P3, P4, P148 every byte is of one version, and none is stale", not self.wrong and self.whole > 100, self.wrong or self.whole)
+        demand("P22, P149 no read fails unless its own agent does", not (bad := [f for f in self.failed if not excused(f)]), bad or f"{len(self.failed)} excused")
+        demand("some blocks were relayed", (count := referrals(self.c)) > 20, count)
+
+
+@trial(*FLAGS)
+def overwritten(c):
+    """Crowds read keys that are being overwritten, while one node after another fails."""
+    crowd, faults = Crowd(c), []
+    with c.load(lambda n, rng: (crowd.write(n), time.sleep(rng.uniform(.5, 5))), 3), c.load(lambda n, rng: crowd.rush(rng), 2):
+        for role, action in c.rng.sample([(r, a) for r in ("agent", "gateway") for a in ("kill", "pause", "slow")] * 2 + [("instance", "kill"), ("instance", "corrupt"), ("scheduler", "slow")], 15):
+            victim, began = f"{role}-{c.rng.randrange(3)}", now()
+            c.fault(role, action, **dict(instance=dict(count=-1), scheduler=dict(delay_ms=800)).get(role, dict(names=[victim])), **dict(factor=.1) if action == "slow" and role != "scheduler" else {})
+            time.sleep(c.rng.uniform(1, 5))
+            c.undo()
+            faults.append((victim, began, now()))
+            time.sleep(2)
+    # A linked download that is overwritten breaks if its gateway fails too (P52).
+    crowd.judge(lambda f: any(t0 < f["t1"] and f["t0"] < t1 and (victim == f["agent"] or f["at"][0] == "lnk" and "gateway" in victim) for victim, t0, t1 in faults))
+
+
+def false_agent(c, key, data, habit, met):
+    """Is the first to ask every gateway for every block, and then passes them on badly."""
+    texts, listener = {}, socket.create_server(("127.0.0.1", 0))
+    listener.settimeout(3)
+
+    def answer(peer):
+        with contextlib.suppress(OSError, KeyError), peer:
+            secret, text = texts[peer.recv(32)]
+            met[habit] += 1
+            sealed, at = bytearray(Cipher(algorithms.AES(secret), modes.CTR(bytes(16))).encryptor().update(text)), random.randrange(len(text))
+            if habit in ("flips", "flips-last"):
+                sealed[at if habit == "flips" else -1] ^= 1
+            peer.sendall(b"y" + dict(swaps=sealed[FRAME:] + sealed[:FRAME], ends=sealed[:at], stalls=sealed[:at], shifts=sealed[:at] + sealed[at + 1:] + b"x").get(habit, sealed))
+            time.sleep(2 * (habit == "stalls"))
+
+    def accept():
+        with contextlib.suppress(OSError), listener:
+            while True:
+                threading.Thread(target=answer, args=(listener.accept()[0],), daemon=True).start()
+    threading.Thread(target=accept, daemon=True).start()
+    headers = exchange(f"{c.urls[0]}/own/{key}", "GET", None, {"Mayfly-Holder": c.key[0], "Mayfly-Block": "1"}, c.key)[1]
+    lengths = [int(length) for run in headers["Mayfly-Plan"].split()[1:] for length, _, times in [run.partition("*")] for _ in range(int(times or 1))]
+
+    def ask(call):
+        gateway, n = call
+        offset, secret = sum(lengths[:n]), os.urandom(16)
+        texts[hashlib.sha256(b"mayfly relay v1\n" + secret).digest()] = secret, data[offset:offset + lengths[n]]
+        offer = {"Mayfly-Offset": str(offset), "Mayfly-Length": str(lengths[n]), "Mayfly-Offer": f"{listener.getsockname()[1]} {secret.hex()} true"}
+        exchange(gateway + "/_mayfly/v1/resume", "POST", headers["Mayfly-Ticket"].encode(), offer, c.key)
+    each(ask, [(gateway, n) for gateway in c.info["s3"] for n in range(len(lengths))])
+
+
+@trial(*FLAGS)
+def liar(c):
+    crowd, met, habits = Crowd(c), collections.Counter(), ["flips", "flips-last", "swaps", "shifts", "ends", "stalls"]
+    for habit in habits * 6:
+        crowd.write(0)
+        false_agent(c, "a", content(crowd.written["own", "a"]), habit, met)
+        crowd.rush(c.rng, ("own", "a"))
+    crowd.judge()
+    demand("agents were sent to every kind of liar", set(met) == set(habits), dict(met))
+
+
+@trial(*FLAGS, "--gateway-cache", "1MiB")  # evict leaves a gateway's cache alone, so the object must not fit there
+def withdrawn(c):
+    """A crowd keeps an object in the agents' tables, while a key is revoked, and then while the object is evicted."""
+    agents, data, reads = c.ways[-AGENTS:], bytes(content(3)), []
+    c.s3.put_object(Bucket="own", Key="k", Body=data)
+    guests = [c.client(url, key) for key in [add_user(c, "guest")] for url in c.info["agents"]]
+    strangers = [c.client(url, c.alt) for url in c.info["agents"]]
+    through_all = lambda clients: set(each(lambda s3: read(s3, "own", "k"), clients))
+    with c.load(lambda n, rng: reads.append((now(), read(agents[n], "own", "k"))), AGENTS):
+        time.sleep(2)
+        demand("P148 a second key of the user reads", (got := through_all(guests)) == {md5(data)}, got)
+        demand("P148 another user gets nothing from the table", (got := through_all(strangers)) == {403}, got)
+        add_user(c, "guest", secret_key="another")
+        demand("P76, P148 nor does a revoked key", (got := through_all(guests)) == {403}, got)
+        demand("P22 the crowd read on", (got := {r for _, r in reads}) == {md5(data)}, got)
+        c.fault("backing", "cut")
+        demand("P94 evict", (said := c.tool("evict", "s3://own/k"))[0] == 0, said)
+        evicted = now()
+        time.sleep(12)
+    last = max(t for t, r in reads if r == md5(data)) - evicted
+    demand("P150 a crowd keeps evicted bytes alive for 4 s at most", last < 4, last)
+    c.undo()
+    demand("P22 it is read again", (got := through_all(agents)) == {md5(data)}, got)
+    c.s3.delete_object(Bucket="own", Key="k")
+    demand("P148 the table hides no delete", (got := through_all(agents)) == {404}, got)
+    demand("some blocks were relayed", (count := referrals(c)) > 0, count)
+
+
+if __name__ == "__main__":
+    main()
