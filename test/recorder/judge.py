@@ -243,7 +243,7 @@ def main():
                 races.append((r, key))  # it lost one, perhaps to a version with the same ETag
             elif last[3] == 412 or last[4] == "NoSuchKey":
                 add(last[1], last[2], refused if last[3] == 412 else among(None))
-            elif key[0] == "lnk" and last[3] == 409 and any(f["action"] == "conflicts" and f["t0"] < last[2] and last[1] < f["undone"] for f in faults):
+            elif key[0] == "lnk" and last[3] == 409 and any(f["action"] == "conflicts" and f["t0"] < last[2] and last[1] < f["undone"] for f in notes["faults"]):
                 pass  # the bucket has ended the upload, which only its client can begin again. It must have had no effect
             else:
                 report("P13 Complete was refused", r)
