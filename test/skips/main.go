@@ -18,8 +18,6 @@ import (
 var excuses = []string{
 	// The test shows a known issue.
 	"expected failure (journal/",
-	// Some sandboxes have no /proc/self/clear_refs.
-	"this kernel cannot reset a peak",
 
 	// It needs a flag, or another target of the Makefile runs it.
 	"pass -catalog-objects=",
