@@ -90,6 +90,8 @@ With a real disk of 600 MB for each member, PUTs of 4 KiB got 507 after 15,800. 
   a damaged record of hundreds of kB stalls its readers for some seconds. Ordinary blocks take milliseconds.
 - **The first pair of runs showed HEAD's p99 doubled**, from 28 to 75 ms, and a lone lookup at 0.77 ms for 0.55. That was the machine, whose load had risen to 54. Taking turns showed the opposite.
 - **A round of a copy first had to take under 1 s.** A wiped member needed 14.5 s for 0.7 GB on a busy disk. The limit is now 3 s, and the tables are not synced. It then needed 9.9 s, so most of that was the full cores.
+- **A copy took its source's files on trust.** A damaged manifest, which only a copy reads back, made a member refuse every joiner and stay in use. A damaged block that nobody had read was passed on, so restarts in turn could
+  give it to all three. Both now fail the source's tables. Checking the blocks as they are sent costs about 1.7 s a GB (145 MB, three runs on a busy machine). The recorder's `damaged` showed the first, and reading the second.
 - **A reserve of 1 GiB** would have refused every write on a smaller disk. It is now half of such a disk.
 - **Waiting for room in Pebble**, in place of failing, was dropped: on a disk with no byte left, etcd exits within 500 entries anyway.
 - **`commitlog/room.go` was meant to go.** It stays, since receipts can still fill a small disk that then admits no entry to outlive them. `catalog/limits.go` stays too, since etcd still carries each batch.

@@ -99,7 +99,7 @@ def damaged(c):
             demand(f"P32 service returns after {how}", c.undo(), now() - began)
             time.sleep(2)
     ledger.judge()
-    demand("damage was noticed", (reasons := [line for line, _ in said(c, "copying the catalog") if "missed" not in line]), len(reasons))
+    demand("damage was noticed", (reasons := [line for line, _ in said(c, 'msg="copying the catalog') if "missed" not in line]), len(reasons))
 
 
 if __name__ == "__main__":

@@ -16,6 +16,9 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // These are round numbers that were not measured.
@@ -66,7 +69,7 @@ func (t *Tables) Send(request Request, to io.Writer) error {
 		if request.Has[name] {
 			header.Typeflag = tar.TypeLink
 			err = archive.WriteHeader(header)
-		} else {
+		} else if err = t.verify(filepath.Join(frozen, name)); err == nil {
 			err = sendFile(archive, header, filepath.Join(frozen, name))
 		}
 	}
@@ -77,6 +80,34 @@ func (t *Tables) Send(request Request, to io.Writer) error {
 		return err
 	}
 	return archive.Close()
+}
+
+// verify fails the tables if a file is a damaged table. Otherwise a block that nobody reads would
+// reach every member as they restart in turn, and the first read of it would cost a rebuild.
+func (t *Tables) verify(path string) (err error) {
+	if !strings.HasSuffix(path, ".sst") {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			t.fail(err)
+		}
+	}()
+	file, err := vfs.Default.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := t.options()
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(t.alive, readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
 }
 
 func sendFile(archive *tar.Writer, header *tar.Header, path string) error {

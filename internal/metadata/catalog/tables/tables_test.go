@@ -252,3 +252,18 @@ func TestTablesThatCannotBeCopiedFail(t *testing.T) {
 		t.Errorf("the copy ended in %v, and the tables in %v", err, w.Err())
 	}
 }
+
+// Otherwise one disk's damage would reach every member as they restart in turn, and the first read of it would cost a rebuild.
+func TestADamagedTableThatNobodyHasReadIsNotPassedOn(t *testing.T) {
+	w := newTwins(t)
+	w.apply(catalog.Batch{Writes: []catalog.Pair{{Key: "key", Value: []byte("the value")}}})
+	must(t, w.Send(tables.Request{}, io.Discard))
+	files, _ := filepath.Glob(filepath.Join(w.dir, "*.sst"))
+	data, err := os.ReadFile(files[0])
+	must(t, err)
+	must(t, os.WriteFile(files[0], bytes.Replace(data, []byte("the value"), []byte("the valve"), 1), 0o600))
+
+	if err := w.Send(tables.Request{}, io.Discard); err == nil || w.Err() == nil {
+		t.Errorf("the copy ended in %v, and the tables in %v", err, w.Err())
+	}
+}
