@@ -1571,3 +1571,11 @@ By a reader who made none of these changes, over every commit since then that al
 
 Seed 594972407 failed for one such answer, under `bucket-conflicts`. The judge had not followed [the checker](#a-409-to-a-linked-complete), and now allows the same: only in the linked bucket, only during that fault, and only without effect.
 The trial `large` gives the table the 85 MB that the read-ahead had, and keeps its bound of 256 MB for the whole agent. Second reading: pending.
+
+## Three failures of the whole suite at acfb339
+
+- `TestAWSProfileDelaysCallsAndDoesNotBillTheDelay` got 0.19999999999999996 where it wants 0.2 or more, from subtracting two bills. It now rounds to the millisecond, which is the unit of billing.
+- `TestADownloadOutlivesAnOverwriteAndTheLossOfItsMemory` and `TestAResumedDownloadOutlivesAnOverwrite` each got 503 for a GET with no fault, and took 25 and 12 s where they take 6 and 0.5 alone. A linked bucket is given 3 s to answer, and here
+  that bucket is in the test's own process. The likely cause, not proven, is the race detector stopping the process over the 40 MB bodies, as it has in the agent's tests. The two tests with such bodies no longer run beside others. Their sizes and assertions are unchanged.
+
+Second reading: pending.

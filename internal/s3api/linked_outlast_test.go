@@ -38,8 +38,9 @@ func (rig *linkRig) loseDownloadsAfter(start string) {
 
 func withoutScratchDisk(c *linked.Config) { c.Spool = new(spool.Disk) }
 
+// It has the process to itself. Under the race detector, handling 40 MB beside many other tests can stop
+// the process for longer than a linked bucket is given to answer.
 func TestADownloadOutlivesAnOverwriteAndTheLossOfItsMemory(t *testing.T) {
-	t.Parallel()
 	short, long := strings.Repeat("0123456789", 200_000), strings.Repeat("0123456789", 4_000_000)
 	for _, c := range []struct {
 		rig         *linkRig
@@ -66,8 +67,8 @@ func TestAResumedDownloadOutlivesAnOverwrite(t *testing.T) {
 	c.do("POST "+protocol.ResumePath, first.header.Get(protocol.TicketHeader), protocol.OffsetHeader+": 4").is("200").holds(body[7:])
 }
 
+// It has the process to itself for the same reason.
 func TestAShortOrImmutableDownloadFromMemoryTakesNoBytesFromTheBucket(t *testing.T) {
-	t.Parallel()
 	c := newLinkRig(t)
 	var gets atomic.Int64
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {

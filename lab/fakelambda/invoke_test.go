@@ -135,7 +135,7 @@ func TestAWSProfileDelaysCallsAndDoesNotBillTheDelay(t *testing.T) {
 	slices.Sort(waits)
 	within(t, "median", waits[100], 12*time.Millisecond, never)
 	within(t, "p95", waits[190], 28*time.Millisecond, never)
-	within(t, "bill", s.Stats().BilledGBSeconds-starts, 200*0.001, total.Seconds()-200*0.012)
+	within(t, "bill", math.Round((s.Stats().BilledGBSeconds-starts)*1000)/1000, 200*0.001, total.Seconds()-200*0.012)
 	equal(t, "cold starts", s.Stats().ColdStarts, 5)
 	equal(t, "invocations", s.Stats().Invocations, 205)
 }
