@@ -13,6 +13,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [baseline](baseline.md) | How fast was the first version that worked? |
 | [first-round-results](first-round-results.md) | How fast was the first round's store on smooth traffic? |
 | [second-round-results](second-round-results.md) | How fast was the second round's store on pipeline traffic, over loopback? |
+| [third-round-results](third-round-results.md) | What did the fixes for correctness cost, and how fast were whole pipelines before them? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
 | [measuring-the-peak](measuring-the-peak.md) | How is the peak measured on one machine, with real links? |
 | [ages-crowds-and-writes](ages-crowds-and-writes.md) | How does the benchmark keep a small cache from winning it, and time crowds, writes and neighbours? |

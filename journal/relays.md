@@ -41,3 +41,22 @@ None of these times was tuned. The limits of 20, 40 and 45 ms follow from the 10
 ## Wrong guesses
 
 - That the port could stay open while the agent drains. Under a fake clock a goroutine in `Accept` stops time, and the tests hung. A draining agent is a poor source anyway.
+
+## Measured
+
+**A crowd of 32 machines** on 100 MB in ten ranges, through two gateways with no cache: `mayfly-lab peak --crowd --machines 32 --gateways 2`, slowed 16 times, one run on a busy host. It had the table and the relays together. No read failed.
+
+| | p50/p99, ms | the bare bucket | copies sent by instances | withheld, % |
+| --- | --- | --- | --- | --- |
+| a fresh file | 129/129 | 189/191 | 1.0 | 31 |
+| an old one | 84/85 | 189/191 | 1.0 | 9 |
+| a fresh linked one | 1,529/1,747 | 189/191 | 0, and 41 from the bucket | 3 |
+| an old linked one | 144/151 | 189/191 | 1.1 | 20 |
+| eight tasks on one machine, whose link took in one copy | 53/53 | 361/469 | 1.0 | 27 |
+
+Two links of 25 Gbit/s would need 512 ms for 32 copies, so the first two rows are the relays' gain. The last is the table's alone: `45033b0` took 289/444 there, with eight copies.
+The old linked row no longer holds: since [downloads outlast overwrites](bugs/linked-overwrite-breaks-download.md), such a file gets no plan. In the whole run, agents left a source 17 times because it had dropped the block, and 30 times because the hashes ended.
+
+**At a fifth of the peak** ([the results](../docs/results.md#a-fifth-of-the-peak)) the table and the relays were measured only together with the one-trip writes and Pebble, on a noisy host. The gateways' links went from 54 to 45 % full outwards.
+Agents went from 1.6 to 2.1 core-seconds a GB in the calmest runs, and gateways from 3.3 to 3.0. Packets dropped on the way to pipelines rose from 63 to 366 a run to 1,024 to 2,423, since more senders now meet at one machine.
+Their gains by themselves are still to be measured there: `--agent-flag=--relay-listen=off` leaves the table alone.
