@@ -11,7 +11,7 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: large-catalog planted dist image build up bench peak crowd test tools lint unit simulate stack s3server e2e clean
+.PHONY: large-catalog planted dist image build up bench peak crowd test tools lint in-turn unit models simulate-races simulate stack s3server e2e clean
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -39,13 +39,16 @@ crowd: ## have 400 machines read one file at once, through the whole peak's gate
 	$(MAKE) peak SLOW=$(SLOW) PEAK='--crowd --machines 400 --gateways 24 --share 0.1 $(PEAK)'
 
 # One after another, even under -j: they would starve each other on a small machine.
-# Only the simulation has company, because no delay can fail it.
+# Only what runs on a fake clock has company, because no delay can fail it.
 test: ## install what the tests need, then run them all
 	$(MAKE) tools
 	$(MAKE) lint
-	$(MAKE) unit
-	$(MAKE) -j3 simulate stack s3server
-	$(MAKE) e2e
+	$(MAKE) -j2 simulate-races in-turn
+
+in-turn:
+	$(MAKE) -j1 unit
+	$(MAKE) -j4 models simulate stack s3server
+	$(MAKE) -j1 e2e
 
 tools: ## install Helm and the real S3 clients that the tests drive, where missing
 	.ci/install-tools
@@ -61,16 +64,22 @@ lint:
 TEST = go run ./test/skips
 RACE = $(TEST) -race -p $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )) -timeout 15m
 # These run on a fake clock or on none: they take every core, and no delay can fail them.
-# The commit log's simulation is not among them, because under the race detector it takes one core.
 MODELS := ./internal/datapath/admission ./internal/metadata/commitlog ./internal/fleet/pool ./internal/fleet/ownership ./lab/bench/load ./lab/bench/daysim
+SIMULATION := ./internal/metadata/commitlog/simulation
 
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) $$(go list ./... | grep -vxF "$$(go list $(MODELS) ./test/...)")
-	$(RACE) $(MODELS)
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) $$(go list ./... | grep -vxF "$$(go list $(MODELS) $(SIMULATION) ./test/...)")
+
+models:
+	nice $(RACE) $(MODELS)
+
+# It takes one core for ten minutes, so it runs beside all else, on what that leaves.
+simulate-races:
+	nice -n 19 $(TEST) -race -timeout 80m $(SIMULATION)
 
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
-	$(TEST) ./internal/metadata/commitlog/simulation
+	$(TEST) $(SIMULATION)
 
 stack: build deploy/aws/node_modules ## synthesise the CDK stack, check its template, and boot its machines on loopback
 	cd deploy/aws && MAYFLY_TEST_BIN=$(abspath $(BIN)) node --test test/*.test.js
