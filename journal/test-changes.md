@@ -1579,3 +1579,8 @@ The trial `large` gives the table the 85 MB that the read-ahead had, and keeps i
   that bucket is in the test's own process. The likely cause, not proven, is the race detector stopping the process over the 40 MB bodies, as it has in the agent's tests. The two tests with such bodies no longer run beside others. Their sizes and assertions are unchanged.
 
 Second reading: pending.
+
+## `TestDoctorFindsEachMistakeWithTheBucketAndTheCatalog`
+
+It filled the catalog until etcd's file was 85 % full, and etcd no longer holds the records. So at acfb339 it wrote 540,000 objects, until the machine's own disk was nearly full and a PUT got 507.
+Its members now have a `--disk-limit` of the same 16 MiB, and it fills to the same 85 % of that. Its assertions are unchanged. Second reading: pending.

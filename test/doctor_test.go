@@ -24,6 +24,8 @@ import (
 	"mayfly/internal/admin/health"
 	bucketclient "mayfly/internal/backing"
 	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/labtest"
 )
@@ -81,7 +83,7 @@ func (f *firewall) pass(to, from net.Conn) {
 
 func (s site) startMember(i int, members string) (kill func()) {
 	return s.start(2380+i, "mayfly", fmt.Sprintf("catalog --name m%d --dir catalog --peer-listen IP:238%[1]d --client-listen IP:237%[1]d", i)+
-		" --quota 16MiB --members "+members+siteBucket)
+		" --quota 16MiB --disk-limit 16MiB --members "+members+siteBucket)
 }
 
 // startGateway uses the ports 9000, 9090, 9400 and 9500, plus i.
@@ -240,17 +242,17 @@ func TestDoctorFindsEachMistakeWithTheBucketAndTheCatalog(t *testing.T) {
 	s.doctorFinds(health.BucketVersioned, health.CatalogNearlyFull, health.MemberDown, health.BucketUnreachable)
 }
 
-// fillCatalogTo asks etcd itself how full it is, since the gateway's figure is up to a second old.
+// fillCatalogTo asks a member itself how full the catalog is, since the gateway's figure is up to a second old.
 func fillCatalogTo(s site, client endpoint, fullness float64) {
 	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: []string{s.ip + ":2370"}})
 	must(s.t, err)
 	defer etcd.Close()
-	const margin, refusedAt, batch = 0.05, 0.8, 64
+	const margin, batch = 0.05, 64
 	data := randomBytes(object.MaxInline)
 	for written := 0; ; written += batch {
-		status, err := etcd.Status(s.t.Context(), "")
+		now, err := catalog.New(remotekv.New(etcd)).Fullness(s.t.Context())
 		must(s.t, err)
-		if float64(status.DbSizeInUse) >= (fullness+margin)*refusedAt*float64(status.DbSizeQuota) {
+		if now >= fullness+margin {
 			return
 		}
 		var writers errgroup.Group
