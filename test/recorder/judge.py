@@ -314,7 +314,7 @@ def main():
             if 400 <= status < 500 and not has_cause(r, name, status, code) or status >= 500 and status != 503 and not (code is None and re.search("Copy|Complete", name) and t1 - t0 > 10):
                 report(f"P58 {name} got {status} {code}", r)
             for f in near:
-                if f["role"] == "backing" and f["action"] in ("kill", "pause", "cut") and not mine and name != "body" and (writes or r["bucket"] == "lnk"):
+                if f["role"] == "backing" and f["victims"] and f["action"] in ("kill", "pause", "cut") and not mine and name != "body" and (writes or r["bucket"] == "lnk"):
                     if f["hit"] < t0 and status in (200, 204, 206, 304) and t1 < f["undoing"] and (name != "DeleteObjects" or r.get("deleted")):
                         report("P28 a write without the bucket" if writes else "P55 a linked read without the bucket", r, name)
                     if min(t1, f["undoing"]) - max(t0, f["hit"]) > 10 and len(near) == 1:
