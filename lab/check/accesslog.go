@@ -14,6 +14,7 @@ import (
 type accessLine struct {
 	RequestID string `json:"request_id"`
 	Gateway   string
+	Operation string
 	Status    int
 }
 
@@ -22,6 +23,9 @@ func noteAccessLines(h *history.History, lines map[string]accessLine) {
 	h.Logged = map[string]int{}
 	for id, line := range lines {
 		h.Logged[id] = line.Status
+		if line.Operation == "ReferRead" {
+			h.Referrals++
+		}
 	}
 	for i := range h.Ops {
 		if op := &h.Ops[i]; op.Agent && !op.Kind.Reads() && op.Outcome.Succeeded() {

@@ -201,6 +201,9 @@ func TestTheCheckerCatches(t *testing.T) {
 			if r.replaces() && r.Header.Get("If-None-Match") == "" { r.Header.Set("If-None-Match", " ") } // pin takes it for a condition, and the bucket for none
 			c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}`},
 			"--only=gateway-pause --retries --linked --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
+		{"a relay that takes one version for another", bug{"internal/s3api/relays.go",
+			"ID: store.IDOf(e.Blobs),", "ID: store.IDOf(e.Blobs)[:0],"},
+			"--only=instances-kill --duration=20s --relays --clients=16 --rate=100 --up=--agents=5", validate.RuleRightBytes},
 		{"a scope that is ignored", bug{"internal/s3api/scope.go",
 			"if !c.inScope(r) {", "if !c.inScope(r) && false {"},
 			expiringRun, validate.RuleKeysRefused},

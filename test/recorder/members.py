@@ -2,6 +2,7 @@
 """Trials of the members' tables, with the same arguments as trials.py. The quota is so small that etcd keeps a second or two of history."""
 import sys
 sys.dont_write_bytecode = True
+import resource
 from trials import *
 
 FLAGS = "--max-instances", "0", "--time-scale", "30", "--catalog-flag=--quota=8MiB"
@@ -69,7 +70,7 @@ def behind(c):
 
 
 def spoil(c, member, how):
-    files = glob.glob(f"{c.dir}/{member}/**/*.tables/" + ("MANIFEST-*" if "manifest" in how else "*.sst"), recursive=True)
+    files = glob.glob(f"{c.dir}/{member}/etcd/" + ("*/member/snap/db" if "etcd" in how else "*.tables/MANIFEST-*" if "manifest" in how else "*.tables/*.sst"))
     print(time.strftime("%T"), "spoil ", member, how, len(files), "files", flush=True)
     for path in files:
         with contextlib.suppress(OSError, ValueError), open(path, "r+b") as f:
@@ -100,6 +101,28 @@ def damaged(c):
             time.sleep(2)
     ledger.judge()
     demand("damage was noticed", (reasons := [line for line, _ in said(c, 'msg="copying the catalog') if "missed" not in line]), len(reasons))
+
+
+@trial(*FLAGS, "--md5-etags")
+def disk(c):
+    """One member's files can grow no more, or bits flip in its etcd while it lags. It may die of that, and is then restarted."""
+    ledger = Ledger(c)
+    with c.load(ledger.work, WRITERS):
+        time.sleep(8)
+        for how, place in ("full", 0), ("flipped etcd", 1), ("full", 1), ("flipped etcd", 0):
+            member = leader_and_others(c)[place]
+            if how == "full":
+                resource.prlimit(next(p["pid"] for p in c.lab("/processes") if p["name"] == member), resource.RLIMIT_FSIZE, (4096, 4096))
+            else:
+                c.fault("catalog", "pause", names=[member], for_s=.4)
+                [spoil(c, member, how) for _ in range(10)]
+            time.sleep(6)
+            before = ledger.counts["writes"]
+            time.sleep(2)
+            demand(f"P151 writes go on with {member}, {how}", ledger.counts["writes"] > before, ledger.counts["writes"] - before)
+            c.fault("catalog", "kill", names=[member], for_s=.2), time.sleep(4)
+        demand("P106 no rebuild", len(got := said(c, "founding a new epoch")) <= 3, got)
+    ledger.judge()
 
 
 if __name__ == "__main__":

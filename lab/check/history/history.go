@@ -299,5 +299,7 @@ type History struct {
 	Samples []Sample `json:"samples"`
 	// Logged has the status of each request in the gateways' access logs, by its id. It is nil if they were not read.
 	Logged map[string]int `json:"logged,omitempty"`
-	Ops    []Op           `json:"-"`
+	// Referrals counts the lines there in which an agent was sent to another for a block.
+	Referrals int  `json:"referrals,omitempty"`
+	Ops       []Op `json:"-"`
 }

@@ -44,6 +44,8 @@ type Config struct {
 	Transfers bool
 	// Stream adds a client that reads one long object without a break.
 	Stream bool
+	// Relays adds clients that read one key through every agent at the same moment, while it is overwritten.
+	Relays bool
 	// Retries adds clients that repeat a write until it succeeds, as SDKs do, and others
 	// that send a different write instead.
 	Retries bool
@@ -141,6 +143,11 @@ func (t *Traffic) startOthers(ctx context.Context) error {
 	}
 	if config.Stream {
 		t.startStream(ctx)
+	}
+	if config.Relays {
+		if err := t.startRelayed(ctx); err != nil {
+			return err
+		}
 	}
 	if config.Retries {
 		t.startRetriers(ctx)
