@@ -561,3 +561,33 @@ and [a link that kept its access when it was commented out](bugs/broken-users-fi
 The upgrade tests passed with 45033b0's programs, and stores of formats 1 to 6 opened. Of the ten outside cases of default settings, nine held at b62e91a. `small-objects-fill-the-catalog` did not, as before.
 
 **Not tried:** the agents' table and relays, the stack's policy and TLS beyond reading the template, KMS keys in a linked bucket, zones, slow nodes, and the other older trials. `mayfly check` still excuses any linked download that breaks across a write, which P52 no longer does. The recorder's judge does not.
+
+## Pebble, the two ways of a write, the agents' table, relays and slow invocations
+
+Each run had two or three cores, clients included. **No run lost data or gave a wrong answer.** Commits are those that the builds rested on.
+
+| commit | seed | options | calls | faults | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 77ca551 | 623551135 | recorder, 130 s, `--wide`, faults of members | 4,354 | 37 | holds |
+| 77ca551 | 787207320 | checker, `--retries --parts`, 4 agents | 62,079 | 182 | **failed†:** 1,465 stalls and refusals, and 55.8 s to return to service |
+| 77ca551 | 276790836 | recorder, 60 s, `--upgrade-from` 45033b0 | 1,027 | 10 | **failed†:** stalls, slow recoveries, two SlowDowns and too few writes, mostly on the old build |
+| 77ca551 | 594972407 | recorder, 120 s, `--wide`, `--witnessed` | 7,474 | 19 | **failed** for [a 409 that the contract allows](test-changes.md#the-recorders-judge-and-a-409-to-a-linked-complete). All else held |
+| d0077e1 | 835522929 | recorder, 60 s, `--upgrade-from` 45033b0 | 3,617 | 17 | holds |
+| d0077e1 | 862992319 | recorder, 120 s, `--wide`, `--gateway-cache 0` | 5,419 | 40 | **failed** for two writes during a cut of the bucket [that had found no victim](test-changes.md#the-recorders-judge-and-a-409-to-a-linked-complete). All else held |
+| d0077e1 | 956535846 | checker, `--witnessed --retries --chores`, faults of members, a quota of 8 MiB | 38,061 | 35 | holds |
+| 802aa77 | 533921778 | checker, slow invocations and instance faults | 22,461 | 167 | **failed as proving too little:** `--retries` was given with no fault that makes a client repeat. All else held |
+| acfb339 | 750478005 | checker, `--stream --linked --retries`, slow invocations, 4 agents | 33,399 | 92 | **failed as proving too little:** `--stream` was given without slow links. All else held |
+
+† For four minutes the machine's load rose to 159, and three clusters on separate cores lost their object server for seconds at a time, one of them 45033b0's. That points to the machine, but it was not traced.
+
+| trial | commit, and seed | verdict |
+| --- | --- | --- |
+| `behind` | 77ca551, 233854834 | holds: 9,502 writes, and 5 copies |
+| `damaged` | 77ca551, 551585576 | **failed†:** a rebuild did not end within 120 s, and the trial broke off unjudged. It showed that [a damaged manifest refused every joiner](catalog-on-pebble.md#wrong-guesses-and-what-failed) |
+| `damaged` | d0077e1 with that fix, 852151083; acfb339, `--witnessed`, 114057675 | holds. Two damaged members and a wiped one cost a rebuild |
+| `overwritten` | 77ca551, 765669879; d0077e1, `--gateway-cache 0`, 63438805 | holds: 4,407 whole reads, and 753 referrals |
+| `liar` | 77ca551, 505365149; d0077e1, `--gateway-cache 0`, 234328053 | holds: agents were sent to the liar 178 times. The stall of 100 ms was not timed |
+| `withdrawn` | 77ca551, 632000667 | **failed by its own fault:** `evict` leaves the gateways' caches alone, as the audit guide says, and they went on serving |
+| `withdrawn` | d0077e1, 555626409; with `--gateway-cache 0`, 235172326 | holds: the last read began 1.7 s after `evict` |
+
+Reading found one more: [a damaged table was passed on to other members](catalog-on-pebble.md#wrong-guesses-and-what-failed), which is fixed. [The second reading of the tests](test-changes.md#the-second-reading-after-d86f312) found [a stall of 3.04 s](bugs/starved-election-stalls-too-long.md), which is open.

@@ -1570,6 +1570,7 @@ By a reader who made none of these changes, over every commit since then that al
 ## The recorder's judge and a 409 to a linked Complete
 
 Seed 594972407 failed for one such answer, under `bucket-conflicts`. The judge had not followed [the checker](#a-409-to-a-linked-complete), and now allows the same: only in the linked bucket, only during that fault, and only without effect.
+Seed 862992319 failed for writes during a cut of the bucket that had no victim, since the bucket was dead when it was asked for, and came back uncut. A fault without a victim now demands nothing.
 The trial `large` gives the table the 85 MB that the read-ahead had, and keeps its bound of 256 MB for the whole agent. Second reading: pending.
 
 ## Three failures of the whole suite at acfb339
