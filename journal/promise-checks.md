@@ -578,7 +578,7 @@ Each run had two or three cores, clients included. **No run lost data or gave a 
 | 802aa77 | 533921778 | checker, slow invocations and instance faults | 22,461 | 167 | **failed as proving too little:** `--retries` was given with no fault that makes a client repeat. All else held |
 | acfb339 | 750478005 | checker, `--stream --linked --retries`, slow invocations, 4 agents | 33,399 | 92 | **failed as proving too little:** `--stream` was given without slow links. All else held |
 
-† For four minutes the machine's load rose to 159, and three clusters on separate cores lost their object server for seconds at a time, one of them 45033b0's. That points to the machine, but it was not traced.
+† For four minutes the machine's load rose to 159, and three clusters on separate cores stalled together, one of them 45033b0's. That points to the machine, but it was not traced.
 
 | trial | commit, and seed | verdict |
 | --- | --- | --- |
