@@ -1585,3 +1585,5 @@ Second reading: pending.
 
 It filled the catalog until etcd's file was 85 % full, and etcd no longer holds the records. So at acfb339 it wrote 540,000 objects, until the machine's own disk was nearly full and a PUT got 507.
 Its members now have a `--disk-limit` of the same 16 MiB, and it fills to the same 85 % of that. Its assertions are unchanged. Second reading: pending.
+Second reading: accepted. The bill is as strict, since a millisecond too little still fails. The downloads keep their faults, sizes and demands, and their neighbours were never part of them.
+A process that stands still for 3 s does get that 503 (`readStall`), and the three tests passed five times of five under the race detector on one core. That fits the guess, and does not prove it. `TestAResumedDownloadOutlivesAnOverwrite` still runs beside others, so another cause would show there.
