@@ -591,3 +591,16 @@ Each run had two or three cores, clients included. **No run lost data or gave a 
 | `withdrawn` | d0077e1, 555626409; with `--gateway-cache 0`, 235172326 | holds: the last read began 1.7 s after `evict` |
 
 Reading found one more: [a damaged table was passed on to other members](catalog-on-pebble.md#wrong-guesses-and-what-failed), which is fixed. [The second reading of the tests](test-changes.md#the-second-reading-after-d86f312) found [a stall of 3.04 s](bugs/starved-election-stalls-too-long.md), which is open.
+
+### Once more, at 0b1c733
+
+Each run had two cores, beside the end-to-end tests. **None lost data or gave a wrong answer.**
+
+| run | seed | verdict |
+| --- | --- | --- |
+| recorder, 55 s, 10 clients: 2,867 calls and 14 faults | 670277854 | **failed:** 16 writes got 507 within one second, with no fault. [A test had nearly filled the machine's disk](test-changes.md#testdoctorfindseachmistakewiththebucketandthecatalog) just then. All else held |
+| checker, `--relays`, 5 agents: 4,273 operations and 6 faults | 216733537 | holds, with 939 referrals |
+| checker, `--relays`, with a planted relay that takes one version for another | 1 | caught, as wrong bytes |
+| `disk` | 252925105 | **failed on P34 alone:** one member panicked in bbolt after bits had flipped in its etcd's file. The others served on, with no rebuild and no wrong answer in 4,751 writes |
+
+**Not tried:** the 100 ms of P149, relays between two users or across zones, slow invocations while the bucket is cut, a node that is led to a copy (P152), a disk that is really full beyond that one second, and the trial `large` with its new flag.

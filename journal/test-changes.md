@@ -1579,11 +1579,11 @@ The trial `large` gives the table the 85 MB that the read-ahead had, and keeps i
 - `TestADownloadOutlivesAnOverwriteAndTheLossOfItsMemory` and `TestAResumedDownloadOutlivesAnOverwrite` each got 503 for a GET with no fault, and took 25 and 12 s where they take 6 and 0.5 alone. A linked bucket is given 3 s to answer, and here
   that bucket is in the test's own process. The likely cause, not proven, is the race detector stopping the process over the 40 MB bodies, as it has in the agent's tests. The two tests with such bodies no longer run beside others. Their sizes and assertions are unchanged.
 
-Second reading: pending.
+Second reading: accepted. The bill is as strict, since a millisecond too little still fails. The downloads keep their faults, sizes and demands, and their neighbours were never part of them.
+A process that stands still for 3 s does get that 503 (`readStall`), and the three tests passed five times of five under the race detector on one core. That fits the guess, and does not prove it. `TestAResumedDownloadOutlivesAnOverwrite` still runs beside others, so another cause would show there.
 
 ## `TestDoctorFindsEachMistakeWithTheBucketAndTheCatalog`
 
 It filled the catalog until etcd's file was 85 % full, and etcd no longer holds the records. So at acfb339 it wrote 540,000 objects, until the machine's own disk was nearly full and a PUT got 507.
-Its members now have a `--disk-limit` of the same 16 MiB, and it fills to the same 85 % of that. Its assertions are unchanged. Second reading: pending.
-Second reading: accepted. The bill is as strict, since a millisecond too little still fails. The downloads keep their faults, sizes and demands, and their neighbours were never part of them.
-A process that stands still for 3 s does get that 503 (`readStall`), and the three tests passed five times of five under the race detector on one core. That fits the guess, and does not prove it. `TestAResumedDownloadOutlivesAnOverwrite` still runs beside others, so another cause would show there.
+Its members now have a `--disk-limit` of the same 16 MiB, and it fills to the same 85 % of that. Its assertions are unchanged. Second reading: as strict, and the old test had lost its meaning.
+A flush could shrink the 85 %, but by reading none can come: 11 MB stay under the 16 MiB at which Pebble flushes, and no member joins after the filling. The reader did not run it.
