@@ -96,9 +96,13 @@ func connect(name string, ip netip.Addr, gbit float64) []string {
 	}
 }
 
-// route slows the timer for retransmissions like every other clock, or a lost packet would cost too little.
+// route returns the command that routes a machine's traffic, and that slows its timer for retransmissions like every
+// other clock, or a lost packet would cost too little. A timer in the route would override a socket's own, so that is only for kernels
+// which have no setting for it, and no option for sockets either.
 func route(device string) string {
-	return fmt.Sprintf("ip route add 10.0.0.0/16 dev %s rto_min %dms", device, leastRetransmitTimeout.Milliseconds()*slowmotion.Factor)
+	least := leastRetransmitTimeout * slowmotion.Factor
+	return fmt.Sprintf(`sh -c 'if echo %[1]d > /proc/sys/net/ipv4/tcp_rto_min_us; then %[3]s; else %[3]s rto_min %[2]dms; fi'`,
+		least.Microseconds(), least.Milliseconds(), "ip route add 10.0.0.0/16 dev "+device)
 }
 
 // queue is what has passed one end of a link.

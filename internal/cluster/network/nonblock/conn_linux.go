@@ -49,6 +49,9 @@ func wrap(conn net.Conn, cores *turns.Line, writes turns.Work) net.Conn {
 	if err != nil {
 		return conn
 	}
+	if overNetwork(tcp) {
+		resendPromptly(raw)
+	}
 	return &Conn{TCPConn: tcp, raw: raw, cores: cores, writes: writes}
 }
 

@@ -35,6 +35,9 @@ func edits(runtime string) []edit {
 		{runtime + "/os_linux.go", "\tts.setNsec(ns)\n\tfutex(", "\tts.setNsec(min(ns, 1e17) * FACTOR)\n\tfutex("},
 		// The product compares this with a round trip that the kernel has timed on the real clock.
 		{"internal/cluster/network/limits_linux.go", "nearby = ", "nearby = FACTOR * "},
+		// It sets a timer of the kernel's. Beyond ten times the kernel refuses that, which is to the product's cost.
+		{"internal/cluster/network/nonblock/resend_linux.go", "20 * time.Millisecond\n\t// nearbyPeer is the longest round trip that is taken for one within a region.\n\tnearbyPeer = ",
+			"FACTOR * 20 * time.Millisecond\n\tnearbyPeer = FACTOR * "},
 		{"lab/bench/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"},
 	}
 }
