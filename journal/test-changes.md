@@ -1571,7 +1571,8 @@ By a reader who made none of these changes, over every commit since then that al
 
 Seed 594972407 failed for one such answer, under `bucket-conflicts`. The judge had not followed [the checker](#a-409-to-a-linked-complete), and now allows the same: only in the linked bucket, only during that fault, and only without effect.
 Seed 862992319 failed for writes during a cut of the bucket that had no victim, since the bucket was dead when it was asked for, and came back uncut. A fault without a victim now demands nothing.
-The trial `large` gives the table the 85 MB that the read-ahead had, and keeps its bound of 256 MB for the whole agent. Second reading: pending.
+The trial `large` gives the table the 85 MB that the read-ahead had, and keeps its bound of 256 MB for the whole agent.
+Second reading: accepted. S3 documents that 409, the excuse is as narrow as the checker's, and a fault that hit nobody can demand nothing. The trial `large` has not been run with its new flag.
 
 ## Three failures of the whole suite at acfb339
 
