@@ -54,6 +54,9 @@ func (g *gateway) agentStatus() protocol.Status {
 	}
 	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
 	for _, member := range g.roster.Members() {
+		if member.Name == g.config.Name {
+			status.Slow = member.Slow
+		}
 		if member.S3 != "" && !member.Draining {
 			status.Gateways = append(status.Gateways, member.S3)
 		}

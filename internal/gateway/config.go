@@ -63,7 +63,7 @@ type Config struct {
 type ClientFlags struct {
 	S3Listen    string `name:"s3-listen" env:"MAYFLY_S3_LISTEN" default:"127.0.0.1:9000" help:"Address of the S3 API."`
 	S3Advertise string `name:"s3-advertise" env:"MAYFLY_S3_ADVERTISE" help:"That address as agents dial it, if it is not on the host of --peer-advertise." placeholder:"ADDRESS"`
-	UsersFile   string `required:"" help:"JSON list of {name, access_key, secret_key, buckets, read_only, roles}. Changes take effect within seconds." placeholder:"FILE"`
+	UsersFile   string `required:"" help:"JSON list of {name, access_key, secret_key, buckets, read_only, roles, weight}. Changes take effect within seconds." placeholder:"FILE"`
 	// LinkedBuckets gains plain files that are read from memory once warm: 85 ms for 10 MB and 181 for 200 MB, against the bare bucket's 162 and
 	// 2,274, on a busy machine. It is off because only the operator can name the buckets and lend their credentials. Set it for inputs and results
 	// that other programs must read. See journal/linked-buckets.md.

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,8 +17,8 @@ import (
 // Expiring keys and tickets are stored nowhere, so they cannot be revoked one by one. Each
 // carries the fingerprint of its grantor instead, and is honoured only while the keyring has that.
 type keyring struct {
-	users    map[string]User // by access key
-	accounts map[string]bool
+	users    map[string]User    // by access key
+	weights  map[string]float64 // of every account, by name
 	roles    map[string]grantor // by name
 	grantors map[fingerprint]grantor
 	// unknown marks an empty keyring that stands for a file which cannot be read.
@@ -72,7 +73,7 @@ func (k *keyring) roleTrusting(token string, wanted Role) Role {
 }
 
 func newKeyring(users []User) (*keyring, error) {
-	k := &keyring{users: map[string]User{}, accounts: map[string]bool{}, roles: map[string]grantor{}, grantors: map[fingerprint]grantor{}}
+	k := &keyring{users: map[string]User{}, weights: map[string]float64{}, roles: map[string]grantor{}, grantors: map[fingerprint]grantor{}}
 	for i, u := range users {
 		_, taken := k.users[u.AccessKey]
 		switch {
@@ -86,7 +87,9 @@ func newKeyring(users []User) (*keyring, error) {
 			return nil, fmt.Errorf("user %q: an empty list of buckets would reach nothing; leave it out for no limit", u.Name)
 		}
 		k.users[u.AccessKey] = u
-		k.accounts[u.Name] = true
+		if err := k.addWeight(u); err != nil {
+			return nil, fmt.Errorf("user %q: %w", u.Name, err)
+		}
 		k.grantors[u.fingerprint()] = grantor{fingerprint: u.fingerprint(), user: u}
 		for _, r := range u.Roles {
 			if err := k.addRole(u, r); err != nil {
@@ -94,7 +97,27 @@ func newKeyring(users []User) (*keyring, error) {
 			}
 		}
 	}
+	for _, u := range users {
+		k.weights[u.Name] = cmp.Or(k.weights[u.Name], 1)
+	}
 	return k, nil
+}
+
+func (k *keyring) hasAccount(name string) bool { return k.weights[name] > 0 }
+
+func (k *keyring) addWeight(u User) error {
+	const least, most = 0.01, 1000
+	if u.Weight == nil {
+		return nil
+	}
+	if *u.Weight < least || *u.Weight > most {
+		return fmt.Errorf("a weight must be from %v to %v", least, most)
+	}
+	if earlier, given := k.weights[u.Name]; given && earlier != *u.Weight {
+		return fmt.Errorf("its keys give the weights %v and %v, but an account has only one", earlier, *u.Weight)
+	}
+	k.weights[u.Name] = *u.Weight
+	return nil
 }
 
 func (k *keyring) addRole(u User, r Role) (err error) {

@@ -50,6 +50,8 @@ type User struct {
 	// Roles, if given, are the only ones for which expiring keys are issued from this key.
 	// With an empty list, none are.
 	Roles []Role `json:"roles,omitempty"`
+	// Weight is the account's share of whatever is scarce, relative to the other accounts that want it. It is 1 if no key of the account gives one.
+	Weight *float64 `json:"weight,omitempty"`
 }
 
 // Role is a named part of a key's rights, for which expiring keys can be issued.
@@ -179,3 +181,6 @@ func (s *Server) UsersError() error { return *s.usersError.Load() }
 
 // UsersUnknown reports whether the users file has been unreadable for so long that no key is accepted.
 func (s *Server) UsersUnknown() bool { return s.keyring.Load().unknown }
+
+// Weights returns the weight of each account in the users file, by name. It is shared: do not change it.
+func (s *Server) Weights() map[string]float64 { return s.keyring.Load().weights }

@@ -122,6 +122,8 @@ type Status struct {
 	// InTouch means that the gateway can serve, and heard from the catalog a moment ago.
 	InTouch  bool `json:"in_touch"`
 	Draining bool `json:"draining"`
+	// Slow means that it serves, but far more slowly than the others.
+	Slow bool `json:"slow,omitempty"`
 	// Gateways has the S3 address, as host:port, of every live gateway that is not draining.
 	Gateways []string `json:"gateways"`
 	// Holder is what the agent that asked should send in HolderHeader. It stays the same when

@@ -82,7 +82,7 @@ func (t *Table) Answered(address string, status protocol.Status) (probe []string
 	if status.InTouch {
 		troubled = 0
 	}
-	*r = record{known: true, troubled: troubled, status: protocol.Status{InTouch: status.InTouch, Draining: status.Draining}}
+	*r = record{known: true, troubled: troubled, status: protocol.Status{InTouch: status.InTouch, Draining: status.Draining, Slow: status.Slow}}
 	return t.discover(status.Gateways)
 }
 
@@ -136,7 +136,7 @@ func (r *record) health() Health {
 	switch {
 	case r.broken || r.silent > 0:
 		return Silent
-	case r.status.Draining || !r.status.InTouch:
+	case r.status.Draining || r.status.Slow || !r.status.InTouch:
 		return Unready
 	}
 	return Ready

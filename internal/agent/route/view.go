@@ -15,7 +15,7 @@ type Health int
 const (
 	// Ready means that it answers promptly and can serve.
 	Ready Health = iota
-	// Unready means that it answers, but is starting, draining or out of touch with the catalog.
+	// Unready means that it answers, but is starting, draining, slow or out of touch with the catalog.
 	Unready
 	// Silent means that its last probe failed, or that a probe is overdue.
 	Silent

@@ -46,6 +46,8 @@ type Gateway struct {
 	Draining bool   `json:"draining,omitempty"`
 	NoBucket bool   `json:"no_bucket,omitempty"` // it cannot use the bucket
 	Format   int    `json:"format,omitempty"`    // of the store, as far as it knows them; 0 before format 4
+	// Slow means that it answers, but far later than its peers. It should own no shard, and get no work that another can do.
+	Slow bool `json:"slow,omitempty"`
 }
 
 // Roster registers one gateway and follows the others.
@@ -83,7 +85,7 @@ func (r *Roster) Members() []Gateway {
 }
 
 // First reports whether no other gateway ranks above this one. They rank by name, but those
-// that are draining come later, then those without the bucket, and last those
+// that are draining or slow come later, then those without the bucket, and last those
 // that an upgrade has left behind.
 func (r *Roster) First() bool {
 	self := r.Self()
@@ -96,7 +98,7 @@ func (g Gateway) handicap() int {
 	switch {
 	case g.NoBucket:
 		return 2
-	case g.Draining:
+	case g.Draining, g.Slow:
 		return 1
 	}
 	return 0
@@ -107,6 +109,14 @@ func (r *Roster) SetNoBucket(lost bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.self.NoBucket = lost
+}
+
+// SetSlow tells the others whether this gateway is slow.
+func (r *Roster) SetSlow(slow bool) {
+	r.mu.Lock()
+	r.self.Slow = slow
+	r.mu.Unlock()
+	r.refreshSoon()
 }
 
 // Changed returns a channel that closes at the next change of Members.
@@ -249,7 +259,28 @@ func (r *Roster) list(ctx context.Context) (members []Gateway, leased bool, err 
 	return members, leased, nil
 }
 
+// overruleSlowMajority clears Slow everywhere if over half of the gateways that stay have it.
+// Each judges only itself, so this is what makes sure that enough are left to do the work.
+func overruleSlowMajority(members []Gateway) {
+	var staying, slow int
+	for _, m := range members {
+		if m.Draining {
+			continue
+		}
+		staying++
+		if m.Slow {
+			slow++
+		}
+	}
+	if 2*slow > staying {
+		for i := range members {
+			members[i].Slow = false
+		}
+	}
+}
+
 func (r *Roster) publish(members []Gateway, asOf time.Time) {
+	overruleSlowMajority(members)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.confirmed = asOf

@@ -105,7 +105,7 @@ func (k *Keeper) poll() bool {
 // roster lists the gateways, and marks those whose ports refuse.
 func (k *Keeper) roster() (roster []ownership.Gateway) {
 	for _, m := range k.cfg.Roster.Members() {
-		roster = append(roster, ownership.Gateway{Name: m.Name, Address: m.Peer, Draining: m.Draining, Dead: k.detector.refuses(m.Peer)})
+		roster = append(roster, ownership.Gateway{Name: m.Name, Address: m.Peer, Draining: m.Draining || m.Slow, Dead: k.detector.refuses(m.Peer)})
 	}
 	return roster
 }
