@@ -11,7 +11,7 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: large-catalog planted dist image build up bench peak crowd test tools lint in-turn unit models simulate-races simulate stack s3server e2e clean
+.PHONY: large-catalog planted dist image build up bench peak crowd quick test tools lint in-turn unit models simulate-races simulate stack s3server e2e clean
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -38,6 +38,17 @@ crowd: SLOW = 32
 crowd: ## have 400 machines read one file at once, through the whole peak's gateways
 	$(MAKE) peak SLOW=$(SLOW) PEAK='--crowd --machines 400 --gateways 24 --share 0.1 $(PEAK)'
 
+# Go runs again only those packages that a change can affect.
+quick: build ## between commits: lint, the packages' tests without the race detector, and the main job
+	$(MAKE) --keep-going --jobs=$(LANES) lint quick-unit quick-e2e
+
+quick-unit:
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -p $(PACKAGES) -timeout 15m $(MODELS) $(REAL_CLOCK) ./test/imports
+
+quick-e2e:
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -short ./test -run '^Test(MainJob|AStoreOfFormat.*Opens)$$'
+	$(TEST) $(SIMULATION) -run '^TestSeeds$$' -seeds 1000
+
 # One after another, even under -j: they would starve each other on a small machine.
 # Only what runs on a fake clock has company, because no delay can fail it.
 test: ## install what the tests need, then run them all
@@ -62,14 +73,20 @@ lint:
 
 # go test, which also lists its skips, and fails on one that is not expected.
 TEST = go run ./test/skips
-RACE = $(TEST) -race -p $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )) -timeout 15m
+RACE = $(TEST) -race -p $(PACKAGES) -timeout 15m
+# How many packages are tested at once, and how many stages. On a small machine they would starve each other.
+PACKAGES = $(shell echo $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )))
+LANES = $(shell echo $$(( $$(nproc) >= 24 ? 3 : 1 )))
 # These run on a fake clock or on none: they take every core, and no delay can fail them.
 MODELS := ./internal/datapath/admission ./internal/metadata/commitlog ./internal/fleet/pool ./internal/fleet/ownership ./lab/bench/load ./lab/bench/daysim
 SIMULATION := ./internal/metadata/commitlog/simulation
+# All other packages but those of test/. The slowest come first, so that nobody waits for them at the end.
+SLOWEST := ./internal/s3api ./internal/store ./internal/datapath ./internal/metadata/etcdnode
+REAL_CLOCK = $(SLOWEST) $$(go list ./... | grep -vxF "$$(go list $(SLOWEST) $(MODELS) $(SIMULATION) ./test/...)")
 
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) $$(go list ./... | grep -vxF "$$(go list $(MODELS) $(SIMULATION) ./test/...)")
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) $(REAL_CLOCK)
 
 models:
 	nice $(RACE) $(MODELS)
