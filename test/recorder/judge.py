@@ -2,7 +2,7 @@
 """Checks a record of record.py against docs/testing/promise-list.md.
 
     judge.py OUT [--plant stale|revived|byte|lost|late|twice|part|batch|label|tags] [--as-plain]"""
-import argparse, collections, contextlib, datetime, glob, json, multiprocessing, re, sys, zlib
+import argparse, collections, contextlib, datetime, glob, json, multiprocessing, re, statistics, sys, zlib
 
 sys.dont_write_bytecode = True
 from record import KEYS, POOL
@@ -96,6 +96,18 @@ def logged_at(out, notes, message):
             for f in glob.glob(out + "/up/logs/catalog-*.log") for line in open(f, errors="replace") if f'msg="{message}' in line]
 
 
+def judge_slowness(f, records, broken):
+    """A slow node stops for 450 ms at a time, so most who wait for it take over 200 ms. Small reads otherwise take a few."""
+    if not any(re.search("invo|Lambda|instances" if f["role"] == "scheduler" else f["victims"][0], line) for line in f["status"]):
+        broken["P153 status does not name what is slow"].append(str(f))
+    small = [r for r in records if r["way"].startswith("agent") and r["bucket"] == "own" and r["kind"] in ("get", "head") and r.get("length", 0) < 250_000]
+    waits = [r["attempts"][-1][2] - r["t0"] + r.get("gap", 0) for r in small if f["hit"] + 10 < r["t0"] < f["undoing"]]
+    waited = sum(w > .2 for w in waits)
+    print(f"{f['episode']}: from 10 s on, {waited} of {len(waits)} small reads through agents took over 200 ms")
+    if waited > len(waits) / 20:
+        broken["P153 agents still wait for what is slow"].append(f"{waited} of {len(waits)} {f}")
+
+
 def both(item):
     strict = linearize(item[1], True)
     return item[0], strict, strict and linearize(item[1], False)
@@ -118,6 +130,8 @@ def main():
         near = [f"{f['role']} {f['action']} {f['victims'][:3]} {f['t0'] - zero:.1f}-{f['undone'] - zero:.1f}-{f['served'] - zero:.1f}" for f in notes["faults"] if f["t0"] < r["t1"] and r["t0"] < f["served"] + 2]
         tries = [(a[0], round(a[1] - zero, 3), round(a[2] - zero, 3), *a[3:]) for a in r["attempts"]]
         fields = {k: v for k, v in r.items() if k not in ("attempts", "t0", "t1", "etags", "crc", "ids")}
+        if meanwhile := [s for s in notes["machine"] if s[0] < r["t1"] and r["t0"] < s[1]]:
+            why += f" (cores {statistics.mean(s[2] for s in meanwhile):.0%} idle, {statistics.mean(s[3] for s in meanwhile):.0%} withheld, a sleeper {max(s[4] for s in meanwhile):.2f} s late)"
         broken[f"{promise} [{r['bucket']}]"].append(f"{r['t0'] - zero:.3f}-{r['t1'] - zero:.3f} {why} {fields} {tries} {near}")
 
     labelled = {((r["bucket"], r["key"]), r["etags"][0]) for r in records if r["kind"] == "put" and r["key"].startswith("kept/")}
@@ -269,7 +283,10 @@ def main():
                 elif dated[i]["date"] < top:
                     report("P16 a date went back", dated[i])
 
-    faults, voting = notes["faults"], logged_at(out, notes, "caught up and voting")
+    slow = [f for f in notes["faults"] if f["action"] == "slow"]  # these excuse no failure, even of the victim's own clients
+    for f in slow:
+        judge_slowness(f, records, broken)
+    faults, voting = [f for f in notes["faults"] if f not in slow], logged_at(out, notes, "caught up and voting")
     founded = [t for t, _ in logged_at(out, notes, "founding a new epoch") if t > faults[0]["t0"]]
     for i, f in enumerate(faults):
         behind = [v for g in faults[:i] if g["role"] == "catalog" and g["action"] != "skew" and f["t0"] < g["undone"] + 20 for v in g["victims"]
@@ -331,7 +348,9 @@ def main():
                 continue
             if r["bucket"] == "lnk" and status == 200 and "SlowDown" in r.get("errors", ()) and not held_up(set(r["keys"]) - set(r["deleted"]), t0, t1):
                 report("P101 a batch was refused a key that was not in doubt", r)
-            moved = not any(f["role"] == "gateway" and f["action"] not in ("drain", "skew") and t0 < f["hit"] + 10 for f in near)  # the agents have had time to leave the victim
+            # An agent repeats a write that the victim had, unless it is linked. A gateway that has lost only the bucket answers for itself.
+            at_risk = [f for f in near if f["role"] == "gateway" and (f["action"] not in ("drain", "skew") if r["bucket"] == "lnk" else f["action"] in ("cut_bucket", "refused"))]
+            moved = not any(t0 < f["hit"] + 10 for f in at_risk)  # the agents have had time to leave the victim
             if name == "DeleteObjects" and status == 200 and any(e != "SlowDown" or r["bucket"] == "own" for e in r.get("errors", ())) and (moved or not way.startswith("agent")):
                 report("P19-25 a batch failed for a key", r)
             if failed and name == "body" and r["bucket"] == "lnk" and any(o.values and o.t0 < t1 and o.t1 > r["t0"] for o in ops["lnk", r["key"]]):

@@ -82,24 +82,27 @@ class Server:
 class Store:
     """Three members, which share a way to the bucket, and gateways with one each."""
 
-    def __init__(self, c, gateways=2, *flags):
-        self.c, self.server, self.flags = c, Server(c), flags
+    def __init__(self, c, gateways=2, *flags, program=MAYFLY):
+        self.c, self.server, self.flags, self.program, self.member_flags = c, Server(c), flags, program, []
         self.way, self.ways = Way(self.server), [Way(self.server) for _ in range(gateways)]
-        self.members, self.etcd = further_catalog(c, "abc", "mayfly", endpoint=self.way.url)
+        self.members, self.etcd = further_catalog(c, "abc", "mayfly", endpoint=self.way.url, program=program)
         self.gateways = each(self.gateway, range(gateways), 1)
         self.gateways[0].s3.create_bucket(Bucket="own")
 
     def gateway(self, n, *flags):
-        g = further_gateway(self.c, self.etcd, "mayfly", "--name", f"g{n}", *self.flags, *flags, endpoint=self.ways[n].url, instances=0)
+        g = further_gateway(self.c, self.etcd, "mayfly", "--name", f"g{n}", *self.flags, *flags, endpoint=self.ways[n].url, instances=0, program=self.program)
         g.admin = "http://" + g.args[g.args.index("--admin-listen") + 1]
         return g
 
     def stop(self, nodes):
         [(node.kill(), node.wait()) for node in nodes]
 
+    def start_members(self):
+        self.members = [m if m.poll() is None else Node(self.c, *m.args[1:], *set(self.member_flags) - set(m.args), program=self.program) for m in self.members]
+
     def start(self):
         """Starts the nodes that have ended."""
-        self.members = [m if m.poll() is None else Node(self.c, *m.args[1:]) for m in self.members]
+        self.start_members()
         self.gateways = each(lambda n: self.gateways[n] if self.gateways[n].poll() is None else self.gateway(n), range(len(self.gateways)), 1)
 
     def serves(self, seconds=60):
@@ -109,13 +112,13 @@ class Store:
         self.stop(self.members + self.gateways), self.start()
         return self.serves()
 
-    def lead_through(self, handle):
+    def lead_through(self, handle, seconds=60):
         """Puts a proxy before the bucket. See serve."""
         proxy = serve(handle)
         proxy.socket.listen(512)
         proxy.at = f"127.0.0.1:{proxy.server_port}"
         [way.lead(proxy) for way in (self.way, *self.ways)]
-        self.serves()
+        self.serves(seconds)
 
     def pass_on(self, request, body):
         code, headers, answer = exchange(f"http://{self.server.at}{request.path}", request.command, body or None, dict(request.headers))

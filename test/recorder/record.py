@@ -395,6 +395,21 @@ class LostEntry:
             self.key and self.s3.put_object(Bucket="mayfly", Key=self.key, Body=self.data)
 
 
+def watch_machine(seconds):
+    """Notes for each second which share of our cores was idle, which the host withheld, and how late a sleeper woke.
+    The judge prints that beside each stall, so that one of the machine's can be told from one of the store's."""
+    def ticks():
+        rows = [list(map(int, line.split()[1:9])) for line in open("/proc/stat") if re.match(r"cpu\d", line) and int(line.split()[0][3:]) in os.sched_getaffinity(0)]
+        return [sum(map(sum, rows)), sum(r[3] + r[4] for r in rows), sum(r[7] for r in rows)]
+    while True:
+        began, before, late = now(), ticks(), 0
+        while (asleep := now()) < began + 1:
+            time.sleep(.02)
+            late = max(late, now() - asleep - .02)
+        total, idle, withheld = (b - a for a, b in zip(before, ticks()))
+        seconds.append([began, now(), idle / max(total, 1), withheld / max(total, 1), late])
+
+
 def read_kept(info, args, ways, emit):
     """Reads each key that was written once."""
     kept = sorted({(r["bucket"], r["key"]) for f in glob.glob(args.out + "/w*.jsonl") for r in map(json.loads, open(f)) if r["key"].startswith("kept/")})
@@ -408,22 +423,23 @@ def main():
     parser.add_argument("out"), parser.add_argument("seed", type=int), parser.add_argument("seconds", type=int), parser.add_argument("up", nargs="*")
     parser.add_argument("--gentle", action="store_true"), parser.add_argument("--skip", default="^$"), parser.add_argument("--only", default=""), parser.add_argument("--clients", type=int, default=28)
     parser.add_argument("--objects", type=int, default=0), parser.add_argument("--hold", type=float), parser.add_argument("--versitygw", action="store_true")
-    parser.add_argument("--upgrade-from"), parser.add_argument("--wide", action="store_true")
+    parser.add_argument("--upgrade-from"), parser.add_argument("--wide", action="store_true"), parser.add_argument("--zones", action="store_true")
     args = parser.parse_intermixed_args()
     if args.clients > (57 if args.wide else 60):
         parser.error("at most 60 clients, or 57 with --wide")
-    if args.wide and args.upgrade_from:
-        parser.error("--wide needs this build's lab")
+    if (args.wide or args.zones) and args.upgrade_from:
+        parser.error("--wide and --zones need this build's lab")
     server, args.buckets = ["--md5-etags", "--linked-bucket", "lnk"], ["own", "lnk"]
     if args.versitygw:  # which cannot be linked for writing
         args.buckets = ["own"]
         server = ["--versitygw", subprocess.check_output(["go", "tool", "-C", "test/testdata/versitygw", "-n", "versitygw"], text=True).strip()]
+    server += ["--zones", "3", "--agents", "3"] if args.zones else ["--agents", "2"]
     os.makedirs(args.out)
-    rng, faults, notes = random.Random(args.seed), [], dict(argv=sys.argv[1:], buckets=args.buckets, began=time.time(), zero=now())
+    rng, faults, notes = random.Random(args.seed), [], dict(argv=sys.argv[1:], buckets=args.buckets, began=time.time(), zero=now(), machine=[])
 
     def start(program):
-        return subprocess.Popen([program, "up", "--dir", args.out + "/up", "--port", "0", "--gateways", "3", "--agents", "2", "--seed", str(args.seed),
-                                 "--instance-memory", "128MiB", "--max-instances", "32", "--time-scale", "30", *server, *args.up],
+        return subprocess.Popen([program, "up", "--dir", args.out + "/up", "--port", "0", "--gateways", "3", "--seed", str(args.seed),
+                                 "--instance-memory", "128MiB", "--max-instances", "60" if args.zones else "32", "--time-scale", "30", *server, *args.up],
                                 stdout=open(args.out + "/up.log", "a"), stderr=subprocess.STDOUT)
 
     def await_cluster():
@@ -474,6 +490,7 @@ def main():
         plan += [(n, *way, False) for n, way in zip(LINGERERS, (ways[0], ways[2], ways[4])) if args.wide]
         workers = [multiprocessing.Process(target=worker, args=(info, args, plan[i::6], stop, f"w{i}")) for i in range(6)]
         [w.start() for w in workers]
+        threading.Thread(target=watch_machine, args=(notes["machine"],), daemon=True).start()
         probes = [probe(u) for _, u in ways]
 
         def served():
@@ -493,11 +510,16 @@ def main():
             said = [(line.split()[0], os.path.basename(f)[:-4]) for f in glob.glob(args.out + "/up/logs/catalog-*.log") for line in open(f) if "leading the catalog" in line]
             return max(said)[1]
 
+        def said_of_slowness():
+            """The lines of `mayfly status` that speak of it."""
+            done = subprocess.run(["sh", "-c", f'. {args.out}/up/env.sh; exec "$0" status', MAYFLY], capture_output=True, text=True, timeout=60)
+            return [line for line in done.stdout.splitlines() if re.search(r"\bslow", line, re.I)]
+
         def episode(name, *hits, seconds=None):
             made, lost = [], None
             for role, action, more in hits:
                 if "leader" in more:
-                    more = {k: v for k, v in more.items() if k != "leader"} | dict(names=[leader()])
+                    more = {k: v for k, v in more.items() if k != "leader"} | dict(names=[leader().replace("catalog", role)])
                 f = dict(episode=name, role=role, action=action, t0=now(), **more)
                 if action == "drain":
                     victim = rng.choice([p for p in lab("GET", "/processes") if p["role"] == role])
@@ -516,12 +538,16 @@ def main():
                 else:
                     f["victims"] = lab("POST", "/faults", dict(role=role, action=action, **more))["victims"]
                 f["hit"] = now()
-                made.append(f)
+                # A zone's fault counts as one of each node in it, since the other zones must fare as under one gateway's.
+                made += [dict(f, role=r, victims=[v.replace("zone", r) for v in more["names"]]) for r in ("gateway", "catalog", "agent")] if role == "zone" else [f]
                 time.sleep(rng.random() * (3 if name == "storm" else .7) if name not in ("everything", "lost-entry") else 0)
             if lost:
                 lab("DELETE", "/faults")
                 time.sleep(5)
             time.sleep(seconds or rng.choice([1, 3, 5, 7, 12]))
+            if made[0]["action"] == "slow":
+                time.sleep(max(0, made[0]["hit"] + 16 - now()))
+                made[0]["status"] = said_of_slowness()
             undoing = now()
             lost and lost.put_back()
             lab("DELETE", "/faults")
@@ -563,6 +589,15 @@ def main():
                           "gateway-one-way": [one("gateway", "cut_in", "cut_out", "cut_clients", "lose_hang_ups")], "leader-one-way": [one("catalog", "cut_in", "cut_out", leader=True)],
                           "gateway-refused": [one("gateway", "refused")], "leader-refused": [one("catalog", "refused", leader=True)], "bucket-conflicts": [one("backing", "conflicts", rate=.2)],
                           "bucket-garbles": [one("backing", "garbles", rate=.2)], "bucket-denies": [one("backing", "denies_segments", rate=.3)]})
+                e.update({"slow-gateway": [one("gateway", "slow", factor=.1)], "slow-leader": [one("catalog", "slow", factor=.1, leader=True)],
+                          "slow-member": [one("catalog", "slow", factor=.1)], "slow-invocations": [one("scheduler", "slow", delay_ms=800)]})
+                # The log takes a write while its bytes are late or refused, or the other way round. Then those who know of it are lost.
+                apart, disks = lambda: one("backing", "hangs", "denies_segments", "lost_replies", rate=.3), one("catalog", "wipe", count=-1)
+                e.update({"staged-gateway": [apart(), one("gateway", "kill", "pause")], "staged-leader": [apart(), one("catalog", "kill", "pause", "cut_peers", leader=True)],
+                          "staged-disks": [apart(), ("catalog", "wipe", dict(count=-1, for_s=.1))], "staged-both": [apart(), one("gateway", "kill", "pause"), disks]})
+            if args.zones:
+                e.update({f"zone-{action}-leader": [one("zone", action, leader=True)] for action in ("kill", "cut")})
+                e.update({f"zone-{action}": [one("zone", action, names=[f"zone-{rng.randrange(3)}"])] for action in ("kill", "cut")})
             chosen = [(name, hits) for name, hits in e.items() if all(hits) and re.search(args.only, name) and not re.search(args.skip, name)]
             return rng.sample(chosen, len(chosen))
         time.sleep(5)

@@ -1,0 +1,259 @@
+#!/usr/bin/python3
+"""Trials of writes that are caught half way, and of a migration that is. They take the same arguments as trials.py."""
+import sys
+sys.dont_write_bytecode = True
+import concurrent.futures, itertools
+from mishaps import *
+from judge import ANY, Op, among, linearize
+
+
+def unsure(code):
+    return code == 0 or code >= 500
+
+
+def put_if(c, s3, key, body, condition):
+    """Debian's boto3 cannot send a PUT's conditions."""
+    return c.http("PUT", f"{s3.meta.endpoint_url}/own/{key}", body, condition, c.key)[0]
+
+
+class History:
+    """Clients write a few keys in every way, and never repeat a request. Each key is left alone for long enough that a loss is seen."""
+
+    def __init__(self, c, ways):
+        self.c, self.ways, self.codes, self.began = c, ways, collections.Counter(), now()
+        bodies = {f"source-{n}": c.rng.randbytes(9000) for n in range(200)}  # each is copied once, so that no two writes look alike
+        each(lambda k: ways()[0].put_object(Bucket="own", Key=k, Body=bodies[k]), bodies)
+        self.ops, self.sources = {f"key-{n}": [] for n in range(40)}, {"own/" + k: md5(body) for k, body in bodies.items()}
+
+    def read(self, key, s3):
+        t0, got = now(), read(s3, "own", key)
+        if got not in (0, 503):
+            self.ops[key].append(Op(t0, now(), among(None if got == 404 else got), (), True, "read"))
+        return got
+
+    def write(self, n, rng):
+        key, s3, body = rng.choice(list(self.ops)), rng.choice(self.ways()), rng.randbytes(rng.choice([20, 9000, 9000, 200_000, 200_000, 3 * MIB]))
+        kind, test, value = rng.choice(["put", "put", "put", "conditional", "delete", "copy", "parts", "parts"]), ANY, md5(body)
+        if kind == "conditional" and (seen := self.read(key, s3)) not in (0, 503):
+            test = among(None) if seen == 404 else among(seen)
+            send = lambda: put_if(self.c, s3, key, body, {"If-None-Match": "*"} if seen == 404 else {"If-Match": f'"{seen}"'})
+        elif kind == "delete":
+            value, send = None, lambda: status(s3.delete_object, Bucket="own", Key=key)
+        elif kind == "copy" and self.sources:
+            source, value = self.sources.popitem()
+            send = lambda: status(s3.copy_object, Bucket="own", Key=key, CopySource=source)
+            # The copy must outlive its source, whichever is first.
+            threading.Timer(rng.random() * .2, status, [rng.choice(self.ways()).delete_object], dict(Bucket="own", Key=source[4:])).start()
+        elif kind == "parts":
+            try:
+                at, parts = begin_upload(s3, key, body)
+            except (bx.ClientError, bx.BotoCoreError):
+                return time.sleep(.3)
+            if rng.random() < .4:  # the Complete must fail if this part is first, and keep its own bytes if not
+                threading.Timer(rng.random() * .1, status, [s3.upload_part], dict(at, PartNumber=1, Body=rng.randbytes(9000))).start()
+            send = lambda: status(rng.choice(self.ways()).complete_multipart_upload, **at, MultipartUpload={"Parts": parts})
+        else:
+            kind, send = "put", lambda: status(s3.put_object, Bucket="own", Key=key, Body=body)
+        t0, code = now(), send()
+        self.codes[kind, code] += 1
+        if code in (200, 204) or unsure(code):
+            self.ops[key].append(Op(t0, now(), test, (value,), not unsure(code), f"{kind} {code}"))
+        self.read(key, rng.choice(self.ways())), time.sleep(rng.random() * .5)
+
+    def work(self, n, rng):
+        self.write(n, rng) if n > 1 else (self.read(rng.choice(list(self.ops)), rng.choice(self.ways())), time.sleep(.03))
+
+    def read_all(self):
+        """Returns the keys that cannot be read."""
+        return [k for k, got in zip(self.ops, each(lambda k: self.read(k, self.c.rng.choice(self.ways())), self.ops, 4)) if got in (0, 503)]
+
+    def wrong(self):
+        found = []
+        for key, ops in self.ops.items():
+            for bad in [ops[i] for i in linearize(ops, True)]:
+                found.append(key)
+                for o in sorted(o[:2] + (str(o[2:]),) for o in ops if o.t0 <= bad.t1 and (o.values or o.t1 > bad.t0 - 20))[-25:]:
+                    print(key, time.strftime("%T", time.localtime(time.time() - now() + o[0])), f"{o[0] - self.began:.3f}-{o[1] - self.began:.3f}", o[2])
+        return found
+
+
+@trial(*QUIET)
+def staged(c):
+    """A proxy holds back segments, entries, or the answers to them. Nodes are lost meanwhile, and others take over.
+    What was held then arrives, as late as after every key has been read, or never."""
+    s, hold, held = Store(c, 2, "--time-scale", "60", "--gateway-cache", "0"), dict(what=""), collections.Counter()
+
+    def handle(request, body):
+        rule, what = dict(hold), "segments" if re.match("/mayfly/[0-9a-f]{2}/", request.path) else "entries" if request.path.startswith("/mayfly/log") else "other"
+        caught = request.command == "PUT" and what in rule["what"] and random.random() < .7
+        answer = s.pass_on(request, body) if not caught or "answers" in rule["what"] else None
+        if caught:
+            held[rule["what"]] += 1
+            rule["released"].wait()
+        return answer or (s.pass_on(request, body) if random.random() < .7 else (503, [], b""))
+    s.lead_through(handle)
+    h = History(c, lambda: [g.s3 for g in s.gateways])
+
+    def leader():
+        return [max(s.members, key=lambda m: max([line for line in open(m.log) if "leading the catalog" in line], default=""))]
+    losses = {"a gateway": lambda: s.gateways[:1], "the leader": leader, "every disk": lambda: s.members, "all": lambda: s.members + s.gateways,
+              "a paused gateway": lambda: s.gateways[:1], "a paused leader": leader, "every disk beside a paused gateway": lambda: s.gateways[:1]}
+    rounds = [(what, loss) for loss in losses for what in ("segments", c.rng.choice(["answers to segments", "entries", "answers to entries"]))]
+    for what, loss in c.rng.sample(rounds, len(rounds)):
+        print(time.strftime("%T"), "hold  ", what, "and lose", loss, flush=True)
+        with c.load(h.work, 12):
+            time.sleep(1), hold.update(what=what, released=threading.Event()), time.sleep(c.rng.choice([.2, .5, 1]))
+            victims, paused = losses[loss](), []
+            if "paused" in loss:
+                paused, victims = victims, s.members * ("disk" in loss)
+            [node.send_signal(signal.SIGSTOP) for node in paused], s.stop(victims)
+            [shutil.rmtree(m.args[m.args.index("--dir") + 1]) for m in victims if m in s.members]
+            hold.update(what=""), s.start()
+            if c.rng.random() < .6:
+                within(60, lambda: status(s.gateways[1].s3.put_object, Bucket="own", Key="probe") == 200)
+                each(lambda k: h.read(k, s.gateways[1].s3), h.ops, 4)
+            time.sleep(c.rng.random() * 3), hold["released"].set(), time.sleep(c.rng.random())
+            [node.send_signal(signal.SIGCONT) for node in paused]
+        demand("P32 service returns", s.serves(), s.problems())
+        demand("P1, P154 every version that is seen has its bytes", not (got := h.read_all()), got)
+        if c.rng.random() < .4:
+            demand("P2 also after a rebuild", s.rebuild() and not (got := h.read_all()), got)
+    time.sleep(20)  # for the collector
+    demand("P2, P46 and after the collector and a last rebuild", s.rebuild() and not (got := h.read_all()), got)
+    demand("P3, P6, P154 one order explains every answer", not (got := h.wrong()), got or dict(h.codes))
+    demand("P92 fsck", (said := s.tool("fsck"))[0] == 0, said)
+    demand("writes were caught half way", held["segments"] > 10, dict(held))
+
+
+@trial("--md5-etags", "--time-scale", "30")
+def repeated(c):
+    """Gateways stop just after they have passed on an agent's writes. A rival undoes each write as soon as it shows,
+    which is before the agent tries again elsewhere. The second try must change nothing, and tell the first one's outcome."""
+    wanted, wrong, failed, between, fault = {}, [], [], collections.Counter(), dict(victim=0, grave=False)
+
+    def rival():
+        return c.ways[(fault["victim"] + 1) % 3]
+
+    def insist(call, **arguments):
+        assert within(120, lambda: status(getattr(rival(), call), Bucket="own", **arguments) in (200, 204))
+
+    def work(n, rng):
+        agent, key, kind = rng.choice(c.ways[3:]), f"{n}/{rng.getrandbits(60)}", ["put", "tiny", "absent", "copy", "complete", "delete", "batch"][n % 7]
+        body, other = rng.randbytes(20 if kind == "tiny" else rng.choice([9000, 300_000])), rng.randbytes(20)
+        after = 404 if kind in ("delete", "batch") else md5(body)
+        if kind in ("copy", "delete", "batch"):
+            insist("put_object", Key=key + "-source" * (kind == "copy"), Body=body)
+        if kind == "complete":
+            try:
+                at, parts = begin_upload(agent, key, body)
+            except (bx.ClientError, bx.BotoCoreError) as e:
+                return fault["grave"] or failed.append((time.strftime("%T"), "part", str(e)))
+        send = {"absent": lambda: put_if(c, agent, key, body, {"If-None-Match": "*"}),
+                "copy": lambda: status(agent.copy_object, Bucket="own", Key=key, CopySource=f"own/{key}-source"),
+                "complete": lambda: status(agent.complete_multipart_upload, **at, MultipartUpload={"Parts": parts}),
+                "delete": lambda: status(agent.delete_object, Bucket="own", Key=key),
+                "batch": lambda: status(lambda: succeeded(agent.delete_objects(Bucket="own", Delete={"Objects": [{"Key": key + "-absent"}, {"Key": key}]}))),
+                }.get(kind, lambda: status(agent.put_object, Bucket="own", Key=key, Body=body))
+        with ThreadPoolExecutor(1) as pool:
+            grave, call, undone = fault["grave"], pool.submit(send), None
+            while undone is None and concurrent.futures.wait([call], .15).not_done:
+                if read(rival(), "own", key) == after:
+                    undone = md5(other) if after == 404 or rng.random() < .3 else 404
+                    insist("delete_object", Key=key) if undone == 404 else insist("put_object", Key=key, Body=other)
+                    between[kind] += not call.done()
+        if (code := call.result()) not in (200, 204) and not (code == 503 and (grave or fault["grave"])):
+            (failed if unsure(code) else wrong).append((time.strftime("%T"), kind, key, code))
+        if undone or code in (200, 204):
+            wanted[key] = undone or after
+            if (got := read(rival(), "own", key)) not in (0, 503, wanted[key]):
+                wrong.append((time.strftime("%T"), kind, key, code, got, wanted[key]))
+
+    def succeeded(reply):
+        return dict(ResponseMetadata=dict(HTTPStatusCode=503)) if reply.get("Errors") else reply
+    with c.load(work, 21):
+        for action, also in c.rng.sample([(a, b) for a in ("pause", "cut", "kill", "pause") for b in (None, None, "rebuild")], 12):
+            fault.update(victim=c.rng.randrange(3), grave=bool(also)), time.sleep(2)
+            c.fault("gateway", action, names=[f"gateway-{fault['victim']}"])
+            also and (time.sleep(c.rng.uniform(.1, .8)), c.fault("catalog", "wipe", count=-1, for_s=.1))
+            time.sleep(c.rng.choice([1.5, 3, 6]))
+            demand("P32 service returns", c.undo()), time.sleep(5 if also else 1)
+    demand("P5, P23 no write took effect twice, or was refused for its own first try", not wrong, wrong)
+    demand("P23 no write failed under one gateway's fault", not failed, (len(failed), failed))
+    demand("P5, P6 every key is as its last call left it", not (got := c.differing(wanted)), got or len(wanted))
+    c.destroy()
+    demand("P104 and after a rebuild", not (got := c.differing(wanted)), got)
+    demand("every kind was undone before it was answered", len(+between) == 7, dict(between))
+
+
+@trial(*QUIET)
+def migration(c):
+    """The program in $EARLIER fills a store, and is killed under load. This build's members are then killed again and again,
+    each time just before or just after one of their writes to the bucket, and a later one each time."""
+    s, wanted, uploads, doomed = Store(c, 2, "--time-scale", "60", program=os.environ["EARLIER"]), {}, {}, dict(at=None)
+
+    def work(n, rng):
+        s3, key, body, kind = rng.choice(s.gateways).s3, f"{n}/é {rng.randrange(25)}", rng.randbytes(rng.choice([0, 20, 4096, 9000, 300_000])), rng.choice(["put", "put", "delete", "copy", "parts", "open"])
+        source, before = f"{n}/é {rng.randrange(25)}", wanted.pop(key, None)  # a key whose write fails is left out
+        with contextlib.suppress(bx.ClientError, bx.BotoCoreError):
+            if kind == "delete":
+                s3.delete_object(Bucket="own", Key=key)
+                return wanted.update({key: 404})
+            if kind == "copy" and wanted.get(source, 404) != 404:
+                s3.copy_object(Bucket="own", Key=key, CopySource=dict(Bucket="own", Key=source))
+                return wanted.update({key: wanted[source]})
+            if kind == "open":
+                before and wanted.update({key: before})
+                return uploads.update({md5(body): begin_upload(s3, f"open/{rng.random()}", body)})
+            if kind == "parts":
+                at, parts = begin_upload(s3, key, body)
+                s3.complete_multipart_upload(**at, MultipartUpload={"Parts": parts})
+            else:
+                s3.put_object(Bucket="own", Key=key, Body=body, Metadata={"n": str(n)}, ContentType="text/x-vcf", Tagging=f"n={n}")
+            wanted[key] = md5(body)
+
+    def described(key):
+        s3 = s.gateways[0].s3
+        head = s3.head_object(Bucket="own", Key=key)
+        return [head[f] for f in ("ETag", "LastModified", "ContentType", "Metadata")], s3.get_object_tagging(Bucket="own", Key=key)["TagSet"], s3.get_object_acl(Bucket="own", Key=key)["Grants"]
+
+    def handle(request, body):
+        fatal = request.command != "GET" and request.command != "HEAD" and "/probe" not in request.path and doomed["at"] is not None and next(doomed["count"]) == doomed["at"] // 2
+        answer = (503, [], b"") if fatal and doomed["at"] % 2 == 0 else s.pass_on(request, body)
+        if fatal:
+            s.stop(s.members)
+            print(time.strftime("%T"), "killed", ("before", "after")[doomed["at"] % 2], request.command, request.path[:70], flush=True)
+            doomed["dead"].set()
+        return answer
+    with c.load(work, 8):
+        time.sleep(6)
+        for _ in range(21):  # enough for a checkpoint
+            s.gateways[0].s3.delete_objects(Bucket="own", Delete={"Objects": [{"Key": f"absent-{i}"} for i in range(1000)], "Quiet": True})
+        demand("the old store has a checkpoint", within(60, lambda: s.server.keys("checkpoints/")))
+    details = {k: described(k) for k, v in wanted.items() if v != 404}
+    with c.load(lambda n, rng: s.members[0].poll() is None and work(n + 8, rng), 8):
+        time.sleep(5), s.stop(s.members + s.gateways)
+    s.program, s.member_flags = MAYFLY, ["--old-catalog-stopped"]
+    s.lead_through(handle, 0)
+    for at in range(200):
+        doomed.update(at=at, count=itertools.count(), dead=threading.Event()), s.start_members()
+        within(40, lambda: doomed["dead"].is_set() or any("leading the catalog" in open(m.log).read() for m in s.members))
+        if not doomed["dead"].wait(3):
+            break
+    doomed.update(at=None), time.sleep(1), s.start()
+    demand("P49, P155 the store opens", s.serves() and at > 4, f"after {at} kills")
+    for when in "at once", "after the collector and a rebuild":
+        demand(f"P49, P155 every key is right {when}", not (got := s.differing(wanted)), got or len(wanted))
+        demand("P102 with its date, headers, tags and ACL", not (got := [(k, was, described(k)) for k, was in details.items() if wanted[k] != 404 and described(k) != was]), got or len(details))
+        for digest, (upload, parts) in [uploads.popitem() for _ in range(len(uploads) // 2)]:
+            s.gateways[0].s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+            wanted[upload["Key"]] = digest
+        for key in c.rng.sample(list(wanted), len(wanted) // 3):  # what shares its bytes must keep them
+            s.gateways[0].s3.delete_object(Bucket="own", Key=key)
+            wanted[key] = 404
+        time.sleep(20), s.rebuild()
+    demand("P12, P46 and at the end", not (got := s.differing(wanted)), got)
+    demand("P92 fsck", (said := s.tool("fsck"))[0] == 0, said)
+
+
+if __name__ == "__main__":
+    main()
