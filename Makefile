@@ -11,7 +11,8 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: large-catalog planted dist image build up bench peak crowd quick test tools lint in-turn unit models simulate-races simulate stack s3server e2e clean
+.PHONY: large-catalog planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server clients installation e2e clean
+.PHONY: quick-unit quick-e2e stages unit-then-the-rest the-rest untimed clusters before-e2e
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -40,26 +41,40 @@ crowd: ## have 400 machines read one file at once, through the whole peak's gate
 
 # Go runs again only those packages that a change can affect.
 quick: build ## between commits: lint, the packages' tests without the race detector, and the main job
-	$(MAKE) --keep-going --jobs=$(LANES) lint quick-unit quick-e2e
+	+$(SIDE_BY_SIDE) lint quick-unit quick-e2e
 
 quick-unit:
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -p $(PACKAGES) -timeout 15m $(MODELS) $(REAL_CLOCK) ./test/imports
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -p $(PACKAGES) -timeout 15m $(MODELS) $(REAL_CLOCK) ./test/imports ./test/docs
 
 quick-e2e:
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -short ./test -run '^Test(MainJob|AStoreOfFormat.*Opens)$$'
 	$(TEST) $(SIMULATION) -run '^TestSeeds$$' -seeds 1000
 
-# One after another, even under -j: they would starve each other on a small machine.
-# Only what runs on a fake clock has company, because no delay can fail it.
+# Every stage runs, whichever fail, and the failures are listed again at the end.
 test: ## install what the tests need, then run them all
-	$(MAKE) tools
-	$(MAKE) lint
-	$(MAKE) -j2 simulate-races in-turn
+	@mkdir -p results
+	+bash -o pipefail -c '$(IN_TURN) tools deploy/aws/node_modules build stages 2>&1 | tee results/test.log' || \
+		{ echo 'What failed:'; grep -aE '^( *--- FAIL|FAIL|not ok|make.*\*\*\*)' results/test.log; exit 1; }
 
-in-turn:
-	$(MAKE) -j1 unit
-	$(MAKE) -j4 models simulate stack s3server
-	$(MAKE) -j1 e2e
+IN_TURN = $(MAKE) --no-print-directory --keep-going --jobs=1
+# On a small machine the stages would starve each other, so there they take turns after all.
+SIDE_BY_SIDE = $(IN_TURN) --jobs=$(shell echo $$(( $$(nproc) >= 24 ? 4 : 1 )))
+
+# What no delay can fail runs beside the tests on the real clock, at the lowest priority.
+# The race detector leaves the unit tests the least slack, so only one core's worth runs beside those.
+stages:
+	+$(IN_TURN) --jobs=2 simulate-races unit-then-the-rest
+unit-then-the-rest:
+	+$(IN_TURN) unit the-rest
+the-rest:
+	+$(SIDE_BY_SIDE) untimed clusters
+untimed:
+	+nice -n 19 $(IN_TURN) models simulate
+clusters:
+	+$(IN_TURN) before-e2e e2e
+# These take every core for moments, which could pass for a stall of the store.
+before-e2e:
+	+$(SIDE_BY_SIDE) lint clients installation stack s3server
 
 tools: ## install Helm and the real S3 clients that the tests drive, where missing
 	.ci/install-tools
@@ -68,15 +83,14 @@ tools: ## install Helm and the real S3 clients that the tests drive, where missi
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
-	go vet ./...
-	go tool staticcheck ./...
+	nice go vet ./...
+	nice go tool staticcheck ./...
 
 # go test, which also lists its skips, and fails on one that is not expected.
 TEST = go run ./test/skips
-RACE = $(TEST) -race -p $(PACKAGES) -timeout 15m
-# How many packages are tested at once, and how many stages. On a small machine they would starve each other.
+RACE = $(TEST) -race -p $(PACKAGES)
+# How many packages are tested at once.
 PACKAGES = $(shell echo $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )))
-LANES = $(shell echo $$(( $$(nproc) >= 24 ? 3 : 1 )))
 # These run on a fake clock or on none: they take every core, and no delay can fail them.
 MODELS := ./internal/datapath/admission ./internal/metadata/commitlog ./internal/fleet/pool ./internal/fleet/ownership ./lab/bench/load ./lab/bench/daysim
 SIMULATION := ./internal/metadata/commitlog/simulation
@@ -86,17 +100,17 @@ REAL_CLOCK = $(SLOWEST) $$(go list ./... | grep -vxF "$$(go list $(SLOWEST) $(MO
 
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) $(REAL_CLOCK)
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) -timeout 15m $(REAL_CLOCK)
 
 models:
-	nice $(RACE) $(MODELS)
+	nice $(RACE) -timeout 45m $(MODELS)
 
 # It takes one core for ten minutes, so it runs beside all else, on what that leaves.
 simulate-races:
 	nice -n 19 $(TEST) -race -timeout 80m $(SIMULATION)
 
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
-	$(TEST) $(SIMULATION)
+	$(TEST) -timeout 45m $(SIMULATION)
 
 stack: build deploy/aws/node_modules ## synthesise the CDK stack, check its template, and boot its machines on loopback
 	cd deploy/aws && MAYFLY_TEST_BIN=$(abspath $(BIN)) node --test test/*.test.js
@@ -108,8 +122,16 @@ deploy/aws/node_modules: deploy/aws/package-lock.json
 s3server:
 	go tool -C test/testdata/versitygw -n versitygw
 
-e2e: build s3server ## real clients against real clusters: one package at a time, and one cluster for each eight cores
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -p 1 -timeout 45m ./test/...
+E2E = env MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -p 1 -timeout 75m
+
+clients: build ## the real S3 clients, and whatever else is in a folder of test/
+	$(E2E) $$(go list ./test/... | grep -vxF "$$(go list ./test ./test/install)")
+
+installation: build ## the README's commands, and its ways to install
+	nice $(E2E) ./test/install
+
+e2e: build s3server ## real clusters under faults, one for each five cores
+	$(E2E) ./test
 
 large-catalog: build ## every fault of the members at 100,000 objects, held to the promised times (about 10 minutes)
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -timeout 30m -v ./test -run TestCatalogFaultTimes -catalog-objects 100000

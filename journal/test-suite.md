@@ -91,3 +91,22 @@ instances and gateways with 256 MiB. In its first run it checked 3.5 GB, of whic
 A run of the suite failed in `internal/metadata/identity` with `ThreadSanitizer: CHECK failed`, and within 60 repeats six of its tests crashed or failed. All came from gRPC's `bufconn`, which starts timers that are due at once.
 Go runs two such timers of one bubble with one context of the detector (golang.org/issue/78156). One could also fire late, and cancel the server's next request. `backingtest.Listener` replaces it, and starts no timer.
 No demand changed. 150 repeats of each test then passed. A count of such timers over all tests on the fake clock showed one more large source, `sleep.For` with no time to wait, which now starts none.
+
+## From 21 minutes to under 15
+
+At fb2cb0c `.ci/run` took 1,296 s on 32 cores, and stopped at the first stage that failed. Package `test` was 649 s of that, the clients and the installation 125 s, and the
+slowest model 215 s. Most of it is waiting: the tests of package `test` add up to 2,476 s, in which they use 1,460 core-seconds.
+
+| change | gain | how known |
+| --- | --- | --- |
+| a cluster for each five cores, not eight | 181 s | Six at a time, package `test` took 468 s, and all 87 tests passed, beside other work at a load of 14 to 200. |
+| the models and the simulation run beside the clusters, at the lowest priority | up to 215 s | their own times |
+| lint, the clients, the installation and the stack run side by side | about 100 s | their own times |
+| the four slowest packages of `make unit` start first | about 40 s | `s3api` takes 150 s, and was the 50th to start |
+
+No test changed. Under 24 cores the stages still take turns. `make planted` keeps eight cores for a cluster, since its runs have more clients.
+
+Not chosen: the clients and the installation beside package `test`, which would save 90 s more. They take every core for moments, at a priority that a cluster does not outrank.
+Nor can the longest test be made to start first, since Go wakes parallel tests in any order. If the tour of every fault comes last, it adds about two minutes.
+
+`make quick` took 130 s at its first run, with no test's result cached, at a load of 100 to 200.

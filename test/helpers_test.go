@@ -27,7 +27,7 @@ const (
 )
 
 // Every test has a cluster of its own, and begins with t.Parallel unless it must run alone.
-func TestMain(m *testing.M) { labtest.RunSideBySide(m) }
+func TestMain(m *testing.M) { labtest.RunSideBySide(m, 5) }
 
 // endpoint is an S3 client that never retries, so that no failure is hidden.
 type endpoint struct{ *s3.Client }

@@ -21,7 +21,7 @@ const root = "../.."
 
 var missedAudit = regexp.MustCompile(`VIOLATED .*\n.*\n *` + validate.NoAudit)
 
-func TestMain(m *testing.M) { labtest.RunSideBySide(m) }
+func TestMain(m *testing.M) { labtest.RunSideBySide(m, 8) }
 
 // bug replaces one text in one file.
 type bug struct{ file, right, wrong string }
