@@ -1,0 +1,366 @@
+package intentmodel
+
+// This file lists the steps that each node can take.
+
+// What has become of a blob's segment.
+const (
+	sent = iota + 1
+	stored
+	plugged
+	collected
+	lost
+)
+
+const mostFaults = 2
+
+type state struct {
+	senders  [senders]sender
+	clients  [2]client
+	segments [blobs]int8
+	logged   view       // what the whole log makes of the records
+	catalogs [2]catalog // the current one, and one that it has replaced
+	leaders  [mostFaults + 1]leader
+	faults   int8
+	orders   uint8 // bit set of the orders that fit all that was seen; see observe
+}
+
+type client struct {
+	begun, gaveUp bool // the latter before the other client began
+	told          int8
+}
+
+type sender struct {
+	try, began, wanted int8
+	sawBytes           bool
+}
+
+// view is the records, with the effects that their intents keep.
+type view struct {
+	records
+	effects [senders]effect
+}
+
+type entry struct {
+	changes
+	effects [senders]effect
+	by      int8
+}
+
+func (v *view) append(e entry) {
+	v.apply(e.changes)
+	for sender := range senders {
+		if e.changes[intent+sender] == open+1 {
+			v.effects[sender] = e.effects[sender]
+		} else if v.records[intent+sender] == 0 {
+			v.effects[sender] = effect{}
+		}
+	}
+}
+
+type queue struct {
+	length  int8
+	entries [2]entry
+}
+
+func (q *queue) push(e entry) {
+	q.entries[q.length] = e
+	q.length++
+}
+
+func (q *queue) pop() entry {
+	first := q.entries[0]
+	*q = queue{q.length - 1, [2]entry{q.entries[1]}}
+	return first
+}
+
+type catalog struct {
+	view
+	head          int8
+	sealed, ready bool  // its rebuild has appended an entry, and has ended
+	unpublished   queue // entries in the bucket
+}
+
+type leader struct {
+	view
+	live       bool
+	catalog    int8
+	deposed    bool // another has changed the head, so it can publish nothing
+	outbid     bool // another has taken its next number, so its entries are void
+	staged     [senders]bool
+	resolution changes // on its way through raft
+	sent       queue   // entries on their way to the bucket
+}
+
+// next takes the description of a step, and returns a copy of the state for the step to change.
+type next func(what string, who int) *state
+
+func (m *model) senderSteps(s *state, i int, next next) {
+	c, me, o := s.clients[clientOf(i)], s.senders[i], m.ops[clientOf(i)]
+	now := &s.catalogs[0]
+	if s.segments[newBlob+i] == sent {
+		next("sender %d's segment lands", i).segments[newBlob+i] = stored
+	}
+	waits := c.told == 0 && !c.gaveUp
+	if me.try == 0 {
+		if now.ready && waits && (i < 2 || m.repeats && c.begun) {
+			t := next("sender %d begins", i)
+			t.clients[clientOf(i)].begun = true
+			t.senders[i] = sender{try: 1, began: now.head, wanted: now.head, sawBytes: !o.stages}
+			if o.bringsBytes && o.stages {
+				t.segments[newBlob+i] = sent
+			} else if o.bringsBytes {
+				t.segments[newBlob+i] = stored
+			}
+		}
+		return
+	}
+	for k, from := range s.catalogs {
+		result := from.records[answer+i] - 8*me.try
+		switch {
+		case !from.ready || !waits || result <= 0:
+		case result == done || result == refused:
+			next("sender %d answers", i).clients[clientOf(i)].told = result
+		case me.sawBytes && now.ready && me.try < 3:
+			t := next("sender %d asks its client again, and commits plainly", i)
+			t.senders[i].try++
+			t.senders[i].wanted = now.head
+		}
+		if waits && s.catalogs[k].records[intent+i] == resolved {
+			next("sender %d answers for its resolution", i).clients[clientOf(i)].told = done
+		}
+	}
+	if i < 2 && waits && !s.clients[1-i].begun {
+		next("client %d gives up", i).clients[i].gaveUp = true
+	}
+}
+
+// seal has a leader fill an entry, and send it.
+func (m *model) seal(s *state, i int, fill func(*draft)) {
+	l := &s.leaders[i]
+	d := &draft{model: m, records: l.records}
+	d.settle(l)
+	fill(d)
+	e := entry{changes: d.entry, by: int8(i)}
+	for sender := range senders {
+		if e.changes[intent+sender] == open+1 {
+			e.effects[sender] = l.effects[sender]
+		}
+	}
+	l.append(e)
+	l.sent.push(e)
+}
+
+func (m *model) judgeSteps(s *state, i int, next next) {
+	l := &s.leaders[i]
+	published := &s.catalogs[l.catalog]
+	room := !l.outbid && l.sent.length+published.unpublished.length < 2
+	for who, from := range s.senders {
+		state := l.records[intent+who]
+		ripe := state == claimed || state == open && (!m.witnessed || m.bug == noClaim)
+		own := l.staged[who] || m.bug == resolvesInherited
+		if ripe && own && from.sawBytes && published.records[intent+who] == state && !l.deposed && l.resolution == (changes{}) {
+			l := &next("leader %d takes a resolution", i).leaders[i]
+			d := draft{model: m, records: l.records}
+			d.set(intent+who, resolved)
+			d.show(l.effects[who])
+			if m.bug == earlyCount {
+				d.count(l.effects[who])
+			}
+			l.records = d.records
+			l.resolution = d.entry
+		}
+		if !room {
+			continue
+		}
+		if l.records[answer+who]/8 < from.try {
+			t := next("a leader judges sender %d", who)
+			m.seal(t, i, func(d *draft) {
+				if m.ops[clientOf(who)].stages && from.try == 1 {
+					d.set(answer+who, 8+d.stage(t, &t.leaders[i], who))
+				} else {
+					d.set(answer+who, 8*from.try+d.commit(t, who))
+				}
+			})
+		}
+		if state == open && m.witnessed && from.sawBytes {
+			m.seal(next("a leader logs sender %d's claim", who), i, func(d *draft) { d.set(intent+who, claimed) })
+		}
+		if state == open || state == claimed {
+			m.seal(next("leader %d cancels a stale intent", i), i, func(d *draft) { d.set(intent+who, 0) })
+		} else if state != 0 {
+			m.seal(next("leader %d settles", i), i, func(*draft) {})
+		}
+	}
+}
+
+// lead has a leader start from what the current catalog holds.
+func (m *model) lead(s *state, i int) {
+	s.leaders[i] = leader{view: s.catalogs[0].view, live: true, outbid: s.catalogs[0].unpublished.length > 0}
+	if m.bug != noSwap {
+		s.swapHead(i)
+	}
+}
+
+func (s *state) swapHead(by int) {
+	for i := range s.leaders {
+		if l := &s.leaders[i]; i != by && l.live && l.catalog == s.leaders[by].catalog {
+			l.deposed = true
+			l.resolution = changes{}
+		}
+	}
+}
+
+func (s *state) takeNumber(by int) {
+	for i := range s.leaders {
+		if l := &s.leaders[i]; i != by && l.live {
+			l.outbid = true
+			l.sent = queue{}
+		}
+	}
+}
+
+func (m *model) logSteps(s *state, i int, next next) {
+	l := &s.leaders[i]
+	if l.sent.length > 0 && s.catalogs[0].unpublished.length < 2 {
+		t := next("an entry of leader %d lands", i)
+		e := t.leaders[i].sent.pop()
+		t.logged.append(e)
+		t.catalogs[0].unpublished.push(e)
+		if l.catalog == 1 && !s.catalogs[0].ready { // see commitlog/takeover.go
+			t.catalogs[1].unpublished.push(e)
+		}
+		t.takeNumber(i)
+	}
+	if l.deposed {
+		return
+	}
+	if l.resolution != (changes{}) {
+		t := next("leader %d publishes the resolution", i)
+		t.catalogs[l.catalog].apply(l.resolution)
+		t.leaders[i].resolution = changes{}
+		if m.bug != resolutionLate {
+			return
+		}
+	}
+	waiting := s.catalogs[l.catalog].unpublished
+	if own := int(waiting.entries[0].by) == i; waiting.length > 0 && (own || l.catalog == 0) {
+		t := next("leader %d publishes an entry", i)
+		c := &t.catalogs[l.catalog]
+		c.append(c.unpublished.pop())
+		c.head = min(c.head, max(s.senders[0].wanted, s.senders[1].wanted, s.senders[2].wanted)) + 1 // only the order matters
+		t.swapHead(i)
+		if !own {
+			m.lead(t, i)
+		}
+	}
+}
+
+func (m *model) rebuildSteps(s *state, next next) {
+	c := &s.catalogs[0]
+	switch {
+	case c.unpublished.length > 0:
+		c := &next("rebuild %d replays an entry", int(s.faults)).catalogs[0]
+		c.append(c.unpublished.pop())
+	case !c.sealed && m.bug != noOwnEntry:
+		t := next("rebuild %d appends an entry", int(s.faults))
+		t.takeNumber(-1)
+		t.catalogs[0].sealed = true
+	default:
+		t := next("rebuild %d gives its verdicts, and serves", int(s.faults))
+		for sender := range senders {
+			if m.bug != noVerdict {
+				m.verdict(t, sender)
+			}
+		}
+		t.catalogs[0].ready = true
+		m.lead(t, int(s.faults))
+	}
+}
+
+func (m *model) verdict(s *state, sender int) {
+	c := &s.catalogs[0]
+	state, e := c.records[intent+sender], c.effects[sender]
+	switch segment := &s.segments[e.needs]; {
+	case state == claimed, state == open && *segment == stored:
+		c.apply(e.visible)
+		c.records[intent+sender] = resolvedByRebuild
+	case state == open && *segment == sent && m.bug != noPlug:
+		*segment = plugged
+	}
+}
+
+func (m *model) faultSteps(s *state, next next) {
+	for blob, segment := range s.segments {
+		if m.witnessed && segment == stored && blob == int(m.mayLose) {
+			next("the bucket loses segment %d", blob).segments[blob] = lost
+		}
+	}
+	if int(s.faults) == m.faults {
+		return
+	}
+	fault := int(s.faults) + 1
+	old := s.catalogs[0]
+	if old.ready {
+		t := next("leader %d takes over", fault)
+		t.faults++
+		m.lead(t, fault)
+	}
+	checkpoint := old.view // it may hold resolutions that the log lacks
+	for _, e := range old.unpublished.entries {
+		checkpoint.append(e)
+	}
+	for _, from := range []view{s.logged, checkpoint} {
+		t := next("rebuild %d begins, and the old catalog runs on", fault)
+		t.faults++
+		t.catalogs = [2]catalog{{view: from, head: old.head}, old}
+		for i := range t.leaders {
+			if l := &t.leaders[i]; l.live && l.catalog == 0 {
+				l.catalog = 1
+			} else {
+				*l = leader{}
+			}
+		}
+	}
+}
+
+func (m *model) steps(s *state, next next) {
+	for i := range s.senders {
+		m.senderSteps(s, i, next)
+	}
+	for i := range s.leaders {
+		if s.leaders[i].live {
+			m.judgeSteps(s, i, next)
+			m.logSteps(s, i, next)
+		}
+	}
+	if !s.catalogs[0].ready {
+		m.rebuildSteps(s, next)
+	}
+	m.faultSteps(s, next)
+}
+
+// hurry takes the steps that can hide no flaw by coming early, and forgets what can no longer matter.
+func (m *model) hurry(s *state) {
+	for _, c := range s.catalogs {
+		for i := range s.senders {
+			own := s.segments[newBlob+i] == stored
+			earlier := !m.ops[clientOf(i)].bringsBytes && s.senders[i].try > 0 && s.segments[m.mayLose] != lost
+			s.senders[i].sawBytes = s.senders[i].sawBytes || own || earlier
+		}
+		for blob, segment := range s.segments {
+			v := c.visible()
+			swept := blob == newBlob && c.records[condemned] == 1 && v[key] != newBlob && v[part] != newBlob
+			if c.ready && segment == stored && (c.records[released+blob] == 1 || swept) {
+				s.segments[blob] = collected
+			}
+		}
+	}
+	for i, l := range s.leaders {
+		if l.deposed && l.outbid {
+			s.leaders[i] = leader{}
+		}
+	}
+	if int(s.faults) == m.faults {
+		s.logged = view{}
+	}
+}
