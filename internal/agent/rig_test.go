@@ -95,7 +95,7 @@ func startFrozenSite(t *testing.T, o options, data *pattern) *site {
 			g.kill()
 		}
 	})
-	inside := s.gateways[0].store
+	inside := storetest.GatewayOf(s.gateways[0].store)
 	must(t, inside.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "bkt"}, Owner: "ada"}))
 	bucket, err := inside.Bucket(t.Context(), "bkt")
 	must(t, err)

@@ -29,7 +29,7 @@ func TestANameStaysReservedWhileEveryGatewayThatLinksItIsDown(t *testing.T) {
 		if err := startAloneAndStop(t, g, step.links); err != nil {
 			t.Fatal(err)
 		}
-		err := r.Store.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "refs"}})
+		err := r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "refs"}})
 		if step.reserved && !errors.Is(err, object.ErrBucketExists) || !step.reserved && err != nil {
 			t.Fatalf("after %+v, CreateBucket gives %v", step, err)
 		}
@@ -73,7 +73,7 @@ func TestALinkThatIsDroppedInTheUpgradeFromFormat3FreesItsName(t *testing.T) {
 	if err = errors.Join(err, startAloneAndStop(t, g, false)); err != nil {
 		t.Fatal(err)
 	}
-	err = r.Store.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "refs"}})
+	err = r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "refs"}})
 	if err != nil && !errors.Is(err, object.ErrBucketExists) {
 		t.Fatal(err)
 	}

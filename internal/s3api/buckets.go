@@ -45,7 +45,7 @@ func (c *call) createBucket() (err error) {
 	if err != nil {
 		return err
 	}
-	err = c.store.CreateBucket(c.ctx, b)
+	err = c.change.CreateBucket(c.ctx, b)
 	if errors.Is(err, object.ErrBucketOwned) && c.config.Region == defaultRegion && b.Tags == nil {
 		err = c.createAgain(b)
 	}
@@ -98,7 +98,7 @@ func (c *call) headBucket() error {
 }
 
 func (c *call) deleteBucket() error {
-	if err := c.store.DeleteBucket(c.ctx, c.bucket.BucketRef); err != nil {
+	if err := c.change.DeleteBucket(c.ctx, c.bucket.BucketRef); err != nil {
 		return err
 	}
 	c.buckets.Remove(c.bucketName)
@@ -106,7 +106,7 @@ func (c *call) deleteBucket() error {
 }
 
 func (c *call) setBucket(s object.Settings, status int) error {
-	if err := c.store.SetBucket(c.ctx, c.bucket.BucketRef, s); err != nil {
+	if err := c.change.SetBucket(c.ctx, c.bucket.BucketRef, s); err != nil {
 		return err
 	}
 	c.buckets.Remove(c.bucketName)

@@ -54,6 +54,7 @@ type call struct {
 	bucket     object.Bucket  // set once access is settled
 	links      linked.Buckets // as they were when the request came
 	link       *linked.Bucket // nil unless the bucket is a linked one
+	change     *store.Write   // nil unless the request may change something
 	held       int64          // of the budget for XML bodies
 	endListing func()         // set while it has a turn at making a listing
 	received   *spool.Buffer  // the body, if it is needed whole
@@ -125,8 +126,7 @@ func (c *call) run() error {
 		if err := c.checkWritable(); err != nil {
 			return err
 		}
-		c.ctx = store.WithWaiting(c.ctx, c.checkWaiting)
-		c.ctx = c.withOrigin()
+		c.change = c.newWrite(writer{c})
 	}
 	err := c.serveInScope(route)
 	// Only a copy or a GetObjectAttributes fails in this way, when its linked object is replaced under it. It has then changed nothing.

@@ -37,7 +37,7 @@ func (c *call) completeUpload() error {
 		}
 		return asked.digest(u, parts)
 	}
-	v, err := c.store.Complete(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"), asked.parts, c.writeCondition(), finish)
+	v, err := c.change.Complete(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"), asked.parts, c.writeCondition(), finish)
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	store.NoteSource(c.ctx, from.bucket.BucketRef, from.key)
+	c.change.NoteSource(from.bucket.BucketRef, from.key)
 	if len(reading.Version.Tags) > 0 && !c.mayCopyTags(from) {
 		reading.Close()
 		return nil, errAccessDenied()
@@ -158,7 +158,7 @@ func (c *call) copyUnseen(order object.Copy) (object.Version, error) {
 			return object.Version{}, err
 		}
 	}
-	return c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
+	return c.change.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
 }
 
 func (c *call) copyOrder(from source) (order object.Copy, err error) {
@@ -202,7 +202,7 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 		v, err = c.rewrite(reading, order, payload.Algorithm(seen.Checksum.Algorithm))
 	default:
 		order.FromIf = object.Condition{Stamp: seen.Stamp}
-		v, err = c.store.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
+		v, err = c.change.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
@@ -243,7 +243,7 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 	body, release := c.upload(payload.Promise{Size: old.Size, Algorithm: algorithm}, attributes, stream)
 	defer release()
 	defer c.keepAlive()()
-	return c.store.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, when, body)
+	return c.change.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, when, body)
 }
 
 // openSource opens bytes that will be stored again. A read outwaits a silent bucket, but a
@@ -319,7 +319,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	body.SourceStamp = c.requiredStamp(u, reading)
 	body.Copied = c.copiedRange(reading, wanted)
 	stop := c.keepAlive()
-	part, err := c.store.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
+	part, err := c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	stop()
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	if err := c.store.Delete(c.ctx, c.bucket.BucketRef, c.key, asked); err != nil {
+	if err := c.change.Delete(c.ctx, c.bucket.BucketRef, c.key, asked); err != nil {
 		return err
 	}
 	return c.reply(http.StatusNoContent)

@@ -175,7 +175,7 @@ func (c *call) beginPassing(r route) (linked.Request, error) {
 	}
 	request, err := c.linkedRequest(r)
 	if err == nil && r.changes() {
-		err = c.store.ExpectLinked(c.ctx, c.link.Names(request))
+		err = c.change.ExpectLinked(c.ctx, c.link.Names(request))
 	}
 	return request, err
 }

@@ -77,8 +77,8 @@ func (c *call) linkedClient() linked.Client {
 	socket := c.conn().socket()
 	return linked.Client{
 		Waiting:   func() error { return unlessWanted(c.checkWaiting()) },
-		Record:    func(names []string) error { return c.store.RecordLinked(c.ctx, names) },
-		Admit:     func() error { return c.store.AdmitLinked(c.ctx) },
+		Record:    func(names []string) error { return c.change.RecordLinked(c.ctx, names) },
+		Admit:     func() error { return c.change.AdmitLinked(c.ctx) },
 		Check:     func() error { return unlessWanted(cmp.Or(c.checkRights(), c.checkStillLinked())) },
 		Abandoned: func() bool { return network.HungUp(socket) },
 		Since:     time.Now(),
@@ -184,7 +184,7 @@ func contentMD5(text []byte) string {
 // deleteMany deletes from the request's bucket, of either kind.
 func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 	if c.link == nil {
-		return c.store.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
+		return c.change.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
 	}
 	if err := c.takePlaces(min(len(deletions), linked.ParallelKeys)); err != nil {
 		return nil, err

@@ -25,7 +25,7 @@ func (c *call) createUpload() (err error) {
 	if err != nil {
 		return err
 	}
-	id, err := c.store.CreateUpload(c.ctx, c.bucket.BucketRef, u)
+	id, err := c.change.CreateUpload(c.ctx, c.bucket.BucketRef, u)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (c *call) putPart(u object.Upload, number int) error {
 	}
 	body, release := c.upload(promise, u.Attributes, from)
 	defer release()
-	part, err := c.store.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
+	part, err := c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (c *call) putPart(u object.Upload, number int) error {
 }
 
 func (c *call) abortUpload() error {
-	if err := c.store.Abort(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId")); err != nil {
+	if err := c.change.Abort(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId")); err != nil {
 		return err
 	}
 	return c.reply(http.StatusNoContent)

@@ -113,7 +113,7 @@ func completeTenThousand(t *testing.T, algorithm payload.Algorithm) answer {
 		size += object.MinPartSize + i
 		senders.Go(func() error {
 			body := store.Body{Size: int64(object.MinPartSize + i), Finish: func() (object.Digest, error) { return digest, nil }}
-			_, err := s.store.PutPart(t.Context(), b.BucketRef, "k", id, i+1, body)
+			_, err := storetest.GatewayOf(s.store).PutPart(t.Context(), b.BucketRef, "k", id, i+1, body)
 			return err
 		})
 	}

@@ -5,7 +5,6 @@ package s3api
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -89,8 +88,8 @@ func (c *call) trackLagOfRefused() {
 	}
 }
 
-// withOrigin returns the context for a write. It must be called once for each.
-func (c *call) withOrigin() context.Context {
+// newWrite must be called once for each request that may change something.
+func (c *call) newWrite(client store.Client) *store.Write {
 	var o catalog.Origin
 	if id := c.header("Amz-Sdk-Invocation-Id"); id != "" {
 		o.Call = hashOf(c.user.Name, id, c.r.Method, c.bucketName, c.key, c.r.URL.RawQuery)
@@ -99,17 +98,17 @@ func (c *call) withOrigin() context.Context {
 	arrived := c.config.Clock.At(c.start)
 	signed := c.signedAt()
 	if signed <= 0 {
-		return store.WithOrigin(c.ctx, o, arrived)
+		return c.store.NewWrite(client, o, arrived)
 	}
 	o.Signer = hashOf(c.holder())
 	o.Signed = uint64(signed)
-	ctx := store.WithOrigin(c.ctx, o, arrived)
-	store.NoteSentAt(ctx, time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))
+	w := c.store.NewWrite(client, o, arrived)
+	w.NoteSentAt(time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))
 	onTime := c.trackLag(signed, arrived.Unix())
 	if onTime {
-		store.NoteSentAt(ctx, arrived)
+		w.NoteSentAt(arrived)
 	}
-	return ctx
+	return w
 }
 
 // dateSlack is how much earlier than the truth a client dates its requests, although its clock is right.

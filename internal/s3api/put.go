@@ -43,7 +43,7 @@ func (c *call) putObject() error {
 	}
 	body, release := c.upload(promise, attributes, from)
 	defer release()
-	v, err := c.store.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, c.writeCondition(), body)
+	v, err := c.change.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, c.writeCondition(), body)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/ticket"
-	"mayfly/internal/store"
 )
 
 var errRightsEnded = errors.New("its key has expired, or has lost rights that it had")
@@ -61,7 +60,7 @@ func (c *call) checkGuest() error {
 	if c.guestNeeds == "" {
 		return nil
 	}
-	store.NoteGuest(c.ctx)
+	c.change.NoteGuest()
 	now, err := c.store.Bucket(c.ctx, c.bucketName)
 	if err == nil && !c.may(now, now.ACL, c.guestNeeds) {
 		return errRightsEnded

@@ -121,7 +121,7 @@ func (c *call) deleteObjectTags() error {
 }
 
 func (c *call) setObject(when object.Condition, s object.Settings, status int) error {
-	if err := c.store.SetObject(c.ctx, c.bucket.BucketRef, c.key, when, s); err != nil {
+	if err := c.change.SetObject(c.ctx, c.bucket.BucketRef, c.key, when, s); err != nil {
 		return err
 	}
 	return c.reply(status)

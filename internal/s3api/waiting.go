@@ -1,7 +1,7 @@
 package s3api
 
 // This file finds out whether a write's client is still waiting for its answer, which the store
-// asks before each commit (store.WithWaiting).
+// asks before each commit (store.Client).
 //
 // An agent is asked, on the request's own connection, and only its reply counts. A client that
 // comes directly is asked through its TCP (network.HeadStart). Where a proxy or a forked child
@@ -52,14 +52,29 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 
 func (c *call) conn() clientConn { return c.r.Context().Value(connKey{}).(clientConn) }
 
-// checkWaiting reads what is left of the request's body, so only call it once that is no longer needed.
+// writer is a call's client, as the store sees it.
+type writer struct{ *call }
+
+// Allowed implements store.Client.
+func (w writer) Allowed() error {
+	if err := w.checkRights(); err != nil {
+		return err
+	}
+	return w.checkWritable() // the answers to this write's own segments may have shown a rule
+}
+
+// Waiting implements store.Client.
+func (w writer) Waiting() error { return w.askClient() }
+
 func (c *call) checkWaiting() error {
-	if err := c.checkRights(); err != nil {
+	if err := (writer{c}).Allowed(); err != nil {
 		return err
 	}
-	if err := c.checkWritable(); err != nil { // the answers to this write's own segments may have shown a rule
-		return err
-	}
+	return c.askClient()
+}
+
+// askClient reads what is left of the request's body, so only call it once that is no longer needed.
+func (c *call) askClient() error {
 	conn := c.conn()
 	if c.header(protocol.AskHeader) != "" {
 		return c.askAgent(conn)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 )
 
@@ -15,23 +16,12 @@ import (
 // It is a round number that was not measured.
 const maxOvertaken = 16
 
-type waitingKey struct{}
-
-// WithWaiting returns a context for the writes of a client that may give them up. Before each
-// commit the store calls waiting, which may return nil only if the client was still waiting
-// for its answer at some moment during that call.
-//
-// Without it, the client is the one who called the store, and waits until the call returns.
-func WithWaiting(ctx context.Context, waiting func() error) context.Context {
-	return context.WithValue(ctx, waitingKey{}, waiting)
-}
-
-func checkWaiting(ctx context.Context) error {
-	waiting, given := ctx.Value(waitingKey{}).(func() error)
-	if !given {
-		return nil
+func (w *Write) checkWanted() error {
+	err := w.client.Allowed()
+	if err == nil {
+		err = w.client.Waiting()
 	}
-	if err := waiting(); err != nil {
+	if err != nil {
 		return fmt.Errorf("%w: the client may have given up: %w", object.ErrUnavailable, err)
 	}
 	return nil
@@ -39,8 +29,8 @@ func checkWaiting(ctx context.Context) error {
 
 // commitAll commits a client's ops, each by itself, so that none can take effect after a write
 // that was sent once the client had given up. catalog/fence.go explains why that holds.
-func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
-	if err := s.checkDate(ctx, ops...); err != nil {
+func (w *Write) commitAll(ctx context.Context, ops []catalog.Op, bytes commitlog.Footing) ([]catalog.Result, error) {
+	if err := w.checkDate(ctx, ops...); err != nil {
 		return nil, err
 	}
 	results := make([]catalog.Result, len(ops))
@@ -48,26 +38,27 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 	for i := range places {
 		places[i] = i
 	}
-	fence := catalog.Fence{Origin: &requestOf(ctx).origin}
+	var fence catalog.Fence
 	var dated time.Time
 	for try := 0; len(ops) > 0 && try < maxOvertaken; try++ {
 		// The order matters: the position is read first, and the client is asked afterwards.
-		commands, position, err := s.catalog.Draft(ctx, ops)
+		commands, position, err := w.store.catalog.Draft(ctx, ops)
 		if err != nil {
 			return nil, err
 		}
-		if err := checkWaiting(ctx); err != nil {
+		if err := w.checkWanted(); err != nil {
 			return nil, err
 		}
 		fence.Wanted = position
+		fence.Origin = new(w.currentOrigin())
 		if try == 0 {
 			fence.Began = position
-			dated = s.now() // after the position was read. Every try has this date, so that salvage sees one version
+			dated = w.store.now() // after the position was read. Every try has this date, so that salvage sees one version
 		}
 		for i := range commands {
 			commands[i].Date(fence.Began, dated)
 		}
-		judged, err := s.log.CommitFenced(ctx, &fence, commands)
+		judged, err := w.store.log.CommitFenced(ctx, &fence, bytes, commands)
 		if err != nil {
 			return nil, err
 		}
@@ -86,22 +77,22 @@ func (s *Store) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Resu
 	return results, nil
 }
 
-func (s *Store) commitOne(ctx context.Context, op catalog.Op) (catalog.Result, error) {
-	results, err := s.commitAll(ctx, []catalog.Op{op})
+func (w *Write) commitOne(ctx context.Context, op catalog.Op, bytes commitlog.Footing) (catalog.Result, error) {
+	results, err := w.commitAll(ctx, []catalog.Op{op}, bytes)
 	if err != nil {
 		return catalog.Result{}, err
 	}
 	return results[0], results[0].Err()
 }
 
-func (s *Store) commit(ctx context.Context, op catalog.Op) error {
-	_, err := s.commitOne(ctx, op)
+func (w *Write) commit(ctx context.Context, op catalog.Op) error {
+	_, err := w.commitOne(ctx, op, commitlog.Footing{})
 	return err
 }
 
 // commitVersion commits an op that makes v, and gives v the date that the catalog settled on.
-func (s *Store) commitVersion(ctx context.Context, op catalog.Op, v *object.Version) error {
-	result, err := s.commitOne(ctx, op)
-	v.Modified = cmp.Or(result.Modified, s.now()) // a repeated Complete has none
+func (w *Write) commitVersion(ctx context.Context, op catalog.Op, bytes commitlog.Footing, v *object.Version) error {
+	result, err := w.commitOne(ctx, op, bytes)
+	v.Modified = cmp.Or(result.Modified, w.store.now()) // a repeated Complete has none
 	return err
 }

@@ -22,28 +22,29 @@ import (
 // scene is a store with two keys and an open upload of one part, and a bucket that is empty.
 type scene struct {
 	*storetest.Rig
+	ctx         context.Context
 	full, empty object.BucketRef
 	upload      string
 	part        object.ChosenPart
 }
 
-type write func(context.Context, *scene) error
+type write func(*store.Write, *scene) error
 
 func newScene(t *testing.T) *scene {
-	s := &scene{Rig: storetest.New(t)}
-	ctx := t.Context()
+	s := &scene{Rig: storetest.New(t), ctx: t.Context()}
+	by := s.Write
 	for name, ref := range map[string]*object.BucketRef{"full": &s.full, "empty": &s.empty} {
-		must(t, s.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: name}}))
-		b, err := s.Bucket(ctx, name)
+		must(t, by.CreateBucket(s.ctx, object.Bucket{BucketRef: object.BucketRef{Name: name}}))
+		b, err := s.Bucket(s.ctx, name)
 		must(t, err)
 		*ref = b.BucketRef
 	}
-	must(t, putting("k", 1)(ctx, s))
-	must(t, putting("source", 2)(ctx, s))
+	must(t, putting("k", 1)(by, s))
+	must(t, putting("source", 2)(by, s))
 	var err error
-	s.upload, err = s.CreateUpload(ctx, s.full, object.Upload{Key: "k"})
+	s.upload, err = by.CreateUpload(s.ctx, s.full, object.Upload{Key: "k"})
 	must(t, err)
-	part, err := s.PutPart(ctx, s.full, "k", s.upload, 1, storetest.Body([]byte("part")))
+	part, err := by.PutPart(s.ctx, s.full, "k", s.upload, 1, storetest.Body([]byte("part")))
 	must(t, err)
 	s.part = object.ChosenPart{Number: 1, ETag: part.ETag}
 	return s
@@ -61,24 +62,24 @@ func (s *scene) visible(t *testing.T) (records []catalog.Pair) {
 }
 
 func putting(key string, size int) write {
-	return func(ctx context.Context, s *scene) error {
-		_, err := s.Put(ctx, s.full, key, object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, size)))
+	return func(by *store.Write, s *scene) error {
+		_, err := by.Put(s.ctx, s.full, key, object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, size)))
 		return err
 	}
 }
 
-func creating(ctx context.Context, s *scene) error {
-	_, err := s.Put(ctx, s.full, "absent", object.Attributes{}, object.Condition{NoneMatch: []string{object.Any}}, storetest.Body(nil))
+func creating(by *store.Write, s *scene) error {
+	_, err := by.Put(s.ctx, s.full, "absent", object.Attributes{}, object.Condition{NoneMatch: []string{object.Any}}, storetest.Body(nil))
 	return err
 }
 
 func deleting(key string) write {
-	return func(ctx context.Context, s *scene) error { return s.Delete(ctx, s.full, key, object.Condition{}) }
+	return func(by *store.Write, s *scene) error { return by.Delete(s.ctx, s.full, key, object.Condition{}) }
 }
 
 func puttingPart(number, size int) write {
-	return func(ctx context.Context, s *scene) error {
-		_, err := s.PutPart(ctx, s.full, "k", s.upload, number, storetest.Body(make([]byte, size)))
+	return func(by *store.Write, s *scene) error {
+		_, err := by.PutPart(s.ctx, s.full, "k", s.upload, number, storetest.Body(make([]byte, size)))
 		return err
 	}
 }
@@ -88,57 +89,57 @@ func tags(value string) object.Settings {
 }
 
 func tagging(value string) write {
-	return func(ctx context.Context, s *scene) error {
-		return s.SetObject(ctx, s.full, "k", object.Condition{}, tags(value))
+	return func(by *store.Write, s *scene) error {
+		return by.SetObject(s.ctx, s.full, "k", object.Condition{}, tags(value))
 	}
 }
 
 func taggingBucket(value string) write {
-	return func(ctx context.Context, s *scene) error { return s.SetBucket(ctx, s.empty, tags(value)) }
+	return func(by *store.Write, s *scene) error { return by.SetBucket(s.ctx, s.empty, tags(value)) }
 }
 
-func deletingMany(ctx context.Context, s *scene) error {
-	errs, err := s.DeleteMany(ctx, s.full, []object.Deletion{{Key: "absent"}, {Key: "k"}})
+func deletingMany(by *store.Write, s *scene) error {
+	errs, err := by.DeleteMany(s.ctx, s.full, []object.Deletion{{Key: "absent"}, {Key: "k"}})
 	return errors.Join(err, errors.Join(errs...))
 }
 
-func copying(ctx context.Context, s *scene) error {
-	_, err := s.Copy(ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
+func copying(by *store.Write, s *scene) error {
+	_, err := by.Copy(s.ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
 	return err
 }
 
-func completing(ctx context.Context, s *scene) error {
+func completing(by *store.Write, s *scene) error {
 	digest := func(object.Upload, []object.Part) (object.Digest, error) { return object.Digest{ETag: "whole"}, nil }
-	_, err := s.Complete(ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
+	_, err := by.Complete(s.ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
 	return err
 }
 
-func aborting(ctx context.Context, s *scene) error { return s.Abort(ctx, s.full, "k", s.upload) }
+func aborting(by *store.Write, s *scene) error { return by.Abort(s.ctx, s.full, "k", s.upload) }
 
-func creatingBucket(ctx context.Context, s *scene) error {
-	err := s.CreateBucket(ctx, object.Bucket{BucketRef: s.empty})
+func creatingBucket(by *store.Write, s *scene) error {
+	err := by.CreateBucket(s.ctx, object.Bucket{BucketRef: s.empty})
 	if errors.Is(err, object.ErrBucketOwned) {
 		return nil // as the front end answers
 	}
 	return err
 }
 
-func deletingBucket(ctx context.Context, s *scene) error { return s.DeleteBucket(ctx, s.empty) }
+func deletingBucket(by *store.Write, s *scene) error { return by.DeleteBucket(s.ctx, s.empty) }
 
-func openingUpload(ctx context.Context, s *scene) error {
-	_, err := s.CreateUpload(ctx, s.empty, object.Upload{Key: "k"})
+func openingUpload(by *store.Write, s *scene) error {
+	_, err := by.CreateUpload(s.ctx, s.empty, object.Upload{Key: "k"})
 	return err
 }
 
 // amid surrounds a write with so many log entries of other keys.
 func amid(before int, w write, after int) write {
-	return func(ctx context.Context, s *scene) (err error) {
+	return func(by *store.Write, s *scene) (err error) {
 		for range before {
-			err = errors.Join(err, deleting("other")(ctx, s))
+			err = errors.Join(err, deleting("other")(by, s))
 		}
-		err = errors.Join(err, w(ctx, s))
+		err = errors.Join(err, w(by, s))
 		for range after {
-			err = errors.Join(err, deleting("other")(ctx, s))
+			err = errors.Join(err, deleting("other")(by, s))
 		}
 		return err
 	}
@@ -192,11 +193,11 @@ func undecidedRaces() map[string]race {
 	return all
 }
 
-// pausedFor returns a context in which a write is paused just after its client was seen waiting.
+// pausedFor returns a write that is paused just after its client was seen waiting.
 // Any later question about the client gets the given answer.
-func pausedFor(t *testing.T, meanwhile func(), answer error) context.Context {
+func (s *scene) pausedFor(meanwhile func(), answer error) *store.Write {
 	asked := 0
-	return store.WithWaiting(t.Context(), func() error {
+	return s.WriteWhile(func() error {
 		asked++
 		if asked > 1 {
 			return answer
@@ -217,8 +218,8 @@ func TestAnAbandonedWriteUndoesNoLaterOne(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
 				var acknowledged []catalog.Pair
-				err := r.first(pausedFor(t, func() {
-					must(t, r.later(t.Context(), s))
+				err := r.first(s.pausedFor(func() {
+					must(t, r.later(s.Write, s))
 					acknowledged = s.visible(t)
 				}, errors.New("gone")), s)
 				if _, succeeds := plain[name]; succeeds {
@@ -242,10 +243,10 @@ func TestALaterWriteIsNotLostToAnAbandonedOneJustAheadOfIt(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
 				resume, ended := make(chan struct{}), make(chan error)
-				go func() { ended <- r.first(pausedFor(t, func() { <-resume }, errors.New("gone")), s) }()
+				go func() { ended <- r.first(s.pausedFor(func() { <-resume }, errors.New("gone")), s) }()
 				synctest.Wait()
 				var abandoned []catalog.Pair
-				must(t, r.later(pausedFor(t, func() {
+				must(t, r.later(s.pausedFor(func() {
 					close(resume)
 					must(t, <-ended)
 					abandoned = s.visible(t)
@@ -261,8 +262,8 @@ func TestALaterWriteIsNotLostToAnAbandonedOneJustAheadOfIt(t *testing.T) {
 func TestAWriteThatLosesItsConditionInARaceIsCommittedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		winner := func() { must(t, creating(t.Context(), s)) }
-		if err := creating(pausedFor(t, winner, errors.New("asked again")), s); err != object.ErrPreconditionFailed {
+		winner := func() { must(t, creating(s.Write, s)) }
+		if err := creating(s.pausedFor(winner, errors.New("asked again")), s); err != object.ErrPreconditionFailed {
 			t.Errorf("the loser got %v", err)
 		}
 	})
@@ -274,8 +275,8 @@ func TestAnOvertakenWriteSucceedsIfItsClientStillWaits(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
 				var between []catalog.Pair
-				must(t, r.first(pausedFor(t, func() {
-					must(t, r.later(t.Context(), s))
+				must(t, r.first(s.pausedFor(func() {
+					must(t, r.later(s.Write, s))
 					between = s.visible(t)
 				}, nil), s))
 				if reflect.DeepEqual(s.visible(t), between) {
@@ -290,13 +291,13 @@ func TestWritesThatDoNotMeetAreCommittedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		asked := 0
-		ctx := store.WithWaiting(t.Context(), func() error {
+		by := s.WriteWhile(func() error {
 			asked++
-			return errors.Join(putting("other", 1)(t.Context(), s), puttingPart(9, 1)(t.Context(), s))
+			return errors.Join(putting("other", 1)(s.Write, s), puttingPart(9, 1)(s.Write, s))
 		})
 		writes := []write{putting("k", 3), deleting("k"), putting("k", 3), tagging("a"), copying, deletingMany, puttingPart(2, 3), puttingPart(2, 4)}
 		for _, w := range writes {
-			must(t, w(ctx, s))
+			must(t, w(by, s))
 		}
 		if asked != len(writes) {
 			t.Errorf("%d writes took %d commits", len(writes), asked)
@@ -320,19 +321,19 @@ func TestACrowdThatWritesOneKey(t *testing.T) {
 				s := newScene(t)
 				var asked atomic.Int64
 				allRead := make(chan struct{})
-				ctx := store.WithWaiting(t.Context(), func() error {
+				by := s.WriteWhile(func() error {
 					asked.Add(1)
 					<-allRead
 					return nil
 				})
 				var writers errgroup.Group
 				for range crowd {
-					writers.Go(func() error { return c.write(ctx, s) })
+					writers.Go(func() error { return c.write(by, s) })
 				}
 				synctest.Wait()
 				close(allRead)
 				must(t, writers.Wait())
-				released, err := s.Catalog.Released(ctx, 0, 2*crowd)
+				released, err := s.Catalog.Released(s.ctx, 0, 2*crowd)
 				must(t, err)
 				if asked.Load() != c.commits || len(released) != c.releases {
 					t.Errorf("%d writes took %d commits, and made %d releases", crowd, asked.Load(), len(released))
@@ -345,8 +346,8 @@ func TestACrowdThatWritesOneKey(t *testing.T) {
 func TestAWriteThatGivesWayToALaterOneReleasesOnlyItsOwnBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		later := func() { must(t, amid(1, putting("k", striped+1), 0)(t.Context(), s)) }
-		must(t, putting("k", striped)(pausedFor(t, later, errors.New("asked again")), s))
+		later := func() { must(t, amid(1, putting("k", striped+1), 0)(s.Write, s)) }
+		must(t, putting("k", striped)(s.pausedFor(later, errors.New("asked again")), s))
 		released, err := s.Catalog.Released(t.Context(), 0, 10)
 		must(t, err)
 		if len(released) != 1 || released[0].Blobs[0].Size != striped {
@@ -359,7 +360,7 @@ func TestTheCatalogForgetsWhenOldWritesBegan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		for i := range 4000 {
-			must(t, deleting(fmt.Sprint(i))(t.Context(), s))
+			must(t, deleting(fmt.Sprint(i))(s.Write, s))
 		}
 		kept, _, err := s.KV.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: "w", To: "x"}, Limit: 4000})
 		must(t, err)

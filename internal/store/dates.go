@@ -5,21 +5,22 @@ import (
 	"errors"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 )
 
 // commitCopy commits a copy. The log cannot tell a date that is uncertain, so a condition by date is judged
 // here, and the log is told to copy the very version that passed. If that has changed, the next one is judged.
-func (s *Store) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result, error) {
+func (w *Write) commitCopy(ctx context.Context, op catalog.Copy, bytes commitlog.Footing) (catalog.Result, error) {
 	asked := op.Source.FromIf
 	if asked.ModifiedSince.IsZero() && asked.UnmodifiedSince.IsZero() {
-		return s.commitOne(ctx, op)
+		return w.commitOne(ctx, op, bytes)
 	}
 	var tried uint64
 	for range maxOvertaken {
-		source, err := s.Head(ctx, op.Source.From, op.Source.FromKey)
+		source, err := w.store.Head(ctx, op.Source.From, op.Source.FromKey)
 		if err == nil {
-			err = asked.Judge(&source, s.now())
+			err = asked.Judge(&source, w.store.now())
 		}
 		if err != nil {
 			return catalog.Result{}, err
@@ -29,7 +30,7 @@ func (s *Store) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result
 		}
 		tried = source.Stamp
 		op.Source.FromIf = object.Condition{Stamp: source.Stamp}
-		if result, err := s.commitOne(ctx, op); !errors.Is(err, object.ErrPreconditionFailed) {
+		if result, err := w.commitOne(ctx, op, bytes); !errors.Is(err, object.ErrPreconditionFailed) {
 			return result, err
 		}
 	}

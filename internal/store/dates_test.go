@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
+	"mayfly/internal/store"
 )
 
 // byDate has each way to change the store on the condition that "k" still is the version of some date.
@@ -48,7 +48,7 @@ func TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn(t *testing.T) {
 				var earlier time.Time
 				for range overwrites {
 					earlier = dateOf(t, s)
-					must(t, putting("k", 3)(t.Context(), s))
+					must(t, putting("k", 3)(s.Write, s))
 				}
 				if ahead := time.Until(dateOf(t, s)); ahead > time.Second {
 					t.Errorf("after %d overwrites the date is %v ahead", overwrites, ahead)
@@ -71,7 +71,7 @@ func TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn(t *testing.T) {
 func TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		must(t, putting("k", 3)(t.Context(), s))
+		must(t, putting("k", 3)(s.Write, s))
 		must(t, byDate(t, s)["delete"](dateOf(t, s)))
 	})
 }
@@ -104,9 +104,9 @@ func demandJudged(t *testing.T, s *scene, key string, outcomes map[time.Time]err
 	}
 }
 
-func completingK(ctx context.Context, s *scene) error {
+func completingK(by *store.Write, s *scene) error {
 	digest := func(object.Upload, []object.Part) (object.Digest, error) { return object.Digest{ETag: "whole"}, nil }
-	_, err := s.Complete(ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
+	_, err := by.Complete(s.ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
 	return err
 }
 
@@ -124,7 +124,7 @@ func TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile(t *te
 				before := dateOf(t, s)
 				downloaded := time.Now().Add(3 * time.Second)
 				holdBucket(s, time.Now().Add(pause))
-				err := replace(t.Context(), s)
+				err := replace(s.Write, s)
 				time.Sleep(time.Minute)
 				own := dateOf(t, s)
 				if !own.After(before.Add(time.Second)) || (err != nil) != (pause > 6*time.Second) {
@@ -142,10 +142,10 @@ func TestAVersionThatReplacedNothingIsJudgedByItsDateAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		time.Sleep(time.Minute)
-		must(t, deleting("fresh")(t.Context(), s)) // of an absent key, which changes nothing
+		must(t, deleting("fresh")(s.Write, s)) // of an absent key, which changes nothing
 		holdBucket(s, time.Now().Add(4*time.Second))
 		dated := time.Now()
-		must(t, putting("fresh", 3)(t.Context(), s))
+		must(t, putting("fresh", 3)(s.Write, s))
 		must(t, s.SetObject(t.Context(), s.full, "fresh", object.Condition{}, object.Settings{ACL: new("public-read")}))
 		time.Sleep(time.Minute)
 		demandJudged(t, s, "fresh", map[time.Time]error{
@@ -159,8 +159,8 @@ func TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newScene(t)
 			time.Sleep(time.Minute)
-			must(t, deleting("k")(t.Context(), s))
-			must(t, again(t.Context(), s))
+			must(t, deleting("k")(s.Write, s))
+			must(t, again(s.Write, s))
 			own := dateOf(t, s)
 			time.Sleep(time.Minute)
 			demandJudged(t, s, "k", map[time.Time]error{own: nil, own.Add(time.Second): object.ErrDateUncertain})
@@ -177,7 +177,7 @@ func TestACopyTakesNoLateWriteForTheVersionThatWasDownloaded(t *testing.T) {
 			downloaded := time.Now().Add(2 * time.Second)
 			holdBucket(s, time.Now().Add(4*time.Second))
 			written := make(chan error)
-			go func() { written <- putting("k", 3)(t.Context(), s) }()
+			go func() { written <- putting("k", 3)(s.Write, s) }()
 			time.Sleep(sent)
 			for _, asked := range []object.Condition{{UnmodifiedSince: downloaded}, {ModifiedSince: downloaded}} {
 				_, err := s.Copy(t.Context(), s.full, "target", object.Condition{}, object.Copy{From: s.full, FromKey: "k", FromIf: asked})
@@ -216,7 +216,7 @@ func TestACopyByDateIsRefusedByItsTargetsCondition(t *testing.T) {
 	})
 }
 
-func copyingToK(ctx context.Context, s *scene) error {
-	_, err := s.Copy(ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
+func copyingToK(by *store.Write, s *scene) error {
+	_, err := by.Copy(s.ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
 	return err
 }

@@ -19,12 +19,12 @@ func lateBody(value string, size int) store.Body {
 func (w *lateWorld) client(ctx context.Context, name string, steps int, kinds []string) {
 	var b object.Bucket
 	seen := "-"
-	one := func(o *lateOp, do func(context.Context) error) {
-		w.call(ctx, func(ctx context.Context) []error { return []error{do(ctx)} }, o)
+	one := func(o *lateOp, do func(*store.Write) error) {
+		w.call(func(by *store.Write) []error { return []error{do(by)} }, o)
 	}
 	for step := range steps {
 		look := &lateOp{kind: "bucket"}
-		one(look, func(ctx context.Context) error {
+		one(look, func(by *store.Write) error {
 			b, _ = w.Bucket(ctx, "b")
 			look.saw[0] = lateValue{b.Owner, b.Tags["tag"]}
 			return nil
@@ -55,15 +55,15 @@ func (w *lateWorld) client(ctx context.Context, name string, steps int, kinds []
 		key := strconv.Itoa(o.key)
 		switch o.kind {
 		case "mb":
-			one(o, func(ctx context.Context) error {
-				return w.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}, Owner: o.value})
+			one(o, func(by *store.Write) error {
+				return by.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}, Owner: o.value})
 			})
 		case "rb":
-			one(o, func(ctx context.Context) error { return w.DeleteBucket(ctx, ref) })
+			one(o, func(by *store.Write) error { return by.DeleteBucket(ctx, ref) })
 		case "bucket tag":
-			one(o, func(ctx context.Context) error { return w.SetBucket(ctx, ref, tags(o.value)) })
+			one(o, func(by *store.Write) error { return by.SetBucket(ctx, ref, tags(o.value)) })
 		case "get":
-			one(o, func(ctx context.Context) error {
+			one(o, func(by *store.Write) error {
 				v, err := w.Head(ctx, ref, key)
 				o.saw[0] = lateValue{v.ETag, v.Tags["tag"]}
 				if v.ETag != "" {
@@ -75,7 +75,7 @@ func (w *lateWorld) client(ctx context.Context, name string, steps int, kinds []
 				return err
 			})
 		case "list":
-			one(o, func(ctx context.Context) error {
+			one(o, func(by *store.Write) error {
 				page, err := w.List(ctx, ref, object.Query{Limit: 10})
 				for _, v := range page.Items {
 					o.saw[v.Key[0]-'0'].etag = v.ETag
@@ -83,12 +83,12 @@ func (w *lateWorld) client(ctx context.Context, name string, steps int, kinds []
 				return err
 			})
 		case "put":
-			one(o, func(ctx context.Context) error {
-				_, err := w.Put(ctx, ref, key, object.Attributes{}, o.condition(), lateBody(o.value, size))
+			one(o, func(by *store.Write) error {
+				_, err := by.Put(ctx, ref, key, object.Attributes{}, o.condition(), lateBody(o.value, size))
 				return err
 			})
 		case "delete":
-			one(o, func(ctx context.Context) error { return w.Delete(ctx, ref, key, o.condition()) })
+			one(o, func(by *store.Write) error { return by.Delete(ctx, ref, key, o.condition()) })
 		case "many":
 			ops := []*lateOp{{key: 0, match: seen}, {key: 0}, {key: 1}, {key: 0}}[w.n(2) : 3+w.n(2)]
 			var deletions []object.Deletion
@@ -96,23 +96,23 @@ func (w *lateWorld) client(ctx context.Context, name string, steps int, kinds []
 				d.kind, d.owner = "delete", o.owner
 				deletions = append(deletions, object.Deletion{Key: strconv.Itoa(d.key), If: d.condition()})
 			}
-			w.call(ctx, func(ctx context.Context) []error {
-				errs, err := w.DeleteMany(ctx, ref, deletions)
+			w.call(func(by *store.Write) []error {
+				errs, err := by.DeleteMany(ctx, ref, deletions)
 				if err != nil {
 					return []error{err}
 				}
 				return errs
 			}, ops...)
 		case "copy":
-			one(o, func(ctx context.Context) error {
-				_, err := w.Copy(ctx, ref, key, o.condition(), object.Copy{From: ref, FromKey: strconv.Itoa(o.from)})
+			one(o, func(by *store.Write) error {
+				_, err := by.Copy(ctx, ref, key, o.condition(), object.Copy{From: ref, FromKey: strconv.Itoa(o.from)})
 				return err
 			})
 		case "tag":
-			one(o, func(ctx context.Context) error { return w.SetObject(ctx, ref, key, object.Condition{}, tags(o.value)) })
+			one(o, func(by *store.Write) error { return by.SetObject(ctx, ref, key, object.Condition{}, tags(o.value)) })
 		case "open":
-			one(o, func(ctx context.Context) error {
-				id, err := w.CreateUpload(ctx, ref, object.Upload{Key: key})
+			one(o, func(by *store.Write) error {
+				id, err := by.CreateUpload(ctx, ref, object.Upload{Key: key})
 				w.mu.Lock()
 				defer w.mu.Unlock()
 				if err == nil {
@@ -121,15 +121,15 @@ func (w *lateWorld) client(ctx context.Context, name string, steps int, kinds []
 				return err
 			})
 		case "part":
-			one(o, func(ctx context.Context) error {
-				_, err := w.PutPart(ctx, ref, key, u.id, 1, lateBody(o.value, size))
+			one(o, func(by *store.Write) error {
+				_, err := by.PutPart(ctx, ref, key, u.id, 1, lateBody(o.value, size))
 				w.mu.Lock()
 				defer w.mu.Unlock()
 				w.uploads[o.upload].part = o.value
 				return err
 			})
 		case "parts":
-			one(o, func(ctx context.Context) error {
+			one(o, func(by *store.Write) error {
 				_, parts, _, err := w.Parts(ctx, ref, key, u.id, 0, 10)
 				for _, p := range parts {
 					o.saw[0].etag = p.ETag
@@ -137,14 +137,14 @@ func (w *lateWorld) client(ctx context.Context, name string, steps int, kinds []
 				return err
 			})
 		case "abort":
-			one(o, func(ctx context.Context) error { return w.Abort(ctx, ref, key, u.id) })
+			one(o, func(by *store.Write) error { return by.Abort(ctx, ref, key, u.id) })
 		case "complete":
 			o.value = u.part + map[bool]string{true: "none"}[u.part == ""]
 			digest := func(object.Upload, []object.Part) (object.Digest, error) {
 				return object.Digest{ETag: fmt.Sprint("upload", o.upload)}, nil
 			}
-			one(o, func(ctx context.Context) error {
-				_, err := w.Complete(ctx, ref, key, u.id, []object.ChosenPart{{Number: 1, ETag: o.value}}, o.condition(), digest)
+			one(o, func(by *store.Write) error {
+				_, err := by.Complete(ctx, ref, key, u.id, []object.ChosenPart{{Number: 1, ETag: o.value}}, o.condition(), digest)
 				return err
 			})
 		}

@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -19,7 +18,7 @@ func TestACopyThatWasGivenUpDoesNotTakeALaterSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		const later = 3 // the sizes of "k" and "source" are 1 and 2
-		_ = copying(pausedFor(t, func() { must(t, putting("source", later)(t.Context(), s)) }, errors.New("gone")), s)
+		_ = copying(s.pausedFor(func() { must(t, putting("source", later)(s.Write, s)) }, errors.New("gone")), s)
 		target, err := s.Head(t.Context(), s.full, "k")
 		must(t, err)
 		if target.Size == later {
@@ -32,11 +31,11 @@ func TestACopyThatWasGivenUpDoesNotTakeALaterSource(t *testing.T) {
 func TestADeleteBucketThatWasGivenUpDoesNotTakeABucketThatWasEmptiedSince(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		_ = s.DeleteBucket(pausedFor(t, func() {
-			must(t, deleting("k")(t.Context(), s))
-			must(t, deleting("source")(t.Context(), s))
-		}, errors.New("gone")), s.full)
-		if err := completing(t.Context(), s); err != nil {
+		_ = s.pausedFor(func() {
+			must(t, deleting("k")(s.Write, s))
+			must(t, deleting("source")(s.Write, s))
+		}, errors.New("gone")).DeleteBucket(s.ctx, s.full)
+		if err := completing(s.Write, s); err != nil {
 			t.Errorf("an upload whose part was acknowledged cannot be completed: %v", err)
 		}
 	})
@@ -47,8 +46,9 @@ func TestASupersededAttemptReleasesItsBytes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
-				must(t, w(store.WithOrigin(t.Context(), catalog.Origin{Call: 7, Attempt: 2}, time.Now()), s))
-				err := w(store.WithOrigin(t.Context(), catalog.Origin{Call: 7, Attempt: 1}, time.Now()), s)
+				patient := storetest.Client(func() error { return nil })
+				must(t, w(s.NewWrite(patient, catalog.Origin{Call: 7, Attempt: 2}, time.Now()), s))
+				err := w(s.NewWrite(patient, catalog.Origin{Call: 7, Attempt: 1}, time.Now()), s)
 				if err != object.ErrSuperseded {
 					t.Errorf("the first attempt got %v", err)
 				}
@@ -70,11 +70,11 @@ func TestAWriteThatLostARaceWinsTheNext(t *testing.T) {
 		for i := range 1000 {
 			newcomers.Go(func() error {
 				time.Sleep(time.Duration(i) * 3 * time.Millisecond)
-				return putting("k", 3)(t.Context(), s)
+				return putting("k", 3)(s.Write, s)
 			})
 		}
 		asked := 0
-		distant := store.WithWaiting(t.Context(), func() error {
+		distant := s.WriteWhile(func() error {
 			asked++
 			time.Sleep(20 * time.Millisecond)
 			return nil
@@ -94,7 +94,7 @@ func TestAStrangersCreateBucketOvertakesNothing(t *testing.T) {
 				t.Errorf("the stranger got %v", err)
 			}
 		}
-		must(t, taggingBucket("the owner's")(pausedFor(t, stranger, errors.New("asked again")), s))
+		must(t, taggingBucket("the owner's")(s.pausedFor(stranger, errors.New("asked again")), s))
 	})
 }
 
@@ -108,10 +108,10 @@ func TestAWriteThatGivesWayIsToldADateOfItsOwn(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
 				time.Sleep(time.Minute)
-				later := func() { must(t, amid(1, c.meanwhile, 0)(t.Context(), s)) }
-				told, err := s.Put(pausedFor(t, later, nil), s.full, "k", object.Attributes{}, object.Condition{}, storetest.Body([]byte("copy")))
+				later := func() { must(t, amid(1, c.meanwhile, 0)(s.Write, s)) }
+				told, err := s.pausedFor(later, nil).Put(s.ctx, s.full, "k", object.Attributes{}, object.Condition{}, storetest.Body([]byte("copy")))
 				must(t, err)
-				must(t, c.afterwards(t.Context(), s))
+				must(t, c.afterwards(s.Write, s))
 				now, err := s.Head(t.Context(), s.full, "k")
 				must(t, err)
 				if (object.Condition{ModifiedSince: told.Modified}).Check(&now) != nil {
@@ -125,21 +125,21 @@ func TestAWriteThatGivesWayIsToldADateOfItsOwn(t *testing.T) {
 // The owner's change began first, so it does not overtake the guest's as a later write would.
 func TestAGuestIsJudgedAgainIfTheACLChangesJustBeforeItsCommit(t *testing.T) {
 	setting := func(acl string) write {
-		return func(ctx context.Context, s *scene) error { return s.SetBucket(ctx, s.full, object.Settings{ACL: &acl}) }
+		return func(by *store.Write, s *scene) error { return by.SetBucket(s.ctx, s.full, object.Settings{ACL: &acl}) }
 	}
 	for name, w := range map[string]write{"acl": setting("the guest's"), "put": putting("k", 3), "delete": deleting("k"), "part": puttingPart(2, 3)} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
 				resume, removed := make(chan struct{}), make(chan error)
-				go func() { removed <- setting("private")(pausedFor(t, func() { <-resume }, nil), s) }()
+				go func() { removed <- setting("private")(s.pausedFor(func() { <-resume }, nil), s) }()
 				synctest.Wait()
-				must(t, deleting("other")(t.Context(), s))
-				guest := store.WithOrigin(pausedFor(t, func() {
+				must(t, deleting("other")(s.Write, s))
+				guest := s.pausedFor(func() {
 					close(resume)
 					must(t, <-removed)
-				}, errors.New("no longer allowed")), catalog.Origin{}, time.Now())
-				store.NoteGuest(guest)
+				}, errors.New("no longer allowed"))
+				guest.NoteGuest()
 				if err := w(guest, s); !errors.Is(err, object.ErrUnavailable) {
 					t.Errorf("the guest's write ended in %v", err)
 				}

@@ -27,7 +27,7 @@ import (
 )
 
 type lateWorld struct {
-	*store.Store
+	storetest.Gateway
 	mu      sync.Mutex
 	random  *rand.Rand
 	clock   atomic.Int64
@@ -73,7 +73,7 @@ func (w *lateWorld) Submit(ctx context.Context, offer commitlog.Offer) (catalog.
 }
 
 // call makes one request as through an agent, which may give it up.
-func (w *lateWorld) call(ctx context.Context, do func(context.Context) []error, ops ...*lateOp) {
+func (w *lateWorld) call(do func(*store.Write) []error, ops ...*lateOp) {
 	var mu sync.Mutex
 	gone := false
 	sent, done := w.clock.Add(1), make(chan []error, 1)
@@ -81,7 +81,7 @@ func (w *lateWorld) call(ctx context.Context, do func(context.Context) []error, 
 		if !ops[0].reads() && w.n(4) == 0 {
 			w.dawdle()
 		}
-		done <- do(store.WithWaiting(ctx, func() error {
+		done <- do(w.WriteWhile(func() error {
 			defer w.dawdle()
 			mu.Lock()
 			defer mu.Unlock()
@@ -144,7 +144,7 @@ func lateRun(t *testing.T, seed uint64, outcome map[string]int) []porcupine.Oper
 	filler := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: w.host})
 	upkeep.Go(func() { w.host.Lead(ctx, c) })
 	upkeep.Go(func() { log.Run(ctx) })
-	w.Store = store.New(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
+	w.Gateway = storetest.NewGateway(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
 	fill := func(entries int) {
 		for range entries {
 			_, err := filler.Commit(ctx, catalog.Collected{})

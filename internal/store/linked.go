@@ -9,17 +9,18 @@ import (
 	"slices"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 )
 
 // ExpectLinked is called when the request for a change of those names arrives, before its body is taken in.
-func (s *Store) ExpectLinked(ctx context.Context, names []string) error {
-	return s.checkDate(ctx, changesOf(names)...)
+func (w *Write) ExpectLinked(ctx context.Context, names []string) error {
+	return w.checkDate(ctx, changesOf(names)...)
 }
 
 // AdmitLinked fails if a later attempt at the same call has been recorded.
-func (s *Store) AdmitLinked(ctx context.Context) error {
-	superseded, err := s.catalog.Superseded(ctx, requestOf(ctx).origin)
+func (w *Write) AdmitLinked(ctx context.Context) error {
+	superseded, err := w.store.catalog.Superseded(ctx, w.currentOrigin())
 	if superseded {
 		return object.ErrSuperseded
 	}
@@ -28,16 +29,16 @@ func (s *Store) AdmitLinked(ctx context.Context) error {
 
 // RecordLinked commits the attempt and the date of a change's request, by which ExpectLinked and AdmitLinked refuse earlier
 // ones. The lines of the names order the changes, so its fence overtakes no other.
-func (s *Store) RecordLinked(ctx context.Context, names []string) error {
+func (w *Write) RecordLinked(ctx context.Context, names []string) error {
 	ops := changesOf(names)
-	if err := s.checkDate(ctx, ops...); err != nil {
+	if err := w.checkDate(ctx, ops...); err != nil {
 		return err
 	}
-	commands, position, err := s.catalog.Draft(ctx, ops)
+	commands, position, err := w.store.catalog.Draft(ctx, ops)
 	if err != nil {
 		return err
 	}
-	results, err := s.log.CommitFenced(ctx, &catalog.Fence{Wanted: position, Origin: &requestOf(ctx).origin}, commands)
+	results, err := w.store.log.CommitFenced(ctx, &catalog.Fence{Wanted: position, Origin: new(w.currentOrigin())}, commitlog.Footing{}, commands)
 	for _, result := range results {
 		err = cmp.Or(err, result.Err())
 	}

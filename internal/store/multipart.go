@@ -8,15 +8,16 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
 // CreateUpload opens a multipart upload, and returns its id.
-func (s *Store) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
-	u.Initiated = s.now()
+func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
+	u.Initiated = w.store.now()
 	u.ID = object.NewUploadID(u.Initiated, stripe.NewContentID())
-	return u.ID, s.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
+	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
 }
 
 // Upload returns an open upload.
@@ -32,15 +33,15 @@ func (s *Store) Uploads(ctx context.Context, b object.BucketRef, q object.Query)
 
 // Complete makes the chosen parts the key's version; finish computes its digest.
 // Repeating it gives the same version, for as long as the key holds it.
-func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string, chosen []object.ChosenPart, c object.Condition,
+func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string, chosen []object.ChosenPart, c object.Condition,
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (object.Version, error) {
 
 	content, _ := object.UploadContent(id)
 	var refused []object.Part
 	for range maxRereads {
-		u, uploaded, err := s.partRecords(ctx, b, key, id, 0, object.MaxParts)
+		u, uploaded, err := w.store.partRecords(ctx, b, key, id, 0, object.MaxParts)
 		if errors.Is(err, object.ErrNoSuchUpload) {
-			return s.completed(ctx, b, key, content, chosen)
+			return w.completed(ctx, b, key, content, chosen)
 		}
 		if err != nil {
 			return object.Version{}, err
@@ -52,7 +53,7 @@ func (s *Store) Complete(ctx context.Context, b object.BucketRef, key, id string
 		if slices.EqualFunc(parts, refused, sameAttempt) {
 			return object.Version{}, object.ErrInvalidPart
 		}
-		v, err := s.completeFrom(ctx, b, key, u, parts, c, finish)
+		v, err := w.completeFrom(ctx, b, key, u, parts, c, finish)
 		if !errors.Is(err, object.ErrInvalidPart) {
 			return v, err
 		}
@@ -68,12 +69,12 @@ const maxRereads = 8
 func sameAttempt(a, b object.Part) bool { return a.Blob == b.Blob }
 
 // completeFrom commits a version that is made of these very attempts at its parts.
-func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string, u object.Upload, parts []object.Part, c object.Condition,
+func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string, u object.Upload, parts []object.Part, c object.Condition,
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (_ object.Version, err error) {
 
 	id := u.ID
-	ctx = s.log.RestingOn(ctx, func(ctx context.Context) error { return s.checkParts(ctx, b, key, id, parts) })
-	if err := s.checkParts(ctx, b, key, id, parts); err != nil {
+	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkParts(ctx, b, key, id, parts) })
+	if err := w.store.checkParts(ctx, b, key, id, parts); err != nil {
 		return object.Version{}, err
 	}
 	content, _ := object.UploadContent(id)
@@ -85,7 +86,7 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	for _, p := range parts {
 		v.Size += p.Size
 		ranges = append(ranges, p.Copied)
-		NoteSentAt(ctx, p.Modified) // its client has been told this part's ETag
+		w.NoteSentAt(p.Modified) // its client has been told this part's ETag
 	}
 	if err := object.CheckCopiedRanges(ranges); err != nil {
 		return object.Version{}, err
@@ -98,17 +99,17 @@ func (s *Store) completeFrom(ctx context.Context, b object.BucketRef, key string
 	if err != nil {
 		return object.Version{}, err
 	}
-	if err := s.checkCondition(ctx, b, key, id, c); err != nil {
+	if err := w.store.checkCondition(ctx, b, key, id, c); err != nil {
 		return object.Version{}, err
 	}
 	// The confirmations of the last parts are usually ahead of us in the log. See part.go.
-	err = s.commitComplete(ctx, b, id, &v, c)
+	err = w.commitComplete(ctx, b, id, &v, c, bytes)
 	if errors.Is(err, object.ErrInvalidPart) && slices.ContainsFunc(parts, unconfirmed) {
 		// A part whose writer was refused for its encryption may be whole in the bucket, and must not count.
-		if err := s.confirmDurable(backing.RequireEncryption(ctx, u.Encryption()), b, key, id); err != nil {
+		if err := w.store.confirmDurable(backing.RequireEncryption(ctx, u.Encryption()), b, key, id); err != nil {
 			return object.Version{}, err
 		}
-		err = s.commitComplete(ctx, b, id, &v, c)
+		err = w.commitComplete(ctx, b, id, &v, c, bytes)
 	}
 	return v, err
 }
@@ -152,21 +153,21 @@ func requireSource(c object.Condition, parts []object.Part) (object.Condition, e
 	return c, nil
 }
 
-func (s *Store) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition) error {
-	err := s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, v)
+func (w *Write) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition, bytes commitlog.Footing) error {
+	err := w.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, bytes, v)
 	if errors.Is(err, object.ErrTooLarge) {
 		// The SHA-512s of nearly MaxParts parts overflow a record. Better lose them than the upload.
 		for i := range v.Parts {
 			v.Parts[i].Checksum = object.Checksum{}
 		}
-		err = s.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, v)
+		err = w.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, bytes, v)
 	}
 	return err
 }
 
 // completed returns the key's version if it came from these parts of this upload.
-func (s *Store) completed(ctx context.Context, b object.BucketRef, key string, content stripe.ContentID, chosen []object.ChosenPart) (object.Version, error) {
-	found, err := s.catalog.Lookup(ctx, b, key)
+func (w *Write) completed(ctx context.Context, b object.BucketRef, key string, content stripe.ContentID, chosen []object.ChosenPart) (object.Version, error) {
+	found, err := w.store.catalog.Lookup(ctx, b, key)
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -176,7 +177,7 @@ func (s *Store) completed(ctx context.Context, b object.BucketRef, key string, c
 		return object.Version{}, object.ErrNoSuchUpload
 	}
 	// The first try may have been refused because its entry went to a copy of the bucket. This fails while entries still do.
-	return *v, s.commit(ctx, catalog.Collected{})
+	return *v, w.commit(ctx, catalog.Collected{})
 }
 
 // pick returns the chosen parts, if they can make an object.
@@ -204,9 +205,9 @@ func pick(uploaded []object.Part, chosen []object.ChosenPart) ([]object.Part, er
 }
 
 // Abort closes an upload and gives up its parts.
-func (s *Store) Abort(ctx context.Context, b object.BucketRef, key, id string) error {
+func (w *Write) Abort(ctx context.Context, b object.BucketRef, key, id string) error {
 	if _, ok := object.UploadContent(id); !ok {
 		return object.ErrNoSuchUpload
 	}
-	return s.commit(ctx, catalog.Abort{Bucket: b, Key: key, ID: id})
+	return w.commit(ctx, catalog.Abort{Bucket: b, Key: key, ID: id})
 }

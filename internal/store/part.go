@@ -65,7 +65,7 @@ const (
 
 // PutPart writes a part, in place of any earlier one of that number. The log judges whether
 // the upload is open, so a caller should look first if it wants to spare a body that is bound to fail.
-func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string, number int, body Body) (object.Part, error) {
+func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string, number int, body Body) (object.Part, error) {
 	if number < 1 || number > object.MaxParts {
 		return object.Part{}, object.ErrInvalidPart
 	}
@@ -73,32 +73,32 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	if !wellFormed {
 		return object.Part{}, object.ErrNoSuchUpload
 	}
-	began, err := s.catalog.RecentEntry(ctx, beganWithin)
+	began, err := w.store.catalog.RecentEntry(ctx, beganWithin)
 	if err != nil {
 		return object.Part{}, err
 	}
-	defer s.inUse.hold(content)()
-	blob := stripe.NewPart(content, number, body.Size, s.tier.PartShape(number, body.Size))
+	defer w.store.inUse.hold(content)()
+	blob := stripe.NewPart(content, number, body.Size, w.store.tier.PartShape(number, body.Size))
 	op := catalog.PutPart{
 		Bucket: b, Key: key, ID: id, Began: began,
 		Part: object.Part{Number: number, Size: body.Size, Blob: blob, Copied: body.Copied},
 	}
-	if err := s.checkDate(ctx, op); err != nil {
+	if err := w.checkDate(ctx, op); err != nil {
 		return object.Part{}, err
 	}
 
 	// An announcement claims nothing of the bucket, so any catalog may take it. The answer does, as does a plain commit.
-	opening := s.catalog.LastOpening()
-	resting := s.log.RestingOn(ctx, func(ctx context.Context) error { return s.checkBody(ctx, op.Part) })
+	opening := w.store.catalog.LastOpening()
+	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkBody(ctx, op.Part) })
 	early := &announcement{}
 	if body.Size > object.MaxInline && body.Size <= maxAnnounced && body.SourceStamp == 0 {
-		body, early = s.announceAtEnd(ctx, catalog.AnnouncePart(op), body)
+		body, early = w.announceAtEnd(ctx, catalog.AnnouncePart(op), body)
 	}
 	// A tiny first part is too small to be followed, so it is a whole tiny object.
-	op.Part, err = s.receive(ctx, blob, body, number == 1)
+	op.Part, err = w.store.receive(ctx, blob, body, number == 1)
 	if err != nil {
 		early.abandon()
-		s.abandon(op.Part)
+		w.store.abandon(op.Part)
 		return object.Part{}, err
 	}
 	op.Part.Number = number
@@ -107,16 +107,16 @@ func (s *Store) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 
 	announced, err := early.wait()
 	if err == nil && !announced {
-		err = s.commit(resting, op)
+		_, err = w.commitOne(ctx, op, bytes)
 	}
-	if announced && s.catalog.LastOpening() != opening {
-		err = s.checkBody(ctx, op.Part)
+	if announced && w.store.catalog.LastOpening() != opening {
+		err = w.store.checkBody(ctx, op.Part)
 	}
-	s.abandonUnlessJudged(op.Part, err)
+	w.store.abandonUnlessJudged(op.Part, err)
 	if err != nil || !announced {
 		return op.Part, err
 	}
-	s.log.CommitSoon(ctx, catalog.Confirmation(early.part))
+	w.store.log.CommitSoon(ctx, catalog.Confirmation(early.part))
 	return early.part, nil
 }
 
@@ -132,7 +132,7 @@ type announcement struct {
 
 // announceAtEnd returns a body that has op committed as soon as its last byte is read, provided
 // that it passes its checks. The caller must wait for the announcement or abandon it.
-func (s *Store) announceAtEnd(ctx context.Context, op catalog.AnnouncePart, body Body) (Body, *announcement) {
+func (w *Write) announceAtEnd(ctx context.Context, op catalog.AnnouncePart, body Body) (Body, *announcement) {
 	a := &announcement{part: op.Part}
 	body.Finish = sync.OnceValues(body.Finish)
 	send := func(ctx context.Context) (err error) {
@@ -140,9 +140,9 @@ func (s *Store) announceAtEnd(ctx context.Context, op catalog.AnnouncePart, body
 		if err != nil {
 			return err
 		}
-		a.part.Modified = s.now()
+		a.part.Modified = w.store.now()
 		op.Part = a.part
-		return s.commit(ctx, op)
+		return w.commit(ctx, op)
 	}
 	body.Reader = &endWatcher{from: body.Reader, left: body.Size, atEnd: func() {
 		ctx, cancel := context.WithCancel(ctx)

@@ -55,8 +55,8 @@ func (f fixture) withRestarts() (fixture, *restarting) {
 	c := catalog.New(m)
 	c.Expect(f.Catalog.Store())
 	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: f.Backing, Direct: f.direct, Members: m})
-	s := store.New(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: f.Backing, Direct: f.direct}})
-	return fixture{&storetest.Rig{Store: s, Backing: f.Backing, Catalog: c, CommitLog: log}, f.t, f.b, f.direct}, m
+	s := storetest.NewGateway(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: f.Backing, Direct: f.direct}})
+	return fixture{&storetest.Rig{Gateway: s, Backing: f.Backing, Catalog: c, CommitLog: log}, f.t, f.b, f.direct}, m
 }
 
 // The bucket comes back with every entry, so only the bytes can show that it is an earlier state.

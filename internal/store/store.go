@@ -88,24 +88,24 @@ func New(cfg Config) *Store {
 func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Now().UnixMilli()).UTC() }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
-func (s *Store) CreateBucket(ctx context.Context, b object.Bucket) error {
+func (w *Write) CreateBucket(ctx context.Context, b object.Bucket) error {
 	// A refused command overtakes like any other, so a stranger's must not reach the log.
-	old, err := s.catalog.Bucket(ctx, b.Name)
+	old, err := w.store.catalog.Bucket(ctx, b.Name)
 	if err == nil && old.Owner != b.Owner {
 		return object.ErrBucketExists
 	}
 	if err != nil && !errors.Is(err, object.ErrNoSuchBucket) {
 		return err
 	}
-	b.Created = s.now()
-	err = s.commit(ctx, catalog.CreateBucket{Bucket: b})
+	b.Created = w.store.now()
+	err = w.commit(ctx, catalog.CreateBucket{Bucket: b})
 	if !errors.Is(err, object.ErrUploadsRemain) {
 		return err
 	}
-	if err := s.dropAbandoned(ctx, b.Name); err != nil {
+	if err := w.store.dropAbandoned(ctx, b.Name); err != nil {
 		return err
 	}
-	return s.commit(ctx, catalog.CreateBucket{Bucket: b})
+	return w.commit(ctx, catalog.CreateBucket{Bucket: b})
 }
 
 // Bucket returns the bucket that has a name now.
@@ -131,21 +131,21 @@ func (s *Store) Buckets(ctx context.Context) ([]object.Bucket, error) {
 }
 
 // SetBucket changes a bucket's settings.
-func (s *Store) SetBucket(ctx context.Context, b object.BucketRef, settings object.Settings) error {
-	return s.commit(ctx, catalog.SetBucket{Bucket: b, Settings: settings})
+func (w *Write) SetBucket(ctx context.Context, b object.BucketRef, settings object.Settings) error {
+	return w.commit(ctx, catalog.SetBucket{Bucket: b, Settings: settings})
 }
 
 // DeleteBucket removes a bucket that has no objects. As on S3, open uploads do not
 // prevent it, and end with it. If it is refused, they are untouched.
-func (s *Store) DeleteBucket(ctx context.Context, b object.BucketRef) error {
-	if err := s.catalog.TrySearch(ctx, b.Name); err != nil {
+func (w *Write) DeleteBucket(ctx context.Context, b object.BucketRef) error {
+	if err := w.store.catalog.TrySearch(ctx, b.Name); err != nil {
 		return err
 	}
-	if err := s.commit(ctx, catalog.DeleteBucket{Bucket: b}); err != nil {
+	if err := w.commit(ctx, catalog.DeleteBucket{Bucket: b}); err != nil {
 		return err
 	}
 	// The bucket is gone whatever happens here. The collector drops what this leaves.
-	_ = s.dropAbandoned(ctx, b.Name)
+	_ = w.store.dropAbandoned(ctx, b.Name)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -35,12 +36,12 @@ type Body struct {
 }
 
 // Put writes an object, if c holds of the key when the write is committed.
-func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a object.Attributes, c object.Condition, body Body) (object.Version, error) {
-	if err := s.checkDate(ctx, catalog.Put{Bucket: b, Version: object.Version{Key: key}}); err != nil {
+func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a object.Attributes, c object.Condition, body Body) (object.Version, error) {
+	if err := w.checkDate(ctx, catalog.Put{Bucket: b, Version: object.Version{Key: key}}); err != nil {
 		return object.Version{}, err
 	}
 	// The commit is judged afresh. This look spares an upload that is bound to fail.
-	found, err := s.catalog.Lookup(ctx, b, key)
+	found, err := w.store.catalog.Lookup(ctx, b, key)
 	if err == nil {
 		err = c.Check(found.Version)
 	}
@@ -50,12 +51,12 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	began := found.Entry // the rest may be large, and is not held while the body arrives
 
 	content := stripe.NewContentID()
-	defer s.inUse.hold(content)()
+	defer w.store.inUse.hold(content)()
 	var part object.Part
-	ctx = s.log.RestingOn(ctx, func(ctx context.Context) error { return s.checkBody(ctx, part) })
-	part, err = s.receive(ctx, s.tier.NewBlob(content, body.Size), body, true)
+	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkBody(ctx, part) })
+	part, err = w.store.receive(ctx, w.store.tier.NewBlob(content, body.Size), body, true)
 	if err != nil {
-		s.abandon(part)
+		w.store.abandon(part)
 		return object.Version{}, err
 	}
 
@@ -63,8 +64,8 @@ func (s *Store) Put(ctx context.Context, b object.BucketRef, key string, a objec
 		Key: key, Size: part.Size, Digest: part.Digest, Attributes: a,
 		Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
 	}
-	err = s.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: began}, &v)
-	s.abandonUnlessJudged(part, err)
+	err = w.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: began}, bytes, &v)
+	w.store.abandonUnlessJudged(part, err)
 	return v, err
 }
 
@@ -139,13 +140,13 @@ func (s *Store) abandon(part object.Part) {
 
 // Copy makes key share another key's bytes, in one step. Of the new version it
 // returns the key, size, time and digest.
-func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
-	ctx = s.log.RestingOn(ctx, func(ctx context.Context) error { return s.checkSource(ctx, from) })
-	if err := s.checkSource(ctx, from); err != nil {
+func (w *Write) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
+	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkSource(ctx, from) })
+	if err := w.store.checkSource(ctx, from); err != nil {
 		return object.Version{}, err
 	}
-	result, err := s.commitCopy(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from})
-	s.RedateIfRefused(ctx, err, from.From, from.FromKey, from.FromIf)
+	result, err := w.commitCopy(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from}, bytes)
+	w.store.RedateIfRefused(ctx, err, from.From, from.FromKey, from.FromIf)
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -153,24 +154,24 @@ func (s *Store) Copy(ctx context.Context, b object.BucketRef, key string, c obje
 }
 
 // SetObject changes the tags or ACL of a key's version, if c holds of it.
-func (s *Store) SetObject(ctx context.Context, b object.BucketRef, key string, c object.Condition, settings object.Settings) error {
-	return s.commit(ctx, catalog.SetObject{Bucket: b, Key: key, Settings: settings, If: c})
+func (w *Write) SetObject(ctx context.Context, b object.BucketRef, key string, c object.Condition, settings object.Settings) error {
+	return w.commit(ctx, catalog.SetObject{Bucket: b, Key: key, Settings: settings, If: c})
 }
 
 // Delete removes a key. An absent key counts as deleted, whatever the condition.
-func (s *Store) Delete(ctx context.Context, b object.BucketRef, key string, c object.Condition) error {
-	err := s.commit(ctx, catalog.Delete{Bucket: b, Key: key, If: c})
-	s.RedateIfRefused(ctx, err, b, key, c)
+func (w *Write) Delete(ctx context.Context, b object.BucketRef, key string, c object.Condition) error {
+	err := w.commit(ctx, catalog.Delete{Bucket: b, Key: key, If: c})
+	w.store.RedateIfRefused(ctx, err, b, key, c)
 	return err
 }
 
 // DeleteMany deletes each key by itself, and returns an error, or nil, for each.
-func (s *Store) DeleteMany(ctx context.Context, b object.BucketRef, deletions []object.Deletion) ([]error, error) {
+func (w *Write) DeleteMany(ctx context.Context, b object.BucketRef, deletions []object.Deletion) ([]error, error) {
 	ops := make([]catalog.Op, len(deletions))
 	for i, d := range deletions {
 		ops[i] = catalog.Delete{Bucket: b, Key: d.Key, If: d.If}
 	}
-	results, err := s.commitAll(ctx, ops)
+	results, err := w.commitAll(ctx, ops, commitlog.Footing{})
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +179,7 @@ func (s *Store) DeleteMany(ctx context.Context, b object.BucketRef, deletions []
 	gone := 0
 	for i, r := range results {
 		errs[i] = r.Err()
-		s.RedateIfRefused(ctx, errs[i], b, deletions[i].Key, deletions[i].If)
+		w.store.RedateIfRefused(ctx, errs[i], b, deletions[i].Key, deletions[i].If)
 		if r.Refusal == object.ErrNoSuchBucket || r.Refusal == object.ErrBucketReplaced {
 			gone++
 		}

@@ -155,8 +155,15 @@ func TestTheCheckerCatches(t *testing.T) {
 			if loss != nil {`},
 			"--slips", validate.RuleLinearizable},
 		// Without the hang-up to cancel it, the write always wins the race that it used to win now and then.
-		{"committing a write that its client has given up", bug{"internal/s3api/call.go",
-			"store.WithWaiting(c.ctx, c.checkWaiting)\n\t\tc.ctx = c.withOrigin()", "store.WithWaiting(context.WithoutCancel(c.ctx), func() error { return nil })"},
+		{"committing a write that its client has given up", bug{"internal/s3api/origin.go",
+			"func (c *call) newWrite(", `type patient struct{}
+			func (patient) Allowed() error { return nil }
+			func (patient) Waiting() error { return nil }
+			func (c *call) newWrite(store.Client) *store.Write {
+				c.ctx = new(http.Request).Context() // which no hang-up ends
+				return c.store.NewWrite(patient{}, catalog.Origin{}, c.start)
+			}
+			func (c *call) unused(`},
 			"--only=gateway-pause --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"dropping a write for one that was given up before it", bug{"internal/metadata/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
@@ -259,7 +266,7 @@ func TestTheStoreTestsCatch(t *testing.T) {
 		"dropping a write for one that was given up before it": {"internal/metadata/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
 		"renewing a fence without asking the client": {"internal/store/commit.go",
-			"checkWaiting(ctx); err != nil {", "checkWaiting(ctx); err != nil && try == 0 {"},
+			"w.checkWanted(); err != nil {", "w.checkWanted(); err != nil && try == 0 {"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "AnAbandoned", "./internal/store")

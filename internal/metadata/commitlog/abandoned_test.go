@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"mayfly/internal/object"
-	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 )
 
@@ -21,7 +20,7 @@ func TestNoReplayAppliesAWriteThatWasOvertaken(t *testing.T) {
 		b, err := r.Bucket(t.Context(), "b")
 		must(t, err)
 		put := func(key string, meanwhile func() error) {
-			_, err := r.Put(store.WithWaiting(t.Context(), meanwhile), b.BucketRef, key, object.Attributes{}, object.Condition{}, storetest.Body([]byte(key)))
+			_, err := r.WriteWhile(meanwhile).Put(t.Context(), b.BucketRef, key, object.Attributes{}, object.Condition{}, storetest.Body([]byte(key)))
 			must(t, err)
 			time.Sleep(time.Second)
 		}

@@ -34,7 +34,7 @@ func (l *Log) CommitSoon(ctx context.Context, op catalog.ConfirmPart) {
 	seen := l.cfg.Catalog.Furthest()
 	commands, err := l.commandsOf(ctx, nil, []catalog.Command{{Op: op}})
 	if err == nil {
-		_, err = l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Hold: true, Commands: commands})
+		_, err = l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Hold: true, Commands: commands}, Footing{})
 	}
 	if err != nil {
 		l.CommitInBackground(op)

@@ -42,22 +42,20 @@ func (o Offer) lookedBefore(now catalog.Opening) bool {
 	return o.Looked != catalog.Opening{} && o.Looked != now
 }
 
-type footingKey struct{}
-
-// footing is what RestingOn has noted. Its zero value is for commands that name no bytes.
-type footing struct {
+// Footing is what a commit knows of the bytes that it names. The zero value is for one that names none.
+type Footing struct {
 	opening   catalog.Opening
 	lookAgain func(context.Context) error
 }
 
-// RestingOn returns a context for commits that name bytes in the bucket. Call it before those are stored or looked for.
+// RestingOn returns the Footing of commits that name bytes in the bucket. Call it before those are stored or looked for.
 //
 // A restore takes the bytes away, and if no entry was written since its snapshot, the log shows nothing of that.
 // So a catalog that has been rebuilt since this call takes the commands only once lookAgain has returned nil.
 // That must not return an object.Refusal, since the old catalog may have logged an earlier try.
-func (l *Log) RestingOn(ctx context.Context, lookAgain func(context.Context) error) context.Context {
+func (l *Log) RestingOn(lookAgain func(context.Context) error) Footing {
 	unknown := catalog.Opening{Nonce: 1} // no catalog has it, whereas all take the zero value
-	return context.WithValue(ctx, footingKey{}, footing{cmp.Or(l.cfg.Catalog.LastOpening(), unknown), lookAgain})
+	return Footing{cmp.Or(l.cfg.Catalog.LastOpening(), unknown), lookAgain}
 }
 
 // Members is how a gateway reaches the catalog's members.
@@ -68,8 +66,7 @@ type Members interface {
 }
 
 // deliver sends commands until an appender answers or ctx ends.
-func (l *Log) deliver(ctx context.Context, offer Offer) (catalog.Outcome, error) {
-	rest, _ := ctx.Value(footingKey{}).(footing)
+func (l *Log) deliver(ctx context.Context, offer Offer, rest Footing) (catalog.Outcome, error) {
 	offer.Looked = rest.opening
 	for pause := firstBackoff; ; pause = min(2*pause, maxResendPause) {
 		before := l.cfg.Catalog.Furthest()

@@ -148,11 +148,11 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 	for i, op := range ops {
 		commands[i].Op = op
 	}
-	return l.CommitFenced(ctx, nil, commands)
+	return l.CommitFenced(ctx, nil, Footing{}, commands)
 }
 
 // CommitFenced is CommitAll for the commands of a client, which the fence may refuse. It gives them their ids.
-func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []catalog.Command) ([]catalog.Result, error) {
+func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, bytes Footing, drafts []catalog.Command) ([]catalog.Result, error) {
 	delivering, cancel := l.withCommitLimit(ctx)
 	defer cancel()
 	seen := l.cfg.Catalog.Furthest() // first, since it may move on in a catalog that has gone back
@@ -162,7 +162,7 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, drafts []c
 	}
 	searched, whole := l.trail.end()
 	direct := fence != nil && l.cfg.Direct && whole
-	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Direct: direct, Searched: searched, Commands: commands})
+	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Direct: direct, Searched: searched, Commands: commands}, bytes)
 	if err != nil || fence == nil {
 		return outcome.Results, err
 	}

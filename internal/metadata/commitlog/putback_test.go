@@ -317,7 +317,7 @@ func TestTheFirstWriteAfterASnapshotEntersARebuiltCatalogOnlyWithItsBytes(t *tes
 }
 
 // rebuiltAtItsCommit returns a gateway on a copy of the rig's bucket, which may be put back for the rebuild.
-func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog.Catalog, *store.Store) {
+func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog.Catalog, storetest.Gateway) {
 	ctx := t.Context()
 	bucket := without(t, r)
 	putBack := bucket.Snapshot()
@@ -337,7 +337,7 @@ func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog
 		return host
 	})
 	log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Members: switching{rebuild}})
-	return gateway, store.New(store.Config{Catalog: gateway, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
+	return gateway, storetest.NewGateway(store.Config{Catalog: gateway, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
 }
 
 func TestAPartThatSpansARebuildIsAcknowledgedOnlyWithItsBytes(t *testing.T) {

@@ -18,10 +18,10 @@ func TestWritesWhoseCommitsFailedDoNotStopTheSweep(t *testing.T) {
 	r := newRig(t)
 	id := r.upload("open")
 	r.collector.cfg.Abandoned = r.Abandoned()
-	failing := store.WithWaiting(t.Context(), func() error { return errors.New("no commit can be sent") })
+	failing := r.WriteWhile(func() error { return errors.New("no commit can be sent") })
 	for i := range alwaysPlausible {
-		_, putErr := r.Put(failing, r.bucket, "key", object.Attributes{}, object.Condition{}, storetest.Body(data()))
-		_, partErr := r.PutPart(failing, r.bucket, "open", id, 2+i, storetest.Body(data()))
+		_, putErr := failing.Put(t.Context(), r.bucket, "key", object.Attributes{}, object.Condition{}, storetest.Body(data()))
+		_, partErr := failing.PutPart(t.Context(), r.bucket, "open", id, 2+i, storetest.Body(data()))
 		if putErr == nil || partErr == nil {
 			t.Fatal("it was committed")
 		}
@@ -52,7 +52,7 @@ func TestAFailedWriteThatWasCommittedKeepsItsBytes(t *testing.T) {
 		_, parts, _, err := r.Parts(t.Context(), r.bucket, "open", id, 0, 10)
 		return err == nil && len(parts) == 2
 	}
-	writer := store.New(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: storetest.Tier{Bucket: lateFailure{r.Backing, listed}}})
+	writer := storetest.NewGateway(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: storetest.Tier{Bucket: lateFailure{r.Backing, listed}}})
 	r.collector.cfg.Abandoned = writer.Abandoned()
 	if _, err := writer.PutPart(t.Context(), r.bucket, "open", id, 2, storetest.Body(data())); err == nil || len(writer.Abandoned()) != 1 {
 		t.Fatalf("the part gave %v, and %d were abandoned", err, len(writer.Abandoned()))

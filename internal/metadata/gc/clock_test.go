@@ -14,7 +14,7 @@ const day = 24 * time.Hour
 
 // writeThrough makes a gateway whose bucket's clock is ahead of its own write an object and open an upload.
 func (r *rig) writeThrough(bucketAhead time.Duration) (upload string) {
-	r.Store = store.New(store.Config{
+	r.Gateway = storetest.NewGateway(store.Config{
 		Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: storetest.Tier{Bucket: r.Backing}, Clock: backingtest.ClockAhead(r.t, bucketAhead),
 	})
 	r.put("put", nil)

@@ -87,7 +87,7 @@ func (w *writer) store(t *testing.T) error {
 
 // commit is a client's.
 func (w *writer) commit(t *testing.T) error {
-	_, err := w.log.CommitFenced(t.Context(), &catalog.Fence{}, []catalog.Command{{Op: catalog.Collected{}}})
+	_, err := w.log.CommitFenced(t.Context(), &catalog.Fence{}, commitlog.Footing{}, []catalog.Command{{Op: catalog.Collected{}}})
 	return err
 }
 
@@ -159,7 +159,7 @@ func TestACompletionThatOnlyACopyHoldsIsNotAcknowledgedWhenItIsRepeated(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		w := newWriter(t)
-		s := store.New(store.Config{Catalog: w.catalog, CommitLog: w.log, Tier: storetest.Tier{Bucket: w.gateway.Bucket}})
+		s := storetest.NewGateway(store.Config{Catalog: w.catalog, CommitLog: w.log, Tier: storetest.Tier{Bucket: w.gateway.Bucket}})
 		must(t, s.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "data"}}))
 		b, err := s.Bucket(ctx, "data")
 		must(t, err)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,9 +27,39 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// Gateway is a store, with the writes of a client that never gives up.
+type Gateway struct {
+	*store.Store
+	*store.Write
+}
+
+// NewGateway is store.New for a test.
+func NewGateway(cfg store.Config) Gateway { return GatewayOf(store.New(cfg)) }
+
+// GatewayOf lets a test write to a store.
+func GatewayOf(s *store.Store) Gateway {
+	g := Gateway{Store: s}
+	g.Write = g.WriteWhile(func() error { return nil })
+	return g
+}
+
+// WriteWhile returns the writes of a client that waits for as long as waiting returns nil.
+func (g Gateway) WriteWhile(waiting Client) *store.Write {
+	return g.NewWrite(waiting, catalog.Origin{}, time.Now())
+}
+
+// Client is a store.Client that is allowed everything, and waits if the function returns nil.
+type Client func() error
+
+// Allowed implements store.Client.
+func (Client) Allowed() error { return nil }
+
+// Waiting implements store.Client.
+func (c Client) Waiting() error { return c() }
+
 // Rig is a store and its parts.
 type Rig struct {
-	*store.Store
+	Gateway
 	KV        *memkv.KV
 	Backing   *backingtest.Fake
 	Catalog   *catalog.Catalog
@@ -53,7 +84,7 @@ func NewIn(t testing.TB, direct bool) *Rig {
 		t.Fatal(err)
 	}
 	r.CommitLog = startLog(t, r.Catalog, r.Backing, direct)
-	r.Store = store.New(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing, direct}})
+	r.Gateway = NewGateway(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing, direct}})
 	return r
 }
 

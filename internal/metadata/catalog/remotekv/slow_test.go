@@ -59,7 +59,7 @@ func TestAnEntryIsAppliedThoughItsScanIsSlow(t *testing.T) {
 func TestADeleteBucketWhoseScanWouldBeSlowStaysOutOfTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, b := emptiedBucket(t)
-		s := store.New(store.Config{Catalog: catalog.New(remotekv.New(nearby{slowScans{r.KV}})), CommitLog: r.CommitLog})
+		s := storetest.NewGateway(store.Config{Catalog: catalog.New(remotekv.New(nearby{slowScans{r.KV}})), CommitLog: r.CommitLog})
 		err := s.DeleteBucket(t.Context(), b)
 		if head, _ := r.Catalog.Head(t.Context()); err == nil || head.Number != 1 {
 			t.Fatalf("it ended in %v, and the log at entry %d", err, head.Number)

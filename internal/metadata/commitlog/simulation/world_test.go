@@ -170,7 +170,7 @@ func (w *world) startGateway(i int) {
 	cfg.Members = catalogMembers{p, i}
 	cfg.Leads = func() bool { return i == 0 } // no roster tells the others when it is dead or paused
 	p.log = commitlog.New(cfg)
-	p.store = store.New(store.Config{Catalog: cfg.Catalog, CommitLog: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket, Direct: cfg.Direct}})
+	p.store = storetest.NewGateway(store.Config{Catalog: cfg.Catalog, CommitLog: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket, Direct: cfg.Direct}})
 	w.mu.Lock()
 	w.gateways[i] = p
 	w.mu.Unlock()
@@ -218,7 +218,7 @@ type process struct {
 
 	// Of a gateway.
 	log   *commitlog.Log
-	store *store.Store
+	store storetest.Gateway
 }
 
 func (w *world) newProcess(name string, restart func()) *process {

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+// Client is whoever has asked for a change. It may give the change up, or lose the right to it, at any time.
+type Client interface {
+	// Allowed returns nil if the change may still be made.
+	Allowed() error
+	// Waiting may return nil only if the client was waiting for its answer at some moment during the call.
+	Waiting() error
+}
+
+// Write is one request for a change. Every change that a client makes is a method of it.
+type Write struct {
+	store  *Store
+	client Client
+
+	mu     sync.Mutex
+	origin catalog.Origin
+	// The request counts as sent at the later of its date and whatever else shows. Both are in Unix seconds.
+	sent, arrived int64
+	sources       []catalog.Op // ops whose subjects are what it copies
+	dateChecked   bool
+}
+
+// NewWrite begins a request that arrived at the given time. Its changes fail with object.ErrSuperseded
+// if the log shows, by its origin, that its client has gone on to a later request (catalog/origin.go).
+func (s *Store) NewWrite(client Client, origin catalog.Origin, arrived time.Time) *Write {
+	w := &Write{store: s, client: client, origin: origin, sent: int64(origin.Signed), arrived: arrived.Unix()}
+	w.origin.Signed = min(origin.Signed, uint64(w.arrived))
+	return w
+}
+
+// NoteSentAt says that the request may well have been sent as late as this, whatever its date.
+func (w *Write) NoteSentAt(sent time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sent = max(w.sent, sent.Unix())
+}
+
+// NoteSource says that the request copies a key's bytes, and so must not come after a later write of that.
+func (w *Write) NoteSource(b object.BucketRef, key string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sources = []catalog.Op{catalog.SetObject{Bucket: b, Key: key}}
+}
+
+// NoteGuest says that the request rests on its bucket's ACL, which Client.Allowed reads.
+// If the ACL changes before the commit, that is called again.
+func (w *Write) NoteGuest() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.origin.Guest = true
+}
+
+func (w *Write) currentOrigin() catalog.Origin {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.origin
+}
+
+// checkDate refuses a request that has arrived after a write which was signed clearly later. Only a
+// request's first call looks. A write with a body makes it before it takes the body in, so
+// that a slow upload is not refused for what happened while it was arriving.
+func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	prompt := w.arrived-w.sent < catalog.ClearlyLater // so nothing before it was signed clearly later
+	if w.dateChecked || prompt || w.origin.Signed == 0 {
+		return nil
+	}
+	w.dateChecked = true
+	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}, slices.Concat(ops, w.sources))
+	if later {
+		return object.ErrSuperseded
+	}
+	return err
+}
