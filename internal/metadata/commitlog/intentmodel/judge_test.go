@@ -1,3 +1,5 @@
+//go:build !race
+
 package intentmodel
 
 // This file models the catalog's records, and how a leader judges commands over them.

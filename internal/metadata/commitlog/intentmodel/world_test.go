@@ -1,3 +1,5 @@
+//go:build !race
+
 package intentmodel
 
 // This file lists the steps that each node can take.
