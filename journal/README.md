@@ -74,6 +74,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | --- | --- |
 | [shard-ownership](shard-ownership.md) | Who owns an instance, and how does that change hands? |
 | [window-policy](window-policy.md) | What stays in memory, and is that better than LRU? |
+| [shares-of-memory](shares-of-memory.md) | Whose data leaves a full fleet? |
 | [misses](misses.md) | Which bytes keep their memory when it is short, and how are the others read quickly? |
 | [recovery-source](recovery-source.md) | Are lost chunks rebuilt from the bucket or from parity? |
 | [scaling-out](scaling-out.md) | What broke on many machines, and at 5,000 instances? |

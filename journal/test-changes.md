@@ -1588,3 +1588,7 @@ A process that stands still for 3 s does get that 503 (`readStall`), and the thr
 It filled the catalog until etcd's file was 85 % full, and etcd no longer holds the records. So at acfb339 it wrote 540,000 objects, until the machine's own disk was nearly full and a PUT got 507.
 Its members now have a `--disk-limit` of the same 16 MiB, and it fills to the same 85 % of that. Its assertions are unchanged. Second reading: as strict, and the old test had lost its meaning.
 A flush could shrink the 85 %, but by reading none can come: 11 MB stay under the 16 MiB at which Pebble flushes, and no member joins after the filling. The reader did not run it.
+
+## Probation's share of the pool
+
+`internal/fleet/pool/testdata/window.txt`, "A new hot set does displace the old one": the second reading finds 4 stripes in memory, not 8, because probation's share fell from 10 to 5 % ([shares-of-memory.md](shares-of-memory.md)). The third reading, which is what the case is about, still finds all 60. Second reading: pending.

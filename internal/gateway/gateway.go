@@ -42,6 +42,7 @@ import (
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 type gateway struct {
@@ -199,8 +200,10 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
 		Invoker: invoker, Gateways: g.linkAddresses, Logger: g.logger,
 	})
+	fleet := c.fleet()
+	fleet.Weight = func(t stripe.Tenant) float64 { return g.s3.Weight(t) } // g.s3 is made later, but before any shard is claimed
 	g.keeper = directory.New(directory.Config{
-		Fleet: c.fleet(), Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Logger: g.logger,
+		Fleet: fleet, Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Logger: g.logger,
 	})
 	g.tier = datapath.New(datapath.Config{
 		Bucket: g.bucket, Linked: g.linked, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), Key: c.cellKey(), WideParts: wideParts,

@@ -98,5 +98,5 @@ func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Rea
 		}
 		return digest, err
 	}
-	return store.Body{Reader: body, Size: promise.Size, Client: c.user.AccessKey, Encryption: of.Encryption(), Finish: finish}, body.Close
+	return store.Body{Reader: body, Size: promise.Size, Client: c.user.AccessKey, User: c.user.Name, Encryption: of.Encryption(), Finish: finish}, body.Close
 }

@@ -12,6 +12,7 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/strictjson"
+	"mayfly/internal/stripe"
 )
 
 // usersCheck is how often the users file is read. Reading it, and not asking to be told of
@@ -182,5 +183,5 @@ func (s *Server) UsersError() error { return *s.usersError.Load() }
 // UsersUnknown reports whether the users file has been unreadable for so long that no key is accepted.
 func (s *Server) UsersUnknown() bool { return s.keyring.Load().unknown }
 
-// Weights returns the weight of each account in the users file, by name. It is shared: do not change it.
-func (s *Server) Weights() map[string]float64 { return s.keyring.Load().weights }
+// Weight returns the weight of an account in the users file, or 0 if the file has no such account.
+func (s *Server) Weight(t stripe.Tenant) float64 { return s.keyring.Load().tenants[t] }

@@ -23,6 +23,7 @@ type Body struct {
 	Reader io.Reader
 	Size   int64
 	Client string // whose share of the write backlog it uses
+	User   string // whose share of the fleet's memory it uses
 	// Encryption, if set, is what the bucket must confirm for each segment. Even a tiny body then gets a
 	// segment, because the log's bytes are written again into checkpoints, and onto the catalog's disks.
 	Encryption object.Encryption
@@ -50,7 +51,7 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	}
 	began := found.Entry // the rest may be large, and is not held while the body arrives
 
-	content := stripe.NewContentID()
+	content := stripe.NewContentID().WrittenBy(body.User)
 	defer w.store.inUse.hold(content)()
 	var part object.Part
 	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkBody(ctx, part) })

@@ -24,6 +24,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 )
 
 // ContentID names the bytes of one PUT or one multipart upload.
@@ -34,6 +35,22 @@ func NewContentID() (id ContentID) {
 	rand.Read(id[:])
 	return id
 }
+
+// Tenant stands for a user in the sharing of memory. It grants no right, so two users may have the same.
+type Tenant uint32
+
+// TenantOf returns the tenant of the user with that name.
+func TenantOf(user string) Tenant { return Tenant(crc32.ChecksumIEEE([]byte(user))) }
+
+// WrittenBy returns a new id with its last four bytes replaced by the user's tenant. So the
+// tenant is known wherever a stripe is, even to a shard's new owner, who has only the instances' inventories.
+func (c ContentID) WrittenBy(user string) ContentID {
+	binary.BigEndian.PutUint32(c[len(c)-4:], uint32(TenantOf(user)))
+	return c
+}
+
+// Tenant returns what WrittenBy has set. For any other id it is a random number.
+func (c ContentID) Tenant() Tenant { return Tenant(binary.BigEndian.Uint32(c[len(c)-4:])) }
 
 func (c ContentID) String() string { return hex.EncodeToString(c[:]) }
 

@@ -38,6 +38,8 @@ type Fleet struct {
 	RecoverySource Source
 	// Key is the gateways'. Instances can fill only the stripes that were stored under it.
 	Key stripe.KeyID
+	// Weight gives a user's weight in the sharing of memory, and 0 for one who is not known. By default none is.
+	Weight func(stripe.Tenant) float64
 }
 
 // Defaults. journal/window-policy.md and journal/recovery-source.md give the reasons.
@@ -82,6 +84,9 @@ func (f Fleet) Shard(shard int) Config {
 	}
 	window := cmp.Or(f.Window, DefaultWindow)
 	columns := f.Data + f.Parity
+	if f.Weight == nil {
+		f.Weight = func(stripe.Tenant) float64 { return 0 }
+	}
 	return Config{
 		Shard:    shard,
 		Shards:   n,
@@ -99,7 +104,8 @@ func (f Fleet) Shard(shard int) Config {
 		// probed less often, so that its upkeep does not grow with it.
 		ProbeEvery:     min(time.Duration(max(20, n))*time.Second, scaled(3*time.Minute)),
 		Quarantine:     scaled(15 * time.Minute),
-		TrialShare:     0.1,
+		TrialShare:     0.05,
+		Weight:         f.Weight,
 		RecoveryReads:  cmp.Or(f.RecoveryReads, DefaultRecoveryReads),
 		Calls:          callsPerUnit * max(f.MaxInstances, leastQuota) / n,
 		RecoverySource: cmp.Or(f.RecoverySource, FromBoth),
@@ -122,6 +128,7 @@ type Config struct {
 	// TrialShare is the part of a full pool that data read only once may take from
 	// the rest. Zero treats such data like any other, which is plain LRU.
 	TrialShare float64
+	Weight     func(stripe.Tenant) float64
 
 	RecoveryReads  float64 // for the whole fleet
 	RecoverySource Source

@@ -232,7 +232,7 @@ func (p *Pool) adoptStripe(e *entry) {
 	e.fromInventory = true
 	e.queue = e.protectedQueue()
 	e.lastUse = p.inheritedUse
-	q := &p.queues[e.queue]
+	q := p.queueOf(e)
 	q.insert(e, q.oldest, nil)
 }
 

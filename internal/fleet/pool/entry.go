@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ type entry struct {
 	stripe stripe.Stripe
 	size   int64 // what each chunk takes of an instance
 	copies []chunkCopy
+	tenant *tenant
 
 	queue        queueID
 	newer, older *entry
@@ -100,6 +102,31 @@ const (
 	queueCount
 )
 
+// ofTenant reports whether each tenant has a queue of this kind to itself.
+func (q queueID) ofTenant() bool { return probation <= q && q <= heads }
+
+func (p *Pool) queueOf(e *entry) *queue {
+	if e.queue.ofTenant() {
+		return &e.tenant.queues[e.queue]
+	}
+	return &p.queues[e.queue]
+}
+
+// queuesOf yields every queue of a kind.
+func (p *Pool) queuesOf(kind queueID) iter.Seq[*queue] {
+	return func(yield func(*queue) bool) {
+		if !kind.ofTenant() {
+			yield(&p.queues[kind])
+			return
+		}
+		for _, t := range p.tenants {
+			if !yield(&t.queues[kind]) {
+				return
+			}
+		}
+	}
+}
+
 // queue is a list of entries in order of last use.
 type queue struct {
 	newest, oldest *entry
@@ -146,7 +173,8 @@ func (p *Pool) use(e *entry, to queueID) {
 	p.unlink(e)
 	e.queue = to
 	e.lastUse = p.now
-	p.queues[to].insert(e, nil, p.queues[to].newest)
+	q := p.queueOf(e)
+	q.insert(e, nil, q.newest)
 	if to == pins {
 		p.pinned += p.weight(e.stripe)
 	}
@@ -157,7 +185,7 @@ func (p *Pool) unlink(e *entry) {
 		p.pinned -= p.weight(e.stripe)
 	}
 	if e.queue != removed {
-		p.queues[e.queue].remove(e)
+		p.queueOf(e).remove(e)
 	}
 	e.queue = removed
 }
@@ -165,22 +193,24 @@ func (p *Pool) unlink(e *entry) {
 // weight is the memory that a stripe takes at full redundancy.
 func (p *Pool) weight(s stripe.Stripe) int64 { return footprint(s) * int64(p.cfg.columns(s)) }
 
-// resident yields the entries that may have copies, the most valuable first. The
+// resident yields the entries that may have copies, the most valuable kinds first. The
 // entry in hand may be removed.
 func (p *Pool) resident(yield func(*entry) bool) {
-	for q := pins; q > ghosts; q-- {
-		for e := p.queues[q].newest; e != nil; {
-			older := e.older
-			if !yield(e) {
-				return
+	for kind := pins; kind > ghosts; kind-- {
+		for q := range p.queuesOf(kind) {
+			for e := q.newest; e != nil; {
+				older := e.older
+				if !yield(e) {
+					return
+				}
+				e = older
 			}
-			e = older
 		}
 	}
 }
 
 func (p *Pool) newEntry(s stripe.Stripe) *entry {
-	e := &entry{stripe: s, size: footprint(s), firstMiss: p.now}
+	e := &entry{stripe: s, size: footprint(s), tenant: p.tenantOf(s), firstMiss: p.now}
 	p.stripes[s.ID] = e
 	return e
 }

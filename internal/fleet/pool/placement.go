@@ -173,7 +173,7 @@ func (p *Pool) makeRoom(e *entry, open []*instance, need int) (_ []*instance, no
 // evictFor evicts the stripe that is worth least, unless that is e itself.
 func (p *Pool) evictFor(e *entry) bool {
 	victim := p.victim(e)
-	if victim == nil {
+	if victim == nil || victim == e {
 		return false
 	}
 	if victim.queue != forgotten {
@@ -187,25 +187,4 @@ func (p *Pool) evictFor(e *entry) bool {
 	p.dropCopies(victim, func(chunkCopy) bool { return true })
 	p.addGhost(victim)
 	return true
-}
-
-// victim prefers stripes on probation once they have their share, so a scan of cold
-// data displaces at most that share of the rest.
-func (p *Pool) victim(e *entry) *entry {
-	if gone := p.queues[forgotten].oldest; gone != nil {
-		return gone
-	}
-	trial := &p.queues[probation]
-	victim := p.stalestProtected()
-	if trial.oldest != nil && trial.oldest != e {
-		all := trial.bytes + p.queues[heads].bytes + p.queues[bodies].bytes
-		overShare := float64(trial.bytes) > p.cfg.TrialShare*float64(all)
-		if overShare || victim == nil || p.staleness(trial.oldest) > p.staleness(victim) {
-			victim = trial.oldest
-		}
-	}
-	if victim == e {
-		return nil
-	}
-	return victim
 }

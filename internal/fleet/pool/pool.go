@@ -16,6 +16,7 @@
 //	deal.go       spreading an object's chunks over them
 //	window.go     ageing of stripes and of instances
 //	position.go   which parts of an object are evicted first
+//	shares.go     whose stripes are evicted first
 //	sizing.go     how many instances are wanted
 //	instance.go   one instance's life: adoption, probes, loss
 //	evict.go      making sure that an operator's eviction has happened
@@ -46,7 +47,8 @@ type Pool struct {
 	scratch []*instance // reused by candidates
 
 	stripes  map[stripe.ID]*entry
-	queues   [queueCount]queue
+	queues   [queueCount]queue // but for those that each tenant has
+	tenants  []*tenant
 	puts     []awaited // oldest first
 	spares   spares
 	pinned   int64 // bytes

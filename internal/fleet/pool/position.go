@@ -56,11 +56,10 @@ func (p *Pool) staleness(e *entry) time.Duration {
 	return idle
 }
 
-// stalestProtected returns nil if there are no heads and no bodies.
-func (p *Pool) stalestProtected() *entry {
-	head, body := p.queues[heads].oldest, p.queues[bodies].oldest
-	if body == nil || head != nil && p.staleness(head) > p.staleness(body) {
-		return head
+// staler returns the one of two stripes that goes first. Either may be nil.
+func (p *Pool) staler(a, b *entry) *entry {
+	if a == nil || b != nil && p.staleness(b) > p.staleness(a) {
+		return b
 	}
-	return body
+	return a
 }

@@ -56,6 +56,8 @@ func (s *script) start(t *testing.T) {
 		Data: 10, Parity: 4, Window: arg(s, "window", time.Hour),
 		RecoveryReads: float64(arg(s, "budget", 0)), RecoverySource: pool.Source(arg(s, "source", "")),
 	}
+	weights := map[stripe.Tenant]float64{stripe.TenantOf("a"): float64(arg(s, "weight-of-a", 1)), stripe.TenantOf("b"): 1}
+	fleet.Weight = func(t stripe.Tenant) float64 { return weights[t] }
 	cfg := fleet.Shard(0)
 	if s.HasArg("plain-lru") {
 		cfg.TrialShare = 0
@@ -70,6 +72,7 @@ func (s *script) object() []stripe.Stripe {
 	name := s.CmdArgs[0].Key
 	for i := len(s.objects[name]); i < arg(s, "stripes", 0); i++ {
 		st := pooltest.Stripe(name, 0, 10)
+		st.ID.Content = st.ID.Content.WrittenBy(arg(s, "user", ""))
 		switch {
 		case s.HasArg("one-put"):
 			st.ID.Attempt = st.ID.Attempt<<16 | 1

@@ -36,6 +36,7 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 		p.use(e, e.queue)
 	}
 	e.fromInventory = false
+	p.noteRead(e)
 	return e
 }
 
@@ -43,23 +44,26 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 // out of mind before it comes round again.
 func (p *Pool) addGhost(e *entry) {
 	p.use(e, ghosts)
-	for q := &p.queues[ghosts]; q.len > max(minGhosts, p.queues[heads].len+p.queues[bodies].len); {
+	objectRoom := int64(p.cfg.Slots) * p.cfg.Capacity * int64(p.cfg.Data) / int64(p.cfg.Data+p.cfg.Parity)
+	for q := &p.queues[ghosts]; q.len > max(minGhosts, len(p.stripes)-q.len) || q.len > 1 && q.bytes > objectRoom; {
 		p.remove(q.oldest)
 	}
 }
 
 // expire lets go of stripes that have fallen out of the window.
 func (p *Pool) expire() {
-	for q := ghosts; q < pins; q++ {
+	for kind := ghosts; kind < pins; kind++ {
 		keep := p.cfg.Window
-		if q == forgotten {
+		if kind == forgotten {
 			keep = min(keep, forgottenFor)
 		}
-		for e := p.queues[q].oldest; e != nil && e.lastUse+keep <= p.now; e = p.queues[q].oldest {
-			if q >= probation {
-				p.counters.Expired++
+		for q := range p.queuesOf(kind) {
+			for q.oldest != nil && q.oldest.lastUse+keep <= p.now {
+				if kind >= probation {
+					p.counters.Expired++
+				}
+				p.remove(q.oldest)
 			}
-			p.remove(e)
 		}
 	}
 }

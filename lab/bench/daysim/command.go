@@ -44,7 +44,7 @@ type Command struct {
 	SpareParity    int           `default:"4" help:"More parity columns for the first stripe of a new object."`
 	WideParts      int           `default:"1" help:"Parts of an upload that get all the columns. Later ones get half."`
 	Window         time.Duration `default:"60m" help:"How long data stays after its last use."`
-	TrialShare     float64       `default:"0.1" help:"Share of a full pool for data read only once. 0, with an endless window, is plain LRU."`
+	TrialShare     float64       `default:"0.05" help:"Share of a full pool for data read only once. 0, with an endless window, is plain LRU."`
 	RecoverySource pool.Source   `default:"both" enum:"both,bucket,parity" help:"Where lost chunks come from: both, bucket or parity."`
 
 	Terms bill.Terms `embed:"" group:"The bill"`
