@@ -34,19 +34,22 @@ func Look() (State, error) {
 type Use struct {
 	Cores        int
 	Busy, Stolen float64
+	// Kernel is the part of Busy that was not spent in programs.
+	Kernel float64
 }
 
 // Since returns the use of the given cores between an earlier state and this one.
 func (s State) Since(earlier State, cores []int) Use {
-	var busy, idle, stolen float64
+	var busy, kernel, idle, stolen float64
 	for _, core := range cores {
 		a, b := earlier.cores[int64(core)], s.cores[int64(core)]
 		busy += b.User + b.Nice + b.System + b.IRQ + b.SoftIRQ - (a.User + a.Nice + a.System + a.IRQ + a.SoftIRQ)
+		kernel += b.System + b.IRQ + b.SoftIRQ - (a.System + a.IRQ + a.SoftIRQ)
 		idle += b.Idle + b.Iowait - (a.Idle + a.Iowait)
 		stolen += b.Steal - a.Steal
 	}
 	all := max(busy+idle+stolen, 0.01) // the kernel counts in hundredths of a second
-	return Use{Cores: len(cores), Busy: busy / all, Stolen: stolen / all}
+	return Use{Cores: len(cores), Busy: busy / all, Stolen: stolen / all, Kernel: kernel / all}
 }
 
 // Allowed returns the cores that this process may use.

@@ -102,6 +102,7 @@ func printDetails(w io.Writer, runs pool, slowest int) {
 	printSlowest(w, runs, slowest)
 	printSeeds(w, runs)
 	if first := runs[0]; first.Usage != nil && first.Setup.WayIn != bareBucket {
+		printSeconds(w, runs)
 		printGateways(w, runs)
 		printBill(w, runs)
 		if first.Setup.Fault == gatewayDeath {

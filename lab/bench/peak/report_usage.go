@@ -117,6 +117,21 @@ func printHost(w io.Writer, runs pool) {
 		runs.total(func(r result) float64 { return r.Usage.MachineDrops }), grown(runs, func(s labapi.Stats) int64 { return s.Nodes.Crashes }))
 }
 
+// printSeconds sets the small reads of each second beside the host's state, to show whether the host caused a bad moment.
+func printSeconds(w io.Writer, runs pool) {
+	fmt.Fprintln(w, "\nseed\tsecond\tsmall p50\tslowest\thost busy, %\tin the kernel\twithheld\tGB free")
+	small := traffic.Classes()[0]
+	for _, run := range runs {
+		for _, s := range run.Usage.Host.Seconds {
+			waits := pool{run}.waits(func(r traffic.Record) bool {
+				return isRead(r) && small.Holds(r.Size) && s.From <= r.Due && r.Due < s.To
+			})
+			fmt.Fprintf(w, "%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\n",
+				run.Traffic.Seed, s.From.Seconds(), waits.ms(0.5), waits.ms(1), 100*s.Busy, 100*s.Kernel, 100*s.Stolen, s.FreeGB)
+		}
+	}
+}
+
 func printGateways(w io.Writer, runs pool) {
 	fmt.Fprintln(w, "\nseed\tgateway\tlink in, %\tlink out, %\tdrops in\tdrops out\tits use of its cores, %\tanyone's, %")
 	for _, run := range runs {

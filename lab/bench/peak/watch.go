@@ -42,6 +42,14 @@ type gatewayUsage struct {
 type hostUsage struct {
 	BusiestSecond, Stolen float64
 	LeastFreeGB           float64
+	Seconds               []hostSecond
+}
+
+// hostSecond is the host between two looks.
+type hostSecond struct {
+	From, To time.Duration
+	host.Use
+	FreeGB float64
 }
 
 // growth follows counters whose owners may die. One that is first seen after the beginning began at zero.
@@ -230,8 +238,9 @@ func (w *watcher) sum(linksBefore, linksAfter map[string]link) *usage {
 	u.Host = hostUsage{LeastFreeGB: first.FreeGB}
 	u.Host.Stolen = last.Since(first.State, w.stage.cores.all).Stolen
 	for i, now := range w.looks[1:] {
-		busy := now.Since(w.looks[i].State, w.stage.cores.others).Busy
-		u.Host.BusiestSecond = max(u.Host.BusiestSecond, busy)
+		use := now.Since(w.looks[i].State, w.stage.cores.others)
+		u.Host.Seconds = append(u.Host.Seconds, hostSecond{From: w.looks[i].at, To: now.at, Use: use, FreeGB: now.FreeGB})
+		u.Host.BusiestSecond = max(u.Host.BusiestSecond, use.Busy)
 		u.Host.LeastFreeGB = min(u.Host.LeastFreeGB, now.FreeGB)
 	}
 	return u
