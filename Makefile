@@ -110,7 +110,7 @@ simulate-races:
 	nice -n 19 $(TEST) -race -timeout 80m $(SIMULATION)
 
 simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
-	$(TEST) -timeout 45m $(SIMULATION)
+	$(TEST) -timeout 45m $(SIMULATION) ./internal/metadata/commitlog/intentmodel
 
 stack: build deploy/aws/node_modules ## synthesise the CDK stack, check its template, and boot its machines on loopback
 	cd deploy/aws && MAYFLY_TEST_BIN=$(abspath $(BIN)) node --test test/*.test.js

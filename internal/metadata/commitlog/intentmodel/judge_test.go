@@ -25,6 +25,7 @@ const (
 	part
 	upload                       // 1 while it is open
 	shares                       // how many versions beyond the first name oldKey
+	recalled                     // 1 once no try of the first sender may take effect any more
 	condemned                    // 1 if the first sender's blob is
 	released                     // for each blob
 	intent    = released + blobs // for each sender
@@ -40,7 +41,6 @@ const (
 	open = iota + 1
 	claimed
 	resolved
-	resolvedByRebuild
 )
 
 // The results of a command.
@@ -100,6 +100,8 @@ var (
 		do: func(v *visible, blob int8) bool { return setIf(true, &v[key], blob) }}
 	putIf = op{name: "conditional PUT", stages: true, bringsBytes: true, changes: 1 << key,
 		do: func(v *visible, blob int8) bool { return setIf(v[key] <= oldKey, &v[key], blob) }}
+	createKey = op{name: "PUT of a new key", stages: true, bringsBytes: true, changes: 1 << key,
+		do: func(v *visible, blob int8) bool { return setIf(v[key] == none, &v[key], blob) }}
 	putPart = op{name: "part", stages: true, bringsBytes: true, reads: 1 << upload, changes: 1 << part,
 		do: func(v *visible, blob int8) bool { return setIf(v[upload] == 1, &v[part], blob) }}
 	complete = op{name: "Complete", stages: true, changes: 1<<key | 1<<upload,
@@ -191,17 +193,14 @@ func (d *draft) count(e effect) {
 // settle begins every entry.
 func (d *draft) settle(l *leader) {
 	for sender := range senders {
-		state := d.records[intent+sender]
-		if state < resolved || d.bug == noHandover && !l.staged[sender] && state == resolved {
+		if d.records[intent+sender] != resolved || d.bug == noHandover && !l.staged[sender] {
 			continue
 		}
 		d.set(intent+sender, 0)
+		d.set(receipt+clientOf(sender), done)
 		d.show(l.effects[sender])
-		if d.bug != earlyCount || state == resolvedByRebuild {
+		if d.bug != earlyCount {
 			d.count(l.effects[sender])
-		}
-		if d.bug != noReceipt || state != resolvedByRebuild {
-			d.set(receipt+clientOf(sender), done)
 		}
 	}
 }
@@ -239,7 +238,8 @@ func (d *draft) raise(place int, s *state, sender int) {
 func (d *draft) stage(s *state, l *leader, sender int) int8 {
 	o := d.ops[clientOf(sender)]
 	e, accepted := d.plan(d.records, sender)
-	if !accepted || len(d.inTheWay(o)) > 0 || d.overtaken(s, sender) || d.records[receipt+clientOf(sender)] != 0 {
+	ended := d.records[receipt+clientOf(sender)] != 0 || sender == 0 && d.records[recalled] == 1
+	if !accepted || ended || len(d.inTheWay(o)) > 0 || d.overtaken(s, sender) {
 		return again
 	}
 	d.set(intent+sender, open)
@@ -250,6 +250,18 @@ func (d *draft) stage(s *state, l *leader, sender int) int8 {
 	l.effects[sender] = e
 	l.staged[sender] = true
 	return staged
+}
+
+// recall is the first command of a repeat.
+func (d *draft) recall() int8 {
+	if d.records[receipt] == done {
+		return done
+	}
+	d.set(intent, 0)
+	if d.bug != recallOnlyAsks {
+		d.set(recalled, 1)
+	}
+	return again
 }
 
 func (d *draft) commit(s *state, sender int) int8 {
@@ -265,15 +277,17 @@ func (d *draft) commit(s *state, sender int) int8 {
 	if first := d.records[receipt+client]; first != 0 {
 		return first
 	}
-	result := int8(done)
 	switch {
+	case sender == 0 && d.records[recalled] == 1:
+		return again
 	case !d.overtaken(s, sender) || idle:
 		d.raise(began, s, sender)
 		d.show(e)
 		d.count(e)
 		if !accepted {
-			result = refused
-		} else if o.plain {
+			return refused
+		}
+		if o.plain {
 			d.raise(replaced, s, sender)
 		} else if o.changes == condemn.changes {
 			d.set(condemned, 1)
@@ -281,6 +295,6 @@ func (d *draft) commit(s *state, sender int) int8 {
 	case !o.plain || d.records[replaced+1-client] <= s.senders[sender].began: // or else it gives way, by Thomas's write rule
 		return again
 	}
-	d.set(receipt+client, result)
-	return result
+	d.set(receipt+client, done)
+	return done
 }

@@ -65,7 +65,8 @@ const (
 	earlyReplace       bug = "an intent counts as a plain write that took effect"
 	noHandover         bug = "only the leader that made a resolution logs it"
 	noReceipt          bug = "a rebuild's verdict leaves no receipt"
-	noOwnEntry         bug = "a rebuild gives verdicts while an old leader's entry can still land"
+	unloggedVerdict    bug = "a rebuild serves without logging its verdicts"
+	recallOnlyAsks     bug = "a repeat does not stop the first try"
 	resolvesInherited  bug = "a leader resolves an intent that another has staged"
 	resolutionLate     bug = "an entry is published ahead of an earlier resolution"
 	idleCancelsNothing bug = "a command that changes nothing cancels nothing"
@@ -83,7 +84,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{bug: earlyReplace, ops: [2]op{put, deleteKey}, repeats: true},
 		{bug: noHandover, ops: [2]op{put, deleteKey}, faults: 2},
 		{bug: noReceipt, ops: [2]op{putIf, deleteKey}, faults: 1},
-		{bug: noOwnEntry, ops: [2]op{put, putIf.unstaged()}, faults: 1},
+		{bug: recallOnlyAsks, ops: [2]op{createKey, deleteKey}, repeats: true},
+		{bug: unloggedVerdict, ops: [2]op{put, putIf.unstaged()}, faults: 1},
 		{bug: resolvesInherited, ops: [2]op{put, putIf.unstaged()}, faults: 1},
 		{bug: resolutionLate, ops: [2]op{put, deleteKey}},
 		{bug: idleCancelsNothing, ops: [2]op{put, deleteKey}, absent: true},

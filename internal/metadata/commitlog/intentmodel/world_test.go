@@ -77,9 +77,9 @@ func (q *queue) pop() entry {
 
 type catalog struct {
 	view
-	head          int8
-	sealed, ready bool  // its rebuild has appended an entry, and has ended
-	unpublished   queue // entries in the bucket
+	head        int8
+	ready       bool  // its rebuild has ended
+	unpublished queue // entries in the bucket
 }
 
 type leader struct {
@@ -102,7 +102,7 @@ func (m *model) senderSteps(s *state, i int, next next) {
 	if s.segments[newBlob+i] == sent {
 		next("sender %d's segment lands", i).segments[newBlob+i] = stored
 	}
-	waits := c.told == 0 && !c.gaveUp
+	waits := c.told == 0 && !c.gaveUp && (i > 0 || s.senders[2].try == 0)
 	if me.try == 0 {
 		if now.ready && waits && (i < 2 || m.repeats && c.begun) {
 			t := next("sender %d begins", i)
@@ -126,6 +126,9 @@ func (m *model) senderSteps(s *state, i int, next next) {
 			t := next("sender %d asks its client again, and commits plainly", i)
 			t.senders[i].try++
 			t.senders[i].wanted = now.head
+		}
+		if _, accepted := m.plan(from.records, i); i == 2 && k == 0 && me.try == 1 && result == again && waits && from.ready && !accepted {
+			next("sender %d refuses from what it reads", i).clients[0].told = refused
 		}
 		if waits && s.catalogs[k].records[intent+i] == resolved {
 			next("sender %d answers for its resolution", i).clients[clientOf(i)].told = done
@@ -177,8 +180,10 @@ func (m *model) judgeSteps(s *state, i int, next next) {
 		if l.records[answer+who]/8 < from.try {
 			t := next("a leader judges sender %d", who)
 			m.seal(t, i, func(d *draft) {
-				if m.ops[clientOf(who)].stages && from.try == 1 {
-					d.set(answer+who, 8+d.stage(t, &t.leaders[i], who))
+				if who == 2 && from.try == 1 {
+					d.set(answer+who, 8+d.recall())
+				} else if m.ops[clientOf(who)].stages && int(from.try) == 1+who/2 {
+					d.set(answer+who, 8*from.try+d.stage(t, &t.leaders[i], who))
 				} else {
 					d.set(answer+who, 8*from.try+d.commit(t, who))
 				}
@@ -263,32 +268,42 @@ func (m *model) rebuildSteps(s *state, next next) {
 	case c.unpublished.length > 0:
 		c := &next("rebuild %d replays an entry", int(s.faults)).catalogs[0]
 		c.append(c.unpublished.pop())
-	case !c.sealed && m.bug != noOwnEntry:
-		t := next("rebuild %d appends an entry", int(s.faults))
+	case c.effects != [senders]effect{} && m.bug != noVerdict && m.bug != unloggedVerdict:
+		t := next("rebuild %d logs its verdicts", int(s.faults))
+		e := entry{changes: m.verdicts(t), by: -1}
 		t.takeNumber(-1)
-		t.catalogs[0].sealed = true
+		t.logged.append(e)
+		t.catalogs[0].append(e)
 	default:
-		t := next("rebuild %d gives its verdicts, and serves", int(s.faults))
-		for sender := range senders {
-			if m.bug != noVerdict {
-				m.verdict(t, sender)
-			}
+		t := next("rebuild %d ends", int(s.faults))
+		if m.bug == unloggedVerdict {
+			t.catalogs[0].append(entry{changes: m.verdicts(t)})
 		}
 		t.catalogs[0].ready = true
 		m.lead(t, int(s.faults))
 	}
 }
 
-func (m *model) verdict(s *state, sender int) {
+func (m *model) verdicts(s *state) changes {
 	c := &s.catalogs[0]
-	state, e := c.records[intent+sender], c.effects[sender]
-	switch segment := &s.segments[e.needs]; {
-	case state == claimed, state == open && *segment == stored:
-		c.apply(e.visible)
-		c.records[intent+sender] = resolvedByRebuild
-	case state == open && *segment == sent && m.bug != noPlug:
-		*segment = plugged
+	d := draft{model: m, records: c.records}
+	for sender, e := range c.effects {
+		state, segment := c.records[intent+sender], &s.segments[e.needs]
+		if state == 0 {
+			continue
+		}
+		d.set(intent+sender, 0)
+		if state != open || *segment == stored {
+			d.show(e)
+			d.count(e)
+			if m.bug != noReceipt {
+				d.set(receipt+clientOf(sender), done)
+			}
+		} else if *segment == sent && m.bug != noPlug {
+			*segment = plugged
+		}
 	}
+	return d.entry
 }
 
 func (m *model) faultSteps(s *state, next next) {
