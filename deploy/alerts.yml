@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: Functions are missing, refused, broken, slow or cannot connect, so reads come from the bucket.
 
+      - alert: MayflyTrafficCrossesZones
+        expr: max(mayfly_problem{problem="traffic-crosses-zones"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A zone has no ready gateway, so its agents use another's, at $0.02 a GB.
+
       - alert: MayflyGatewayNotReady
         expr: mayfly_ready == 0 or absent(mayfly_ready)
         for: 1m

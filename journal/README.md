@@ -120,6 +120,9 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [cutting-nodes-off](cutting-nodes-off.md) | How is a node cut off, with and without root? |
 | [slow-invocations](slow-invocations.md) | When does a read stop waiting for instances? |
 | [slow-nodes-and-zones](slow-nodes-and-zones.md) | How are nodes slowed, and the borders of zones delayed, counted and cut? |
+| [homes](homes.md) | Which gateway is a stripe's home, and how does the load stay even? |
+| [zones](zones.md) | How do bytes stay in their zone, and when is another zone filled? |
+| [control-traffic](control-traffic.md) | How do polls and sockets scale to 5,000 agents and 20,000 instances? |
 | [soak](soak.md) | What did long runs under faults find? |
 | [final-check](final-check.md) | Do the promises hold after the last fix? |
 | [second-round-check](second-round-check.md) | Do the promises still hold after the second round's changes? |

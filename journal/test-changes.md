@@ -1592,3 +1592,7 @@ A flush could shrink the 85 %, but by reading none can come: 11 MB stay under th
 ## Probation's share of the pool
 
 `internal/fleet/pool/testdata/window.txt`, "A new hot set does displace the old one": the second reading finds 4 stripes in memory, not 8, because probation's share fell from 10 to 5 % ([shares-of-memory.md](shares-of-memory.md)). The third reading, which is what the case is about, still finds all 60. Second reading: pending.
+## `TestZonesAreCountedCutAndKilled`
+
+It checked the lab's count on a store that ignored zones: a third or more of what instances sent had to cross, and less than all. The store now keeps bytes in their zone. So the test demands
+that under 2 MB cross while every zone has a gateway, and checks the count with a zone's gateway dead: a read of 10 MB must count 10 to 12. The rest is unchanged. Second reading: pending.

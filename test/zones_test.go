@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"testing"
 
+	"mayfly/internal/admin"
+	"mayfly/internal/admin/health"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -37,16 +39,35 @@ func TestZonesAreCountedCutAndKilled(t *testing.T) {
 		}
 	}
 
-	// The store ignores zones, so two thirds of what the instances hand over must cross.
+	// The object was written in zone-0. It comes to be read from the instances of zone-1, and never crosses.
+	start := stats(t, c)
 	labtest.Eventually(t, patience, func() error {
 		before := stats(t, c)
-		must(t, gateway(c, 1).holds(t.Context(), "key", data))
+		must(t, agent(1).holds(t.Context(), "key", data))
 		after := stats(t, c)
-		if sent, crossed := after.Instances.BytesOut-before.Instances.BytesOut, after.CrossingBytes()-before.CrossingBytes(); sent < 10*mb || crossed < sent/3 || crossed >= sent {
-			return fmt.Errorf("instances sent %d bytes, and %d crossed", sent, crossed)
+		if sent, missed := after.Instances.BytesOut-before.Instances.BytesOut, after.Backing.GetBytes-before.Backing.GetBytes; sent < 10*mb || missed > mb {
+			return fmt.Errorf("instances sent %d bytes, and the bucket %d", sent, missed)
 		}
 		return nil
 	})
+	if crossed := stats(t, c).CrossingBytes() - start.CrossingBytes(); crossed > 2*mb {
+		t.Errorf("%d bytes crossed, although every zone has a gateway", crossed)
+	}
+
+	// A zone without a gateway uses another's. Each byte then crosses once, and status says what that costs.
+	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Names: []string{"gateway-1"}})
+	labtest.Eventually(t, patience, func() error {
+		before := stats(t, c)
+		must(t, agent(1).holds(t.Context(), "key", data))
+		crossed := stats(t, c).CrossingBytes() - before.CrossingBytes()
+		s, err := admin.Client{AdminURL: c.Dashboard}.Status(t.Context())
+		if err != nil || crossed < 10*mb || crossed >= 12*mb || s.CrossingDollarsPerHour < 0.1 || !health.Has(s.Problems, health.TrafficCrossesZones) {
+			return fmt.Errorf("%d bytes crossed, and status has $%.2f an hour and %v (%v)", crossed, s.CrossingDollarsPerHour, s.Problems, err)
+		}
+		return nil
+	})
+	must(t, c.API.Heal(t.Context()))
+	gateway(c, 1).eventuallyHolds(t, "key", data)
 
 	inject(t, c, labapi.Fault{Role: labapi.RoleZone, Action: labapi.Cut, Names: []string{"zone-1"}})
 	if status, err := invoke(t, c, "mayfly-zone-1-probe", silence/2); err == nil {

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 
-	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/provision"
+	"mayfly/internal/fleet/wire"
 	"mayfly/internal/gateway"
 )
 
@@ -19,12 +20,12 @@ type provisionCommand struct {
 	gateway.FunctionFlags
 	Zip            string            `help:"The function's zip, from make dist." placeholder:"FILE"`
 	Role           string            `help:"Execution role of the functions. It needs no access to the bucket." placeholder:"ARN"`
-	Subnets        []string          `and:"vpc" help:"Subnets from which instances can reach the gateways and the bucket." placeholder:"ID"`
+	Subnets        []string          `and:"vpc" help:"Subnets from which instances can reach the gateways and the bucket. With --zones, one for each zone, in the same order." placeholder:"ID"`
 	SecurityGroups []string          `and:"vpc" help:"Security groups of the instances." placeholder:"ID"`
 	Tags           map[string]string `mapsep:"," help:"Further tags for every function, such as a cost centre." placeholder:"KEY=VALUE,..."`
 	// Delete removes the functions that a smaller fleet no longer needs. It is off so that a slip in --max-instances deletes nothing. Turn it on
 	// after shrinking the fleet, or to remove a deployment. Nothing was measured. See journal/their-account.md.
-	Delete bool    `env:"-" help:"Create nothing, and delete this fleet's functions beyond --max-instances. With 0, that is all of them."`
+	Delete bool    `env:"-" help:"Create nothing, and delete this fleet's functions that --max-instances and --zones do not call for. With 0 instances, that is all of them."`
 	Region string  `default:"us-east-1" help:"AWS region."`
 	Rate   float64 `default:"12" help:"Calls a second. Lambda allows 15 for the whole account."`
 	outputFlags
@@ -38,12 +39,16 @@ It tags each function mayfly:fleet=PREFIX. With --delete it deletes only functio
 Example:
 
   mayfly provision --max-instances 5000 --zip dist/linux-amd64/mayfly-function.zip \
-    --role arn:aws:iam::123456789012:role/mayfly-function --subnets subnet-1 --security-groups sg-1`
+    --role arn:aws:iam::123456789012:role/mayfly-function --security-groups sg-1 \
+    --zones us-east-1a,us-east-1b,us-east-1c --subnets subnet-a,subnet-b,subnet-c`
 }
 
 func (c *provisionCommand) Run(ctx context.Context, out io.Writer) error {
 	if c.Rate <= 0 {
 		return errors.New("--rate must be above zero")
+	}
+	if err := c.CheckZones(); err != nil {
+		return err
 	}
 	clients, err := c.LambdaClients(ctx, c.Region, nil)
 	if err != nil {
@@ -59,14 +64,23 @@ func (c *provisionCommand) apply(ctx context.Context, clients []*lambda.Client, 
 	if c.MaxInstances < 1 || c.Zip == "" || c.Role == "" {
 		return errors.New("give --zip, --role, and a --max-instances above zero")
 	}
+	if len(c.Zones) > 0 && len(c.Subnets) > 0 && len(c.Subnets) != len(c.Zones) {
+		return fmt.Errorf("give one of --subnets for each of --zones, in the same order: there are %d and %d", len(c.Subnets), len(c.Zones))
+	}
 	spec, err := c.spec()
 	if err != nil {
 		return err
 	}
 	t := provisionTally{total: c.MaxInstances, outcomes: map[provision.Outcome]int{}, line: newProgressLine()}
-	for i, names := range c.names(len(clients)) {
-		if err := provision.New(clients[i], spec, c.Rate).Apply(ctx, names, t.count); err != nil {
-			return t.stopped(err)
+	fleet := c.Fleet()
+	for zone := range fleet.ZoneCount() {
+		if len(c.Zones) > 0 && len(c.Subnets) > 0 {
+			spec.Subnets = []string{c.Subnets[slices.Index(c.Zones, fleet.ZoneName(zone))]}
+		}
+		for i, names := range c.names(fleet.SlotsOf(zone), len(clients)) {
+			if err := provision.New(clients[i], spec, c.Rate).Apply(ctx, names, t.count); err != nil {
+				return t.stopped(err)
+			}
 		}
 	}
 	t.line.end()
@@ -80,7 +94,7 @@ func (c *provisionCommand) delete(ctx context.Context, clients []*lambda.Client,
 		return errors.New("--max-instances must not be negative")
 	}
 	t := provisionTally{outcomes: map[provision.Outcome]int{}, line: newProgressLine()}
-	for i, keep := range c.names(len(clients)) {
+	for i, keep := range c.names(c.Fleet().Slots(), len(clients)) {
 		p := provision.New(clients[i], provision.Spec{Prefix: c.FunctionPrefix}, c.Rate)
 		surplus, err := p.Surplus(ctx, keep)
 		if err != nil {
@@ -97,12 +111,12 @@ func (c *provisionCommand) delete(ctx context.Context, clients []*lambda.Client,
 	})
 }
 
-// names deals the fleet's functions over the endpoints, as link.Lambda deals its invocations.
-func (c *provisionCommand) names(endpoints int) [][]string {
+// names deals the slots' functions over the endpoints, as link.Lambda deals its invocations.
+func (c *provisionCommand) names(slots []wire.Slot, endpoints int) [][]string {
 	names := make([][]string, endpoints)
-	for _, slot := range (pool.Fleet{MaxInstances: c.MaxInstances}).Slots() {
+	for _, slot := range slots {
 		i := int(slot) % endpoints
-		names[i] = append(names[i], slot.Function(c.FunctionPrefix))
+		names[i] = append(names[i], c.Fleet().Function(c.FunctionPrefix, slot))
 	}
 	return names
 }

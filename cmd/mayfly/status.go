@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"mayfly/internal/admin"
@@ -38,6 +40,7 @@ func (c *statusCommand) Run(ctx context.Context, out io.Writer) error {
 		printFleet(w, s.Fleet)
 		fmt.Fprintf(w, "Catalog\t%d of %d members answer, %.0f %% full\n", s.Catalog.Members-s.Catalog.Silent, s.Catalog.Members, 100*s.Catalog.Fullness)
 		fmt.Fprintf(w, "Function bill\t$%.2f an hour, at list prices\n", s.DollarsPerHour)
+		printZones(w, s.Cluster)
 		fmt.Fprintf(w, "Gateways\t%d; the load calls for %d\n", len(s.Gateways), s.GatewaysWanted)
 		fmt.Fprint(w, "\nGATEWAY\tSTATE\tUTILISATION\tSHARDS\tREAD\tWRITE\tMEMORY\tVERSION\n")
 		for _, g := range s.Gateways {
@@ -69,6 +72,21 @@ func printTraffic(w io.Writer, t status.Traffic) {
 		fmt.Fprintf(w, ", p99 %d ms over %d reads", t.ReadP99, t.Reads)
 	}
 	fmt.Fprintf(w, "\nWrites\t%v/s, %v on the way to the bucket\n", size(t.WriteRate), size(t.WriteBacklog))
+}
+
+func printZones(w io.Writer, c status.Cluster) {
+	names := map[string][]string{}
+	for _, g := range c.Gateways {
+		if g.Zone != "" {
+			names[g.Zone] = append(names[g.Zone], g.Name)
+		}
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(w, "Across zones\t%v/s for agents, $%.2f an hour\n", size(c.Traffic.CrossingRate), c.CrossingDollarsPerHour)
+	}
+	for _, zone := range slices.Sorted(maps.Keys(names)) {
+		fmt.Fprintf(w, "Zone %s\t%s\n", zone, strings.Join(names[zone], ", "))
+	}
 }
 
 func printFleet(w io.Writer, f status.Fleet) {

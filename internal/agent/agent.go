@@ -10,7 +10,7 @@
 //     those for under 2 s (package blocks);
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
 //     every byte of it is of the version that the first gateway found (block.go);
-//   - a download is spread over all gateways (download.go), and a crowd's over its own agents (relayed.go);
+//   - a download is spread over its zone's gateways (download.go), and a crowd's over its own agents (relayed.go);
 //   - a request that may change something is sent to a gateway once at most (write.go), and
 //     once it has been answered with an error, it cannot undo a later write (waiting.go);
 //   - its memory is bounded, and no client ever waits for memory that another holds.
@@ -135,6 +135,9 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 		complaints:   rate.Sometimes{Interval: time.Second},
 	}
 	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, logger: logger}
+	if c.Zone != "" {
+		a.monitor.setZone(c.Zone)
+	}
 	return a, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
 )
@@ -26,6 +27,7 @@ type Config struct {
 	AccessKey string     `and:"key" help:"Access key of the user for whom the agent acts. Without it, the agent finds a key as AWS's tools do, and gets and renews those of a role from the gateways." placeholder:"KEY"`
 	SecretKey string     `and:"key" help:"Its secret key. Prefer the environment to this flag." placeholder:"SECRET"`
 	Region    string     `default:"us-east-1" help:"The gateways' region."`
+	Zone      string     `help:"This machine's zone, as the gateways' --zones names it. By default the agent asks EC2, if the store has zones."`
 	CA        string     `name:"ca" help:"PEM authorities to trust for HTTPS, in place of the system's." placeholder:"FILE"`
 	Listen    string     `default:"127.0.0.1:9600" help:"Address at which clients on this machine find S3."`
 	// TrustLocal gains tools that need no key of Mayfly's, or that sign with a cloud's. It is off because it lends the agent's key to every
@@ -49,6 +51,8 @@ func (c Config) check() error {
 		}
 	}
 	switch {
+	case c.Zone != "" && !protocol.IsZone(c.Zone):
+		return fmt.Errorf("--zone: %q is not a name of up to 32 letters, digits and dashes", c.Zone)
 	case c.TrustLocal && !network.IsLoopback(c.Listen):
 		return fmt.Errorf("--trust-local would lend the key to the network: --listen %s is not loopback", c.Listen)
 	case c.NetworkGbit < 0 || math.IsNaN(c.NetworkGbit) || math.IsInf(c.NetworkGbit, 0):

@@ -56,7 +56,7 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 // gateway's link for a second while others stood idle, and so would a few readers of one file.
 //
 // So the gateway that is asked first only resolves the key, and answers with a ticket and a
-// plan, which cuts the body into blocks. Consecutive blocks have their homes on consecutive
+// plan, which cuts the body into blocks. The blocks' homes are spread evenly over the zone's
 // gateways (route.View.Rank). Every download then loads all links alike, and all readers of
 // a block meet at its home, where they share one fetch. On this machine they meet in the
 // table (package blocks), where a download claims the blocks that lie within its window.
@@ -113,7 +113,7 @@ func (d *download) begin(found *answer, key route.Key) (err error) {
 	}
 
 	found.close()
-	d.plan, err = protocol.ParsePlan(found.Header.Get(protocol.PlanHeader))
+	d.plan, err = protocol.ParsePlan(found.Header.Get(protocol.PlanHeader), found.Header.Get(protocol.PositionsHeader))
 	if err != nil {
 		return err
 	}
@@ -168,7 +168,7 @@ func (d *download) topUp() {
 		if ahead && d.crowd.crowded() || len(d.pieces) > 1 && end-d.sent > window {
 			return
 		}
-		p := &piece{key: route.KeyOf(d.path, uint64(d.plan.First)), end: end, waited: d.waited}
+		p := &piece{key: route.KeyOfFirst(d.path, d.plan), end: end, waited: d.waited}
 		start := d.reader.From // of the body, in the object
 		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, func(ctx context.Context, from, to int64) blocks.Source {
 			b := d.newBlock(ctx, p.key, from-start, to-start)
@@ -229,7 +229,7 @@ func (d *download) serve(w http.ResponseWriter, status int) error {
 			if d.crowd.crowded() {
 				d.table.Trim()
 			}
-			key := route.KeyOf(d.path, uint64(d.plan.First))
+			key := route.KeyOfFirst(d.path, d.plan)
 			d.pieces = []*piece{{key: key, end: d.length, direct: d.newBlock(d.ctx, key, d.sent, d.length)}}
 			err = d.sendPieces(client)
 		}

@@ -22,7 +22,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/s3api/session"
@@ -31,7 +33,7 @@ import (
 // greet returns the status of the gateway on a connection, once the first two conditions
 // hold. The first store that is named becomes the agent's store for as long as it runs.
 // If greet fails, it closes the connection.
-func (p *pool) greet(ctx context.Context, c *conn) (status protocol.Status, err error) {
+func (p *pool) greet(ctx context.Context, c *conn, rested time.Duration) (status protocol.Status, err error) {
 	defer func() {
 		if err != nil {
 			c.close()
@@ -42,7 +44,9 @@ func (p *pool) greet(ctx context.Context, c *conn) (status protocol.Status, err 
 		return status, errNoKey
 	}
 	challenge := rand.Text()
-	header, body, err := c.call(ctx, p.signer.greeting(c.address, challenge, key))
+	greeting := p.signer.greeting(c.address, challenge, key)
+	greeting.header.Set(protocol.RestedHeader, strconv.FormatInt(rested.Milliseconds(), 10))
+	header, body, err := c.call(ctx, greeting)
 	if err != nil {
 		return status, err
 	}
@@ -65,7 +69,7 @@ func (p *pool) greet(ctx context.Context, c *conn) (status protocol.Status, err 
 }
 
 // probe returns the status of the gateway at an address, and a connection that is fit for clients.
-func (p *pool) probe(ctx context.Context, address string) (_ *conn, status protocol.Status, err error) {
+func (p *pool) probe(ctx context.Context, address string, rested time.Duration) (_ *conn, status protocol.Status, err error) {
 	c := p.reuse(address)
 	if c == nil {
 		c, err = p.dial(ctx, address)
@@ -73,7 +77,7 @@ func (p *pool) probe(ctx context.Context, address string) (_ *conn, status proto
 			return nil, status, err
 		}
 	}
-	status, err = p.greet(ctx, c)
+	status, err = p.greet(ctx, c, rested)
 	if err != nil {
 		return nil, status, err
 	}
@@ -92,7 +96,7 @@ func (p *pool) askSeed(ctx context.Context, address string) (protocol.Status, er
 		return protocol.Status{}, err
 	}
 	defer c.close()
-	return p.greet(ctx, c)
+	return p.greet(ctx, c, 0)
 }
 
 // dialWithoutKey returns a plain connection on which to ask for a key. If the agent has had an expiring

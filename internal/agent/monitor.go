@@ -12,6 +12,8 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/machine"
 )
 
 // probeLimit ends a probe, so that the next one tries a new connection. The gateway
@@ -24,8 +26,9 @@ type monitor struct {
 	pool   *pool
 	logger *slog.Logger
 
-	probes  sync.WaitGroup
-	current atomic.Pointer[route.View]
+	askPlatform sync.Once // for the zone
+	probes      sync.WaitGroup
+	current     atomic.Pointer[route.View]
 
 	mu      sync.Mutex
 	table   route.Table
@@ -37,6 +40,45 @@ func (m *monitor) view() route.View {
 		return *view
 	}
 	return nil
+}
+
+// await has a gateway probed at the next tick, because a request is waiting for it or has failed there.
+func (m *monitor) await(addresses ...string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, address := range addresses {
+		m.table.Awaited(address)
+	}
+}
+
+func (m *monitor) setZone(zone string) {
+	m.pool.zone.Store(&zone)
+	m.update(func() { m.table.Zone = zone })
+}
+
+// findZone asks the platform for the agent's zone, once the store turns out to have zones. The caller holds m.mu.
+func (m *monitor) findZone(ctx context.Context) {
+	if m.table.Zone != "" {
+		return
+	}
+	zones := m.table.Zones()
+	if len(zones) == 0 {
+		return
+	}
+	m.askPlatform.Do(func() {
+		m.probes.Go(func() {
+			for pause := time.Second; ctx.Err() == nil; pause = min(4*pause, time.Hour) {
+				zone, err := machine.Zone(ctx, zones)
+				if err == nil {
+					m.logger.Info("found this machine's zone", "zone", zone)
+					m.setZone(zone)
+					return
+				}
+				m.logger.Warn("this agent's zone is unknown, so its traffic may cross zones: give --zone", "zones", zones, "error", err)
+				sleep.For(ctx, pause)
+			}
+		})
+	})
 }
 
 func (m *monitor) lastProblem() error {
@@ -85,14 +127,17 @@ func (m *monitor) askSeed(ctx context.Context, seed string, ticks int) {
 	})
 }
 
+// probeAll is for a caller that holds m.mu.
 func (m *monitor) probeAll(ctx context.Context, addresses []string) {
 	for _, address := range addresses {
-		m.probes.Go(func() { m.probe(ctx, address) })
+		rested := m.table.Rested(address)
+		m.probes.Go(func() { m.probe(ctx, address, rested) })
 	}
+	m.findZone(ctx)
 }
 
-func (m *monitor) probe(ctx context.Context, address string) {
-	status, err := m.ask(ctx, address)
+func (m *monitor) probe(ctx context.Context, address string, rested time.Duration) {
+	status, err := m.ask(ctx, address, rested)
 	if ctx.Err() != nil {
 		return
 	}
@@ -112,10 +157,10 @@ func (m *monitor) probe(ctx context.Context, address string) {
 	})
 }
 
-func (m *monitor) ask(ctx context.Context, address string) (protocol.Status, error) {
+func (m *monitor) ask(ctx context.Context, address string, rested time.Duration) (protocol.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
-	c, status, err := m.pool.probe(ctx, address)
+	c, status, err := m.pool.probe(ctx, address, rested)
 	if err == nil {
 		m.pool.put(c)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/bulktls"
@@ -39,7 +40,8 @@ const (
 // some requests by itself, and it hides which connection a request is sent on.
 type pool struct {
 	signer  *signer
-	store   atomic.Value // the Cluster of the first status that was proved
+	store   atomic.Value           // the Cluster of the first status that was proved
+	zone    atomic.Pointer[string] // the agent's; nil while it is unknown
 	dialer  net.Dialer
 	tls     *tls.Config // nil for plain HTTP
 	batches buffer.Pool // for the records of uploads
@@ -54,9 +56,10 @@ type conn struct {
 	socket  *net.TCPConn // beneath Conn
 	in      *bufio.Reader
 	address string
-	local   bool      // it is on loopback, and so crosses no link
-	since   time.Time // when it became idle
-	last    bool      // the gateway closes it after the present answer
+	zone    *atomic.Pointer[string] // the pool's
+	local   bool                    // it is on loopback, and so crosses no link
+	since   time.Time               // when it became idle
+	last    bool                    // the gateway closes it after the present answer
 }
 
 func newPool(signer *signer, secure *tls.Config) *pool {
@@ -82,7 +85,7 @@ func (p *pool) get(ctx context.Context, address string) (*conn, error) {
 	if c := p.reuse(address); c != nil {
 		return c, nil
 	}
-	c, _, err := p.probe(ctx, address)
+	c, _, err := p.probe(ctx, address, 0)
 	return c, err
 }
 
@@ -107,7 +110,7 @@ func (p *pool) dial(ctx context.Context, address string) (*conn, error) {
 	}
 	network.LimitIncoming(plain)
 	network.LimitUnsent(plain, mostUnsent)
-	c := &conn{Conn: nonblock.Wrap(plain, nil), socket: plain.(*net.TCPConn), address: address, local: network.IsLoopback(address)}
+	c := &conn{Conn: nonblock.Wrap(plain, nil), socket: plain.(*net.TCPConn), address: address, zone: &p.zone, local: network.IsLoopback(address)}
 	if p.tls != nil {
 		secure := bulktls.Client(c.Conn, p.tls, &p.batches)
 		if err := secure.HandshakeContext(ctx); err != nil {
@@ -198,11 +201,20 @@ func (p *pool) call(ctx context.Context, address string, r request) (http.Header
 	return header, err
 }
 
+// writeRequest writes all of a request but a streamed body.
+func (c *conn) writeRequest(r request) error {
+	if zone := c.zone.Load(); zone != nil {
+		r = r.with(protocol.ZoneHeader, *zone)
+	}
+	_, err := c.Write(r.encode())
+	return err
+}
+
 // send returns the head of the answer to a request. If it fails, it closes the connection.
 func (c *conn) send(ctx context.Context, r request) (*http.Response, error) {
 	defer context.AfterFunc(ctx, c.close)()
 	var answer *http.Response
-	_, err := c.Write(r.encode())
+	err := c.writeRequest(r)
 	if err == nil {
 		answer, err = c.finalAnswer(r.method)
 	}

@@ -143,7 +143,7 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 
 // ticketMemory is what a download keeps of an answer. A plan is kept as text and as numbers.
 func ticketMemory(found *answer) int64 {
-	return int64(len(found.Header.Get(protocol.TicketHeader)) + 2*len(found.Header.Get(protocol.PlanHeader)))
+	return int64(len(found.Header.Get(protocol.TicketHeader)) + 2*len(found.Header.Get(protocol.PlanHeader)) + 2*len(found.Header.Get(protocol.PositionsHeader)))
 }
 
 // passOn passes on any other answer.

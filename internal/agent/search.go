@@ -83,7 +83,11 @@ func (s *search) run(try attempt) (*answer, error) {
 		select {
 		case <-s.ctx.Done():
 		case <-ticker.C:
+			s.monitor.await(s.plan.Running()...)
 		case o := <-s.outcomes:
+			if o.err != nil || o.answer.refused() {
+				s.monitor.await(o.address)
+			}
 			if o.err != nil {
 				failure = o.err
 				s.plan.Failed(o.address, s.now())

@@ -59,6 +59,7 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u.prepareAnswer()
 	copyHeaders(w, response)
 	if response.StatusCode == http.StatusServiceUnavailable {
+		a.monitor.await(c.address)
 		w.Header().Set(hostHeader, c.address)
 	}
 	w.WriteHeader(response.StatusCode)
@@ -98,6 +99,7 @@ func (a *Agent) watchWrite(ctx context.Context, address string, abandon context.
 			return
 		case <-ticker.C:
 		}
+		a.monitor.await(address)
 		if a.monitor.view().Abandons(address) {
 			abandon(errAbandoned)
 		}
@@ -149,7 +151,7 @@ func ignoreBody(w http.ResponseWriter, r *http.Request, answer func()) {
 // exchange sends the request and returns the head of the final answer. That may come
 // while the body is still being sent, if it is a refusal.
 func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response, error) {
-	if _, err := c.Write(r.encode()); err != nil {
+	if err := c.writeRequest(r); err != nil {
 		return nil, err
 	}
 	if strings.EqualFold(u.r.Header.Get("Expect"), "100-continue") {

@@ -57,6 +57,8 @@ func (d *directory) Locate(_ context.Context, s stripe.Stripe, use fleet.Use) (f
 	return fleet.Location{Refill: refill, Referral: referral}, nil
 }
 
+func (d *directory) Home(stripe.ID) (string, bool) { return "", true }
+
 func (d *directory) Reserve(_ context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

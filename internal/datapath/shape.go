@@ -39,6 +39,19 @@ func (t *Tier) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
 	return stripe.NewBlob(content, size, t.PartShape(1, size))
 }
 
+// AtHome draws a new blob's attempt again until its first stripe has its home here.
+func (t *Tier) AtHome(blob stripe.Blob) stripe.Blob {
+	const mostDraws = 1000 // a gateway that is draining is the home of nothing
+	for range mostDraws {
+		first := stripe.ID{Content: blob.Content, Attempt: blob.Attempt}
+		if _, here := t.cfg.Directory.Home(first); here {
+			break
+		}
+		blob = stripe.NewPart(blob.Content, first.Part(), blob.Size, blob.Shape)
+	}
+	return blob
+}
+
 // PartShape returns the shape for a part of an upload.
 func (t *Tier) PartShape(number int, size int64) stripe.Shape {
 	shape := Shapes{Full: t.cfg.Shape, WideParts: t.cfg.WideParts, Largest: t.pieces.budget / 12}.Of(number, size)

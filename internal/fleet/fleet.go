@@ -19,6 +19,8 @@ import (
 // Directory knows where chunks are, and decides where new ones go. Its answers
 // are hints: a wrong one, or an error, costs time and never a right answer.
 type Directory interface {
+	// Home returns the peer address of the gateway at which a stripe's readers meet. It does not block.
+	Home(id stripe.ID) (address string, here bool)
 	// Locate returns a stripe's holders, those whose puts are still under way
 	// included, and counts as a use of the stripe unless it is only a peek.
 	Locate(ctx context.Context, s stripe.Stripe, use Use) (Location, error)

@@ -53,12 +53,20 @@ func (g *gateway) agentStatus() protocol.Status {
 		status.Cluster = strconv.FormatUint(tag, 16)
 	}
 	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
+	homes := map[string][][2]int{}
+	for _, sharing := range g.keeper.Sharings() {
+		for _, home := range sharing.Homes {
+			homes[home.Gateway.Name] = append(homes[home.Gateway.Name], [2]int{home.From, home.To})
+		}
+	}
+	status.Roles = map[string]protocol.Role{}
 	for _, member := range g.roster.Members() {
 		if member.Name == g.config.Name {
 			status.Slow = member.Slow
 		}
 		if member.S3 != "" && !member.Draining {
 			status.Gateways = append(status.Gateways, member.S3)
+			status.Roles[member.S3] = protocol.Role{Zone: member.Zone, Home: homes[member.Name], Unfit: member.Slow || member.NoBucket}
 		}
 	}
 	return status

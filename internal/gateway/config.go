@@ -41,6 +41,7 @@ const (
 // Config is the flags of `mayfly gateway`.
 type Config struct {
 	Name         string        `required:"" help:"This gateway's name, unique in the cluster."`
+	Zone         string        `help:"Which of --zones this gateway is in. By default it asks EC2. Without --zones it has no effect."`
 	MemoryLimit  bytesize.Size `default:"2GB" help:"Memory for the whole process. Beyond it clients are slowed."`
 	GatewayCache bytesize.Size `default:"256MiB" help:"Object bytes kept between requests, within the memory limit; 0 for none."`
 	ScratchDir   string        `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
@@ -50,6 +51,9 @@ type Config struct {
 	// much longer, and agents follow within the 1 s that they always get. Set it above the record's time to live if any client comes without an
 	// agent. The gain was not measured. See journal/agent.md for the ways in.
 	DrainDelay time.Duration `default:"0s" help:"On SIGTERM, keep accepting requests this long while /readyz fails, so that DNS or a load balancer can follow. With agents it is 1s at least."`
+	// SpotNotices gains a drain that ends before the machine does, so that no request fails. It is off because it polls EC2's metadata service,
+	// which other machines lack. Turn it on for a gateway on a spot machine, unless something else sends SIGTERM at the notice. See journal/zones.md.
+	SpotNotices bool `help:"Drain and exit, as on SIGTERM, when EC2 gives notice that it will take this spot machine back."`
 
 	Clients   ClientFlags   `embed:"" group:"S3 clients"`
 	Operators OperatorFlags `embed:"" group:"Operators"`
@@ -113,8 +117,9 @@ type LinkFlags struct {
 // FunctionFlags name the fleet's functions. `mayfly provision` takes the same.
 type FunctionFlags struct {
 	MaxInstances   int           `required:"" help:"Most instances that the store may hold." placeholder:"N"`
+	Zones          []string      `help:"The store's zones. Each gets an equal part of the instances, and its own gateways serve it. Without them all gateways share one fleet." placeholder:"ZONE"`
 	InstanceMemory bytesize.Size `default:"1536MiB" help:"Memory of one instance."`
-	FunctionPrefix string        `default:"mayfly" help:"Functions are named PREFIX-SHARD-INDEX."`
+	FunctionPrefix string        `default:"mayfly" help:"Functions are named PREFIX-SHARD-INDEX, or PREFIX-ZONE-SHARD-INDEX."`
 	LambdaEndpoint []string      `help:"Lambda API, if not AWS. Functions are dealt over several, in order." placeholder:"URL"`
 }
 
@@ -165,6 +170,7 @@ func (c Config) check() error {
 		return errors.New("--time-scale, --window and --recovery-reads must be above zero")
 	}
 	return cmp.Or(
+		f.CheckZones(),
 		c.Links.RequireSecret(),
 		admin.CheckExposure(c.Operators.AdminListen, c.Operators.AdminPassword),
 		checkDialable("peer", c.Links.peerAddress()),
@@ -195,7 +201,7 @@ func (c Config) fleet() pool.Fleet {
 	t := c.Tuning
 	f := pool.Fleet{
 		MinInstances: t.MinInstances, MaxInstances: c.Functions.MaxInstances, InstanceMemory: int64(c.Functions.InstanceMemory),
-		Data: t.Stripe.Data, Parity: t.Stripe.Parity, Spare: spareParity, TimeScale: t.TimeScale,
+		Zones: c.Functions.Fleet().Zones, Data: t.Stripe.Data, Parity: t.Stripe.Parity, Spare: spareParity, TimeScale: t.TimeScale,
 		Window: t.Window, Span: pool.DefaultSpan, RecoveryReads: t.RecoveryReads, RecoverySource: t.RecoverySource, Key: c.cellKey().ID,
 	}
 	slots := f.MaxInstances / f.Shards()

@@ -32,6 +32,7 @@ import (
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link"
+	"mayfly/internal/fleet/wire"
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
@@ -176,7 +177,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	}
 	self := membership.Gateway{
 		Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address(),
-		NoBucket: true, Format: identity.StoreFormat,
+		Zone: g.config.Zone, NoBucket: true, Format: identity.StoreFormat,
 	}
 	g.roster = membership.New(g.etcd.Client, self, g.logger)
 	g.peerServer = rpc.NewServer(links.ClusterSecret)
@@ -192,15 +193,15 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	invoker, err := link.NewLambda(ctx, lambdas, c.Functions.FunctionPrefix)
+	fleet := c.fleet()
+	invoker, err := link.NewLambda(ctx, lambdas, func(s wire.Slot) string { return fleet.Function(c.Functions.FunctionPrefix, s) })
 	if err != nil {
 		return err
 	}
 	g.hub = link.New(link.Config{
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
-		Invoker: invoker, Gateways: g.linkAddresses, Logger: g.logger,
+		Invoker: invoker, Gateways: func(s wire.Slot) []string { return g.keeper.Links(s) }, Logger: g.logger,
 	})
-	fleet := c.fleet()
 	fleet.Weight = func(t stripe.Tenant) float64 { return g.s3.Weight(t) } // g.s3 is made later, but before any shard is claimed
 	g.keeper = directory.New(directory.Config{
 		Fleet: fleet, Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Logger: g.logger,
@@ -213,13 +214,6 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled,
 	})
 	return nil
-}
-
-func (g *gateway) linkAddresses() (addresses []string) {
-	for _, member := range g.roster.Members() {
-		addresses = append(addresses, member.Link)
-	}
-	return addresses
 }
 
 // buildStore puts names and order on top of the data path.

@@ -119,6 +119,7 @@ func (g *gateway) observations() health.Observations {
 		GarbageAwaits:   g.collector.Awaited(),
 		LinkedTrouble:   g.linked.Trouble(),
 		Catalog:         *g.catalogState.Load(),
+		Zones:           health.Zones{All: g.config.Functions.Fleet().Zones, Own: g.config.Zone},
 		Functions: health.Functions{
 			MaxInstances: g.config.Functions.MaxInstances, LinkAddress: g.config.Links.linkAddress(),
 			Missing: health.Streak(trouble.Missing), Refused: health.Streak(trouble.Refused),

@@ -26,6 +26,16 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 	if err := c.check(); err != nil {
 		return err
 	}
+	zone, err := c.findZone(ctx)
+	if err != nil {
+		return err
+	}
+	c.Zone = zone
+	if c.SpotNotices {
+		var cancel context.CancelFunc
+		ctx, cancel = untilSpotNotice(ctx, logger)
+		defer cancel()
+	}
 	// The collector's limit is soft, and leaves out the program's own image.
 	debug.SetMemoryLimit(int64(c.MemoryLimit) * 85 / 100)
 	if os.Getenv("GOGC") == "" {

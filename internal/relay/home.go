@@ -53,6 +53,7 @@ type Home struct {
 // Block names a run of stored bytes, as the agents of one account read it.
 type Block struct {
 	Account string
+	Zone    string // of the agents, so that no relay crosses a border
 	ID      string
 	Offset  int64
 	Length  int64

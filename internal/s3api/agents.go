@@ -77,7 +77,8 @@ func (c *call) serveAgent() error {
 func (c *call) tellStatus() error {
 	c.unobserved = true
 	c.polled = true
-	c.store.HeardFrom(c.agentName())
+	rested, _ := strconv.ParseInt(c.header(protocol.RestedHeader), 10, 32) // absent is 0
+	c.store.HeardFrom(c.agentName(), time.Duration(rested)*time.Millisecond)
 	status := c.config.Agents.Status()
 	status.Holder = c.holder()
 	text, err := json.Marshal(status)
@@ -97,6 +98,14 @@ func (c *call) agentName() string {
 		return ""
 	}
 	return name
+}
+
+func agentZone(r *http.Request) string {
+	zone := r.Header.Get(protocol.ZoneHeader)
+	if !protocol.IsZone(zone) {
+		return ""
+	}
+	return zone
 }
 
 // proveToEndedKey adds protocol.ProofOfEnd to the refusal of an agent's greeting.
@@ -135,8 +144,9 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	planned = c.header(protocol.BlockHeader) != "" && part.length >= leastPlanned
 	if planned {
 		var plan protocol.Plan
-		plan.First, plan.Lengths = reading.Blocks(part.offset, part.length)
+		plan.First, plan.Lengths, plan.Positions = reading.Blocks(part.offset, part.length)
 		c.set(protocol.PlanHeader, plan.String())
+		c.set(protocol.PositionsHeader, plan.EncodePositions())
 		c.set(protocol.PlaceHeader, protocol.Place{Object: store.IDOf(reading.Version.Blobs), Offset: part.offset, MayKeep: c.config.Agents.MayKeep}.String())
 	} else if err := c.turnAwayCrowd(excerpt); err != nil {
 		return false, err

@@ -80,7 +80,7 @@ func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
 	if r.ContentLength == 0 {
 		c.body.err = io.EOF
 	}
-	c.served = Served{RequestID: rand.Text()[:16], Start: c.start, Remote: r.RemoteAddr, Operation: "Unknown"}
+	c.served = Served{RequestID: rand.Text()[:16], Start: c.start, Remote: r.RemoteAddr, Zone: agentZone(r), Operation: "Unknown"}
 	c.ctx = trace.NewContext(c.ctx, &c.served.Waits)
 	c.set("x-amz-request-id", c.served.RequestID)
 	c.set("Server", "Mayfly")

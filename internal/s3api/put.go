@@ -7,6 +7,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
@@ -98,5 +99,6 @@ func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Rea
 		}
 		return digest, err
 	}
-	return store.Body{Reader: body, Size: promise.Size, Client: c.user.AccessKey, User: c.user.Name, Encryption: of.Encryption(), Finish: finish}, body.Close
+	fromAgent := c.header(protocol.AskHeader) != ""
+	return store.Body{Reader: body, Size: promise.Size, Client: c.user.AccessKey, User: c.user.Name, Spread: fromAgent, Encryption: of.Encryption(), Finish: finish}, body.Close
 }

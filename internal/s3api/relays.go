@@ -24,7 +24,7 @@ func (c *call) relayRequest(e store.Excerpt) (_ relay.Request, offers bool) {
 		return relay.Request{}, false
 	}
 	return relay.Request{
-		Block: relay.Block{Account: c.user.Name, ID: store.IDOf(e.Blobs), Offset: e.Offset, Length: e.Length},
+		Block: relay.Block{Account: c.user.Name, Zone: c.served.Zone, ID: store.IDOf(e.Blobs), Offset: e.Offset, Length: e.Length},
 		From:  from.Addr().Unmap(), Offer: offer, Failed: relay.ParseFailure(c.header(protocol.FailedHeader)),
 	}, true
 }

@@ -111,6 +111,7 @@ type Served struct {
 	RequestID string
 	Start     time.Time
 	Remote    string
+	Zone      string // the agent's, if one sent the request and knows its zone
 	// Origin says who asked, and for what. An agent's call with a ticket has that of the ticket's GET,
 	// and AgentKey is then the agent's own. After a wrong signature, there is an AccessKey but no User.
 	ticket.Origin

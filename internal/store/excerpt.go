@@ -42,15 +42,19 @@ func IDOf(blobs []stripe.Blob) string {
 
 // Blocks cuts a range of the version, which must not be empty or inline, between its stripes.
 // Stripes under leastBlock are joined with those that follow. It returns the number of the first
-// block, counted from the start of the object, and the length of the range in each.
-func (r *Reading) Blocks(offset, length int64) (first int64, lengths []int64) {
+// block, counted from the start of the object. For each block it returns the length of the range
+// in it, and the position of the stripe in which that part of the range begins.
+func (r *Reading) Blocks(offset, length int64) (first int64, lengths []int64, positions []stripe.Position) {
 	var from, to int64 // the block so far
 	for _, blob := range r.Version.Blobs {
 		for i := range blob.Stripes() {
 			to += int64(blob.Stripe(i).Size)
+			if to > offset && len(positions) == len(lengths) {
+				positions = append(positions, blob.Stripe(i).ID.Position())
+			}
 			switch {
 			case to >= offset+length:
-				return first, append(lengths, offset+length-max(from, offset))
+				return first, append(lengths, offset+length-max(from, offset)), positions
 			case to-from < leastBlock:
 				continue
 			case to <= offset:
@@ -61,7 +65,7 @@ func (r *Reading) Blocks(offset, length int64) (first int64, lengths []int64) {
 			from = to
 		}
 	}
-	return first, lengths
+	return first, lengths, positions
 }
 
 // Resume is Get for an excerpt. It asks the catalog nothing, so it may only carry

@@ -53,7 +53,7 @@ func TestBlocksEndBetweenStripesWhateverTheRange(t *testing.T) {
 		{21 * mib, 5, 3, []int64{5}},
 		{22 * mib, 10 * mib, 3, []int64{9 * mib, mib}},
 	} {
-		if first, lengths := r.Blocks(c.offset, c.length); first != c.first || !slices.Equal(lengths, c.lengths) {
+		if first, lengths, positions := r.Blocks(c.offset, c.length); first != c.first || len(positions) != len(lengths) || !slices.Equal(lengths, c.lengths) {
 			t.Errorf("%d bytes at %d: blocks of %v from number %d", c.length, c.offset, lengths, first)
 		}
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	// leaseTime is the least time for which Lease keeps a content. Agents renew far more often.
 	leaseTime = 30 * time.Second
-	// longestGap is the most that one word from an agent adds to its time. It polls twice a second.
+	// longestGap is the most that one word from an agent adds to its time, unless it says that it ran for longer.
 	longestGap = time.Second
 	// maxLessees agents have a time of their own. The leases of any more run out in real time.
 	maxLessees = 4096
@@ -35,12 +35,13 @@ func (s *Store) Lease(agent string, e Excerpt, life time.Duration) {
 	s.inUse.lessees.lease(agent, e.Blobs[0].Content, life, time.Now())
 }
 
-// HeardFrom notes that an agent is running, and so has had the chance to renew its leases.
-func (s *Store) HeardFrom(agent string) {
+// HeardFrom notes that an agent is running, and so has had the chance to renew its leases. rested is how
+// long it says that it ran without polling this gateway. It could reach others in that time, and renew there.
+func (s *Store) HeardFrom(agent string, rested time.Duration) {
 	s.inUse.mu.Lock()
 	defer s.inUse.mu.Unlock()
 	if l := s.inUse.lessees.named[agent]; l != nil {
-		l.hear(time.Now())
+		l.hear(time.Now(), max(rested, longestGap))
 	}
 }
 
@@ -96,8 +97,8 @@ type lessee struct {
 	ends    time.Time // with the last of its tickets
 }
 
-func (l *lessee) hear(now time.Time) {
-	l.ownTime = l.ownTime.Add(min(now.Sub(l.heard), longestGap))
+func (l *lessee) hear(now time.Time, most time.Duration) {
+	l.ownTime = l.ownTime.Add(min(now.Sub(l.heard), most))
 	l.heard = now
 }
 
@@ -112,7 +113,7 @@ func (all *lessees) lease(agent string, content stripe.ContentID, life time.Dura
 		l = &lessee{ownTime: now, heard: now}
 		all.named[agent] = l
 	}
-	l.hear(now)
+	l.hear(now, longestGap)
 	l.add(content, l.ownTime)
 	if ends := now.Add(life); ends.After(l.ends) {
 		l.ends = ends

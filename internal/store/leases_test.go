@@ -20,7 +20,7 @@ func TestALeaseRunsOutOnlyWhileItsAgentIsHeard(t *testing.T) {
 		expect := func(after time.Duration, polling string, want ...string) {
 			t.Helper()
 			for end := time.Now().Add(after); time.Now().Before(end); time.Sleep(time.Second / 2) {
-				s.HeardFrom(polling)
+				s.HeardFrom(polling, 0)
 			}
 			contents, _ := s.InUse(t.Context())
 			var got []string
@@ -49,7 +49,7 @@ func TestAnInheritedLeaseRunsOutLikeAnyOther(t *testing.T) {
 		expect := func(after time.Duration, want ...stripe.ContentID) {
 			t.Helper()
 			for end := time.Now().Add(after); time.Now().Before(end); time.Sleep(time.Second / 2) {
-				heir.HeardFrom("running")
+				heir.HeardFrom("running", 0)
 			}
 			if got, _ := heir.InUse(t.Context()); !slices.Equal(got, want) {
 				t.Errorf("%v have leases, want %v", got, want)

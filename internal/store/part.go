@@ -78,7 +78,7 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, err
 	}
 	defer w.store.inUse.hold(content)()
-	blob := stripe.NewPart(content, number, body.Size, w.store.tier.PartShape(number, body.Size))
+	blob := w.store.chooseHome(stripe.NewPart(content, number, body.Size, w.store.tier.PartShape(number, body.Size)), body)
 	op := catalog.PutPart{
 		Bucket: b, Key: key, ID: id, Began: began,
 		Part: object.Part{Number: number, Size: body.Size, Blob: blob, Copied: body.Copied},

@@ -28,6 +28,8 @@ import (
 type Tier interface {
 	NewBlob(content stripe.ContentID, size int64) stripe.Blob
 	PartShape(number int, size int64) stripe.Shape
+	// AtHome returns a fresh attempt at the same blob, whose first stripe has its home on this gateway if any can.
+	AtHome(blob stripe.Blob) stripe.Blob
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
 	Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error
 	// Durable reports whether the bucket holds all of a blob.

@@ -24,6 +24,8 @@ type Body struct {
 	Size   int64
 	Client string // whose share of the write backlog it uses
 	User   string // whose share of the fleet's memory it uses
+	// Spread says that its sender spreads bodies evenly over the gateways, as an agent does.
+	Spread bool
 	// Encryption, if set, is what the bucket must confirm for each segment. Even a tiny body then gets a
 	// segment, because the log's bytes are written again into checkpoints, and onto the catalog's disks.
 	Encryption object.Encryption
@@ -55,7 +57,7 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	defer w.store.inUse.hold(content)()
 	var part object.Part
 	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkBody(ctx, part) })
-	part, err = w.store.receive(ctx, w.store.tier.NewBlob(content, body.Size), body, true)
+	part, err = w.store.receive(ctx, w.store.chooseHome(w.store.tier.NewBlob(content, body.Size), body), body, true)
 	if err != nil {
 		w.store.abandon(part)
 		return object.Version{}, err
@@ -68,6 +70,15 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	err = w.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: began}, bytes, &v)
 	w.store.abandonUnlessJudged(part, err)
 	return v, err
+}
+
+// chooseHome makes this gateway the home of a blob's first stripe, since its bytes arrive here anyway. It does not
+// for a client that may send everything to one gateway, and would then fill only that one's shards.
+func (s *Store) chooseHome(blob stripe.Blob, body Body) stripe.Blob {
+	if !body.Spread {
+		return blob
+	}
+	return s.tier.AtHome(blob)
 }
 
 // checkBody fails if the bucket has lost bytes that receive has stored.

@@ -194,6 +194,7 @@ func (l *layout) addGateway(i int) {
 	}
 	// It is no flag, because --product may name a build from before the access log.
 	n.env = append(n.env, "MAYFLY_ACCESS_LOG="+l.home.path("logs", "access-"+name+".jsonl"))
+	l.tellZone(n)
 	n.ip = ip
 	n.s3 = s3
 }
@@ -218,6 +219,18 @@ func (l *layout) addAgent(i int) {
 		return strings.HasPrefix(entry, "AWS_") || strings.HasPrefix(entry, "MAYFLY_")
 	})
 	n.env = append(n.env, "MAYFLY_ACCESS_KEY="+user.AccessKey, "MAYFLY_SECRET_KEY="+user.SecretKey)
+	l.tellZone(n)
+}
+
+// tellZone uses no flags, because --product may name a build that knows no zones.
+func (l *layout) tellZone(n *node) {
+	var all []string
+	for zone := range zones.Zone(l.switches.Zones.Count()) {
+		all = append(all, zone.String())
+	}
+	if len(all) > 1 {
+		n.env = append(n.env, "MAYFLY_ZONE="+n.zone.String(), "MAYFLY_ZONES="+strings.Join(all, ","))
+	}
 }
 
 // storeFlags are what gateways and catalog members have in common.

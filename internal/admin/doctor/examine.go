@@ -97,11 +97,12 @@ func (e *Examiner) find(ctx context.Context, bucket, key string) (sample, error)
 	return sample{first, state.Holders}, err
 }
 
-// readEverywhere returns the reason for each gateway that cannot read the sample.
+// readEverywhere returns the reason for each gateway of this zone that cannot read the sample.
 func (e *Examiner) readEverywhere(ctx context.Context, s sample) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()
-	gateways := slices.DeleteFunc(slices.Clone(e.cfg.Roster.Members()), func(g membership.Gateway) bool { return g.Draining })
+	zone := e.cfg.Roster.Self().Zone
+	gateways := slices.DeleteFunc(slices.Clone(e.cfg.Roster.Members()), func(g membership.Gateway) bool { return g.Draining || g.Zone != zone })
 	errs := make([]error, len(gateways))
 	var asking sync.WaitGroup
 	for i, g := range gateways {

@@ -21,6 +21,8 @@ const (
 	notReadyGrace = 3 * time.Second
 	// nearlyFull is the catalog's fullness at which there is still time to act.
 	nearlyFull = 0.8
+	// noticeableCrossing is the bytes a second between zones that cost $50 a month.
+	noticeableCrossing = 1e6
 
 	// A streak of failures is the deployment's fault, and not that of one instance or one storm,
 	// once it has reached streakFunctions and gone on for streakLength. It is forgotten after
@@ -42,6 +44,7 @@ type Observations struct {
 	LifecycleRule    string // what a rule of the bucket would do to the store
 	Catalog          Catalog
 	Functions        Functions
+	Zones            Zones
 	UsersError       string // why it cannot use its users file
 	LinkedTrouble    string // which linked buckets it cannot use, and why
 
@@ -75,6 +78,18 @@ func (c Catalog) Silent() (addresses []string) {
 	slices.Sort(addresses)
 	return addresses
 }
+
+// Zones is what one gateway does for other zones. All is empty in a store without zones.
+type Zones struct {
+	All []string
+	Own string
+	// CrossingRate is the bytes a second that it moves for agents in other zones, and Foreign is one of those.
+	CrossingRate float64
+	Foreign      string
+}
+
+// CrossingCost is what so many bytes a second between zones cost, in dollars an hour at the list price.
+func CrossingCost(rate float64) float64 { return rate * time.Hour.Seconds() * 0.02 / 1e9 }
 
 // Functions is how one gateway's invocations have fared.
 type Functions struct {
@@ -150,6 +165,9 @@ func Judge(o Observations) []Problem {
 	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
 	l.addIf(o.UsersError != "", UsersFileBroken, "The users file cannot be used, so it grants nothing new: %s", o.UsersError)
 
+	l.addIf(o.Zones.CrossingRate >= noticeableCrossing, TrafficCrossesZones, "Agents in %s use gateways in other zones, at $0.02 a GB: $%.2f an hour on one gateway alone",
+		o.Zones.Foreign, CrossingCost(o.Zones.CrossingRate))
+
 	f := o.Functions
 	l.addIf(f.failing(f.Missing), FunctionsMissing, "Functions are missing, so reads come from the bucket: %s", f.Missing.Cause)
 	l.addIf(f.failing(f.Refused), FunctionsUnreachable, "Functions cannot be invoked, so reads come from the bucket: %s", f.Refused.Cause)
@@ -180,11 +198,13 @@ func Unanswered() []Problem {
 	return l
 }
 
-// Compare returns the problem of a gateway whose --max-instances is not that of the first.
+// Compare returns the problem of a gateway whose --max-instances or --zones is not that of the first.
 func Compare(first, other Observations) []Problem {
 	var l list
 	a, b := first.Functions.MaxInstances, other.Functions.MaxInstances
 	l.addIf(a != b, GatewaysDisagree, "A gateway has --max-instances %d, where another has %d", b, a)
+	l.addIf(a == b && !slices.Equal(first.Zones.All, other.Zones.All), GatewaysDisagree, "A gateway has --zones %q, where another has %q",
+		strings.Join(other.Zones.All, ","), strings.Join(first.Zones.All, ","))
 	return l
 }
 

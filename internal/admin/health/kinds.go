@@ -47,6 +47,7 @@ const (
 	SweepStopped         Kind = "sweep-stopped"
 	GarbageStays         Kind = "garbage-stays"
 	GarbageAwaitsGateway Kind = "garbage-awaits-gateway"
+	TrafficCrossesZones  Kind = "traffic-crosses-zones"
 	RequestsFailing      Kind = "requests-failing"
 	Recovering           Kind = "recovering"
 )
@@ -55,7 +56,7 @@ const (
 func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
-		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, LinkBlocked,
+		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, LinkBlocked, TrafficCrossesZones,
 		GatewayNotReady, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
 	}
 }
@@ -103,7 +104,7 @@ func (k Kind) advice() (Severity, string) {
 	case MemberWithoutBucket:
 		return Warning, "Mend that member's route to the bucket or its credentials. Its log has the cause."
 	case FunctionsMissing:
-		return Warning, "Run `mayfly provision` with the gateways' --max-instances, --function-prefix and --region."
+		return Warning, "Run `mayfly provision` with the gateways' --max-instances, --zones, --function-prefix and --region."
 	case FunctionsUnreachable:
 		return Warning, "Check the gateways' route to Lambda, their right lambda:InvokeFunction, and the account's concurrency quota."
 	case FunctionsBroken:
@@ -112,12 +113,14 @@ func (k Kind) advice() (Severity, string) {
 		return Warning, "Check Lambda's health in the region, and the gateways' route to it. Reads return to memory by themselves."
 	case LinkBlocked:
 		return Warning, "Let the functions' subnet and security group reach that port, and check --link-advertise. All gateways need the same cluster secret."
+	case TrafficCrossesZones:
+		return Warning, "Start or mend a gateway in that zone, and check that it is among the gateways' --zones. `mayfly status` shows the whole cost."
 	case GatewayNotReady:
 		return Critical, "Keep clients away from it while that lasts. Its log has the details."
 	case GatewayUnreachable:
 		return Warning, "Check that it runs, and that the other gateways reach its --peer-advertise."
 	case GatewaysDisagree:
-		return Warning, "Restart the gateways with the same --max-instances. Until then they look for stripes in different shards, and reads come from the bucket."
+		return Warning, "Restart the gateways with the same --max-instances and --zones. Until then they look for stripes in different shards, and reads come from the bucket."
 	case UsersFileBroken:
 		return Warning, "Mend the file that --users-file names. Until then the gateway accepts only keys that the file still has, and would not start again. If the file cannot be read at all, it accepts none after five minutes."
 	case HistoryAtRisk:

@@ -43,6 +43,8 @@ type Cluster struct {
 	MembersWithoutBucket []string `json:"members_without_bucket,omitempty"`
 	// DollarsPerHour is the functions' bill at list prices: not the gateways' or the bucket's.
 	DollarsPerHour float64 `json:"dollars_per_hour"`
+	// CrossingDollarsPerHour is the bill for Traffic.CrossingRate.
+	CrossingDollarsPerHour float64 `json:"crossing_dollars_per_hour"`
 }
 
 // Catalog is the worst that any gateway sees of the catalog.
@@ -56,6 +58,7 @@ type Catalog struct {
 // Gateway is one gateway's row.
 type Gateway struct {
 	Name      string  `json:"name"`
+	Zone      string  `json:"zone,omitempty"`
 	State     string  `json:"state"` // ready, not ready, no bucket, draining or unreachable
 	Version   string  `json:"version"`
 	Shards    int     `json:"shards"`
@@ -73,6 +76,8 @@ type Traffic struct {
 	WriteRate   float64 `json:"write_bytes_per_second"`
 	RequestRate float64 `json:"requests_per_second"`
 	FailureRate float64 `json:"failures_per_second"`
+	// CrossingRate is the part of reads and writes that is for agents in another zone than their gateway.
+	CrossingRate float64 `json:"crossing_bytes_per_second"`
 	// Reads is the number of samples behind ReadP99, the wait for the last byte.
 	Reads   int64 `json:"reads"`
 	ReadP99 int64 `json:"read_p99_ms"`
@@ -186,6 +191,7 @@ func merge(members []membership.Gateway, reports []*Report) Cluster {
 	}
 	slices.SortFunc(c.Fleet.Instances, func(a, b Instance) int { return cmp.Compare(a.Slot, b.Slot) })
 	c.Traffic.set(rates, waits)
+	c.CrossingDollarsPerHour = health.CrossingCost(rates.Crossing)
 	c.GatewaysWanted = gatewaysWanted(c.Gateways)
 	c.DollarsPerHour = time.Hour.Seconds() * (rates.GBSeconds*dollarsPerGBSecond + rates.Invocations*dollarsPerInvocation)
 	return c
@@ -213,10 +219,10 @@ func (r *Report) perSecond() float64 { return 1 / max(r.Recent.Seconds, samplePe
 
 func gatewayRow(member membership.Gateway, r *Report) Gateway {
 	if r == nil {
-		return Gateway{Name: member.Name, State: "unreachable"}
+		return Gateway{Name: member.Name, Zone: member.Zone, State: "unreachable"}
 	}
 	row := Gateway{
-		Name: member.Name, State: "ready", Version: r.Version, Shards: len(r.Vitals.Shards), Memory: r.Memory,
+		Name: member.Name, Zone: member.Zone, State: "ready", Version: r.Version, Shards: len(r.Vitals.Shards), Memory: r.Memory,
 		ReadRate: r.Recent.BytesOut * r.perSecond(), WriteRate: r.Recent.BytesIn * r.perSecond(),
 		Utilisation: r.Vitals.InUse.Utilisation(), InUse: r.Vitals.InUse,
 	}
@@ -234,6 +240,7 @@ func gatewayRow(member membership.Gateway, r *Report) Gateway {
 func (t *Traffic) set(rates Activity, waits *hdrhistogram.Histogram) {
 	t.ReadRate = rates.BytesOut
 	t.WriteRate = rates.BytesIn
+	t.CrossingRate = rates.Crossing
 	t.RequestRate = rates.Requests
 	t.FailureRate = rates.Failures
 	if waits != nil {

@@ -63,6 +63,7 @@ type Activity struct {
 	Seconds            float64
 	Requests, Failures float64
 	BytesIn, BytesOut  float64
+	Crossing           float64 // those of them that were for agents in other zones
 	Totals
 }
 
@@ -88,6 +89,7 @@ type Monitor struct {
 	latest      Vitals
 	problems    []health.Problem // as of the last sample
 	notReadyFor time.Duration
+	foreignZone string // of the latest agent in another zone
 }
 
 // NewMonitor registers the gateway's metrics.
@@ -114,6 +116,10 @@ func (m *Monitor) Observe(s s3api.Served) {
 	}
 	m.current.BytesIn += float64(s.BytesIn)
 	m.current.BytesOut += float64(s.BytesOut)
+	if own := m.latest.Observed.Zones.Own; own != "" && s.Zone != "" && s.Zone != own && s.User != "" {
+		m.current.Crossing += float64(s.BytesIn + s.BytesOut)
+		m.foreignZone = s.Zone
+	}
 	if isRead(s) {
 		_ = m.waits.Current.RecordValue(s.Duration.Milliseconds()) // fails only beyond an hour
 	}
@@ -168,8 +174,10 @@ func (m *Monitor) observations() health.Observations {
 	o.HistoryAtRisk = m.latest.History.AtRisk
 	o.SweepHeld = m.latest.Garbage.HeldSegments
 	o.WithoutBytes = m.latest.Garbage.ObjectsWithoutBytes
+	o.Zones.Foreign = m.foreignZone
 	for _, sample := range m.samples {
 		o.FailedRequests += int(sample.Failures)
+		o.Zones.CrossingRate += sample.Crossing / (samplesKept * samplePeriod).Seconds()
 	}
 	for _, shard := range m.latest.Shards {
 		o.DegradedStripes += shard.Degraded
@@ -220,6 +228,7 @@ func (a *Activity) add(b Activity, weight float64) {
 	a.Failures += weight * b.Failures
 	a.BytesIn += weight * b.BytesIn
 	a.BytesOut += weight * b.BytesOut
+	a.Crossing += weight * b.Crossing
 	a.Totals.add(b.Totals, weight)
 }
 

@@ -3,8 +3,11 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+
+	"mayfly/internal/stripe"
 )
 
 // UsualBlock is the size of a part in the AWS CLI and the SDKs, and so of most blocks.
@@ -22,52 +25,67 @@ type Plan struct {
 	// First is the number of the first block, counted from the start of the object.
 	First   int64
 	Lengths []int64
+	// Positions has that of each block's first stripe, from which the block's home follows.
+	Positions []stripe.Position
 }
 
-// String encodes a plan. "3 100 8388608*2" is 100 bytes of block 3, and blocks 4 and 5 of 8 MiB each.
-func (p Plan) String() string {
-	var text strings.Builder
-	fmt.Fprint(&text, p.First)
-	for rest := p.Lengths; len(rest) > 0; {
+// String encodes a plan, but for its positions. "3 100 8388608*2" is 100 bytes of block 3, and blocks 4 and 5 of 8 MiB each.
+func (p Plan) String() string { return fmt.Sprint(p.First, " ", formatRuns(p.Lengths, sameLength)) }
+
+// EncodePositions encodes those. "7 100*3" is the position 7, and three stripes of one blob from 100 on.
+func (p Plan) EncodePositions() string { return formatRuns(p.Positions, stripe.Position.After) }
+
+// ParsePlan is the inverse of Plan.String and Plan.EncodePositions. The positions may be left out.
+func ParsePlan(text, positions string) (p Plan, err error) {
+	first, lengths, _ := strings.Cut(text, " ")
+	var firstErr, lengthsErr, positionsErr error
+	p.First, firstErr = strconv.ParseInt(first, 10, 64)
+	p.Lengths, lengthsErr = parseRuns(lengths, 31, sameLength)
+	p.Positions, positionsErr = parseRuns(positions, 16, stripe.Position.After)
+	matched := p.Positions == nil || len(p.Positions) == len(p.Lengths)
+	if errors.Join(firstErr, lengthsErr, positionsErr) != nil || p.First < 0 || len(p.Lengths) == 0 || slices.Contains(p.Lengths, 0) || !matched {
+		return Plan{}, errBadPlan
+	}
+	return p, nil
+}
+
+func sameLength(first int64, _ int) int64 { return first }
+
+// formatRuns writes FIRST*COUNT for values that follow from their first, as nth says.
+func formatRuns[T comparable](values []T, nth func(first T, n int) T) string {
+	var fields []string
+	for len(values) > 0 {
 		run := 1
-		for run < len(rest) && rest[run] == rest[0] {
+		for run < len(values) && values[run] == nth(values[0], run) {
 			run++
 		}
-		fmt.Fprint(&text, " ", rest[0])
+		field := fmt.Sprint(values[0])
 		if run > 1 {
-			fmt.Fprint(&text, "*", run)
+			field += "*" + strconv.Itoa(run)
 		}
-		rest = rest[run:]
+		fields = append(fields, field)
+		values = values[run:]
 	}
-	return text.String()
+	return strings.Join(fields, " ")
 }
 
-// ParsePlan is the inverse of Plan.String.
-func ParsePlan(text string) (Plan, error) {
-	fields := strings.Fields(text)
-	if len(fields) < 2 {
-		return Plan{}, errBadPlan
-	}
-	first, err := strconv.ParseInt(fields[0], 10, 64)
-	if err != nil || first < 0 {
-		return Plan{}, errBadPlan
-	}
-	p := Plan{First: first}
-	for _, field := range fields[1:] {
-		lengthText, runText, repeated := strings.Cut(field, "*")
+// parseRuns is the inverse of formatRuns, for values of so many bits.
+func parseRuns[T int64 | stripe.Position](text string, bits int, nth func(first T, n int) T) (values []T, err error) {
+	for field := range strings.FieldsSeq(text) {
+		firstText, runText, repeated := strings.Cut(field, "*")
 		if !repeated {
 			runText = "1"
 		}
-		length, lengthErr := strconv.ParseInt(lengthText, 10, 32)
+		first, firstErr := strconv.ParseUint(firstText, 10, bits)
 		run, runErr := strconv.Atoi(runText)
-		if lengthErr != nil || runErr != nil || length < 1 || run < 1 || run > mostBlocks-len(p.Lengths) {
-			return Plan{}, errBadPlan
+		if firstErr != nil || runErr != nil || run < 1 || run > mostBlocks-len(values) {
+			return nil, errBadPlan
 		}
-		for range run {
-			p.Lengths = append(p.Lengths, length)
+		for n := range run {
+			values = append(values, nth(T(first), n))
 		}
 	}
-	return p, nil
+	return values, nil
 }
 
 // Skip takes bytes off the front of the first block, and the block itself if none are left.
@@ -76,6 +94,7 @@ func (p *Plan) Skip(bytes int64) {
 	if p.Lengths[0] == 0 {
 		p.First++
 		p.Lengths = p.Lengths[1:]
+		p.Positions = p.Positions[min(1, len(p.Positions)):]
 	}
 }
 

@@ -14,7 +14,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"regexp"
+	"slices"
 	"time"
+
+	"mayfly/internal/stripe"
 )
 
 // The calls that only agents make. No bucket's name can begin with an underscore.
@@ -52,6 +56,11 @@ const (
 	// AgentHeader tells agents apart, so that a gateway lets an agent's leases run out only while
 	// it hears from that one. An agent that is restarted in its place has the same name.
 	AgentHeader = HeaderPrefix + "Agent"
+	// RestedHeader comes with a probe. It is for how many milliseconds the agent has been running, and could
+	// have renewed its leases, since it last probed this gateway.
+	RestedHeader = HeaderPrefix + "Rested"
+	// ZoneHeader names the agent's zone, if it knows that.
+	ZoneHeader = HeaderPrefix + "Zone"
 	// BlockHeader allows the gateway to answer with a plan in place of the body.
 	BlockHeader = HeaderPrefix + "Block"
 	// SpillHeader allows the gateway to turn a read away with 421, if its block is in great demand.
@@ -98,6 +107,8 @@ const (
 	SlackHeader = HeaderPrefix + "Slack"
 	// PlanHeader holds a Plan. The answer then has no body, and its other headers are the client's.
 	PlanHeader = HeaderPrefix + "Plan"
+	// PositionsHeader comes with a plan, and holds its Positions.
+	PositionsHeader = HeaderPrefix + "Positions"
 	// PlaceHeader comes with a plan, and holds a Place.
 	PlaceHeader = HeaderPrefix + "Place"
 	// SourceHeader comes with StatusReferred, and holds a relay.Source.
@@ -126,9 +137,31 @@ type Status struct {
 	Slow bool `json:"slow,omitempty"`
 	// Gateways has the S3 address, as host:port, of every live gateway that is not draining.
 	Gateways []string `json:"gateways"`
+	// Roles has an entry for each of Gateways.
+	Roles map[string]Role `json:"roles,omitempty"`
 	// Holder is what the agent that asked should send in HolderHeader. It stays the same when
 	// an expiring key is renewed.
 	Holder string `json:"holder,omitempty"`
+}
+
+// Role is what the roster says of one gateway.
+type Role struct {
+	// Zone is empty in a store without zones.
+	Zone string `json:"zone,omitempty"`
+	// Home has the ranges of positions whose home it is in that zone. Each range's end is excluded.
+	Home [][2]int `json:"home,omitempty"`
+	// Unfit means that it is slow, or cannot use the bucket.
+	Unfit bool `json:"unfit,omitempty"`
+}
+
+var zoneName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9-]{0,31}$`)
+
+// IsZone reports whether a zone may have a name: up to 32 letters, digits and dashes. It becomes a part of functions' names.
+func IsZone(name string) bool { return zoneName.MatchString(name) }
+
+// IsHome reports whether the gateway is the home of a position.
+func (r Role) IsHome(p stripe.Position) bool {
+	return slices.ContainsFunc(r.Home, func(span [2]int) bool { return span[0] <= int(p) && int(p) < span[1] })
 }
 
 // Proof shows that an encoded status was sent in answer to a challenge, by somebody who

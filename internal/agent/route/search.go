@@ -84,6 +84,16 @@ func (s *Search) note(address string, state tryState, now time.Duration) {
 	s.tries[address] = try{state, now}
 }
 
+// Running lists the gateways that have been asked, and have not answered yet.
+func (s *Search) Running() (addresses []string) {
+	for address, t := range s.tries {
+		if t.state == running {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
 // Next returns a gateway to ask now, if any, or says to give up.
 func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
 	if now >= searchLimit || now >= refusedLimit && s.refusals >= mostRefusals {

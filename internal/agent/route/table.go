@@ -6,14 +6,16 @@
 package route
 
 import (
+	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"mayfly/internal/agent/protocol"
 )
 
-// Tick is how often every gateway is asked for its status. See journal/agent.md.
+// Tick is how often gateways are asked for their status. See journal/agent.md.
 const Tick = 500 * time.Millisecond
 
 // These count ticks and not time, so an agent that was itself paused blames nobody.
@@ -28,19 +30,52 @@ const (
 	lostTicks = 12
 	// forgottenTicks is when a silent gateway is dropped. It returns once it is listed again.
 	forgottenTicks = 40
+	// A gateway that is not ready is probed at each of its first eagerTicks, which outlast
+	// an election, and then once in recheckTicks.
+	eagerTicks   = 8
+	recheckTicks = 4
 )
+
+// informants is how many gateways are probed at every tick, for their news of the others.
+const informants = 2
 
 // Table is what an agent knows of the gateways. It is for one goroutine at a time.
 //
-// The lists that gateways give serve only to discover others. Whether a gateway is
-// fit is judged by its own answers, because those tell within a second of a pause
-// or a partition, and the lists take three. Only probes count: if a client's request
-// could make a gateway look unfit, one odd request would condemn each of them in turn.
+// Whether a gateway is fit is judged by its own answers, because those tell within a second of
+// a pause or a partition, and the lists that gateways give take three. Only probes count: if a
+// client's request could make a gateway look unfit, one odd request would condemn each of them in turn.
+//
+// But 5,000 agents cannot all probe 72 gateways twice a second. So a gateway keeps the health
+// of its last answer, and a tick probes only:
+//
+//  1. the informants, whose lists name the gateways that have come, gone or changed. Those are probed at once;
+//  2. the gateways that a request is waiting for, or has just failed at. So a request learns
+//     of a failure as soon as it would if all were probed;
+//  3. the gateways that are not ready;
+//  4. one of the others, in turn. Each must hear from the agent now and then to let its leases run out.
+//
+// See journal/control-traffic.md.
 type Table struct {
+	// Zone is the agent's own, or empty if that is unknown.
+	Zone string
+
 	gateways map[string]*record
+	heard    bool // some gateway has answered since the last tick
 }
 
 type record struct {
+	address string
+	lot     uint64         // random, so that agents choose different informants
+	role    *protocol.Role // as last listed
+	listed  bool           // in the latest list
+	awaited bool           // by a request, since the last tick
+	rested  int            // ticks since its last probe, in which another gateway answered
+	doubted int            // ticks for which it has not been ready
+	answers
+}
+
+// answers is what a gateway's probes have shown.
+type answers struct {
 	known   bool // it has answered as a gateway of this cluster
 	probing bool // a probe is under way
 	broken  bool // its last probe failed
@@ -59,17 +94,42 @@ func (t *Table) Seeded(status protocol.Status) (probe []string) {
 	if t.gateways == nil {
 		t.gateways = map[string]*record{}
 	}
-	return t.discover(status.Gateways)
+	return t.readList(status)
 }
 
-func (t *Table) discover(addresses []string) (probe []string) {
-	for _, address := range addresses {
+// readList notes what one gateway says of all, and returns those to probe at once.
+func (t *Table) readList(status protocol.Status) (probe []string) {
+	for _, address := range status.Gateways {
 		if t.gateways[address] == nil {
-			t.gateways[address] = &record{probing: true}
-			probe = append(probe, address)
+			r := &record{address: address, lot: rand.Uint64(), role: new(status.Roles[address]), listed: true}
+			t.gateways[address] = r
+			probe = r.probe(probe)
 		}
 	}
+	if !status.InTouch || len(status.Roles) == 0 {
+		return probe // the list may be stale
+	}
+	for address, r := range t.gateways {
+		role, listed := status.Roles[address]
+		if listed != r.listed || listed && role.Unfit != r.role.Unfit {
+			probe = r.probe(probe)
+		}
+		r.listed = listed
+		if !listed {
+			role = protocol.Role{Zone: r.role.Zone}
+		}
+		r.role = &role
+	}
 	return probe
+}
+
+// probe adds the gateway to those that will be probed, unless it is being probed already.
+func (r *record) probe(addresses []string) []string {
+	if r.probing {
+		return addresses
+	}
+	r.probing = true
+	return append(addresses, r.address)
 }
 
 // Answered takes the answer to a probe. It returns further gateways to probe at once.
@@ -78,12 +138,17 @@ func (t *Table) Answered(address string, status protocol.Status) (probe []string
 	if r == nil {
 		return nil
 	}
+	probe = t.readList(status)
 	troubled := r.troubled
 	if status.InTouch {
 		troubled = 0
 	}
-	*r = record{known: true, troubled: troubled, status: protocol.Status{InTouch: status.InTouch, Draining: status.Draining, Slow: status.Slow}}
-	return t.discover(status.Gateways)
+	status.Gateways = nil
+	status.Roles = nil
+	r.answers = answers{known: true, troubled: troubled, status: status}
+	r.rested = 0
+	t.heard = true
+	return probe
 }
 
 // Unanswered takes the failure of a probe. closed says that the connection was refused.
@@ -91,32 +156,85 @@ func (t *Table) Unanswered(address string, closed bool) {
 	if r := t.gateways[address]; r != nil {
 		r.probing = false
 		r.broken = true
+		r.rested = 0
 		r.closed = closed && (r.closed || r.silent < silentTicks)
 	}
 }
 
+// Awaited notes that a request is waiting for a gateway, or has failed there.
+func (t *Table) Awaited(address string) {
+	if r := t.gateways[address]; r != nil {
+		r.awaited = true
+	}
+}
+
+// Rested returns for how long the agent has been running, and in touch with others, without probing a gateway.
+func (t *Table) Rested(address string) time.Duration {
+	if r := t.gateways[address]; r != nil {
+		return time.Duration(r.rested) * Tick
+	}
+	return 0
+}
+
 // Tick advances time, and returns the gateways to probe.
 func (t *Table) Tick() (probe []string) {
+	records := slices.SortedFunc(maps.Values(t.gateways), func(a, b *record) int {
+		return cmp.Or(compareBools(a.health() == Silent, b.health() == Silent), compareBools(t.foreign(a), t.foreign(b)), cmp.Compare(a.lot, b.lot))
+	})
 	// An agent that has lost them all keeps every address, in case any comes back.
-	mayForget := t.View().AnyReady()
-	for address, r := range t.gateways {
-		late := r.probing || r.broken
-		if late {
-			r.silent++
-		}
-		if late || !r.status.InTouch {
-			r.troubled++
-		}
+	mayForget := slices.ContainsFunc(records, func(r *record) bool { return r.health() == Ready })
+	zoneServes := slices.ContainsFunc(records, func(r *record) bool { return r.health() == Ready && !t.foreign(r) })
+	var next *record // whose turn it is
+	for i, r := range records {
+		awaited := r.awaited
+		r.age(t.heard)
+		recheck := r.doubted > 0 && (r.doubted <= eagerTicks || r.doubted%recheckTicks == 0)
 		switch {
 		case r.probing:
 		case mayForget && r.silent >= forgottenTicks:
-			delete(t.gateways, address)
-		default:
-			r.probing = true
-			probe = append(probe, address)
+			delete(t.gateways, r.address)
+		case i < informants || awaited || recheck:
+			probe = r.probe(probe)
+		case zoneServes && t.foreign(r):
+		case next == nil || r.rested > next.rested:
+			next = r
 		}
 	}
+	t.heard = false
+	if next != nil {
+		probe = next.probe(probe)
+	}
 	return probe
+}
+
+// age lets one tick pass.
+func (r *record) age(anyAnswered bool) {
+	late := r.probing || r.broken
+	if late {
+		r.silent++
+	} else if anyAnswered {
+		r.rested++
+	}
+	if late || !r.status.InTouch {
+		r.troubled++
+	}
+	r.doubted++
+	if r.health() == Ready {
+		r.doubted = 0
+	}
+	r.awaited = false
+}
+
+func (t *Table) foreign(r *record) bool { return r.role.Zone != "" && r.role.Zone != t.Zone }
+
+// Zones lists the zones that gateways are known to be in. A store without zones has none.
+func (t *Table) Zones() (zones []string) {
+	for _, r := range t.gateways {
+		if r.role.Zone != "" && !slices.Contains(zones, r.role.Zone) {
+			zones = append(zones, r.role.Zone)
+		}
+	}
+	return zones
 }
 
 // View returns the gateways that may be used, by address.
@@ -126,7 +244,10 @@ func (t *Table) View() (view View) {
 			failing := r.silent >= silentTicks || r.troubled >= troubledTicks
 			lost := r.silent >= lostTicks
 			finishing := r.closed && r.silent < forgottenTicks
-			view = append(view, Gateway{Address: address, Health: r.health(), failing: failing && !finishing, lost: lost && !finishing})
+			view = append(view, Gateway{
+				Address: address, Health: r.health(), Foreign: t.foreign(r), role: r.role,
+				failing: failing && !finishing, lost: lost && !finishing,
+			})
 		}
 	}
 	return view

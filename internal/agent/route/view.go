@@ -3,10 +3,14 @@ package route
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/stripe"
 )
 
 // Health is how fit a gateway is for new work. Lower is better.
@@ -27,7 +31,9 @@ func (h Health) String() string { return [...]string{"ready", "not ready", "sile
 type Gateway struct {
 	Address string
 	Health  Health
+	Foreign bool // it is in another zone than the agent
 
+	role    *protocol.Role
 	failing bool // it has been silent or out of touch for longer than an election takes
 	lost    bool // it has been silent for so long that waiting is pointless
 }
@@ -45,35 +51,83 @@ func (g Gateway) unfitness() Health {
 type View []Gateway
 
 // Key names work that should meet on one gateway.
-type Key struct{ object, block uint64 }
+type Key struct {
+	object, block uint64
+	position      stripe.Position
+	positioned    bool
+}
 
 // KeyOf returns the key of one numbered block of the object at a path.
-func KeyOf(path string, block uint64) Key { return Key{xxhash.Sum64String(path), block} }
+func KeyOf(path string, block uint64) Key { return Key{object: xxhash.Sum64String(path), block: block} }
+
+// KeyOfFirst returns the key of a plan's first block.
+func KeyOfFirst(path string, plan protocol.Plan) Key {
+	key := KeyOf(path, uint64(plan.First))
+	if len(plan.Positions) > 0 {
+		key.position = plan.Positions[0]
+		key.positioned = true
+	}
+	return key
+}
 
 // AnyKey returns a key for work that need not meet any other.
 func AnyKey() Key { return Key{object: rand.Uint64()} }
 
-// Rank orders the gateways for a key, the fittest first.
+// Rank orders the gateways for a key: the fittest first, among those the ones in the agent's
+// zone, and among those the home of the key's position. All agents of a zone agree without talking.
 //
-// Each object puts the gateways in a ring of its own by rendezvous hashing, so all agents
-// agree without talking. Block n starts n places round that ring, so consecutive blocks never
-// share a gateway until all have one. For example, if an object's ring is C, A, B, then its
-// block 4 ranks them A, B, C. If A is unfit, only the blocks that A would have had move.
+// For the rest, each object puts each zone's gateways in a ring of its own by rendezvous hashing.
+// Block n starts n places round that ring, so consecutive parts of an upload never share a gateway
+// until all have one. For example, if an object's ring is C, A, B, then its block 4 ranks them A, B, C.
+// If A is unfit, only the blocks that A would have had move.
+//
+// Each object orders the other zones too. So a zone without gateways loads the others evenly,
+// and reads an object in the zone in which it wrote it.
 func (v View) Rank(key Key) View {
-	if len(v) == 0 {
-		return nil
-	}
-	score := func(g Gateway) uint64 {
+	score := func(name string) uint64 {
 		var pair [16]byte
-		binary.BigEndian.PutUint64(pair[:], xxhash.Sum64String(g.Address))
+		binary.BigEndian.PutUint64(pair[:], xxhash.Sum64String(name))
 		binary.BigEndian.PutUint64(pair[8:], key.object)
 		return xxhash.Sum64(pair[:])
 	}
-	ring := slices.SortedFunc(slices.Values(v), func(a, b Gateway) int { return cmp.Compare(score(a), score(b)) })
-	start := key.block % uint64(len(ring))
-	ranked := slices.Concat(ring[start:], ring[:start])
+	rings := map[string]View{}
+	for _, g := range v {
+		rings[g.zone()] = append(rings[g.zone()], g)
+	}
+	ranked := make(View, 0, len(v))
+	for _, ring := range slices.SortedFunc(maps.Values(rings), func(a, b View) int {
+		return cmp.Or(compareBools(a[0].Foreign, b[0].Foreign), cmp.Compare(score(a[0].zone()), score(b[0].zone())))
+	}) {
+		slices.SortFunc(ring, func(a, b Gateway) int { return cmp.Compare(score(a.Address), score(b.Address)) })
+		start := key.block % uint64(len(ring))
+		ring = slices.Concat(ring[start:], ring[:start])
+		slices.SortStableFunc(ring, func(a, b Gateway) int { return compareBools(b.isHome(key), a.isHome(key)) })
+		ranked = append(ranked, ring...)
+	}
 	slices.SortStableFunc(ranked, func(a, b Gateway) int { return cmp.Compare(a.unfitness(), b.unfitness()) })
 	return ranked
+}
+
+func (g Gateway) zone() string {
+	if g.role == nil {
+		return ""
+	}
+	return g.role.Zone
+}
+
+func (g Gateway) isHome(key Key) bool {
+	return key.positioned && g.role != nil && g.role.IsHome(key.position)
+}
+
+// compareBools puts false first.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
 }
 
 // AnyReady reports whether some gateway is ready.

@@ -118,13 +118,15 @@ func (r *failureDetector) ping(address string, d *suspicion) bool {
 	if err == nil && !d.failed { // one that was away says nothing about the link
 		r.lag.answered(time.Now(), time.Since(d.since))
 	}
-	if err == nil || time.Since(d.lastAsked) > forgetAfter {
+	cleared := err == nil || time.Since(d.lastAsked) > forgetAfter
+	refused := !cleared && errors.Is(err, syscall.ECONNREFUSED)
+	if refused != d.refused {
+		r.k.replan()
+		prompt(r.k.reshare)
+	}
+	if cleared {
 		delete(r.suspects, address)
 		return false
-	}
-	refused := errors.Is(err, syscall.ECONNREFUSED)
-	if refused && !d.refused {
-		r.k.replan()
 	}
 	d.failed = true
 	d.refused = refused

@@ -3,7 +3,10 @@ package directory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
@@ -89,17 +92,17 @@ func newCalls(k *Keeper) calls {
 
 // Locate implements fleet.Directory.
 func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, error) {
-	return k.calls.locate.call(ctx, k.cfg.Fleet.ShardOf(s.ID), locateRequest{s, use})
+	return k.calls.locate.call(ctx, k.shardOf(s.ID), locateRequest{s, use})
 }
 
 // Reserve implements fleet.Directory.
 func (k *Keeper) Reserve(ctx context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
-	return k.calls.reserve.call(ctx, k.cfg.Fleet.ShardOf(s.ID), reserveRequest{s, offer})
+	return k.calls.reserve.call(ctx, k.shardOf(s.ID), reserveRequest{s, offer})
 }
 
 // Place implements fleet.Directory.
 func (k *Keeper) Place(ctx context.Context, s stripe.Stripe, why fleet.Reason) ([]fleet.Target, error) {
-	shard := k.cfg.Fleet.ShardOf(s.ID)
+	shard := k.shardOf(s.ID)
 	targets, err := k.calls.place.call(ctx, shard, placeRequest{s, why})
 	if why == fleet.Written && len(targets) == 0 && (err != nil || ctx.Err() != nil) {
 		k.post(shard, note{Kind: unplaced, Stripe: s})
@@ -107,27 +110,46 @@ func (k *Keeper) Place(ctx context.Context, s stripe.Stripe, why fleet.Reason) (
 	return targets, err
 }
 
-// Stat describes a stripe without counting as a use of it. A pin that was ended or
-// shortened still counts while the next owner would inherit it.
+// Stat describes a stripe in this gateway's zone, without counting as a use of it. A pin that was
+// ended or shortened still counts while the next owner would inherit it.
 func (k *Keeper) Stat(ctx context.Context, s stripe.Stripe) (pool.StripeState, error) {
-	return k.calls.stat.call(ctx, k.cfg.Fleet.ShardOf(s.ID), s)
+	return k.calls.stat.call(ctx, k.shardOf(s.ID), s)
 }
 
-// Pin has a stripe brought into memory, in the background, and kept there for d.
+// Pin has a stripe brought into the memory of every zone, in the background, and kept there for d.
 // With d zero it is only brought in, or unpinned. A pin ends early, and the stripe
 // then ages like any other, if the catalog and the shard's owner are lost together.
 func (k *Keeper) Pin(ctx context.Context, s stripe.Stripe, d time.Duration) error {
-	ok, err := k.calls.pin.call(ctx, k.cfg.Fleet.ShardOf(s.ID), pinRequest{s, d})
-	if err == nil && !ok {
-		return ErrPinQuota
-	}
-	return err
+	return k.inEveryZone(s.ID, func(shard int) error {
+		ok, err := k.calls.pin.call(ctx, shard, pinRequest{s, d})
+		if err == nil && !ok {
+			return ErrPinQuota
+		}
+		return err
+	})
 }
 
-// Evict takes a stripe out of memory, pinned or not. It returns nil only once the instances have dropped it.
+// Evict takes a stripe out of the memory of every zone, pinned or not. It returns nil only once the instances have dropped it.
 func (k *Keeper) Evict(ctx context.Context, s stripe.Stripe) error {
-	_, err := k.calls.evict.call(ctx, k.cfg.Fleet.ShardOf(s.ID), s)
-	return err
+	return k.inEveryZone(s.ID, func(shard int) error {
+		_, err := k.calls.evict.call(ctx, shard, s)
+		return err
+	})
+}
+
+// inEveryZone makes a call to each of a stripe's shards at once. A zone that fails does not stop the others.
+func (k *Keeper) inEveryZone(id stripe.ID, call func(shard int) error) error {
+	var calls errgroup.Group
+	for _, shard := range k.shardsOf(id) {
+		calls.Go(func() error {
+			err := call(shard)
+			if zone, _ := k.cfg.Fleet.Split(shard); err != nil && zone != k.zone {
+				return fmt.Errorf("in %s: %w", k.cfg.Fleet.ZoneName(zone), err)
+			}
+			return err
+		})
+	}
+	return calls.Wait()
 }
 
 func (s *shard) locate(ctx context.Context, r locateRequest) (fleet.Location, error) {

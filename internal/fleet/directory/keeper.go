@@ -13,7 +13,9 @@ package directory
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/backing"
@@ -68,12 +70,15 @@ const maxRestores = 12
 type Keeper struct {
 	cfg      Config
 	name     string
+	zone     int
 	start    time.Time
 	ledger   ledger
 	calls    calls
 	detector *failureDetector
 	outboxes []outbox
 	nudge    chan struct{}
+	reshare  chan struct{}
+	sharings atomic.Pointer[[]ownership.Sharing]
 	offers   chan offer
 	restores chan struct{} // a semaphore
 
@@ -94,15 +99,17 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	n := cfg.Fleet.Shards()
 	name := cfg.Roster.Self().Name
+	zone := max(0, slices.Index(cfg.Fleet.Zones, cfg.Roster.Self().Zone))
 	k := &Keeper{
-		cfg: cfg, name: name, start: time.Now(), ledger: ledger{cfg.Etcd},
-		outboxes: make([]outbox, n),
-		nudge:    make(chan struct{}, 1), offers: make(chan offer), restores: make(chan struct{}, maxRestores),
-		table: ownership.NewTable(name, n), shards: make([]*shard, n), former: make([]*shard, n),
+		cfg: cfg, name: name, zone: zone, start: time.Now(), ledger: ledger{cfg.Etcd},
+		outboxes: make([]outbox, n), reshare: make(chan struct{}, 1),
+		nudge: make(chan struct{}, 1), offers: make(chan offer), restores: make(chan struct{}, maxRestores),
+		table: ownership.NewTable(name, n, cfg.Fleet.ShardsOf(zone)), shards: make([]*shard, n), former: make([]*shard, n),
 	}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.detector = newFailureDetector(k)
 	k.calls = newCalls(k)
+	k.share()
 	return k
 }
 
@@ -113,6 +120,7 @@ func (k *Keeper) Run(ctx context.Context, restorer Restorer) error {
 	defer k.stop()
 	defer context.AfterFunc(ctx, k.stop)()
 	k.tasks.start(k.heedHangUps)
+	k.tasks.start(k.followRoster)
 	k.own()
 	return nil
 }
@@ -130,7 +138,7 @@ func (k *Keeper) Drain(ctx context.Context) error {
 }
 
 func (k *Keeper) hasHeirs() bool {
-	for _, g := range k.roster() {
+	for _, g := range k.roster(k.zone) {
 		if g.Name != k.name && !g.Draining && !g.Dead {
 			return true
 		}

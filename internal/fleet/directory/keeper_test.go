@@ -289,7 +289,7 @@ func TestOwnersRenewTheirClaimsInAnEmptyCatalog(t *testing.T) {
 // stripeOf returns a stripe in a shard that g owns.
 func (c *cluster) stripeOf(g *gateway) stripe.Stripe {
 	for i := 0; ; i++ {
-		if s := c.blob.Stripe(i); g.Owners()[s.ID.Hash()%2] == g.name {
+		if s := c.blob.Stripe(i); g.Owners()[s.ID.Position().Shard(2)] == g.name {
 			return s
 		}
 	}
@@ -335,7 +335,7 @@ func TestAWriteThatItsOwnerMissedStillReachesMemory(t *testing.T) {
 	a, b := c.start("a"), c.start("b")
 	c.settle(a, b)
 	c.blob = a.tier.NewBlob(stripe.ContentID{1}, 1<<20)
-	for a.Owners()[c.blob.Stripe(0).ID.Hash()%2] != "b" {
+	for a.Owners()[c.blob.Stripe(0).ID.Position().Shard(2)] != "b" {
 		c.blob.Attempt++
 	}
 	b.unresponsive.Store(true)

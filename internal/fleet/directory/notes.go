@@ -51,12 +51,12 @@ type outbox struct {
 
 // Placed implements fleet.Directory.
 func (k *Keeper) Placed(s stripe.Stripe, stored, failed []fleet.Holder) {
-	k.post(k.cfg.Fleet.ShardOf(s.ID), note{Kind: placed, Stripe: s, Stored: stored, Failed: failed})
+	k.post(k.shardOf(s.ID), note{Kind: placed, Stripe: s, Stored: stored, Failed: failed})
 }
 
 // Offer implements fleet.Directory.
 func (k *Keeper) Offer(s stripe.Stripe, offer offers.Offer) {
-	k.post(k.cfg.Fleet.ShardOf(s.ID), note{Kind: offered, Stripe: s, Offer: offer})
+	k.post(k.shardOf(s.ID), note{Kind: offered, Stripe: s, Offer: offer})
 }
 
 // Report implements fleet.Directory. Only fleet.Missing needs the stripe.
@@ -71,7 +71,9 @@ func (k *Keeper) Forget(blobs []stripe.Blob) {
 	for _, b := range blobs {
 		for i := range b.Stripes() {
 			s := b.Stripe(i)
-			k.post(k.cfg.Fleet.ShardOf(s.ID), note{Kind: deleted, Stripe: s})
+			for _, shard := range k.shardsOf(s.ID) {
+				k.post(shard, note{Kind: deleted, Stripe: s})
+			}
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (k *Keeper) own() {
 		changed := k.cfg.Roster.Changed()
 		fresh := k.poll()
 		k.mu.Lock()
-		moves := k.table.Plan(k.now(), k.roster())
+		moves := k.table.Plan(k.now(), k.roster(k.zone))
 		k.mu.Unlock()
 		for _, m := range moves {
 			switch {
@@ -77,9 +77,11 @@ func (k *Keeper) own() {
 }
 
 // replan has the claims looked at again soon.
-func (k *Keeper) replan() {
+func (k *Keeper) replan() { prompt(k.nudge) }
+
+func prompt(c chan<- struct{}) {
 	select {
-	case k.nudge <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -100,14 +102,6 @@ func (k *Keeper) poll() bool {
 		s.share(recovering, asked)
 	}
 	return err == nil
-}
-
-// roster lists the gateways, and marks those whose ports refuse.
-func (k *Keeper) roster() (roster []ownership.Gateway) {
-	for _, m := range k.cfg.Roster.Members() {
-		roster = append(roster, ownership.Gateway{Name: m.Name, Address: m.Peer, Draining: m.Draining || m.Slow, Dead: k.detector.refuses(m.Peer)})
-	}
-	return roster
 }
 
 // take claims a shard and starts its pool on the instances of the last owner.

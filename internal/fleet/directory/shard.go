@@ -70,10 +70,7 @@ func (s *shard) with(f func(p *pool.Pool, now time.Duration)) {
 		return
 	}
 	if urgent {
-		select {
-		case s.urgent <- struct{}{}:
-		default:
-		}
+		prompt(s.urgent)
 	}
 	for _, a := range actions {
 		s.k.tasks.start(func() {

@@ -69,8 +69,8 @@ type Config struct {
 	Secret    []byte // shared by all gateways
 	CA        string // PEM; if set, instances dial with TLS
 	Invoker   Invoker
-	// Gateways returns the advertised addresses of all live gateways.
-	Gateways func() []string
+	// Gateways returns the advertised addresses to which a slot's instance should keep sockets.
+	Gateways func(wire.Slot) []string
 	Logger   *slog.Logger
 }
 

@@ -45,7 +45,7 @@ type Invoker interface {
 // middleware for each call, and a GB of reads takes a thousand calls.
 type Lambda struct {
 	endpoints []endpoint
-	prefix    string
+	function  func(wire.Slot) string
 	signer    *v4.Signer
 }
 
@@ -58,9 +58,9 @@ type endpoint struct {
 const maxAnswer = 64 << 10
 
 // NewLambda returns an invoker that spreads slots over the clients, which every
-// gateway must list in the same order.
-func NewLambda(ctx context.Context, clients []*lambda.Client, prefix string) (*Lambda, error) {
-	l := &Lambda{prefix: prefix, signer: v4.NewSigner()}
+// gateway must list in the same order. function names a slot's function.
+func NewLambda(ctx context.Context, clients []*lambda.Client, function func(wire.Slot) string) (*Lambda, error) {
+	l := &Lambda{function: function, signer: v4.NewSigner()}
 	for _, client := range clients {
 		o := client.Options()
 		found, err := o.EndpointResolverV2.ResolveEndpoint(ctx, lambda.EndpointParameters{
@@ -123,7 +123,7 @@ func (l *Lambda) post(ctx context.Context, w wire.Wake) (*http.Response, error) 
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.functions+slot.Function(l.prefix)+"/invocations", bytes.NewReader(payload))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.functions+l.function(slot)+"/invocations", bytes.NewReader(payload))
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func invoker(t *testing.T, do smithyhttp.ClientDoFunc) (*link.Lambda, *lambda.Cl
 	client := lambda.New(lambda.Options{
 		Region: "eu-west-1", Credentials: credentials.NewStaticCredentialsProvider("id", "secret", "token"), HTTPClient: do,
 	})
-	l, err := link.NewLambda(t.Context(), []*lambda.Client{client}, "mayfly")
+	l, err := link.NewLambda(t.Context(), []*lambda.Client{client}, func(s wire.Slot) string { return s.Function("mayfly") })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -50,7 +50,7 @@ type remote struct {
 	hold       uint32          // the number of the latest hold
 	invoking   bool
 	landings   landings
-	introduce  bool // the next invocation lists all gateways
+	introduce  bool // the next invocation lists the shard's homes
 	failure    error
 	failedAt   time.Time
 	timer      *time.Timer
@@ -124,7 +124,7 @@ type purpose int
 const (
 	urgent purpose = iota
 	unhurried
-	// probing is unhurried, ignores past failures, and tells the instance of all gateways.
+	// probing is unhurried, ignores past failures, and tells the instance of its shard's homes.
 	probing
 )
 
@@ -237,7 +237,7 @@ func (r *remote) payload() wire.Wake {
 	if w.Redial || r.introduce {
 		w.Secret = r.hub.secret(w.Instance)
 		w.CA = r.hub.cfg.CA
-		w.Gateways = r.hub.cfg.Gateways()
+		w.Gateways = r.hub.cfg.Gateways(r.slot)
 		r.introduce = false
 	}
 	return w

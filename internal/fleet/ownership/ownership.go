@@ -1,4 +1,5 @@
-// Package ownership decides which gateway should own which shard of the pool.
+// Package ownership decides which gateway should own which shard of the pool, and
+// which is the home of which stripe (share.go).
 //
 // A shard changes hands only by a compare-and-swap on its claim in the catalog, and
 // the revision of that swap is the new owner's term. So terms only rise, whatever
@@ -14,8 +15,6 @@
 package ownership
 
 import (
-	"cmp"
-	"hash/fnv"
 	"slices"
 	"time"
 
@@ -86,6 +85,10 @@ type Move struct {
 type Table struct {
 	self   string
 	shards []record
+	zone   []int // the shards that this gateway may own
+
+	roster []Gateway // as it was when heirs was worked out
+	heirs  []Gateway // for each of zone
 }
 
 type record struct {
@@ -95,9 +98,9 @@ type record struct {
 	running Claim         // under which this gateway runs the shard
 }
 
-// NewTable returns the table of the gateway named self.
-func NewTable(self string, shards int) *Table {
-	return &Table{self: self, shards: make([]record, shards)}
+// NewTable returns the table of the gateway named self. Of all the shards, zone lists those of its own zone.
+func NewTable(self string, shards int, zone []int) *Table {
+	return &Table{self: self, shards: make([]record, shards), zone: zone, heirs: make([]Gateway, len(zone))}
 }
 
 // Claim returns the latest claim known. It outlives the catalog, so that the last
@@ -139,7 +142,7 @@ func (t *Table) Took(now time.Duration, shard int, c Claim) {
 // Yielded notes that the shard no longer runs here.
 func (t *Table) Yielded(shard int) { t.shards[shard].running = Claim{} }
 
-// Plan returns the moves that are due, given the roster.
+// Plan returns the moves that are due, given the gateways of this one's zone.
 //
 // While the roster lists a dead gateway, the others may work out different heirs, and two could
 // pass a shard back and forth. So only a gateway that is draining makes offers meanwhile.
@@ -148,9 +151,13 @@ func (t *Table) Plan(now time.Duration, roster []Gateway) []Move {
 	alive := slices.DeleteFunc(slices.Clone(roster), func(g Gateway) bool { return g.Dead })
 	draining := slices.ContainsFunc(roster, func(g Gateway) bool { return g.Name == t.self && g.Draining })
 	mayOffer := draining || len(alive) == len(roster)
-	heirs := assign(len(t.shards), alive)
-	for shard, r := range t.shards {
-		heir := heirs[shard]
+	if !slices.Equal(roster, t.roster) {
+		t.roster = slices.Clone(roster)
+		t.heirs = Share(len(t.zone), roster).Owners
+	}
+	for i, shard := range t.zone {
+		r := t.shards[shard]
+		heir := t.heirs[i]
 		running := r.running != Claim{}
 		take := Move{Verb: Take, Shard: shard, Expect: r.claim}
 		if r.lapsed {
@@ -181,34 +188,4 @@ func (r record) vacant(now time.Duration, alive []Gateway) bool {
 	}
 	listed := slices.ContainsFunc(alive, func(g Gateway) bool { return g.Name == r.claim.Owner })
 	return !listed && now >= r.since+newcomerGrace
-}
-
-// assign gives each shard to the gateway that ranks it highest and is not full yet
-// (rendezvous hashing with bounded load), so a change of gateways moves few shards.
-func assign(shards int, alive []Gateway) []Gateway {
-	heirs := make([]Gateway, shards)
-	willing := slices.DeleteFunc(slices.Clone(alive), func(g Gateway) bool { return g.Draining })
-	if len(willing) == 0 {
-		return heirs
-	}
-	most := (shards + len(willing) - 1) / len(willing)
-	load := map[string]int{}
-	for shard := range heirs {
-		heir := slices.MaxFunc(willing, func(a, b Gateway) int { return cmp.Compare(rank(a, shard), rank(b, shard)) })
-		heirs[shard] = heir
-		load[heir.Name]++
-		if load[heir.Name] == most {
-			willing = slices.DeleteFunc(willing, func(g Gateway) bool { return g == heir })
-		}
-	}
-	return heirs
-}
-
-func rank(g Gateway, shard int) uint64 {
-	name := fnv.New64a()
-	name.Write([]byte(g.Name))
-	h := name.Sum64() + uint64(shard+1)*0x9e3779b97f4a7c15
-	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
-	h = (h ^ h>>27) * 0x94d049bb133111eb
-	return h ^ h>>31
 }

@@ -95,7 +95,10 @@ func newWorld(seed uint64, f flaw) *world {
 	return w
 }
 
-func (g *gateway) boot() { *g = gateway{name: g.name, table: ownership.NewTable(g.name, shards)} }
+func (g *gateway) boot() {
+	all := pool.Fleet{MaxInstances: shards * wire.SlotsPerShard}.ShardsOf(0)
+	*g = gateway{name: g.name, table: ownership.NewTable(g.name, shards, all)}
+}
 
 // rebuildCatalog starts an empty one whose revisions begin again. That is harsher than a real rebuild.
 func (w *world) rebuildCatalog() {

@@ -21,9 +21,10 @@ const (
 )
 
 // Fleet is the settings of all shards together. Every gateway must have the same
-// MaxInstances. Zero fields after Spare take their defaults.
+// MaxInstances and Zones. Zero fields after Spare take their defaults.
 type Fleet struct {
 	MinInstances, MaxInstances int
+	Zones                      []string // sorted; see zones.go
 	InstanceMemory             int64
 	// Data and Parity are the columns of a full stripe. The first stripe of a new
 	// object gets Spare more.
@@ -56,25 +57,6 @@ const (
 	leastQuota   = 1000
 )
 
-// Shards is the number of shards that the fleet is cut into.
-func (f Fleet) Shards() int {
-	return max(1, (f.MaxInstances+wire.SlotsPerShard-1)/wire.SlotsPerShard)
-}
-
-// ShardOf returns the shard that a stripe lives in.
-func (f Fleet) ShardOf(id stripe.ID) int { return int(id.Hash() % uint64(f.Shards())) }
-
-// Slots lists every function that the fleet may call.
-func (f Fleet) Slots() []wire.Slot {
-	slots := make([]wire.Slot, 0, f.MaxInstances)
-	for shard := range f.Shards() {
-		for i := range f.Shard(shard).Slots {
-			slots = append(slots, wire.NewSlot(shard, i))
-		}
-	}
-	return slots
-}
-
 // Shard returns one shard's part of the fleet.
 func (f Fleet) Shard(shard int) Config {
 	n := f.Shards()
@@ -97,7 +79,7 @@ func (f Fleet) Shard(shard int) Config {
 		Parity:   f.Parity,
 		Spare:    f.Spare,
 		// Where there are many shards, they already keep an object's stripes apart.
-		BaseWidth: min(3*columns, max(columns+max(2, f.Spare), 12*columns/n)),
+		BaseWidth: min(3*columns, max(columns+max(2, f.Spare), 12*columns/f.ShardsInZone())),
 		Window:    scaled(window),
 		Span:      scaled(min(window, cmp.Or(f.Span, DefaultSpan))),
 		// The platform reclaims an instance after 8 to 12 idle minutes. A large fleet is

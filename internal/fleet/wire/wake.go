@@ -29,8 +29,8 @@ type Wake struct {
 	// last invocation, and Waited is how long the caller has wanted the instance.
 	Limited bool          `json:",omitempty"`
 	Waited  time.Duration `json:",omitempty"`
-	// Gateways, when given, are all the addresses to keep a socket to. A gateway
-	// that finds the instance busy can reach it in no other way.
+	// Gateways, when given, are all the addresses to keep a socket to: the shard's homes.
+	// Most shards have one. A second that finds the instance busy can reach it in no other way.
 	Gateways []string `json:",omitempty"`
 	// CA, when given, is the PEM authority that gateways' certificates chain to.
 	CA string `json:",omitempty"`

@@ -132,6 +132,9 @@ func (t Tier) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
 	return stripe.NewBlob(content, size, t.PartShape(1, size))
 }
 
+// AtHome implements store.Tier.
+func (Tier) AtHome(blob stripe.Blob) stripe.Blob { return blob }
+
 // PartShape implements store.Tier.
 func (Tier) PartShape(number int, size int64) stripe.Shape {
 	return datapath.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}.Of(number, size)

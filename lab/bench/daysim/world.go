@@ -74,7 +74,7 @@ func (w *world) tick() {
 	w.after(tickEvery, w.tick)
 }
 
-func (w *world) poolOf(s stripe.Stripe) *pool.Pool { return w.pools[w.fleet.ShardOf(s.ID)] }
+func (w *world) poolOf(s stripe.Stripe) *pool.Pool { return w.pools[w.fleet.ShardOf(s.ID, 0)] }
 
 func (w *world) ownerOf(shard int) caller {
 	return caller{gateway: gateway(shard % w.Gateways), upkeep: true}
@@ -93,7 +93,7 @@ func (w *world) perform(p *pool.Pool) {
 		case pool.Adopt:
 			finish(w.adopt(a))
 		case pool.Restore:
-			w.restore(w.ownerOf(w.fleet.ShardOf(a.Chunk.Stripe.ID)), a.Chunk.Stripe, func() { finish(w.now, pool.Result{}) })
+			w.restore(w.ownerOf(w.fleet.ShardOf(a.Chunk.Stripe.ID, 0)), a.Chunk.Stripe, func() { finish(w.now, pool.Result{}) })
 		default:
 			finish(w.order(a))
 		}

@@ -73,7 +73,7 @@ func (p *Platform) NewHub() (*link.Hub, string) {
 	p.gateways = append(p.gateways, l.Addr().String())
 	hub := link.New(link.Config{
 		Advertise: l.Addr().String(), Secret: []byte("the test's secret"), Invoker: p, Logger: slog.New(slog.DiscardHandler),
-		Gateways: func() []string {
+		Gateways: func(wire.Slot) []string {
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			return append([]string(nil), p.gateways...)

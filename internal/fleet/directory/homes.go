@@ -1,0 +1,84 @@
+package directory
+
+// This file keeps the homes of all zones up to date. They follow the roster, and not the claims, so
+// they change once for each gateway that comes or goes. The shards catch up within a poll.
+
+import (
+	"context"
+
+	"mayfly/internal/fleet/ownership"
+	"mayfly/internal/fleet/wire"
+	"mayfly/internal/stripe"
+)
+
+// Home returns the peer address of a stripe's home in this zone. If no gateway is willing, each is its own home.
+func (k *Keeper) Home(id stripe.ID) (address string, here bool) {
+	home := k.Sharings()[k.zone].HomeOf(id.Position())
+	return home.Address, home.Name == k.name || home.Name == ""
+}
+
+// Guard runs a call to another gateway, and ends it if that gateway stops answering. One whose
+// port refuses is taken for dead, and its stripes have other homes a moment later.
+func (k *Keeper) Guard(ctx context.Context, address string, call func(context.Context) error) error {
+	return k.detector.guard(ctx, address, readSilenceLimit, call)
+}
+
+// Sharings says how each zone's gateways share its work, in the order of the fleet's zones. Do not change the result.
+func (k *Keeper) Sharings() []ownership.Sharing { return *k.sharings.Load() }
+
+// Links returns the addresses to which a slot's instance should keep sockets.
+func (k *Keeper) Links(wire.Slot) (addresses []string) {
+	for _, m := range k.cfg.Roster.Members() {
+		if m.Zone == k.cfg.Fleet.ZoneName(k.zone) {
+			addresses = append(addresses, m.Link)
+		}
+	}
+	return addresses
+}
+
+// followRoster runs apart from own, which may wait for the catalog.
+func (k *Keeper) followRoster() {
+	for {
+		changed := k.cfg.Roster.Changed()
+		k.share()
+		select {
+		case <-changed:
+		case <-k.reshare:
+		case <-k.ctx.Done():
+			return
+		}
+	}
+}
+
+func (k *Keeper) share() {
+	f := k.cfg.Fleet
+	sharings := make([]ownership.Sharing, f.ZoneCount())
+	for zone := range sharings {
+		sharings[zone] = ownership.Share(f.ShardsInZone(), k.roster(zone))
+	}
+	k.sharings.Store(&sharings)
+}
+
+// roster lists the gateways of a zone, and marks those whose ports refuse.
+func (k *Keeper) roster(zone int) (roster []ownership.Gateway) {
+	for _, m := range k.cfg.Roster.Members() {
+		if m.Zone == k.cfg.Fleet.ZoneName(zone) {
+			roster = append(roster, ownership.Gateway{Name: m.Name, Address: m.Peer, Draining: m.Draining || m.Slow, Dead: k.detector.refuses(m.Peer)})
+		}
+	}
+	return roster
+}
+
+// shardOf returns a stripe's shard in this gateway's zone.
+func (k *Keeper) shardOf(id stripe.ID) int { return k.cfg.Fleet.ShardOf(id, k.zone) }
+
+// shardsOf returns its shard in each zone that has ever had a gateway, and in this one.
+func (k *Keeper) shardsOf(id stripe.ID) (shards []int) {
+	for zone := range k.cfg.Fleet.ZoneCount() {
+		shard := k.cfg.Fleet.ShardOf(id, zone)
+		if _, claim := k.find(shard); zone == k.zone || claim.Owner != "" {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
