@@ -1596,3 +1596,8 @@ A flush could shrink the 85 %, but by reading none can come: 11 MB stay under th
 
 It checked the lab's count on a store that ignored zones: a third or more of what instances sent had to cross, and less than all. The store now keeps bytes in their zone. So the test demands
 that under 2 MB cross while every zone has a gateway, and checks the count with a zone's gateway dead: a read of 10 MB must count 10 to 12. The rest is unchanged. Second reading: pending.
+## The checker and a linked download across an overwrite
+
+The checker excused any linked download that broke off while its key was written, and `TestTheTableForALinkedBucket` pinned that. P52 no longer allows it. That row now expects a violation.
+What is left is the documented limit: a download through an agent, across both an overwrite and a gateway's fault. `TestALinkedDownloadMayBreakOnlyIfBothItsVersionAndItsGatewayAreLost` has the three cases.
+Every history that failed before still fails. The recorder's judge had no such excuse, and now also drops its excuse for an agent's 503 in an own bucket.

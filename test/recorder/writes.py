@@ -170,9 +170,9 @@ def repeated(c):
 
     def succeeded(reply):
         return dict(ResponseMetadata=dict(HTTPStatusCode=503)) if reply.get("Errors") else reply
-    with c.load(work, 21):
+    with c.load(work, 35):
         for action, also in c.rng.sample([(a, b) for a in ("pause", "cut", "kill", "pause") for b in (None, None, "rebuild")], 12):
-            fault.update(victim=c.rng.randrange(3), grave=bool(also)), time.sleep(2)
+            fault.update(victim=c.rng.randrange(3), grave=bool(also)), time.sleep(1.5)
             c.fault("gateway", action, names=[f"gateway-{fault['victim']}"])
             also and (time.sleep(c.rng.uniform(.1, .8)), c.fault("catalog", "wipe", count=-1, for_s=.1))
             time.sleep(c.rng.choice([1.5, 3, 6]))
@@ -189,7 +189,9 @@ def repeated(c):
 def migration(c):
     """The program in $EARLIER fills a store, and is killed under load. This build's members are then killed again and again,
     each time just before or just after one of their writes to the bucket, and a later one each time."""
-    s, wanted, uploads, doomed = Store(c, 2, "--time-scale", "60", program=os.environ["EARLIER"]), {}, {}, dict(at=None)
+    s, wanted, uploads = Store(c, 2, "--time-scale", "60", program=os.environ["EARLIER"]), {}, {}
+    lock, dead, steps, kills = threading.Lock(), threading.Event(), collections.Counter(), set()
+    dead.set()
 
     def work(n, rng):
         s3, key, body, kind = rng.choice(s.gateways).s3, f"{n}/é {rng.randrange(25)}", rng.randbytes(rng.choice([0, 20, 4096, 9000, 300_000])), rng.choice(["put", "put", "delete", "copy", "parts", "open"])
@@ -217,13 +219,17 @@ def migration(c):
         return [head[f] for f in ("ETag", "LastModified", "ContentType", "Metadata")], s3.get_object_tagging(Bucket="own", Key=key)["TagSet"], s3.get_object_acl(Bucket="own", Key=key)["Grants"]
 
     def handle(request, body):
-        fatal = request.command != "GET" and request.command != "HEAD" and "/probe" not in request.path and doomed["at"] is not None and next(doomed["count"]) == doomed["at"] // 2
-        answer = (503, [], b"") if fatal and doomed["at"] % 2 == 0 else s.pass_on(request, body)
-        if fatal:
-            s.stop(s.members)
-            print(time.strftime("%T"), "killed", ("before", "after")[doomed["at"] % 2], request.command, request.path[:70], flush=True)
-            doomed["dead"].set()
-        return answer
+        step, fatal = request.command + " " + re.sub(r"[0-9A-Z]{6,}|[0-9a-f]{8,}|\?x-id.*", "", request.path), None
+        with lock:
+            if request.command not in ("GET", "HEAD") and not re.search("probe|challenge", step) and not dead.is_set():
+                steps[step] += 1
+                fatal = next((when for when in ("before", "after") if (when, step, min(steps[step], 3)) not in kills), None)
+            if fatal:
+                kills.add((fatal, step, min(steps[step], 3)))
+                fatal == "after" and s.pass_on(request, body)
+                s.stop(s.members), dead.set()
+                print(time.strftime("%T"), "killed", fatal, request.command, request.path[:70], flush=True)
+        return (503, [], b"") if fatal else s.pass_on(request, body)
     with c.load(work, 8):
         time.sleep(6)
         for _ in range(21):  # enough for a checkpoint
@@ -234,13 +240,11 @@ def migration(c):
         time.sleep(5), s.stop(s.members + s.gateways)
     s.program, s.member_flags = MAYFLY, ["--old-catalog-stopped"]
     s.lead_through(handle, 0)
-    for at in range(200):
-        doomed.update(at=at, count=itertools.count(), dead=threading.Event()), s.start_members()
-        within(40, lambda: doomed["dead"].is_set() or any("leading the catalog" in open(m.log).read() for m in s.members))
-        if not doomed["dead"].wait(3):
-            break
-    doomed.update(at=None), time.sleep(1), s.start()
-    demand("P49, P155 the store opens", s.serves() and at > 4, f"after {at} kills")
+    while dead.is_set():
+        steps.clear(), dead.clear(), s.start_members()
+        within(60, lambda: dead.is_set() or any("leading the catalog" in open(m.log).read() for m in s.members)), dead.wait(3)
+    dead.set(), time.sleep(1), s.start()
+    demand("P49, P155 the store opens", s.serves() and len(kills) >= 2, f"after {len(kills)} kills")
     for when in "at once", "after the collector and a rebuild":
         demand(f"P49, P155 every key is right {when}", not (got := s.differing(wanted)), got or len(wanted))
         demand("P102 with its date, headers, tags and ACL", not (got := [(k, was, described(k)) for k, was in details.items() if wanted[k] != 404 and described(k) != was]), got or len(details))

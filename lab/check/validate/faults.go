@@ -54,6 +54,7 @@ type activeFaults struct {
 	noMajority, noBucket, noLinked spans
 	// As agents see it: several gateways fail at once, or one may have been given a write in vain, or has lost only the bucket.
 	gatewayOutage              spans
+	gatewayFault               spans // of any one, until the undoing
 	writeAtRisk, withoutBucket map[string]spans
 	// disturbed is when memory may have been lost, or kept from being refilled.
 	disturbed spans
@@ -80,6 +81,7 @@ func newActiveFaults(h *history.History) *activeFaults {
 		case labapi.RoleGateway:
 			w.nodeFault = w.nodeFault.with(f.Asked, recovered)
 			w.addVictims(f, servedAfter(h, f))
+			w.gatewayFault = w.gatewayFault.with(f.Asked, f.Undone)
 			w.addForAgents(f, servedAfter(h, f))
 		case labapi.RoleAgent:
 			w.addVictims(f, servedAfter(h, f))

@@ -73,10 +73,10 @@ func linkedWrites(ops []history.Op) map[string]spans {
 	return writes
 }
 
-// replacedUnder reports whether a linked read broke off while its object may have been replaced.
-// The old bytes are then gone from the bucket.
+// replacedUnder reports whether a linked read through an agent broke off after its object may have been replaced,
+// and a gateway had failed too. Only that gateway may still have had the old bytes. An overwrite alone is no excuse.
 func (t table) replacedUnder(op *history.Op) bool {
-	return op.Outcome == history.Broken && t.linkedWrites[op.Key].touch(op)
+	return op.Outcome == history.Broken && op.Agent && t.linkedWrites[op.Key].touch(op) && t.faults.gatewayFault.touch(op)
 }
 
 // lockedKeys returns when each linked key may be held for a change whose fate its gateway did not learn,

@@ -36,7 +36,7 @@ func TestTheTableForALinkedBucket(t *testing.T) {
 		ops    []history.Op
 		want   Rule
 	}{
-		"breaks off across a write":      {nil, []history.Op{brokenOff, put(101.5, 103, 200)}, ""},
+		"breaks off across a write":      {nil, []history.Op{brokenOff, put(101.5, 103, 200)}, RuleReadsSucceed},
 		"breaks off with no write":       {nil, []history.Op{brokenOff, put(102.5, 103, 200)}, RuleReadsSucceed},
 		"gets 503 across a write":        {nil, []history.Op{get(101, 102, 503), put(101.5, 103, 200)}, RuleReadsSucceed},
 		"needs no catalog":               {noMajority, []history.Op{get(101, 102, 200)}, ""},
@@ -75,6 +75,26 @@ func TestALinkedKeyMayBeRefusedOnlyForAMinuteAfterAWriteOfUnknownFate(t *testing
 		refused.Key = history.LinkedPrefix + c.key
 		refused.Code = c.code
 		if got := broken(run(killed, unknown, refused), Demands{}); slices.Contains(got, RuleWritesSucceed) == c.excused {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
+func TestALinkedDownloadMayBreakOnlyIfBothItsVersionAndItsGatewayAreLost(t *testing.T) {
+	brokenOff, overwrite := ending(get(101, 102, 200), history.Broken), put(101.5, 103, 200)
+	for name, c := range map[string]struct {
+		ops     []history.Op
+		excused bool
+	}{
+		"both":                {[]history.Op{viaAgent("gateway-1", brokenOff), overwrite}, true},
+		"no overwrite":        {[]history.Op{viaAgent("gateway-1", brokenOff)}, false},
+		"on the live gateway": {[]history.Op{brokenOff, overwrite}, false},
+	} {
+		h := run(fault(labapi.RoleGateway, labapi.Kill, "gateway-1"), c.ops...)
+		for i := range h.Ops {
+			h.Ops[i].Key = history.LinkedPrefix + "k"
+		}
+		if got := broken(h, Demands{}); slices.Contains(got, RuleReadsSucceed) == c.excused {
 			t.Errorf("%s: got %q", name, got)
 		}
 	}
