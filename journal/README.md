@@ -12,6 +12,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [several-machines](several-machines.md) | Why is one machine not enough? |
 | [baseline](baseline.md) | How fast was the first version that worked? |
 | [first-round-results](first-round-results.md) | How fast was the first round's store on smooth traffic? |
+| [failures-measured](failures-measured.md) | What did its clients see in a storm, beside zombies, and with a slow bucket? |
 | [second-round-results](second-round-results.md) | How fast was the second round's store on pipeline traffic, over loopback? |
 | [third-round-results](third-round-results.md) | What did the fixes for correctness cost, and how fast were whole pipelines before them? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |

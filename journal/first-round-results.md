@@ -3,7 +3,7 @@
 # Performance
 
 Every figure is from the stand-ins on one 32-core virtual machine, with every byte checked. None is from AWS. Waits are in
-ms. [benchmarks.md](../docs/testing/benchmarks.md) describes the scenarios, [failures.md](../docs/testing/failures.md) has the three named failures, and
+ms. [benchmarks.md](../docs/testing/benchmarks.md) describes the scenarios, [failures.md](failures-measured.md) has the three named failures, and
 the journal has the way here: [the read path](read-path.md), and [what comes before it](before-the-first-byte.md).
 
 ## The main job
@@ -31,7 +31,7 @@ network card now takes half the processor time, at the same rate and burst (up t
 45 s gave 53 to 64 at 10 MB, and 133 to 159 and 96 to 115 at 100 MB, so one goal is missed there. On 12 cores, 10 MB took 150. Two long runs of an earlier
 commit (`dc7a36f`), on a host that was short of processors, missed all six goals. The picture is of a run of 40 s at `f2086c8`.
 
-![The main job, second by second](../docs/images/peak.png)
+![The main job, second by second](images/peak.png)
 
 ### After [narrow parts](fewer-invocations.md)
 

@@ -99,7 +99,7 @@ second run's success may only mean that it never fell behind. 1,500 clients in a
 
 In the second run p99 through the storm was 3.8 times calm. Recovery read about 23 GB from the bucket in that
 minute, nearly as much as users read, on a machine with no processor to spare.
-In the third it was 1.8 times, with 21 GB; [failures.md](../docs/testing/failures.md) has its picture.
+In the third it was 1.8 times, with 21 GB; [failures.md](failures-measured.md) has its picture.
 
 ## Recovery beside a backlog of writes
 

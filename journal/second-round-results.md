@@ -214,6 +214,6 @@ The old store met the busier host, and in the calmest pair two of the new store'
 | a slower platform: the profile `rough` | [platform-as-documented](platform-as-documented.md#the-goal) |
 | reads that miss memory | [misses](misses.md) |
 | the agent, and EC2's limit on one flow | [agent](agent.md#measurements) |
-| storms, zombies and a slow bucket | [failures.md](../docs/testing/failures.md) |
+| storms, zombies and a slow bucket | [failures.md](failures-measured.md) |
 | many machines, and 5,000 instances | [scaling.md](../docs/guide/scaling.md) |
 | long runs of `peak`, and the software's own cost, on the first round's store | [first-round-results](first-round-results.md) |

@@ -1,8 +1,8 @@
-# Failures, measured
+# Failures, as measured at 6a1536f
 
 What Mayfly does when instances vanish, come back from the dead, or cannot be called, and when the bucket falls behind.
-Each scenario is one command, which draws the picture shown if it is given `--out DIR`. [benchmarks.md](benchmarks.md)
-explains the figures; [promises.md](../design/promises.md) has the tests that judge right and wrong.
+Each scenario is one command, which draws the picture shown if it is given `--out DIR`. [benchmarks.md](../docs/testing/benchmarks.md)
+explains the figures; [promises.md](../docs/design/promises.md) has the tests that judge right and wrong.
 
 Every scenario is **one run**, of `6a1536f`, in the `aws` profile with the bucket in `/dev/shm`. **The machine was
 crowded:** 32 cores, at load averages of 55 to 340, our own load included. Trust the counts. The times are slower than on a
@@ -34,7 +34,7 @@ gap between them is recovery at work.
 2,000 instances hold 20 GB, and all prefixes of the bucket share one limit. After a lull, 400 are killed within a minute
 as traffic returns. Load average 177 to 340.
 
-![The storm's timeline](../images/storm.png)
+![The storm's timeline](images/storm.png)
 
 | | calm | storm | after |
 | --- | --- | --- | --- |
@@ -48,7 +48,7 @@ last degraded stripe was seen 5 s after the storm; one more small rebuild shows 
 
 **The tail is not free:** p99 was 1.8 times calm. Recovery read 21 GB from the bucket in that minute, and the bill per GB
 doubled. At this size it stays far below its budget of 3,000 requests a second, so only
-[the simulation](../../journal/recovery-source.md) strains that. The same entry records an earlier run that collapsed on a
+[the simulation](recovery-source.md) strains that. The same entry records an earlier run that collapsed on a
 starved machine, and failed 979 reads. The suspected cause has been changed, but was never reproduced.
 
 ## One full instance
@@ -62,7 +62,7 @@ One full instance of 1.5 GB is killed, in a pool of 128, with no reader to notic
 | 1,400 chunks of 10 MiB objects | about 0.4 s, or up to 15 | 1.88 s (1.69 to 2.21) | 15 kills of 18 |
 | 350 chunks of 1,000 MiB objects | the same | 1.73 s (1.38 to 4.82) | 12 of 17 |
 
-**The goal of 2 s is met at the median, not every time.** [The journal](../../journal/recovery-source.md) has the runs.
+**The goal of 2 s is met at the median, not every time.** [The journal](recovery-source.md) has the runs.
 
 ## Zombies
 
@@ -71,7 +71,7 @@ One full instance of 1.5 GB is killed, in a pool of 128, with no reader to notic
 Of 200 instances, 5 % each are paused, cut off and duplicated. Keys are overwritten for 30 s, and then the silent ones
 return with their old memory. Load average 251 to 343.
 
-![The zombies' timeline](../images/zombies.png)
+![The zombies' timeline](images/zombies.png)
 
 None of 9,000 reads failed or returned a wrong byte, and no write failed. Eleven copies were fenced, and every stripe was
 redundant again 6 s after the fault. The times show only the machine, whose other work eased towards the end: p99 was 634,
@@ -84,7 +84,7 @@ came from the bucket, even in calm.
 
 The bucket takes 200 MB/s, writers offer 2 GB/s, and readers go on at 1 GB/s. Load average 55 to 147.
 
-![The backlog's timeline](../images/backlog.png)
+![The backlog's timeline](images/backlog.png)
 
 | | calm | backlog | after |
 | --- | --- | --- | --- |
@@ -108,7 +108,7 @@ and the generator both use more CPU per byte in the backlog, and the machine had
 Eight platform hours in four minutes. The load rises and falls twentyfold, and the hot set keeps moving. Load average 56
 to 286.
 
-![The day's timeline](../images/day.png)
+![The day's timeline](images/day.png)
 
 None of 12,602 reads failed; p50 was 43 ms and p99 138 ms. Readers got 100 % of their bytes from memory, and the floor is
 96.9 %. The last instance was gone about 43 s after the last request, which is 85 platform minutes.
@@ -140,9 +140,9 @@ The churn is sixty times as fast as the real thing, while recovery is no faster.
 of the calls that this load makes. Memory then all but drops out, rather than serving its fifth: 785 stripes were degraded
 at the end, and the bucket took 1,730 requests a second in place of 73.
 
-![The main job, undisturbed](../images/peak.png)
+![The main job, undisturbed](images/peak.png)
 
-![The main job, in a storm](../images/peak-storm.png)
+![The main job, in a storm](images/peak-storm.png)
 
 ## Keeping warm
 
