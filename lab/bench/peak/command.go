@@ -165,9 +165,10 @@ func (s stage) playSeed(ctx context.Context) (run, bucket result, err error) {
 	return run, bucket, err
 }
 
-// forTheBucket leaves out the ages, which mean nothing to the bare bucket. So one run of it serves for any --old.
+// forTheBucket leaves out the ages, which mean nothing to the bare bucket. So one run of it serves for any --old and --cases.
 func forTheBucket(settings traffic.Settings) traffic.Settings {
 	settings.Old = 0
+	settings.Cases = ""
 	return settings
 }
 

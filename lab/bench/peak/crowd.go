@@ -79,7 +79,7 @@ func printCrowds(w io.Writer, run, bucket result) {
 	fmt.Fprintf(w, "ms\tn\tp50\tp99\tfloor\tbucket p50\tp99\tgoal\tcopies a link took in\tinstances sent\tthe bucket\thost busy\twithheld\n")
 	wait := func(r traffic.Record) time.Duration { return r.Wait }
 	floor := pool{run}.floor()[0]
-	for _, key := range []string{traffic.CrowdFresh, traffic.CrowdOld, traffic.CrowdFreshLinked, traffic.CrowdOldLinked, traffic.CrowdOneMachine} {
+	for _, key := range traffic.CrowdCases() {
 		reads := run.readsOf(key)
 		if len(reads) == 0 {
 			continue

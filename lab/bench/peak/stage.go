@@ -73,7 +73,7 @@ func (s stage) record(ctx context.Context, settings traffic.Settings, setup Setu
 		return r, err
 	}
 	defer func() { err = errors.Join(err, t.up.Stop()) }()
-	if settings.Old > 0 {
+	if settings.NeedsStock() {
 		if err := t.stockOldFiles(ctx); err != nil {
 			return r, fmt.Errorf("making the old files: %w", err)
 		}
@@ -204,7 +204,7 @@ func (t trial) runLoads(ctx context.Context, realStart time.Time, job func(machi
 	common := []string{
 		self, "peak-load", fmt.Sprint("--share=", s.Share), fmt.Sprint("--machines=", s.Machines), fmt.Sprint("--seed=", s.Seed),
 		fmt.Sprint("--warmup=", s.Warmup), fmt.Sprint("--duration=", s.Duration), fmt.Sprint("--old=", s.Old), fmt.Sprint("--crowd=", s.Crowd),
-		"--peers=" + strings.Join(peers, ","), fmt.Sprint("--start=", realStart.Unix()), "--region=" + t.up.Region, "--ca=" + t.up.CA,
+		"--cases=" + s.Cases, "--peers=" + strings.Join(peers, ","), fmt.Sprint("--start=", realStart.Unix()), "--region=" + t.up.Region, "--ca=" + t.up.CA,
 	}
 	loads, ctx := errgroup.WithContext(ctx)
 	for machine := range s.Machines {

@@ -2,6 +2,8 @@ package traffic
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -30,6 +32,23 @@ const (
 	crowdGap = 100 * time.Millisecond
 )
 
+// CrowdCases returns the keys whose reads are reported.
+func CrowdCases() []string {
+	return []string{CrowdFresh, CrowdOld, CrowdFreshLinked, CrowdOldLinked, CrowdOneMachine}
+}
+
+func (s Settings) cases() []string {
+	if s.Cases == "" {
+		return CrowdCases()
+	}
+	return strings.Split(s.Cases, ",")
+}
+
+// NeedsStock reports whether any file of the plan is old.
+func (s Settings) NeedsStock() bool {
+	return slices.ContainsFunc(s.Plan(), func(f File) bool { return f.Old })
+}
+
 // crowds returns the files of a run of crowds. With no old files it leaves out the linked ones too,
 // which gives the bare bucket each pattern of readers once.
 func (s Settings) crowds() (files []File) {
@@ -41,6 +60,9 @@ func (s Settings) crowds() (files []File) {
 		oneMachine = append(oneMachine, Read{Machine: s.Machines - 1, Way: TenRanges})
 	}
 	add := func(key string, size int64, f File) {
+		if key != CrowdWarmup && !slices.Contains(s.cases(), key) {
+			return
+		}
 		f.Object = load.Object{Key: key, Size: size, Content: payload.Content(s.Seed<<8 + uint64(len(files)))}
 		f.Writer = crowdWriter
 		files = append(files, f)
