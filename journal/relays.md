@@ -35,7 +35,6 @@ None of these times was tuned. The limits of 20, 40 and 45 ms follow from the 10
 ## Limits
 
 - Only equal runs meet. One stream and the AWS CLI share whole blocks, and readers in ten ranges share with each other.
-- A linked object that can change, or is under 2 s old, gets no plan, and so no relay.
 - Relays know nothing of zones.
 
 ## Wrong guesses

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
@@ -12,13 +13,14 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/object"
 )
 
 // quietLimit is how long a gateway may send nothing before its health is looked at.
 // It is a round number that was not measured.
 const quietLimit = 100 * time.Millisecond
 
-var errGone = errors.New("the linked object was replaced or deleted while it was being read")
+var errGone = fmt.Errorf("no gateway has the rest of a linked object: %w", object.ErrChanged)
 
 // block is a run of a download's bytes that comes from one gateway.
 //
@@ -46,6 +48,7 @@ type block struct {
 	// impatient is for a download whose client has been promised nothing yet. Open then gives
 	// up as soon as a few gateways have refused, where it would otherwise keep trying.
 	impatient bool
+	secured   string // its protocol.SecuredHeader, if any
 
 	next, end int64   // the offsets in the body of the bytes that are still to come
 	source    *answer // nil when it has to be replaced
@@ -112,10 +115,14 @@ func (b *block) Open() error { return b.findSource(!b.impatient, nil) }
 // extra is added to each request.
 func (b *block) findSource(insist bool, extra http.Header) error {
 	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
+	secured := b.secured
 	resume := func(ctx context.Context, address string, spill bool) (*answer, error) {
 		r := b.signer.own(http.MethodPost, address, protocol.ResumePath, *b.ticket.Load())
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
+		if secured != "" {
+			r.header.Set(protocol.SecuredHeader, secured)
+		}
 		maps.Copy(r.header, extra)
 		found, err := b.fetch(ctx, address, r, spill)
 		if err != nil || found.holds(length) || extra != nil && found.refers() || found.crowded() || found.gone() || found.refused() {

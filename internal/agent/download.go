@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/linked/spare"
 )
 
 // See journal/agent.md for leaseHolders. The rest are round numbers that were not measured.
@@ -81,6 +83,12 @@ type download struct {
 	plan   protocol.Plan  // what has not been asked for
 	asked  int64          // the offset at which that begins
 	pieces []*piece       // what has been, and is still to be sent
+	rest   *block         // all that remains, once the download has narrowed
+
+	// See outlast.go.
+	mayVanish bool
+	staysWide bool          // no gateway could secure the rest
+	spare     *spare.Keeper // nil unless it needs one
 }
 
 // piece is a run of the body, within one block. It has either a claim or a block of its own.
@@ -127,7 +135,16 @@ func (d *download) begin(found *answer, key route.Key) (err error) {
 	d.reader = d.table.Open(blocks.Download{
 		Object: place.Object, From: place.Offset, To: place.Offset + d.length, Large: d.slack > 0, MayKeep: place.MayKeep,
 	})
+	d.mayVanish = place.MayVanish
 	d.topUp()
+	if d.mayVanish {
+		return d.secure()
+	}
+	return d.openFirst()
+}
+
+// openFirst returns once a gateway has agreed to send the first piece.
+func (d *download) openFirst() error {
 	first := d.pieces[0]
 	if first.claim != nil {
 		if err := first.claim.Opened(d.ctx); !d.goesOnAlone(first, err, d.began) {
@@ -148,7 +165,11 @@ func takeTicket(header http.Header) string {
 }
 
 func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) *block {
-	return &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, key: key, slack: d.slack, next: from, end: to}
+	b := &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, key: key, slack: d.slack, next: from, end: to}
+	if d.mayVanish {
+		b.secured = protocol.ByAgent
+	}
+	return b
 }
 
 // topUp asks for pieces until the window is full, or the table. There is always one to send,
@@ -162,6 +183,9 @@ func (d *download) topUp() {
 		window = wideWindow
 	}
 	window = d.reader.Window(window)
+	if d.mayVanish && d.length <= alwaysHeld {
+		window = alwaysHeld
+	}
 	for len(d.plan.Lengths) > 0 {
 		end := d.asked + d.plan.Lengths[0]
 		ahead := len(d.pieces) > 0
@@ -206,8 +230,16 @@ func (d *download) goesOnAlone(p *piece, err error, since time.Time) bool {
 	return true
 }
 
-// close gives up all pieces, and leaves the table.
+// close gives up all sources of bytes.
 func (d *download) close() {
+	d.leaveTable()
+	if d.spare != nil {
+		d.spare.Close()
+		d.spare = nil
+	}
+}
+
+func (d *download) leaveTable() {
 	for _, p := range d.pieces {
 		p.close()
 	}
@@ -229,9 +261,11 @@ func (d *download) serve(w http.ResponseWriter, status int) error {
 			if d.crowd.crowded() {
 				d.table.Trim()
 			}
-			key := route.KeyOfFirst(d.path, d.plan)
-			d.pieces = []*piece{{key: key, end: d.length, direct: d.newBlock(d.ctx, key, d.sent, d.length)}}
+			d.pieces = []*piece{{key: d.rest.key, end: d.length, direct: d.rest}}
 			err = d.sendPieces(client)
+		}
+		if errors.Is(err, errGone) && d.spare != nil {
+			err = d.sendSpare(client)
 		}
 		if err != nil && d.ctx.Err() == nil {
 			d.complaints.Do(func() { d.logger.Warn("a read failed in mid-body", "sent", d.sent, "error", err) })
@@ -286,15 +320,20 @@ func (d *download) send(client net.Conn, p *piece) error {
 func (d *download) give(client net.Conn, bytes []byte) error {
 	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()
-		tooSlow := d.waited-d.pieces[0].waited >= slowWait
-		inTheWay := len(d.pieces) > 1 && d.crowd.crowded()
-		if d.reader != nil && (tooSlow || inTheWay) {
-			return errNarrow
+		if d.reader != nil && (d.tooSlow() || d.inTheWay()) && !d.staysWide {
+			if err := d.narrow(); !errors.Is(err, errGone) {
+				return err
+			}
+			d.staysWide = true
+			continue
 		}
 		_ = client.SetWriteDeadline(began.Add(clientCheck)) // a dead connection fails the write
 		n, err := client.Write(bytes)
 		bytes = bytes[n:]
 		d.sent += int64(n)
+		if d.spare != nil {
+			d.spare.Advance(int64(n))
+		}
 		d.waited += time.Since(began)
 		if n > 0 {
 			progress = time.Now()
@@ -305,6 +344,19 @@ func (d *download) give(client net.Conn, bytes []byte) error {
 		}
 	}
 	return nil
+}
+
+func (d *download) tooSlow() bool { return d.waited-d.pieces[0].waited >= slowWait }
+
+func (d *download) inTheWay() bool { return len(d.pieces) > 1 && d.crowd.crowded() }
+
+// narrow makes one block of the rest of the body, and returns errNarrow.
+func (d *download) narrow() error {
+	d.rest = d.newBlock(d.ctx, d.pieces[0].key, d.sent, d.length)
+	if d.mayVanish {
+		return cmp.Or(handOver(d.rest), errNarrow)
+	}
+	return errNarrow
 }
 
 // keepRenewing keeps the ticket good, and its bytes in the bucket. A download whose client takes nothing ends at stallLimit.

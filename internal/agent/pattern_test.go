@@ -55,6 +55,7 @@ type repeatingTier struct {
 	queue  atomic.Int64                  // for how long a stream that has been opened waits for its turn at the link
 	opened atomic.Int64                  // bytes of all streams
 	rests  atomic.Int64                  // streams that begin in mid-object, and are longer than several blocks
+	linked linkedKey
 }
 
 func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, body io.Reader) error {
@@ -70,6 +71,9 @@ func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, bod
 }
 
 func (t *repeatingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, _ store.Intent) (store.Stream, error) {
+	if blobs[0].Stripe(0).ID.Linked() {
+		return t.linked.open(blobs[0], offset, length)
+	}
 	block, _ := t.blocks.Load(blobs[0])
 	t.opened.Add(length)
 	if offset > 0 && length > long/4 {

@@ -86,6 +86,7 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet && how == inBlocks && !a.crowd.crowded() {
 		request = request.with(protocol.BlockHeader, "1")
+		request.header.Set(protocol.SecuredHeader, protocol.ByAgent)
 	}
 	key := keyOf(r, block)
 	found, err := a.askHome(r.Context(), route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {

@@ -25,6 +25,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
@@ -71,6 +72,7 @@ type options struct {
 	atOnce bool
 	// mayKeep lets the agent keep blocks after their last reader, as gateways with a cache do.
 	mayKeep bool
+	linked  bool // see linkedKey
 }
 
 func newSite(t *testing.T, o options) *site {
@@ -160,10 +162,14 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	if o.atOnce {
 		agents.DemandClock = sync.OnceValue(time.Now)
 	}
+	var links *linked.Set
+	if o.linked {
+		links = s.link(g.store)
+	}
 	server, err := s3api.New(s3api.Config{
 		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: o.stallLimit,
 		Users:  []s3api.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
-		Agents: agents, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil },
+		Agents: agents, Linked: links, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil },
 	})
 	must(s.t, err)
 	inner := s.serve(server.Serve)

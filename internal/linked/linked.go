@@ -77,6 +77,7 @@ type Set struct {
 	listed    atomic.Pointer[Buckets] // see set.go
 	fileFault atomic.Pointer[error]
 	origins   origins
+	sealed    *lru.Cache[string, struct{}] // encoded origins; see young.go
 	// See outlast.go.
 	taken, spares *semaphore.Weighted
 }
@@ -102,6 +103,9 @@ type Bucket struct {
 
 	// See young.go.
 	knownSince *lru.Cache[string, time.Time] // by date and key
+	openDates  *lru.Cache[string, time.Time] // by key, the last date that AwaitSealed found unsealed
+
+	heads heads // see heads.go
 
 	// See turn.go.
 	heard  atomic.Pointer[time.Time]
@@ -159,6 +163,7 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 	b.spareTransport.DisableKeepAlives = true
 	b.declaration.Store(new(declaration))
 	b.heard.Store(new(time.Time))
+	b.openDates, _ = lru.New[string, time.Time](recentFiles)
 	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
 	return b
 }

@@ -41,6 +41,8 @@ type Object struct {
 	Young bool
 	// MaybeYoung means that only a short wait can show that it is not.
 	MaybeYoung bool
+	// Sealed means that AwaitSealed has seen its second end.
+	Sealed bool
 
 	origin origin
 	under  *declaration // if it is remembered
@@ -70,20 +72,13 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		}
 	}
 	asked := time.Now()
-	answer, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
-	if statusOf(err) == http.StatusNotFound {
-		return nil, object.ErrNoSuchKey
-	}
+	found, err := b.lookAfresh(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	defer answer.Body.Close()
-	if answer.ContentLength < 0 {
-		return nil, b.unavailable(errors.New("it gives no size"))
-	}
-	found := b.describe(key, answer.Header, answer.ContentLength)
 	settled := !found.Young && !found.Archived() && asked.After(b.settlesAt(found.origin))
 	if lastsUnder != nil && settled && !mayBeReplaced(complete, found.Version.ETag) {
+		found = new(*found) // other readers have it too
 		found.under = lastsUnder
 		b.remembered.Add(found.Version.Key, found)
 	}

@@ -9,6 +9,7 @@ package linked
 //   - A long one opens a spare GET of the same bytes, and leaves it unread. It is finished from that if need be.
 //   - One that can have neither fails with object.ErrChanged, and its caller passes it on to the bucket.
 //
+// An agent that fetches in blocks does the like for itself (agent/outlast.go).
 // Objects under an immutable prefix need none of this. See journal/bugs/linked-overwrite-breaks-download.md.
 
 import (
@@ -18,12 +19,11 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/buffer"
-	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath/spool"
+	"mayfly/internal/linked/spare"
 	"mayfly/internal/object"
 )
 
@@ -36,11 +36,6 @@ const (
 	takeTime = 1500 * time.Millisecond
 	// maxSpares is how many spare GETs a gateway holds. Each has a socket and its buffer.
 	maxSpares = 1024
-	// A spare is replaced after spareLife, since S3 closes a connection that is not read. It is also replaced when it
-	// is spareLag behind its download, since the client would have to wait while those bytes are skipped.
-	spareLife  = 5 * time.Second
-	spareLag   = 256 << 20
-	spareCheck = 250 * time.Millisecond
 )
 
 var errTooSlowToTake = errors.New("the download is too slow to be taken in whole")
@@ -57,10 +52,6 @@ func (b *Bucket) Immutable(key string) bool { return b.covers(key) }
 // Outlast returns the bytes that open gives, which are a range of the version at an origin. Its WriteTo goes on to
 // their end whatever happens to the key. It may call open twice.
 func (b *Bucket) Outlast(ctx context.Context, encodedOrigin string, first, length int64, open func() (Stream, error)) (Stream, error) {
-	var o origin
-	if err := json.Unmarshal([]byte(encodedOrigin), &o); err != nil {
-		return nil, err
-	}
 	fits := length <= spool.BlockSize || length <= maxTaken && b.set.config.Spool.HasRoom()
 	if fits && b.set.taken.TryAcquire(length) {
 		whole, err := b.set.takeWhole(length, open)
@@ -71,12 +62,42 @@ func (b *Bucket) Outlast(ctx context.Context, encodedOrigin string, first, lengt
 	if !b.set.spares.TryAcquire(1) {
 		return nil, object.ErrChanged
 	}
-	s := &sparedStream{bucket: b, origin: o, first: first, length: length}
-	if err := s.start(ctx, open); err != nil {
+	s := &sparedStream{release: sync.OnceFunc(func() { b.set.spares.Release(1) })}
+	s.spare = spare.Start(ctx, length, func(ctx context.Context, at int64) (spare.GET, error) {
+		body, err := b.openSpare(ctx, encodedOrigin, first+at, length-at)
+		return spare.GET{ReadCloser: body}, err
+	})
+	stream, err := open()
+	if err == nil {
+		s.Stream = stream
+		err = s.spare.Opened()
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+// Spare opens a spare GET for an agent. It counts as one of the gateway's until ctx ends.
+func (b *Bucket) Spare(ctx context.Context, encodedOrigin string, first, length int64) (io.ReadCloser, error) {
+	if !b.set.spares.TryAcquire(1) {
+		return nil, object.ErrChanged
+	}
+	context.AfterFunc(ctx, func() { b.set.spares.Release(1) })
+	return b.openSpare(ctx, encodedOrigin, first, length)
+}
+
+func (b *Bucket) openSpare(ctx context.Context, encodedOrigin string, first, length int64) (io.ReadCloser, error) {
+	var o origin
+	if err := json.Unmarshal([]byte(encodedOrigin), &o); err != nil {
+		return nil, err
+	}
+	answer, err := b.readRange(ctx, o, Request{spare: true}, first, length)
+	if err != nil {
+		return nil, err
+	}
+	return answer.Body, nil
 }
 
 // takeWhole gives back its share of Set.taken when it fails, or when its stream is closed.
@@ -127,79 +148,12 @@ func (h hasty) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	return h.to.WriteBuffers(buffers)
 }
 
-// sparedStream is a download with a spare GET. Offsets count from the download's first byte.
+// sparedStream is a download with a spare GET.
 type sparedStream struct {
-	Stream        // nil until it has been opened
-	bucket        *Bucket
-	origin        origin
-	first, length int64
-	client        io.Writer
-	sent          atomic.Int64
-	closed        sync.Once
-
-	endSpares, stopTending context.CancelFunc
-	tending                sync.WaitGroup
-	// These belong to tend while it runs.
-	spare   io.ReadCloser
-	spareAt int64
-}
-
-// start opens the stream and the spare at the same time.
-func (s *sparedStream) start(ctx context.Context, open func() (Stream, error)) error {
-	spares, endSpares := context.WithCancel(ctx)
-	tending, stopTending := context.WithCancel(spares)
-	s.endSpares, s.stopTending = endSpares, stopTending
-	var spareErr error
-	s.tending.Go(func() { spareErr = s.renew(spares) })
-	stream, err := open()
-	if err != nil {
-		return err
-	}
-	s.Stream = stream
-	s.tending.Wait()
-	if spareErr == nil {
-		s.tending.Go(func() { s.tend(tending, spares) })
-	}
-	return spareErr
-}
-
-// renew opens a spare for the bytes that have yet to be sent, in place of the last.
-func (s *sparedStream) renew(ctx context.Context) error {
-	at := min(s.sent.Load(), s.length-1)
-	answer, err := s.bucket.readRange(ctx, s.origin, Request{spare: true}, s.first+at, s.length-at)
-	if err != nil {
-		return err
-	}
-	if s.spare != nil {
-		s.spare.Close()
-	}
-	s.spare, s.spareAt = answer.Body, at
-	return nil
-}
-
-// tend keeps the spare fresh. Once no new one can be had, it reads the last in step with the download, to keep that open.
-func (s *sparedStream) tend(ctx, spares context.Context) {
-	for opened := time.Now(); sleep.For(ctx, spareCheck); {
-		if time.Since(opened) < spareLife && s.sent.Load()-s.spareAt < spareLag {
-			continue
-		}
-		err := s.renew(spares)
-		if errors.Is(err, object.ErrChanged) {
-			break
-		}
-		if err == nil {
-			opened = time.Now()
-		}
-	}
-	for ctx.Err() == nil && s.catchUp() == nil {
-		sleep.For(ctx, spareCheck)
-	}
-}
-
-func (s *sparedStream) catchUp() error {
-	n, err := io.CopyN(io.Discard, s.spare, s.sent.Load()-s.spareAt)
-	s.spareAt += n
-	return err
+	Stream  // nil until it has been opened
+	spare   *spare.Keeper
+	release func()
+	client  io.Writer
 }
 
 func (s *sparedStream) WriteTo(client io.Writer) (int64, error) {
@@ -209,13 +163,12 @@ func (s *sparedStream) WriteTo(client io.Writer) (int64, error) {
 		return sent, err
 	}
 	s.Stream.Close()
-	s.stopTending()
-	s.tending.Wait()
-	if err := s.catchUp(); err != nil {
+	rest, err := s.spare.Rest()
+	if err != nil {
 		return sent, err
 	}
-	rest, err := io.Copy(client, s.spare)
-	return sent + rest, err
+	more, err := io.Copy(client, rest)
+	return sent + more, err
 }
 
 func (s *sparedStream) Write(p []byte) (int, error) {
@@ -225,21 +178,15 @@ func (s *sparedStream) Write(p []byte) (int, error) {
 
 func (s *sparedStream) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	n, err := buffer.Drain(s.client, buffers)
-	s.sent.Add(n)
+	s.spare.Advance(n)
 	return n, err
 }
 
 func (s *sparedStream) Close() error {
-	s.closed.Do(func() {
-		s.endSpares()
-		s.tending.Wait()
-		if s.spare != nil {
-			s.spare.Close()
-		}
-		if s.Stream != nil {
-			s.Stream.Close()
-		}
-		s.bucket.set.spares.Release(1)
-	})
+	s.spare.Close()
+	if s.Stream != nil {
+		s.Stream.Close()
+	}
+	s.release()
 	return nil
 }

@@ -147,7 +147,8 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 		plan.First, plan.Lengths, plan.Positions = reading.Blocks(part.offset, part.length)
 		c.set(protocol.PlanHeader, plan.String())
 		c.set(protocol.PositionsHeader, plan.EncodePositions())
-		c.set(protocol.PlaceHeader, protocol.Place{Object: store.IDOf(reading.Version.Blobs), Offset: part.offset, MayKeep: c.config.Agents.MayKeep}.String())
+		place := protocol.Place{Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish}
+		c.set(protocol.PlaceHeader, place.String())
 	} else if err := c.turnAwayCrowd(excerpt); err != nil {
 		return false, err
 	}
@@ -157,7 +158,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	return planned, c.issueTicket(ticket.Ticket{
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
 		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
-		Grantor: c.grantor, Listed: c.user.Buckets != nil, Grant: c.grantFor(reading),
+		Grantor: c.grantor, Listed: c.user.Buckets != nil, Grant: c.grantFor(reading), Sealed: reading.Sealed,
 	}, holder)
 }
 

@@ -182,11 +182,14 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 		return nil, err
 	}
 	found, err := link.Lookup(c.ctx, key)
+	if err == nil && c.agentSecures() && found.Version.Size >= leastPlanned {
+		found, err = link.AwaitSealed(c.ctx, found)
+	}
 	if err != nil {
 		return nil, err
 	}
 	wouldWait := c.r.Method == http.MethodGet && (found.Young || found.MaybeYoung)
-	if !c.isCopy() && (wouldWait || found.Version.ETag == "" || link.Unsealed(key, found.Header)) {
+	if !c.isCopy() && (wouldWait || found.Version.ETag == "" || !found.Sealed && link.Unsealed(key, found.Header)) {
 		return nil, object.ErrChanged
 	}
 	if found.Archived() && c.r.Method != http.MethodHead { // memory may still have its bytes
@@ -228,14 +231,24 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 			return body, nil
 		}
 	} else if c.r.Method == http.MethodGet && !link.Immutable(key) {
-		c.r.Header.Del(protocol.BlockHeader) // only this gateway will have secured the bytes, so an agent gets no plan
+		if !c.agentSecures() {
+			c.r.Header.Del(protocol.BlockHeader)
+		}
+		reading.MayVanish = true
 		outlastOverwrite(reading, link, found.Origin)
 	}
 	return reading, nil
 }
 
 func (c *call) linkedReading(link *linked.Bucket, found *linked.Object, v object.Version) *store.Reading {
-	return c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin))
+	reading := c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin))
+	reading.Sealed = found.Sealed
+	return reading
+}
+
+// agentSecures reports whether this is a GET that may have a plan even if its object can be replaced.
+func (c *call) agentSecures() bool {
+	return c.r.Method == http.MethodGet && c.header(protocol.SecuredHeader) == protocol.ByAgent
 }
 
 // outlastOverwrite has a download secure all its bytes before it begins.
@@ -246,19 +259,28 @@ func outlastOverwrite(reading *store.Reading, link *linked.Bucket, origin string
 	}
 }
 
-// resumeLinked is outlastOverwrite for the rest of a download that another gateway began. If the version has gone
-// already, memory or a bucket with versions may still have it.
+// resumeLinked secures a ticket's bytes in the way that the agent asks for. See protocol.SecuredHeader.
 func (c *call) resumeLinked(reading *store.Reading, t ticket.Ticket) {
-	link := c.links.Find(t.Origin.Bucket)
-	if link.Immutable(t.Origin.Key) {
+	if t.Sealed {
+		c.config.Linked.NoteSealed(t.Linked)
+	}
+	link, how := c.links.Find(t.Origin.Bucket), c.header(protocol.SecuredHeader)
+	if how == protocol.ByAgent || how == "" && link.Immutable(t.Origin.Key) {
 		return
 	}
 	usual, secured := *reading, *reading
 	outlastOverwrite(&secured, link, t.Linked)
 	reading.Source = func(ctx context.Context, offset, length int64, intent store.Intent) (io.ReadCloser, error) {
-		if body, err := secured.Source(ctx, offset, length, intent); !errors.Is(err, object.ErrChanged) && !errors.Is(err, object.ErrUnavailable) {
+		if how == protocol.AsSpare {
+			return link.Spare(ctx, t.Linked, offset, length)
+		}
+		body, err := secured.Source(ctx, offset, length, intent)
+		if !errors.Is(err, object.ErrChanged) && !errors.Is(err, object.ErrUnavailable) {
 			return body, err
 		}
-		return usual.Open(ctx, offset, length, intent)
+		if how == protocol.ByGateway {
+			return nil, object.ErrChanged // so that the agent keeps what it has
+		}
+		return usual.Open(ctx, offset, length, intent) // memory, or a bucket with versions, may still have it
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -37,6 +38,16 @@ func (r *Reading) Excerpt(offset, length int64) Excerpt {
 // IDOf names the bytes of some blobs, laid end to end.
 func IDOf(blobs []stripe.Blob) string {
 	sum := sha256.Sum256(catalog.PackBlobs(blobs))
+	return hex.EncodeToString(sum[:16])
+}
+
+// ID names the bytes of the version, which must not be empty or inline. A content has one list of blobs, since
+// an upload is completed once. So its id would do, and a version of 10,000 parts need not be hashed for each
+// of its ranges. The rest guards against an upload that is completed in another way after the log was restored.
+func (r *Reading) ID() string {
+	v := &r.Version
+	ends := catalog.PackBlobs([]stripe.Blob{v.Blobs[0], v.Blobs[len(v.Blobs)-1]})
+	sum := sha256.Sum256(fmt.Appendf(ends, "%x %d %s", v.Content[:], v.Size, v.ETag))
 	return hex.EncodeToString(sum[:16])
 }
 

@@ -31,8 +31,6 @@ That still broke off if memory lost the object meanwhile, the bucket had closed 
 | warm, 100 MB | 129 ms | 152 ms | 3.1 MB |
 | warm and immutable, 10 and 100 MB | 31 and 79 ms | 32 and 79 ms | none |
 
-Through an agent, a warm download outside an immutable prefix is no longer spread over the gateways, and so uses neither the agent's table nor its relays. That was not measured, and will show in a crowd.
-A short download could have a plan again if the agent held all its blocks before it answered, and asked again in one piece if one were gone. Its buffers are too small for that, so it would have to be the table,
-and a slow client's claims could be released only once a gateway had secured the rest.
+Through an agent, a download outside an immutable prefix then came from one gateway, which a crowd paid for. [It has a plan again](../linked-plans.md).
 
 **Test.** `linked_outlast_test.go` in `internal/s3api`, whose first test was the expected failure, and `outlast_test.go` in `internal/linked`.

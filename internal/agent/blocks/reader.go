@@ -96,6 +96,7 @@ type Claim struct {
 
 	table  *Table
 	extent *extent
+	held   bool
 }
 
 // Claim asks for bytes from an offset on, up to another at most. They come from an extent that
@@ -162,6 +163,9 @@ func (c *Claim) Release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e.claims--
+	if c.held {
+		defer t.unpin(e)
+	}
 	switch {
 	case e.claims > 0 || e.err != nil:
 	case e.mayStay():
@@ -177,6 +181,18 @@ func (c *Claim) Opened(ctx context.Context) error {
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
 	return c.await(ctx, func(e *extent) bool { return e.opened })
+}
+
+// Hold returns once all the claim's bytes have come. They then stay until Release, even if they leave the table.
+func (c *Claim) Hold(ctx context.Context) error {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	err := c.await(ctx, func(e *extent) bool { return e.from+e.filled >= c.To })
+	if err == nil {
+		c.held = true
+		c.extent.pins++
+	}
+	return err
 }
 
 // Copy passes the claim's bytes to give as they arrive. It fails with give's error,
@@ -206,6 +222,9 @@ func (c *Claim) Copy(ctx context.Context, give func([]byte) error) error {
 // await needs the table's lock, and gives it up while it waits.
 func (c *Claim) await(ctx context.Context, ready func(*extent) bool) error {
 	t, e := c.table, c.extent
+	if c.held {
+		return nil
+	}
 	for e.err == nil && !ready(e) {
 		changed := e.changed
 		t.mu.Unlock()

@@ -6,7 +6,8 @@
 //     client's own request. So the table never decides who may read, nor which version is current;
 //   - it never has more than its budget, and nobody waits for room: a download that finds none
 //     fetches for itself;
-//   - bytes are gone within Life of their arrival, whoever still wants them.
+//   - bytes are gone within Life of their arrival, whoever still wants them. Only a download that could not
+//     get them again may Hold them for longer, and no other finds them then.
 //
 // The table holds extents: runs of an object's bytes that do not overlap. Each is filled by a
 // goroutine of its own, so that no client's pace holds up another's. An extent is

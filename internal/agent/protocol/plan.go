@@ -106,13 +106,17 @@ type Place struct {
 	Offset int64
 	// MayKeep is false where the operator has asked for no caches.
 	MayKeep bool
+	// MayVanish is true for a linked object that can be replaced. See SecuredHeader.
+	MayVanish bool
 }
 
-func (p Place) String() string { return fmt.Sprintf("%s %d %t", p.Object, p.Offset, p.MayKeep) }
+func (p Place) String() string {
+	return fmt.Sprintf("%s %d %t %t", p.Object, p.Offset, p.MayKeep, p.MayVanish)
+}
 
 // ParsePlace is the inverse of Place.String.
 func ParsePlace(text string) (p Place, err error) {
-	if _, err := fmt.Sscanf(text, "%s %d %t", &p.Object, &p.Offset, &p.MayKeep); err != nil || p.Offset < 0 {
+	if _, err := fmt.Sscanf(text, "%s %d %t %t", &p.Object, &p.Offset, &p.MayKeep, &p.MayVanish); err != nil || p.Offset < 0 {
 		return Place{}, errors.New("the gateway's plan names no object: upgrade the gateways before the agents")
 	}
 	return p, nil

@@ -71,6 +71,9 @@ const (
 	// OfferHeader holds a relay.Offer for those bytes, and FailedHeader a relay.Failure.
 	OfferHeader  = HeaderPrefix + "Offer"
 	FailedHeader = HeaderPrefix + "Failed"
+	// SecuredHeader says who keeps a download of a linked object safe from an overwrite. Without it the
+	// gateway does, as far as it still can, and so a GET gets no plan.
+	SecuredHeader = HeaderPrefix + "Secured"
 	// ProlongHeader says in a renewal that the download still goes on. The new ticket
 	// then lasts for LeastTicketLife at least, but not beyond LongestDownload after its GET.
 	ProlongHeader = HeaderPrefix + "Prolong"
@@ -84,6 +87,16 @@ const (
 	// LagHeader is what gateways have learnt of a client's clock. With a write, the agent sends what the last
 	// answer on that client's connection had in this header, or else "0".
 	LagHeader = HeaderPrefix + "Lag"
+)
+
+// The values of SecuredHeader.
+const (
+	// ByAgent promises, in a GET, that the agent will if it gets a plan. With a ticket it says that the agent does.
+	ByAgent = "agent"
+	// ByGateway asks for a ticket's bytes only if the gateway can secure them all, and otherwise for 410.
+	ByGateway = "gateway"
+	// AsSpare asks for them straight from one GET of the bucket, which the agent will probably leave unread.
+	AsSpare = "spare"
 )
 
 // MaybeOnTime is the LagHeader after a write that no gateway has answered: no lag, and the doubt that follows a write on time.

@@ -36,6 +36,8 @@ type Ticket struct {
 	Grantor [sha256.Size]byte
 	// Listed means that this key had a list of buckets.
 	Listed bool `cbor:",omitempty"`
+	// Sealed is that of a linked.Object.
+	Sealed bool `cbor:",omitempty"`
 	// Grant is set if the GET was allowed by the object's ACL alone.
 	Grant  *Grant `cbor:",omitempty"`
 	Origin Origin

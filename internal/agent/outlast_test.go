@@ -1,0 +1,131 @@
+package agent_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mayfly/internal/agent/blocks"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/linked"
+	"mayfly/internal/object"
+	"mayfly/internal/store"
+	"mayfly/internal/stripe"
+)
+
+// linkedKey is the one key of the linked bucket refs. Memory has only its present version.
+type linkedKey struct {
+	data atomic.Pointer[pattern]
+	gets atomic.Int64 // that the bucket has had
+	// onOpen, if set, sees the offset of each read from memory first.
+	onOpen atomic.Pointer[func(offset int64)]
+}
+
+func (k *linkedKey) put(size int64) *pattern {
+	data := newPattern(size)
+	k.data.Store(data)
+	return data
+}
+
+func (p *pattern) ReadAt(buffer []byte, offset int64) (int, error) {
+	return io.ReadFull(p.cut(offset, p.to), buffer)
+}
+
+func (k *linkedKey) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path != "/refs/k" {
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+		return
+	}
+	if r.Method == http.MethodGet {
+		k.gets.Add(1)
+	}
+	data := k.data.Load()
+	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, data.block[:16]))
+	http.ServeContent(w, r, "k.bin", time.Unix(1e9, 0), io.NewSectionReader(data, 0, data.to))
+}
+
+// open tells versions apart by their sizes.
+func (k *linkedKey) open(blob stripe.Blob, offset, length int64) (store.Stream, error) {
+	if see := k.onOpen.Load(); see != nil {
+		(*see)(offset)
+	}
+	data := k.data.Load()
+	if blob.Size != data.to {
+		return nil, object.ErrChanged
+	}
+	return data.cut(offset, offset+length), nil
+}
+
+func (s *site) link(inside *store.Store) *linked.Set {
+	bucket := httptest.NewServer(&s.tier.linked)
+	s.t.Cleanup(bucket.Close)
+	links, err := linked.New(s.t.Context(), linked.Config{
+		Links:  []linked.Link{{Bucket: "refs", Endpoint: bucket.URL, AccessKey: "link", SecretKey: "secret", Users: []string{"ada"}, IsS3: true}},
+		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
+		Spool: &spool.Disk{Dir: s.t.TempDir(), Limit: 1 << 30}, Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
+		Note: inside.LinkedSource, SetNote: inside.SetLinkedSource, ReplaceNote: inside.ReplaceNote,
+	})
+	must(s.t, err)
+	must(s.t, links.Find("refs").Vet(s.t.Context(), "epochs/1", "STORE-ID"))
+	return links
+}
+
+func TestAShortLinkedDownloadComesInBlocksAndLeavesTheBucketAlone(t *testing.T) {
+	s := newSite(t, options{gateways: 1, linked: true})
+	key := &s.tier.linked
+	var blocks atomic.Int64
+	key.onOpen.Store(new(func(int64) { blocks.Add(1) }))
+	// On a busy machine the blocks may take so long that the agent opens a spare after all.
+	s.eventually("a download has come in two blocks, and with no GET", func() bool {
+		blocks.Store(0)
+		key.gets.Store(0)
+		data := key.put(36 << 20)
+		s.expect(s.open("GET /refs/k", "Range: bytes=8000000-9999999"), 206, data.cut(8e6, 10e6))
+		return blocks.Load() == 2 && key.gets.Load() == 0
+	})
+}
+
+func TestADownloadInBlocksOutlivesAnOverwriteAndTheLossOfItsMemory(t *testing.T) {
+	t.Parallel()
+	const stall = blocks.Life + time.Second
+	for name, c := range map[string]struct {
+		size          int64
+		before, after time.Duration // for which the client takes nothing, around the overwrite
+	}{
+		"held":                      {size: 20 << 20},
+		"held for a slow client":    {size: 20 << 20, after: stall},
+		"held, and handed over":     {size: 20 << 20, before: stall},
+		"with a spare":              {size: 60 << 20},
+		"with a spare, slow client": {size: 60 << 20, after: stall},
+		"with a spare, handed over": {size: 60 << 20, before: stall},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, options{gateways: 1, linked: true, memory: 128 << 20}) // so the table has 42 MiB
+			data := s.tier.linked.put(c.size)
+			response := s.open("GET /refs/k", fmt.Sprintf("Range: bytes=7-%d", c.size-3))
+			time.Sleep(c.before)
+			s.tier.linked.put(2 << 20)
+			time.Sleep(c.after)
+			s.expect(response, 206, data.cut(7, c.size-2))
+		})
+	}
+}
+
+func TestADownloadWhoseLastBlockIsGoneAtOnceGetsTheNewVersion(t *testing.T) {
+	s := newSite(t, options{gateways: 1, linked: true})
+	key, later := &s.tier.linked, newPattern(2<<20)
+	key.put(15 << 20)
+	key.onOpen.Store(new(func(offset int64) {
+		if offset > 0 {
+			key.data.Store(later)
+		}
+	}))
+	s.expect(s.open("GET /refs/k"), 200, later)
+}
