@@ -1601,3 +1601,10 @@ that under 2 MB cross while every zone has a gateway, and checks the count with 
 The checker excused any linked download that broke off while its key was written, and `TestTheTableForALinkedBucket` pinned that. P52 no longer allows it. That row now expects a violation.
 What is left is the documented limit: a download through an agent, across both an overwrite and a gateway's fault. `TestALinkedDownloadMayBreakOnlyIfBothItsVersionAndItsGatewayAreLost` has the three cases.
 Every history that failed before still fails. The recorder's judge had no such excuse, and now also drops its excuse for an agent's 503 in an own bucket.
+## A balanced relay tree
+
+- `ACrowdFormsAShallowTreeWithoutCycles` pinned two children for each source, which let one agent send 24 blocks for its 12. It now plays twelve blocks, allows 20, keeps the depth of 7, and looks for a cycle after every agent has asked again, not one.
+- `AnAgentThatStallsItsOwnReadHoldsUpNoOther` expected the hashes to end within the time allowed. It now expects all of them, and right, in that time. Its second half is `HashesThatCannotBeMadeEndAndTheNextReaderBeginsAnew`.
+- The impostors in `agent/relay_test.go` read and send the offset that now follows the token.
+
+Second reading: pending.

@@ -48,7 +48,7 @@ type impostor struct {
 	ticket []byte
 }
 
-func (s *site) newImpostor(user string, serve func(net.Conn, relay.Key)) impostor {
+func (s *site) newImpostor(user string, serve func(net.Conn, relay.Key), headers ...string) impostor {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(s.t, err)
 	s.t.Cleanup(func() { l.Close() })
@@ -61,8 +61,8 @@ func (s *site) newImpostor(user string, serve func(net.Conn, relay.Key)) imposto
 			}()
 		}
 	}()
-	got := s.do("GET http://"+s.gateways[0].address+"/bkt/k", nil, "As: "+user, protocol.HolderHeader+": "+user, protocol.BlockHeader+": 1")
-	i.ticket = []byte(got.is(200).Header.Get(protocol.TicketHeader))
+	got := s.do("GET http://"+s.gateways[0].address+"/bkt/k", nil, append(headers, "As: "+user, protocol.HolderHeader+": "+user, protocol.BlockHeader+": 1")...)
+	i.ticket = []byte(got.Header.Get(protocol.TicketHeader))
 	return i
 }
 
@@ -100,7 +100,7 @@ func TestAnotherAgentThatFailsGivesNobodyAWrongByte(t *testing.T) {
 				var sealing sync.WaitGroup
 				sealing.Add(1)
 				bad := s.newImpostor("ada", func(conn net.Conn, key relay.Key) {
-					_, _ = io.ReadFull(conn, make([]byte, 32))
+					_, _ = io.ReadFull(conn, make([]byte, 40))
 					sealing.Wait()
 					sent, hangsUp := spoil(sealed[key])
 					asked.Store(true)
@@ -118,6 +118,40 @@ func TestAnotherAgentThatFailsGivesNobodyAWrongByte(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAgentWhoseSourceVanishesGetsTheRestFromAnother(t *testing.T) {
+	s := newSite(t, options{gateways: 1, mayKeep: true})
+	s.eventually("the rest has come without a third read at the gateway", func() bool {
+		data := s.putLong("/bkt/k", oneBlock)
+		half, _ := io.ReadAll(data.cut(0, oneBlock/2))
+		var asked atomic.Bool
+		bad := s.newImpostor("ada", func(conn net.Conn, key relay.Key) {
+			_, _ = io.ReadFull(conn, make([]byte, 40))
+			asked.Store(true)
+			_, _ = conn.Write(append([]byte("y"), seal(key, half)...))
+		})
+		bad.offer.Room = 1
+		good, victim, before := s.startAgent("ada"), s.startAgent("ada"), s.tier.opened.Load()
+		bad.ask().is(200)
+		s.expect(s.open("GET "+good+"/bkt/k"), 200, data)
+		s.expect(s.open("GET "+victim+"/bkt/k"), 200, data)
+		return asked.Load() && s.tier.opened.Load()-before == 2*oneBlock
+	})
+}
+
+func TestATicketForTheEndOfABlockGetsNoKeyToItsStart(t *testing.T) {
+	s := newSite(t, options{gateways: 1, mayKeep: true})
+	s.eventually("the block had sources to name", func() bool {
+		s.putLong("/bkt/k", oneBlock)
+		idle := func(net.Conn, relay.Key) {}
+		first, other, narrow := s.newImpostor("ada", idle), s.newImpostor("ada", idle), s.newImpostor("ada", idle, fmt.Sprintf("Range: bytes=%d-", relay.Frame))
+		first.ask().is(200)
+		first.ask().is(200)
+		narrow.offer.Had = relay.Frame
+		narrow.ask().is(200)
+		return other.ask().StatusCode == protocol.StatusReferred
+	})
 }
 
 func TestOnlyOneUsersAgentsAreSentToEachOther(t *testing.T) {
@@ -151,7 +185,7 @@ func TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey(t *testing.T) {
 			conn, err := net.Dial("tcp", source.Address.String())
 			must(t, err)
 			defer conn.Close()
-			_, _ = conn.Write(token)
+			_, _ = conn.Write(append(token, make([]byte, 8)...)) // from offset 0
 			got, _ := io.ReadAll(conn)
 			return got
 		}

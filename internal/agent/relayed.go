@@ -47,12 +47,19 @@ type sharedBlock struct {
 }
 
 // Open implements blocks.Source.
-func (b *sharedBlock) Open() error { return b.ask(relay.Failure{}) }
+func (b *sharedBlock) Open() error {
+	table, object, from, to := b.table, b.object, b.start+b.next, b.start+b.end
+	b.offered = b.next
+	b.offer = b.relays.Offer(to-from, func(ctx context.Context, had int64, found func() error, give func([]byte) error) error {
+		return table.Lend(ctx, object, from+had, to, found, give)
+	})
+	return b.ask(relay.Failure{})
+}
 
 // ask returns once the home is sending the bytes, or another agent is and the first hash has come.
 func (b *sharedBlock) ask(failed relay.Failure) error {
 	for {
-		b.renewOffer()
+		b.offer.Had = b.next - b.offered
 		b.offer.Direct = b.tried >= mostSources || b.solitude.lasts()
 		extra := http.Header{protocol.OfferHeader: {b.offer.String()}}
 		if failed.Address.IsValid() {
@@ -71,24 +78,12 @@ func (b *sharedBlock) ask(failed relay.Failure) error {
 	}
 }
 
-// renewOffer keeps the offer while the same bytes are wanted, so that the home knows this agent again.
-func (b *sharedBlock) renewOffer() {
-	if b.offer.Port != 0 && b.offered == b.next {
-		return
-	}
-	table, object, from, to := b.table, b.object, b.start+b.next, b.start+b.end
-	b.offered = b.next
-	b.offer = b.relays.Offer(func(ctx context.Context, found func() error, give func([]byte) error) error {
-		return table.Lend(ctx, object, from, to, found, give)
-	})
-}
-
 func (b *sharedBlock) follow() (err error) {
 	b.from, err = relay.ParseSource(b.hashes.Header.Get(protocol.SourceHeader))
 	if err != nil {
 		return err
 	}
-	b.peer, err = relay.Dial(b.ctx, b.from, &b.cores)
+	b.peer, err = relay.Dial(b.ctx, b.from, b.offer.Had, &b.cores)
 	b.solitude.note(errors.Is(err, relay.ErrUnreachable))
 	if err != nil {
 		return err

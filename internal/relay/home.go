@@ -1,33 +1,43 @@
 package relay
 
+// This file arranges a block's readers in a tree, at the block's home.
+//
+// The problem: a machine sends as fast as it receives, so a crowd is quickest if each agent passes on about as much
+// as it takes. But the agents that come first for one block come first for all. In a binary tree in order of
+// arrival they would send everything twice, and the late half nothing.
+//
+// So each agent has Room for several children in a few of its blocks, and for none in the others (Server.Offer).
+// Those with room are placed at once, and form a shallow tree. Those without wait until there are bytes to
+// pass on, by when most of a crowd has come, and become its leaves.
+
 import (
+	"cmp"
 	"context"
-	"errors"
-	"io"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"lukechampine.com/blake3"
 
-	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/turns"
 )
 
 // journal/relays.md has the reasons for these.
 const (
-	// children is how many agents are sent to one source.
-	children = 2
+	// mostBeyondRoom is how many children an agent may get beyond its Room, if no other has any.
+	mostBeyondRoom = 2
+	// A leaf waits for the first hash, up to mostLeafWait. A cached block has that at once, so from
+	// fewestInCrowd readers on, a leaf waits for leastLeafWait in any case.
+	fewestInCrowd = 8
+	leastLeafWait = 4 * time.Millisecond
+	mostLeafWait  = 60 * time.Millisecond
 	// recordLife is how long a block's readers are sent to each other before the home reads it
 	// afresh. With the life of an agent's table, it bounds how long bytes outlive an eviction.
 	recordLife = 1500 * time.Millisecond
 	// briefLife is how long an agent that may keep nothing probably still has a block.
 	briefLife = 50 * time.Millisecond
-	// teeStall is how long the agent whose bytes are being hashed may keep the others waiting.
-	teeStall = 40 * time.Millisecond
 	// shunFor is how long nobody is sent to an agent that has failed another.
 	shunFor = 30 * time.Second
 
@@ -37,8 +47,6 @@ const (
 	mostShunned = 16 << 10
 	longestRun  = 64 << 20
 )
-
-var errNoHashes = errors.New("the read that was being hashed has ended early")
 
 // Home is what a gateway knows of who is reading which blocks.
 type Home struct {
@@ -72,8 +80,10 @@ type record struct {
 
 type source struct {
 	Source
-	joined   time.Time
-	children int
+	joined         time.Time
+	depth          int // 0 if the home sends it the block
+	children, room int
+	failed         bool // it has let a child down
 }
 
 // Request is an agent's request for a block, whose ticket has been accepted.
@@ -96,7 +106,33 @@ func NewHome(agentsKeep bool, cores *turns.Line) *Home {
 
 // Refer returns an agent that has the block, and the hashes to check it by. If
 // there is none, the hashes are nil, and the home must Send the block itself.
-func (h *Home) Refer(r Request) (Source, *Hashes) {
+func (h *Home) Refer(ctx context.Context, r Request) (Source, *Hashes) {
+	if r.Offer.Room == 0 && !r.Offer.Direct && !r.Failed.Address.IsValid() {
+		h.awaitBranches(ctx, r.Block)
+	}
+	return h.place(r)
+}
+
+// awaitBranches lets the agents with room come before a leaf.
+func (h *Home) awaitBranches(ctx context.Context, b Block) {
+	var rec record
+	h.mu.Lock()
+	if known := h.records[b]; known != nil {
+		rec = *known
+	}
+	h.mu.Unlock()
+	if rec.hashes == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, mostLeafWait)
+	defer cancel()
+	if len(rec.sources) >= fewestInCrowd {
+		sleep.For(ctx, leastLeafWait)
+	}
+	rec.hashes.awaitFirst(ctx)
+}
+
+func (h *Home) place(r Request) (Source, *Hashes) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
@@ -111,31 +147,44 @@ func (h *Home) Refer(r Request) (Source, *Hashes) {
 	if broken {
 		return Source{}, nil
 	}
+	over := !h.agentsKeep && !finished.IsZero() && now.Sub(finished) > briefLife
 	asker := r.source()
+	var best *source
 	for _, s := range rec.sources {
 		if s.Source == asker {
 			break // later ones may be waiting for the asker
 		}
-		if s.Address == r.Failed.Address {
-			s.children = children
-		}
-		until, _ := h.shunned.Peek(shun{r.Account, s.Address})
-		gone := !h.agentsKeep && !finished.IsZero() && now.Sub(finished) > briefLife && now.Sub(s.joined) > briefLife
+		s.failed = s.failed || s.Address == r.Failed.Address
+		gone := s.failed || over && now.Sub(s.joined) > briefLife
 		// A loopback address means another machine to each.
 		reachable := s.Address != asker.Address && s.Address.Addr().IsLoopback() == r.From.IsLoopback()
-		if s.children < children && reachable && !gone && !now.Before(until) {
-			s.children++
-			rec.add(asker, now)
-			return s.Source, rec.hashes
+		if gone || !reachable || s.beyondRoom() > mostBeyondRoom || best != nil && !s.better(best) {
+			continue
+		}
+		if until, _ := h.shunned.Peek(shun{r.Account, s.Address}); !now.Before(until) {
+			best = s
 		}
 	}
-	return Source{}, nil
+	if best == nil {
+		return Source{}, nil
+	}
+	best.children++
+	rec.add(r, best.depth+1)
+	return best.Source, rec.hashes
 }
 
-func (rec *record) add(s Source, now time.Time) {
+// beyondRoom is how many children it would have too many, with one more.
+func (s *source) beyondRoom() int { return max(0, s.children+1-s.room) }
+
+func (s *source) better(than *source) bool {
+	return cmp.Or(cmp.Compare(s.beyondRoom(), than.beyondRoom()), cmp.Compare(s.depth, than.depth), cmp.Compare(s.children, than.children)) < 0
+}
+
+func (rec *record) add(r Request, depth int) {
+	s := r.source()
 	known := slices.ContainsFunc(rec.sources, func(other *source) bool { return other.Source == s })
 	if !known && len(rec.sources) < mostSources {
-		rec.sources = append(rec.sources, &source{Source: s, joined: now})
+		rec.sources = append(rec.sources, &source{Source: s, joined: time.Now(), depth: depth, room: min(int(r.Offer.Room), fanOut)})
 	}
 }
 
@@ -143,11 +192,14 @@ func (rec *record) add(s Source, now time.Time) {
 func (h *Home) Send(r Request) *Tee {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if r.Offer.Had > 0 {
+		return nil
+	}
 	rec := h.records[r.Block]
 	if rec == nil {
 		if len(h.records) < mostRecords && r.Length <= longestRun {
 			rec = &record{}
-			rec.add(r.source(), time.Now())
+			rec.add(r, 0)
 			h.records[r.Block] = rec
 			time.AfterFunc(recordLife, func() { h.forget(r.Block) })
 		}
@@ -155,136 +207,18 @@ func (h *Home) Send(r Request) *Tee {
 	}
 	if rec.hashes != nil {
 		if _, broken := rec.hashes.state(); !broken {
-			rec.add(r.source(), time.Now())
+			rec.add(r, 0)
 			return nil
 		}
 		rec.sources = nil // they were waiting for the same bytes, and are asking again
 	}
-	rec.add(r.source(), time.Now())
-	rec.hashes = &Hashes{length: r.Length, changed: make(chan struct{})}
-	return &Tee{hashes: rec.hashes, cores: h.cores, hasher: blake3.New(hashSize, nil)}
+	rec.add(r, 0)
+	rec.hashes = &Hashes{length: r.Length, cores: h.cores, changed: make(chan struct{})}
+	return rec.hashes.takeOver()
 }
 
 func (h *Home) forget(b Block) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.records, b)
-}
-
-// Hashes are those of a block's frames, as far as the home has sent it.
-type Hashes struct {
-	length int64 // of the block
-
-	mu       sync.Mutex
-	sums     []byte
-	finished time.Time
-	broken   bool
-	changed  chan struct{} // closed and replaced whenever one of those changes
-}
-
-func (s *Hashes) state() (finished time.Time, broken bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.finished, s.broken
-}
-
-// change does nothing once the hashes are whole or broken.
-func (s *Hashes) change(step func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.broken || !s.finished.IsZero() {
-		return
-	}
-	step()
-	if int64(len(s.sums)) == HashBytes(s.length) {
-		s.finished = time.Now()
-	}
-	close(s.changed)
-	s.changed = make(chan struct{})
-}
-
-// Copy passes all hashes to send as they come. It fails if they end early.
-func (s *Hashes) Copy(ctx context.Context, send func([]byte) error) error {
-	for sent := 0; int64(sent) < HashBytes(s.length); {
-		s.mu.Lock()
-		news, broken, changed := s.sums[sent:], s.broken, s.changed
-		s.mu.Unlock()
-		switch {
-		case len(news) > 0:
-			if err := send(news); err != nil {
-				return err
-			}
-			sent += len(news)
-		case broken:
-			return errNoHashes
-		default:
-			select {
-			case <-changed:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-	}
-	return nil
-}
-
-// Tee hashes a block on its way to an agent. It is for one goroutine.
-type Tee struct {
-	hashes *Hashes
-	cores  *turns.Line
-	hasher *blake3.Hasher
-	hashed int64
-}
-
-// Close lets those who wait for the rest of the hashes go elsewhere. It may be called on nil.
-func (t *Tee) Close() {
-	if t != nil {
-		t.hashes.change(func() { t.hashes.broken = true })
-	}
-}
-
-// To returns a writer to the agent, which hashes what it has written.
-func (t *Tee) To(agent io.Writer) io.Writer { return teeWriter{t, agent} }
-
-type teeWriter struct {
-	*Tee
-	agent io.Writer
-}
-
-func (w teeWriter) Write(p []byte) (int, error) {
-	n, err := w.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
-
-func (w teeWriter) WriteBuffers(buffers *net.Buffers) (int64, error) {
-	cells := slices.Clone(*buffers)
-	stalled := time.AfterFunc(teeStall, w.Close)
-	n, err := buffer.Drain(w.agent, buffers)
-	stalled.Stop()
-	if _, broken := w.hashes.state(); err != nil || broken {
-		w.Close()
-		return n, err
-	}
-	var sums []byte
-	w.cores.Do(turns.Serving, int(n), func() {
-		for _, cell := range cells {
-			sums = w.hash(sums, cell)
-		}
-	})
-	w.hashes.change(func() { w.hashes.sums = append(w.hashes.sums, sums...) })
-	return n, nil
-}
-
-// hash takes in p, and appends the hash of each frame that it completes.
-func (t *Tee) hash(sums, p []byte) []byte {
-	for len(p) > 0 {
-		n, _ := t.hasher.Write(p[:min(int64(len(p)), Frame-t.hashed%Frame)])
-		p = p[n:]
-		t.hashed += int64(n)
-		if t.hashed%Frame == 0 || t.hashed == t.hashes.length {
-			sums = t.hasher.Sum(sums)
-			t.hasher.Reset()
-		}
-	}
-	return sums
 }

@@ -2,10 +2,13 @@ package relay
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +27,7 @@ func begin(t *testing.T, h *Home) *Tee {
 	t.Helper()
 	var tee *Tee
 	for n := range 2 {
-		_, hashes := h.Refer(agent(n))
+		_, hashes := h.Refer(context.Background(), agent(n))
 		if tee = h.Send(agent(n)); hashes != nil || (tee != nil) != (n == 1) {
 			t.Fatalf("reader %d has the hashes %v and the tee %v", n, hashes, tee)
 		}
@@ -33,39 +36,81 @@ func begin(t *testing.T, h *Home) *Tee {
 }
 
 func referred(h *Home, r Request) bool {
-	_, hashes := h.Refer(r)
+	_, hashes := h.Refer(context.Background(), r)
 	return hashes != nil
 }
 
+// 400 agents ask for twelve blocks within 20 ms, in the same order for each. The bytes come after 30 ms.
 func TestACrowdFormsAShallowTreeWithoutCycles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := NewHome(true, nil)
-		begin(t, h)
-		depth, sent := map[Source]int{agent(0).source(): 1, agent(1).source(): 1}, map[Source]int{}
-		for n := 2; n < 400; n++ {
-			from, _ := h.Refer(agent(n))
-			sent[from]++
-			depth[agent(n).source()] = depth[from] + 1
-			if depth[from] == 0 || depth[from] > 7 || sent[from] > children {
-				t.Fatalf("agent %d is sent to %v, at depth %d, as its child number %d", n, from, depth[from], sent[from])
+		const agents, blocks = 400, 12
+		h, dice := NewHome(true, nil), rand.New(rand.NewPCG(1, 2))
+		var mu sync.Mutex
+		parents := map[Source]Source{}
+		var asking sync.WaitGroup
+		var requests []Request
+		for n := range agents {
+			time.Sleep(50 * time.Microsecond)
+			server := &Server{phase: dice.Int64N(roomEvery)}
+			for b := range blocks {
+				r := agent(n)
+				r.Offset, r.Offer.Key[2], r.Offer.Room = int64(b), byte(b), server.roomFor(r.Length)
+				requests = append(requests, r)
+				asking.Go(func() {
+					if from, hashes := h.Refer(t.Context(), r); hashes != nil {
+						mu.Lock()
+						defer mu.Unlock()
+						parents[r.source()] = from
+					} else if tee := h.Send(r); tee != nil {
+						time.Sleep(30 * time.Millisecond)
+						_, _ = tee.To(io.Discard).Write(make([]byte, r.Length))
+					}
+				})
 			}
 		}
-		if referred(h, agent(2)) {
-			t.Error("an agent that asks again is sent to one that may be waiting for it")
+		asking.Wait()
+		sent, deepest, most := map[netip.AddrPort]int{}, 0, 0
+		for child, parent := range parents {
+			sent[parent.Address]++
+			deepest, most = max(deepest, depthOf(t, child, parents)), max(most, sent[parent.Address])
+		}
+		if len(parents) != (agents-2)*blocks || deepest > 7 || most > 20 {
+			t.Errorf("%d were referred, up to %d deep, and one agent sends %d blocks", len(parents), deepest, most)
+		}
+		for _, r := range requests { // each asks again, and must not be sent to one that is waiting for it
+			delete(parents, r.source())
+			if from, hashes := h.place(r); hashes != nil {
+				parents[r.source()] = from
+			}
+			depthOf(t, r.source(), parents)
 		}
 	})
+}
+
+func depthOf(t *testing.T, s Source, parents map[Source]Source) (depth int) {
+	for found := true; found; s, found = parents[s] {
+		if depth++; depth > len(parents)+1 {
+			t.Fatalf("%v is waiting for itself", s)
+		}
+	}
+	return depth
+}
+
+func blockAndHashes() (data, hashes []byte) {
+	data = bytes.Repeat([]byte("0123456"), 3*Frame/7)[:block.Length]
+	for frame := range slices.Chunk(data, Frame) {
+		sum := blake3.Sum256(frame)
+		hashes = append(hashes, sum[:]...)
+	}
+	return data, hashes
 }
 
 func TestHashesFollowTheBytesHoweverTheyAreCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := NewHome(true, nil)
 		tee := begin(t, h)
-		data := bytes.Repeat([]byte("0123456"), 3*Frame/7)[:block.Length]
-		var want, got []byte
-		for frame := range slices.Chunk(data, Frame) {
-			sum := blake3.Sum256(frame)
-			want = append(want, sum[:]...)
-		}
+		data, want := blockAndHashes()
+		var got []byte
 		go func() {
 			defer tee.Close()
 			for piece := range slices.Chunk(data, 100_003) {
@@ -73,8 +118,8 @@ func TestHashesFollowTheBytesHoweverTheyAreCut(t *testing.T) {
 				_, _ = tee.To(io.Discard).Write(piece)
 			}
 		}()
-		_, hashes := h.Refer(agent(2))
-		err := hashes.Copy(t.Context(), func(sums []byte) error { got = append(got, sums...); return nil })
+		_, hashes := h.Refer(context.Background(), agent(2))
+		err := hashes.Copy(t.Context(), 0, nil, func(sums []byte) error { got = append(got, sums...); return nil })
 		if err != nil || !bytes.Equal(got, want) {
 			t.Errorf("got %x, %v", got, err)
 		}
@@ -84,13 +129,31 @@ func TestHashesFollowTheBytesHoweverTheyAreCut(t *testing.T) {
 func TestAnAgentThatStallsItsOwnReadHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := NewHome(true, nil)
+		data, want := blockAndHashes()
 		unread, socket := io.Pipe()
 		defer unread.Close()
-		go begin(t, h).To(socket).Write(make([]byte, Frame))
-		_, hashes := h.Refer(agent(2))
+		go begin(t, h).To(socket).Write(data[:Frame+9])
+		_, hashes := h.Refer(t.Context(), agent(2))
 		began := time.Now()
-		if err := hashes.Copy(t.Context(), nil); !errors.Is(err, errNoHashes) || time.Since(began)+frameLimit > 100*time.Millisecond {
-			t.Errorf("after %v: %v", time.Since(began), err)
+		var got []byte
+		err := hashes.Copy(t.Context(), 0, func(_ context.Context, offset int64, to io.Writer) error {
+			_, err := to.Write(data[offset:])
+			return err
+		}, func(sums []byte) error { got = append(got, sums...); return nil })
+		if err != nil || !bytes.Equal(got, want) || time.Since(began)+frameLimit > 100*time.Millisecond {
+			t.Errorf("after %v: %x, %v", time.Since(began), got, err)
+		}
+	})
+}
+
+func TestHashesThatCannotBeMadeEndAndTheNextReaderBeginsAnew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := NewHome(true, nil)
+		begin(t, h).Close()
+		_, hashes := h.Refer(t.Context(), agent(2))
+		fail := func(context.Context, int64, io.Writer) error { return io.ErrUnexpectedEOF }
+		if err := hashes.Copy(t.Context(), 0, fail, nil); !errors.Is(err, errNoHashes) {
+			t.Error(err)
 		}
 		if referred(h, agent(2)) || h.Send(agent(2)) == nil || !referred(h, agent(3)) {
 			t.Error("the next reader does not take its place")
@@ -131,10 +194,10 @@ func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {
 		h := NewHome(true, nil)
 		r := agent(9)
 		r.Failed = Failure{Address: agent(0).source().Address, Blame: true}
-		h.Refer(r)
+		h.Refer(context.Background(), r)
 		for _, want := range []int{1, 0} {
 			begin(t, h)
-			if from, _ := h.Refer(agent(2)); from != agent(want).source() {
+			if from, _ := h.Refer(context.Background(), agent(2)); from != agent(want).source() {
 				t.Errorf("sent to %v, not to agent %d", from, want)
 			}
 			time.Sleep(shunFor)

@@ -19,11 +19,12 @@
 //  4. It answers C with a Source, which is A's address and key, and with the hashes as they come.
 //     A hash thus also says that the sources should have that frame by now.
 //  5. C dials A, shows a digest of the key, and gets the bytes as A gets them (Stream). It is
-//     itself a source from step 4 on, so a crowd forms a binary tree, through which frames flow
+//     itself a source from step 4 on, so a crowd forms a tree, through which frames flow
 //     without waiting for the whole block.
-//  6. If that fails, C asks the home again for the rest, and names the Failure.
+//  6. If that fails, C asks the home again for the rest, and names the Failure. It is sent to another
+//     source, and keeps its own children. Only if that fails too does the home send the bytes.
 //
-// home.go is the gateway's side, and server.go and stream.go are the agent's. journal/relays.md has the measurements.
+// home.go and hashes.go are the gateway's side, and server.go and stream.go are the agent's. journal/relays.md has the measurements.
 package relay
 
 import (
@@ -31,6 +32,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -60,9 +62,10 @@ type token = [sha256.Size]byte
 func (k Key) token() token { return sha256.Sum256(append([]byte("mayfly relay v1\n"), k[:]...)) }
 
 // cipher needs no nonce, because a key only ever encrypts one text. The hashes do the authenticating.
-func (k Key) cipher() cipher.Stream {
+// It starts at an offset in that text, which must be that of a frame.
+func (k Key) cipher(offset int64) cipher.Stream {
 	block, _ := aes.NewCipher(k[:]) // it fails only for a key of another size
-	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
+	return cipher.NewCTR(block, binary.BigEndian.AppendUint64(make([]byte, 8), uint64(offset/aes.BlockSize)))
 }
 
 // Source is where to get some bytes, and with which key.
@@ -93,16 +96,30 @@ type Offer struct {
 	Key  Key
 	// Direct asks for the bytes themselves, and not for a source.
 	Direct bool
+	// Room is for how many other agents it would like to be the source.
+	Room uint8
+	// Had is how many bytes, in whole frames, it has already. They come just before those that it asks for.
+	Had int64
 }
 
-func (o Offer) String() string { return fmt.Sprintf("%d %x %t", o.Port, o.Key, o.Direct) }
+func (o Offer) String() string {
+	return fmt.Sprintf("%d %x %t %d %d", o.Port, o.Key, o.Direct, o.Room, o.Had)
+}
 
 // ParseOffer is the inverse of Offer.String.
 func ParseOffer(text string) (o Offer, ok bool) {
 	var key []byte
-	_, err := fmt.Sscanf(text, "%d %x %t", &o.Port, &key, &o.Direct)
+	_, err := fmt.Sscanf(text, "%d %x %t %d %d", &o.Port, &key, &o.Direct, &o.Room, &o.Had)
 	copy(o.Key[:], key)
-	return o, err == nil && len(key) == len(o.Key) && o.Port != 0
+	return o, err == nil && len(key) == len(o.Key) && o.Port != 0 && startsFrame(o.Had)
+}
+
+func startsFrame(offset int64) bool { return 0 <= offset && offset < longestRun && offset%Frame == 0 }
+
+// hello is all that a receiver says to its source.
+type hello struct {
+	Token token
+	Had   int64 // as in an Offer
 }
 
 // Failure is why a source did not deliver.

@@ -2,9 +2,12 @@ package relay
 
 import (
 	"context"
-	"io"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,6 +16,13 @@ import (
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/nonblock"
+)
+
+// An agent has room for fanOut children in a third of its bytes. So it sends at most four thirds of what it
+// takes, and a crowd has a third more places than it needs. See home.go, and journal/relays.md.
+const (
+	fanOut    = 4
+	roomEvery = 3
 )
 
 // These are round numbers that were not measured.
@@ -31,8 +41,8 @@ const (
 	noBytes, bytesFollow = 'n', 'y'
 )
 
-// Lend passes the bytes of an offer to give, in order. It calls found first, unless they are gone.
-type Lend func(ctx context.Context, found func() error, give func([]byte) error) error
+// Lend passes the bytes of an offer to give, but for the first had. It calls found first, unless they are gone.
+type Lend func(ctx context.Context, had int64, found func() error, give func([]byte) error) error
 
 // Server passes an agent's blocks on to those who show the key of its offer.
 type Server struct {
@@ -42,6 +52,9 @@ type Server struct {
 	buffers          sync.Pool // of *[Frame]byte
 
 	offers sync.Map // of offered, by token
+
+	runs  [65]atomic.Int64 // that have been offered, by the bits of their length
+	phase int64
 }
 
 type offered struct {
@@ -54,17 +67,28 @@ func Listen(address string, cores *turns.Line) (*Server, error) {
 	l, err := network.Listen(address)
 	return &Server{
 		listener: l, cores: cores, waiting: semaphore.NewWeighted(mostWaiting), sending: semaphore.NewWeighted(mostSending),
+		phase:   rand.Int64N(roomEvery), // so that agents differ in the blocks for which they have room
 		buffers: sync.Pool{New: func() any { return new([Frame]byte) }},
 	}, err
 }
 
-// Offer makes some bytes available for a few seconds, under a new key.
-func (s *Server) Offer(lend Lend) Offer {
+// Offer makes so many bytes available for a few seconds, under a new key.
+func (s *Server) Offer(length int64, lend Lend) Offer {
 	key := newKey()
 	token := key.token()
 	s.offers.Store(token, offered{key, lend})
 	time.AfterFunc(offerLife, func() { s.offers.Delete(token) })
-	return Offer{Port: s.listener.Addr().(*net.TCPAddr).AddrPort().Port(), Key: key}
+	return Offer{Port: s.listener.Addr().(*net.TCPAddr).AddrPort().Port(), Key: key, Room: s.roomFor(length)}
+}
+
+// roomFor has room in every third run of about that length. One count for all lengths would
+// give some agents only the long runs of a file that is read in ranges.
+func (s *Server) roomFor(length int64) uint8 {
+	class := bits.Len64(uint64(length - 1))
+	if (s.runs[class].Add(1)+s.phase+int64(class))%roomEvery != 0 {
+		return 0
+	}
+	return fanOut
 }
 
 // Serve answers until ctx ends, and then closes the port.
@@ -87,25 +111,25 @@ func (s *Server) Serve(ctx context.Context) {
 
 func (s *Server) answer(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
-	var shown token
+	var shown hello
 	_ = conn.SetDeadline(time.Now().Add(tokenWait)) // a dead connection fails the read
-	_, err := io.ReadFull(conn, shown[:])
+	err := binary.Read(conn, binary.BigEndian, &shown)
 	s.waiting.Release(1)
 	if err != nil {
 		return
 	}
-	o, known := s.offers.Load(shown)
-	if !known || !s.sending.TryAcquire(1) {
+	o, known := s.offers.Load(shown.Token)
+	if !known || !startsFrame(shown.Had) || !s.sending.TryAcquire(1) {
 		_, _ = conn.Write([]byte{noBytes}) // an agent that has left needs no answer
 		return
 	}
 	defer s.sending.Release(1)
-	if began := s.send(ctx, conn, o.(offered)); !began {
+	if began := s.send(ctx, conn, o.(offered), shown.Had); !began {
 		_, _ = conn.Write([]byte{noBytes})
 	}
 }
 
-func (s *Server) send(ctx context.Context, conn net.Conn, o offered) (began bool) {
+func (s *Server) send(ctx context.Context, conn net.Conn, o offered, had int64) (began bool) {
 	ctx, cancel := context.WithTimeout(ctx, sendLimit)
 	defer cancel()
 	_ = conn.SetDeadline(time.Now().Add(sendLimit)) // a dead connection fails the write
@@ -113,9 +137,9 @@ func (s *Server) send(ctx context.Context, conn net.Conn, o offered) (began bool
 	receiver := nonblock.Wrap(conn, s.cores)
 	sealed := s.buffers.Get().(*[Frame]byte)
 	defer s.buffers.Put(sealed)
-	cipher := o.key.cipher()
+	cipher := o.key.cipher(had)
 	// If this fails, the receiver finds the stream short, and asks the home.
-	_ = o.lend(ctx, func() error {
+	_ = o.lend(ctx, had, func() error {
 		began = true
 		_, err := receiver.Write([]byte{bytesFollow})
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/cipher"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -21,9 +22,9 @@ import (
 // Together with teeStall, these keep another agent from stalling a read for over 100 ms. See journal/relays.md.
 const (
 	// dialLimit is short, because a firewall that drops connections must not cost much.
-	dialLimit = 20 * time.Millisecond
+	dialLimit = 40 * time.Millisecond
 	// frameLimit is how long a source may take over a frame that the home has already sent out.
-	frameLimit = 45 * time.Millisecond
+	frameLimit = 70 * time.Millisecond
 	// blockLimit bounds the sum of those waits, so that a source cannot trickle.
 	blockLimit = 250 * time.Millisecond
 )
@@ -51,17 +52,18 @@ type Stream struct {
 	waited time.Duration
 }
 
-// Dial returns once the source has agreed to send its bytes.
-func Dial(ctx context.Context, from Source, cores *turns.Line) (*Stream, error) {
+// Dial returns once the source has agreed to send its bytes, but for the first had.
+func Dial(ctx context.Context, from Source, had int64, cores *turns.Line) (*Stream, error) {
 	began := time.Now()
 	conn, err := (&net.Dialer{Timeout: dialLimit}).DialContext(ctx, "tcp", from.Address.String())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	network.LimitIncoming(conn)
+	conn = nonblock.Wrap(conn, cores)
 	_ = conn.SetDeadline(began.Add(frameLimit)) // a dead connection fails the write
-	token, answer := from.Key.token(), make([]byte, 1)
-	if _, err = conn.Write(token[:]); err == nil {
+	answer := make([]byte, 1)
+	if err = binary.Write(conn, binary.BigEndian, hello{from.Key.token(), had}); err == nil {
 		_, err = conn.Read(answer)
 	}
 	switch {
@@ -70,7 +72,7 @@ func Dial(ctx context.Context, from Source, cores *turns.Line) (*Stream, error) 
 	case err != nil || answer[0] != bytesFollow:
 		err = errGone
 	default:
-		return &Stream{conn: nonblock.Wrap(conn, cores), cipher: from.Key.cipher(), cores: cores, hasher: blake3.New(hashSize, nil)}, nil
+		return &Stream{conn: conn, cipher: from.Key.cipher(had), cores: cores, hasher: blake3.New(hashSize, nil)}, nil
 	}
 	conn.Close()
 	return nil, err

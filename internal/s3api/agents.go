@@ -296,8 +296,8 @@ func (c *call) resumeRead() error {
 		c.resumeLinked(reading, t)
 	}
 	wanted := reading.Excerpt(t.Offset+offset, length)
-	asked, relays := c.relayRequest(wanted)
-	if relays && c.refer(asked) {
+	asked, relays := c.relayRequest(reading, t, offset, length)
+	if relays && c.refer(asked, reading, t.Offset+offset+length, t.Intent) {
 		return nil
 	}
 	if err := c.turnAwayCrowd(wanted); err != nil {

@@ -2,6 +2,8 @@ package blocks
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -11,6 +13,10 @@ import (
 // frameSize is how much is read from a gateway, and written to a client, at a time.
 // An extent that comes from another agent can be checked only in these steps.
 const frameSize = relay.Frame
+
+// populateAfter lets a download's requests go out first. Its pages are then made resident while
+// it waits for the bytes, since faulting them in takes twice as long as filling them.
+const populateAfter = 2 * time.Millisecond
 
 // frames is the table's memory. It is mapped outside Go's heap, so that the garbage collector
 // neither counts it nor lets the rest of the agent's memory grow in proportion to it.
@@ -36,13 +42,20 @@ func mapFrames(size int64) (frames, error) {
 func (f *frames) free() int { return len(f.warm) + len(f.cold) }
 
 // take needs count free frames.
-func (f *frames) take(count int) (taken [][]byte) {
-	for _, list := range []*[][]byte{&f.warm, &f.cold} {
-		keep := max(0, len(*list)-(count-len(taken)))
-		taken = append(taken, (*list)[keep:]...)
-		*list = (*list)[:keep]
+func (f *frames) take(count int) [][]byte {
+	taken := pop(&f.warm, count)
+	if cold := pop(&f.cold, count-len(taken)); len(cold) > 0 {
+		time.AfterFunc(populateAfter, func() { populate(cold) })
+		taken = append(taken, cold...)
 	}
 	return taken
+}
+
+func pop(list *[][]byte, most int) [][]byte {
+	keep := max(0, len(*list)-most)
+	popped := slices.Clone((*list)[keep:])
+	*list = (*list)[:keep]
+	return popped
 }
 
 func (f *frames) give(used [][]byte) { f.warm = append(f.warm, used...) }

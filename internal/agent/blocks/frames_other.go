@@ -3,3 +3,5 @@
 package blocks
 
 func keepOutOfDumps([]byte) {}
+
+func populate([][]byte) {}

@@ -147,7 +147,7 @@ func (t *Table) claimWhole(object string, from, to int64) *Claim {
 	defer t.mu.Unlock()
 	if o := t.objects[object]; o != nil {
 		for _, e := range o.extents {
-			if e.from <= from && to <= e.to {
+			if e.from <= from && from < to && to <= e.to {
 				t.wake(e)
 				e.claims++
 				return &Claim{From: from, To: to, table: t, extent: e}

@@ -55,6 +55,18 @@ func (t trial) moments(looks []look) (moments []moment) {
 	return moments
 }
 
+// dropsAtPipelines counts the packets that have been dropped on their way in to the pipelines' machines.
+func (t trial) dropsAtPipelines() (drops float64, _ error) {
+	for i := range t.traffic.Machines {
+		l, err := readLink(machineName(i))
+		if err != nil {
+			return 0, err
+		}
+		drops += l.In.Drops
+	}
+	return drops, nil
+}
+
 func (r result) readsOf(key string) []traffic.Record {
 	return slices.DeleteFunc(slices.Clone(r.Records), func(r traffic.Record) bool { return r.Key != key || !isRead(r) || r.Error != "" })
 }
@@ -98,5 +110,6 @@ func printCrowds(w io.Writer, run, bucket result) {
 			sorted(floor.readsOf(key), wait).ms(0.99), theirs.ms(0.5), theirs.ms(0.99), crowdGoalMS, atMost(ours.ms(0.99), crowdGoalMS),
 			float64(mostReceived)/size, float64(meanwhile.FromInstances)/size, float64(meanwhile.FromBucket)/size, 100*meanwhile.Host.Busy, 100*meanwhile.Host.Stolen)
 	}
+	fmt.Fprintf(w, "%.0f packets were dropped on their way to the readers.\n", run.Drops)
 	fmt.Fprintln(w, "What instances and the bucket sent is in copies of the file. With the host over 80 % busy, the lab is the limit: use a larger SLOW.")
 }

@@ -24,6 +24,8 @@ type result struct {
 	Usage *usage `json:",omitempty"`
 	// Timeline takes the place of Usage for a crowd.
 	Timeline []moment `json:",omitempty"`
+	// Drops is the packets that were lost on their way to pipelines, in the whole run.
+	Drops float64 `json:",omitempty"`
 }
 
 func (r result) save(file string) error {

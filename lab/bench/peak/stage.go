@@ -151,6 +151,10 @@ func nextStart() time.Time {
 
 // play runs the load generators, the faults and the watcher side by side.
 func (t trial) play(ctx context.Context) (result, error) {
+	earlierDrops, err := t.dropsAtPipelines()
+	if err != nil {
+		return result{}, err
+	}
 	realStart := nextStart()
 	start := slowmotion.FromReal(realStart)
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -187,7 +191,9 @@ func (t trial) play(ctx context.Context) (result, error) {
 	r.Setup = &t.setup
 	r.Usage = used
 	r.Timeline = t.moments(timeline)
-	return r, nil
+	drops, err := t.dropsAtPipelines()
+	r.Drops = drops - earlierDrops
+	return r, err
 }
 
 // runLoads runs peak-load on every machine, with the flag that job returns for it.

@@ -15,7 +15,9 @@ import (
 // The keys of the files that crowds read. Each is read once, in ten ranges, by all its readers at the same instant.
 const (
 	// CrowdWarmup is small, and only opens the connections.
-	CrowdWarmup      = "warm-up"
+	CrowdWarmup = "warm-up"
+	// CrowdFirst is as CrowdFresh, but the agents have yet to get the memory for their blocks from the system.
+	CrowdFirst       = "first"
 	CrowdFresh       = "fresh"
 	CrowdOld         = "old"
 	CrowdFreshLinked = "fresh-linked"
@@ -34,7 +36,7 @@ const (
 
 // CrowdCases returns the keys whose reads are reported.
 func CrowdCases() []string {
-	return []string{CrowdFresh, CrowdOld, CrowdFreshLinked, CrowdOldLinked, CrowdOneMachine}
+	return []string{CrowdFirst, CrowdFresh, CrowdOld, CrowdFreshLinked, CrowdOldLinked, CrowdOneMachine}
 }
 
 func (s Settings) cases() []string {
@@ -49,7 +51,7 @@ func (s Settings) NeedsStock() bool {
 	return slices.ContainsFunc(s.Plan(), func(f File) bool { return f.Old })
 }
 
-// crowds returns the files of a run of crowds. With no old files it leaves out the linked ones too,
+// crowds returns the files of a run of crowds. With no old files it leaves out the first and the linked ones too,
 // which gives the bare bucket each pattern of readers once.
 func (s Settings) crowds() (files []File) {
 	var everyMachine, oneMachine []Read
@@ -68,6 +70,9 @@ func (s Settings) crowds() (files []File) {
 		files = append(files, f)
 	}
 	add(CrowdWarmup, crowdFile/10, File{Reads: everyMachine})
+	if s.Old > 0 {
+		add(CrowdFirst, crowdFile, File{Reads: everyMachine})
+	}
 	add(CrowdFresh, crowdFile, File{Reads: everyMachine})
 	if s.Old > 0 {
 		add(CrowdOld, crowdFile, File{Reads: everyMachine, Old: true})

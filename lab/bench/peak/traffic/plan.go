@@ -77,7 +77,7 @@ type Settings struct {
 	Duration time.Duration `default:"18s" help:"Time in which operations count."`
 	Old      float64       `default:"50" placeholder:"PERCENT" help:"Percentage of the files that have left every gateway and agent when their first reader comes."`
 	Crowd    bool          `help:"In place of the peak's traffic, have all machines read one 100 MB file at once: fresh and old, own and linked. Then have eight tasks on one machine do so."`
-	Cases    string        `placeholder:"LIST" help:"With --crowd, play only these of fresh, old, fresh-linked, old-linked and one-machine. With no old one, nothing is restarted."`
+	Cases    string        `placeholder:"LIST" help:"With --crowd, play only these of first, fresh, old, fresh-linked, old-linked and one-machine. With no old one, nothing is restarted."`
 }
 
 // Validate is called by the parser of flags.
