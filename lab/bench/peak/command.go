@@ -50,7 +50,7 @@ type Setup struct {
 	TLS         bool     `name:"tls" help:"Encrypt every link, but those to the stand-ins for S3 and Lambda, which cannot."`
 	Storm       float64  `default:"8" placeholder:"PERCENT" help:"Percentage of the instances to kill, evenly over the duration."`
 	Zones       int      `default:"1" help:"Deal gateways, members, machines and functions over so many zones. Bytes that cross are on the bill."`
-	Fault       string   `default:"none" enum:"none,gateway-death,slow-gateway,slow-leader,slow-invocations" help:"gateway-death: one dies for good, half way through the duration. slow-gateway, slow-leader: it runs for a tenth of the time. slow-invocations: each takes 800 ms more. The slow faults begin with the load, and make the warm-up 10 s at least."`
+	Fault       string   `default:"none" enum:"none,gateway-death,gateway-drain,zone-kill,zone-cut,slow-gateway,slow-leader,slow-invocations" help:"gateway-death: one dies for good, half way through the duration. gateway-drain: one drains then, as on a spot notice. zone-kill, zone-cut: the leader's zone is lost then, and a tenth of the other agents. slow-gateway, slow-leader: it runs for a tenth of the time. slow-invocations: each takes 800 ms more. The slow faults begin with the load, and make the warm-up 10 s at least."`
 	Overload    float64  `placeholder:"TIMES" help:"Set --share so that the traffic needs so many times the gateways' links. SlowDown is then counted, and is no failure. Try it with --gateways 2."`
 	UpFlag      []string `sep:"none" placeholder:"FLAG" help:"A further flag for mayfly up, such as --witnessed. Repeatable."`
 	GatewayFlag []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway. Repeatable."`
@@ -131,8 +131,10 @@ func (c *Command) settle() error {
 		return errors.New("--gbit must be above 0, and --overload must not be negative")
 	case c.Crowd && (c.Fault != noFault || c.Overload > 0):
 		return errors.New("--crowd goes with no --fault and no --overload")
-	case c.Fault == slowLeader && c.TLS:
-		return errors.New("--fault slow-leader cannot find the leader under --tls")
+	case (c.Fault == slowLeader || c.losesZone()) && c.TLS:
+		return fmt.Errorf("--fault %s cannot find the leader under --tls", c.Fault)
+	case c.losesZone() && (c.Zones < 3 || c.WayIn != throughAgents):
+		return fmt.Errorf("--fault %s needs agents, and --zones 3 or more", c.Fault)
 	}
 	if c.Crowd {
 		c.Storm = 0

@@ -15,6 +15,7 @@ import (
 const (
 	noFault         = "none"
 	gatewayDeath    = "gateway-death"
+	gatewayDrain    = "gateway-drain"
 	slowGateway     = "slow-gateway"
 	slowLeader      = "slow-leader"
 	slowInvocations = "slow-invocations"
@@ -25,7 +26,7 @@ const timeToAdapt = 10 * time.Second
 
 func (s Setup) isSlowed() bool { return strings.HasPrefix(s.Fault, "slow-") }
 
-// timeOfDeath is when a gateway dies, if one does.
+// timeOfDeath is when a gateway or a zone dies, if one does.
 func timeOfDeath(s traffic.Settings) time.Duration { return s.Warmup + s.Duration/2 }
 
 // storm kills instances evenly over the duration.
@@ -41,6 +42,8 @@ func (t trial) injectFault(ctx context.Context, start time.Time) error {
 	switch t.setup.Fault {
 	case gatewayDeath:
 		return t.injectAt(ctx, start.Add(timeOfDeath(t.traffic)), labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill})
+	case gatewayDrain:
+		return t.injectAt(ctx, start.Add(timeOfDeath(t.traffic)), labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Drain})
 	case slowGateway:
 		return t.injectAt(ctx, start, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Slow, Factor: 0.1})
 	case slowInvocations:

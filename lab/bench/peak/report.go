@@ -86,7 +86,7 @@ func printReport(out io.Writer, runs, buckets pool, slowest int) error {
 	if first.Traffic.Crowd {
 		printCrowds(w, first, buckets[0])
 	} else {
-		printDetails(w, runs, slowest)
+		printDetails(w, runs, buckets, slowest)
 		printSummary(w, runs, buckets)
 	}
 	overloaded := first.Setup != nil && first.Setup.Overload > 0
@@ -98,15 +98,20 @@ func printReport(out io.Writer, runs, buckets pool, slowest int) error {
 	return errors.New("some operations failed")
 }
 
-func printDetails(w io.Writer, runs pool, slowest int) {
+func printDetails(w io.Writer, runs, buckets pool, slowest int) {
 	printSlowest(w, runs, slowest)
 	printSeeds(w, runs)
 	if first := runs[0]; first.Usage != nil && first.Setup.WayIn != bareBucket {
 		printSeconds(w, runs)
 		printGateways(w, runs)
 		printBill(w, runs)
-		if first.Setup.Fault == gatewayDeath {
+		if first.Setup.Fault == gatewayDeath || first.Setup.Fault == gatewayDrain {
 			printGatewayLoss(w, runs)
+		}
+		if first.Setup.losesZone() {
+			printZoneLoss(w, runs)
+		} else if first.Setup.Zones > 1 {
+			printZoneReads(w, runs, buckets)
 		}
 	}
 }

@@ -94,6 +94,10 @@ func printCosts(w io.Writer, runs pool) {
 	if runs[0].Setup.hasCache() {
 		goal = dollarsGoalWithCaches
 	}
+	if runs[0].Setup.Zones > 1 {
+		goal = dollarsGoalWithZones
+		fmt.Fprintf(w, "Across zones: %.2f%% of the bytes (%d %s).\n", 100*used.CrossingGB, crossingPercentGoal, atMost(100*used.CrossingGB, crossingPercentGoal))
+	}
 	requests := bill.RequestFees(used.Puts, used.Gets, used.Lists) * peakGBPerSecond * time.Hour.Seconds()
 	fmt.Fprintf(w, "$ an hour: %.0f (%v %s); the bucket's requests %.0f (%d %s).\n", dollars, goal, atMost(dollars, goal), requests, requestDollarsGoal, atMost(requests, requestDollarsGoal))
 

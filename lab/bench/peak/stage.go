@@ -165,7 +165,14 @@ func (t trial) play(ctx context.Context) (result, error) {
 		return t.runLoads(ctx, realStart, func(machine int) string { return "--out=" + recordsOf(machine) })
 	})
 	tasks.Go(func() error { return t.storm(ctx, start) })
-	tasks.Go(func() error { return t.injectFault(ctx, start) })
+	var lost []int
+	tasks.Go(func() (err error) {
+		if !t.setup.losesZone() {
+			return t.injectFault(ctx, start)
+		}
+		lost, err = t.loseZone(ctx, start.Add(timeOfDeath(t.traffic)))
+		return err
+	})
 	var used *usage
 	var timeline []look
 	tasks.Go(func() (err error) {
@@ -188,6 +195,7 @@ func (t trial) play(ctx context.Context) (result, error) {
 		return result{}, err
 	}
 	r := runs[0]
+	r.forgetLost(lost)
 	r.Setup = &t.setup
 	r.Usage = used
 	r.Timeline = t.moments(timeline)
