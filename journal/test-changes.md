@@ -1608,3 +1608,9 @@ Every history that failed before still fails. The recorder's judge had no such e
 - The impostors in `agent/relay_test.go` read and send the offset that now follows the token.
 
 Second reading: pending.
+
+## The stack's and the chart's tests
+
+The stack now has three zones by default. `no object byte passes a NAT gateway, …` demanded that all subnets be in the first zone. It now demands one in each zone, in the order of `--zones`, and the
+old demand is made of `oneZone` by a new test. The group's bounds and the idle shortfall are those of three zones. Both boot tests now run with zones, and also check each zone's DNS name,
+a function's subnet, and each agent's zone. Second reading: pending.

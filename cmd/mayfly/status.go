@@ -1,11 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 
 	"mayfly/internal/admin"
@@ -75,17 +74,15 @@ func printTraffic(w io.Writer, t status.Traffic) {
 }
 
 func printZones(w io.Writer, c status.Cluster) {
-	names := map[string][]string{}
-	for _, g := range c.Gateways {
-		if g.Zone != "" {
-			names[g.Zone] = append(names[g.Zone], g.Name)
-		}
-	}
-	if len(names) > 0 {
+	if len(c.Fleet.Zones) > 0 {
 		fmt.Fprintf(w, "Across zones\t%v/s for agents, $%.2f an hour\n", size(c.Traffic.CrossingRate), c.CrossingDollarsPerHour)
 	}
-	for _, zone := range slices.Sorted(maps.Keys(names)) {
-		fmt.Fprintf(w, "Zone %s\t%s\n", zone, strings.Join(names[zone], ", "))
+	names := map[string][]string{}
+	for _, g := range c.Gateways {
+		names[g.Zone] = append(names[g.Zone], g.Name)
+	}
+	for _, zone := range c.Fleet.Zones {
+		fmt.Fprintf(w, "  %s\t%s\n", zone, cmp.Or(strings.Join(names[zone], ", "), "no gateway"))
 	}
 }
 

@@ -38,12 +38,14 @@ configure_catalog() {
 }
 
 configure_gateway() {
-	local password
+	local password zone
+	zone=$(metadata placement/availability-zone)
 	password=$(secret "$ADMIN_PASSWORD")
 	save environment <<-END
 		MAYFLY_CLUSTER_SECRET=$cluster_secret
 		MAYFLY_ADMIN_PASSWORD=$password
 		MAYFLY_NAME=$address
+		MAYFLY_ZONE=$zone
 		MAYFLY_S3_LISTEN=$address:9000
 		MAYFLY_ADMIN_LISTEN=$address:9090
 		MAYFLY_PEER_LISTEN=$address:9400
@@ -101,14 +103,17 @@ announce() {
 # steer keeps DNS and the autoscaler up to date, if this gateway is the first of those that serve.
 # A gateway's name is its address. One that is "unreachable" still holds its lease in the catalog,
 # so it is probably just busy, and it stays. If none serves, DNS stays as it is.
+# Each zone also has a name, for clients without an agent. It leads to all gateways while the zone has none.
 steer() {
 	local status serving shortfall change
 	status=$(admin /api/v1/status)
 	serving=$(jq -c '[.gateways[] | select(.state == "ready" or .state == "unreachable") | .name] | sort' <<<"$status")
 	[ "$(jq -r first <<<"$serving")" = "$address" ] || return 0
 
-	change=$(jq -c --arg name "$DNS_NAME" '{Changes: [{Action: "UPSERT",
-		ResourceRecordSet: {Name: $name, Type: "A", TTL: 5, ResourceRecords: map({Value: .})}}]}' <<<"$serving")
+	change=$(jq -c --arg name "$DNS_NAME" --argjson all "$serving" '
+		def record($name): {Action: "UPSERT", ResourceRecordSet: {Name: $name, Type: "A", TTL: 5, ResourceRecords: map({Value: .})}};
+		def within($zone): $all - [.gateways[] | select(.zone != $zone) | .name] | if . == [] then $all else . end;
+		{Changes: [($all | record($name)), ((.fleet.zones // [])[] as $zone | within($zone) | record("\($zone).\($name)"))]}' <<<"$status")
 	shortfall=$(jq --argjson serving "$serving" '.gateways_wanted - ($serving | length)' <<<"$status")
 	aws route53 change-resource-record-sets --hosted-zone-id "$ZONE" --change-batch "$change" >/dev/null || true
 	aws cloudwatch put-metric-data --namespace Mayfly --metric-name GatewayShortfall --dimensions "Stack=$STACK" --value="$shortfall"

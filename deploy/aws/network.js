@@ -1,19 +1,19 @@
 // The VPC, and who may talk to whom in it.
 //
 // Object bytes are never billed for on their way: the bucket is behind a gateway endpoint, and
-// pipelines, gateways and functions share the first zone. The NAT gateway carries only small calls,
-// such as those for secrets, DNS and logs. Functions have no route to it.
+// pipelines use the gateways and functions of their own zone. Each zone that serves has a NAT gateway,
+// which carries only small calls, such as those for secrets, DNS and logs. Functions have no route to it.
 import { aws_ec2 as ec2 } from 'aws-cdk-lib';
 import { Construct } from 'constructs';
 
 export class Network extends Construct {
-  constructor(scope, { cidr, zones }) {
+  constructor(scope, { cidr, zones }, servingZones) {
     super(scope, 'Network');
     const { PUBLIC, PRIVATE_WITH_EGRESS, PRIVATE_ISOLATED } = ec2.SubnetType;
     this.vpc = new ec2.Vpc(this, 'Vpc', {
       ipAddresses: ec2.IpAddresses.cidr(cidr),
       availabilityZones: zones,
-      natGateways: 1,
+      natGateways: servingZones.length,
       subnetConfiguration: [
         { name: 'Machines', subnetType: PRIVATE_WITH_EGRESS, cidrMask: 19 },
         { name: 'Functions', subnetType: PRIVATE_ISOLATED, cidrMask: 22 },
@@ -23,16 +23,18 @@ export class Network extends Construct {
       gatewayEndpoints: { S3: { service: ec2.GatewayVpcEndpointAwsService.S3 } },
     });
     const subnets = (subnetGroupName) => this.vpc.selectSubnets({ subnetGroupName }).subnets;
-    this.machineSubnet = subnets('Machines')[0];
-    this.functionSubnet = subnets('Functions')[0];
+    this.machineSubnets = subnets('Machines').slice(0, servingZones.length);
+    this.functionSubnets = subnets('Functions').slice(0, servingZones.length);
     this.catalogSubnets = subnets('Catalog');
 
     const lambda = this.vpc.addInterfaceEndpoint('Lambda', {
       service: ec2.InterfaceVpcEndpointAwsService.LAMBDA,
-      subnets: { subnets: [this.machineSubnet] },
+      subnets: { subnets: this.machineSubnets },
       open: false,
     });
-    lambda.connections.allowDefaultPortFrom(ec2.Peer.ipv4(this.machineSubnet.ipv4CidrBlock));
+    for (const subnet of this.machineSubnets) {
+      lambda.connections.allowDefaultPortFrom(ec2.Peer.ipv4(subnet.ipv4CidrBlock));
+    }
 
     const group = (name, allowAllOutbound = true) => new ec2.SecurityGroup(this, name, { vpc: this.vpc, allowAllOutbound });
     this.clients = group('Clients');

@@ -18,7 +18,7 @@ const lastSeconds = 120;
 export class MayflyStack extends Stack {
   constructor(scope, options) {
     if (new Set(options.zones).size !== 3) {
-      throw new Error('give three zones, the first of which is where the pipelines run');
+      throw new Error('give three zones, one for each catalog member');
     }
     if (options.linkedBuckets.some((link) => link.secret_key)) {
       throw new Error("a linked bucket's secret_key would be readable in the template: let the gateways' role use the bucket instead");
@@ -31,7 +31,10 @@ export class MayflyStack extends Stack {
     this.options = options;
     this.functionArns = `arn:${this.partition}:lambda:${this.region}:${this.account}:function:${options.name}-*`;
 
-    this.network = new Network(this, options);
+    // oneZone saves four gateways and two NAT gateways, and loads nothing into other zones. It is off because the store then does not
+    // serve while the first zone is down. Set it if all pipelines run there. A cdk.json without it is of a stack that has one zone. See journal/zones.md.
+    this.zoned = options.oneZone === false;
+    this.network = new Network(this, options, this.zoned ? options.zones : options.zones.slice(0, 1));
     // Two options are off by default, because each names something that only the operator has. No gain was measured, since
     // the stack has never run on AWS. See journal/their-account.md.
     //   kmsKey gains a key that you can audit and disable. Set it if S3's own keys are not enough for your auditors.
@@ -62,7 +65,7 @@ export class MayflyStack extends Stack {
     this.addFunctionRights();
 
     this.output('BucketName', this.bucket.bucketName);
-    this.output('PipelinesSubnet', this.network.machineSubnet.subnetId);
+    this.output('PipelinesSubnet', idsOf(this.network.machineSubnets).join(','));
     this.output('ClientsGroup', this.network.clients.securityGroupId);
     this.output('OperatorsGroup', this.network.operators.securityGroupId);
   }
@@ -116,10 +119,14 @@ export class MayflyStack extends Stack {
       etcd: members.map((member) => `${member.address}:2379`),
       'function-prefix': name, 'max-instances': this.options.maxInstances, 'drain-delay': drainDelay, 'users-file': '/etc/mayfly/users.json',
       'tls-cert': '/etc/mayfly/tls.pem', 'tls-key': '/etc/mayfly/tls.pem',
+      ...(this.zoned && { zones: this.options.zones }),
       ...(linkedBuckets.length > 0 && { 'linked-buckets': '/etc/mayfly/linked.json' }),
       ...this.options.gatewaySettings,
     };
     const accessLog = new logs.LogGroup(this, 'AccessLog', { retention: logs.RetentionDays.ONE_YEAR });
+    // The group keeps the zones even, so each has two gateways at least.
+    const subnets = idsOf(this.network.machineSubnets);
+    const least = 2 * subnets.length;
     const { group } = new Machines(this, 'Gateways', {
       kind: 'gateway', role, type: this.options.gatewayType, dist: this.options.dist, diskGiB: 80,
       logs: { '/var/log/mayfly.log': this.nodeLog, '/var/log/mayfly-gateway/access.jsonl': accessLog },
@@ -136,14 +143,14 @@ export class MayflyStack extends Stack {
         }],
       },
       group: {
-        minSize: '2', maxSize: '32', vpcZoneIdentifier: [this.network.machineSubnet.subnetId],
+        minSize: `${least}`, maxSize: `${32 * subnets.length}`, vpcZoneIdentifier: subnets,
         lifecycleHookSpecificationList: [{
           lifecycleHookName: 'drain', lifecycleTransition: 'autoscaling:EC2_INSTANCE_TERMINATING', heartbeatTimeout: lastSeconds, defaultResult: 'CONTINUE',
         }],
       },
     });
     group.node.addDependency(members.at(-1).group);
-    group.cfnOptions.creationPolicy = { resourceSignal: { count: 2, timeout: 'PT20M' } };
+    group.cfnOptions.creationPolicy = { resourceSignal: { count: least, timeout: 'PT20M' } };
     // Without this, every update would shrink the group to its least size.
     group.cfnOptions.updatePolicy.autoScalingScheduledAction = { ignoreUnmodifiedGroupSizeProperties: true };
 
@@ -179,7 +186,7 @@ export class MayflyStack extends Stack {
   }
 
   addFunctionRights() {
-    const { functions, functionSubnet } = this.network;
+    const { functions, functionSubnets } = this.network;
     const role = new iam.Role(this, 'FunctionRole', { assumedBy: new iam.ServicePrincipal('lambda.amazonaws.com') });
     // Lambda needs these to join the VPC. The second statement keeps them from the functions' own code.
     allow(role, ['ec2:CreateNetworkInterface', 'ec2:DeleteNetworkInterface', 'ec2:DescribeNetworkInterfaces', 'ec2:DescribeSubnets',
@@ -202,7 +209,8 @@ export class MayflyStack extends Stack {
     this.output('Provision', [
       `mayfly provision --region ${this.region} --function-prefix ${this.options.name} --max-instances ${this.options.maxInstances}`,
       ...(memory ? [`--instance-memory ${memory}`] : []),
-      `--role ${role.roleArn} --subnets ${functionSubnet.subnetId} --security-groups ${functions.securityGroupId}`,
+      ...(this.zoned ? [`--zones ${this.options.zones.join(',')}`] : []),
+      `--role ${role.roleArn} --subnets ${idsOf(functionSubnets).join(',')} --security-groups ${functions.securityGroupId}`,
       '--zip dist/linux-amd64/mayfly-function.zip',
     ].join(' '));
   }
@@ -245,6 +253,8 @@ export class MayflyStack extends Stack {
     new CfnOutput(this, name, { value });
   }
 }
+
+const idsOf = (subnets) => subnets.map((subnet) => subnet.subnetId);
 
 // AWS keeps the first four addresses of a subnet for itself.
 function tenthAddress(subnet) {

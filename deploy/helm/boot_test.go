@@ -47,7 +47,7 @@ func install(t *testing.T) *release {
 		"--profile=brief", "--instance-memory=128MiB"))
 
 	c.manifests = render(t, "--set=credentialsSecret=aws,maxInstances=16,gateways.memoryMiB=1024,gateways.drainSeconds=2",
-		"--set=bucketEndpoint="+r.objectServer,
+		"--set=bucketEndpoint="+r.objectServer, "--set=zones={east,west}",
 		"--set=gateways.flags.lambda-endpoint=http://"+lab+":9300,gateways.flags.instance-memory=128MiB,gateways.flags.min-instances=16")
 	c.manifests["Secret/aws"] = &manifest{Data: map[string][]byte{"AWS_ACCESS_KEY_ID": []byte("role"), "AWS_SECRET_ACCESS_KEY": []byte("of-the-role")}}
 	r.members = c.schedule("StatefulSet/mayfly-member", 3)
@@ -126,6 +126,7 @@ func TestTheRenderedPodsFormAStoreAndOutlastAnUpdate(t *testing.T) {
 	}
 	must(t, read(reader, "work"))
 	r.checkInstancesHoldData()
+	r.checkAgentsKnowTheirZones()
 
 	// Neither a pod without a key, nor one that has stolen the agents', gets anything.
 	options := reader.Options()
@@ -172,15 +173,32 @@ func TestTheRenderedPodsFormAStoreAndOutlastAnUpdate(t *testing.T) {
 // checkInstancesHoldData shows that functions can dial the address which a gateway announces.
 func (r *release) checkInstancesHoldData() {
 	labtest.Eventually(r.t, patience, func() error {
-		answer, err := prober.Get("http://" + r.net + ".200:9301/stats")
-		must(r.t, err)
-		defer answer.Body.Close()
-		text, err := io.ReadAll(answer.Body)
-		if err == nil && !regexp.MustCompile(`"bytes_in":\s*\d{7}`).Match(text) {
+		text, err := r.page("http://" + r.net + ".200:9301/stats")
+		if err == nil && !regexp.MustCompile(`"bytes_in":\s*\d{7}`).MatchString(text) {
 			return fmt.Errorf("the instances have got less than a megabyte: %s", text)
 		}
 		return err
 	})
+}
+
+func (r *release) checkAgentsKnowTheirZones() {
+	for i, p := range r.agents {
+		labtest.Eventually(r.t, patience, func() error {
+			text, err := r.page("http://" + p.ip + ":9600/_mayfly/ready")
+			if err == nil && (strings.Count(text, "in another zone") != 1 || !strings.Contains(text, r.gateways[i].ip+":9000: ready")) {
+				return fmt.Errorf("%s sees its gateways as: %s", p.name, text)
+			}
+			return err
+		})
+	}
+}
+
+func (r *release) page(url string) (string, error) {
+	answer, err := prober.Get(url)
+	must(r.t, err)
+	defer answer.Body.Close()
+	text, err := io.ReadAll(answer.Body)
+	return string(text), err
 }
 
 // checkNotesOutlastThePods replaces every member's pod while the bucket is emptied. They must not begin a new store.

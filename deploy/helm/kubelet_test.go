@@ -33,12 +33,12 @@ type cluster struct {
 }
 
 type pod struct {
-	name, ip, root string
-	labels         map[string]string
-	template       podTemplate
-	container      container
-	claims         []string // where its persistent volumes are mounted
-	process        *exec.Cmd
+	name, ip, root, zone string
+	labels               map[string]string
+	template             podTemplate
+	container            container
+	claims               []string // where its persistent volumes are mounted
+	process              *exec.Cmd
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -53,6 +53,7 @@ func (c *cluster) schedule(workload string, count int) (pods []*pod) {
 	for i := range count {
 		p := &pod{name: fmt.Sprintf("%s-%d", m.Metadata.Name, i), ip: fmt.Sprintf("%s.%d", c.net, 1+len(c.pods)), template: m.Spec.Template}
 		p.root = filepath.Join(c.dir, p.name)
+		p.zone = []string{"east", "west"}[i%2]
 		p.container = p.template.Spec.Containers[0]
 		p.labels = maps.Clone(p.template.Metadata.Labels)
 		if m.Kind == "StatefulSet" {
@@ -150,7 +151,7 @@ func (c *cluster) command(p *pod, args ...string) *exec.Cmd {
 	for _, v := range p.container.Env {
 		variables[v.Name] = v.Value
 		if field := v.ValueFrom.FieldRef; field != nil {
-			variables[v.Name] = map[string]string{"metadata.name": p.name, "status.podIP": p.ip}[field.FieldPath]
+			variables[v.Name] = map[string]string{"metadata.name": p.name, "status.podIP": p.ip, "metadata.labels['topology.kubernetes.io/zone']": p.zone}[field.FieldPath]
 		}
 		if secret := v.ValueFrom.SecretKeyRef; secret != nil {
 			variables[v.Name] = string(c.manifests["Secret/"+secret.Name].Data[secret.Key])

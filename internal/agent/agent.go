@@ -211,7 +211,11 @@ func (a *Agent) tellReadiness(w http.ResponseWriter) {
 		fmt.Fprintln(w, "no gateway is ready:", a.monitor.lastProblem())
 	}
 	for _, g := range view {
-		fmt.Fprintf(w, "%s: %v\n", g.Address, g.Health)
+		if g.Foreign {
+			fmt.Fprintf(w, "%s, in another zone: %v\n", g.Address, g.Health)
+		} else {
+			fmt.Fprintf(w, "%s: %v\n", g.Address, g.Health)
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ const dir = mkdtempSync(`${tmpdir()}/mayfly-boot-`);
 after(() => rmSync(dir, { recursive: true, force: true, maxRetries: 3 }));
 const env = {
   PATH: `${dir}/stand-ins:${bin}:${process.env.PATH}`, HOME: dir, AWS_ACCESS_KEY_ID: 'role', AWS_SECRET_ACCESS_KEY: 'the secret of a role',
+  AWS_EC2_METADATA_DISABLED: 'true',
   MAYFLY_BACKING_ENDPOINT: `http://${net}.200.1:9200`, MAYFLY_LAMBDA_ENDPOINT: `http://${net}.200.1:9300`,
 };
 const shell = async (command) => (await promisify(execFile)('bash', ['-ec', command], { cwd: dir, env })).stdout;
@@ -42,10 +43,10 @@ function background(t, root, script, variables) {
   return kill;
 }
 
-async function boot(t, cloud, group, address) {
+async function boot(t, cloud, group, address, zone) {
   const launch = named(named(group).LaunchTemplate.LaunchTemplateId).LaunchTemplateData;
   const role = named(launch.IamInstanceProfile.Arn.replace('.arn', '')).Roles[0];
-  const machine = { address: address ?? named(launch.NetworkInterfaces[0].NetworkInterfaceId).PrivateIpAddress, state: 'InService', statements: statements(role) };
+  const machine = { address: address ?? named(launch.NetworkInterfaces[0].NetworkInterfaceId).PrivateIpAddress, zone, state: 'InService', statements: statements(role) };
   const server = await cloud.serve(machine);
   t.after(() => server.close());
   const url = `http://127.0.0.1:${server.address().port}`;
@@ -84,20 +85,26 @@ test("the template's machines form a cluster, keep DNS, take new users, and drai
 
   const groups = ['memberagroup', 'memberbgroup', 'membercgroup'];
   const first = await boot(t, cloud, groups[0]);
-  const gateways = await Promise.all(addresses.map((address) => boot(t, cloud, 'gatewaysgroup', address)));
+  const gateways = await Promise.all(addresses.map((address, i) => boot(t, cloud, 'gatewaysgroup', address, `us-east-1${'abc'[i]}`)));
   await eventually(() => [`${first.root}/mayfly-catalog.pid`, ...gateways.map((g) => `${g.root}/mayfly-gateway.pid`)].forEach((path) => readFileSync(path)));
 
   mkdirSync(`${dir}/dist/linux-amd64`, { recursive: true });
   copyFileSync('/bin/true', `${dir}/bootstrap`);
   await shell('zip dist/linux-amd64/mayfly-function.zip bootstrap');
   assert.match(await shell(outputs.Provision.Value), /^16 functions created/);
+  const subnetOf = (name) => shell(`/usr/bin/aws --endpoint-url ${env.MAYFLY_LAMBDA_ENDPOINT} --region us-east-1 lambda get-function \
+    --function-name ${name} --query Configuration.VpcConfig.SubnetIds --output text`);
+  assert.equal(named((await subnetOf('mayfly-us-east-1b-0-0')).trim()).AvailabilityZone, 'us-east-1b');
 
   assert.deepEqual(cloud.signals, [], 'nothing serves with one member of three');
   for (const group of groups.slice(1)) await boot(t, cloud, group);
   await eventually(() => assert.deepEqual(cloud.signals.map(nameOf).sort(), [...addresses.map(() => 'gatewaysgroup'), ...groups]));
-  const inDNS = (...listed) => eventually(() => assert.equal(cloud.record, ['mayfly.internal', ...listed].join(' ')));
+  const inDNS = (...listed) => eventually(() => assert.deepEqual(cloud.records, [
+    `mayfly.internal ${listed.join(' ')}`,
+    ...gateways.map(({ zone, address }) => `${zone}.mayfly.internal ${listed.includes(address) ? address : listed.join(' ')}`),
+  ]));
   await inDNS(...addresses);
-  await eventually(() => assert.equal(cloud.shortfall, -1, 'an idle store wants two gateways'));
+  await eventually(() => assert.equal(cloud.shortfall, 3, 'an idle store wants two gateways in each zone'));
   const alarm = named('shrinkalarm');
   assert.deepEqual(cloud.metric, [alarm.Namespace, alarm.MetricName, alarm.Dimensions]);
 
@@ -113,7 +120,7 @@ test("the template's machines form a cluster, keep DNS, take new users, and drai
   assert.match(await shell(`curl -sk https://${addresses[0]}:9090/readyz`), /draining/);
   await gateways[1].kill();
   await inDNS(addresses[2]);
-  await eventually(() => assert.equal(cloud.shortfall, 1));
+  await eventually(() => assert.equal(cloud.shortfall, 5));
 
   await eventually(() => s3('second', 'cp s3://work/bootstrap copy'));
   await shell('cmp bootstrap copy');

@@ -34,7 +34,7 @@ export class Cloud {
     const done = (name) => `<${name}Response><${name}Result/></${name}Response>`;
     switch (headers.authorization?.match(/\/(\w+)\/aws4_request/)[1]) {
       case undefined: {
-        const metadata = { token: 'token', 'local-ipv4': machine.address, 'instance-id': 'i-1', 'target-lifecycle-state': machine.state };
+        const metadata = { token: 'token', 'local-ipv4': machine.address, 'instance-id': 'i-1', 'availability-zone': machine.zone, 'target-lifecycle-state': machine.state };
         return [null, null, () => metadata[url.split('/').at(-1)]];
       }
       case 's3':
@@ -58,7 +58,7 @@ export class Cloud {
         }];
       case 'route53':
         return ['route53:ChangeResourceRecordSets', url.match(/hostedzone\/\w+/)[0], () => {
-          this.record = [...body.matchAll(/<(?:Name|Value)>(.*?)</g)].map((found) => found[1]).join(' ');
+          this.records = body.split('<Change>').slice(1).map((change) => [...change.matchAll(/<(?:Name|Value)>(.*?)</g)].map((found) => found[1]).join(' '));
           return done('ChangeResourceRecordSets');
         }];
     }

@@ -22,14 +22,29 @@ test('no object byte passes a NAT gateway, a load balancer or the border of a zo
   assert.equal(endpoint('.lambda').PrivateDnsEnabled, true);
   assert.deepEqual(all('ElasticLoadBalancingV2::LoadBalancer'), []);
 
-  const { outputs } = synth({ zones: ['eu-west-1c', 'eu-west-1a', 'eu-west-1b'] });
-  assert.match(outputs.Provision.Value, /--region eu-west-1 /);
-  const functions = outputs.Provision.Value.match(/--subnets (\S+)/)[1];
-  for (const subnet of [functions, outputs.PipelinesSubnet.Value, ...gateways.VPCZoneIdentifier, ...endpoint('.lambda').SubnetIds]) {
-    assert.equal(named(subnet).AvailabilityZone, 'us-east-1a', subnet);
+  assert.match(synth({ zones: ['eu-west-1c', 'eu-west-1a', 'eu-west-1b'] }).outputs.Provision.Value, /--region eu-west-1 /);
+  const flag = (name) => outputs.Provision.Value.match(`--${name} (\\S+)`)[1].split(',');
+  const nats = all('EC2::NatGateway').map((nat) => nat.SubnetId);
+  for (const subnets of [flag('subnets'), outputs.PipelinesSubnet.Value.split(','), gateways.VPCZoneIdentifier, endpoint('.lambda').SubnetIds, nats]) {
+    assert.deepEqual(subnets.map((subnet) => named(subnet).AvailabilityZone), flag('zones'));
   }
-  const table = all('EC2::SubnetRouteTableAssociation').find((a) => a.SubnetId === functions).RouteTableId;
-  assert.deepEqual(all('EC2::Route').filter((route) => route.RouteTableId === table), []);
+  assert.ok(named('gatewaystemplate').LaunchTemplateData.UserData.includes('"zones":["us-east-1a","us-east-1b","us-east-1c"]'));
+  const tables = all('EC2::SubnetRouteTableAssociation').filter((a) => flag('subnets').includes(a.SubnetId)).map((a) => a.RouteTableId);
+  assert.equal(tables.length, 3);
+  assert.deepEqual(all('EC2::Route').filter((route) => tables.includes(route.RouteTableId)), []);
+});
+
+test('a stack of one zone, and one from before that option, keep their gateways and functions in the first', () => {
+  for (const oneZone of [true, undefined]) {
+    const one = synth({ oneZone });
+    const group = one.named('gatewaysgroup');
+    const lambda = one.all('EC2::VPCEndpoint').find((e) => e.ServiceName.endsWith('.lambda'));
+    for (const subnet of [one.outputs.Provision.Value.match(/--subnets (\S+)/)[1], one.outputs.PipelinesSubnet.Value, ...group.VPCZoneIdentifier, ...lambda.SubnetIds]) {
+      assert.equal(one.named(subnet).AvailabilityZone, 'us-east-1a', subnet);
+    }
+    assert.deepEqual([group.MinSize, group.MaxSize, one.all('EC2::NatGateway').length], ['2', '32', 1]);
+    assert.doesNotMatch(one.outputs.Provision.Value + one.named('gatewaystemplate').LaunchTemplateData.UserData, /--zones|"zones"/);
+  }
 });
 
 test('only the ports of the guide are open, each to those who need it', () => {
@@ -103,7 +118,7 @@ test('members keep their addresses in three zones, and are replaced one after an
 });
 
 test('gateways are added as they fall short, and leave one at a time after ten minutes', () => {
-  assert.deepEqual([gateways.MinSize, gateways.MaxSize, gateways.DesiredCapacity], ['2', '32', undefined]);
+  assert.deepEqual([gateways.MinSize, gateways.MaxSize, gateways.DesiredCapacity], ['6', '96', undefined]);
   const change = (alarm, shortfall) => named(alarm.AlarmActions[0]).StepAdjustments
     .filter((s) => (s.MetricIntervalLowerBound ?? -Infinity) <= shortfall - alarm.Threshold && shortfall - alarm.Threshold < (s.MetricIntervalUpperBound ?? Infinity))
     .map((s) => s.ScalingAdjustment);

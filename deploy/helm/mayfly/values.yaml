@@ -16,6 +16,9 @@ credentialsSecret: ""
 
 # As given to `mayfly provision`.
 maxInstances: 256
+# Also as given to it. Each of these zones gets its own gateways and functions, and no object byte crosses a border.
+# Without them all gateways share one fleet, which suits pipelines in one zone.
+zones: []
 
 # The label of a node that names its zone.
 zoneLabel: topology.kubernetes.io/zone

@@ -90,6 +90,7 @@ type Traffic struct {
 // Fleet is the memory tier, summed over the shards whose owners answered.
 type Fleet struct {
 	MaxInstances    int        `json:"max_instances"`
+	Zones           []string   `json:"zones,omitempty"`
 	Shards          int        `json:"shards"`
 	Slots           int        `json:"slots"`
 	Starting        int        `json:"starting"`
@@ -192,13 +193,14 @@ func merge(members []membership.Gateway, reports []*Report) Cluster {
 	slices.SortFunc(c.Fleet.Instances, func(a, b Instance) int { return cmp.Compare(a.Slot, b.Slot) })
 	c.Traffic.set(rates, waits)
 	c.CrossingDollarsPerHour = health.CrossingCost(rates.Crossing)
-	c.GatewaysWanted = gatewaysWanted(c.Gateways)
+	c.GatewaysWanted = gatewaysWanted(c.Gateways, len(c.Fleet.Zones))
 	c.DollarsPerHour = time.Hour.Seconds() * (rates.GBSeconds*dollarsPerGBSecond + rates.Invocations*dollarsPerInvocation)
 	return c
 }
 
 func (c *Cluster) addObservations(o health.Observations) {
 	c.Fleet.MaxInstances = o.Functions.MaxInstances
+	c.Fleet.Zones = o.Zones.All
 	c.Catalog.Members = max(c.Catalog.Members, len(o.Catalog.Silence))
 	c.Catalog.Silent = max(c.Catalog.Silent, len(o.Catalog.Silent()))
 	c.Catalog.Fullness = max(c.Catalog.Fullness, o.Catalog.Fullness)
@@ -207,12 +209,15 @@ func (c *Cluster) addObservations(o health.Observations) {
 	c.MembersWithoutBucket = slices.Compact(names)
 }
 
-func gatewaysWanted(rows []Gateway) int {
-	var total float64
+// gatewaysWanted gives every zone what the busiest needs, because autoscalers keep the zones even.
+func gatewaysWanted(rows []Gateway, zones int) int {
+	var busiest float64
+	totals := map[string]float64{}
 	for _, row := range rows {
-		total += row.Utilisation
+		totals[row.Zone] += row.Utilisation
+		busiest = max(busiest, totals[row.Zone])
 	}
-	return utilisation.Wanted(total)
+	return max(1, zones) * utilisation.Wanted(busiest)
 }
 
 func (r *Report) perSecond() float64 { return 1 / max(r.Recent.Seconds, samplePeriod.Seconds()) }

@@ -69,6 +69,12 @@ resources:
 {{- end }}
 {{- end }}
 
+{{/* Kubernetes copies this label from a pod's node, from 1.35 on. Where it is empty, the program asks EC2. */}}
+{{- define "mayfly.zoneVariable" -}}
+- name: MAYFLY_ZONE
+  valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+{{- end }}
+
 {{/* What members and gateways share. These take the chart's root alone. */}}
 
 {{/* These settings are variables, so that fsck and salvage find them under `kubectl exec`. More can follow in the list env. */}}

@@ -38,6 +38,7 @@ spec:
             - --block-memory={{ int .Values.agents.blockMemoryMiB }}MiB
             {{- include "mayfly.lastFlags" $agent | nindent 12 }}
           env:
+            {{- include "mayfly.zoneVariable" . | nindent 12 }}
             - name: MAYFLY_ACCESS_KEY
               valueFrom: {secretKeyRef: {name: {{ .Release.Name }}-agent, key: access-key}}
             - name: MAYFLY_SECRET_KEY

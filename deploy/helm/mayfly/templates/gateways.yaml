@@ -1,5 +1,8 @@
 {{- $gateway := list . "gateway" }}
 {{- $own := .Values.gateways }}
+{{- if lt (int $own.replicas) (len .Values.zones) }}
+{{- fail "gateways.replicas is below the number of zones, so one zone's traffic would always cross a border" }}
+{{- end }}
 # Headless, because an agent refuses a gateway that does not announce the address which it dialled.
 apiVersion: v1
 kind: Service
@@ -51,12 +54,16 @@ spec:
             - --users-file=/etc/mayfly/users/users.json
             - --linked-buckets=/etc/mayfly/users/linked-buckets.json
             - --max-instances={{ int .Values.maxInstances }}
+            {{- with .Values.zones }}
+            - --zones={{ join "," . }}
+            {{- end }}
             - --memory-limit={{ int $own.memoryMiB }}MiB
             - --scratch-dir=/var/cache/mayfly
             - --scratch-limit={{ int $own.scratchGiB }}GiB
             - --drain-delay={{ int $own.drainSeconds }}s
             {{- include "mayfly.lastFlags" $gateway | nindent 12 }}
           {{- include "mayfly.storeEnvironment" . | nindent 10 }}
+            {{- include "mayfly.zoneVariable" . | nindent 12 }}
             - name: MAYFLY_ETCD
               value: {{ include "mayfly.memberHosts" . | fromJsonArray | join ":2379," }}:2379
             - name: MAYFLY_ADMIN_PASSWORD
