@@ -31,6 +31,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [waking-instances](waking-instances.md) | How does a gateway reach an instance that sleeps and cannot listen? |
 | [read-path](read-path.md) | What made reads faster, and what did not? |
 | [bursts](bursts.md) | Why was the tail no better than the bucket's on pipeline traffic? |
+| [young-generation](young-generation.md) | Where do new bytes live until they are in instances, and how do they get there cheaply? |
 | [sharing-between-gateways](sharing-between-gateways.md) | How do many gateways read one file without queueing at its holders? |
 | [before-the-first-byte](before-the-first-byte.md) | Can the wake-up and the lookup be hidden? |
 | [what-earns-its-place](what-earns-its-place.md) | Which mechanisms of the read and commit paths show a gain when each is switched off? |

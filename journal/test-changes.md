@@ -1614,3 +1614,11 @@ Second reading: pending.
 The stack now has three zones by default. `no object byte passes a NAT gateway, …` demanded that all subnets be in the first zone. It now demands one in each zone, in the order of `--zones`, and the
 old demand is made of `oneZone` by a new test. The group's bounds and the idle shortfall are those of three zones. Both boot tests now run with zones, and also check each zone's DNS name,
 a function's subnet, and each agent's zone. Second reading: pending.
+## The young generation
+
+- `loaded`, which the fault tests of `test/` share, and `TestMainJob` now wait until no gateway has young bytes. A write no longer waits for instances, so without that the fault, or the read, would miss them. Every assertion is unchanged.
+- `datapath`'s rig counts a stripe as placed only if a chunk was stored, and a peek no longer uses up its one refill. `share_test.go` is `home_test.go`: the same four tests, with the home in place of an offer.
+- `TestNobodyWaitsForASlowPlatformUnlessTheBucketFails` makes its gateway the home, and lets each write's chunks land before the next.
+- `pool/testdata/window.txt`, first case: the five survivors lie on 38 old instances, not 34, because placement draws differently. They still all move, and the old instances still go.
+
+Second reading: pending.

@@ -35,6 +35,7 @@ func loaded(t *testing.T, flags ...string) (c *harness.Cluster, data []byte) {
 	data = randomBytes(10 * mb)
 	gateway(c, 0).makeBucket(t)
 	must(t, gateway(c, 0).put(t.Context(), "key", data))
+	awaitNothingYoung(t, c)
 	return c, data
 }
 

@@ -122,6 +122,17 @@ func stats(t testing.TB, c *harness.Cluster) labapi.Stats {
 	return stats
 }
 
+// awaitNothingYoung returns once no gateway holds new bytes that are on their way to instances.
+func awaitNothingYoung(t testing.TB, c *harness.Cluster) {
+	t.Helper()
+	labtest.Eventually(t, patience, func() error {
+		if young := gauge(t, c, "young_bytes"); young > 0 {
+			return fmt.Errorf("%.0f bytes are young", young)
+		}
+		return nil
+	})
+}
+
 func inject(t testing.TB, c *harness.Cluster, fault labapi.Fault) []string {
 	t.Helper()
 	t.Cleanup(func() { _ = c.API.Heal(context.Background()) }) // the cluster may be gone

@@ -45,6 +45,7 @@ func TestMainJob(t *testing.T) {
 		digests[size] = writeRandomFile(t, file, size)
 		awsCLI(t, c, 0, "cp", file, objectURL(size))
 		must(t, os.Remove(file))
+		awaitNothingYoung(t, c)
 
 		before := stats(t, c)
 		readBack(c, size)

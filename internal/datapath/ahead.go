@@ -17,19 +17,20 @@ package datapath
 //
 // For example, range 14 arrives at gateway A, and vouches for range 24.
 //
-//  1. A asks the owner of that stripe's shard. Memory lacks the stripe and no gateway has
-//     reserved it, so the owner gives A the reservation, and A reads it from the bucket.
-//  2. Gateway B guesses range 24 too. The owner refuses its reservation, so B does nothing.
-//  3. The client sends range 24 to gateway C. The owner refers C to A, as in share.go.
+//  1. A tells that stripe's home, H. Memory lacks the stripe, so H reads it from the bucket.
+//  2. Gateway B guesses range 24 too. H holds those pieces already, and does nothing.
+//  3. The client sends range 24 to gateway C, which asks H, as in home.go.
 //
 // Stripes that memory holds are left alone, since they arrive soon enough when asked for.
 // See journal/misses.md.
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath/downloads"
 	"mayfly/internal/stripe"
 )
@@ -73,22 +74,37 @@ func spansOf(blobs []stripe.Blob, from, to int64) (spans []stripe.Span) {
 	return spans
 }
 
-// fetchEarly fetches and holds a span's pieces, if the gateway has memory to spare and the
-// shard's owner gives it the reservation.
+const earlyMethod rpc.Method[stripe.Span, struct{}] = "FetchEarly"
+
 func (t *Tier) fetchEarly(span stripe.Span) {
-	if t.pieces.scarce() {
-		return
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), locateTimeout)
 	defer cancel()
-	reserved, err := t.cfg.Directory.Reserve(ctx, span.Stripe, t.offer(span, span))
-	if err != nil || !reserved {
-		return
+	if home, here := t.cfg.Directory.Home(span.Stripe.ID); here {
+		_, _ = t.fetchEarlyHere(ctx, &span)
+	} else {
+		_, _ = earlyMethod.Call(ctx, t.cfg.Peers.Client, home, &span)
 	}
-	pieces, _ := t.acquire(ctx, cut(span, pieceRows), demand{due: time.Now().Add(upkeepSlack)}) // only waiting can fail
+}
+
+// fetchEarlyHere fetches and holds a span's pieces, if instances lack them and the gateway has memory to spare.
+func (t *Tier) fetchEarlyHere(ctx context.Context, span *stripe.Span) (*struct{}, error) {
+	if !validSpans(*span) {
+		return nil, errBadSpans
+	}
+	if _, miss := t.locate(ctx, span.Stripe, true); miss != Absent || t.pieces.scarce() || t.pieces.hasAll(cut(*span, pieceRows)) {
+		return &struct{}{}, nil
+	}
+	pieces, _ := t.acquire(ctx, cut(*span, pieceRows), demand{forPeer: true, due: time.Now().Add(upkeepSlack)}) // only waiting can fail
 	t.early.Add(sizeOf(pieces))
 	t.pieces.hold(pieces)
 	time.AfterFunc(EarlyLife, func() { t.earlyUnused.Add(sizeOf(t.pieces.endHolds(pieces))) })
+	return &struct{}{}, nil
+}
+
+func (pt *pieceTable) hasAll(spans []stripe.Span) bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return !slices.ContainsFunc(spans, func(span stripe.Span) bool { return pt.find(span) == nil })
 }
 
 // hold turns the caller's use of the pieces into holds, which any reader may end.

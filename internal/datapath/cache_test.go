@@ -21,3 +21,21 @@ func TestTheCacheCountsTheMemoryThatTinyObjectsTake(t *testing.T) {
 		t.Errorf("a cache of %d bytes kept %d objects", o.cache, kept)
 	}
 }
+
+func TestOtherHomesPiecesDoNotPushAGatewaysOwnOutOfItsCache(t *testing.T) {
+	const size, guests = 1 << 20, 16
+	o := usual()
+	o.slots = 0
+	home := newRig(t, o, slices.Repeat([]int64{size}, guests+1)...)
+	home.options.cache = guests * size / 2
+	r := home.through(home.addGateway())
+	address := r.directory.home.Swap(nil)
+	r.must(r.read(0, size))
+	r.directory.home.Store(address)
+	for i := range int64(guests) {
+		r.must(r.read((1+i)*size, size))
+	}
+	r.breakBucket()
+	r.must(r.read(0, size))
+	r.must(r.read(guests*size, size))
+}

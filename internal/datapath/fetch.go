@@ -32,30 +32,37 @@ var errCorrupt = errors.New("chunk failed its checksum")
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	t.inbound.Wait(ctx, d.due, sizeOf(j.pieces))
 
+	left := j.pieces
+	s := left[0].span.Stripe
+	if peer := t.peerFor(s, d); peer != "" {
+		left = t.fetchFromPeer(ctx, peer, j, d)
+	}
+	if len(left) == 0 {
+		return
+	}
 	j.origin.timeline.Enter(trace.Locate, time.Now())
-	first, last := j.pieces[0].span, j.pieces[len(j.pieces)-1].span
 	location, miss := fleet.Location{}, Absent
 	if !d.private {
-		location, miss = t.locate(ctx, first.Stripe, fleet.Use{Peek: d.peek, Offer: t.offer(first, last)})
+		location, miss = t.locate(ctx, s, d.peek)
 	}
-	j.origin.ticket = location.Referral.Ticket
-	j.origin.absent.Store(miss == Absent)
-	close(j.origin.located)
+	j.origin.setLocated(miss == Absent)
+	t.fetchFromHolders(ctx, left, location.Holders, miss, d)
+}
 
-	fromHolders := func(pieces []*piece) { t.fetchFromHolders(ctx, pieces, location.Holders, miss, d) }
-	if other := location.Referral.Gateway; other == "" || t.silentPeers.has(other) {
-		fromHolders(j.pieces)
-	} else {
-		t.fetchFromPeer(ctx, location.Referral, j.pieces, d.due, fromHolders)
+// peerFor returns the address of the gateway to ask first, or "" if there is none.
+func (t *Tier) peerFor(s stripe.Stripe, d demand) string {
+	if d.writer != "" || d.forPeer || d.private || d.inTurn { // the last two are bound for the bucket
+		return d.writer
 	}
+	if home, here := t.cfg.Directory.Home(s.ID); !here {
+		return home
+	}
+	return ""
 }
 
 // fetchFromHolders gets pieces from whichever columns come first, out of instances or the
 // bucket. If that fails it tries once more, with what the directory has learnt meanwhile.
 func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, d demand) {
-	if len(pieces) == 0 {
-		return
-	}
 	pieces[0].origin.timeline.Enter(trace.Wake, time.Now())
 	left, err := t.newFetcher(ctx, pieces, holders, miss, d).run()
 	// A linked bucket has been asked repeatedly already, and its readers are promised a refusal within 10 s.
@@ -63,7 +70,7 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 	if len(left) > 0 && ctx.Err() == nil && !linkIsDown && err != errHeldUp {
 		var location fleet.Location
 		if !d.private {
-			location, miss = t.locate(ctx, left[0].span.Stripe, fleet.Use{Peek: d.peek})
+			location, miss = t.locate(ctx, left[0].span.Stripe, d.peek)
 		}
 		left, err = t.newFetcher(ctx, left, location.Holders, miss, d).run()
 	}
@@ -88,13 +95,13 @@ func (t *Tier) hedgeDelay() time.Duration {
 
 // locate returns a stripe's holders, and what to blame if the bucket is needed. No
 // answer is the same as no holders.
-func (t *Tier) locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, Miss) {
+func (t *Tier) locate(ctx context.Context, s stripe.Stripe, peek bool) (fleet.Location, Miss) {
 	if ctx.Err() != nil {
 		return fleet.Location{}, Unlocated
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	location, err := t.cfg.Directory.Locate(ctx, s, use)
+	location, err := t.cfg.Directory.Locate(ctx, s, peek)
 	if location.Refill {
 		t.refill(s)
 	}

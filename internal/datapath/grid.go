@@ -6,6 +6,14 @@ import "mayfly/internal/stripe"
 // and restores all use buffers of this one size, so they can recycle each other's.
 type grid [][][]byte
 
+// gridOf returns the columns of a stripe's pieces, all of which have arrived.
+func gridOf(pieces []*piece) (g grid) {
+	for _, p := range pieces {
+		g = append(g, p.columns)
+	}
+	return g
+}
+
 // columns lists the buffers of the columns [from, to), one whole column after another.
 func (g grid) columns(from, to int) (buffers [][]byte) {
 	for column := from; column < to; column++ {

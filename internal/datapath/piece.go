@@ -3,6 +3,8 @@ package datapath
 import (
 	"container/list"
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/datapath/trace"
@@ -18,9 +20,11 @@ type piece struct {
 	columns [][]byte      // data only
 	err     error
 	origin  *origin
-	private bool // it is neither in the table nor in the cache
+	guest   bool // its home is another gateway
 
 	// Guarded by the table's lock.
+	private bool      // it is neither in the table nor in the cache
+	noted   time.Time // when the directory last heard of its use
 	readers int
 	holds   int           // those of its readers that only keep it for a later range; see ahead.go
 	job     *job          // nil once ready
@@ -48,6 +52,34 @@ func (p *piece) arrived() bool {
 	default:
 		return false
 	}
+}
+
+// isAbsent reports whether memory lacks the piece. It waits for the directory's answer, which comes before the bytes.
+func (p *piece) isAbsent(ctx context.Context) bool {
+	if !p.arrived() {
+		select {
+		case <-p.origin.located:
+		case <-ctx.Done():
+		}
+	}
+	return p.origin.absent.Load()
+}
+
+// origin is what can be known of the fetch that brings a piece, by those who wait for it.
+type origin struct {
+	timeline trace.Timeline
+	// located is closed once the directory has answered the fetch, or failed to.
+	located chan struct{}
+	once    sync.Once
+	// absent is set by then if the answer was that memory lacks the stripe.
+	absent atomic.Bool
+	// needsBucket is set once the fetch cannot do without a bucket.
+	needsBucket atomic.Bool
+}
+
+func (o *origin) setLocated(absent bool) {
+	o.absent.Store(absent)
+	o.once.Do(func() { close(o.located) })
 }
 
 // pieceOverhead is about what a piece takes beside its columns, with room for the collector's slack.
@@ -84,6 +116,10 @@ type demand struct {
 	wait bool      // it cannot go on without them; otherwise they are read-ahead
 	due  time.Time // see due.go
 	peek bool      // it is not a client, so this is not a use of the stripe
+	// forPeer means that another gateway has asked for them, so this one does not ask their home.
+	forPeer bool
+	// writer, if set, is the peer address of a gateway that has them.
+	writer string
 	// private means that its pieces come from the bucket alone, and are shared with nobody. See Intent.Stored.
 	private bool
 	// inTurn means that it may use the bucket even if that is behind. See ration.go.

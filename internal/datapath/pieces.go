@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"slices"
 	"sync"
@@ -28,18 +27,18 @@ const (
 
 // pieceTable holds all pieces, within a budget for readers and another for the cache.
 type pieceTable struct {
-	buffers           *buffer.Pool
-	budget, cacheSize int64
+	buffers *buffer.Pool
+	budget  int64
 
-	mu           sync.Mutex
-	pieces       map[stripe.Span]*piece
-	used, cached int64
-	idle         list.List       // of *piece, most recently used first
-	waiting      []*pieceRequest // in order of due time
+	mu      sync.Mutex
+	pieces  map[stripe.ID][]*piece
+	used    int64
+	cache   cache
+	waiting []*pieceRequest // in order of due time
 }
 
 func newPieceTable(buffers *buffer.Pool, budget, cacheSize int64) *pieceTable {
-	return &pieceTable{buffers: buffers, budget: budget, cacheSize: cacheSize, pieces: map[stripe.Span]*piece{}}
+	return &pieceTable{buffers: buffers, budget: budget, cache: cache{limit: cacheSize}, pieces: map[stripe.ID][]*piece{}}
 }
 
 // cut splits a span at multiples of rows.
@@ -59,26 +58,24 @@ func widen(span stripe.Span) stripe.Span {
 	return span
 }
 
-// isWhole reports whether a span is cut only where every reader may cut it.
-func isWhole(span stripe.Span) bool { return span == widen(span) }
-
 // pieceRequest is a reader's request for the pieces of some spans of one stripe.
 type pieceRequest struct {
-	spans   []stripe.Span
-	private bool
+	spans []stripe.Span
+	demand
+	guest   bool
 	start   func(context.Context, *job)
 	shorten func([]stripe.Span) []stripe.Span // if set, is applied when its turn in line comes
 	pieces  []*piece                          // once granted
 	granted chan struct{}
 	since   time.Time // when it joined the line
-	due     time.Time
 }
 
 // acquire returns pieces for spans of one stripe, and starts fetching those that
 // nobody else is. If there is no room for read-ahead it returns none.
 func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*piece, error) {
 	pt := t.pieces
-	c := &pieceRequest{spans: spans, private: d.private, due: d.due, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
+	_, here := t.cfg.Directory.Home(spans[0].Stripe.ID)
+	c := &pieceRequest{spans: spans, demand: d, guest: !here, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
 	limit := pt.budget
@@ -88,6 +85,9 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 		limit = pt.aheadLimit()
 	}
 	granted := pt.grant(c, limit)
+	if granted && !d.peek {
+		t.noteUse(c.pieces)
+	}
 	if granted || !d.wait {
 		return c.pieces, nil
 	}
@@ -160,7 +160,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	need := int64(0)
 	for i, span := range spans {
 		if !c.private {
-			pieces[i] = pt.pieces[span]
+			pieces[i] = pt.find(span)
 		}
 		if pieces[i] == nil {
 			need += int64(span.Size())
@@ -177,9 +177,11 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, charge: int64(spans[i].Size())}
 			pieces[i] = p
 			p.private = c.private
-			if !p.private {
-				pt.pieces[p.span] = p
+			p.guest = c.guest
+			if !c.peek {
+				p.noted = time.Now() // by its fetch
 			}
+			pt.list(p)
 			j.pieces = append(j.pieces, p)
 		}
 		pt.addReader(p)
@@ -196,49 +198,10 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 
 func (pt *pieceTable) addReader(p *piece) {
 	if p.idle != nil {
-		pt.idle.Remove(p.idle)
+		pt.cache.queueOf(p).idle.Remove(p.idle)
 		p.idle = nil
 	}
 	p.readers++
-}
-
-// join returns, for each span, its piece if that is in hand or on its way, and otherwise
-// nil. The caller must release the pieces.
-func (pt *pieceTable) join(spans []stripe.Span) []*piece {
-	pt.mu.Lock()
-	defer pt.mu.Unlock()
-	pieces := make([]*piece, len(spans))
-	for i, span := range spans {
-		if p := pt.pieces[span]; p != nil {
-			pt.addReader(p)
-			pieces[i] = p
-		}
-	}
-	return pieces
-}
-
-// keep takes over the buffers of a stripe that was written here, and puts them in the
-// cache as far as there is room. It reports whether all of them fitted.
-func (pt *pieceTable) keep(s stripe.Stripe, data grid) bool {
-	pt.mu.Lock()
-	defer pt.mu.Unlock()
-	kept := true
-	for i, span := range cut(s.Whole(), pieceRows) {
-		hasRoom := false
-		if pt.pieces[span] == nil {
-			hasRoom = pt.makeRoom(footprint(data[i]))
-		}
-		if !hasRoom {
-			pt.buffers.Put(data[i]...)
-			kept = false
-			continue
-		}
-		p := &piece{span: span, ready: make(chan struct{}), columns: data[i], origin: &origin{}, cached: true}
-		close(p.ready)
-		p.idle = pt.idle.PushFront(p)
-		pt.pieces[span] = p
-	}
-	return kept
 }
 
 // aheadLimit keeps read-ahead from starving a reader that has nothing.
@@ -275,15 +238,15 @@ func (pt *pieceTable) release(pieces ...*piece) {
 		if p.readers > 0 {
 			continue
 		}
-		if p.job == nil && p.err == nil && !p.cached && !p.private {
-			p.cached = pt.makeRoom(footprint(p.columns))
+		if p.job == nil && p.err == nil {
+			pt.admit(p)
 		}
 		switch {
 		case p.job != nil:
 			pt.unlist(p)
 			p.job.drop()
 		case p.err == nil && p.cached:
-			p.idle = pt.idle.PushFront(p)
+			p.idle = pt.cache.queueOf(p).idle.PushFront(p)
 			pt.refund(p)
 		default:
 			pt.discard(p)
@@ -298,20 +261,6 @@ func (j *job) drop() {
 	}
 }
 
-// makeRoom takes size bytes of the cache, evicting idle pieces.
-func (pt *pieceTable) makeRoom(size int64) bool {
-	for pt.cached+size > pt.cacheSize {
-		if pt.idle.Len() == 0 {
-			return false
-		}
-		oldest := pt.idle.Remove(pt.idle.Back()).(*piece)
-		pt.cached -= footprint(oldest.columns)
-		pt.discard(oldest)
-	}
-	pt.cached += size
-	return true
-}
-
 func (pt *pieceTable) discard(p *piece) {
 	pt.unlist(p)
 	pt.refund(p)
@@ -319,9 +268,28 @@ func (pt *pieceTable) discard(p *piece) {
 	p.columns = nil
 }
 
+// find returns the piece that readers of a span share, or nil.
+func (pt *pieceTable) find(span stripe.Span) *piece {
+	for _, p := range pt.pieces[span.Stripe.ID] {
+		if p.span == span {
+			return p
+		}
+	}
+	return nil
+}
+
+func (pt *pieceTable) list(p *piece) {
+	if id := p.span.Stripe.ID; !p.private {
+		pt.pieces[id] = append(pt.pieces[id], p)
+	}
+}
+
 func (pt *pieceTable) unlist(p *piece) {
-	if pt.pieces[p.span] == p {
-		delete(pt.pieces, p.span)
+	id := p.span.Stripe.ID
+	if others := slices.DeleteFunc(pt.pieces[id], func(other *piece) bool { return other == p }); len(others) > 0 {
+		pt.pieces[id] = others
+	} else {
+		delete(pt.pieces, id)
 	}
 }
 
@@ -333,5 +301,5 @@ func (pt *pieceTable) refund(p *piece) {
 func (pt *pieceTable) usage() (used, cached int64) {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	return pt.used, pt.cached
+	return pt.used, pt.cache.bytes()
 }

@@ -111,7 +111,7 @@ func (z zeros) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, e
 // noInstances is a directory of a fleet that has lost them all.
 type noInstances struct{ *directory }
 
-func (noInstances) Locate(context.Context, stripe.Stripe, fleet.Use) (fleet.Location, error) {
+func (noInstances) Locate(context.Context, stripe.Stripe, bool) (fleet.Location, error) {
 	return fleet.Location{}, nil
 }
 

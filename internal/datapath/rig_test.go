@@ -19,7 +19,6 @@ import (
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/link/linktest"
-	"mayfly/internal/fleet/offers"
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/stripe"
 )
@@ -32,7 +31,8 @@ type directory struct {
 	placed    map[stripe.ID]bool
 	refilling map[stripe.ID]bool
 	reports   map[fleet.Trouble][]uint8
-	board     offers.Board
+	home      atomic.Pointer[string] // of every stripe, if set
+	unplaced  atomic.Int64
 	lookups   atomic.Int64
 	stuck     bool // no instance ever starts
 }
@@ -44,31 +44,39 @@ func (d *directory) holders(s stripe.Stripe) (holders []fleet.Holder) {
 	return holders
 }
 
-func (d *directory) Locate(_ context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, error) {
+func (d *directory) Locate(_ context.Context, s stripe.Stripe, peek bool) (fleet.Location, error) {
 	d.lookups.Add(1)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	referral := d.board.Post(0, s.ID, use.Offer)
 	if d.placed[s.ID] {
-		return fleet.Location{Holders: d.holders(s), Referral: referral}, nil
+		return fleet.Location{Holders: d.holders(s)}, nil
 	}
-	refill := !use.Peek && !d.refilling[s.ID]
-	d.refilling[s.ID] = true
-	return fleet.Location{Refill: refill, Referral: referral}, nil
+	refill := !peek && !d.refilling[s.ID]
+	d.refilling[s.ID] = d.refilling[s.ID] || refill
+	return fleet.Location{Refill: refill}, nil
 }
 
 func (d *directory) Home(stripe.ID) (string, bool) { return "", true }
 
-func (d *directory) Reserve(_ context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return !d.placed[s.ID] && d.board.Reserve(0, s.ID, offer), nil
+func (d *directory) Guard(ctx context.Context, _ string, call func(context.Context) error) error {
+	return call(ctx)
 }
 
-func (d *directory) Offer(s stripe.Stripe, offer offers.Offer) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.board.Post(0, s.ID, offer)
+func (d *directory) Expect(stripe.Stripe) bool { return len(d.instances) > 0 }
+
+func (d *directory) Unplaced(stripe.Stripe) { d.unplaced.Add(1) }
+
+// directoryAt is the directory as the gateway at a peer address sees it.
+type directoryAt struct {
+	*directory
+	address string
+}
+
+func (d directoryAt) Home(stripe.ID) (string, bool) {
+	if home := d.home.Load(); home != nil && *home != d.address {
+		return *home, false
+	}
+	return "", true
 }
 
 func (d *directory) Place(ctx context.Context, s stripe.Stripe, _ fleet.Reason) (targets []fleet.Target, _ error) {
@@ -82,10 +90,12 @@ func (d *directory) Place(ctx context.Context, s stripe.Stripe, _ fleet.Reason) 
 	return targets, nil
 }
 
-func (d *directory) Placed(s stripe.Stripe, _, _ []fleet.Holder) {
+func (d *directory) Placed(s stripe.Stripe, stored, _ []fleet.Holder) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.placed[s.ID] = true
+	if len(stored) > 0 {
+		d.placed[s.ID] = true
+	}
 }
 
 func (d *directory) Report(_ stripe.Stripe, h fleet.Holder, t fleet.Trouble) {
@@ -109,6 +119,7 @@ type options struct {
 	diskDir       string
 	linkRate      float64
 	linked        datapath.Linked
+	batches       bool // otherwise new stripes leave for instances at once, which keeps tests quick
 }
 
 func usual() options {
@@ -133,19 +144,25 @@ func newRig(t *testing.T, o options, sizes ...int64) *rig {
 	r.options = o
 	first := r.addGateway()
 	r.Tier = first.Tier
+	r.directory.home.Store(&first.address)
 	for slot := range wire.Slot(o.slots) {
 		inst, _, err := first.hub.Adopt(t.Context(), slot, wire.Generation{Epoch: 1})
 		r.must(err)
 		r.directory.instances = append(r.directory.instances, inst)
 	}
+	r.write(sizes...)
+	r.settle()
+	return r
+}
+
+// write adds blobs to the rig's object.
+func (r *rig) write(sizes ...int64) {
 	for _, size := range sizes {
 		blob, b := r.NewBlob(stripe.NewContentID(), size), make([]byte, size)
 		r.random.Read(b)
-		r.must(r.Write(t.Context(), blob, "client", bytes.NewReader(b)))
+		r.must(r.Write(r.Context(), blob, "client", bytes.NewReader(b)))
 		r.blobs, r.data = append(r.blobs, blob), append(r.data, b...)
 	}
-	r.settle()
-	return r
 }
 
 const clusterSecret = "the secret of this cluster"
@@ -153,7 +170,8 @@ const clusterSecret = "the secret of this cluster"
 // gateway is a tier that shares the rig's instances, bucket and directory.
 type gateway struct {
 	*datapath.Tier
-	hub *link.Hub
+	hub     *link.Hub
+	address string
 }
 
 func (r *rig) addGateway() gateway {
@@ -164,10 +182,13 @@ func (r *rig) addGateway() gateway {
 	peers := datapath.Peers{Address: listener.Addr().String(), Server: rpc.NewServer(clusterSecret), Client: rpc.NewClient(n, clusterSecret)}
 	hub, _ := r.platform.NewHub()
 	o := r.options
-	g := gateway{hub: hub, Tier: datapath.New(datapath.Config{
-		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: r.directory, Peers: peers, Shape: o.shape, Key: o.key,
+	g := gateway{hub: hub, address: peers.Address, Tier: datapath.New(datapath.Config{
+		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: directoryAt{r.directory, peers.Address}, Peers: peers, Shape: o.shape, Key: o.key,
 		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: cmp.Or(o.diskDir, r.TempDir()), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
+	if !o.batches {
+		g.Drain()
+	}
 	go peers.Server.Serve(r.Context(), listener)
 	r.Cleanup(peers.Client.Close)
 	return g
@@ -200,7 +221,7 @@ func (r *rig) settle() {
 	r.Helper()
 	r.eventually("all memory is given back", func() bool {
 		s := r.Stats()
-		return s.Backlog.HeldBytes == 0 && s.ReadBuffers == 0 && s.Streams == 0 && s.Spool.UsedBytes == 0
+		return s.Backlog.HeldBytes == 0 && s.ReadBuffers == 0 && s.YoungBytes == 0 && s.Streams == 0 && s.Spool.UsedBytes == 0
 	})
 }
 

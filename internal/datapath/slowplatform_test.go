@@ -13,6 +13,7 @@ func TestNobodyWaitsForASlowPlatformUnlessTheBucketFails(t *testing.T) {
 	const delay = 400 * time.Millisecond
 	r := newRig(t, usual(), 200_000)
 	g := r.addGateway()
+	r.directory.home.Store(&g.address)
 	r = r.through(g)
 	write := func() time.Duration {
 		began := time.Now()
@@ -27,7 +28,7 @@ func TestNobodyWaitsForASlowPlatformUnlessTheBucketFails(t *testing.T) {
 	// turnSlow returns when the gateway has noticed, and all instances are asleep again.
 	turnSlow := func() {
 		r.platform.SetDelay(delay)
-		r.eventually("the platform counts as slow", func() bool { write(); return g.hub.PlatformIsSlow() })
+		r.eventually("the platform counts as slow", func() bool { write(); r.settle(); return g.hub.PlatformIsSlow() })
 		r.settle()
 		time.Sleep(delay / 2)
 	}

@@ -225,19 +225,12 @@ func (s *Stream) awaitHead() error {
 	return err
 }
 
-// turnsCold reports whether a long stream has just learnt that memory lacks part of its
-// read-ahead. It waits for the directory's answer about the head, which comes before the bytes.
+// turnsCold reports whether a long stream has just learnt that memory lacks part of its read-ahead.
 func (s *Stream) turnsCold() bool {
 	if s.cold || s.class != long {
 		return false
 	}
-	if head := s.ahead[0].piece; !head.arrived() {
-		select {
-		case <-head.origin.located:
-		case <-s.ctx.Done():
-		}
-	}
-	return slices.ContainsFunc(s.ahead, func(p part) bool { return p.piece.origin.absent.Load() })
+	return s.ahead[0].piece.isAbsent(s.ctx) || slices.ContainsFunc(s.ahead, func(p part) bool { return p.piece.origin.absent.Load() })
 }
 
 func (s *Stream) advance(n int) {

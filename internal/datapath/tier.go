@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -71,6 +72,7 @@ type Tier struct {
 	coder   stripe.Coder
 	buffers *buffer.Pool
 	pieces  *pieceTable
+	young   youngGeneration
 	// inbound and outbound are the two directions of the gateway's link.
 	inbound, outbound *pace.Link
 	downloads         downloadTracker
@@ -84,8 +86,7 @@ type Tier struct {
 	// slowRestores bounds the restores that read a bucket which is behind.
 	slowRestores *semaphore.Weighted
 
-	silentPeers silentPeers
-	usualWake   atomic.Int64 // a moving average, in nanoseconds
+	usualWake atomic.Int64 // a moving average, in nanoseconds
 
 	streams     [classes]atomic.Int64 // those that are keeping up
 	slowStreams atomic.Int64
@@ -94,6 +95,7 @@ type Tier struct {
 
 	fromBucket         [misses]atomic.Int64
 	early, earlyUnused atomic.Int64
+	leftToRecovery     atomic.Int64
 
 	served, fromMemory, fromPeers, written    atomic.Int64
 	decoded, corrupt, late, restored, refused atomic.Int64
@@ -115,6 +117,8 @@ type Stats struct {
 	RefusedWrites    int64 // answered SlowDown
 	ReadBuffers      int64 // bytes held for readers now
 	CachedBytes      int64 // bytes kept between requests now
+	YoungBytes       int64 // bytes on their way to instances now
+	LeftToRecovery   int64 // new stripes that found no room or no time to reach instances
 	EarlyBytes       int64 // read ahead for later ranges
 	UnusedEarlyBytes int64 // those of them that nobody came for
 	Backlog          admission.Stats
@@ -140,6 +144,7 @@ func New(cfg Config) *Tier {
 		inbound:   pace.New(usableShare*cfg.LinkRate, fetchBurst),
 		outbound:  pace.New(usableShare*cfg.LinkRate, sendBurst),
 		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),
+		young:     youngGeneration{limit: memory / 8, stripes: map[stripe.ID]*youngStripe{}},
 		uploads:   uploads,
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
 		refills:   semaphore.NewWeighted(maxRefills),
@@ -149,7 +154,12 @@ func New(cfg Config) *Tier {
 		slowRestores: semaphore.NewWeighted(maxSlowRestores),
 		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}
-	shareMethod.Handle(cfg.Peers.Server, t.share)
+	t.young.timer = time.AfterFunc(time.Hour, t.sendDueBatch)
+	t.young.timer.Stop()
+	piecesMethod.Handle(cfg.Peers.Server, t.sendPieces)
+	takeMethod.Handle(cfg.Peers.Server, t.take)
+	evictMethod.Handle(cfg.Peers.Server, t.evictHere)
+	earlyMethod.Handle(cfg.Peers.Server, t.fetchEarlyHere)
 	return t
 }
 
@@ -162,6 +172,7 @@ func (t *Tier) Stats() Stats {
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
 		Spool: t.cfg.Spool.Stats(), EarlyBytes: t.early.Load(), UnusedEarlyBytes: t.earlyUnused.Load(),
+		YoungBytes: t.young.usage(), LeftToRecovery: t.leftToRecovery.Load(),
 	}
 	for miss := range misses {
 		stats.MissedBytes[miss] = t.fromBucket[miss].Load()

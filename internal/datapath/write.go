@@ -14,20 +14,11 @@ import (
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/spool"
-	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
 // These are round numbers that were not measured.
 const (
-	// putTimeout bounds the copy of a stripe into memory, cold starts included.
-	putTimeout = 4 * time.Second
-	// copyGrace is how long that copy may outlast the upload when memory is short.
-	copyGrace = 750 * time.Millisecond
-	// warmWait is how long a write waits to be readable from memory too, since its reader is
-	// usually next in line. It counts from when the last stripe was sent off, so that it does
-	// not add to a long wait for the link or the bucket.
-	warmWait = 2 * time.Second
 	// inSockets is about the most that the sockets between a client and the gateway hold, with an agent
 	// in between. Linux lets the client's take 4 MiB, and the others are bounded by us.
 	// See journal/four-failed-runs.md.
@@ -38,7 +29,7 @@ const (
 )
 
 // Write reads exactly blob.Size bytes. When it returns nil they are durable in
-// the bucket, and most likely in memory as well. Writes share a slow bucket
+// the bucket. It waits for no instance: see young.go. Writes share a slow bucket
 // fairly by client.
 func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
 	if blob.Shape.Key != t.cfg.Key.ID { // its segments would have no checksums
@@ -51,20 +42,16 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body 
 	err := w.makeDurable()
 	if err == nil {
 		t.written.Add(blob.Size)
-		w.awaitReadable()
 		return nil
 	}
 	if errors.Is(err, admission.ErrFull) || errors.Is(err, backing.ErrThrottled) || errors.Is(err, spool.ErrFailed) {
 		t.refused.Add(1)
 		err = fmt.Errorf("%w: %v", ErrBusy, err)
 	}
-	if len(w.readable) == 0 {
+	if !w.sentAny {
 		return fmt.Errorf("%w (%w)", err, ErrNothingSent)
 	}
-	go func() { // only once the copies have landed is there something to forget
-		w.copies.Wait()
-		t.Forget([]stripe.Blob{blob})
-	}()
+	t.Forget([]stripe.Blob{blob})
 	return err
 }
 
@@ -80,10 +67,8 @@ type write struct {
 	unread int64         // bytes that are still with the client
 	ahead  *spool.Buffer // if set, the body goes on with these bytes, which came early
 
-	sent     sync.WaitGroup  // stripes on their way to the bucket
-	copies   sync.WaitGroup  // and to memory
-	readable []chan struct{} // by stripe; closed when memory has enough of it, or never will
-	lastSent time.Time       // when the latest stripe was sent off
+	sent    sync.WaitGroup // stripes on their way to the bucket
+	sentAny bool
 }
 
 func (w *write) makeDurable() error {
@@ -117,20 +102,6 @@ func (w *write) awaitLink(i int) error {
 	return w.gate.WaitElsewhere(w.ctx, func(ctx context.Context) { w.outbound.Wait(ctx, due, 0) })
 }
 
-func (w *write) awaitReadable() {
-	if w.cfg.Hub.PlatformIsSlow() {
-		return // its reader will not wait for instances either
-	}
-	waitEnds := time.After(warmWait - time.Since(w.lastSent))
-	for _, readable := range w.readable {
-		select {
-		case <-readable:
-		case <-waitEnds:
-			return
-		}
-	}
-}
-
 // admit waits for memory, receives a stripe, waits for its turn, and sends it off.
 func (w *write) admit(s stripe.Stripe) error {
 	pass, err := w.gate.Enter(w.ctx, int64(s.Size))
@@ -146,49 +117,20 @@ func (w *write) admit(s stripe.Stripe) error {
 	return nil
 }
 
-// send puts a stripe into the bucket and into memory at once, in the background.
+// send puts a stripe into the bucket, in the background, and then into memory.
 func (w *write) send(s stripe.Stripe, data grid, pass *admission.Pass) {
-	uploaded := make(chan struct{})
-	readable := make(chan struct{})
-	w.readable = append(w.readable, readable)
-	w.lastSent = time.Now()
-	copying, endCopy := context.WithCancel(context.WithoutCancel(w.ctx))
+	w.sentAny = true
 	w.sent.Go(func() {
-		defer close(uploaded)
+		defer pass.Leave()
 		err := w.upload(s, data)
-		if err != nil {
+		if err == nil {
+			w.keep(w.ctx, s, data)
+		} else {
 			w.fail(err)
+			w.free(data)
 		}
 		pass.Uploaded(err == nil)
-		go w.endIfInTheWay(copying, endCopy)
 	})
-	w.copies.Go(func() {
-		enough := sync.OnceFunc(func() { close(readable) })
-		// Best effort: a stripe that misses memory is read from the bucket.
-		if !w.linkOverloaded() {
-			_ = w.distribute(copying, s, data, fleet.Written, enough)
-		}
-		endCopy()
-		enough()
-		<-uploaded
-		w.keep(s, data)
-		pass.Leave()
-	})
-}
-
-// endIfInTheWay ends a late copy whose memory others wait for. Slow instances must
-// not get a write refused.
-func (t *Tier) endIfInTheWay(copying context.Context, end func()) {
-	for {
-		select {
-		case <-copying.Done():
-			return
-		case <-time.After(copyGrace):
-			if t.uploads.Starved() {
-				end()
-			}
-		}
-	}
 }
 
 // coresFor returns the line in which the work on a stripe takes turns, or nil if it needs none.

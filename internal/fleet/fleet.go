@@ -5,13 +5,12 @@
 //   - directory carries out those decisions, and so implements Directory.
 //   - function is the program in each instance, link is a gateway's side of the talk
 //     with it, and wire is what the two say.
-//   - offers remembers which gateways have a stripe's bytes, and provision creates the functions.
+//   - provision creates the functions.
 package fleet
 
 import (
 	"context"
 
-	"mayfly/internal/fleet/offers"
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/stripe"
 )
@@ -23,13 +22,14 @@ type Directory interface {
 	Home(id stripe.ID) (address string, here bool)
 	// Locate returns a stripe's holders, those whose puts are still under way
 	// included, and counts as a use of the stripe unless it is only a peek.
-	Locate(ctx context.Context, s stripe.Stripe, use Use) (Location, error)
-	// Offer says that this gateway has cached a stripe that it wrote. It does not block.
-	Offer(s stripe.Stripe, offer offers.Offer)
-	// Reserve asks whether this gateway should fetch the offered rows before any client wants
-	// them. It should if memory lacks the stripe and no other gateway has reserved them.
-	// A reservation that is granted counts as an offer. It is not a use of the stripe.
-	Reserve(ctx context.Context, s stripe.Stripe, offer offers.Offer) (granted bool, err error)
+	Locate(ctx context.Context, s stripe.Stripe, peek bool) (Location, error)
+	// Guard runs a call to the gateway at a peer address, and ends it early if that gateway has stopped answering.
+	Guard(ctx context.Context, peerAddress string, call func(context.Context) error) error
+	// Expect says that a stripe is durable, and will be placed in a moment. It returns false,
+	// and does nothing, if the fleet is too small ever to hold it. It does not block.
+	Expect(s stripe.Stripe) bool
+	// Unplaced says that it will not be placed after all, so recovery should load it. It does not block.
+	Unplaced(s stripe.Stripe)
 	// Place chooses distinct instances for the columns that the stripe lacks: all
 	// of them if it is new. With no room it returns no targets.
 	Place(ctx context.Context, s stripe.Stripe, why Reason) ([]Target, error)
@@ -39,14 +39,6 @@ type Directory interface {
 	Report(s stripe.Stripe, h Holder, t Trouble)
 	// Forget says that these blobs have left the catalog. It does not block.
 	Forget(blobs []stripe.Blob)
-}
-
-// Use is what a gateway means to do with a stripe that it locates.
-type Use struct {
-	// Peek is set when no client is reading it.
-	Peek bool
-	// Offer is the rows that it will fetch, if other gateways could use them.
-	Offer offers.Offer
 }
 
 // Holder is an instance and the column that it holds.
@@ -61,8 +53,6 @@ type Location struct {
 	// Refill asks this caller, and no other for a while, to bring the stripe
 	// back into memory.
 	Refill bool
-	// Referral answers the Offer.
-	Referral offers.Referral
 }
 
 // Target is where one column should go.

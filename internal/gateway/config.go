@@ -40,13 +40,13 @@ const (
 
 // Config is the flags of `mayfly gateway`.
 type Config struct {
-	Name         string        `required:"" help:"This gateway's name, unique in the cluster."`
-	Zone         string        `help:"Which of --zones this gateway is in. By default it asks EC2. Without --zones it has no effect."`
-	MemoryLimit  bytesize.Size `default:"2GB" help:"Memory for the whole process. Beyond it clients are slowed."`
-	GatewayCache bytesize.Size `default:"256MiB" help:"Object bytes kept between requests, within the memory limit; 0 for none."`
-	ScratchDir   string        `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
-	ScratchLimit bytesize.Size `default:"48GB" help:"Most bytes kept there."`
-	NetworkGbit  float64       `default:"25" help:"Speed that this machine's link sustains each way, in Gbit/s. The gateway paces object bytes to just under it, so that the urgent ones go first."`
+	Name         string         `required:"" help:"This gateway's name, unique in the cluster."`
+	Zone         string         `help:"Which of --zones this gateway is in. By default it asks EC2. Without --zones it has no effect."`
+	MemoryLimit  bytesize.Size  `default:"2GB" help:"Memory for the whole process. Beyond it clients are slowed."`
+	GatewayCache *bytesize.Size `help:"Object bytes kept between requests, out of the memory limit; 0 for none. The default is half of the limit beyond 2GB, and at least 256MiB." placeholder:"SIZE"`
+	ScratchDir   string         `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
+	ScratchLimit bytesize.Size  `default:"48GB" help:"Most bytes kept there."`
+	NetworkGbit  float64        `default:"25" help:"Speed that this machine's link sustains each way, in Gbit/s. The gateway paces object bytes to just under it, so that the urgent ones go first."`
 	// DrainDelay gains a drain that fails no request of clients that come by DNS or a load balancer. It is off because it makes every stop that
 	// much longer, and agents follow within the 1 s that they always get. Set it above the record's time to live if any client comes without an
 	// agent. The gain was not measured. See journal/agent.md for the ways in.
@@ -180,6 +180,15 @@ func (c Config) check() error {
 
 func finite(numbers ...float64) bool {
 	return !slices.ContainsFunc(numbers, func(n float64) bool { return math.IsNaN(n) || math.IsInf(n, 0) })
+}
+
+// cacheSize is 7 GB by default for the usual gateway of 16 GB, which is about 20 s of its new and fetched
+// bytes at the peak. See journal/young-generation.md.
+func (c Config) cacheSize() int64 {
+	if c.GatewayCache != nil {
+		return int64(*c.GatewayCache)
+	}
+	return max(256<<20, (int64(c.MemoryLimit)-2e9)/2)
 }
 
 // linkRate is in bytes a second.

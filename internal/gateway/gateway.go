@@ -208,7 +208,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	})
 	g.tier = datapath.New(datapath.Config{
 		Bucket: g.bucket, Linked: g.linked, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), Key: c.cellKey(), WideParts: wideParts,
-		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: int64(c.GatewayCache),
+		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: c.cacheSize(),
 		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger,
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled,

@@ -77,6 +77,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.watchLinks))
 	parts.Go(g.onceAdmitted(ctx, g.keepDefending))
 	parts.Go(g.onceAdmitted(ctx, g.shareKMSUse))
+	parts.Go(g.onceAdmitted(ctx, g.emptyCacheAfterAbsence))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })
@@ -90,6 +91,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	accepting, stopAccepting := context.WithCancel(ctx)
 	parts.Go(func() error {
 		defer drained()
+		defer g.tier.Drain()
 		return g.s3.Serve(accepting, nonblock.Listener(l.s3, &g.cores))
 	})
 	select {
@@ -107,6 +109,7 @@ func (g *gateway) handOver(ctx context.Context) {
 	g.draining.Store(true)
 	noticed := time.After(g.drainDelay())
 	g.roster.Drain()
+	g.tier.Drain()
 	ctx, cancel := context.WithTimeout(ctx, handoverLimit)
 	defer cancel()
 	if err := g.keeper.Drain(ctx); err != nil {
@@ -119,7 +122,7 @@ func (g *gateway) adminConfig() admin.Config {
 	return admin.Config{
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
 		Ready: g.ready, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take, Examine: g.examiner.Examine,
-		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: g.keeper}, Logger: g.logger,
+		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: allMemory{g.keeper, g}}, Logger: g.logger,
 	}
 }
 

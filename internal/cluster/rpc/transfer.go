@@ -36,7 +36,6 @@ type Sender interface {
 // all that it announced, the caller's read fails.
 func (t Transfer[Request]) Handle(s *Server, handler func(context.Context, *Request, Sender)) {
 	t.handle(s, maxTransferRequest, func(ctx context.Context, request *Request, out sender) {
-		_ = out.control.SetWriteDeadline(time.Now().Add(transferLimit)) // a dead connection fails Send
 		handler(ctx, request, out)
 	})
 }
@@ -88,6 +87,7 @@ func (s sender) Begin(size int) {
 }
 
 func (s sender) Send(buffers ...[]byte) error {
+	_ = s.control.SetWriteDeadline(time.Now().Add(transferLimit)) // a dead connection fails the write
 	for _, b := range buffers {
 		if _, err := s.w.Write(b); err != nil {
 			return err

@@ -88,20 +88,6 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	}
 }
 
-// Backlog returns how long the link needs for all the turns that are waiting.
-func (l *Link) Backlog() time.Duration {
-	if l == nil {
-		return 0
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var bytes int64
-	for _, t := range l.waiting {
-		bytes += t.bytes
-	}
-	return time.Duration(float64(bytes) / l.rate * float64(time.Second))
-}
-
 // Count takes note of bytes that use the link without waiting for a turn, up to countedShare of it.
 func (l *Link) Count(bytes int64) {
 	if l == nil {

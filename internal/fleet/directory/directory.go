@@ -11,7 +11,6 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/fleet"
-	"mayfly/internal/fleet/offers"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/stripe"
@@ -28,6 +27,8 @@ const (
 	operatorSilenceLimit = 5 * time.Second
 	// coldStartWait is how long a placement waits for instances that are starting.
 	coldStartWait = 1500 * time.Millisecond
+	// arrivalWait outlasts the time that a gateway keeps a new stripe from instances.
+	arrivalWait = 3 * time.Second
 	// evictionWait outlasts the probes by which a silent instance is given up. It is a round number that was not measured.
 	evictionWait = 20 * time.Second
 	// inventoryWait is how long a lookup waits for a new owner's inventories. It is less than the
@@ -48,23 +49,18 @@ var (
 
 // calls are the routes to a shard.
 type calls struct {
-	locate  route[locateRequest, fleet.Location]
-	reserve route[reserveRequest, bool]
-	place   route[placeRequest, []fleet.Target]
-	notes   route[[]note, struct{}]
-	stat    route[stripe.Stripe, pool.StripeState]
-	pin     route[pinRequest, bool]
-	evict   route[stripe.Stripe, struct{}]
+	locate route[locateRequest, fleet.Location]
+	place  route[placeRequest, []fleet.Target]
+	notes  route[[]note, struct{}]
+	stat   route[stripe.Stripe, pool.StripeState]
+	pin    route[pinRequest, bool]
+	evict  route[stripe.Stripe, struct{}]
 }
 
 type (
 	locateRequest struct {
 		Stripe stripe.Stripe
-		fleet.Use
-	}
-	reserveRequest struct {
-		Stripe stripe.Stripe
-		Offer  offers.Offer
+		Peek   bool
 	}
 	placeRequest struct {
 		Stripe stripe.Stripe
@@ -80,24 +76,18 @@ func newCalls(k *Keeper) calls {
 	offerMethod.Handle(k.cfg.Server, k.acceptOffer)
 	recallMethod.Handle(k.cfg.Server, k.recall)
 	return calls{
-		locate:  newRoute(k, "Locate", readSilenceLimit, (*shard).locate),
-		reserve: newRoute(k, "ClaimRows", readSilenceLimit, (*shard).reserveRows),
-		place:   newRoute(k, "Place", writeSilenceLimit, (*shard).place),
-		notes:   newRoute(k, "Notes", writeSilenceLimit, (*shard).note),
-		stat:    newRoute(k, "StatStripe", operatorSilenceLimit, (*shard).stat),
-		pin:     newRoute(k, "PinStripe", operatorSilenceLimit, (*shard).pin),
-		evict:   newRoute(k, "PurgeStripe", operatorSilenceLimit, (*shard).evict),
+		locate: newRoute(k, "Locate", readSilenceLimit, (*shard).locate),
+		place:  newRoute(k, "Place", writeSilenceLimit, (*shard).place),
+		notes:  newRoute(k, "Notes", writeSilenceLimit, (*shard).note),
+		stat:   newRoute(k, "StatStripe", operatorSilenceLimit, (*shard).stat),
+		pin:    newRoute(k, "PinStripe", operatorSilenceLimit, (*shard).pin),
+		evict:  newRoute(k, "PurgeStripe", operatorSilenceLimit, (*shard).evict),
 	}
 }
 
 // Locate implements fleet.Directory.
-func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, error) {
-	return k.calls.locate.call(ctx, k.shardOf(s.ID), locateRequest{s, use})
-}
-
-// Reserve implements fleet.Directory.
-func (k *Keeper) Reserve(ctx context.Context, s stripe.Stripe, offer offers.Offer) (bool, error) {
-	return k.calls.reserve.call(ctx, k.shardOf(s.ID), reserveRequest{s, offer})
+func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, peek bool) (fleet.Location, error) {
+	return k.calls.locate.call(ctx, k.shardOf(s.ID), locateRequest{s, peek})
 }
 
 // Place implements fleet.Directory.
@@ -105,7 +95,7 @@ func (k *Keeper) Place(ctx context.Context, s stripe.Stripe, why fleet.Reason) (
 	shard := k.shardOf(s.ID)
 	targets, err := k.calls.place.call(ctx, shard, placeRequest{s, why})
 	if why == fleet.Written && len(targets) == 0 && (err != nil || ctx.Err() != nil) {
-		k.post(shard, note{Kind: unplaced, Stripe: s})
+		k.Unplaced(s)
 	}
 	return targets, err
 }
@@ -152,28 +142,11 @@ func (k *Keeper) inEveryZone(id stripe.ID, call func(shard int) error) error {
 	return calls.Wait()
 }
 
-func (s *shard) locate(ctx context.Context, r locateRequest) (fleet.Location, error) {
+// locate fails rather than call a stripe absent while inventories are still awaited.
+func (s *shard) locate(ctx context.Context, r locateRequest) (loc fleet.Location, err error) {
 	if !r.Stripe.Valid() {
 		return fleet.Location{}, errBadStripe
 	}
-	loc, err := s.findHolders(ctx, r)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	loc.Referral = s.offers.Post(time.Since(s.start), r.Stripe.ID, r.Offer)
-	return loc, err
-}
-
-func (s *shard) reserveRows(_ context.Context, r reserveRequest) (granted bool, err error) {
-	s.with(func(p *pool.Pool, now time.Duration) {
-		if !p.Holds(r.Stripe) && !p.Inheriting() {
-			granted = s.offers.Reserve(now, r.Stripe.ID, r.Offer)
-		}
-	})
-	return granted, nil
-}
-
-// findHolders fails rather than call a stripe absent while inventories are still awaited.
-func (s *shard) findHolders(ctx context.Context, r locateRequest) (loc fleet.Location, err error) {
 	var unsure bool
 	look := func(peek bool) {
 		s.with(func(p *pool.Pool, now time.Duration) {
@@ -245,12 +218,19 @@ func (s *shard) place(ctx context.Context, r placeRequest) (targets []fleet.Targ
 	}
 }
 
-func (s *shard) stat(_ context.Context, st stripe.Stripe) (state pool.StripeState, err error) {
-	s.with(func(p *pool.Pool, now time.Duration) {
-		state = p.Stat(now, st)
-		state.PinnedFor = max(state.PinnedFor, s.recordedPins[st.ID]-now)
-	})
-	return state, nil
+// stat waits for a stripe that is on its way, so that what was just written does not seem to be missing.
+func (s *shard) stat(ctx context.Context, st stripe.Stripe) (state pool.StripeState, err error) {
+	for deadline := time.Now().Add(arrivalWait); ; {
+		var arriving bool
+		s.with(func(p *pool.Pool, now time.Duration) {
+			state = p.Stat(now, st)
+			state.PinnedFor = max(state.PinnedFor, s.recordedPins[st.ID]-now)
+			arriving = p.Arriving(st.ID)
+		})
+		if !arriving || time.Now().After(deadline) || !sleep.For(ctx, tickEvery/4) {
+			return state, nil
+		}
+	}
 }
 
 func (s *shard) pin(_ context.Context, r pinRequest) (ok bool, err error) {

@@ -13,7 +13,7 @@ func TestEvictReturnsOnceTheInstancesHaveDroppedTheStripe(t *testing.T) {
 	c.settle(a)
 	c.write(a)
 	s := c.blob.Stripe(0)
-	location, err := a.Locate(t.Context(), s, fleet.Use{Peek: true})
+	location, err := a.Locate(t.Context(), s, true)
 	c.must(err)
 	c.must(a.Evict(t.Context(), s))
 	hub, _ := c.platform.NewHub()

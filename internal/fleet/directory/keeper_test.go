@@ -87,7 +87,7 @@ func (c *cluster) start(name string) *gateway {
 		Etcd:  c.etcd, Roster: g.roster, Server: server, Client: rpc.NewClient(n, secret), Hub: hub, Bucket: c.bucket, Logger: logger,
 	})
 	g.tier = datapath.New(datapath.Config{
-		Bucket: c.bucket, Hub: hub, Directory: g.Keeper, Peers: datapath.Peers{Server: server},
+		Bucket: c.bucket, Hub: hub, Directory: g.Keeper, Peers: datapath.Peers{Address: listener.Addr().String(), Server: server, Client: rpc.NewClient(n, secret)},
 		Shape: stripe.Shape{Data: 4, Rows: 8}, MemoryLimit: 1 << 30, Logger: logger,
 	})
 
@@ -248,7 +248,7 @@ func TestJoiningAndDrainingKeepEveryStripeInMemory(t *testing.T) {
 	reader.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
 			// An error is a slow machine's doing. A miss would be the handover's.
-			if loc, err := a.Locate(ctx, c.blob.Stripe(i%c.blob.Stripes()), fleet.Use{Peek: true}); err == nil && len(loc.Holders) < 4 {
+			if loc, err := a.Locate(ctx, c.blob.Stripe(i%c.blob.Stripes()), true); err == nil && len(loc.Holders) < 4 {
 				misses.Add(1)
 			}
 			lookups.Add(1)
@@ -302,7 +302,7 @@ func TestAnOwnerBehindABusyLinkIsWaitedFor(t *testing.T) {
 	c.write(a)
 	b.delay.Store(int64(150 * time.Millisecond))
 	c.eventually("a lookup outlasts the link's queue", func() bool {
-		loc, err := a.Locate(t.Context(), c.stripeOf(b), fleet.Use{Peek: true})
+		loc, err := a.Locate(t.Context(), c.stripeOf(b), true)
 		return err == nil && len(loc.Holders) == 6
 	})
 }
@@ -314,18 +314,18 @@ func TestASilentOwnerIsRememberedUntilItAnswers(t *testing.T) {
 	c.write(a)
 	remote := c.stripeOf(b)
 	b.unresponsive.Store(true)
-	if _, err := a.Locate(t.Context(), remote, fleet.Use{Peek: true}); err == nil {
+	if _, err := a.Locate(t.Context(), remote, true); err == nil {
 		t.Fatal("a silent owner answered")
 	}
 	// With no time at all to spend, the call still fails on what is remembered.
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := a.Locate(over, remote, fleet.Use{Peek: true}); err == nil || errors.Is(err, context.Canceled) {
+	if _, err := a.Locate(over, remote, true); err == nil || errors.Is(err, context.Canceled) {
 		t.Errorf("the second call went out again: %v", err)
 	}
 	b.unresponsive.Store(false)
 	c.eventually("the owner is asked again", func() bool {
-		loc, err := a.Locate(t.Context(), remote, fleet.Use{Peek: true})
+		loc, err := a.Locate(t.Context(), remote, true)
 		return err == nil && len(loc.Holders) == 6
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/fleet"
-	"mayfly/internal/fleet/offers"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/stripe"
 )
@@ -29,7 +28,6 @@ type note struct {
 	Stored, Failed []fleet.Holder // placed
 	Holder         fleet.Holder   // troubled
 	Trouble        fleet.Trouble  // troubled
-	Offer          offers.Offer   // offered
 }
 
 type noteKind uint8
@@ -39,7 +37,7 @@ const (
 	troubled
 	deleted
 	unplaced // written, but its writer gave up asking where to put it
-	offered
+	expected
 )
 
 // outbox holds the notes for one shard, in order.
@@ -54,9 +52,19 @@ func (k *Keeper) Placed(s stripe.Stripe, stored, failed []fleet.Holder) {
 	k.post(k.shardOf(s.ID), note{Kind: placed, Stripe: s, Stored: stored, Failed: failed})
 }
 
-// Offer implements fleet.Directory.
-func (k *Keeper) Offer(s stripe.Stripe, offer offers.Offer) {
-	k.post(k.shardOf(s.ID), note{Kind: offered, Stripe: s, Offer: offer})
+// Expect implements fleet.Directory.
+func (k *Keeper) Expect(s stripe.Stripe) bool {
+	shard := k.shardOf(s.ID)
+	if k.cfg.Fleet.Shard(shard).Slots < int(s.Data) {
+		return false
+	}
+	k.post(shard, note{Kind: expected, Stripe: s})
+	return true
+}
+
+// Unplaced implements fleet.Directory.
+func (k *Keeper) Unplaced(s stripe.Stripe) {
+	k.post(k.shardOf(s.ID), note{Kind: unplaced, Stripe: s})
 }
 
 // Report implements fleet.Directory. Only fleet.Missing needs the stripe.
@@ -147,8 +155,8 @@ func (s *shard) note(_ context.Context, notes []note) (struct{}, error) {
 				p.Forget(now, n.Stripe.ID)
 			case unplaced:
 				p.Unplaced(now, n.Stripe)
-			case offered:
-				s.offers.Post(now, n.Stripe.ID, n.Offer)
+			case expected:
+				p.Expect(now, n.Stripe)
 			}
 		}
 	})

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/fleet/offers"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
 )
@@ -36,7 +35,6 @@ type shard struct {
 
 	mu         sync.Mutex
 	pool       *pool.Pool
-	offers     offers.Board
 	recovering time.Time // when it last was
 	flagged    time.Time // since when the catalog has said so; zero if it does not
 	// recordedPins has the pins that the catalog's record may name. Until this owner has saved one, it has those inherited.

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"time"
+
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"mayfly/internal/fleet/wire"
@@ -16,6 +18,26 @@ import (
 //
 // Ties are broken at random, so that no two stripes share their fate.
 // See journal/bursts.md.
+//
+// New stripes are an exception to the second rule. A gateway places them in batches, and the
+// chunks of a batch that go to one instance share an invocation. See dealInBatch.
+
+// See journal/young-generation.md.
+const (
+	// batchWindow is how soon after each other the stripes of one batch are placed.
+	batchWindow = 20 * time.Millisecond
+	// batchBytes and batchChunks are the most that one instance gets of a batch. They bound how
+	// long its link delays a stage that reads all of those files at once.
+	batchBytes  = 6 << 20
+	batchChunks = 8
+)
+
+// batchShare is what an instance has got of the latest batch that it took part in.
+type batchShare struct {
+	until  time.Duration
+	bytes  int64
+	chunks int
+}
 
 // objectsRemembered is how many objects the first rule is kept for. It is more than
 // are being written to one shard at once. It is a round number that was not measured.
@@ -81,6 +103,31 @@ func (p *Pool) deal(content stripe.ContentID, open []*instance, n int) []*instan
 		}
 	}
 	return open[:n]
+}
+
+// dealInBatch is deal for a new stripe. As far as the first rule allows, it picks instances that the batch will wake anyway.
+func (p *Pool) dealInBatch(e *entry, open []*instance, n int) []*instance {
+	content := e.stripe.ID.Content
+	ofObject := p.dealer.roundOf(content)
+	woken := moveToFront(open, func(in *instance) bool {
+		b := in.batch
+		return p.now < b.until && b.bytes+e.size <= batchBytes && b.chunks < batchChunks && !ofObject.has(in)
+	})
+	p.rng.Shuffle(len(woken), func(i, j int) { woken[i], woken[j] = woken[j], woken[i] })
+	woken = woken[:min(n, len(woken))]
+	for _, in := range woken {
+		ofObject.add(in)
+	}
+	others := p.deal(content, open[len(woken):], n-len(woken))
+	chosen := open[:len(woken)+len(others)]
+	for _, in := range chosen {
+		if p.now >= in.batch.until {
+			in.batch = batchShare{until: p.now + batchWindow}
+		}
+		in.batch.bytes += e.size
+		in.batch.chunks++
+	}
+	return chosen
 }
 
 // moveToFront puts the instances that match before the others, and returns them.

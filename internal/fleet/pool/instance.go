@@ -62,6 +62,7 @@ type instance struct {
 	purges         []stripe.ChunkID // the same, but to be dropped at once and for certain
 	fills          int              // under way
 	filling        int              // bytes that those fills read
+	batch          batchShare
 
 	young      bool
 	retiring   bool          // its survivors are moving out

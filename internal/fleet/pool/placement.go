@@ -52,7 +52,12 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patie
 	if why == fleet.Written && len(e.copies) == 0 {
 		columns = append(columns, p.spareColumns(s, len(open)-len(columns))...)
 	}
-	chosen := p.deal(s.ID.Content, open, len(columns))
+	var chosen []*instance
+	if why == fleet.Written {
+		chosen = p.dealInBatch(e, open, len(columns))
+	} else {
+		chosen = p.deal(s.ID.Content, open, len(columns))
+	}
 	p.noteCalls(len(chosen))
 	e.copies = slices.Grow(e.copies, len(chosen))
 	targets = make([]fleet.Target, len(chosen))
@@ -75,7 +80,27 @@ func (p *Pool) worthWaiting(open, need int) bool {
 	return open < p.cfg.BaseWidth && p.starting() > open/3
 }
 
-// Unplaced has recovery load a stripe whose writer got no answer from Place.
+// Expect takes note of a new stripe that its gateway will place in a moment. Instances start for it
+// meanwhile, no reader is asked to refill it, and if it is deleted first, it is never placed.
+func (p *Pool) Expect(now time.Duration, s stripe.Stripe) {
+	p.now = now
+	if p.deposed || !s.Valid() || p.stripes[s.ID] != nil {
+		return
+	}
+	e := p.newEntry(s)
+	e.refillUntil = now + refillTurn
+	p.addGhost(e)
+	p.want(int64(s.Size))
+	p.resize()
+}
+
+// Arriving reports whether chunks of a stripe are on their way to instances, or about to be.
+func (p *Pool) Arriving(id stripe.ID) bool {
+	e := p.stripes[id]
+	return e != nil && e.queue != forgotten && (e.stored() < e.held() || e.held() == 0 && p.now < e.refillUntil)
+}
+
+// Unplaced has recovery load a stripe that its gateway could not place.
 func (p *Pool) Unplaced(now time.Duration, s stripe.Stripe) {
 	p.now = now
 	if p.deposed || !s.Valid() || p.cfg.Slots < int(s.Data) {
@@ -94,7 +119,11 @@ func (p *Pool) admit(s stripe.Stripe, why fleet.Reason) *entry {
 	if e == nil {
 		e = p.newEntry(s)
 	}
-	p.want(int64(s.Size))
+	if expected := why == fleet.Written && e.refillUntil > 0; expected {
+		e.refillUntil = 0 // and its bytes have been counted
+	} else {
+		p.want(int64(s.Size))
+	}
 	if why == fleet.Written || p.cfg.TrialShare == 0 {
 		p.use(e, e.protectedQueue())
 	} else {

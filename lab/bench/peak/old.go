@@ -19,7 +19,7 @@ import (
 const (
 	// The stock has reached the instances once they take in less than quietBytes in quietFor.
 	quietBytes = 1e6
-	quietFor   = time.Second
+	quietFor   = 2 * time.Second // as long as a gateway with no cache may hold them
 	// settleAfterRestart lets the new gateways share out the shards and learn what the instances hold.
 	settleAfterRestart = 2 * time.Second
 	readyLimit         = time.Minute

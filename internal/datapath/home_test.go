@@ -8,14 +8,13 @@ import (
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
-	"mayfly/internal/fleet/offers"
 	"mayfly/internal/stripe"
 )
 
 const sharedSize = 2_000_000 // one stripe
 
 // readUntilShared reads through another gateway until it takes the whole object from a
-// peer. On a crowded machine a promise may come too late, which is no fault.
+// peer. On a crowded machine a piece may come too late, which is no fault.
 func readUntilShared(other *rig) {
 	other.eventually("a read takes nothing from the instances", func() bool {
 		before := other.Stats()
@@ -52,14 +51,12 @@ func TestAGatewayTakesWhatAnotherHasWrittenToItsCache(t *testing.T) {
 func TestNoPeerCanFailOrSpoilARead(t *testing.T) {
 	type request struct{ Spans []stripe.Span }
 	promiseAll := func(r *request, to rpc.Sender) (promised int) {
-		answer := make([]byte, len(r.Spans))
-		for i, span := range r.Spans {
+		for _, span := range r.Spans {
 			_, length := span.InChunk()
-			answer[i] = 1
 			promised += length * int(span.Stripe.Data)
 		}
-		to.Begin(len(answer) + promised)
-		to.Send(answer)
+		to.Begin(1 + promised)
+		to.Send([]byte{0})
 		return promised
 	}
 	for name, answer := range map[string]func(context.Context, *request, rpc.Sender){
@@ -75,14 +72,13 @@ func TestNoPeerCanFailOrSpoilARead(t *testing.T) {
 			r.must(err)
 			asked := make(chan struct{}, 1024)
 			server := rpc.NewServer(clusterSecret)
-			rpc.Transfer[request]("SharePieces").Handle(server, func(ctx context.Context, q *request, to rpc.Sender) {
+			rpc.Transfer[request]("SendPieces").Handle(server, func(ctx context.Context, q *request, to rpc.Sender) {
 				asked <- struct{}{}
 				answer(ctx, q, to)
 			})
 			go server.Serve(t.Context(), listener)
-			s := r.blobs[0].Stripe(0)
+			r.directory.home.Store(new(listener.Addr().String()))
 			r.eventually("the peer is asked", func() bool {
-				r.directory.Offer(s, offers.Offer{Gateway: listener.Addr().String(), To: s.Rows(), Cached: true})
 				r.must(r.readAll())
 				return len(asked) > 0
 			})

@@ -1,0 +1,170 @@
+package datapath
+
+// This file is the part of the piece table that keeps pieces after their last reader.
+//
+// Whatever is written or read enters the cache, and the least recently used piece leaves it. Pieces whose
+// home is another gateway are guests. They leave first once they have more than their share, or else clients
+// without agents would fill every gateway's cache with the same bytes.
+
+import (
+	"container/list"
+	"context"
+	"slices"
+	"time"
+
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/stripe"
+)
+
+// These are round numbers that were not measured.
+const (
+	guestShare = 8 // one part in so many
+	// noteUseEvery is how often the directory hears that clients still read a cached piece.
+	noteUseEvery = 2 * time.Second
+
+	evictMethod rpc.Method[stripe.Stripe, struct{}] = "EvictPieces"
+)
+
+// cache is guarded by the piece table's lock.
+type cache struct {
+	limit       int64
+	own, guests cacheQueue
+}
+
+type cacheQueue struct {
+	bytes int64     // with those that are being read
+	idle  list.List // of *piece, most recently used first
+}
+
+func (c *cache) bytes() int64 { return c.own.bytes + c.guests.bytes }
+
+func (c *cache) queueOf(p *piece) *cacheQueue {
+	if p.guest {
+		return &c.guests
+	}
+	return &c.own
+}
+
+// victim returns the idle piece that should leave first, or nil.
+func (c *cache) victim() *piece {
+	q := &c.own
+	if c.guests.idle.Len() > 0 && (c.guests.bytes > c.limit/guestShare || q.idle.Len() == 0) {
+		q = &c.guests
+	}
+	if q.idle.Len() == 0 {
+		return nil
+	}
+	return q.idle.Back().Value.(*piece)
+}
+
+// admit counts a piece that has arrived against the cache, if idle pieces can make room for it.
+func (pt *pieceTable) admit(p *piece) {
+	c := &pt.cache
+	size := footprint(p.columns)
+	if p.cached || p.private || size > c.limit {
+		return
+	}
+	for c.bytes()+size > c.limit {
+		victim := c.victim()
+		if victim == nil {
+			return
+		}
+		pt.evict(victim)
+	}
+	c.queueOf(p).bytes += size
+	p.cached = true
+}
+
+// evict takes a piece out of the table and the cache. Readers that have it keep it.
+func (pt *pieceTable) evict(p *piece) {
+	q := pt.cache.queueOf(p)
+	if p.cached {
+		q.bytes -= footprint(p.columns)
+	}
+	p.cached = false
+	p.private = true
+	pt.unlist(p)
+	if p.idle != nil {
+		q.idle.Remove(p.idle)
+		pt.discard(p)
+	}
+}
+
+// insert takes over the buffers of a stripe that was written here. The caller must release the pieces.
+func (pt *pieceTable) insert(s stripe.Stripe, data grid, guest bool) (pieces []*piece) {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	for i, span := range cut(s.Whole(), pieceRows) {
+		p := &piece{span: span, ready: make(chan struct{}), columns: data[i], origin: &origin{}, guest: guest, readers: 1}
+		close(p.ready)
+		p.private = pt.find(span) != nil
+		pt.list(p)
+		pt.admit(p)
+		pieces = append(pieces, p)
+	}
+	return pieces
+}
+
+// setYoung moves pieces between the readers' budget and the young generation's.
+func (pt *pieceTable) setYoung(pieces []*piece, young bool) {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	defer pt.serveWaiting()
+	for _, p := range pieces {
+		pt.refund(p)
+		p.noted = time.Now() // placing a stripe counts as a use
+		if !young && !p.cached {
+			p.charge = int64(p.span.Size())
+			pt.used += p.charge
+		}
+	}
+}
+
+// noteUse tells the directory that a client reads pieces which needed no fetch. Otherwise instances would
+// let go of the hottest stripes. If they lack the stripe, this also has it sent to them. The caller holds the table's lock.
+func (t *Tier) noteUse(pieces []*piece) {
+	now := time.Now()
+	if !slices.ContainsFunc(pieces, func(p *piece) bool { return p.cached && now.Sub(p.noted) >= noteUseEvery }) {
+		return
+	}
+	for _, p := range pieces {
+		p.noted = now
+	}
+	go t.locate(context.Background(), pieces[0].span.Stripe, false)
+}
+
+// Load reads a stripe into this gateway's cache. It goes to instances only once a client reads it.
+func (t *Tier) Load(ctx context.Context, s stripe.Stripe) error {
+	return t.withStripe(ctx, s, false, func(grid) error { return nil })
+}
+
+// EvictAt takes a stripe out of the young generation and the cache of the gateway at a peer address.
+func (t *Tier) EvictAt(ctx context.Context, address string, s stripe.Stripe) error {
+	_, err := evictMethod.Call(ctx, t.cfg.Peers.Client, address, &s)
+	return err
+}
+
+func (t *Tier) evictHere(_ context.Context, s *stripe.Stripe) (*struct{}, error) {
+	t.abandonYoung(s.ID)
+	pt := t.pieces
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	pt.evictStripe(s.ID)
+	return &struct{}{}, nil
+}
+
+// EmptyCache is for a gateway that may have missed evictions.
+func (t *Tier) EmptyCache() {
+	pt := t.pieces
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	for id := range pt.pieces {
+		pt.evictStripe(id)
+	}
+}
+
+func (pt *pieceTable) evictStripe(id stripe.ID) {
+	for len(pt.pieces[id]) > 0 {
+		pt.evict(pt.pieces[id][0])
+	}
+}
