@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -256,4 +257,24 @@ func TestTheCatalogIsRebuiltIfNoMemberHasSoundTables(t *testing.T) {
 		}
 		return l.latest().epoch > before
 	})
+}
+
+func TestFlippedBitsInEtcdsFilesCostNothing(t *testing.T) {
+	c := startCluster(t, smallQuota)
+	l := c.startRecordLoad()
+	c.stopBucket()
+	_, follower, _ := c.roles()
+	l.store(5)
+	files, _ := filepath.Glob(filepath.Join(c.nodes[follower].Dir, "etcd", "*", "member", "*", "*"))
+	if len(files) == 0 {
+		t.Fatal("there are no files to damage")
+	}
+	for _, name := range files {
+		if file, err := os.OpenFile(name, os.O_WRONLY, 0); err == nil { // etcd may have just deleted it
+			_, err = file.Write(bytes.Repeat([]byte{0xa5}, 2<<20))
+			c.must(errors.Join(err, file.Close()))
+		}
+	}
+	keys, value := l.store(20)
+	c.expectRecords(follower, keys, value)
 }
