@@ -32,6 +32,8 @@ type Query struct {
 	// there, since the KV may have been swapped for one that has a revision of the same number.
 	Head  []byte
 	Limit int
+	// Groups lets the scan leave out all keys of a group but its first.
+	Groups Groups
 	// Bulk marks upkeep that no client waits for. It may take seconds longer while a member fails.
 	Bulk bool
 }

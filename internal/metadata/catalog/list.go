@@ -11,9 +11,10 @@ import (
 func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) (object.Page[object.Version], error) {
 	base := versionKey(b.Name, "")
 	return listing[object.Version]{
-		base: base,
-		from: base + q.After + "\x00",
-		name: func(key string) (string, string) { return key, "" },
+		base:  base,
+		hints: Listing{Groups: Groups{Offset: len(base) + len(q.Prefix), Delimiter: q.Delimiter}, Summaries: q.Summary},
+		from:  base + q.After + "\x00",
+		name:  func(key string) (string, string) { return key, "" },
 		item: func(name string, record []byte) (object.Version, error) {
 			if q.Summary {
 				v, err := decode(record, summariseVersion)
@@ -51,21 +52,26 @@ func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.
 
 // listing is what differs between listing keys and listing uploads.
 type listing[T any] struct {
-	base string // of every catalog key in the bucket
-	from string // the first catalog key beyond the query's marker
-	name func(keyWithoutBase string) (name, upload string)
-	item func(name string, record []byte) (T, error)
+	base  string // of every catalog key in the bucket
+	from  string // the first catalog key beyond the query's marker
+	hints Listing
+	name  func(keyWithoutBase string) (name, upload string)
+	item  func(name string, record []byte) (T, error)
 }
 
 func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q object.Query) (page object.Page[T], err error) {
-	s, _, err := c.readIn(ctx, b)
 	limit := min(q.Limit, object.MaxPage)
+	first := l.hints
+	first.Bucket = b.Name
+	first.Range = under(l.base + q.Prefix)
+	first.Limit = max(limit, 0) + 1
+	if q.After != "" {
+		first.From = max(first.From, l.from)
+		first.Limit++ // the first key may belong to the group with which the last page ended
+	}
+	keys, err := c.beginListing(ctx, b, first)
 	if err != nil || limit <= 0 {
 		return page, err
-	}
-	keys := cursor{snapshot: s, rest: under(l.base + q.Prefix), page: limit + 1}
-	if q.After != "" {
-		keys.seek(l.from)
 	}
 	var last, lastUpload string
 	for p, ok := keys.next(ctx); ok; p, ok = keys.next(ctx) {
@@ -115,6 +121,7 @@ type cursor struct {
 	rest     Range // not fetched yet
 	page     int
 	bulk     bool
+	groups   Groups
 	fetched  []Pair
 	err      error
 }
@@ -139,7 +146,12 @@ func (c *cursor) fetch(ctx context.Context) {
 	var more bool
 	c.fetched = nil // though it is empty, it keeps the last page from the collector
 	s := c.snapshot
-	c.fetched, more, c.err = s.catalog.kv.Scan(ctx, Query{Range: c.rest, Revision: s.revision, Head: s.record, Limit: c.page, Bulk: c.bulk})
+	c.fetched, more, c.err = s.catalog.kv.Scan(ctx, Query{Range: c.rest, Revision: s.revision, Head: s.record, Limit: c.page, Groups: c.groups, Bulk: c.bulk})
+	c.passFetched(more)
+}
+
+// passFetched takes the page that has just been fetched off the rest.
+func (c *cursor) passFetched(more bool) {
 	c.page = max(c.page, min(2*c.page, scanPage))
 	if more && len(c.fetched) > 0 {
 		c.rest.From = c.fetched[len(c.fetched)-1].Key + "\x00"

@@ -43,14 +43,29 @@ func (c *Catalog) Snapshot(ctx context.Context) (*Snapshot, error) {
 
 // read fetches keys and the head in one round trip.
 func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte, error) {
-	asked := time.Now()
-	before := c.Furthest()
-	opened := c.opened.Load()
-	values, revision, err := c.kv.Get(ctx, append(keys, headKey)...)
+	var values [][]byte
+	s, err := c.readWith(func() (head []byte, revision int64, err error) {
+		if values, revision, err = c.kv.Get(ctx, append(keys, headKey)...); err != nil {
+			return nil, 0, err
+		}
+		return values[len(keys)], revision, nil
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	head, err := parseHead(values[len(keys)])
+	return s, values[:len(keys)], nil
+}
+
+// readWith fails unless the head that fetch has read is that of a catalog which may answer.
+func (c *Catalog) readWith(fetch func() (head []byte, revision int64, err error)) (*Snapshot, error) {
+	asked := time.Now()
+	before := c.Furthest()
+	opened := c.opened.Load()
+	record, revision, err := fetch()
+	if err != nil {
+		return nil, err
+	}
+	head, err := parseHead(record)
 	if err == nil && !head.Ready {
 		err = ErrNotReady
 	}
@@ -64,7 +79,7 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 		err = c.Follows(before, Sighting{head.Opening, head.Number})
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -72,7 +87,7 @@ func (c *Catalog) read(ctx context.Context, keys ...string) (*Snapshot, [][]byte
 		c.seen = head.Number
 		c.seenAt = asked
 	}
-	return &Snapshot{Head: head, catalog: c, revision: revision, record: values[len(keys)]}, values[:len(keys)], nil
+	return &Snapshot{Head: head, catalog: c, revision: revision, record: record}, nil
 }
 
 // RecentEntry returns an entry that has been applied, and was the last at most age before
@@ -98,11 +113,15 @@ func (c *Catalog) readIn(ctx context.Context, ref object.BucketRef, keys ...stri
 	if err != nil {
 		return nil, nil, err
 	}
-	s.bucket, err = c.parseBucket(values[len(keys)])
-	if err == nil {
-		err = checkBucket(&s.bucket, ref)
+	return s, values, s.enter(ref, values[len(keys)])
+}
+
+// enter sets the snapshot's bucket, whose record must be that of the one meant.
+func (s *Snapshot) enter(ref object.BucketRef, record []byte) (err error) {
+	if s.bucket, err = s.catalog.parseBucket(record); err != nil {
+		return err
 	}
-	return s, values, err
+	return checkBucket(&s.bucket, ref)
 }
 
 // parseBucket lets its callers share a large record, whose rules and tags nobody may change.
@@ -269,27 +288,67 @@ func (s *Snapshot) Tombstones(ctx context.Context, before uint64, visit func(Att
 
 // Versions visits the versions of a bucket's keys that start with prefix.
 func (s *Snapshot) Versions(ctx context.Context, bucket, prefix string, visit func(object.Version) error) error {
-	return s.each(ctx, under(versionKey(bucket, prefix)), func(p Pair) error {
-		v, err := parseVersion(strings.TrimPrefix(p.Key, versionKey(bucket, "")), p.Value)
+	return s.each(ctx, under(versionKey(bucket, prefix)), asVersions(bucket, visit))
+}
+
+func asVersions(bucket string, visit func(object.Version) error) func(Pair) error {
+	base := versionKey(bucket, "")
+	return func(p Pair) error {
+		v, err := parseVersion(p.Key[len(base):], p.Value)
 		if err != nil {
 			return err
 		}
 		return visit(*v)
-	})
+	}
+}
+
+// Versions is Snapshot.Versions in pieces, each from a snapshot of its own, so that it holds no old state however long it takes.
+// It visits every key that exists throughout, with a version that the key had during the call.
+func (c *Catalog) Versions(ctx context.Context, bucket, prefix string, visit func(object.Version) error) error {
+	each := asVersions(bucket, visit)
+	for rest := under(versionKey(bucket, prefix)); rest.From < rest.To; {
+		s, err := c.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		piece, end, err := s.Page(ctx, rest, bulkPage)
+		for i := 0; i < len(piece) && err == nil; i++ {
+			err = each(piece[i])
+		}
+		if err != nil {
+			return err
+		}
+		rest.From = end
+	}
+	return nil
 }
 
 // Blobs visits every blob that a version, an open upload or a release names; a
 // shared one, once for each copy. Only if it returns nil is the list whole.
 func (s *Snapshot) Blobs(ctx context.Context, visit func(stripe.Blob) error) error {
+	return s.BlobsIn(ctx, stripe.AllMinutes(), visit)
+}
+
+// BlobsIn is Blobs for the contents of some minutes. It reads all records, but decodes few.
+func (s *Snapshot) BlobsIn(ctx context.Context, minutes stripe.Minutes, visit func(stripe.Blob) error) error {
 	all := func(blobs []stripe.Blob) error {
 		for _, b := range blobs {
+			if !minutes.Hold(b.Content) {
+				continue
+			}
 			if err := visit(b); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	err := visitAll(ctx, s, versionKeys, skimVersion, func(v object.Version) error { return all(v.Blobs) })
+	skim := func(c *coder, v *object.Version) {
+		if len(c.buf) < len(v.Content) || minutes.Hold(stripe.ContentID(c.buf)) {
+			skimVersion(c, v)
+		}
+		c.buf = nil
+	}
+	err := visitAll(ctx, s, versionKeys, skim, func(v object.Version) error { return all(v.Blobs) })
 	if err == nil {
 		err = visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error { return all(BlobsOf(p)) })
 	}

@@ -126,7 +126,7 @@ func (c *Collector) reserveFor(ctx context.Context, silent []string) error {
 	if err != nil {
 		return err
 	}
-	blobs, err := namedIn(ctx, snapshot)
+	blobs, _, err := namedIn(ctx, snapshot, stripe.AllMinutes())
 	if err != nil {
 		return err
 	}

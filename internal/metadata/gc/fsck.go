@@ -13,8 +13,14 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// maxListed bounds the list of leaks in a Report, whose counts are complete. It is a round number that was not measured.
-const maxListed = 1000
+// These are round numbers that were not measured.
+const (
+	// maxListed bounds the list of leaks in a Report, whose counts are complete.
+	maxListed = 1000
+	// auditedAtOnce is the blobs of one piece of an audit. Each takes about 200 bytes.
+	auditedAtOnce = 8 << 20
+	auditListings = 16
+)
 
 // Report compares the catalog with the bucket.
 type Report struct {
@@ -70,30 +76,54 @@ type Damage struct {
 // Audit changes nothing, and may run beside live traffic: it lists the bucket
 // between two snapshots. A blob is missing only if both need it, and leaked only
 // if neither names it and it was last written before cutoff. It checks that
-// segments exist and have their sizes, and does not read them. It holds about 200 bytes for each blob.
+// segments exist and have their sizes, and does not read them. It takes a large store in pieces, some minutes at a time.
 func Audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cutoff time.Time) (Report, error) {
-	return audit(ctx, cat, bucket, cutoff, false)
+	return audit(ctx, cat, bucket, cutoff, false, auditedAtOnce)
 }
 
 // AuditBytes is Audit, and also reads every segment and verifies it against its writer's checksums.
 func AuditBytes(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cutoff time.Time) (Report, error) {
-	return audit(ctx, cat, bucket, cutoff, true)
+	return audit(ctx, cat, bucket, cutoff, true, auditedAtOnce)
 }
 
-func audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cutoff time.Time, read bool) (Report, error) {
-	books := ledger{}
-	before, err := cat.Snapshot(ctx)
+func audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cutoff time.Time, read bool, blobsAtOnce int) (Report, error) {
+	snapshot, err := cat.Snapshot(ctx)
 	if err != nil {
 		return Report{}, err
 	}
-	if err := before.Blobs(ctx, func(b stripe.Blob) error { books.of(attemptOf(b)).expect(b); return nil }); err != nil {
-		return Report{}, err
+	counts := minuteCounts{}
+	if segmentsOf(snapshot.Head.Position) > int64(blobsAtOnce) {
+		if err := snapshot.Blobs(ctx, func(b stripe.Blob) error { counts.add(b); return nil }); err != nil {
+			return Report{}, err
+		}
+	}
+	r := Report{Leaks: []Leak{}, Damaged: []Damage{}}
+	for _, minutes := range counts.cut(stripe.AllMinutes(), blobsAtOnce) {
+		if err := r.add(ctx, cat, bucket, minutes, cutoff, read); err != nil {
+			return Report{}, err
+		}
+	}
+	slices.SortFunc(r.Leaks, func(a, b Leak) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	r.AllLeaks = r.Leaks
+	r.Leaks = r.Leaks[:min(len(r.Leaks), maxListed)]
+	return r, nil
+}
+
+// add audits the contents of some minutes.
+func (r *Report) add(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, minutes stripe.Minutes, cutoff time.Time, read bool) error {
+	books := ledger{}
+	before, err := cat.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if err := before.BlobsIn(ctx, minutes, func(b stripe.Blob) error { books.of(attemptOf(b)).expect(b); return nil }); err != nil {
+		return err
 	}
 	// The segments of an unconfirmed part may arrive after the listing, or never.
 	if err := before.UnconfirmedBlobs(ctx, func(b stripe.Blob) { books.of(attemptOf(b)).namedBefore = false }); err != nil {
-		return Report{}, err
+		return err
 	}
-	err = walkSegments(ctx, bucket, segmentRanges, func(a catalog.Attempt, e backing.Entry) error {
+	err = walkSegments(ctx, bucket, minutes, auditListings, func(a catalog.Attempt, e backing.Entry) error {
 		books.of(a).found(e, cutoff)
 		return nil
 	})
@@ -101,21 +131,21 @@ func audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cut
 		err = books.verify(ctx, bucket)
 	}
 	if err != nil {
-		return Report{}, err
+		return err
 	}
 	after, err := cat.Snapshot(ctx)
 	if err != nil {
-		return Report{}, err
+		return err
 	}
-	if err := after.Blobs(ctx, func(b stripe.Blob) error { books.of(attemptOf(b)).namedAfter = true; return nil }); err != nil {
-		return Report{}, err
+	if err := after.BlobsIn(ctx, minutes, func(b stripe.Blob) error { books.of(attemptOf(b)).namedAfter = true; return nil }); err != nil {
+		return err
 	}
-	report := Report{Leaks: []Leak{}, Damaged: []Damage{}}
-	if err := after.Buckets(ctx, func(b object.Bucket) error { return report.checkBucket(ctx, after, b.Name, books) }); err != nil {
-		return Report{}, err
+	r.Objects, r.Uploads = 0, 0 // each piece counts them all
+	if err := after.Buckets(ctx, func(b object.Bucket) error { return r.checkBucket(ctx, after, b.Name, books) }); err != nil {
+		return err
 	}
-	report.sum(books)
-	return report, nil
+	r.sum(books)
+	return nil
 }
 
 type ledger map[catalog.Attempt]*account
@@ -173,7 +203,10 @@ func (r *Report) checkBucket(ctx context.Context, snapshot *catalog.Snapshot, bu
 // check looks at the blobs of one object or upload.
 func (r *Report) check(owner Damage, blobs []stripe.Blob, books ledger) {
 	for _, b := range blobs {
-		a := books.of(attemptOf(b))
+		a := books[attemptOf(b)]
+		if a == nil { // it belongs to another piece
+			continue
+		}
 		if a.namedBefore { // or else the listing may have passed before it was written
 			missing := max(a.absent, int64(len(b.SegmentKeys()))-a.stored.Segments)
 			owner.Missing += missing
@@ -206,7 +239,4 @@ func (r *Report) sum(books ledger) {
 			r.Leaks = append(r.Leaks, Leak{a.stored, a.example})
 		}
 	}
-	slices.SortFunc(r.Leaks, func(a, b Leak) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	r.AllLeaks = r.Leaks
-	r.Leaks = r.Leaks[:min(len(r.Leaks), maxListed)]
 }

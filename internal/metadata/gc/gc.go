@@ -36,6 +36,7 @@ import (
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -109,6 +110,8 @@ type Collector struct {
 	census      *census
 	deletes     *rate.Limiter
 	horizon     horizon
+	lastSweep   lastSweep
+	expiries    map[object.BucketRef]expiry // the last of each large bucket
 	reserve     reserve
 	holes       holes
 	failure     atomic.Pointer[failure] // nil if the last collection succeeded
@@ -127,9 +130,11 @@ func New(cfg Config) *Collector {
 		return &inUseReply{contents, cfg.Self.Boot}, err
 	})
 	return &Collector{
-		cfg:     cfg,
-		census:  newCensus(cfg.Roster, cfg.Peers),
-		deletes: rate.NewLimiter(deleteRate, deleteBatch),
+		cfg:       cfg,
+		lastSweep: lastSweep{began: time.Now()},
+		expiries:  map[object.BucketRef]expiry{},
+		census:    newCensus(cfg.Roster, cfg.Peers),
+		deletes:   rate.NewLimiter(deleteRate, deleteBatch),
 	}
 }
 

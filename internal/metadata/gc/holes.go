@@ -52,7 +52,7 @@ func (c *Collector) findHoles(ctx context.Context) error {
 	}
 	opening, keys := snapshot.Head.Opening, h.found
 	if opening != h.opening && opening.Number > 0 {
-		if keys, err = newestKeys(ctx, snapshot, holeLooks); err != nil {
+		if keys, err = newestKeys(ctx, c.cfg.Catalog, snapshot, holeLooks); err != nil {
 			return err
 		}
 	} else if len(keys) > 0 {
@@ -76,7 +76,7 @@ func (c *Collector) findHoles(ctx context.Context) error {
 }
 
 // newestKeys returns the keys that were last written, until they have the given number of segments.
-func newestKeys(ctx context.Context, snapshot *catalog.Snapshot, segments int) (keys []recentKey, _ error) {
+func newestKeys(ctx context.Context, c *catalog.Catalog, snapshot *catalog.Snapshot, segments int) (keys []recentKey, _ error) {
 	trim := func() {
 		slices.SortFunc(keys, func(a, b recentKey) int { return cmp.Compare(b.stamp, a.stamp) })
 		n := 0
@@ -86,7 +86,7 @@ func newestKeys(ctx context.Context, snapshot *catalog.Snapshot, segments int) (
 		keys = keys[:n]
 	}
 	err := snapshot.Buckets(ctx, func(b object.Bucket) error {
-		return snapshot.Versions(ctx, b.Name, "", func(v object.Version) error {
+		return c.Versions(ctx, b.Name, "", func(v object.Version) error {
 			if len(v.Blobs) > 0 {
 				// A segment holds about 4 MiB at most, and the exact count would cost more than the scan.
 				keys = append(keys, recentKey{b.BucketRef, v.Key, v.Stamp, len(v.Blobs) + int(v.Size>>22)})

@@ -36,7 +36,7 @@ func TestOnlyTheNewestObjectsAreLookedFor(t *testing.T) {
 	}
 	snapshot, err := r.Catalog.Snapshot(t.Context())
 	r.must(err)
-	keys, err := newestKeys(t.Context(), snapshot, 2)
+	keys, err := newestKeys(t.Context(), r.Catalog, snapshot, 2)
 	r.must(err)
 	if len(keys) != 2 || keys[0].key+keys[1].key != "db" {
 		t.Error(keys)

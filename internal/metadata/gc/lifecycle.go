@@ -64,20 +64,36 @@ func (c *Collector) expire(ctx context.Context) error {
 	}
 	today := calendar{now: c.cfg.Clock.Earlier(), day: c.scaled(24*time.Hour, time.Second)}
 	return snapshot.Buckets(ctx, func(b object.Bucket) error {
-		if err := c.expireObjects(ctx, snapshot, b, today); err != nil {
+		if err := c.expireObjects(ctx, b, today); err != nil {
 			return err
 		}
-		return c.abortUploads(ctx, snapshot, b, today)
+		return c.abortUploads(ctx, b, today)
 	})
 }
 
+// expiry is what a bucket's objects were judged by. Objects fall due at midnight, so
+// a scan that finds manyVersions is repeated only on the next day, or under other rules.
+type expiry struct {
+	day         int64
+	bucketStamp uint64
+}
+
+// manyVersions is a round number that was not measured.
+const manyVersions = 500_000
+
 // expireObjects makes each delete conditional on all that it was judged by: it
 // does nothing if the key, its tags or the bucket's rules have changed since.
-func (c *Collector) expireObjects(ctx context.Context, snapshot *catalog.Snapshot, b object.Bucket, today calendar) error {
+func (c *Collector) expireObjects(ctx context.Context, b object.Bucket, today calendar) error {
+	judged := expiry{today.now.Truncate(today.day).UnixNano(), b.Stamp}
+	if c.expiries[b.BucketRef] == judged {
+		return nil
+	}
+	kept := 0
 	deletes := batch{log: c.cfg.CommitLog, done: &c.expired}
 	for _, prefix := range expiringPrefixes(b.Lifecycle) {
-		err := snapshot.Versions(ctx, b.Name, prefix, func(v object.Version) error {
+		err := c.cfg.Catalog.Versions(ctx, b.Name, prefix, func(v object.Version) error {
 			if !today.expires(b.Lifecycle, v) {
+				kept++
 				return nil
 			}
 			return deletes.add(ctx, catalog.Delete{Bucket: b.BucketRef, Key: v.Key, If: object.Condition{Stamp: v.Stamp}, BucketStamp: b.Stamp})
@@ -86,15 +102,23 @@ func (c *Collector) expireObjects(ctx context.Context, snapshot *catalog.Snapsho
 			return err
 		}
 	}
-	return deletes.flush(ctx)
+	err := deletes.flush(ctx)
+	if err == nil && kept >= manyVersions {
+		c.expiries[b.BucketRef] = judged
+	}
+	return err
 }
 
-func (c *Collector) abortUploads(ctx context.Context, snapshot *catalog.Snapshot, b object.Bucket, today calendar) error {
+func (c *Collector) abortUploads(ctx context.Context, b object.Bucket, today calendar) error {
 	if !slices.ContainsFunc(b.Lifecycle, func(r object.Rule) bool { return r.AbortAfterDays > 0 }) {
 		return nil
 	}
+	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
 	aborts := batch{log: c.cfg.CommitLog, done: &c.aborted}
-	err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
+	err = snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
 		if !today.aborts(b.Lifecycle, u) {
 			return nil
 		}

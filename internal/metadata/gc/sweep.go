@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
@@ -25,9 +22,7 @@ import (
 const (
 	// maxSuspects bounds the segments that one sweep holds, and deletes.
 	maxSuspects = 200_000
-	// segmentRanges is the hex digits that a segment's key can start with. A sweep lists
-	// few at once: all of them take cores, on the gateway that every commit passes.
-	segmentRanges = 16
+	// A sweep has few listings under way at once, since they take a gateway's cores.
 	sweepListings = 4
 	// Younger segments mostly belong to writes that are about to commit.
 	orphanAge      = time.Minute
@@ -67,7 +62,24 @@ func (c *Collector) sweep(ctx context.Context) error {
 	if err := c.dropTombstones(ctx, time.Now()); err != nil {
 		return err
 	}
-	found, listed, err := c.findSuspects(ctx)
+	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	minutes, due := c.lastSweep.next(began, snapshot.Head.Position)
+	if !due {
+		return nil
+	}
+	if err := c.sweepMinutes(ctx, snapshot, minutes); err != nil {
+		return err
+	}
+	c.lastSweep = lastSweep{began, snapshot.Head.Stamp}
+	return nil
+}
+
+func (c *Collector) sweepMinutes(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) error {
+	found, listed, err := c.findSuspects(ctx, snapshot, minutes)
 	if err == nil && len(found) > 0 {
 		err = c.spareInUse(ctx, found)
 	}
@@ -86,7 +98,7 @@ func (c *Collector) sweep(ctx context.Context) error {
 	if err := c.condemn(ctx, found); err != nil {
 		return err
 	}
-	if err := c.acquit(ctx, found); err != nil {
+	if err := c.acquit(ctx, found, minutes); err != nil {
 		return err
 	}
 	return c.remove(ctx, slices.Concat(slices.Collect(maps.Values(found))...), &c.orphans)
@@ -167,15 +179,16 @@ func (c *Collector) condemnAbandoned(ctx context.Context) error {
 	return nil
 }
 
-// findSuspects also returns how many segments it has looked at.
-func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
+// findSuspects also returns how many segments the bucket has: as listed, or else as estimated.
+func (c *Collector) findSuspects(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) (suspects, int, error) {
 	began := time.Now()
 	cutoff := c.cfg.Clock.Earlier().Add(-c.scaled(orphanAge, leastOrphanAge))
-	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
-	if err != nil {
-		return nil, 0, err
+	named, counts, err := namedIn(ctx, snapshot, minutes)
+	if pieces := counts.cut(minutes, mostFilteredBlobs); err == nil && len(pieces) > 1 {
+		// An overfull filter would hide every orphan, so this sweep takes one piece, and leaves the others to later ones.
+		minutes = pieces[rand.IntN(len(pieces))]
+		named, _, err = namedIn(ctx, snapshot, minutes)
 	}
-	named, err := namedIn(ctx, snapshot)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -185,7 +198,7 @@ func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
 	found := suspects{}
 	segments := 0
 	enough := errors.New("enough for one sweep")
-	err = walkSegments(ctx, c.cfg.Bucket, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
+	err = walkSegments(ctx, c.cfg.Bucket, minutes, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
 		listed++
 		if e.Modified.After(cutoff) || named.mayHave(a) {
 			return nil
@@ -204,6 +217,9 @@ func (c *Collector) findSuspects(ctx context.Context) (suspects, int, error) {
 		c.cfg.Logger.Info("looked for orphans", "objects", snapshot.Head.Objects, "scanning", scanned.Sub(began),
 			"segments", listed, "listing", time.Since(scanned), "suspects", len(found))
 	}
+	if minutes != stripe.AllMinutes() {
+		listed = max(listed, int(segmentsOf(snapshot.Head.Position)))
+	}
 	return found, listed, err
 }
 
@@ -217,34 +233,13 @@ func (c *Collector) condemn(ctx context.Context, found suspects) error {
 }
 
 // acquit drops the suspects that were committed before they were condemned.
-func (c *Collector) acquit(ctx context.Context, found suspects) error {
+func (c *Collector) acquit(ctx context.Context, found suspects, minutes stripe.Minutes) error {
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	c.horizon.note(time.Now(), snapshot.Head.Number)
-	return snapshot.Blobs(ctx, func(b stripe.Blob) error { delete(found, attemptOf(b)); return nil })
-}
-
-// walkSegments visits every segment in the bucket, in no order, one at a time.
-func walkSegments(ctx context.Context, bucket backing.Bucket, listings int, visit func(catalog.Attempt, backing.Entry) error) error {
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(listings)
-	for digit := range segmentRanges {
-		group.Go(func() error {
-			return backing.Walk(ctx, bucket, fmt.Sprintf("%x", digit), "", func(e backing.Entry) error {
-				id, ok := stripe.ParseSegmentKey(e.Key)
-				if !ok {
-					return nil
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				return visit(catalog.Attempt{Content: id.Content, Attempt: id.Attempt}, e)
-			})
-		})
-	}
-	return group.Wait()
+	return snapshot.BlobsIn(ctx, minutes, func(b stripe.Blob) error { delete(found, attemptOf(b)); return nil })
 }
 
 // blobFilter is a Bloom filter, since a full catalog names too many blobs to
@@ -254,15 +249,23 @@ type blobFilter struct {
 	words []uint64
 }
 
-func namedIn(ctx context.Context, snapshot *catalog.Snapshot) (*blobFilter, error) {
+// A filter has 128 MiB at most.
+const blobsPerWord, mostFilteredBlobs = 4, 64 << 20
+
+func namedIn(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) (*blobFilter, minuteCounts, error) {
 	named := newBlobFilter(snapshot.Head.Objects + snapshot.Head.Bytes/object.MinPartSize)
-	err := snapshot.Blobs(ctx, func(b stripe.Blob) error { named.add(attemptOf(b)); return nil })
-	return named, err
+	counts := minuteCounts{}
+	err := snapshot.BlobsIn(ctx, minutes, func(b stripe.Blob) error {
+		named.add(attemptOf(b))
+		counts.add(b)
+		return nil
+	})
+	return named, counts, err
 }
 
 func newBlobFilter(blobs int64) *blobFilter {
-	const blobsPerWord, leastWords, mostWords = 4, 1 << 16, 1 << 24 // 128 MiB at most
-	return &blobFilter{maphash.MakeSeed(), make([]uint64, min(max(blobs/blobsPerWord, leastWords), mostWords))}
+	const leastWords = 1 << 16
+	return &blobFilter{maphash.MakeSeed(), make([]uint64, max(min(blobs, mostFilteredBlobs)/blobsPerWord, leastWords))}
 }
 
 // bits picks a word, and three bits in it. Neighbouring parts of an object get

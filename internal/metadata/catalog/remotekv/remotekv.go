@@ -76,6 +76,7 @@ const (
 	scanCall
 	writeCall
 	usageCall
+	listCall
 )
 
 // Get implements catalog.KV.
@@ -113,7 +114,7 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 
 // Scan implements catalog.KV.
 func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
-	request := message{}.number(scanCall).span(q.Range).number(q.Revision).bytes(q.Head).number(int64(q.Limit)).flag(q.Bulk)
+	request := message{}.number(scanCall).span(q.Range).number(q.Revision).bytes(q.Head).number(int64(q.Limit)).groups(q.Groups).flag(q.Bulk)
 	// A member that has just copied its tables lacks the earlier revisions, so a scan tries two.
 	ways := []way{kv.members.Records, kv.members.RecordsAside}
 	if q.Bulk { // which stays out of the way of lookups
@@ -126,6 +127,17 @@ func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, 
 	more = reply.flag()
 	pairs = reply.pairs()
 	return pairs, more, reply.err
+}
+
+// List implements catalog.Lister.
+func (kv *KV) List(ctx context.Context, l catalog.Listing) (catalog.Listed, error) {
+	request := message{}.number(listCall).text(l.Bucket).span(l.Range).number(int64(l.Limit)).groups(l.Groups).flag(l.Summaries)
+	reply, err := call(ctx, request, timeFor(l.Limit<<4), kv.members.Records)
+	if err != nil {
+		return catalog.Listed{}, err
+	}
+	listed := catalog.Listed{Head: reply.bytes(), Bucket: reply.bytes(), Revision: reply.number(), More: reply.flag(), Pairs: reply.pairs()}
+	return listed, reply.err
 }
 
 // Write implements catalog.KV.
@@ -160,6 +172,8 @@ func Serve(ctx context.Context, kv catalog.KV, encoded []byte) ([]byte, error) {
 		return serveGet(ctx, kv, request)
 	case scanCall:
 		return serveScan(ctx, kv, request)
+	case listCall:
+		return serveList(ctx, kv, request)
 	case writeCall:
 		return serveWrite(ctx, kv, request)
 	case usageCall:
@@ -187,12 +201,21 @@ func serveGet(ctx context.Context, kv catalog.KV, request *fields) (message, err
 }
 
 func serveScan(ctx context.Context, kv catalog.KV, request *fields) (message, error) {
-	q := catalog.Query{Range: request.span(), Revision: request.number(), Head: request.bytes(), Limit: int(request.number()), Bulk: request.flag()}
+	q := catalog.Query{Range: request.span(), Revision: request.number(), Head: request.bytes(), Limit: int(request.number()), Groups: request.groups(), Bulk: request.flag()}
 	if request.err != nil {
 		return nil, request.err
 	}
 	pairs, more, err := kv.Scan(ctx, q)
 	return message{}.flag(more).pairs(pairs), err
+}
+
+func serveList(ctx context.Context, kv catalog.KV, request *fields) (message, error) {
+	l := catalog.Listing{Bucket: request.text(), Range: request.span(), Limit: int(request.number()), Groups: request.groups(), Summaries: request.flag()}
+	if request.err != nil {
+		return nil, request.err
+	}
+	listed, err := catalog.ReadListing(ctx, kv, l)
+	return message{}.bytes(listed.Head).bytes(listed.Bucket).number(listed.Revision).flag(listed.More).pairs(listed.Pairs), err
 }
 
 func serveWrite(ctx context.Context, kv catalog.KV, request *fields) (message, error) {

@@ -21,6 +21,8 @@ func (m message) text(s string) message        { return protowire.AppendString(m
 func (m message) bytes(b []byte) message       { return protowire.AppendBytes(m, b) }
 func (m message) span(r catalog.Range) message { return m.text(r.From).text(r.To) }
 
+func (m message) groups(g catalog.Groups) message { return m.number(int64(g.Offset)).text(g.Delimiter) }
+
 // pairs must come last.
 func (m message) pairs(pairs []catalog.Pair) message {
 	size := 0
@@ -70,6 +72,10 @@ func (f *fields) flag() bool          { return f.number() != 0 }
 func (f *fields) text() string        { return string(f.bytes()) }
 func (f *fields) span() catalog.Range { return catalog.Range{From: f.text(), To: f.text()} }
 func (f *fields) pair() catalog.Pair  { return catalog.Pair{Key: f.text(), Value: f.bytes()} }
+
+func (f *fields) groups() catalog.Groups {
+	return catalog.Groups{Offset: int(f.number()), Delimiter: f.text()}
+}
 
 func (f *fields) pairs() (pairs []catalog.Pair) {
 	for f.more() {

@@ -253,10 +253,15 @@ func (t *Tables) Scan(q catalog.Query) (pairs []catalog.Pair, more bool, err err
 			return catalog.ErrOtherHead
 		}
 		size := 0
-		for more = records.First(); more && len(pairs) < q.Limit && size < maxScanBytes; more = records.Next() {
+		for more = records.First(); more && len(pairs) < q.Limit && size < maxScanBytes; {
 			p := catalog.Pair{Key: string(records.Key()), Value: bytes.Clone(records.Value())}
 			pairs = append(pairs, p)
 			size += len(p.Key) + len(p.Value)
+			if end, grouped := q.Groups.End(p.Key); grouped {
+				more = records.SeekGE([]byte(end))
+			} else {
+				more = records.Next()
+			}
 		}
 		if q.Bulk {
 			v.inMidScan.Store(more)
