@@ -67,6 +67,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
 | [catalog-on-pebble](catalog-on-pebble.md) | How does the catalog hold more objects than etcd can? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
+| [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
 | [last-modified](last-modified.md) | How does a date stay right when clocks are wrong? |
 

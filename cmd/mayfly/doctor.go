@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-
 	"mayfly/internal/admin"
 	"mayfly/internal/admin/doctor"
 	"mayfly/internal/admin/health"
@@ -16,7 +13,7 @@ import (
 
 type doctorCommand struct {
 	admin.Client
-	Endpoint string `env:"MAYFLY_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" default:"http://127.0.0.1:9000" help:"S3 endpoint of a gateway or an agent, as clients use it."`
+	endpointFlags
 	outputFlags
 }
 
@@ -35,14 +32,11 @@ Examples:
 }
 
 func (c *doctorCommand) Run(ctx context.Context, out io.Writer) error {
-	found, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion("us-east-1"))
+	store, err := c.s3Client(ctx)
 	if err != nil {
 		return err
 	}
-	d, err := doctor.Diagnose(ctx, c.Client, s3.NewFromConfig(found, func(o *s3.Options) {
-		o.BaseEndpoint = &c.Endpoint
-		o.UsePathStyle = true
-	}))
+	d, err := doctor.Diagnose(ctx, c.Client, store)
 	if err != nil {
 		return err
 	}

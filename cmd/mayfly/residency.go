@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"mayfly/internal/admin"
@@ -77,10 +76,8 @@ func (c *statCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 func (s *selection) do(ctx context.Context, out io.Writer, request residency.Request) (r residency.Result, err error) {
-	path, ok := strings.CutPrefix(s.Target, "s3://")
-	request.Bucket, request.Prefix, _ = strings.Cut(path, "/")
-	if !ok || request.Bucket == "" {
-		return r, fmt.Errorf("%q is not of the form s3://BUCKET/PREFIX", s.Target)
+	if request.Bucket, request.Prefix, err = splitTarget(s.Target); err != nil {
+		return r, err
 	}
 	line := newProgressLine()
 	r, err = s.Residency(ctx, request, func(bytes int64) { line.show("%s: %v done", request.Action, size(bytes)) })

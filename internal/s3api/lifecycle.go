@@ -147,6 +147,9 @@ func (w lifecycleRule) rule() (object.Rule, error) {
 	if err := w.applyActions(&r); err != nil {
 		return r, err
 	}
+	if strings.HasPrefix(r.ID, object.HoursID) && r.ExpireAfterHours() == 0 {
+		return r, errInvalidArgument("ID", r.ID, "An ID that begins with "+object.HoursID+" must go on with a number of hours, and the rule's Expiration Days must be those hours rounded up")
+	}
 	source, err := xml.Marshal(w)
 	r.Source = string(source)
 	return r, err
@@ -252,8 +255,11 @@ func (w lifecycleRule) applyActions(r *object.Rule) (err error) {
 	return err
 }
 
-// expiry returns when a rule would expire v, in S3's terms: at the first midnight after its days are up.
+// expiry returns when a rule would expire v: when its hours are up, or as on S3 at the first midnight after its days are.
 func expiry(rule object.Rule, v object.Version) time.Time {
+	if hours := rule.ExpireAfterHours(); hours > 0 {
+		return v.Modified.Add(time.Duration(hours) * time.Hour)
+	}
 	if rule.ExpireAfterDays > 0 {
 		return v.Modified.UTC().AddDate(0, 0, rule.ExpireAfterDays+1).Truncate(day)
 	}

@@ -36,7 +36,6 @@ import (
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -111,7 +110,7 @@ type Collector struct {
 	deletes     *rate.Limiter
 	horizon     horizon
 	lastSweep   lastSweep
-	expiries    map[object.BucketRef]expiry // the last of each large bucket
+	expiries    map[ruleSet]expiry // the last of each large bucket
 	reserve     reserve
 	holes       holes
 	failure     atomic.Pointer[failure] // nil if the last collection succeeded
@@ -132,7 +131,7 @@ func New(cfg Config) *Collector {
 	return &Collector{
 		cfg:       cfg,
 		lastSweep: lastSweep{began: time.Now()},
-		expiries:  map[object.BucketRef]expiry{},
+		expiries:  map[ruleSet]expiry{},
 		census:    newCensus(cfg.Roster, cfg.Peers),
 		deletes:   rate.NewLimiter(deleteRate, deleteBatch),
 	}

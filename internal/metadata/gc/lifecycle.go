@@ -23,10 +23,17 @@ func (c calendar) passed(t time.Time, days int) bool {
 	return days > 0 && int64(c.now.Truncate(c.day).Sub(t)/c.day) >= int64(days)
 }
 
+func (c calendar) hour() time.Duration { return c.day / 24 }
+
+// hoursPassed is not rounded up.
+func (c calendar) hoursPassed(t time.Time, hours int) bool {
+	return hours > 0 && c.now.Sub(t) >= time.Duration(hours)*c.hour()
+}
+
 func (c calendar) expires(rules []object.Rule, v object.Version) bool {
 	return slices.ContainsFunc(rules, func(r object.Rule) bool {
 		dated := !r.ExpireOn.IsZero() && !c.now.Before(r.ExpireOn)
-		return r.Selects(v) && (dated || c.passed(v.Modified, r.ExpireAfterDays))
+		return r.Selects(v) && (dated || c.passed(v.Modified, r.ExpireAfterDays) || c.hoursPassed(v.Modified, r.ExpireAfterHours()))
 	})
 }
 
@@ -64,17 +71,25 @@ func (c *Collector) expire(ctx context.Context) error {
 	}
 	today := calendar{now: c.cfg.Clock.Earlier(), day: c.scaled(24*time.Hour, time.Second)}
 	return snapshot.Buckets(ctx, func(b object.Bucket) error {
-		if err := c.expireObjects(ctx, b, today); err != nil {
-			return err
+		for _, inHours := range []bool{true, false} {
+			if err := c.expireObjects(ctx, b, today, inHours); err != nil {
+				return err
+			}
 		}
 		return c.abortUploads(ctx, b, today)
 	})
 }
 
-// expiry is what a bucket's objects were judged by. Objects fall due at midnight, so
-// a scan that finds manyVersions is repeated only on the next day, or under other rules.
+// ruleSet is those of a bucket's rules that count hours, or the others.
+type ruleSet struct {
+	bucket  object.BucketRef
+	inHours bool
+}
+
+// expiry is when a ruleSet was applied. A scan that finds manyVersions is repeated only under other rules, or
+// in the next period: on the next day, since days end at midnight, or for rules in hours after a quarter of one.
 type expiry struct {
-	day         int64
+	period      int64
 	bucketStamp uint64
 }
 
@@ -83,16 +98,21 @@ const manyVersions = 500_000
 
 // expireObjects makes each delete conditional on all that it was judged by: it
 // does nothing if the key, its tags or the bucket's rules have changed since.
-func (c *Collector) expireObjects(ctx context.Context, b object.Bucket, today calendar) error {
-	judged := expiry{today.now.Truncate(today.day).UnixNano(), b.Stamp}
-	if c.expiries[b.BucketRef] == judged {
+func (c *Collector) expireObjects(ctx context.Context, b object.Bucket, today calendar, inHours bool) error {
+	period := today.day
+	if inHours {
+		period = today.hour() / 4
+	}
+	set, judged := ruleSet{b.BucketRef, inHours}, expiry{today.now.Truncate(period).UnixNano(), b.Stamp}
+	if c.expiries[set] == judged {
 		return nil
 	}
+	rules := slices.DeleteFunc(slices.Clone(b.Lifecycle), func(r object.Rule) bool { return (r.ExpireAfterHours() > 0) != inHours })
 	kept := 0
 	deletes := batch{log: c.cfg.CommitLog, done: &c.expired}
-	for _, prefix := range expiringPrefixes(b.Lifecycle) {
+	for _, prefix := range expiringPrefixes(rules) {
 		err := c.cfg.Catalog.Versions(ctx, b.Name, prefix, func(v object.Version) error {
-			if !today.expires(b.Lifecycle, v) {
+			if !today.expires(rules, v) {
 				kept++
 				return nil
 			}
@@ -104,7 +124,7 @@ func (c *Collector) expireObjects(ctx context.Context, b object.Bucket, today ca
 	}
 	err := deletes.flush(ctx)
 	if err == nil && kept >= manyVersions {
-		c.expiries[b.BucketRef] = judged
+		c.expiries[set] = judged
 	}
 	return err
 }

@@ -29,6 +29,29 @@ func TestDaysAreRoundedUpToMidnight(t *testing.T) {
 	}
 }
 
+func TestHoursAreExactAndCountOnlyIfTheDaysAgree(t *testing.T) {
+	v := object.Version{Modified: time.Date(2014, 1, 15, 10, 30, 0, 0, time.UTC)}
+	for _, c := range []struct {
+		id      string
+		days    int
+		age     time.Duration
+		expires bool
+	}{
+		{"mayfly-hours=6 scratch", 1, 6 * time.Hour, true},
+		{"mayfly-hours=6 scratch", 1, 6*time.Hour - time.Second, false},
+		{"mayfly-hours=25", 2, 25 * time.Hour, true},
+		{"mayfly-hours=6", 30, 7 * time.Hour, false},
+		{"mayfly-hours=6x", 1, 7 * time.Hour, false},
+		{"mayfly-hours=0", 0, 7 * time.Hour, false},
+		{"6", 1, 7 * time.Hour, false},
+	} {
+		now := calendar{v.Modified.Add(c.age), 24 * time.Hour}
+		if now.expires([]object.Rule{{ID: c.id, ExpireAfterDays: c.days}}, v) != c.expires {
+			t.Errorf("%+v was judged otherwise", c)
+		}
+	}
+}
+
 func TestPrefixesAreScannedOnce(t *testing.T) {
 	got := expiringPrefixes([]object.Rule{
 		{Prefix: "tmp/a", ExpireAfterDays: 1}, {Prefix: "tmp/", ExpireAfterDays: 9}, {Prefix: "log/", ExpireOn: time.Now()},

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"mayfly/internal/admin/expiry"
+)
+
+// longestExpiry leaves longer times to S3's own rules, which count days.
+const longestExpiry = 30 * 24 * time.Hour
+
+type expireCommand struct {
+	Target string        `arg:"" help:"s3://BUCKET/PREFIX: every object whose key starts with PREFIX."`
+	After  time.Duration `xor:"after" placeholder:"6h" help:"How long after it was written an object is deleted, in whole hours."`
+	Set    bool          `xor:"change" help:"Set the rule. Without this, nothing is changed."`
+	Remove bool          `xor:"change,after" help:"Remove the prefix's rule."`
+	Keys   int           `default:"10" help:"How many of the keys to name that would be deleted at once."`
+	endpointFlags
+	outputFlags
+}
+
+func (*expireCommand) Help() string {
+	return `Shows what a rule would delete, and with --set adds it to the bucket's lifecycle rules.
+It needs the key of the bucket's owner, and finds that as any AWS program does.
+
+Examples:
+
+  mayfly expire s3://runs/work/ --after 6h
+  mayfly expire s3://runs/work/ --after 6h --set
+  mayfly expire s3://runs/work/ --remove`
+}
+
+func (c *expireCommand) Run(ctx context.Context, out io.Writer) (err error) {
+	var target expiry.Target
+	if target.Bucket, target.Prefix, err = splitTarget(c.Target); err != nil {
+		return err
+	}
+	if !c.Remove && (c.After < time.Hour || c.After > longestExpiry || c.After%time.Hour != 0) {
+		return errors.New("--after must be a whole number of hours, from 1h to 720h")
+	}
+	if target.Client, err = c.s3Client(ctx); err != nil {
+		return err
+	}
+	if c.Remove {
+		if err := target.Remove(ctx); err != nil {
+			return err
+		}
+		return c.print(out, struct{}{}, func(w io.Writer) { fmt.Fprintln(w, "The rule is removed.") })
+	}
+	hours := int(c.After / time.Hour)
+	line := newProgressLine()
+	preview, err := target.Preview(ctx, hours, c.Keys, func(objects int64) { line.show("%d objects listed", objects) })
+	line.end()
+	if err == nil && c.Set {
+		err = target.Set(ctx, hours)
+	}
+	if err != nil {
+		return err
+	}
+	return c.print(out, preview, func(w io.Writer) { c.printPreview(w, preview) })
+}
+
+func (c *expireCommand) printPreview(w io.Writer, p expiry.Preview) {
+	fmt.Fprintf(w, "To be deleted at once\t%d objects, %v\n", p.Now.Objects, size(p.Now.Bytes))
+	for _, key := range p.Keys {
+		fmt.Fprintf(w, "\t%q\n", key)
+	}
+	fmt.Fprintf(w, "To be deleted later\t%d objects, %v\n", p.Later.Objects, size(p.Later.Bytes))
+	if c.Set {
+		fmt.Fprintln(w, "The rule is set.")
+	} else {
+		fmt.Fprintln(w, "Nothing was changed. Add --set to set the rule.")
+	}
+}

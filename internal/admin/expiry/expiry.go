@@ -1,0 +1,127 @@
+// Package expiry previews and sets a lifecycle rule that counts hours. It is a plain S3 client, with the rights of its caller's key.
+package expiry
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+
+	"mayfly/internal/object"
+)
+
+// Target is the objects of a bucket whose keys begin with Prefix.
+type Target struct {
+	Client         *s3.Client
+	Bucket, Prefix string
+}
+
+// Count is some objects.
+type Count struct {
+	Objects int64 `json:"objects"`
+	Bytes   int64 `json:"bytes"`
+}
+
+// Preview is what a rule would delete at once, and what it would delete when that is old enough.
+type Preview struct {
+	Now   Count `json:"now"`
+	Later Count `json:"later"`
+	// Keys are the first of those that would be deleted at once.
+	Keys []string `json:"keys"`
+}
+
+// Preview lists the target, and names at most so many keys. It goes by the store's clock.
+func (t Target) Preview(ctx context.Context, hours, keys int, progress func(objects int64)) (p Preview, _ error) {
+	// Unless keys are encoded, one with a control character would spoil the XML.
+	pages := s3.NewListObjectsV2Paginator(t.Client, &s3.ListObjectsV2Input{Bucket: &t.Bucket, Prefix: &t.Prefix, EncodingType: types.EncodingTypeUrl})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return p, err
+		}
+		now, dated := middleware.GetServerTime(page.ResultMetadata)
+		if !dated {
+			return p, errors.New("the listing came without a Date header")
+		}
+		for _, o := range page.Contents {
+			count := &p.Later
+			if now.Sub(aws.ToTime(o.LastModified)) >= time.Duration(hours)*time.Hour {
+				count = &p.Now
+			}
+			count.Objects++
+			count.Bytes += aws.ToInt64(o.Size)
+			if count == &p.Now && len(p.Keys) < keys {
+				key, err := url.QueryUnescape(aws.ToString(o.Key))
+				if err != nil {
+					return p, err
+				}
+				p.Keys = append(p.Keys, key)
+			}
+		}
+		progress(p.Now.Objects + p.Later.Objects)
+	}
+	return p, nil
+}
+
+// Set gives the target a rule, in place of any that counts hours for just that prefix. The bucket's other rules stay.
+func (t Target) Set(ctx context.Context, hours int) error {
+	rules, _, err := t.otherRules(ctx)
+	if err != nil {
+		return err
+	}
+	id, days := object.HoursRule(hours, fmt.Sprintf("%.6x", sha256.Sum256([]byte(t.Prefix)))) // a prefix may be longer than an ID
+	return t.write(ctx, append(rules, types.LifecycleRule{
+		ID: &id, Status: types.ExpirationStatusEnabled,
+		Filter:     &types.LifecycleRuleFilter{Prefix: &t.Prefix},
+		Expiration: &types.LifecycleExpiration{Days: aws.Int32(int32(days))},
+	}))
+}
+
+// Remove takes away the rule that Set gave.
+func (t Target) Remove(ctx context.Context) error {
+	rules, found, err := t.otherRules(ctx)
+	if err != nil {
+		return err
+	}
+	if !found {
+		return fmt.Errorf("bucket %s has no rule in hours for the prefix %q", t.Bucket, t.Prefix)
+	}
+	return t.write(ctx, rules)
+}
+
+// otherRules returns the bucket's rules without the target's own, and whether it has one.
+func (t Target) otherRules(ctx context.Context) (rules []types.LifecycleRule, found bool, _ error) {
+	all, err := t.Client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: &t.Bucket})
+	var refusal smithy.APIError
+	if errors.As(err, &refusal) && refusal.ErrorCode() == "NoSuchLifecycleConfiguration" {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	rules = slices.DeleteFunc(slices.Clone(all.Rules), func(r types.LifecycleRule) bool {
+		return strings.HasPrefix(aws.ToString(r.ID), object.HoursID) && r.Filter != nil && r.Filter.Prefix != nil && *r.Filter.Prefix == t.Prefix
+	})
+	return rules, len(rules) < len(all.Rules), nil
+}
+
+func (t Target) write(ctx context.Context, rules []types.LifecycleRule) (err error) {
+	if len(rules) == 0 {
+		_, err = t.Client.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: &t.Bucket})
+		return err
+	}
+	_, err = t.Client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: &t.Bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules},
+	})
+	return err
+}
