@@ -159,5 +159,46 @@ def withdrawn(c):
     demand("some blocks were relayed", (count := referrals(c)) > 0, count)
 
 
+@trial("--md5-etags", "--time-scale", "30", "--agents", "4")
+def vanishing(c):
+    """Linked objects are replaced or deleted in their bucket while quick, slow and halting clients read them through agents, and memory is lost."""
+    wrong, counts = [], collections.Counter()
+
+    def download(key, versions, rng):
+        asked, s3, size = now(), rng.choice(c.ways[3:]), versions[0][1].size
+        first, halt, rest = rng.choice([0, 0, rng.randrange(size)]), rng.choice([0, 1, 4, 12]), rng.choice([0, 0, .05])
+        try:
+            reply = s3.get_object(Bucket="lnk", Key=key, **({"Range": f"bytes={first}-"} if first else {}))
+            n, digest = int(reply["Metadata"]["n"]), hashlib.md5(reply["Body"].read(rng.randrange(1, 1 + size - first)))
+            time.sleep(halt)
+            for chunk in reply["Body"].iter_chunks(MIB):
+                digest.update(chunk), time.sleep(rest)
+            replaced = versions[n + 1][0] if versions[n + 1:] else now()
+            counts["across a change" if versions[n + 1:] else "undisturbed"] += 1
+            if digest.hexdigest() != Huge(f"{key}/{n}", size).md5(first) or replaced < asked:
+                wrong.append((time.strftime("%T"), key, n, "stale" if replaced < asked else "wrong bytes"))
+        except Exception as e:
+            if "NoSuchKey" not in str(e) or not key.endswith("deleted"):
+                wrong.append((time.strftime("%T"), key, size, first, halt, rest, round(now() - asked, 1), repr(e)[:100]))
+
+    def work(_, rng):
+        key, size, versions = f"{rng.getrandbits(40)}-{rng.choice(['deleted', 'replaced'])}", rng.choice([3, 12, 30, 70, 140]) * MIB + 17, []
+
+        def write(n):
+            c.backing.put_object(Bucket="lnk", Key=key, Body=(body := Huge(f"{key}/{n}", size)), Metadata={"n": str(n)})
+            versions.append((now(), body))
+
+        def change():
+            time.sleep(rng.random() * 2)
+            write(1) if key.endswith("replaced") else (c.backing.delete_object(Bucket="lnk", Key=key), versions.append((now(), None)))
+            rng.random() < .5 and c.fault("instance", "kill", count=-1)
+        write(0), time.sleep(rng.choice([0, 0, 3]))
+        readers = [lambda own=random.Random(rng.random()): (time.sleep(own.random() * 2), download(key, versions, own)) for _ in range(4)]
+        each(lambda f: f(), [change, *readers])
+    with c.load(work, 3):
+        time.sleep(100)
+    demand("P51, P52 no download was stale, mixed or broken", not wrong and counts["across a change"] > 20, wrong or dict(counts))
+
+
 if __name__ == "__main__":
     main()

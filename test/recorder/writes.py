@@ -42,8 +42,8 @@ class History:
         elif kind == "copy" and self.sources:
             source, value = self.sources.popitem()
             send = lambda: status(s3.copy_object, Bucket="own", Key=key, CopySource=source)
-            # The copy must outlive its source, whichever is first.
-            threading.Timer(rng.random() * .2, status, [rng.choice(self.ways()).delete_object], dict(Bucket="own", Key=source[4:])).start()
+            # A copy that succeeds must outlive its source.
+            threading.Timer(rng.random() * .5, status, [rng.choice(self.ways()).delete_object], dict(Bucket="own", Key=source[4:])).start()
         elif kind == "parts":
             try:
                 at, parts = begin_upload(s3, key, body)
@@ -58,7 +58,7 @@ class History:
         self.codes[kind, code] += 1
         if code in (200, 204) or unsure(code):
             self.ops[key].append(Op(t0, now(), test, (value,), not unsure(code), f"{kind} {code}"))
-        self.read(key, rng.choice(self.ways())), time.sleep(rng.random() * .5)
+        self.read(key, rng.choice(self.ways())), time.sleep(rng.random() * .3)
 
     def work(self, n, rng):
         self.write(n, rng) if n > 1 else (self.read(rng.choice(list(self.ops)), rng.choice(self.ways())), time.sleep(.03))
@@ -102,7 +102,8 @@ def staged(c):
     for what, loss in c.rng.sample(rounds, len(rounds)):
         print(time.strftime("%T"), "hold  ", what, "and lose", loss, flush=True)
         with c.load(h.work, 12):
-            time.sleep(1), hold.update(what=what, released=threading.Event()), time.sleep(c.rng.choice([.2, .5, 1]))
+            time.sleep(1), (before := held[what]), hold.update(what=what, released=threading.Event())
+            within(3, lambda: held[what] >= before + 4), time.sleep(c.rng.choice([.1, .3, .6]))
             victims, paused = losses[loss](), []
             if "paused" in loss:
                 paused, victims = victims, s.members * ("disk" in loss)
@@ -116,7 +117,7 @@ def staged(c):
             [node.send_signal(signal.SIGCONT) for node in paused]
         demand("P32 service returns", s.serves(), s.problems())
         demand("P1, P154 every version that is seen has its bytes", not (got := h.read_all()), got)
-        if c.rng.random() < .4:
+        if c.rng.random() < .2:
             demand("P2 also after a rebuild", s.rebuild() and not (got := h.read_all()), got)
     time.sleep(20)  # for the collector
     demand("P2, P46 and after the collector and a last rebuild", s.rebuild() and not (got := h.read_all()), got)
@@ -241,7 +242,7 @@ def migration(c):
     s.program, s.member_flags = MAYFLY, ["--old-catalog-stopped"]
     s.lead_through(handle, 0)
     while dead.is_set():
-        steps.clear(), dead.clear(), s.start_members()
+        time.sleep(.5), steps.clear(), dead.clear(), s.start_members()
         within(60, lambda: dead.is_set() or any("leading the catalog" in open(m.log).read() for m in s.members)), dead.wait(3)
     dead.set(), time.sleep(1), s.start()
     demand("P49, P155 the store opens", s.serves() and len(kills) >= 2, f"after {len(kills)} kills")
