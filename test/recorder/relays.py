@@ -95,9 +95,10 @@ def false_agent(c, key, data, habit, met):
 
     def answer(peer):
         with contextlib.suppress(OSError, KeyError), peer:
-            secret, text = texts[peer.recv(32)]
+            hello = peer.recv(40, socket.MSG_WAITALL)
+            (secret, text), had = texts[hello[:32]], int.from_bytes(hello[32:])
             met[habit] += 1
-            sealed, at = bytearray(Cipher(algorithms.AES(secret), modes.CTR(bytes(16))).encryptor().update(text)), random.randrange(len(text))
+            sealed, at = bytearray(Cipher(algorithms.AES(secret), modes.CTR(bytes(16))).encryptor().update(text)[had:]), random.randrange(len(text) - had)
             if habit in ("flips", "flips-last"):
                 sealed[at if habit == "flips" else -1] ^= 1
             peer.sendall(b"y" + dict(swaps=sealed[FRAME:] + sealed[:FRAME], ends=sealed[:at], stalls=sealed[:at], shifts=sealed[:at] + sealed[at + 1:] + b"x").get(habit, sealed))
@@ -115,7 +116,7 @@ def false_agent(c, key, data, habit, met):
         gateway, n = call
         offset, secret = sum(lengths[:n]), os.urandom(16)
         texts[hashlib.sha256(b"mayfly relay v1\n" + secret).digest()] = secret, data[offset:offset + lengths[n]]
-        offer = {"Mayfly-Offset": str(offset), "Mayfly-Length": str(lengths[n]), "Mayfly-Offer": f"{listener.getsockname()[1]} {secret.hex()} true"}
+        offer = {"Mayfly-Offset": str(offset), "Mayfly-Length": str(lengths[n]), "Mayfly-Offer": f"{listener.getsockname()[1]} {secret.hex()} true 4 0"}
         exchange(gateway + "/_mayfly/v1/resume", "POST", headers["Mayfly-Ticket"].encode(), offer, c.key)
     each(ask, [(gateway, n) for gateway in c.info["s3"] for n in range(len(lengths))])
 
