@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: A catalog member does not answer, or cannot use the bucket.
 
+      - alert: MayflyNodeSlow
+        expr: max by (problem) (mayfly_problem{problem=~"gateway-slow|member-slow"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway or a catalog member is far slower than its peers. `mayfly status` names it.
+
       - alert: MayflyCatalogNearlyFull
         expr: max(mayfly_problem{problem="catalog-nearly-full"}) > 0
         for: 5m

@@ -2,11 +2,15 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"mayfly/internal/admin/health"
+	"mayfly/internal/admin/status"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -83,6 +87,41 @@ func TestSlowNodesAndSlowInvocations(t *testing.T) {
 	labtest.Eventually(t, patience, func() error {
 		_, err := invoke(t, c, "mayfly-probe", delay)
 		return err
+	})
+	expectNoCrashes(t, c)
+}
+
+func TestASlowGatewayAndASlowLeaderArePassedByAndComeBack(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, "--profile=brief", "--max-instances=256", "--instance-memory=64MiB")
+	await := func(what string, holds func(status.Cluster) bool) {
+		t.Helper()
+		labtest.Eventually(t, patience, func() error {
+			s, err := mayfly[status.Cluster](t, c, "status")
+			if err == nil && (len(s.Gateways) < 2 || !holds(s)) {
+				err = fmt.Errorf("status does not show that %s: %+v, %+v", what, s.Gateways, s.Problems)
+			}
+			return err
+		})
+	}
+	names := func(s status.Cluster, kind health.Kind, node string) bool {
+		return slices.ContainsFunc(s.Problems, func(p health.Problem) bool { return p.Kind == kind && strings.Contains(p.What, node) })
+	}
+	await("gateway-1 has shards", func(s status.Cluster) bool { return s.Gateways[1].Shards > 0 })
+	member := leader(t, c)
+	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Slow, Names: []string{"gateway-1"}, Factor: 0.1})
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Slow, Names: []string{member}, Factor: 0.1})
+	await("both are passed by", func(s status.Cluster) bool {
+		return s.Gateways[1].State == "slow" && s.Gateways[1].Shards == 0 && s.Gateways[0].State == "ready" &&
+			names(s, health.GatewaySlow, "gateway-1") && names(s, health.MemberSlow, member) && leader(t, c) != member
+	})
+	if code, body := fetch(strings.TrimSuffix(c.Metrics[1], "metrics") + "readyz"); code != http.StatusServiceUnavailable || !strings.Contains(body, "slower") {
+		t.Errorf("the slow gateway's /readyz says %d %s", code, body)
+	}
+
+	must(t, c.API.Heal(t.Context()))
+	await("both are back", func(s status.Cluster) bool {
+		return s.Gateways[1].State == "ready" && s.Gateways[1].Shards > 0 && !health.Has(s.Problems, health.GatewaySlow, health.MemberSlow)
 	})
 	expectNoCrashes(t, c)
 }

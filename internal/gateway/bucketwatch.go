@@ -208,26 +208,10 @@ func (g *gateway) strayServer(ctx context.Context) error {
 func (g *gateway) othersReachBucket(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	members := g.roster.Members()
-	outcomes := make(chan error, len(members))
-	request := &probeRequest{Segment: g.bucketWatch.onlySegments}
-	asked := 0
-	for _, member := range members {
-		if member.Name == g.config.Name || member.Draining {
-			continue
-		}
-		asked++
-		go func() {
-			_, err := askProbe.Call(ctx, g.peerClient, member.Peer, request)
-			outcomes <- err
-		}()
+	for range askEach(ctx, g, g.peers(), askProbe, probeRequest{Segment: g.bucketWatch.onlySegments}) {
+		return true
 	}
-	for range asked {
-		if <-outcomes == nil {
-			return true
-		}
-	}
-	return g.roster.Registered() && othersKeepBucket(g.bucketWatch.loss.Load(), g.config.Name, members)
+	return g.roster.Registered() && othersKeepBucket(g.bucketWatch.loss.Load(), g.config.Name, g.roster.Members())
 }
 
 // othersKeepBucket is for a gateway that cannot ask the others. By now they would have said so, had they lost the bucket too.

@@ -28,6 +28,7 @@ import (
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/cluster/slowness"
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet/directory"
@@ -54,6 +55,7 @@ type gateway struct {
 	draining atomic.Bool
 	// cores is the line in which bulk copying, coding and hashing take turns, so that small calls need not.
 	cores turns.Line
+	speed slowness.Watch
 	// storeTag names the store to agents. It is zero until the gateway is admitted.
 	storeTag atomic.Uint64
 	// firstAgent is when an agent first asked for this gateway's status, or nil.
@@ -183,6 +185,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.peerServer = rpc.NewServer(links.ClusterSecret)
 	g.peerClient = rpc.NewClient(g.network, links.ClusterSecret)
 	askProbe.Handle(g.peerServer, g.probeForPeer)
+	askDelay.Handle(g.peerServer, g.tellDelay)
 	return nil
 }
 

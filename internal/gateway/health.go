@@ -127,8 +127,12 @@ func (g *gateway) observations() health.Observations {
 		},
 	}
 	o.Catalog.Silence = g.etcd.Silence()
+	o.Catalog.Slow = g.etcd.SlowMembers()
 	if err := g.ready(); err != nil && !g.draining.Load() {
 		o.NotReady = err.Error()
+	}
+	if g.slow() {
+		o.SlowGateway = g.config.Name
 	}
 	if err := g.lifecycle.Err(); err != nil {
 		o.LifecycleRule = err.Error()

@@ -36,17 +36,9 @@ func (g *gateway) compareLinks(ctx context.Context) {
 func askAll[Q any, A comparable](ctx context.Context, g *gateway, method rpc.Method[Q, A], question Q) (none A) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	members := g.roster.Members()
-	answers := make(chan *A, len(members))
-	for _, member := range members {
-		go func() {
-			answer, _ := method.Call(ctx, g.peerClient, member.Peer, &question)
-			answers <- answer
-		}()
-	}
-	for range members {
-		if answer := <-answers; answer != nil && *answer != none {
-			return *answer
+	for answer := range askEach(ctx, g, g.roster.Members(), method, question) {
+		if answer != none {
+			return answer
 		}
 	}
 	return none

@@ -75,6 +75,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.commits.Run))
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
 	parts.Go(g.onceAdmitted(ctx, g.watchLinks))
+	parts.Go(g.onceAdmitted(ctx, g.watchSpeed))
 	parts.Go(g.onceAdmitted(ctx, g.keepDefending))
 	parts.Go(g.onceAdmitted(ctx, g.shareKMSUse))
 	parts.Go(g.onceAdmitted(ctx, g.emptyCacheAfterAbsence))
@@ -121,8 +122,8 @@ func (g *gateway) handOver(ctx context.Context) {
 func (g *gateway) adminConfig() admin.Config {
 	return admin.Config{
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
-		Ready: g.ready, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take, Examine: g.examiner.Examine,
 		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: allMemory{g.keeper, g}}, Logger: g.logger,
+		Ready: g.readyAndQuick, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take, Examine: g.examiner.Examine,
 	}
 }
 

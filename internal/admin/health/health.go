@@ -37,6 +37,8 @@ type Observations struct {
 	// NotReady is why /readyz fails, unless the gateway is draining, and NotReadyFor is how long it has.
 	NotReady    string
 	NotReadyFor time.Duration
+	// SlowGateway is its own name, if it is far slower than the other gateways.
+	SlowGateway string
 	// BucketError is why it cannot use the bucket, and OthersHaveBucket whether another gateway can.
 	BucketError      string
 	OthersHaveBucket bool
@@ -66,6 +68,7 @@ type Catalog struct {
 	// Fullness is 1 when new objects are refused.
 	Fullness      float64
 	WithoutBucket []string // names of members
+	Slow          []string // the same
 }
 
 // Silent returns the addresses of the members that do not answer, in order.
@@ -158,6 +161,8 @@ func Judge(o Observations) []Problem {
 
 	l.addIf(len(silent) > 0 && !noCatalog, MemberDown, "%d of %d catalog members answer; no word from %s", members-len(silent), members, strings.Join(silent, ", "))
 	l.addIf(len(o.Catalog.WithoutBucket) > 0 && !noBucket, MemberWithoutBucket, "Catalog member %s cannot use the bucket", strings.Join(o.Catalog.WithoutBucket, " and "))
+	l.addIf(len(o.Catalog.Slow) > 0, MemberSlow, "Catalog member %s is far slower than the others, and is passed by", strings.Join(o.Catalog.Slow, " and "))
+	l.addIf(o.SlowGateway != "", GatewaySlow, "Gateway %s is far slower than the others, and is passed by", o.SlowGateway)
 	l.addIf(o.Catalog.Fullness >= nearlyFull && !full, CatalogNearlyFull, "The catalog is %.0f %% full", 100*o.Catalog.Fullness)
 	l.addIf(o.GarbageTrouble != "" && !noBucket && !noCatalog, GarbageStays, "Deleted bytes stay in the bucket and are billed, because the collector keeps failing: %s", o.GarbageTrouble)
 	l.addIf(len(o.GarbageAwaits) > 0, GarbageAwaitsGateway, "Deleted bytes stay in the bucket and are billed, because a silent gateway may still be reading them: %s",

@@ -35,12 +35,14 @@ const (
 	CatalogNearlyFull    Kind = "catalog-nearly-full"
 	MemberDown           Kind = "member-down"
 	MemberWithoutBucket  Kind = "member-without-bucket"
+	MemberSlow           Kind = "member-slow"
 	FunctionsMissing     Kind = "functions-missing"
 	FunctionsUnreachable Kind = "functions-unreachable"
 	FunctionsBroken      Kind = "functions-broken"
 	FunctionsSlow        Kind = "functions-slow"
 	LinkBlocked          Kind = "link-blocked"
 	GatewayNotReady      Kind = "gateway-not-ready"
+	GatewaySlow          Kind = "gateway-slow"
 	UsersFileBroken      Kind = "users-file-broken"
 	HistoryAtRisk        Kind = "history-at-risk"
 	BytesMissing         Kind = "bytes-missing"
@@ -55,9 +57,9 @@ const (
 // Watched lists those kinds.
 func Watched() []Kind {
 	return []Kind{
-		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket,
+		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket, MemberSlow,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, LinkBlocked, TrafficCrossesZones,
-		GatewayNotReady, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
+		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
 	}
 }
 
@@ -103,6 +105,8 @@ func (k Kind) advice() (Severity, string) {
 		return Warning, "Start that member, or mend the route to it, before another fails. It catches up by itself."
 	case MemberWithoutBucket:
 		return Warning, "Mend that member's route to the bucket or its credentials. Its log has the cause."
+	case MemberSlow, GatewaySlow:
+		return Warning, "Check its machine for stolen or throttled processor time, swapping and packet loss, or replace it. It takes its work back by itself once it is quick."
 	case FunctionsMissing:
 		return Warning, "Run `mayfly provision` with the gateways' --max-instances, --zones, --function-prefix and --region."
 	case FunctionsUnreachable:

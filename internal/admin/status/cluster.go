@@ -59,7 +59,7 @@ type Catalog struct {
 type Gateway struct {
 	Name      string  `json:"name"`
 	Zone      string  `json:"zone,omitempty"`
-	State     string  `json:"state"` // ready, not ready, no bucket, draining or unreachable
+	State     string  `json:"state"` // ready, not ready, no bucket, slow, draining or unreachable
 	Version   string  `json:"version"`
 	Shards    int     `json:"shards"`
 	Memory    int64   `json:"memory_bytes"`
@@ -234,6 +234,8 @@ func gatewayRow(member membership.Gateway, r *Report) Gateway {
 	switch {
 	case member.Draining:
 		row.State = "draining"
+	case member.Slow:
+		row.State = "slow"
 	case r.Vitals.Observed.BucketError != "":
 		row.State = "no bucket"
 	case !r.Vitals.Ready:

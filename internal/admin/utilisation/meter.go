@@ -67,13 +67,17 @@ func (m *Meter) add(total Usage, short bool) {
 }
 
 // Shares returns the means over the last 15 seconds, or since the start if that was later.
-func (m *Meter) Shares() Shares {
+func (m *Meter) Shares() Shares { return m.SharesOver(period) }
+
+// SharesOver is Shares for a shorter time.
+func (m *Meter) SharesOver(last time.Duration) Shares {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.totals) == 0 {
 		return Shares{}
 	}
-	recent := m.totals[len(m.totals)-1].minus(m.totals[0])
+	newest := len(m.totals) - 1
+	recent := m.totals[newest].minus(m.totals[max(0, newest-int(last/samplePeriod))])
 	return recent.Shares(Capacity{Cores: float64(m.cores()), Link: m.link})
 }
 

@@ -112,6 +112,14 @@ func (c *Client) Silence() map[string]time.Duration {
 	return silence
 }
 
+// SlowMembers returns the names of the members that say that they are far slower than the others.
+func (c *Client) SlowMembers() (names []string) {
+	for _, e := range c.endpoints {
+		names = append(names, *e.slowName.Load()...)
+	}
+	return names
+}
+
 // MembersWithoutBucket returns the names of the members that last said that they cannot use the bucket.
 func (c *Client) MembersWithoutBucket(ctx context.Context) (names []string, err error) {
 	notes, err := c.Get(ctx, NoBucketPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
@@ -147,7 +155,8 @@ func (cfg Config) endpoint(text string) (endpoint, error) {
 	if err != nil || u.Port() == "" {
 		return endpoint{}, errors.New("want host:port, or an http or https URL with a port")
 	}
-	e := endpoint{address: u.Host, dial: cfg.Dial, tls: cfg.TLS, answered: new(atomic.Pointer[time.Time])}
+	e := endpoint{address: u.Host, dial: cfg.Dial, tls: cfg.TLS, answered: new(atomic.Pointer[time.Time]), slowName: new(atomic.Pointer[[]string])}
+	e.slowName.Store(new([]string))
 	e.answered.Store(new(time.Now()))
 	switch u.Scheme {
 	case "":

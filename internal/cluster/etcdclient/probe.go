@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"mayfly/internal/base/sleep"
@@ -39,6 +40,16 @@ type endpoint struct {
 	tls     *tls.Config
 	// answered is when the member last passed a probe, or else when the client was made.
 	answered *atomic.Pointer[time.Time]
+	// slowName is the member's name if its last probe said that it is slow, and otherwise empty.
+	slowName *atomic.Pointer[[]string]
+}
+
+// slowTrailer holds the member's name in the answer to a probe, while that member is far slower than the others.
+const slowTrailer = "mayfly-slow-bin"
+
+// SaySlow marks the answer to the probe that a member is handling.
+func SaySlow(probe context.Context, name string) {
+	_ = grpc.SetTrailer(probe, metadata.Pairs(slowTrailer, name)) // it fails only if the caller has gone
 }
 
 // probe keeps a connection to the member, and tells the router whenever the
@@ -62,8 +73,11 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 	for ctx.Err() == nil {
 		asked := time.Now()
 		callCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeTimeout)
-		resp, err := kv.Range(callCtx, &pb.RangeRequest{Key: []byte(identity.CatalogKey)})
+		var trailer metadata.MD
+		resp, err := kv.Range(callCtx, &pb.RangeRequest{Key: []byte(identity.CatalogKey)}, grpc.Trailer(&trailer))
 		cancel()
+		slowName := trailer[slowTrailer]
+		e.slowName.Store(&slowName)
 		switch {
 		case err == nil:
 			named, err := identity.InRecords(resp.Kvs)
@@ -73,7 +87,7 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 			}
 			if admitted {
 				e.answered.Store(new(time.Now()))
-				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked})
+				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked, slow: len(slowName) > 0})
 			} else {
 				r.drop(conn)
 			}

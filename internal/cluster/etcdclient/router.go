@@ -29,6 +29,7 @@ type proof struct {
 	cluster uint64
 	term    uint64
 	asked   time.Time
+	slow    bool // by the member's own verdict
 }
 
 // supersedes reports whether calls should leave the member that last gave old.
@@ -38,8 +39,12 @@ func (p proof) supersedes(old proof) bool {
 	switch {
 	case p.cluster != old.cluster:
 		return p.asked.After(old.asked)
+	case p.slow && !old.slow && p.conn != old.conn:
+		return p.term >= old.term && p.asked.Sub(old.asked) > lagLimit
 	case p.term != old.term:
 		return p.term > old.term
+	case old.slow && !p.slow:
+		return p.conn != old.conn && old.asked.Sub(p.asked) <= lagLimit
 	default:
 		return p.conn != old.conn && p.asked.Sub(old.asked) > lagLimit
 	}
@@ -87,6 +92,7 @@ func (r *router) passed(p proof) {
 		r.current.end()
 	case p.conn == r.current.conn:
 		r.latest.asked = p.asked
+		r.latest.slow = p.slow
 		return
 	default:
 		if p.conn == r.spare.conn || r.spare.conn == nil || p.supersedes(r.spare) {

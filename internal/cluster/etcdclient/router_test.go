@@ -38,3 +38,26 @@ func TestBulkScansGoToAnotherMemberThatKeepsUp(t *testing.T) {
 	pass(0, 2, 2*lagLimit+1)
 	expect("in a new catalog", 0)
 }
+
+func TestASlowMemberIsUsedOnlyIfNoOtherAnswers(t *testing.T) {
+	r, start := newRouter(t.Context()), time.Now()
+	slow, quick := &grpc.ClientConn{}, &grpc.ClientConn{}
+	for i, step := range []struct {
+		proof proof
+		inUse *grpc.ClientConn
+	}{
+		{proof{conn: slow, asked: start}, slow},
+		{proof{conn: quick, asked: start}, slow},
+		{proof{conn: slow, asked: start, slow: true}, slow},
+		{proof{conn: quick, asked: start}, quick},
+		{proof{conn: slow, asked: start, slow: true, term: 1}, quick},
+		{proof{conn: slow, asked: start.Add(2 * lagLimit), slow: true, term: 1}, slow},
+		{proof{conn: quick, asked: start.Add(2 * lagLimit), term: 1}, quick},
+		{proof{conn: slow, asked: start.Add(2 * lagLimit), term: 1}, quick},
+	} {
+		r.passed(step.proof)
+		if r.current.conn != step.inUse {
+			t.Fatalf("after probe %d, the wrong member is in use", i)
+		}
+	}
+}

@@ -267,20 +267,20 @@ func (r *Roster) list(ctx context.Context) (members []Gateway, leased bool, err 
 	return members, leased, nil
 }
 
-// overruleSlowMajority clears Slow everywhere if over half of the gateways that stay have it.
+// overruleSlowMajority clears Slow everywhere if over half of the gateways that are otherwise fit have it.
 // Each judges only itself, so this is what makes sure that enough are left to do the work.
 func overruleSlowMajority(members []Gateway) {
-	var staying, slow int
+	var fit, slow int
 	for _, m := range members {
-		if m.Draining {
+		if m.Draining || m.NoBucket {
 			continue
 		}
-		staying++
+		fit++
 		if m.Slow {
 			slow++
 		}
 	}
-	if 2*slow > staying {
+	if 2*slow > fit {
 		for i := range members {
 			members[i].Slow = false
 		}

@@ -46,6 +46,9 @@ type Status struct {
 	Led bool `json:"led"`
 	// BucketTrouble says why it cannot use the bucket, if it cannot.
 	BucketTrouble string `json:"bucket_trouble,omitempty"`
+	// Delay is how late its small calls have lately been, in nanoseconds. Slow means that this is far more than the others'.
+	Delay time.Duration `json:"delay"`
+	Slow  bool          `json:"slow,omitempty"`
 	// Note is the last that it has seen of the store's history, if it has.
 	Note *Note `json:"note,omitempty"`
 	// Space is set if it has caught up, and has tables.

@@ -107,6 +107,7 @@ func (l *incarnation) run(ctx context.Context) error {
 	defer duties.Wait()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
+	s.member = l.member
 	s.records = l.newReplica(ctx, s)
 	duties.Go(func() { giveUp(s.records.Run()) })
 	duties.Go(func() { l.yieldWithoutTables(ctx, s) })
@@ -133,6 +134,7 @@ func (l *incarnation) run(ctx context.Context) error {
 		s.duringEachTerm(ctx, func(ctx context.Context) { l.member.cfg.Bucket.Lead(ctx, council{l.member, s}) })
 	})
 	duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.dropHistory(ctx, s) }) })
+	duties.Go(func() { l.yieldWhileSlow(ctx, s) })
 	duties.Go(func() { l.endAlarms(ctx, s) })
 	duties.Go(func() { l.sweep(ctx, s) })
 	duties.Go(func() { l.keepNote(ctx, s) })

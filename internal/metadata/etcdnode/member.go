@@ -45,6 +45,7 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/cluster/slowness"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
@@ -121,6 +122,8 @@ type Member struct {
 	heardNotes    sync.Map                  // the *Note of each other member, by name
 	polled        atomic.Pointer[[]Status]  // the fellows that answered last
 	probingDisk   atomic.Pointer[time.Time] // since when, if it is
+	speed         slowness.Watch
+	slow          atomic.Bool
 }
 
 // New checks cfg.
@@ -187,6 +190,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 	background.Go(func() { m.fail(m.acceptClients(clients)) })
 	background.Go(func() { m.learnStore(ctx) })
 	background.Go(func() { m.watchDisk(ctx) })
+	background.Go(func() { m.watchSpeed(ctx) })
 
 	m.steer(ctx)
 	m.retire()
@@ -203,6 +207,8 @@ func (m *Member) Status() Status {
 	s.Setup = m.cfg.setup()
 	s.Note = m.note.Load()
 	s.BucketTrouble = *m.bucketTrouble.Load()
+	s.Delay = m.speed.Delay()
+	s.Slow = m.slow.Load()
 	if l := m.incarnation.Load(); l != nil && !l.over() {
 		s.Epoch = l.epoch
 		s.Record = l.record

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/replica"
@@ -71,6 +72,9 @@ func (s *server) probeRecords(ctx context.Context, request any, _ *grpc.UnarySer
 	if read, isRead := request.(*pb.RangeRequest); isRead && string(read.Key) == identity.CatalogKey {
 		if err := s.records.Sync(ctx); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+		if s.member.slow.Load() {
+			etcdclient.SaySlow(ctx, s.member.cfg.Name)
 		}
 	}
 	return handler(ctx, request)

@@ -123,6 +123,7 @@ type server struct {
 	rpc     *grpc.Server
 	clients *handoff
 	open    atomic.Bool // to clients
+	member  *Member
 	records *replica.Replica
 	space   atomic.Pointer[Space]
 }
