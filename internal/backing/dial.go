@@ -7,6 +7,9 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"mayfly/internal/base/fair"
+	"mayfly/internal/cluster/network/nonblock"
 )
 
 // datedConn is a connection that knows when it was made.
@@ -87,15 +90,26 @@ func withConnectionCheck(ctx context.Context, passed func(), cancel context.Canc
 		return ctx
 	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		conn := got.Conn
-		if secure, ok := conn.(*tls.Conn); ok {
-			conn = secure.NetConn()
-		}
-		if err := check(ctx, conn.(*datedConn)); err != nil {
+		conn := datedConnOf(got)
+		if err := check(ctx, conn); err != nil {
 			cancel(err)
 			conn.Close() // net/http would write the request before it looks at the context
 			return
 		}
 		passed()
+	}})
+}
+
+func datedConnOf(got httptrace.GotConnInfo) *datedConn {
+	if secure, ok := got.Conn.(*tls.Conn); ok {
+		return secure.NetConn().(*datedConn)
+	}
+	return got.Conn.(*datedConn)
+}
+
+// withCharging has a request's body take its turns at the cores as the request's user.
+func withCharging(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		nonblock.Charge(datedConnOf(got).Conn, fair.UserOf(ctx))
 	}})
 }

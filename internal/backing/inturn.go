@@ -45,7 +45,7 @@ var errThrottledTooLong = fmt.Errorf("%w, and has for %v", ErrThrottled, throttl
 // that runs out of tries. PUTs and batches of deletes do the same to the commit log.
 //
 // So ranged GETs pass through one window that follows the bucket, and those writes through another.
-// The others wait here in order of arrival, which costs the bucket nothing. One that is throttled
+// The others wait here, each user's in order of arrival, which costs the bucket nothing. One that is throttled
 // keeps its place, and is sent again. Whatever else is asked of the bucket, such as a checkpoint or
 // a probe, does not wait. See journal/bugs/reads-fail-at-the-rate-limit.md.
 type InTurn struct {

@@ -64,7 +64,7 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	f := t.stalls.begin(time.Now(), request.ContentLength)
 	// The check may take a round trip of its own. Once it has passed, the request has its full time.
 	passed := func() { t.stalls.sent(time.Now(), f) }
-	request = request.WithContext(withConnectionCheck(ctx, passed, cancel))
+	request = request.WithContext(withConnectionCheck(withCharging(ctx), passed, cancel))
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = &sentBody{request.Body, t.stalls, f}
 	}

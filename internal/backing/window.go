@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"mayfly/internal/base/bydue"
+	"mayfly/internal/base/fair"
 )
 
 // These are round numbers that were not measured.
@@ -32,8 +32,8 @@ type window struct {
 	mu        sync.Mutex
 	width     float64
 	running   int
-	byContent map[string]int // of those running
-	waiting   []*place       // in order of arrival, and with those that have left
+	byContent map[string]int     // of those running
+	waiting   fair.Queue[*place] // with those that have left
 	heard     time.Time
 	silent    time.Time // when the first request since then was sent that stalled; zero if none
 	throttled time.Time
@@ -61,10 +61,8 @@ func (w *window) update(change func()) {
 	if time.Since(w.narrowed) > narrowFor {
 		w.width = w.widest
 	}
-	for len(w.waiting) > 0 && w.running < int(w.width) {
-		next := w.waiting[0]
-		w.waiting = w.waiting[1:]
-		if !next.left {
+	for w.waiting.Len() > 0 && w.running < int(w.width) {
+		if next := w.waiting.Pop(); !next.left {
 			w.admit(next)
 		}
 	}
@@ -84,7 +82,7 @@ func (p *place) decide(verdict error) {
 // mayPass reports whether a read may go beyond the window. A bucket can stall on some
 // objects and send all others at once. Then the window is full, and yet the bucket shows no sign of being busy.
 func (w *window) mayPass(p *place) bool {
-	if p.left || p.content == "" || time.Since(w.waiting[0].arrived) < passAfter {
+	if p.left || p.content == "" || w.longestWait() < passAfter {
 		return false
 	}
 	busy := time.Since(w.throttled) < narrowFor || time.Since(w.trickled) < narrowFor
@@ -92,10 +90,17 @@ func (w *window) mayPass(p *place) bool {
 	return !busy && hasRoom
 }
 
+func (w *window) longestWait() (longest time.Duration) {
+	for _, p := range w.waiting.Heads() {
+		longest = max(longest, time.Since(p.arrived))
+	}
+	return longest
+}
+
 // enter waits for a turn. If it returns nil, call leave.
 func (w *window) enter(ctx context.Context, arrived time.Time, content string) error {
 	p := &place{arrived: arrived, content: content, verdict: make(chan error, 1)}
-	w.update(func() { w.waiting = bydue.Insert(w.waiting, p, func(p *place) time.Time { return p.arrived }) })
+	w.update(func() { w.waiting.Push(fair.UserOf(ctx), p, arrived, 1) })
 	for ctx.Err() == nil {
 		w.update(func() {
 			if w.mayPass(p) {
@@ -176,12 +181,11 @@ func (w *window) noteFailure(now, began time.Time, err error) {
 		w.silent = began
 	}
 	if errors.Is(err, ErrUnreachable) || !w.silent.IsZero() && now.Sub(w.silent) >= silenceLimit {
-		for _, p := range w.waiting {
-			if !p.left {
+		for w.waiting.Len() > 0 {
+			if p := w.waiting.Pop(); !p.left {
 				p.decide(ErrUnreachable)
 			}
 		}
-		w.waiting = nil
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/pace"
@@ -32,6 +33,7 @@ type intake struct {
 	stripe  stripe.Stripe
 	jobSize int64 // of the whole write
 	pass    *admission.Pass
+	user    fair.User
 
 	mu      sync.Mutex
 	rows    int           // received so far
@@ -44,7 +46,7 @@ type intake struct {
 // receive reads one stripe from the client, and waits for its turn at the bucket. If it
 // returns no error, the caller must free the columns and end the turn.
 func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (grid, error) {
-	in := &intake{tier: w.Tier, stripe: s, jobSize: w.blob.Size, pass: pass}
+	in := &intake{tier: w.Tier, stripe: s, jobSize: w.blob.Size, pass: pass, user: fair.UserOf(w.ctx)}
 	defer in.close()
 	if pass.Evicted().Err() != nil {
 		in.evict()
@@ -185,7 +187,7 @@ func (in *intake) add(row stripe.Span, bytes []byte) error {
 	for _, column := range in.data[len(in.data)-1] {
 		cells = append(cells, column[offset:])
 	}
-	in.tier.coresFor(in.stripe).Do(turns.Coding, len(bytes), func() { in.tier.cfg.Key.Deal(row, bytes, cells) })
+	in.tier.coresFor(in.stripe).DoFor(in.user, turns.Coding, len(bytes), func() { in.tier.cfg.Key.Deal(row, bytes, cells) })
 	return nil
 }
 
@@ -220,7 +222,7 @@ func (in *intake) end() error {
 // columns hands over the stripe, which it first reads back if it was evicted.
 func (in *intake) columns(ctx context.Context) (grid, error) {
 	if in.spooled != nil {
-		again := &intake{tier: in.tier, stripe: in.stripe}
+		again := &intake{tier: in.tier, stripe: in.stripe, user: in.user}
 		defer again.close()
 		if err := again.readFrom(ctx, in.spooled); err != nil {
 			return nil, err

@@ -255,6 +255,7 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 	if err != nil || !c.keys.honours(t) {
 		return t, errAccessDenied()
 	}
+	c.chargeTo(t.Origin.User) // and not to the agent's own key
 	return t, c.checkGrant(t)
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/base/fair"
+	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/session"
@@ -49,10 +51,20 @@ func (c *call) authenticate(stsPayload string) (err error) {
 	}
 	c.caller = claimed
 	c.served.User = c.user.Name
+	c.chargeTo(c.user.Name)
 	if c.session != nil {
 		c.recordSession(c.session, c.user)
 	}
 	return nil
+}
+
+// chargeTo has the rest of the request wait its turns as that account's.
+func (c *call) chargeTo(account string) {
+	user := fair.User{Name: account, Weight: c.keys.weights[account]}
+	c.ctx = fair.WithUser(c.ctx, user)
+	if conn, ok := c.r.Context().Value(connKey{}).(clientConn); ok {
+		nonblock.Charge(conn.socket(), user)
+	}
 }
 
 func (c *call) recordSession(s *session.Session, from User) {

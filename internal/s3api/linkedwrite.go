@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"time"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -47,7 +48,7 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 		promise.Algorithm = payload.CRC32
 	}
 	received := promise.Open(from)
-	received.Share(c.hashing, &c.md5s)
+	received.Share(c.hashing, &c.md5s, fair.UserOf(c.ctx))
 	defer received.Close()
 	body := linked.Body{Reader: received, Size: promise.Size, SHA256: promise.SHA256()}
 	if algorithm := promise.Algorithm; algorithm != "" && request.Header.Get(algorithm.Header()) == "" {

@@ -8,6 +8,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
@@ -89,7 +90,7 @@ func (c *call) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
 func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Reader) (_ store.Body, release func()) {
 	c.served.BytesStored = promise.Size
 	body := promise.Open(from)
-	body.Share(c.hashing, &c.md5s)
+	body.Share(c.hashing, &c.md5s, fair.UserOf(c.ctx))
 	body.TakePlace(c.hashPlaces)
 	finish := func() (object.Digest, error) {
 		verified, err := body.Verify()
@@ -100,5 +101,5 @@ func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Rea
 		return digest, err
 	}
 	fromAgent := c.header(protocol.AskHeader) != ""
-	return store.Body{Reader: body, Size: promise.Size, Client: c.user.AccessKey, User: c.user.Name, Spread: fromAgent, Encryption: of.Encryption(), Finish: finish}, body.Close
+	return store.Body{Reader: body, Size: promise.Size, Client: c.user.Name, User: c.user.Name, Spread: fromAgent, Encryption: of.Encryption(), Finish: finish}, body.Close
 }

@@ -14,6 +14,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
+
+	"mayfly/internal/base/fair"
 )
 
 // classesPerDoubling says how alike two jobs' sizes must be for the jobs to share their turns.
@@ -21,8 +24,8 @@ import (
 const classesPerDoubling = 8
 
 // Line hands out turns. It sorts jobs into classes by size, and serves the classes in rotation,
-// each in order of arrival. The members of a crowd tend to be alike, so somebody else waits for
-// a few turns and not for a thousand. See journal/slow-clients.md.
+// each fairly between users. The members of a crowd tend to be alike, so somebody else waits for
+// a few turns and not for a thousand, even under the same key. See journal/slow-clients.md.
 //
 // The zero value is ready, and it is safe for concurrent use.
 type Line struct {
@@ -32,8 +35,8 @@ type Line struct {
 
 	mu       sync.Mutex
 	running  int
-	waiting  map[int][]chan struct{} // by class
-	rotation []int                   // the classes that have waiters, the next one first
+	waiting  map[int]*fair.Queue[chan struct{}] // by class
+	rotation []int                              // the classes that have waiters, the next one first
 }
 
 // Enter waits for a turn, for one step of a job of so many bytes. The step must not wait for
@@ -47,6 +50,10 @@ func (l *Line) EnterUnless(stop <-chan struct{}, jobSize int64) bool {
 
 // EnterAs is EnterUnless for a caller that sorts its jobs into a few classes by itself.
 func (l *Line) EnterAs(stop <-chan struct{}, class int) bool {
+	return l.enter(stop, class, fair.User{}, 1)
+}
+
+func (l *Line) enter(stop <-chan struct{}, class int, user fair.User, cost int64) bool {
 	l.mu.Lock()
 	if l.running < l.width() {
 		l.running++
@@ -55,12 +62,15 @@ func (l *Line) EnterAs(stop <-chan struct{}, class int) bool {
 	}
 	granted := make(chan struct{})
 	if l.waiting == nil {
-		l.waiting = map[int][]chan struct{}{}
+		l.waiting = map[int]*fair.Queue[chan struct{}]{}
 	}
-	if len(l.waiting[class]) == 0 {
+	if l.waiting[class] == nil {
+		l.waiting[class] = &fair.Queue[chan struct{}]{}
+	}
+	if l.waiting[class].Len() == 0 {
 		l.rotation = append(l.rotation, class)
 	}
-	l.waiting[class] = append(l.waiting[class], granted)
+	l.waiting[class].Push(user, granted, time.Time{}, cost)
 	l.mu.Unlock()
 	select {
 	case <-granted:
@@ -74,12 +84,10 @@ func (l *Line) EnterAs(stop <-chan struct{}, class int) bool {
 func (l *Line) withdraw(class int, granted chan struct{}) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i := slices.Index(l.waiting[class], granted)
-	if i < 0 {
+	if !l.waiting[class].Remove(granted) {
 		return false
 	}
-	l.waiting[class] = slices.Delete(l.waiting[class], i, i+1)
-	if len(l.waiting[class]) == 0 {
+	if l.waiting[class].Len() == 0 {
 		l.rotation = slices.DeleteFunc(l.rotation, func(other int) bool { return other == class })
 	}
 	return true
@@ -120,9 +128,8 @@ func (l *Line) grant() {
 		class := l.rotation[0]
 		l.rotation = l.rotation[1:]
 		l.running++
-		close(l.waiting[class][0])
-		l.waiting[class] = l.waiting[class][1:]
-		if len(l.waiting[class]) > 0 {
+		close(l.waiting[class].Pop())
+		if l.waiting[class].Len() > 0 {
 			l.rotation = append(l.rotation, class)
 		}
 	}
@@ -146,10 +153,13 @@ const (
 )
 
 // Do runs a step that handles so many bytes, and that waits for nothing. A small one takes no turn,
-// and neither does any on a nil Line. The steps of one kind run in order of arrival.
-func (l *Line) Do(kind Work, bytes int, step func()) {
+// and neither does any on a nil Line. It is for work that cannot be put down to one user.
+func (l *Line) Do(kind Work, bytes int, step func()) { l.DoFor(fair.User{}, kind, bytes, step) }
+
+// DoFor is Do for one user's work. Each user's steps of one kind run in order of arrival.
+func (l *Line) DoFor(user fair.User, kind Work, bytes int, step func()) {
 	if l != nil && bytes >= leastBulk {
-		l.EnterAs(nil, int(kind))
+		l.enter(nil, int(kind), user, int64(bytes))
 		defer l.Leave()
 	}
 	step()

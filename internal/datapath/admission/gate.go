@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"mayfly/internal/base/fair"
 )
 
 // See journal/admission-control.md for newWait, reviewEvery, maxStall and maxStallInLine. See journal/write-cost.md for
@@ -290,7 +292,8 @@ func (p *Pass) wait(ctx context.Context, l *line) error {
 	start := time.Now()
 	defer func() { w.stalled += time.Since(start) }()
 	w.gate.update(func(*queue) {
-		if w.dismissed() || !w.job.begun && len(l.waiting) >= maxWaiting {
+		w.job.user = fair.UserOf(ctx)
+		if w.dismissed() || !w.job.begun && l.fullFor(w.job.client) {
 			p.verdict <- ErrFull
 		} else {
 			l.waiting = append(l.waiting, p)

@@ -2,8 +2,8 @@
 // bucket, and shares the bucket fairly when it is slower than they are.
 //
 // Each stripe waits twice: for memory to be received into, and for its turn to be
-// uploaded. The package guarantees a bound on that memory; that clients get equal
-// shares; that a client's oldest work is finished before its next is begun, so the
+// uploaded. The package guarantees a bound on that memory; that clients get shares
+// by their weights; that a client's oldest work is finished before its next is begun, so the
 // bucket's bandwidth becomes acknowledged writes and not abandoned halves; that
 // no write is kept waiting for 30 s; and that a slow sender keeps nobody waiting for
 // long (slow.go).
@@ -13,6 +13,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"mayfly/internal/base/fair"
 )
 
 // See journal/admission-control.md for widest. minBegunMemory is a round number that was not measured.
@@ -46,13 +48,27 @@ func (l *line) use(p *Pass, bytes int64) {
 	l.clients.add(p.writer.job.client, bytes)
 }
 
+// fullFor reports whether a client may add no more to the line. Once it is long, there is room only for those that have few in it.
+func (l *line) fullFor(client string) bool {
+	if len(l.waiting) < maxWaiting {
+		return false
+	}
+	own := 0
+	for _, p := range l.waiting {
+		if p.writer.job.client == client {
+			own++
+		}
+	}
+	return own >= maxWaiting/16 || len(l.waiting) >= 2*maxWaiting
+}
+
 func (l *line) withdraw(p *Pass) {
 	i := slices.Index(l.waiting, p)
 	l.waiting = slices.Delete(l.waiting, i, i+1)
 }
 
 // next returns the first in line of those that are eligible, or nil: the client
-// that has least, and then the first in the given order.
+// that has least for its weight, and then the first in the given order.
 func (l *line) next(eligible func(*Pass) bool, order func(a, b *Pass) int) (first *Pass) {
 	for _, p := range l.waiting {
 		if eligible(p) && (first == nil || l.compare(p, first, order) < 0) {
@@ -63,9 +79,10 @@ func (l *line) next(eligible func(*Pass) bool, order func(a, b *Pass) int) (firs
 }
 
 func (l *line) compare(a, b *Pass, order func(a, b *Pass) int) int {
-	aClient, bClient := a.writer.job.client, b.writer.job.client
-	if aClient != bClient && l.clients[aClient] != l.clients[bClient] {
-		return cmp.Compare(l.clients[aClient], l.clients[bClient])
+	if a, b := a.writer.job, b.writer.job; a.client != b.client {
+		if fairer := cmp.Compare(a.user.Charge(l.clients[a.client]), b.user.Charge(l.clients[b.client])); fairer != 0 {
+			return fairer
+		}
 	}
 	return order(a, b)
 }
@@ -73,13 +90,14 @@ func (l *line) compare(a, b *Pass, order func(a, b *Pass) int) int {
 // job is the writes that are of use only together: one PUT, or an upload's parts.
 type job struct {
 	client        string
-	number        uint64 // in order of arrival
-	begun         bool   // it has had a turn
-	refusals      int    // before it began
-	finishedOne   bool   // and finished one
-	left          int64  // bytes of its open writes that have had none
-	readyBytes    int64  // how many of them it could be ready to upload soon
-	open, writers int    // the latter counts those that closed lately too
+	user          fair.User // for its weight
+	number        uint64    // in order of arrival
+	begun         bool      // it has had a turn
+	refusals      int       // before it began
+	finishedOne   bool      // and finished one
+	left          int64     // bytes of its open writes that have had none
+	readyBytes    int64     // how many of them it could be ready to upload soon
+	open, writers int       // the latter counts those that closed lately too
 }
 
 // compare puts first the job that has begun, then the older.

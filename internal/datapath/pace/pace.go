@@ -7,7 +7,8 @@
 //
 // So everything that is about to move bytes first waits for its turn here, and turns are
 // given no faster than the link carries them. The queue then forms in this package, which
-// serves the earliest due first. For example, on a link of 3 GB/s:
+// shares the link between users, and serves each user's earliest due first.
+// For example, on a link of 3 GB/s:
 //
 //  1. A hundred senders wait, each with 1 MB that is due in 400 ms. They pass one every 0.3 ms.
 //  2. A sender comes with 1 MB that is due now. It passes next, within 0.3 ms.
@@ -23,11 +24,10 @@ package pace
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
-	"mayfly/internal/base/bydue"
+	"mayfly/internal/base/fair"
 )
 
 // countedShare is the most of a link's time that is set aside for bytes which take no turns.
@@ -47,7 +47,7 @@ type Link struct {
 	mu           sync.Mutex
 	busyUntil    time.Time // when all the bytes that have had their turn will have passed
 	countedUntil time.Time // the same for those that took no turn, had they only countedShare of the link
-	waiting      []*turn   // in order of due time
+	waiting      fair.Queue[*turn]
 	timer        *time.Timer
 }
 
@@ -77,14 +77,13 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	if earliest := time.Now().Add(-mostOverdue); due.Before(earliest) {
 		due = earliest
 	}
+	user := fair.UserOf(ctx)
 	t := &turn{due: due, bytes: bytes, given: make(chan struct{})}
-	l.update(func() { l.waiting = bydue.Insert(l.waiting, t, func(t *turn) time.Time { return t.due }) })
+	l.update(func() { l.waiting.Push(user, t, due, bytes) })
 	select {
 	case <-t.given:
 	case <-ctx.Done():
-		l.update(func() {
-			l.waiting = slices.DeleteFunc(l.waiting, func(other *turn) bool { return other == t })
-		})
+		l.update(func() { l.waiting.Remove(t) })
 	}
 }
 
@@ -116,13 +115,12 @@ func (l *Link) update(change func()) {
 	defer l.mu.Unlock()
 	change()
 	now := time.Now()
-	for len(l.waiting) > 0 {
+	for l.waiting.Len() > 0 {
 		if early := l.busyUntil.Sub(now) - l.burst; early > 0 {
 			l.timer.Reset(early)
 			return
 		}
-		next := l.waiting[0]
-		l.waiting = l.waiting[1:]
+		next := l.waiting.Pop()
 		l.busyUntil = extend(l.busyUntil, now, next.bytes, l.rate)
 		close(next.given)
 	}

@@ -14,7 +14,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 )
 
@@ -36,8 +38,8 @@ type Pool struct {
 	Cores *turns.Line
 
 	mu      sync.Mutex
-	ready   []*Stream // those that have a block waiting and none being hashed, longest waiting first
-	active  int       // streams that have a block waiting or being hashed
+	ready   fair.Queue[*Stream] // those that have a block waiting and none being hashed
+	active  int                 // streams that have a block waiting or being hashed
 	workers int
 }
 
@@ -45,6 +47,7 @@ type Pool struct {
 type Stream struct {
 	pool *Pool
 	hash hash.Hash
+	user fair.User
 	jobs []job // guarded by the pool; the first may be being hashed
 }
 
@@ -56,7 +59,9 @@ type job struct {
 
 // NewStream returns a stream that feeds h, which must be fresh from md5.New. The caller may
 // use h again once its last block is done.
-func (p *Pool) NewStream(h hash.Hash) *Stream { return &Stream{pool: p, hash: h} }
+func (p *Pool) NewStream(h hash.Hash, user fair.User) *Stream {
+	return &Stream{pool: p, hash: h, user: user}
+}
 
 // Add queues the stream's next block, and returns at once. When the block has been hashed,
 // done is called on another goroutine, which it must not keep waiting.
@@ -67,7 +72,7 @@ func (s *Stream) Add(block *[BlockSize]byte, done func()) {
 	s.jobs = append(s.jobs, job{s, block, done})
 	if len(s.jobs) == 1 {
 		p.active++
-		p.ready = append(p.ready, s)
+		p.ready.Push(s.user, s, time.Time{}, BlockSize)
 		p.hire()
 	}
 }
@@ -83,7 +88,7 @@ func (p *Pool) plan() (workers, streams int) {
 
 // hire starts a worker if one is missing.
 func (p *Pool) hire() {
-	if wanted, _ := p.plan(); p.workers < wanted && len(p.ready) > 0 {
+	if wanted, _ := p.plan(); p.workers < wanted && p.ready.Len() > 0 {
 		p.workers++
 		go p.work()
 	}
@@ -120,22 +125,21 @@ func (p *Pool) exchange(finished []job) (next []job) {
 		s := j.stream
 		s.jobs = slices.Delete(s.jobs, 0, 1)
 		if len(s.jobs) > 0 {
-			p.ready = append(p.ready, s)
+			p.ready.Push(s.user, s, time.Time{}, BlockSize)
 		} else {
 			p.active--
 		}
 	}
 	wanted, streams := p.plan()
-	if p.workers > wanted || len(p.ready) == 0 {
+	if p.workers > wanted || p.ready.Len() == 0 {
 		p.workers--
 		return nil
 	}
-	streams = min(streams, len(p.ready))
 	next = finished[:0]
-	for _, s := range p.ready[:streams] {
+	for range min(streams, p.ready.Len()) {
+		s := p.ready.Pop()
 		next = append(next, s.jobs[0])
 	}
-	p.ready = slices.Delete(p.ready, 0, streams)
 	p.hire()
 	return next
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 )
 
@@ -57,7 +58,7 @@ func TestHashingTakesATurnButNotBehindACrowd(t *testing.T) {
 		synctest.Wait()
 		hashed := make(chan struct{}, 1)
 		pool := Pool{Cores: cores}
-		pool.NewStream(md5.New()).Add(new([BlockSize]byte), func() { hashed <- struct{}{} })
+		pool.NewStream(md5.New(), fair.User{}).Add(new([BlockSize]byte), func() { hashed <- struct{}{} })
 		synctest.Wait()
 		if len(hashed) > 0 {
 			t.Error("it took no turn")
@@ -80,7 +81,7 @@ func TestStreamsThatComeAndGoGetTheirOwnSums(t *testing.T) {
 	for i := range 50 {
 		streams.Go(func() {
 			got, want := md5.New(), md5.New()
-			stream := pool.NewStream(got)
+			stream := pool.NewStream(got, fair.User{})
 			var hashed sync.WaitGroup
 			for n := range i % 14 {
 				hashed.Add(1)
@@ -114,7 +115,7 @@ func BenchmarkStreams(b *testing.B) {
 				var hashed sync.WaitGroup
 				hashed.Add(streams * each)
 				for i := range streams {
-					stream := pool.NewStream(md5.New())
+					stream := pool.NewStream(md5.New(), fair.User{})
 					for n := range each {
 						stream.Add(&blocks[i*each+n], hashed.Done)
 					}

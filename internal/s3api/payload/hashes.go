@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/s3api/md5lanes"
 )
@@ -53,6 +54,7 @@ type hashes struct {
 	all         []hash.Hash
 	md5         hash.Hash // if set, it is one of all, and is computed in lanes
 	lanes       *md5lanes.Pool
+	user        fair.User
 	inLanes     *md5lanes.Stream
 	unhashed    chan struct{} // bounds the blocks that are queued there
 	queues      []chan *block // for the other hashes
@@ -75,7 +77,7 @@ func (h *hashes) write(p []byte) {
 		h.takePlace()
 	}
 	if h.inLine {
-		h.lanes.Cores.Do(turns.Coding, len(p), func() { h.hashNow(p) })
+		h.lanes.Cores.DoFor(h.user, turns.Coding, len(p), func() { h.hashNow(p) })
 		return
 	}
 	for len(p) > 0 {
@@ -148,7 +150,7 @@ func (h *hashes) start() {
 	h.own = make(Headroom, ownBlocks)
 	for _, one := range h.all {
 		if one == h.md5 {
-			h.inLanes = h.lanes.NewStream(one)
+			h.inLanes = h.lanes.NewStream(one, h.user)
 			h.unhashed = make(chan struct{}, maxQueued)
 			continue
 		}

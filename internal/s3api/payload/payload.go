@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/s3api/md5lanes"
 )
 
@@ -57,8 +58,9 @@ func (p Promise) Open(r io.Reader) *Body {
 }
 
 // Share lets the body borrow from room, and has its MD5 computed together with those of the
-// other bodies in lanes. Call it before the first Read.
-func (b *Body) Share(room Headroom, lanes *md5lanes.Pool) {
+// other bodies in lanes, in its user's turn. Call it before the first Read.
+func (b *Body) Share(room Headroom, lanes *md5lanes.Pool, user fair.User) {
+	b.hashes.user = user
 	b.hashes.shared = room
 	b.hashes.md5 = b.md5
 	b.hashes.lanes = lanes

@@ -19,6 +19,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
 )
@@ -68,7 +69,7 @@ func TestBodiesThatAreHashedTogetherGetTheirOwnDigests(t *testing.T) {
 			promise, _ := payload.Parse(r, fmt.Sprintf("%x", sha256.Sum256(data)), nil)
 			b := promise.Open(bytes.NewReader(data))
 			defer b.Close()
-			b.Share(room, lanes)
+			b.Share(room, lanes, fair.User{})
 			io.Copy(io.Discard, b)
 			if digest, err := b.Verify(); err != nil || digest.ETag != fmt.Sprintf("%x", md5.Sum(data)) {
 				t.Errorf("%d bytes: %v, %v", len(data), digest, err)

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"unsafe"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 )
 
@@ -27,6 +28,14 @@ type Conn struct {
 	cores  *turns.Line
 	writes turns.Work
 	sent   atomic.Int64 // bytes since any last arrived
+	user   atomic.Pointer[fair.User]
+}
+
+// Charge makes a connection's writes take their turns as a user's, from now on. It does nothing unless conn is a *Conn.
+func Charge(conn net.Conn, user fair.User) {
+	if c, ok := conn.(*Conn); ok {
+		c.user.Store(&user)
+	}
 }
 
 // Wrap returns a *Conn if it is given a TCP connection, and otherwise what it was given.
@@ -52,7 +61,9 @@ func wrap(conn net.Conn, cores *turns.Line, writes turns.Work) net.Conn {
 	if overNetwork(tcp) {
 		resendPromptly(raw)
 	}
-	return &Conn{TCPConn: tcp, raw: raw, cores: cores, writes: writes}
+	c := &Conn{TCPConn: tcp, raw: raw, cores: cores, writes: writes}
+	c.user.Store(&fair.User{})
+	return c
 }
 
 // Read implements net.Conn.
@@ -95,7 +106,7 @@ func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	}
 	err := c.raw.Write(func(fd uintptr) (done bool) {
 		r.errno = 0
-		cores.Do(c.writes, size-r.n, func() {
+		cores.DoFor(*c.user.Load(), c.writes, size-r.n, func() {
 			for len(*buffers) > 0 && r.errno == 0 {
 				var n int
 				n, r.errno = writeSome(fd, buffers)

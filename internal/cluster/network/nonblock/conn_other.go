@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 )
 
@@ -17,3 +18,6 @@ func WrapDialled(conn net.Conn, _ *turns.Line) net.Conn { return conn }
 
 // ReadFull is io.ReadFull.
 func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p) }
+
+// Charge does nothing here.
+func Charge(net.Conn, fair.User) {}
