@@ -68,13 +68,12 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	way := identity.NewWay(opened, identity.At(c.Bucket), exit)
 	bucket := handover.NewWatch(way.Bucket, logger)
 	bucket.TrySegmentsWith(func(ctx context.Context) error { return identity.LookForSegments(ctx, way.Bucket) })
-	throttling := backing.WithThrottling(bucket)
-	vetted := backing.WithVetting(backing.WithRetry(throttling), opened)
+	vetted := backing.WithVetting(backing.WithRetry(bucket), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
 	direct := way.Qualify(c.Bucket, logger)
 	var m *etcdnode.Member
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Direct: direct, Throttled: throttling.Lately, Logger: logger, Others: commitlog.RemoteOthers{
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Direct: direct, Throttled: bucket.ThrottledLately, Logger: logger, Others: commitlog.RemoteOthers{
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
 	m, err = etcdnode.New(etcdnode.Config{

@@ -70,7 +70,7 @@ type headAnswer struct {
 func (g guarded) insistOnHead(ctx context.Context, key string) (headAnswer, error) {
 	return Insist(ctx, headAgainAfter, func(ctx context.Context) (headAnswer, error) {
 		size, err := g.Bucket.Head(ctx, key)
-		if !isAnswer(err) {
+		if !IsAnswer(err) {
 			return headAnswer{}, err
 		}
 		return headAnswer{size, err}, nil

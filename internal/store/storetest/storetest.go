@@ -95,8 +95,8 @@ func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlo
 
 func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bool) *commitlog.Log {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
-	throttling := backing.WithThrottling(bucket)
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: throttling, Direct: direct, Throttled: throttling.Lately, Others: alone})
+	watched := backing.WithWatching(bucket)
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: watched, Direct: direct, Throttled: watched.ThrottledLately, Others: alone})
 	host.Admit(c.Store())
 	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Direct: direct, Members: host})
 	var running sync.WaitGroup

@@ -29,8 +29,6 @@ import (
 
 // These are round numbers that were not measured.
 const (
-	// A request is late after lateAfter, unless some write has been answered since it began.
-	lateAfter = 300 * time.Millisecond
 	// The leader looks for a doubt every lookEvery, and rests after settling one or failing to.
 	lookEvery = 50 * time.Millisecond
 	restFor   = 250 * time.Millisecond
@@ -38,7 +36,7 @@ const (
 	restIfCleared = time.Second
 
 	// othersLimit bounds the trials of the other members.
-	othersLimit = 2 * time.Second
+	othersLimit = backing.PromptWithin
 	// The leader's own trial may take ownFactor times as long as the other's did, and at least
 	// ownLimit. It is begun ownTries times, ownTryEvery apart, so one slow request decides nothing.
 	ownFactor   = 4
@@ -54,13 +52,7 @@ const (
 )
 
 // folders are those that every commit writes to. A policy or a proxy may refuse a member just one, so a trial writes to each.
-func folders() [2]string { return [2]string{"log/", "log-copies/"} }
-
-// tally counts one member's writes to a folder.
-type tally struct {
-	answered   atomic.Uint64
-	unanswered atomic.Uint64 // begun since the last answer
-}
+func folders() [2]string { return [2]string{backing.LogFolder, backing.CopiesFolder} }
 
 // Council is the leader's view of the other members.
 type Council interface {
@@ -72,15 +64,14 @@ type Council interface {
 	HandOver(ctx context.Context, member string) error
 }
 
-// Watch is one member's bucket. It passes every request on, and notes how it fared.
+// Watch is one member's bucket, with the evidence of how its requests fare.
 type Watch struct {
-	backing.Bucket
+	*backing.Watched
 	logger *slog.Logger
 
-	inDoubt atomic.Bool
-	writes  atomic.Uint64 // counts those that the bucket has answered
-	tallies [2]tally      // by folders
+	cleared atomic.Uint64 // how many of the misses a later trial has made up for
 
+	blindLooks atomic.Uint64               // looks for a segment that failed; they count as misses
 	look       func(context.Context) error // see segments.go; may be nil
 	looks      atomic.Uint64               // counts those that have passed
 	suspecting atomic.Bool
@@ -88,7 +79,7 @@ type Watch struct {
 
 // NewWatch returns a Watch that makes no request of its own until there is a doubt.
 func NewWatch(bucket backing.Bucket, logger *slog.Logger) *Watch {
-	return &Watch{Bucket: bucket, logger: logger}
+	return &Watch{Watched: backing.WithWatching(bucket), logger: logger}
 }
 
 // Lead settles doubts until ctx ends. The member calls it for each spell of leading.
@@ -106,13 +97,14 @@ func (w *Watch) Lead(ctx context.Context, council Council) {
 }
 
 // InDoubt reports whether a request has failed or been late, and nothing has cleared the member since.
-func (w *Watch) InDoubt() bool { return w.inDoubt.Load() }
+func (w *Watch) InDoubt() bool { return w.misses() > w.cleared.Load() }
+
+func (w *Watch) misses() uint64 { return w.Evidence().Misses + w.blindLooks.Load() }
 
 func (w *Watch) settle(ctx context.Context, council Council) {
 	began := time.Now()
-	writes := w.writes.Load()
+	before := w.Evidence()
 	looks := w.looks.Load()
-	answered := [2]uint64{w.tallies[0].answered.Load(), w.tallies[1].answered.Load()}
 	voters := council.Voters()
 	if len(voters) == 0 {
 		return
@@ -131,9 +123,11 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 		return
 	}
 	blind := w.look != nil && w.looks.Load() == looks
-	onlySlow := w.writes.Load() > writes && !blind && !errors.Is(err, backing.ErrRejected) && !w.anyFolderShut(answered)
+	now := w.Evidence()
+	anyShut := shut(before.Entries, now.Entries) || shut(before.Copies, now.Copies)
+	onlySlow := now.Writes.Prompt > before.Writes.Prompt && !blind && !errors.Is(err, backing.ErrRejected) && !anyShut
 	if onlySlow {
-		w.inDoubt.Store(false)
+		w.cleared.Store(w.misses())
 		return
 	}
 
@@ -143,14 +137,17 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 	}
 }
 
-// anyFolderShut reports whether a folder is shut, and has had no answer since it had the given number.
-func (w *Watch) anyFolderShut(answered [2]uint64) bool {
-	for i := range w.tallies {
-		if t := &w.tallies[i]; t.answered.Load() == answered[i] && t.unanswered.Load() >= shutAfter {
-			return true
-		}
+// shut reports whether a folder is shut, and has had no prompt answer between two tallies.
+func shut(before, now backing.Tally) bool {
+	return now.Prompt == before.Prompt && now.SincePrompt >= shutAfter
+}
+
+// failure returns err unless it is an answer that the bucket would give any member.
+func failure(err error) error {
+	if backing.IsAnswer(err) {
+		return nil
 	}
-	return false
+	return err
 }
 
 // Try makes a write to each folder, one listing, and a look for segments. If the bucket answers them all, that clears any doubt.
@@ -160,7 +157,7 @@ func (w *Watch) Try(ctx context.Context) error {
 	for _, folder := range folders() {
 		key := folder + trialName
 		requests.Go(func() error {
-			err := w.count(key, func() error { return w.Bucket.Create(ctx, key, []byte("A catalog member is trying the bucket.\n")) })
+			err := w.Create(ctx, key, []byte("A catalog member is trying the bucket.\n"))
 			if err == nil || errors.Is(err, backing.ErrExists) {
 				written.Store(true)
 			}
@@ -168,7 +165,7 @@ func (w *Watch) Try(ctx context.Context) error {
 		})
 	}
 	requests.Go(func() error {
-		_, err := w.Bucket.List(ctx, folders()[0]+trialName, "")
+		_, err := w.List(ctx, folders()[0]+trialName, "")
 		return failure(err)
 	})
 	requests.Go(func() error { return w.trySegments(ctx) })
@@ -177,7 +174,7 @@ func (w *Watch) Try(ctx context.Context) error {
 		go w.tidy(context.WithoutCancel(ctx))
 	}
 	if err == nil {
-		w.inDoubt.Store(false)
+		w.cleared.Store(w.misses())
 	}
 	return err
 }
@@ -185,7 +182,7 @@ func (w *Watch) Try(ctx context.Context) error {
 func (w *Watch) tidy(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, othersLimit)
 	defer cancel()
-	_ = w.Bucket.Delete(ctx, folders()[0]+trialName, folders()[1]+trialName) // or else the next trial or truncation does
+	_ = w.Delete(ctx, folders()[0]+trialName, folders()[1]+trialName) // or else the next trial or truncation does
 }
 
 // firstToPass begins n trials, so far apart, and returns the number of the first that passes within limit.

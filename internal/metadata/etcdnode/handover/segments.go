@@ -7,6 +7,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"mayfly/internal/backing"
 )
 
 // TrySegmentsWith adds look to every trial. Call it before the first request.
@@ -14,8 +16,8 @@ func (w *Watch) TrySegmentsWith(look func(context.Context) error) { w.look = loo
 
 // Witness notes how a search for segments fares, which does not pass through w.
 func (w *Watch) Witness(ctx context.Context, search func() error) error {
-	late := time.AfterFunc(lateAfter, func() { w.suspectSegments(context.WithoutCancel(ctx)) })
-	err := w.observe(ctx, &w.writes, search)
+	late := time.AfterFunc(backing.LateAfter, func() { w.suspectSegments(context.WithoutCancel(ctx)) })
+	err := w.Observe(ctx, search)
 	if failure(err) == nil {
 		late.Stop()
 	}
@@ -32,7 +34,7 @@ func (w *Watch) suspectSegments(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ownLimit)
 	defer cancel()
 	if w.trySegments(ctx) != nil {
-		w.inDoubt.Store(true)
+		w.blindLooks.Add(1)
 	}
 }
 

@@ -1,0 +1,206 @@
+package backing
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"time"
+)
+
+// The folders that every commit writes to.
+const (
+	LogFolder    = "log/"
+	CopiesFolder = "log-copies/"
+)
+
+const (
+	// LateAfter is when a request without an answer may count as a miss. It is several times a usual trip.
+	LateAfter = 300 * time.Millisecond
+	// PromptWithin is the longest that a prompt answer takes.
+	PromptWithin = 2 * time.Second
+	// createThrottleMemory spans dozens of entries.
+	createThrottleMemory = 5 * time.Second
+)
+
+// Evidence is all that a node knows about its own way to the bucket. Gateways decide from it whether they are
+// ready, and the catalog's leader whether to hand over. So a busy node need not probe, and a probe that is
+// merely slow is not taken for an outage. Most of it counts, and has a meaning only beside an earlier Evidence.
+type Evidence struct {
+	// Answers to reads and writes show that the bucket serves this node, though perhaps by asking it to slow down.
+	Answers    uint64
+	Rejections uint64
+	// Misses are the rejections, and the requests that failed or were late while no like write was answered promptly.
+	Misses uint64
+	// A policy, a proxy or a bad link may stop one kind of request alone, so these are also counted apart.
+	Writes, LogReads, Segments Tally
+	Entries, Copies            Tally // writes to LogFolder and CopiesFolder
+	// CreateThrottled is when the bucket last refused a Create for its rate limit.
+	CreateThrottled time.Time
+}
+
+// Tally counts the requests of one kind.
+type Tally struct {
+	Begun, Answered uint64
+	Prompt          uint64 // answers
+	SincePrompt     uint64 // requests begun since the last prompt answer
+}
+
+// Watched is a bucket that keeps Evidence.
+type Watched struct {
+	Bucket
+	*ledger
+}
+
+type ledger struct {
+	mu       sync.Mutex
+	evidence Evidence
+}
+
+// WithWatching notes how requests fare. Put it inside WithRetry, so that each attempt counts.
+func WithWatching(b Bucket) *Watched { return &Watched{b, &ledger{}} }
+
+// Also returns another way to the same bucket, whose requests count too.
+func (w *Watched) Also(other Bucket) Bucket { return &Watched{other, w.ledger} }
+
+// Evidence returns what is known so far.
+func (l *ledger) Evidence() Evidence {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.evidence
+}
+
+// ThrottledLately reports whether the log is at the bucket's rate limit.
+func (l *ledger) ThrottledLately() bool {
+	return time.Since(l.Evidence().CreateThrottled) < createThrottleMemory
+}
+
+// IsAnswer reports whether a request's outcome is one that the bucket would have given any node.
+func IsAnswer(err error) bool {
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, ErrThrottled)
+}
+
+// Observe makes a request that can count against this node, but whose answer does not show that objects can be read or written.
+func (l *ledger) Observe(ctx context.Context, request func() error) error {
+	return l.observe(ctx, &l.evidence.Writes, request)
+}
+
+// observe does not hold a failure or a delay against the node if one of the like writes is answered soon.
+// A repeat that succeeds is as good as a probe.
+func (l *ledger) observe(ctx context.Context, like *Tally, request func() error) error {
+	var before uint64
+	l.update(func(*Evidence) { before = like.Prompt })
+	late := time.AfterFunc(LateAfter, func() {
+		l.update(func(e *Evidence) {
+			if like.Prompt == before {
+				e.Misses++
+			}
+		})
+	})
+	err := request()
+	if IsAnswer(err) || ctx.Err() != nil {
+		late.Stop()
+	}
+	if errors.Is(err, ErrRejected) {
+		l.update(func(e *Evidence) {
+			e.Rejections++
+			e.Misses++
+		})
+	}
+	return err
+}
+
+// count makes a read or a write that belongs in the given tallies.
+func (l *ledger) count(ctx context.Context, like *Tally, tallies []*Tally, request func() error) error {
+	l.update(func(*Evidence) {
+		for _, t := range tallies {
+			t.Begun++
+			t.SincePrompt++
+		}
+	})
+	began := time.Now()
+	err := l.observe(ctx, like, request)
+	if !IsAnswer(err) {
+		return err
+	}
+	l.update(func(e *Evidence) {
+		e.Answers++
+		for _, t := range tallies {
+			t.Answered++
+			if time.Since(began) <= PromptWithin {
+				t.Prompt++
+				t.SincePrompt = 0
+			}
+		}
+	})
+	return err
+}
+
+func (l *ledger) update(change func(*Evidence)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(&l.evidence)
+}
+
+func (l *ledger) write(ctx context.Context, key string, request func() error) error {
+	e := &l.evidence
+	switch {
+	case strings.HasPrefix(key, LogFolder):
+		return l.count(ctx, &e.Entries, []*Tally{&e.Writes, &e.Entries}, request)
+	case strings.HasPrefix(key, CopiesFolder):
+		return l.count(ctx, &e.Copies, []*Tally{&e.Writes, &e.Copies}, request)
+	case isSegment(key) && key != mockSegmentKey:
+		return l.count(ctx, &e.Writes, []*Tally{&e.Writes, &e.Segments}, request)
+	}
+	err := l.count(ctx, &e.Writes, []*Tally{&e.Writes}, request)
+	if key == mockSegmentKey && IsAnswer(err) { // a probe that fails must not be the reason for the next
+		l.update(func(e *Evidence) { e.Segments.Answered++ })
+	}
+	return err
+}
+
+// Put implements Bucket.
+func (w *Watched) Put(ctx context.Context, key string, body ...[]byte) error {
+	return w.write(ctx, key, func() error { return w.Bucket.Put(ctx, key, body...) })
+}
+
+// Create implements Bucket.
+func (w *Watched) Create(ctx context.Context, key string, body ...[]byte) error {
+	err := w.write(ctx, key, func() error { return w.Bucket.Create(ctx, key, body...) })
+	if errors.Is(err, ErrThrottled) {
+		w.update(func(e *Evidence) { e.CreateThrottled = time.Now() })
+	}
+	return err
+}
+
+// Get implements Bucket.
+func (w *Watched) Get(ctx context.Context, key string) (data []byte, err error) {
+	var tallies []*Tally
+	if strings.HasPrefix(key, LogFolder) {
+		tallies = append(tallies, &w.evidence.LogReads)
+	}
+	err = w.count(ctx, &w.evidence.Writes, tallies, func() error {
+		data, err = w.Bucket.Get(ctx, key)
+		return err
+	})
+	return data, err
+}
+
+// GetRange implements Bucket.
+func (w *Watched) GetRange(ctx context.Context, key string, offset, length int64) (body io.ReadCloser, err error) {
+	err = w.count(ctx, &w.evidence.Writes, nil, func() error {
+		body, err = w.Bucket.GetRange(ctx, key, offset, length)
+		return err
+	})
+	return body, err
+}
+
+// List implements Bucket.
+func (w *Watched) List(ctx context.Context, prefix, after string) (page Page, err error) {
+	err = w.Observe(ctx, func() error {
+		page, err = w.Bucket.List(ctx, prefix, after)
+		return err
+	})
+	return page, err
+}

@@ -1,0 +1,60 @@
+package backing
+
+import (
+	"context"
+	"errors"
+)
+
+const (
+	// reachKey is the object that a probe writes.
+	reachKey = "probe/reach"
+	// mockSegmentKey is in a segment's folder, and is no segment's key. Its body is larger than any packet.
+	mockSegmentKey  = "00/-probe"
+	mockSegmentSize = 16 << 10
+	// Probes read in the log's folder, since a gateway that cannot read there can acknowledge no write.
+	absentKey = LogFolder + "-absent"
+)
+
+// ProbeRead returns nil if the bucket answers a read.
+func ProbeRead(ctx context.Context, b Bucket) error {
+	_, err := b.Get(ctx, absentKey)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// ProbeBoth returns nil if the bucket answers a read and takes a write. That costs
+// some thirty times as much as a read alone.
+func ProbeBoth(ctx context.Context, b Bucket) error {
+	if err := ProbeRead(ctx, b); err != nil {
+		return err
+	}
+	if err := b.Put(ctx, reachKey, []byte("reached")); err != nil {
+		return err
+	}
+	if err := readAnEntry(ctx, b); errors.Is(err, ErrRejected) {
+		return err
+	}
+	return nil
+}
+
+// ProbeSegment returns nil if the bucket takes something like a segment. A policy, or a
+// path that drops large packets, may stop those and let the other probes through.
+func ProbeSegment(ctx context.Context, b Bucket) error {
+	err := b.Put(ctx, mockSegmentKey, make([]byte, mockSegmentSize))
+	if err == nil {
+		_ = b.Delete(ctx, mockSegmentKey) // whoever finds it ignores it
+	}
+	return err
+}
+
+// readAnEntry is needed because S3 tells a role that may list, and not read, which keys are absent.
+func readAnEntry(ctx context.Context, b Bucket) error {
+	page, err := b.List(ctx, LogFolder, "")
+	if err != nil || len(page.Entries) == 0 {
+		return err
+	}
+	_, err = b.Get(ctx, page.Entries[0].Key)
+	return err
+}
