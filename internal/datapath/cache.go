@@ -114,8 +114,7 @@ func (pt *pieceTable) setYoung(pieces []*piece, young bool) {
 		pt.refund(p)
 		p.noted = time.Now() // placing a stripe counts as a use
 		if !young && !p.cached {
-			p.charge = int64(p.span.Size())
-			pt.used += p.charge
+			pt.charge(p)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/stripe"
 )
 
@@ -36,7 +37,7 @@ func (f *fetcher) noteNeedOfBucket() {
 		return
 	}
 	needed.Store(true)
-	f.heldUp = !f.inTurn && f.bucketIsBehind(f.stripe)
+	f.heldUp = !f.inTurn && f.bucketIsBehind(f.stripe, fair.UserOf(f.ctx))
 }
 
 // watchedBody is an answer of a bucket. It tells the line when bytes come well after its head. Those that

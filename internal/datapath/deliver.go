@@ -226,9 +226,9 @@ func (s *Stream) setSlow(slow bool) {
 	if slow == s.slow {
 		return
 	}
-	s.counter().Add(-1)
+	s.count(-1)
 	s.slow = slow
-	s.counter().Add(1)
+	s.count(1)
 }
 
 // spoolAhead empties the read-ahead. Up to a stripe of what has arrived goes to the scratch

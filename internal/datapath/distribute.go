@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/fleet"
@@ -48,7 +49,7 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why f
 		for i, span := range cut(s.Whole(), pieceRows) {
 			parity = append(parity, t.newColumns(span, width-k))
 			all = append(all, slices.Concat(data[i], parity[i]))
-			t.coresFor(s).Do(turns.Coding, span.Size(), func() { t.coder.Encode(k, all[i]) })
+			t.coresFor(s).DoFor(fair.UserOf(ctx), turns.Coding, span.Size(), func() { t.coder.Encode(k, all[i]) })
 		}
 	})
 	put := func(target fleet.Target) error {

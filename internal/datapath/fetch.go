@@ -46,6 +46,9 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 		location, miss = t.locate(ctx, s, d.peek)
 	}
 	j.origin.setLocated(miss == Absent)
+	if j.heavy {
+		d.due = time.Now().Add(max(0, time.Until(d.due)) + heavySlack)
+	}
 	t.fetchFromHolders(ctx, left, location.Holders, miss, d)
 }
 

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
@@ -52,6 +53,7 @@ type piecesRequest struct {
 	Spans []stripe.Span
 	Slack time.Duration // until the pieces are due
 	Peek  bool          // see demand
+	User  fair.User
 }
 
 // takeRequest tells a stripe's home that the gateway at From has just written it.
@@ -77,6 +79,7 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 	if !validSpans(request.Spans...) {
 		return
 	}
+	ctx = fair.WithUser(ctx, request.User)
 	due := time.Now().Add(request.Slack)
 	pieces, _ := t.acquire(ctx, request.Spans, demand{due: due, peek: request.Peek, forPeer: true}) // only waiting can fail
 	if pieces == nil {
@@ -114,7 +117,7 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 // fetchFromPeer finishes those of a job's pieces that another gateway sends, and returns the rest.
 func (t *Tier) fetchFromPeer(ctx context.Context, address string, j *job, d demand) (left []*piece) {
 	j.origin.timeline.Enter(trace.Peer, time.Now())
-	request := &piecesRequest{Slack: time.Until(d.due), Peek: d.peek}
+	request := &piecesRequest{Slack: time.Until(d.due), Peek: d.peek, User: fair.UserOf(ctx)}
 	for _, p := range j.pieces {
 		request.Spans = append(request.Spans, p.span)
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
@@ -27,7 +28,7 @@ func readUntilShared(other *rig) {
 
 func TestAGatewayTakesWhatAnotherIsReading(t *testing.T) {
 	r := newRig(t, usual(), sharedSize)
-	stop := r.Prefetch(r.blobs, 0, sharedSize, datapath.Intent{})
+	stop := r.Prefetch(fair.User{}, r.blobs, 0, sharedSize, datapath.Intent{})
 	r.eventually("the first gateway has it", func() bool { return r.Stats().MemoryBytes >= sharedSize })
 	readUntilShared(r.through(r.addGateway()))
 	stop()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
 )
@@ -20,7 +21,8 @@ type piece struct {
 	columns [][]byte      // data only
 	err     error
 	origin  *origin
-	guest   bool // its home is another gateway
+	user    fair.User // who asked for it first
+	guest   bool      // its home is another gateway
 
 	// Guarded by the table's lock.
 	private bool      // it is neither in the table nor in the cache
@@ -106,7 +108,8 @@ func sizeOf(pieces []*piece) (size int64) {
 // job is the pieces of one stripe that are fetched together.
 type job struct {
 	pieces []*piece
-	wanted int // unfinished pieces that have a reader
+	wanted int  // unfinished pieces that have a reader
+	heavy  bool // its user holds much of its share
 	cancel context.CancelFunc
 	origin *origin
 }

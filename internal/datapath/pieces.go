@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/buffer"
-	"mayfly/internal/base/bydue"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
 )
@@ -34,11 +34,13 @@ type pieceTable struct {
 	pieces  map[stripe.ID][]*piece
 	used    int64
 	cache   cache
-	waiting []*pieceRequest // in order of due time
+	waiting fair.Queue[*pieceRequest]
+	readers map[string]*reader // by user; see readshares.go
+	pruned  time.Time
 }
 
 func newPieceTable(buffers *buffer.Pool, budget, cacheSize int64) *pieceTable {
-	return &pieceTable{buffers: buffers, budget: budget, cache: cache{limit: cacheSize}, pieces: map[stripe.ID][]*piece{}}
+	return &pieceTable{buffers: buffers, budget: budget, cache: cache{limit: cacheSize}, pieces: map[stripe.ID][]*piece{}, readers: map[string]*reader{}}
 }
 
 // cut splits a span at multiples of rows.
@@ -62,6 +64,7 @@ func widen(span stripe.Span) stripe.Span {
 type pieceRequest struct {
 	spans []stripe.Span
 	demand
+	user    fair.User
 	guest   bool
 	start   func(context.Context, *job)
 	shorten func([]stripe.Span) []stripe.Span // if set, is applied when its turn in line comes
@@ -75,16 +78,10 @@ type pieceRequest struct {
 func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*piece, error) {
 	pt := t.pieces
 	_, here := t.cfg.Directory.Home(spans[0].Stripe.ID)
-	c := &pieceRequest{spans: spans, demand: d, guest: !here, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
+	c := &pieceRequest{spans: spans, demand: d, user: fair.UserOf(ctx), guest: !here, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	limit := pt.budget
-	if len(pt.waiting) > 0 {
-		limit = 0 // no overtaking, except to share what is already there
-	} else if !d.wait {
-		limit = pt.aheadLimit()
-	}
-	granted := pt.grant(c, limit)
+	granted := pt.grant(c, pt.limitAtOnce(c))
 	if granted && !d.peek {
 		t.noteUse(c.pieces)
 	}
@@ -97,7 +94,7 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	if d.divisible {
 		c.shorten = func(spans []stripe.Span) []stripe.Span { return t.fairTurn(spans, d.firstRow) }
 	}
-	pt.waiting = bydue.Insert(pt.waiting, c, func(c *pieceRequest) time.Time { return c.due })
+	pt.waiting.Push(c.user, c, c.due, int64(spans[len(spans)-1].To-spans[0].From)*int64(spans[0].Stripe.RowSize()))
 	pt.serveWaiting()
 	pt.mu.Unlock()
 	select {
@@ -108,7 +105,7 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	trace.FromContext(ctx).Since(c.since, trace.Queue)
 	pt.mu.Lock()
 	if c.pieces == nil {
-		pt.waiting = slices.DeleteFunc(pt.waiting, func(other *pieceRequest) bool { return other == c })
+		pt.waiting.Remove(c)
 		pt.serveWaiting()
 		return nil, cmp.Or(context.Cause(ctx), ErrBusy)
 	}
@@ -116,16 +113,17 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 }
 
 func (pt *pieceTable) serveWaiting() {
-	for len(pt.waiting) > 0 {
-		c := pt.waiting[0]
+	for pt.waiting.Len() > 0 {
+		c := pt.waiting.Peek()
 		if c.shorten != nil {
 			c.spans = c.shorten(c.spans)
 		}
-		granted := pt.grant(c, pt.budget)
+		_, standing := pt.shareOf(pt.readerOf(c.user))
+		granted := pt.grant(c, pt.limitInLine(standing))
 		if !granted {
 			return
 		}
-		pt.waiting = slices.Delete(pt.waiting, 0, 1)
+		pt.waiting.Pop()
 		close(c.granted)
 	}
 }
@@ -134,23 +132,24 @@ func (pt *pieceTable) serveWaiting() {
 func (pt *pieceTable) scarce() bool {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	return pt.used > pt.budget/2 || len(pt.waiting) > 0
+	return pt.used > pt.budget/2 || pt.waiting.Len() > 0
 }
 
 func (pt *pieceTable) hasWaiters() bool {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	return len(pt.waiting) > 0
+	return pt.waiting.Len() > 0
 }
 
-// longestWait is how long the first in the line for memory has stood there.
-func (pt *pieceTable) longestWait() time.Duration {
+// longestWait is how long a user's first in the line for memory has stood there.
+func (pt *pieceTable) longestWait(u fair.User) time.Duration {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	if len(pt.waiting) == 0 {
+	first, waits := pt.waiting.Head(u)
+	if !waits {
 		return 0
 	}
-	return time.Since(pt.waiting[0].since)
+	return time.Since(first.since)
 }
 
 // grant gives a request its pieces, unless that would take the readers past limit.
@@ -170,11 +169,12 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 		return false
 	}
 
-	pt.used += need
-	j := &job{origin: &origin{located: make(chan struct{})}}
+	_, standing := pt.shareOf(pt.readerOf(c.user))
+	j := &job{heavy: standing == heavy, origin: &origin{located: make(chan struct{})}}
 	for i, p := range pieces {
 		if p == nil {
-			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, charge: int64(spans[i].Size())}
+			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, user: c.user}
+			pt.charge(p)
 			pieces[i] = p
 			p.private = c.private
 			p.guest = c.guest
@@ -189,7 +189,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	j.wanted = len(j.pieces)
 	if j.wanted > 0 {
 		var ctx context.Context
-		ctx, j.cancel = context.WithCancel(context.Background())
+		ctx, j.cancel = context.WithCancel(fair.WithUser(context.Background(), c.user))
 		c.start(ctx, j)
 	}
 	c.pieces = pieces
@@ -291,11 +291,6 @@ func (pt *pieceTable) unlist(p *piece) {
 	} else {
 		delete(pt.pieces, id)
 	}
-}
-
-func (pt *pieceTable) refund(p *piece) {
-	pt.used -= p.charge
-	p.charge = 0
 }
 
 func (pt *pieceTable) usage() (used, cached int64) {

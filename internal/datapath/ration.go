@@ -25,12 +25,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"mayfly/internal/base/bydue"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
@@ -81,7 +80,7 @@ type bucketLine struct {
 	laboured atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
-	waiting  []*turn               // in order of due time
+	waiting  fair.Queue[*turn]
 	byStart  map[stripe.Span]*turn // the same, by their first rows
 	running  int
 	stuck    int // of those running
@@ -100,7 +99,6 @@ type turnMemory struct {
 type turn struct {
 	span    stripe.Span // what is wanted, until it is cut to the ration
 	isCut   bool
-	due     time.Time
 	decided chan struct{} // closed once began or err is set
 	began   time.Time
 	err     error
@@ -135,9 +133,9 @@ func (l *bucketLine) enter(ctx context.Context, wanted stripe.Span, due time.Tim
 	}
 	t := l.byStart[firstRowOf(wanted)]
 	if t == nil {
-		t = &turn{span: wanted, due: due, decided: make(chan struct{})}
+		t = &turn{span: wanted, decided: make(chan struct{})}
 		l.byStart[firstRowOf(wanted)] = t
-		l.waiting = bydue.Insert(l.waiting, t, func(t *turn) time.Time { return t.due })
+		l.waiting.Push(fair.UserOf(ctx), t, due, 1)
 	}
 	t.streams++
 	l.serve()
@@ -156,17 +154,17 @@ func (l *bucketLine) enter(ctx context.Context, wanted stripe.Span, due time.Tim
 
 // serve starts as many turns as there is room for.
 func (l *bucketLine) serve() {
-	for len(l.waiting) > 0 {
-		t := l.waiting[0]
+	for l.waiting.Len() > 0 {
+		t := l.waiting.Peek()
 		span := cutToRation(t.span, l.ration)
-		turns := min(max(fewestTurns, (l.running+len(l.waiting))/turnsPerRound), mostTurns)
+		turns := min(max(fewestTurns, (l.running+l.waiting.Len())/turnsPerRound), mostTurns)
 		if l.stuck > 0 && !l.bucketIsSlow() {
 			turns = mostTurns // only a try tells which of those in line are stuck too
 		}
 		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(span.Size()) > l.memory.limit {
 			return
 		}
-		l.waiting = l.waiting[1:]
+		l.waiting.Pop()
 		delete(l.byStart, firstRowOf(span))
 		l.running++
 		l.memory.used.Add(int64(span.Size()))
@@ -216,7 +214,7 @@ func (l *bucketLine) leave(t *turn, err error) {
 	switch {
 	case t.streams > 0 || t.err != nil:
 	case t.began.IsZero():
-		l.waiting = slices.DeleteFunc(l.waiting, func(other *turn) bool { return other == t })
+		l.waiting.Remove(t)
 		delete(l.byStart, firstRowOf(t.span))
 	default:
 		t.watch.Stop()
@@ -245,11 +243,11 @@ func (l *bucketLine) learn(t *turn, err error) {
 	case errors.Is(err, errHeldUp) && took >= longestTurn:
 		l.ration = leastRation
 	case errors.Is(err, ErrUnavailable) && took >= deadTurn && l.served.Before(t.began):
-		for _, other := range l.waiting {
+		for l.waiting.Len() > 0 {
+			other := l.waiting.Pop()
 			other.err = err
 			close(other.decided)
 		}
-		l.waiting = nil
 		clear(l.byStart)
 	}
 }
@@ -277,8 +275,8 @@ func (t *Tier) lineFor(s stripe.Stripe) *bucketLine {
 
 // bucketIsBehind reports whether a fetch that needs a stripe's bucket must have a turn. A long wait for
 // memory counts too: a bucket can be too slow for a crowd though it holds up no one reader for long.
-func (t *Tier) bucketIsBehind(s stripe.Stripe) bool {
-	return t.lineFor(s).behind() || t.pieces.longestWait() >= heldUpAfter
+func (t *Tier) bucketIsBehind(s stripe.Stripe, u fair.User) bool {
+	return t.lineFor(s).behind() || t.pieces.longestWait(u) >= heldUpAfter
 }
 
 // awaitUnlessHeldUp waits for a piece. It returns errHeldUp if that takes too long, and it is

@@ -7,9 +7,9 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/stripe"
 )
@@ -54,6 +54,7 @@ const (
 type Stream struct {
 	tier  *Tier
 	ctx   context.Context
+	user  fair.User
 	skim  bool
 	class class
 	// private and begun are Intent's Stored and Begun.
@@ -116,11 +117,11 @@ type part struct {
 // returns once the first bytes are in hand, so that a failure can still be told
 // to the client.
 func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (*Stream, error) {
-	if !intent.Begun && t.pieces.longestWait() >= crowdedWait {
+	if !intent.Begun && t.pieces.longestWait(fair.UserOf(ctx)) >= crowdedWait {
 		return nil, ErrBusy
 	}
 	s := t.newStream(ctx, blobs, offset, length, intent)
-	s.counter().Add(1)
+	s.count(1)
 	s.mu.Lock()
 	_, err := s.next(0)
 	s.mu.Unlock()
@@ -133,8 +134,8 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 
 // Prefetch starts on the first pieces of a range, if there is room, and holds them
 // until stop, for a Stream to share. A long read would not notice the gain.
-func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent) (stop func()) {
-	s := t.newStream(context.Background(), blobs, offset, length, intent)
+func (t *Tier) Prefetch(user fair.User, blobs []stripe.Blob, offset, length int64, intent Intent) (stop func()) {
+	s := t.newStream(fair.WithUser(context.Background(), user), blobs, offset, length, intent)
 	if s.class != long || s.skim {
 		_ = s.topUp(s.ctx, min(s.readAheadSize(), 2*t.cfg.Shape.StripeSize()), false) // only waiting can fail
 	}
@@ -148,19 +149,11 @@ func (t *Tier) Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent
 
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
-		tier: t, ctx: ctx, stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
+		tier: t, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
 		skim: intent.Skim, private: intent.Stored, begun: intent.Begun,
 		requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
 		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
-}
-
-// counter is where the tier counts this stream now.
-func (s *Stream) counter() *atomic.Int64 {
-	if s.slow {
-		return &s.tier.slowStreams
-	}
-	return &s.tier.streams[s.class]
 }
 
 // Close stops all fetching that only this stream wanted.
@@ -172,7 +165,7 @@ func (s *Stream) Close() error {
 		s.shed(0)
 		s.dropSpooled()
 		s.end = s.given
-		s.counter().Add(-1)
+		s.count(-1)
 		if s.watch != nil {
 			s.watch.Stop()
 		}
@@ -251,7 +244,7 @@ func (s *Stream) readAheadSize() int64 {
 	if s.slow {
 		return min(whole, budget/16, firstSkim+s.given-s.rampStart)
 	}
-	share := budget / 2 / max(1, s.tier.streams[s.class].Load())
+	share := s.readAheadShare()
 	most := int64(readAhead)
 	if s.cold {
 		most = coldReadAhead

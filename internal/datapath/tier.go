@@ -88,7 +88,7 @@ type Tier struct {
 
 	usualWake atomic.Int64 // a moving average, in nanoseconds
 
-	streams     [classes]atomic.Int64 // those that are keeping up
+	streams     atomic.Int64
 	slowStreams atomic.Int64
 	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
 	directWrites *semaphore.Weighted
@@ -188,9 +188,7 @@ func (t *Tier) ShortOfMemory() bool { return t.pieces.hasWaiters() || t.uploads.
 // Backlogged reports whether this gateway's uploads are queueing at the bucket.
 func (t *Tier) Backlogged() bool { return t.uploads.Backlogged() }
 
-func (t *Tier) openStreams() int64 {
-	return t.streams[short].Load() + t.streams[medium].Load() + t.streams[long].Load() + t.slowStreams.Load()
-}
+func (t *Tier) openStreams() int64 { return t.streams.Load() }
 
 // Forget says that these blobs have left the catalog.
 func (t *Tier) Forget(blobs []stripe.Blob) { t.cfg.Directory.Forget(blobs) }

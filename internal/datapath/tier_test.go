@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link/linktest"
@@ -137,7 +138,7 @@ func TestAReadSharesAPrefetchOfItsOwnBlobsOnly(t *testing.T) {
 	r := newRig(t, usual(), 2_000_000, 2_000_000)
 	for guess, fetches := range []int64{1, 2} {
 		before := r.directory.lookups.Load()
-		stop := r.Prefetch(r.blobs[guess:], 0, 2_000_000, datapath.Intent{})
+		stop := r.Prefetch(fair.User{}, r.blobs[guess:], 0, 2_000_000, datapath.Intent{})
 		r.eventually("the prefetch begins", func() bool { return r.directory.lookups.Load() > before })
 		r.must(r.read(0, 2_000_000))
 		stop()

@@ -15,6 +15,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
@@ -92,7 +93,7 @@ func (c *call) prefetch() (stop func()) {
 		c.header(protocol.BlockHeader) != ""
 	if guess, ok := c.store.Guess(c.bucketName, c.key); ok && !unsure && c.controls(c.bucket) {
 		if part, err := parseRange(c.header("Range"), guess.Size); err == nil {
-			return guess.Prefetch(part.offset, part.length, store.IntentOf(guess.Size, part.length, c.skims(part)))
+			return guess.Prefetch(fair.UserOf(c.ctx), part.offset, part.length, store.IntentOf(guess.Size, part.length, c.skims(part)))
 		}
 	}
 	return func() {}

@@ -20,6 +20,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/s3api"
@@ -76,7 +77,7 @@ func (h *hookedTier) Write(ctx context.Context, blob stripe.Blob, client string,
 	return h.Tier.Write(ctx, blob, client, body)
 }
 
-func (h *hookedTier) Prefetch([]stripe.Blob, int64, int64, store.Intent) (stop func()) {
+func (h *hookedTier) Prefetch(fair.User, []stripe.Blob, int64, int64, store.Intent) (stop func()) {
 	h.prefetches.Add(1)
 	h.prefetching.Add(1)
 	return sync.OnceFunc(func() { h.prefetching.Add(-1) })

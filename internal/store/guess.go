@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -35,8 +36,8 @@ func (s *Store) Guess(bucket, key string) (g Guess, ok bool) {
 
 // Prefetch starts on the first bytes of a range. Call stop once the real read has
 // begun, or will not.
-func (g Guess) Prefetch(offset, length int64, intent Intent) (stop func()) {
-	return g.tier.Prefetch(g.blobs, offset, length, intent)
+func (g Guess) Prefetch(user fair.User, offset, length int64, intent Intent) (stop func()) {
+	return g.tier.Prefetch(user, g.blobs, offset, length, intent)
 }
 
 type name struct{ bucket, key string }

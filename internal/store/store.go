@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/clock"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
@@ -37,7 +38,7 @@ type Tier interface {
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)
 	// Prefetch starts on bytes that Open will probably be asked for, and returns at once.
-	Prefetch(blobs []stripe.Blob, offset, length int64, intent Intent) (stop func())
+	Prefetch(user fair.User, blobs []stripe.Blob, offset, length int64, intent Intent) (stop func())
 	// ReadAhead notes a client's range, starts on those that will probably follow, and returns at once.
 	ReadAhead(client string, blobs []stripe.Blob, offset, length int64)
 	// Forget is a hint that blobs will not be read.

@@ -144,6 +144,14 @@ func (q *Queue[T]) All() iter.Seq[T] {
 	}
 }
 
+// Head returns the first of a user's items, if it has any.
+func (q *Queue[T]) Head(u User) (first T, found bool) {
+	if l := q.laneOf(u); l != nil && len(l.entries) > 0 {
+		return l.entries[0].item, true
+	}
+	return first, false
+}
+
 // Heads yields each user who has items, with the first of them.
 func (q *Queue[T]) Heads() iter.Seq2[User, T] {
 	return func(yield func(User, T) bool) {

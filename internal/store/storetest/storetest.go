@@ -17,6 +17,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
@@ -233,7 +234,7 @@ func gather(blob stripe.Blob, stored []byte) []byte {
 }
 
 // Prefetch implements store.Tier.
-func (Tier) Prefetch([]stripe.Blob, int64, int64, store.Intent) func() { return func() {} }
+func (Tier) Prefetch(fair.User, []stripe.Blob, int64, int64, store.Intent) func() { return func() {} }
 
 // ReadAhead implements store.Tier.
 func (Tier) ReadAhead(string, []stripe.Blob, int64, int64) {}

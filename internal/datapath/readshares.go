@@ -1,0 +1,139 @@
+package datapath
+
+// This file shares the memory for reads between users.
+//
+// A fair line for memory is not enough. A stream waits in line only for its next stripe, and reads
+// ahead only into memory that is free. Beside a flood there is none, so a quiet user's large read would
+// crawl. So while several users read, the last quarter of the memory is for those who hold little of
+// their share, and each user's streams divide only that user's share of the read-ahead.
+// A user who reads alone is limited by nothing here.
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"mayfly/internal/base/fair"
+)
+
+const (
+	// readerMemory is how long a user who has stopped reading still counts as a reader.
+	readerMemory = 10 * time.Second
+	// heavySlack is how long instances put off a heavy reader, since they know nothing of users.
+	heavySlack = time.Second
+)
+
+// reader is one user's part in the memory for reads. The table's lock guards it.
+type reader struct {
+	user    fair.User
+	held    int64
+	streams [classes]int64 // those that are keeping up
+	seen    time.Time
+}
+
+// standing is how a reader compares with the others.
+type standing int
+
+const (
+	alone standing = iota // or it is the gateway's own work
+	light                 // it holds under half of its share
+	heavy
+)
+
+// readerOf also forgets the readers that have gone. The caller holds the table's lock.
+func (pt *pieceTable) readerOf(u fair.User) *reader {
+	now := time.Now()
+	if now.Sub(pt.pruned) > time.Second {
+		pt.pruned = now
+		maps.DeleteFunc(pt.readers, func(_ string, r *reader) bool {
+			return r.held == 0 && r.streams == [classes]int64{} && now.Sub(r.seen) > readerMemory
+		})
+	}
+	r := pt.readers[u.Name]
+	if r == nil {
+		r = &reader{}
+		pt.readers[u.Name] = r
+	}
+	r.user = u
+	r.seen = now
+	return r
+}
+
+// shareOf is the part of the budget that is a reader's by its weight. The caller holds the table's lock.
+func (pt *pieceTable) shareOf(r *reader) (bytes int64, _ standing) {
+	own, others := cmp.Or(r.user.Weight, 1), 0.0
+	for _, other := range pt.readers {
+		if other != r {
+			others += other.user.Weight // which is 0 for the gateway's own work
+		}
+	}
+	if others == 0 || r.user.Name == "" {
+		return pt.budget, alone
+	}
+	bytes = int64(float64(pt.budget) * own / (own + others))
+	if r.held < bytes/2 {
+		return bytes, light
+	}
+	return bytes, heavy
+}
+
+// limitInLine is how much of the budget may be in use once a request that has waited is granted.
+func (pt *pieceTable) limitInLine(s standing) int64 {
+	if s == heavy {
+		return pt.aheadLimit()
+	}
+	return pt.budget
+}
+
+// limitAtOnce is the same for a request that has just come. With 0, it can still share pieces that are there already.
+func (pt *pieceTable) limitAtOnce(c *pieceRequest) int64 {
+	_, s := pt.shareOf(pt.readerOf(c.user))
+	_, inLine := pt.waiting.Head(c.user)
+	switch {
+	case s == light && !inLine:
+		return pt.budget
+	case pt.waiting.Len() > 0:
+		return 0
+	case c.wait:
+		return pt.limitInLine(s)
+	}
+	return pt.aheadLimit()
+}
+
+// charge counts a piece against the budget, and against its user's share.
+func (pt *pieceTable) charge(p *piece) {
+	p.charge = int64(p.span.Size())
+	pt.used += p.charge
+	pt.readerOf(p.user).held += p.charge
+}
+
+func (pt *pieceTable) refund(p *piece) {
+	if p.charge > 0 {
+		pt.used -= p.charge
+		pt.readerOf(p.user).held -= p.charge
+		p.charge = 0
+	}
+}
+
+// count adds the stream to those that are open, or takes it away.
+func (s *Stream) count(change int64) {
+	s.tier.streams.Add(change)
+	if s.slow {
+		s.tier.slowStreams.Add(change)
+		return
+	}
+	pt := s.tier.pieces
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	pt.readerOf(s.user).streams[s.class] += change
+}
+
+// readAheadShare is the stream's part of the memory for reading ahead.
+func (s *Stream) readAheadShare() int64 {
+	pt := s.tier.pieces
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	r := pt.readerOf(s.user)
+	share, _ := pt.shareOf(r)
+	return share / 2 / max(1, r.streams[s.class])
+}

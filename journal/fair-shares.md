@@ -1,0 +1,3 @@
+# Fair shares of a gateway
+
+See the figures below.

@@ -1,0 +1,39 @@
+# Passing by a slow node
+
+**The problem.** A gateway that ran for a tenth of the time stayed ready and kept its shards, and such a leader kept leading.
+Through agents the p99 of reads went from 80 ms to 490 and 970, and that of writes from 440 to 3,000 ([the lab's figures](slow-nodes-and-zones.md)).
+
+## The rule
+
+[`cluster/slowness`](../internal/cluster/slowness/slowness.go) serves gateways and members alike. A node pings another 20 times a second, and measures from when the ping
+was due. A second is *late* if its worst delay is over 80 ms and over four times that of the median peer. Three late seconds of four make the node slow.
+It is back after ten good ones, and that doubles with each relapse, up to 160. The constants were reasoned and not tuned.
+
+| option | why not |
+| --- | --- |
+| peers vote on each other | two gateways cannot form a majority, and a node with a bad link accuses everybody. None of these was built |
+| each agent times the gateways | it moves no shard, and agents that disagree lose the one home of a block |
+| compare the times of real requests | they depend on the mix, and a node that is passed by has none, so it could never come back |
+| put each delay in the roster | every change makes every gateway read the list again, just when all are overloaded. Now peers are asked only after a late second |
+| the timer's lateness alone | it misses a bad link |
+| **each node judges itself against its peers** | |
+
+Three things keep overload from evicting anybody. Peers that are late too make nobody stand out. A gateway whose own work takes 0.7 of its cores or link is never late.
+And the roster clears every mark if over half of the gateways have one.
+
+## Figures
+
+`mayfly check --only '(follower|leader|gateway)-slow$' --seed=7 --clients=24 --rate=200 --small --up=--agents=3 --up=--gateways=3`, on three cores of a machine at a load average of 50 to 136.
+
+| run | outcome |
+| --- | --- |
+| first version | members passed. Under the slow gateway the p99 of writes was 703 ms against 289, from one hiccup of a second. Verdicts took 3 to 9 s, and the gateway came back too early |
+| the same programs again, by mistake | passed |
+| with the quickest of three pings | verdicts after 3 s, and returns 10 s after the undoing. From 3 to 7 s into the gateway's fault, waits were the calm ones. Then the run **failed**, with a p99 of reads of 201 ms against 70. I had started a build at that moment, and lookups took 20 to 50 ms, not the 450 of a wait for the slow node |
+
+**A wrong guess.** I let a node keep its partner until a ping was late, and counted that ping. On a busy machine healthy nodes changed partner every second, met the slow node, and so seemed as slow as it.
+
+## What is left
+
+- A member whose disk alone is slow is not judged. Gateways leave it once it is 600 ms behind, as before.
+- A gateway whose way to the bucket alone is slow, and not lost, is not judged either.
