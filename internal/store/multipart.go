@@ -16,7 +16,7 @@ import (
 // CreateUpload opens a multipart upload, and returns its id.
 func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
 	u.Initiated = w.store.now()
-	u.ID = object.NewUploadID(u.Initiated, stripe.NewContentID().WrittenBy(u.Initiator))
+	u.ID = object.NewUploadID(u.Initiated, newContent(u.Initiator))
 	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
 }
 

@@ -53,7 +53,7 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	}
 	began := found.Entry // the rest may be large, and is not held while the body arrives
 
-	content := stripe.NewContentID().WrittenBy(body.User)
+	content := newContent(body.User)
 	defer w.store.inUse.hold(content)()
 	var part object.Part
 	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkBody(ctx, part) })

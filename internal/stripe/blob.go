@@ -25,7 +25,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
-	"time"
 )
 
 // ContentID names the bytes of one PUT or one multipart upload.
@@ -34,7 +33,7 @@ type ContentID [16]byte
 // NewContentID returns an id that has never been used.
 func NewContentID() (id ContentID) {
 	rand.Read(id[:])
-	return id.In(MinuteAt(time.Now()))
+	return id
 }
 
 // Tenant stands for a user in the sharing of memory. It grants no right, so two users may have the same.
