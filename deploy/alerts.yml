@@ -107,11 +107,11 @@ groups:
           summary: The catalog is full, and refuses new objects. Reads and deletes go on.
 
       - alert: MayflyFunctionsUnreachable
-        expr: max by (problem) (mayfly_problem{problem=~"functions-missing|functions-unreachable|functions-broken|functions-slow|link-blocked"}) > 0
+        expr: max by (problem) (mayfly_problem{problem=~"functions-missing|functions-unreachable|functions-broken|functions-slow|budget-reached|link-blocked"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Functions are missing, refused, broken, slow or cannot connect, so reads come from the bucket.
+          summary: Functions are missing, refused, broken, slow, over budget or cannot connect, so reads come from the bucket.
 
       - alert: MayflyTrafficCrossesZones
         expr: max(mayfly_problem{problem="traffic-crosses-zones"}) > 0

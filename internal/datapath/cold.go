@@ -24,10 +24,14 @@ const (
 	Lost
 	// Late means that the holders were slow.
 	Late
+	// OverBudget means that the budget for instances was used up.
+	OverBudget
 	misses
 )
 
-func (m Miss) String() string { return [misses]string{"absent", "unlocated", "lost", "late"}[m] }
+func (m Miss) String() string {
+	return [misses]string{"absent", "unlocated", "lost", "late", "budget"}[m]
+}
 
 // noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket
 // is behind, and the fetch has no turn there, it is held up. The caller holds f.mu.

@@ -49,6 +49,9 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	if j.heavy {
 		d.due = time.Now().Add(max(0, time.Until(d.due)) + heavySlack)
 	}
+	if !t.cfg.Hub.Affords(link.Reading) { // if the bucket fails, the second try asks the instances after all
+		location.Holders, miss = nil, OverBudget
+	}
 	t.fetchFromHolders(ctx, left, location.Holders, miss, d)
 }
 
@@ -105,7 +108,7 @@ func (t *Tier) locate(ctx context.Context, s stripe.Stripe, peek bool) (fleet.Lo
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	location, err := t.cfg.Directory.Locate(ctx, s, peek)
-	if location.Refill {
+	if location.Refill && t.cfg.Hub.Affords(link.Placing) {
 		t.refill(s)
 	}
 	switch {

@@ -23,6 +23,7 @@ import (
 
 	"mayfly/internal/base/bydue"
 	"mayfly/internal/fleet"
+	"mayfly/internal/fleet/link"
 	"mayfly/internal/stripe"
 )
 
@@ -160,6 +161,9 @@ func (t *Tier) promote(y *youngStripe, b batch) {
 	defer t.endYoung(y)
 	if y.ctx.Err() == context.Canceled {
 		return // it was evicted
+	}
+	if !t.cfg.Hub.Affords(link.Placing) {
+		return
 	}
 	_ = t.distribute(y.ctx, y.stripe, gridOf(y.pieces), fleet.Written, b) // the directory has heard of whatever failed
 	if y.ctx.Err() != nil {

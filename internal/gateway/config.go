@@ -131,6 +131,7 @@ type TuningFlags struct {
 	MinInstances   int           `default:"0" help:"Instances kept warm even when idle."`
 	Stripe         Code          `default:"10+4" help:"Data and parity chunks in a stripe."`
 	Window         time.Duration `default:"60m" help:"How long data stays in memory after its last use."`
+	FunctionBudget float64       `placeholder:"DOLLARS" help:"Dollars an hour that instances and their calls may cost, in the whole cluster. Beyond it, reads come from the bucket (default: no limit)."`
 	RecoveryReads  float64       `default:"3000" help:"Bucket requests a second that recovery may make, in the whole cluster."`
 	RecoverySource pool.Source   `default:"both" enum:"both,bucket,parity" help:"What lost chunks are rebuilt from: both, bucket or parity."`
 	SweepLimit     float64       `default:"0.1" help:"Share of the bucket's segments that a sweep may delete as orphans. Beyond it the sweep stops and alerts; 1 never stops it."`
@@ -166,6 +167,8 @@ func (c Config) check() error {
 		return errors.New("--network-gbit must be above zero")
 	case t.SweepLimit <= 0 || t.SweepLimit > 1:
 		return errors.New("--sweep-limit must be above 0, and at most 1")
+	case !finite(t.FunctionBudget) || t.FunctionBudget < 0:
+		return errors.New("--function-budget must be a number of dollars, or 0 for no limit")
 	case t.TimeScale <= 0 || t.Window <= 0 || t.RecoveryReads <= 0:
 		return errors.New("--time-scale, --window and --recovery-reads must be above zero")
 	}

@@ -204,6 +204,9 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	g.hub = link.New(link.Config{
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
 		Invoker: invoker, Gateways: func(s wire.Slot) []string { return g.keeper.Links(s) }, Logger: g.logger,
+		Budget: link.Budget{
+			DollarsPerHour: c.Tuning.FunctionBudget, Gateways: func() int { return len(g.roster.Members()) }, InstanceMemory: int64(c.Functions.InstanceMemory),
+		},
 	})
 	fleet.Weight = func(t stripe.Tenant) float64 { return g.s3.Weight(t) } // g.s3 is made later, but before any shard is claimed
 	g.keeper = directory.New(directory.Config{

@@ -121,7 +121,7 @@ func (g *gateway) observations() health.Observations {
 		Catalog:         *g.catalogState.Load(),
 		Zones:           health.Zones{All: g.config.Functions.Fleet().Zones, Own: g.config.Zone},
 		Functions: health.Functions{
-			MaxInstances: g.config.Functions.MaxInstances, LinkAddress: g.config.Links.linkAddress(),
+			MaxInstances: g.config.Functions.MaxInstances, LinkAddress: g.config.Links.linkAddress(), AtBudget: g.hub.AtBudget(),
 			Missing: health.Streak(trouble.Missing), Refused: health.Streak(trouble.Refused),
 			Crashed: health.Streak(trouble.Crashed), Unlinked: health.Streak(trouble.Unlinked), Slow: health.Streak(trouble.Slow),
 		},

@@ -102,7 +102,8 @@ type Functions struct {
 	// the function died, and after which the instance had no socket to the gateway.
 	Missing, Refused, Crashed, Unlinked Streak
 	// Slow are those that the platform took longer to deliver than a read of the bucket takes.
-	Slow Streak
+	Slow     Streak
+	AtBudget bool
 }
 
 // Streak is a run of failures that no success has interrupted.
@@ -177,6 +178,7 @@ func Judge(o Observations) []Problem {
 	l.addIf(f.failing(f.Missing), FunctionsMissing, "Functions are missing, so reads come from the bucket: %s", f.Missing.Cause)
 	l.addIf(f.failing(f.Refused), FunctionsUnreachable, "Functions cannot be invoked, so reads come from the bucket: %s", f.Refused.Cause)
 	l.addIf(f.failing(f.Crashed), FunctionsBroken, "Functions fail when invoked, so reads come from the bucket: %s", f.Crashed.Cause)
+	l.addIf(f.AtBudget, BudgetReached, "The budget for instances is used up, so some reads come from the bucket")
 	l.addIf(f.failing(f.Slow), FunctionsSlow, "Invocations are slow, so reads come from the bucket: %s", f.Slow.Cause)
 	l.addIf(f.failing(f.Unlinked), LinkBlocked, "Instances run but cannot connect to %s, so reads come from the bucket", f.LinkAddress)
 

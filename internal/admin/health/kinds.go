@@ -40,6 +40,7 @@ const (
 	FunctionsUnreachable Kind = "functions-unreachable"
 	FunctionsBroken      Kind = "functions-broken"
 	FunctionsSlow        Kind = "functions-slow"
+	BudgetReached        Kind = "budget-reached"
 	LinkBlocked          Kind = "link-blocked"
 	GatewayNotReady      Kind = "gateway-not-ready"
 	GatewaySlow          Kind = "gateway-slow"
@@ -58,7 +59,7 @@ const (
 func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket, MemberSlow,
-		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, LinkBlocked, TrafficCrossesZones,
+		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, BudgetReached, LinkBlocked, TrafficCrossesZones,
 		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
 	}
 }
@@ -115,6 +116,8 @@ func (k Kind) advice() (Severity, string) {
 		return Warning, "Run `mayfly provision` with the zip of the gateways' own version, built for the functions' architecture."
 	case FunctionsSlow:
 		return Warning, "Check Lambda's health in the region, and the gateways' route to it. Reads return to memory by themselves."
+	case BudgetReached:
+		return Warning, "Raise --function-budget, or accept slower reads. They return to memory by themselves when the load falls."
 	case LinkBlocked:
 		return Warning, "Let the functions' subnet and security group reach that port, and check --link-advertise. All gateways need the same cluster secret."
 	case TrafficCrossesZones:

@@ -14,13 +14,8 @@ import (
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/pool"
-)
-
-// Lambda's list prices on x86 in the US.
-const (
-	dollarsPerGBSecond   = 0.0000166667
-	dollarsPerInvocation = 0.20 / 1e6
 )
 
 // reportTimeout is a round number that was not measured.
@@ -194,7 +189,7 @@ func merge(members []membership.Gateway, reports []*Report) Cluster {
 	c.Traffic.set(rates, waits)
 	c.CrossingDollarsPerHour = health.CrossingCost(rates.Crossing)
 	c.GatewaysWanted = gatewaysWanted(c.Gateways, len(c.Fleet.Zones))
-	c.DollarsPerHour = time.Hour.Seconds() * (rates.GBSeconds*dollarsPerGBSecond + rates.Invocations*dollarsPerInvocation)
+	c.DollarsPerHour = time.Hour.Seconds() * link.Dollars(rates.GBSeconds, rates.Invocations)
 	return c
 }
 

@@ -23,6 +23,7 @@ import (
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/wire"
@@ -31,6 +32,7 @@ import (
 
 // Hub calls function instances. Its errors are those of package link.
 type Hub interface {
+	Affords(link.Work) bool
 	Adopt(ctx context.Context, slot wire.Slot, g wire.Generation) (in wire.Instance, capacity int64, err error)
 	Inventory(ctx context.Context, in wire.Instance) ([]stripe.Chunk, error)
 	Drop(ctx context.Context, in wire.Instance, chunks []stripe.ChunkID) error

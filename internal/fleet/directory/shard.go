@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
 )
@@ -83,10 +84,12 @@ func (s *shard) with(f func(p *pool.Pool, now time.Duration)) {
 func (s *shard) tick() {
 	for {
 		backlogged := s.k.restorer.Backlogged()
+		affordable := s.k.cfg.Hub.Affords(link.Repairing)
 		s.with(func(p *pool.Pool, now time.Duration) {
 			if backlogged {
 				p.YieldBucket(now)
 			}
+			p.HoldRepairs(!affordable)
 			p.Tick(now)
 		})
 		if !sleep.For(s.ctx, tickEvery) {

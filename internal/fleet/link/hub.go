@@ -71,6 +71,7 @@ type Config struct {
 	Invoker   Invoker
 	// Gateways returns the advertised addresses to which a slot's instance should keep sockets.
 	Gateways func(wire.Slot) []string
+	Budget   Budget
 	Logger   *slog.Logger
 }
 
@@ -81,6 +82,7 @@ type Hub struct {
 	hungUp  chan wire.Instance
 	trouble troubleRecord
 	delays  delayRecord
+	purse   purse
 
 	mu      sync.RWMutex
 	remotes map[wire.Slot]*remote
@@ -227,6 +229,9 @@ func (h *Hub) invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err erro
 	h.invocations.Add(1)
 	took, stalled := timed(func() { woke, err = h.cfg.Invoker.Invoke(ctx, w) })
 	h.awake.Add(int64(woke.Ran))
+	if err == nil { // Lambda bills none that it refuses
+		h.pay(woke.Ran)
+	}
 	h.trouble.invoked(w, err)
 	switch {
 	case err == nil && woke.Boot == w.Instance.Boot: // any other copy may have had a cold start

@@ -65,10 +65,11 @@ type Pool struct {
 	evictingUntil time.Duration
 	nextUnpin     time.Duration
 
-	backlog  backlog
-	budget   budget
-	calls    lastSecond
-	counters Counters
+	repairsHeld bool
+	backlog     backlog
+	budget      budget
+	calls       lastSecond
+	counters    Counters
 }
 
 // Handoff is what an owner leaves for the next one. The rest is rebuilt from the

@@ -136,7 +136,7 @@ func (b *backlog) wake(p *Pool) {
 // recover starts as many rebuilds as the limits allow, the most endangered first.
 func (p *Pool) recover() {
 	b := &p.backlog
-	if b.queued == 0 || p.deposed || p.platform.failures > 0 || p.Inheriting() {
+	if b.queued == 0 || p.repairsHeld || p.deposed || p.platform.failures > 0 || p.Inheriting() {
 		return
 	}
 	for u := range b.lines {
@@ -161,6 +161,9 @@ func (p *Pool) recover() {
 		}
 	}
 }
+
+// HoldRepairs keeps repairs from starting, or lets them again.
+func (p *Pool) HoldRepairs(held bool) { p.repairsHeld = held }
 
 // rebuild starts what can be started for one stripe. It returns false if the stripe
 // should keep its place at the head of the line.

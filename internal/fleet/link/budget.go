@@ -1,0 +1,101 @@
+package link
+
+// This file keeps the functions' bill within a budget.
+//
+// A gateway earns its share of the budget as time passes, and pays for each invocation when that ends.
+// It can save only a little, but a debt stands until it is paid, so the average is exact. As the savings
+// fall, the work that is worth least stops first. The hub itself refuses nothing: its callers ask
+// Affords, and go to the bucket instead. Probes, evictions and reads that the bucket
+// has failed go on regardless, and are paid for too. See journal/function-budget.md.
+
+import (
+	"sync"
+	"time"
+)
+
+// Dollars is the bill for some use of Lambda, at its list prices on x86 in the US.
+func Dollars(gbSeconds, invocations float64) float64 {
+	return gbSeconds*0.0000166667 + invocations*0.20/1e6
+}
+
+// Budget limits what one gateway spends on instances. The zero value is no limit.
+type Budget struct {
+	DollarsPerHour float64    // for all gateways together
+	Gateways       func() int // how many share it
+	InstanceMemory int64
+}
+
+// Work is something that wakes instances, and that the store can do without.
+// Its value is the part of the greatest savings that must be there for it.
+type Work float64
+
+// A read is worth most, since it repays a placement. A repair costs a read of the bucket as well.
+const (
+	Reading   Work = 0
+	Placing   Work = 0.5
+	Repairing Work = 0.9
+)
+
+// These are round numbers that were not measured.
+const (
+	// savedFor is the time whose earnings can be saved.
+	savedFor = 2 * time.Second
+	// cappedFor is how long the budget counts as reached after a read or a placement had to do without.
+	cappedFor = 10 * time.Second
+)
+
+// purse is what is left of a Budget.
+type purse struct {
+	mu       sync.Mutex
+	spent    float64 // dollars short of the greatest savings, as of at
+	at       time.Time
+	cappedAt time.Time
+}
+
+func (b Budget) perSecond() float64 {
+	return b.DollarsPerHour / time.Hour.Seconds() / float64(max(1, b.Gateways()))
+}
+
+func (p *purse) earn(perSecond float64) {
+	now := time.Now()
+	p.spent = max(0, p.spent-now.Sub(p.at).Seconds()*perSecond)
+	p.at = now
+}
+
+// pay takes an invocation that ran for so long.
+func (h *Hub) pay(ran time.Duration) {
+	b, p := h.cfg.Budget, &h.purse
+	if b.DollarsPerHour == 0 {
+		return
+	}
+	perSecond := b.perSecond()
+	billed := ran.Truncate(time.Millisecond) + time.Millisecond
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.earn(perSecond)
+	p.spent += Dollars(billed.Seconds()*float64(b.InstanceMemory)/(1<<30), 1)
+}
+
+// Affords reports whether the budget has room for more of some work now.
+func (h *Hub) Affords(work Work) bool {
+	b, p := h.cfg.Budget, &h.purse
+	if b.DollarsPerHour == 0 {
+		return true
+	}
+	perSecond := b.perSecond()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.earn(perSecond)
+	affords := p.spent < (1-float64(work))*savedFor.Seconds()*perSecond
+	if !affords && work != Repairing {
+		p.cappedAt = p.at
+	}
+	return affords
+}
+
+// AtBudget reports whether the budget has lately kept reads or new data from the instances.
+func (h *Hub) AtBudget() bool {
+	h.purse.mu.Lock()
+	defer h.purse.mu.Unlock()
+	return time.Since(h.purse.cappedAt) < cappedFor
+}

@@ -1,0 +1,39 @@
+package link
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestTwiceTheLoadSpendsTheBudgetAndNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const every, ran = 10 * time.Millisecond, 19500 * time.Microsecond
+		each := Dollars(0.020*1.5, 1)
+		wanted := each * float64(time.Hour/every)
+		// It is one of two gateways, so its share is half of what it wants.
+		h := New(Config{Budget: Budget{DollarsPerHour: wanted, Gateways: func() int { return 2 }, InstanceMemory: 1536 << 20}})
+		if !h.Affords(Repairing) || h.AtBudget() {
+			t.Fatal("an unused budget is reached")
+		}
+		var spent float64
+		for range 2 * time.Minute / every {
+			if h.Affords(Reading) {
+				h.pay(ran)
+				spent += each
+			}
+			time.Sleep(every)
+		}
+		if share := wanted / 2 / 30; math.Abs(spent/share-1) > 0.02 {
+			t.Errorf("spent %v of %v", spent, share)
+		}
+		if h.Affords(Placing) || h.Affords(Repairing) || !h.AtBudget() {
+			t.Error("reads use up the budget, and that does not show")
+		}
+		time.Sleep(cappedFor)
+		if !h.Affords(Repairing) || h.AtBudget() {
+			t.Error("the budget is still reached after the load has ended")
+		}
+	})
+}
