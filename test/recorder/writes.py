@@ -126,6 +126,28 @@ def staged(c):
     demand("writes were caught half way", held["segments"] > 10, dict(held))
 
 
+@trial(*QUIET)
+def misled(c):
+    """A gateway stores its segments in a copy of the bucket, and every node is lost before the leader has looked for them."""
+    s, looking, lost = Store(c, 1, "--time-scale", "60"), threading.Event(), threading.Event()
+    old = {k: v for n in range(4) for k, v in s.put(f"key-{n}").items()}
+
+    def look(data):
+        if re.match(rb"HEAD /mayfly/[0-9a-f]{2}/", data) and not lost.is_set():
+            looking.set(), lost.wait()
+    time.sleep(1), s.ways[0].lead(Server(c).restore(s.server.save()))
+    s.way.look = look
+    with ThreadPoolExecutor(4) as pool:
+        writes = [pool.submit(status, s.gateways[0].s3.put_object, Bucket="own", Key=k, Body=bytes(9000)) for k in old]
+        demand("the leader looks for the segments", looking.wait(10))
+        time.sleep(.5), s.stop(s.gateways + s.members), lost.set()
+    demand("P123 no write is acknowledged", all(unsure(w.result()) for w in writes))
+    s.ways[0].lead(s.server), s.start(), s.serves(), time.sleep(15)  # for the collector
+    s3, got = s.gateways[0].s3, dict(s.differing(old))
+    kept = [k for k in got if got[k] == 403 and old[k] in [read(s3, "own", o["Key"]) for o in listed(s3, "own", Prefix=f".salvaged/{k}/")]]
+    demand("P2, P7 each key has its acknowledged version, or is in doubt with that as a candidate", len(kept) == len(got), (got, len(s.server.segments()), "segments are left"))
+
+
 @trial("--md5-etags", "--time-scale", "30")
 def repeated(c):
     """Gateways stop just after they have passed on an agent's writes. A rival undoes each write as soon as it shows,
@@ -161,6 +183,7 @@ def repeated(c):
                 if read(rival(), "own", key) == after:
                     undone = md5(other) if after == 404 or rng.random() < .3 else 404
                     insist("delete_object", Key=key) if undone == 404 else insist("put_object", Key=key, Body=other)
+                    kind == "copy" and insist("delete_object", Key=key + "-source")
                     between[kind] += not call.done()
         if (code := call.result()) not in (200, 204) and not (code == 503 and (grave or fault["grave"])):
             (failed if unsure(code) else wrong).append((time.strftime("%T"), kind, key, code))
